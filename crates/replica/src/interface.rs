@@ -1,0 +1,111 @@
+//! The values that cross the boundary between the replica and its driver.
+
+use std::sync::Arc;
+
+use meridel_types::{
+    BankId, Genesis, MemberRecord, SecretKey, VotingSecretKey,
+    api::{NodeStatus, Response},
+};
+
+use crate::{Message, StoreError, VoteRouting};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// Never decreases. All timers use it.
+    pub monotonic_us: u64,
+    /// The wall clock, which may be wrong and may jump. Only ledger time uses it.
+    pub unix_ms: u64,
+}
+
+/// Identifies a client request. The driver never reuses one.
+pub type RequestId = u64;
+
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Delivery is best effort: the replica repairs every loss. It never names itself.
+    Send {
+        recipients: Vec<BankId>,
+        message: Message,
+    },
+    Respond {
+        id: RequestId,
+        response: Response,
+    },
+    /// The banks to connect to and to accept, at the start and after each epoch boundary.
+    Members(Arc<Vec<MemberRecord>>),
+}
+
+/// A condition under which the node must stop. No message or request causes one.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum FatalError {
+    #[error("storage failure: {0}")]
+    Store(#[from] StoreError),
+    #[error("inconsistent state: {0}")]
+    Inconsistent(String),
+}
+
+/// Timing and routing. No value weakens safety.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// The view timeout before measured round trips and syncs are added.
+    pub min_view_timeout_ms: u64,
+    /// How long a leader orders batches before it hands over.
+    pub leader_term_ms: u64,
+    /// One peer is pinged per interval, in turn.
+    pub ping_interval_ms: u64,
+    /// `None` follows the voter count and the measured round trip.
+    pub vote_routing: Option<VoteRouting>,
+    /// The number of proposed blocks without a certificate. `None` follows the round trip.
+    pub window: Option<u64>,
+    /// The least time between two blocks. `None` follows the round trip.
+    pub block_interval_us: Option<u64>,
+    /// The size at which a leader stops adding work to a block, and catch-up to a response.
+    pub target_block_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            min_view_timeout_ms: 150,
+            leader_term_ms: 30_000,
+            ping_interval_ms: 50,
+            vote_routing: None,
+            window: None,
+            block_interval_us: None,
+            target_block_bytes: 1 << 20,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ReplicaConfig {
+    /// Must have passed `Genesis::verify`.
+    pub genesis: Arc<Genesis>,
+    pub bank: BankId,
+    /// The replica votes with the one that the epoch's membership names, and else observes.
+    pub voting_keys: Vec<VotingSecretKey>,
+    pub transport_key: SecretKey,
+    /// Secret, and different at every start. Nonces are derived from it.
+    pub random_seed: [u8; 32],
+    pub settings: Settings,
+}
+
+/// A message on its way through an [`Interceptor`].
+#[derive(Clone, Debug)]
+pub enum Routed {
+    Incoming { sender: BankId, message: Message },
+    Outgoing { recipient: BankId, message: Message },
+}
+
+/// Sits between a replica and its network, so that test programs can inject faults into an
+/// otherwise unchanged node. Only what it pushes to `routed` is delivered.
+pub trait Interceptor: Send {
+    fn handle_message(&mut self, now: Now, message: Routed, routed: &mut Vec<Routed>);
+
+    /// May change a response before the client gets it.
+    fn handle_response(&mut self, _now: Now, _response: &mut Response) {}
+
+    /// Runs after every poll of the replica, and returns the `monotonic_us` of its next deadline.
+    fn poll(&mut self, now: Now, get_status: &dyn Fn() -> NodeStatus, routed: &mut Vec<Routed>) -> u64;
+}

@@ -1,0 +1,172 @@
+//! The messages between nodes. The transport authenticates the sender; nothing else is trusted.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridel_types::{
+    Certificate, Flag, Hash, Header, HistoryPage, Item, Nonce, Payload, Rank, Statement, TimeoutCertificate,
+    TimeoutStatement, VoteSignature,
+};
+
+/// The version of this encoding. Peers exchange it when they connect.
+pub const PEER_PROTOCOL_VERSION: u8 = 1;
+
+/// Messages of different lanes travel on different connections, so votes never wait for payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    Control,
+    Payload,
+}
+
+impl Lane {
+    /// Returns the limit for one encoded message.
+    pub fn get_max_message_bytes(self) -> usize {
+        match self {
+            Self::Control => 1 << 20,
+            Self::Payload => 16 << 20,
+        }
+    }
+}
+
+/// Where the votes on a block go. It changes no voting rule.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize, serde::Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum VoteRouting {
+    /// To the leader, which sends certificates: the fewest messages.
+    Collector,
+    /// To every voter: two one-way delays fewer.
+    All,
+}
+
+/// Why the first block of a view above 0 may extend its parent.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Justification {
+    pub timeouts: Arc<TimeoutCertificate>,
+    /// `None` if the parent is the epoch's genesis.
+    pub parent: Option<Arc<Certificate>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    pub header: Header,
+    /// The leader's signature on the header's `Proposal` statement.
+    pub signature: VoteSignature,
+    pub routing: VoteRouting,
+    pub justification: Option<Justification>,
+    pub payload: Payload,
+}
+
+/// A prepare vote or a commit vote of the sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vote {
+    pub statement: Statement,
+    pub signature: VoteSignature,
+    /// The signature of the proposal, so that a leader's equivocation comes to light.
+    pub leader_signature: VoteSignature,
+}
+
+/// A timeout of the sender. A receiver that lacks its view or its rank pulls the certificates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Timeout {
+    pub statement: TimeoutStatement,
+    pub signature: VoteSignature,
+}
+
+/// What a node claims to hold. A claim is only a reason to ask for the certificates.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    pub epoch: u64,
+    pub view: u64,
+    pub highest_rank: Rank,
+    pub committed_rank: Rank,
+    pub ledger_size: u64,
+}
+
+/// Something that waits for a block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Work {
+    Item(Item),
+    ReadMarker(Hash),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SyncRequest {
+    pub id: u64,
+    pub progress: Progress,
+    /// Uncommitted blocks that need not be sent.
+    pub held_blocks: Vec<Hash>,
+}
+
+/// What the sender holds beyond the requester's progress, up to a size limit.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SyncResponse {
+    pub id: u64,
+    /// Committed entries. Each page but the last ends with its epoch certificate's state.
+    pub pages: Vec<HistoryPage>,
+    /// Uncommitted blocks, parents first.
+    pub proposals: Vec<Arc<Proposal>>,
+    pub commit: Option<Arc<Certificate>>,
+    pub highest: Option<Arc<Certificate>>,
+    pub view_opener: Option<Arc<TimeoutCertificate>>,
+    pub progress: Progress,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryAnswer {
+    pub nonce: Nonce,
+    pub progress: Progress,
+    /// The newest certificates that the requester signed, which reveal an old disk to it.
+    pub commit_witness: Option<Arc<Certificate>>,
+    pub timeout_witness: Option<Arc<TimeoutCertificate>>,
+}
+
+/// Clones are cheap, except for `Forward`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    Proposal(Arc<Proposal>),
+    Vote(Box<Vote>),
+    Certificate(Arc<Certificate>),
+    /// The sender wants to leave every view up to `through_view`. Unlike a timeout it binds nobody.
+    Complaint {
+        epoch: u64,
+        through_view: u64,
+    },
+    Timeout(Timeout),
+    /// A restarted voter cannot vote until the view is above `fence`.
+    HandoverRequest {
+        epoch: u64,
+        fence: u64,
+    },
+    /// Work for the leader, or overdue work that every voter should watch.
+    Forward {
+        work: Vec<Work>,
+        is_overdue: bool,
+    },
+    Flag(Box<Flag>),
+    Ping {
+        id: u64,
+        progress: Progress,
+    },
+    Pong {
+        id: u64,
+        progress: Progress,
+    },
+    SyncRequest(SyncRequest),
+    SyncResponse(Arc<SyncResponse>),
+    RecoveryRequest {
+        nonce: Nonce,
+        progress: Progress,
+    },
+    RecoveryAnswer(Box<RecoveryAnswer>),
+}
+
+impl Message {
+    pub fn get_lane(&self) -> Lane {
+        match self {
+            Self::Proposal(_) | Self::Forward { .. } | Self::SyncResponse(_) => Lane::Payload,
+            _ => Lane::Control,
+        }
+    }
+}

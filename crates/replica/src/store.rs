@@ -1,0 +1,69 @@
+//! What the replica needs from a disk.
+
+use meridel_types::{BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, merkle::ProofSource};
+
+/// A failed or damaged disk. It stops the node.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct StoreError(pub String);
+
+/// Identifies a call of [`Store::request_sync`]. Later calls return greater values.
+pub type SyncId = u64;
+
+/// The replica's whole state at one point of the log.
+#[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct Checkpoint {
+    /// The number of entries appended before the checkpoint.
+    pub ledger_size: u64,
+    /// The number of epoch links appended before the checkpoint.
+    pub epoch: u64,
+    /// Opaque to the store.
+    pub state: Vec<u8>,
+}
+
+/// What a store found on disk. Its history, epoch links and duplicate table are then exactly as
+/// they were at the checkpoint (empty without one); the replica replays `records` to append the rest.
+#[derive(Clone, Debug, Default)]
+pub struct Recovered {
+    pub checkpoint: Option<Checkpoint>,
+    /// A prefix of the records appended after the checkpoint that includes every synced one.
+    pub records: Vec<Vec<u8>>,
+    /// True if the disk lacked its initial record, or synced data was damaged. It must stay true
+    /// in later openings until a checkpoint is durable.
+    pub has_lost_data: bool,
+}
+
+/// A write-ahead log, the committed history and its indexes. Reads see all earlier writes at once.
+/// No method waits for a sync. `ProofSource` covers the leaves of all appended entries.
+pub trait Store: ProofSource<Error = StoreError> {
+    /// Appends an opaque record of at most 16 MiB to the log.
+    fn append_record(&mut self, record: Vec<u8>) -> Result<(), StoreError>;
+
+    /// Starts to make all records appended so far durable. The driver reports completion to
+    /// `Replica::handle_synced`, and may report only the greatest id that is complete.
+    fn request_sync(&mut self) -> Result<SyncId, StoreError>;
+
+    /// Returns true if the log has grown enough to be cut, and no checkpoint is in progress.
+    fn is_checkpoint_due(&self) -> bool;
+
+    /// Starts a checkpoint that replaces all records appended so far. They are kept until the
+    /// checkpoint, and the history, links and duplicate table before it, are durable.
+    fn write_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), StoreError>;
+
+    /// Appends committed entries and applies their `index_updates`, in order.
+    fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError>;
+
+    /// Returns the entries of `start..end`, which must be a non-empty range of appended entries.
+    /// It stops early, after at least one, once their encodings reach `max_bytes`.
+    fn read_entries(&self, start: u64, end: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError>;
+
+    /// Returns the newest record for `key`. A record that is not live at the time of the newest
+    /// entry may have been deleted.
+    fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError>;
+
+    /// Appends the link that closes the next epoch, starting with epoch 0.
+    fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError>;
+
+    /// Returns the appended link that closes `epoch`.
+    fn read_epoch_link(&self, epoch: u64) -> Result<EpochLink, StoreError>;
+}

@@ -1,0 +1,156 @@
+//! What a client asks a node, over HTTP/JSON or over the binary stream, and what it gets back.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use crate::{
+    Accusation, BankId, Certificate, DismissalReason, Entry, EpochLink, Error, Halt, Hash, HistoryPage, Item,
+    Nonce, Rank, ReadProof, ReadQuery, Receipt, SignedRecoveryOrder,
+};
+
+/// Each side of a stream sends these bytes first. The last one is the protocol version.
+/// After them, each frame is a little-endian `u32` length and that many bytes.
+pub const STREAM_PREAMBLE: [u8; 8] = *b"MERIDEL\x01";
+pub const MAX_REQUEST_BYTES: usize = 4 << 20;
+pub const MAX_RESPONSE_BYTES: usize = 16 << 20;
+
+define_formats! {
+    pub enum Request {
+        /// Answered with a receipt once the item, or an earlier copy of it, is committed.
+        Submit(Item),
+        GetReceipt { position: u64 },
+        /// Finds the first batch with this id, while the duplicate table holds it.
+        FindReceipt { debtor: BankId, batch_id: String },
+        Read(ReadQuery),
+        /// Answered with a page that may hold fewer than `limit` entries, and none at the end.
+        GetHistory { position: u64, limit: u32 },
+        /// Answered with a page of the links that close `first_epoch` and later epochs.
+        GetEpochLinks { first_epoch: u64 },
+        GetConsistencyProof { old_size: u64, new_size: u64 },
+        GetNodeStatus,
+        /// Operators only. Answered with the flag's verdict.
+        RaiseFlag(Box<Accusation>),
+        /// Operators only.
+        ListFlags,
+        /// Operators only. Answered with the node's status.
+        ApplyRecoveryOrder(Box<SignedRecoveryOrder>),
+    }
+
+    pub enum Response {
+        Error(Error),
+        Receipt(Receipt),
+        Read(Box<ReadProof>),
+        History(HistoryPage),
+        EpochLinks(Vec<EpochLink>),
+        ConsistencyProof(Vec<Hash>),
+        NodeStatus(Box<NodeStatus>),
+        Flag(Box<FlagRecord>),
+        Flags(FlagList),
+    }
+
+    pub enum ClientFrame {
+        /// `id` is chosen by the client. Responses arrive in any order.
+        Request { id: u64, request: Request },
+        /// Grants the stream the operator role.
+        Authenticate { operator_token: String },
+        /// The client no longer waits for the response. A submitted item may still be ordered.
+        Cancel { id: u64 },
+    }
+
+    pub enum ServerFrame {
+        Response { id: u64, response: Response },
+        /// Sets the certificate of the `Receipt` frames that follow, so that it is sent only once.
+        Certificate(Arc<Certificate>),
+        Receipt { id: u64, position: u64, entry: Entry, path: Vec<Hash> },
+        /// The reason why the server closes the stream.
+        Close(Error),
+    }
+
+    #[derive(Copy)]
+    pub enum NodePhase {
+        /// Waiting for a quorum of answers to its restart nonce.
+        Recovering,
+        /// Fetching entries that a certificate proves.
+        CatchingUp,
+        /// Answers clients, but signs no vote until the view is past its fence.
+        Fenced,
+        Voting,
+        Observing,
+    }
+
+    pub struct PeerStatus {
+        pub bank: BankId,
+        pub is_voter: bool,
+        pub is_connected: bool,
+        pub round_trip_us: Option<u64>,
+        /// What the peer last claimed, unverified.
+        pub epoch: u64,
+        pub ledger_size: u64,
+    }
+
+    /// One node's own account of itself. It is neither verified nor necessarily fresh.
+    pub struct NodeStatus {
+        pub chain_id: Hash,
+        pub bank: BankId,
+        pub phase: NodePhase,
+        /// Set while the node knows that it lost data. A recovery order names this id.
+        pub data_loss_id: Option<Nonce>,
+        pub epoch: u64,
+        pub view: u64,
+        pub leader: BankId,
+        pub voter_count: u16,
+        pub fault_bound: u16,
+        pub quorum: u16,
+        pub exclusions_left: u16,
+        pub halt: Option<Halt>,
+        pub excluded: Vec<BankId>,
+        pub ledger_size: u64,
+        pub ledger_time_ms: u64,
+        pub history_root: Hash,
+        pub committed_rank: Rank,
+        /// The batches in proposed, uncommitted blocks.
+        pub uncommitted_batch_count: u64,
+        pub mempool_count: u64,
+        pub mempool_bytes: u64,
+        pub view_timeout_us: u64,
+        /// The node's wall clock.
+        pub clock_ms: u64,
+        pub peers: Vec<PeerStatus>,
+        /// Monotonic counters since the node started, by snake_case name.
+        pub counters: BTreeMap<String, u64>,
+    }
+
+    #[derive(Copy, std::hash::Hash, PartialOrd, Ord)]
+    pub enum FlagSource {
+        /// This node's fraud monitor, about traffic from the given peer.
+        Monitor(BankId),
+        Operator,
+        Peer(BankId),
+    }
+
+    #[derive(Copy)]
+    pub enum Verdict {
+        Proven,
+        Dismissed(DismissalReason),
+    }
+
+    pub struct FlagRecord {
+        pub time_ms: u64,
+        pub source: FlagSource,
+        pub accusation: Accusation,
+        pub verdict: Verdict,
+    }
+
+    /// The newest flags of each verdict, and the totals since the node started.
+    pub struct FlagList {
+        pub proven: Vec<FlagRecord>,
+        pub dismissed: Vec<FlagRecord>,
+        pub proven_count: u64,
+        pub dismissed_counts: BTreeMap<DismissalReason, u64>,
+    }
+}
+
+impl Request {
+    pub fn needs_operator(&self) -> bool {
+        matches!(self, Self::RaiseFlag(_) | Self::ListFlags | Self::ApplyRecoveryOrder(_))
+    }
+}

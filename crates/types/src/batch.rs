@@ -1,0 +1,209 @@
+//! A bank's signed batch of transfers.
+
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BankId, BatchKey, Currency, DAY_MS, Date, Error, Hash, SecretKey, Signature, Uetr, decode, encode,
+};
+
+pub const BATCH_VERSION: u8 = 1;
+pub const MAX_TRANSFER_COUNT: usize = 10_000;
+pub const MAX_BATCH_ID_CHARACTERS: usize = 35;
+pub const MAX_REFERENCE_BYTES: usize = 140;
+/// The largest amount in minor units: 18 digits, as in ISO 20022.
+pub const MAX_AMOUNT: u64 = 999_999_999_999_999_999;
+/// The default time from signing to `expires_at_ms`.
+pub const DEFAULT_VALIDITY_MS: u64 = 3_600_000;
+
+/// The encoded length of `expires_at_ms` and the signature, which follow the content.
+const TRAILER_LENGTH: usize = 8 + 64;
+
+define_formats! {
+    pub struct Transfer {
+        pub creditor: BankId,
+        pub currency: Currency,
+        /// In minor units.
+        pub amount: u64,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub reference: Option<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub uetr: Option<Uetr>,
+    }
+
+    /// A batch names no epoch, so it survives an epoch boundary unchanged.
+    pub struct Batch {
+        pub version: u8,
+        pub chain_id: Hash,
+        pub debtor: BankId,
+        pub batch_id: String,
+        pub date: Date,
+        pub atomic: bool,
+        pub transfers: Vec<Transfer>,
+        /// Signed, but not content: a retry may carry another value.
+        pub expires_at_ms: u64,
+    }
+
+    struct BatchWithSignature {
+        batch: Batch,
+        signature: Signature,
+    }
+}
+
+impl Batch {
+    /// Checks the limits, which depend on no ledger state.
+    pub fn validate(&self) -> Result<(), Error> {
+        let Self { version, batch_id, transfers, .. } = self;
+        ensure!(
+            *version == BATCH_VERSION,
+            UnsupportedVersion,
+            "batch version is {version}, expected {BATCH_VERSION}"
+        );
+        ensure!(
+            (1..=MAX_BATCH_ID_CHARACTERS).contains(&batch_id.chars().count())
+                && !batch_id.chars().any(char::is_control),
+            InvalidBatchId,
+            "batch_id must have 1 to {MAX_BATCH_ID_CHARACTERS} characters and no control character"
+        );
+        ensure!(!transfers.is_empty(), EmptyBatch, "the batch has no transfer");
+        ensure!(
+            transfers.len() <= MAX_TRANSFER_COUNT,
+            TooManyTransfers,
+            "the batch has {} transfers; the limit is {MAX_TRANSFER_COUNT}",
+            transfers.len()
+        );
+        for (index, Transfer { amount, reference, .. }) in transfers.iter().enumerate() {
+            ensure!(
+                (1..=MAX_AMOUNT).contains(amount),
+                InvalidAmount,
+                "transfers[{index}].amount is {amount}, expected 1 to {MAX_AMOUNT} minor units"
+            );
+            ensure!(
+                reference.as_ref().is_none_or(|reference| reference.len() <= MAX_REFERENCE_BYTES),
+                InvalidReference,
+                "transfers[{index}].reference exceeds {MAX_REFERENCE_BYTES} bytes"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the ledger times at which the batch can be ordered: from the day before its date
+    /// to five days after it.
+    pub fn get_window_ms(&self) -> std::ops::Range<u64> {
+        let start_ms = self.date.get_start_ms();
+        start_ms.saturating_sub(DAY_MS)..start_ms + 6 * DAY_MS
+    }
+
+    pub fn sign(self, payment_key: &SecretKey) -> SignedBatch {
+        let mut inner = SignedBatchInner::encode(self, Signature([0; 64]));
+        inner.signed.signature = payment_key.sign(&inner.compute_signing_digest());
+        let signature_offset = inner.encoded.len() - 64;
+        inner.encoded[signature_offset..].copy_from_slice(&inner.signed.signature.0);
+        SignedBatch(Arc::new(inner))
+    }
+}
+
+#[derive(Debug)]
+struct SignedBatchInner {
+    signed: BatchWithSignature,
+    encoded: Vec<u8>,
+    content_hash: Hash,
+    id_key: BatchKey,
+}
+
+impl SignedBatchInner {
+    fn new(signed: BatchWithSignature, encoded: Vec<u8>) -> Self {
+        let content = &encoded[..encoded.len() - TRAILER_LENGTH];
+        let content_hash = Hash::digest_parts(&[b"meridel/batch-content/1\0", content]);
+        let id_key = BatchKey::from_batch_id(signed.batch.debtor, &signed.batch.batch_id);
+        Self { signed, encoded, content_hash, id_key }
+    }
+
+    fn encode(batch: Batch, signature: Signature) -> Self {
+        let signed = BatchWithSignature { batch, signature };
+        let encoded = encode(&signed);
+        Self::new(signed, encoded)
+    }
+
+    fn compute_signing_digest(&self) -> Hash {
+        let expiry = self.signed.batch.expires_at_ms.to_le_bytes();
+        Hash::digest_parts(&[b"meridel/batch/1\0", &self.content_hash.0, &expiry])
+    }
+}
+
+/// A batch with a signature that has not necessarily been verified. Clones are cheap.
+#[derive(Clone, Debug)]
+pub struct SignedBatch(Arc<SignedBatchInner>);
+
+impl SignedBatch {
+    pub fn new(batch: Batch, signature: Signature) -> Self {
+        Self(Arc::new(SignedBatchInner::encode(batch, signature)))
+    }
+
+    pub fn get_signature(&self) -> &Signature {
+        &self.0.signed.signature
+    }
+
+    pub fn compute_signing_digest(&self) -> Hash {
+        self.0.compute_signing_digest()
+    }
+
+    /// Returns the hash of every field but `expires_at_ms`. Equal hashes mean a retry.
+    pub fn get_content_hash(&self) -> Hash {
+        self.0.content_hash
+    }
+
+    pub fn get_id_key(&self) -> BatchKey {
+        self.0.id_key
+    }
+
+    pub fn get_encoded_length(&self) -> usize {
+        self.0.encoded.len()
+    }
+}
+
+impl std::ops::Deref for SignedBatch {
+    type Target = Batch;
+
+    fn deref(&self) -> &Batch {
+        &self.0.signed.batch
+    }
+}
+
+impl PartialEq for SignedBatch {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.encoded == other.0.encoded
+    }
+}
+
+impl Eq for SignedBatch {}
+
+// The length prefix lets a decoder keep the bytes, so that a batch is encoded only once.
+impl BorshSerialize for SignedBatch {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&self.0.encoded, writer)
+    }
+}
+
+impl BorshDeserialize for SignedBatch {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let encoded = Vec::<u8>::deserialize_reader(reader)?;
+        let signed = decode(&encoded).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        Ok(Self(Arc::new(SignedBatchInner::new(signed, encoded))))
+    }
+}
+
+impl Serialize for SignedBatch {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Serialize::serialize(&self.0.signed, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for SignedBatch {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let BatchWithSignature { batch, signature } = Deserialize::deserialize(deserializer)?;
+        Ok(Self::new(batch, signature))
+    }
+}

@@ -1,0 +1,69 @@
+//! The records of the duplicate table, which makes each batch settle at most once.
+
+use crate::{BankId, BatchResult, DAY_MS, Entry, EntryBody, Hash, SignedBatch};
+
+/// A record is derived from an entry that is at most this much older than any ledger time at
+/// which the record still matters.
+pub const DUPLICATE_WINDOW_MS: u64 = 7 * DAY_MS;
+
+define_bytes!(
+    /// A truncated hash of a batch's debtor and id, or of its content. Both cover the debtor, so a
+    /// collision that a bank can search for affects only its own batches.
+    BatchKey,
+    16
+);
+
+impl BatchKey {
+    fn from_hash(hash: Hash) -> Self {
+        Self(std::array::from_fn(|index| hash.0[index]))
+    }
+
+    pub fn from_batch_id(debtor: BankId, batch_id: &str) -> Self {
+        Self::from_hash(Hash::digest_parts(&[
+            b"meridel/batch-id/1\0",
+            debtor.as_bytes(),
+            &[0],
+            batch_id.as_bytes(),
+        ]))
+    }
+
+    pub fn from_content(batch: &SignedBatch) -> Self {
+        Self::from_hash(batch.get_content_hash())
+    }
+}
+
+/// The value stored under a [`BatchKey`]. A later record for the same key replaces an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct BatchRecord {
+    pub content_key: BatchKey,
+    pub position: u64,
+    /// The first day, counted from 1970-01-01, on which the record has no effect.
+    pub end_day: u32,
+}
+
+impl BatchRecord {
+    /// Execution ignores a record that is not live, so it is free to be deleted at any time.
+    pub fn is_live(&self, time_ms: u64) -> bool {
+        time_ms / DAY_MS < u64::from(self.end_day)
+    }
+}
+
+/// The writes to the duplicate table for one entry.
+pub type IndexUpdates = [Option<(BatchKey, BatchRecord)>; 2];
+
+/// Derives the writes for the entry at `position`, in execution and when the table is rebuilt.
+/// `previous` is the record under the batch's id key before the entry; only conflicts use it.
+pub fn derive_index_updates(entry: &Entry, position: u64, previous: Option<BatchRecord>) -> IndexUpdates {
+    let EntryBody::Batch { batch, result } = &entry.body else {
+        return [None, None];
+    };
+    let end_day = (batch.get_window_ms().end / DAY_MS) as u32;
+    let record = BatchRecord { content_key: BatchKey::from_content(batch), position, end_day };
+    if *result != BatchResult::Conflict {
+        return [Some((batch.get_id_key(), record)), None];
+    }
+    // The id stays reserved until the window of every entry that bears it has ended.
+    let id_record =
+        previous.map_or(record, |first| BatchRecord { end_day: first.end_day.max(end_day), ..first });
+    [Some((batch.get_id_key(), id_record)), Some((record.content_key, record))]
+}

@@ -1,0 +1,55 @@
+//! Refusals, each with a stable code.
+
+define_formats! {
+    /// The stable cause of a refusal. Its JSON form is the snake_case name.
+    #[derive(Copy, std::hash::Hash, PartialOrd, Ord)]
+    pub enum ErrorCode {
+        Malformed,
+        UnsupportedVersion,
+        TooLarge,
+        WrongChain,
+        InvalidSignature,
+        UnknownDebtor,
+        InvalidAmount,
+        TooManyTransfers,
+        EmptyBatch,
+        InvalidBatchId,
+        InvalidReference,
+        /// Ledger time is outside the batch's date window. An earlier copy may have settled.
+        OutsideDateWindow,
+        InvalidKey,
+        InvalidGenesis,
+        InvalidCertificate,
+        InvalidProof,
+        InvalidEpochLink,
+        /// The verifier lacks the epoch links up to the epoch of the certificate.
+        UnknownEpoch,
+        InvalidEvidence,
+        InvalidMotion,
+        MotionExpired,
+        InsufficientApprovals,
+        NotFound,
+        /// A queue or a rate limit is exhausted. The request can be repeated.
+        Overloaded,
+        /// The node is starting or catching up. Another node can answer.
+        Unavailable,
+        Halted,
+        /// No result arrived in time. The batch may still settle.
+        Timeout,
+        Unauthorized,
+    }
+
+    /// A refusal or a failed verification.
+    #[derive(thiserror::Error)]
+    #[error("{message}")]
+    pub struct Error {
+        pub code: ErrorCode,
+        pub message: String,
+    }
+}
+
+impl ErrorCode {
+    pub fn with(self, message: impl Into<String>) -> Error {
+        Error { code: self, message: message.into() }
+    }
+}

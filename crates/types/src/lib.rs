@@ -1,0 +1,48 @@
+//! Formats, keys, membership, certificates and the verification of receipts and reads.
+//!
+//! Everything that is hashed or signed is encoded with Borsh. JSON is only a presentation.
+
+#[macro_use]
+mod encoding;
+
+pub mod api;
+mod batch;
+mod batch_index;
+mod block;
+mod certificate;
+mod entry;
+mod epoch_chain;
+mod error;
+mod evidence;
+mod genesis;
+mod hash;
+mod identifiers;
+mod member;
+mod membership;
+pub mod merkle;
+mod motion;
+mod read;
+mod receipt;
+mod signature;
+pub mod testing;
+mod voting_key;
+
+pub use batch::*;
+pub use batch_index::*;
+pub use block::*;
+pub use certificate::*;
+pub use encoding::{decode, encode, parse_hex};
+pub use entry::*;
+pub use epoch_chain::*;
+pub use error::*;
+pub use evidence::*;
+pub use genesis::*;
+pub use hash::*;
+pub use identifiers::*;
+pub use member::*;
+pub use membership::*;
+pub use motion::*;
+pub use read::*;
+pub use receipt::*;
+pub use signature::*;
+pub use voting_key::*;

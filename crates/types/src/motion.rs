@@ -1,0 +1,93 @@
+//! Decisions that a quorum of governance keys approves. See docs/membership.md.
+
+use crate::{
+    Addresses, BankId, Currency, DAY_MS, Hash, KeyRole, Member, Nonce, ProvenKey, ProvenVotingKey, SecretKey,
+    Signature,
+};
+
+pub const MOTION_VERSION: u8 = 1;
+pub const MAX_MOTION_VALIDITY_MS: u64 = 31 * DAY_MS;
+pub const MAX_MOTION_NOTE_BYTES: usize = 500;
+
+define_formats! {
+    pub enum MotionAction {
+        Exclude { bank: BankId },
+        /// Withdraws a refused exclusion that a motion asked for.
+        WithdrawExclusion { bank: BankId },
+        /// Adds a bank without a vote, so that its node can catch up before it is admitted.
+        Register { member: Box<Member> },
+        /// Makes a new bank, or a registered observer with the same record, a voter.
+        Admit { member: Box<Member> },
+        /// Makes an excluded or refused member a voter under a new key.
+        Readmit { bank: BankId, voting_key: ProvenVotingKey },
+        ReplaceVotingKey { bank: BankId, voting_key: ProvenVotingKey },
+        /// Replaces a key of any role except `Voting`.
+        ReplaceKey { bank: BankId, role: KeyRole, key: ProvenKey },
+        ChangeAddresses { bank: BankId, addresses: Addresses },
+        /// Adds `amount` minor units, opening the account if needed. A negative amount withdraws.
+        Fund { bank: BankId, currency: Currency, amount: i64 },
+        /// Sets the credit limit, opening the account if needed.
+        ChangeLimit { bank: BankId, currency: Currency, credit_limit: u64 },
+    }
+
+    pub struct Motion {
+        pub version: u8,
+        pub chain_id: Hash,
+        /// Distinguishes two motions with the same action.
+        pub nonce: Nonce,
+        pub expires_at_ms: u64,
+        pub note: String,
+        pub action: MotionAction,
+    }
+
+    /// A signature with a bank's governance key.
+    #[derive(Copy)]
+    pub struct Approval {
+        pub bank: BankId,
+        pub signature: Signature,
+    }
+
+    pub struct SignedMotion {
+        pub motion: Motion,
+        /// Strictly ascending by bank. Only the valid approvals of voters in force count.
+        pub approvals: Vec<Approval>,
+    }
+
+    /// Clears the data loss marks of voters after more than f disks were lost at once.
+    /// It is not ordered, because no quorum can vote until it takes effect.
+    pub struct RecoveryOrder {
+        pub chain_id: Hash,
+        pub epoch: u64,
+        /// Each voter with the id of its mark. A new loss gets a new id, so an order works once.
+        pub marks: Vec<(BankId, Nonce)>,
+    }
+
+    pub struct SignedRecoveryOrder {
+        pub order: RecoveryOrder,
+        pub approvals: Vec<Approval>,
+    }
+}
+
+impl Approval {
+    pub fn new(bank: BankId, governance_key: &SecretKey, digest: &Hash) -> Self {
+        Self { bank, signature: governance_key.sign(digest) }
+    }
+}
+
+impl Motion {
+    pub fn compute_digest(&self) -> Hash {
+        Hash::digest_value("meridel/motion/1", self)
+    }
+}
+
+impl RecoveryOrder {
+    pub fn compute_digest(&self) -> Hash {
+        Hash::digest_value("meridel/recovery-order/1", self)
+    }
+
+    /// Returns how many liars are tolerated while the cleared voters count as unnoticed old
+    /// disks, or `None` if the order names more voters than n - 2f - 1.
+    pub fn compute_tolerated_liars(&self, voter_count: usize, fault_bound: u16) -> Option<usize> {
+        voter_count.checked_sub(2 * usize::from(fault_bound) + 1 + self.marks.len())
+    }
+}

@@ -1,0 +1,138 @@
+//! Reads that are fresh even if the node that answers lies.
+//!
+//! The client's nonce is under a block header, so that block was built after the read began.
+//! The answer is the state that a commit certificate on the block, or on a descendant, covers.
+
+use std::sync::Arc;
+
+use crate::{
+    BankId, Certificate, Currency, Error, Halt, Hash, Header, MemberRecord, Membership, Nonce, encode, merkle,
+};
+
+define_formats! {
+    #[derive(Copy)]
+    pub struct Account {
+        pub currency: Currency,
+        pub balance: i64,
+        pub credit_limit: u64,
+    }
+
+    /// A leaf of the account tree: all accounts of one member.
+    pub struct BankAccounts {
+        pub bank: BankId,
+        pub accounts: Vec<Account>,
+    }
+
+    /// The preimage of the state root.
+    pub struct StateSummary {
+        pub accounts_root: Hash,
+        pub member_count: u32,
+        pub members_hash: Hash,
+        /// Covers the fault bound, the voter order, the retired keys and the executed motions.
+        pub governance_hash: Hash,
+        pub halt: Option<Halt>,
+    }
+
+    #[derive(Copy)]
+    pub struct ReadQuery {
+        pub nonce: Nonce,
+        /// The bank whose accounts to return.
+        #[serde(default)]
+        pub bank: Option<BankId>,
+        #[serde(default)]
+        pub include_members: bool,
+    }
+
+    pub struct LeafPath {
+        pub index: u32,
+        pub siblings: Vec<Hash>,
+    }
+
+    pub struct ReadProof {
+        /// From the nonce to the marker, which is the root over `nonce_count` nonces.
+        pub nonce_path: LeafPath,
+        pub nonce_count: u32,
+        /// From the marker to the `read_root` of the first header.
+        pub marker_path: LeafPath,
+        /// From the marker's block to the parent of the certified block; empty if they are the same.
+        pub headers: Vec<Header>,
+        pub certificate: Arc<Certificate>,
+        pub state: StateSummary,
+        pub accounts: Option<(BankAccounts, LeafPath)>,
+        pub members: Option<Vec<MemberRecord>>,
+    }
+}
+
+impl BankAccounts {
+    pub fn compute_leaf_hash(&self) -> Hash {
+        merkle::hash_leaf(&encode(self))
+    }
+}
+
+impl StateSummary {
+    pub fn compute_root(&self) -> Hash {
+        Hash::digest_value("meridel/state/1", self)
+    }
+}
+
+pub fn compute_members_hash(members: &[MemberRecord]) -> Hash {
+    Hash::digest_value("meridel/members/1", members)
+}
+
+impl LeafPath {
+    pub fn build(tree: &merkle::Tree, index: usize) -> Self {
+        Self { index: index as u32, siblings: tree.build_path(index as u64) }
+    }
+
+    fn compute_root(&self, leaf_hash: Hash, size: u32) -> Option<Hash> {
+        merkle::compute_path_root(leaf_hash, self.index.into(), size.into(), &self.siblings)
+    }
+}
+
+impl ReadProof {
+    /// Checks everything except the certificate itself, for callers that have verified it.
+    pub fn verify_answer(&self, query: &ReadQuery) -> Result<(), Error> {
+        self.verify_freshness(query.nonce)?;
+        let state_root = self.certificate.header.ledger.state_root;
+        ensure!(self.state.compute_root() == state_root, InvalidProof, "the state is not the certified one");
+        let has_requested_accounts = match (&self.accounts, query.bank) {
+            (Some((accounts, path)), Some(bank)) => {
+                let root = path.compute_root(accounts.compute_leaf_hash(), self.state.member_count);
+                accounts.bank == bank && root == Some(self.state.accounts_root)
+            }
+            (accounts, bank) => accounts.is_none() && bank.is_none(),
+        };
+        ensure!(has_requested_accounts, InvalidProof, "the accounts are not the requested, certified ones");
+        ensure!(
+            self.members.as_deref().map(compute_members_hash)
+                == query.include_members.then_some(self.state.members_hash),
+            InvalidProof,
+            "the members are not the requested, certified ones"
+        );
+        Ok(())
+    }
+
+    fn verify_freshness(&self, nonce: Nonce) -> Result<(), Error> {
+        let certified = &self.certificate.header;
+        let first = self.headers.first().unwrap_or(certified);
+        let read_root = self
+            .nonce_path
+            .compute_root(merkle::hash_leaf(&nonce.0), self.nonce_count)
+            .and_then(|marker| self.marker_path.compute_root(merkle::hash_leaf(&marker.0), first.read_count));
+        ensure!(read_root == Some(first.read_root), InvalidProof, "the answer does not cover nonce {nonce}");
+        let children = self.headers.iter().chain([certified]).skip(1);
+        ensure!(
+            std::iter::zip(&self.headers, children)
+                .all(|(parent, child)| parent.compute_hash() == child.parent_hash),
+            InvalidProof,
+            "the certified block does not descend from the block that covers nonce {nonce}"
+        );
+        Ok(())
+    }
+
+    /// Verifies the answer against the membership of the certificate's epoch.
+    pub fn verify(&self, query: &ReadQuery, membership: &Membership) -> Result<(), Error> {
+        membership.verify_commit(&self.certificate)?;
+        self.verify_answer(query)
+    }
+}
