@@ -1,0 +1,105 @@
+//! The `[api]` table of node.toml.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+
+/// The listeners, credentials and limits of the API. See docs/api.md.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiConfig {
+    pub stream_listen: SocketAddr,
+    pub http_listen: SocketAddr,
+    /// The file with the operator token. Without it, every operator request is refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub operator_token: Option<PathBuf>,
+    /// Files with bearer tokens that allow every request except operator requests.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub client_tokens: Vec<PathBuf>,
+    /// Whether mutual TLS with a member's access key authenticates a client.
+    pub accept_access_keys: bool,
+    /// Requires TLS and credentials on loopback too, as on every other address.
+    pub protect_loopback: bool,
+    /// A certificate that the HTTP listener presents instead of the node's transport key.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub http_certificate: Option<CertificateFiles>,
+    #[serde(skip_serializing_if = "Limits::is_default")]
+    pub limits: Limits,
+}
+
+/// The PEM files of a TLS server certificate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertificateFiles {
+    pub chain: PathBuf,
+    pub key: PathBuf,
+}
+
+/// Bounds on what clients can make the node hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// For each listener.
+    pub max_connections: usize,
+    /// Unanswered requests of one stream, or of the whole HTTP listener.
+    pub max_requests_in_flight: usize,
+    /// Unanswered requests and unsent responses of one stream.
+    pub max_connection_bytes: usize,
+    /// Unanswered requests and unsent responses of one listener.
+    pub max_total_bytes: usize,
+    /// From the TCP connection to the end of TLS, the preamble and authentication.
+    pub handshake_timeout_ms: u64,
+    /// The time to transfer one frame or one HTTP body.
+    pub transfer_timeout_ms: u64,
+    /// The time until an unanswered request gets the error `timeout`.
+    pub request_timeout_ms: u64,
+}
+
+impl Default for ApiConfig {
+    fn default() -> Self {
+        Self {
+            stream_listen: (Ipv4Addr::LOCALHOST, 7401).into(),
+            http_listen: (Ipv4Addr::LOCALHOST, 7402).into(),
+            operator_token: None,
+            client_tokens: Vec::new(),
+            accept_access_keys: true,
+            protect_loopback: false,
+            http_certificate: None,
+            limits: Limits::default(),
+        }
+    }
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_connections: 1024,
+            max_requests_in_flight: 32_768,
+            max_connection_bytes: 48 << 20,
+            max_total_bytes: 192 << 20,
+            handshake_timeout_ms: 5_000,
+            transfer_timeout_ms: 30_000,
+            request_timeout_ms: 30_000,
+        }
+    }
+}
+
+impl ApiConfig {
+    /// Makes every relative path relative to `directory`, the one that holds node.toml.
+    pub fn resolve_paths(&mut self, directory: &Path) {
+        let certificate =
+            self.http_certificate.iter_mut().flat_map(|files| [&mut files.chain, &mut files.key]);
+        for path in self.operator_token.iter_mut().chain(&mut self.client_tokens).chain(certificate) {
+            *path = directory.join(&path);
+        }
+    }
+}
+
+impl Limits {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
