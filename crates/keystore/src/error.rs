@@ -1,0 +1,28 @@
+//! Failures, each with the path that caused it.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+#[derive(Debug, thiserror::Error)]
+pub enum KeystoreError {
+    #[error("cannot access {path}: {cause}")]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("{path} already exists and is not overwritten")]
+    AlreadyExists { path: PathBuf },
+    #[error("{path} has mode {mode:03o}, so other users can access it; run `chmod 600` on it")]
+    NotPrivate { path: PathBuf, mode: u32 },
+    #[error("{path} is invalid: {reason}")]
+    Invalid { path: PathBuf, reason: String },
+}
+
+impl KeystoreError {
+    pub(crate) fn from_io(path: &Path, cause: io::Error) -> Self {
+        Self::Io { path: path.into(), cause }
+    }
+
+    pub(crate) fn from_reason(path: &Path, reason: impl ToString) -> Self {
+        Self::Invalid { path: path.into(), reason: reason.to_string() }
+    }
+}
