@@ -1,0 +1,331 @@
+//! CSV batches as spreadsheets and people save them.
+
+use csv::StringRecord;
+use meridel_types::{Date, MAX_TRANSFER_COUNT};
+
+use crate::{
+    BankName, Directory, FileFormat, FileTransfer, OriginalMessage, ParseOptions, PaymentFile, Reason,
+    Rejection,
+    csv_amount::{infer_decimal_mark, is_scientific_notation, parse_csv_amount},
+    directory::reject_unknown_bank,
+    payment_file::{TransferList, check_batch_id, check_transfer_count, merge_value, parse_uetr},
+    rejection::quote_excerpt,
+};
+
+const DELIMITERS: [u8; 3] = *b",;\t";
+const MAX_TITLE_ROW_COUNT: usize = 50;
+const MAX_LINE_BYTES: usize = 64 << 10;
+const MAX_COLUMN_COUNT: usize = 256;
+const MAX_REPORTED_ROW_COUNT: usize = 10;
+
+/// The header names, in lower case and without spaces or punctuation.
+const REQUIRED_COLUMNS: [&str; 3] = ["creditor", "currency", "amount"];
+const OPTIONAL_COLUMNS: [&str; 6] = ["reference", "uetr", "batchid", "date", "debtor", "atomic"];
+
+struct Row {
+    /// The row number that a spreadsheet shows.
+    number: usize,
+    cells: StringRecord,
+    /// Whether the file ends in this row, without a line break.
+    is_unterminated: bool,
+}
+
+/// Iterates over the rows that have content. `text` has only `\n` line breaks.
+fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
+    let mut reader = csv::ReaderBuilder::new()
+        .has_headers(false)
+        .flexible(true)
+        .delimiter(delimiter)
+        .from_reader(text.as_bytes());
+    let (mut number, mut cells) = (0, StringRecord::new());
+    std::iter::from_fn(move || {
+        loop {
+            let remainder = &text.as_bytes()[reader.position().byte() as usize..];
+            number += 1 + remainder.iter().take_while(|&&byte| byte == b'\n').count();
+            if !reader.read_record(&mut cells).expect("a flexible reader of UTF-8 in memory cannot fail") {
+                return None;
+            }
+            if cells.iter().any(|cell| !cell.trim().is_empty()) {
+                let is_unterminated = reader.position().byte() == text.len() as u64 && !text.ends_with('\n');
+                return Some(Row { number, cells: std::mem::take(&mut cells), is_unterminated });
+            }
+        }
+    })
+}
+
+fn normalize_column_name(cell: &str) -> String {
+    cell.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+}
+
+struct Header {
+    delimiter: u8,
+    row: Row,
+    names: Vec<String>,
+}
+
+impl Header {
+    /// Finds the first row that names the required columns, with any delimiter.
+    fn find(text: &str) -> Result<Self, Rejection> {
+        let candidates = DELIMITERS.into_iter().flat_map(|delimiter| {
+            read_rows(text, delimiter).take(MAX_TITLE_ROW_COUNT + 1).map(move |row| {
+                let names = row.cells.iter().take(MAX_COLUMN_COUNT + 1).map(normalize_column_name).collect();
+                Self { delimiter, row, names }
+            })
+        });
+        let best = candidates.min_by_key(|header| (header.list_missing_columns().len(), header.row.number));
+        let header = best.ok_or_else(|| Reason::Malformed.with("the file is empty"))?;
+        header
+            .validate()
+            .map_err(|rejection| rejection.add_location(format_args!("row {}", header.row.number)))?;
+        Ok(header)
+    }
+
+    fn list_missing_columns(&self) -> Vec<&'static str> {
+        REQUIRED_COLUMNS.into_iter().filter(|name| self.find_index(name).is_none()).collect()
+    }
+
+    fn validate(&self) -> Result<(), Rejection> {
+        if self.names.len() > MAX_COLUMN_COUNT {
+            return Err(Reason::TooLarge.with(format!("the header has more than {MAX_COLUMN_COUNT} columns")));
+        }
+        let missing_columns = self.list_missing_columns();
+        if !missing_columns.is_empty() {
+            return Err(Reason::Malformed.with(format!(
+                "the header has no column {}; expected a header such as creditor,currency,amount,reference",
+                missing_columns.join(", ")
+            )));
+        }
+        let is_repeated = |name: &&str| self.names.iter().filter(|other| other == name).count() > 1;
+        match REQUIRED_COLUMNS.into_iter().chain(OPTIONAL_COLUMNS).find(is_repeated) {
+            Some(name) => Err(Reason::Malformed.with(format!("the header has the column {name} twice"))),
+            None => Ok(()),
+        }
+    }
+
+    fn find_index(&self, name: &str) -> Option<usize> {
+        self.names.iter().position(|other| other == name)
+    }
+
+    fn find_cell<'a>(&self, row: &'a Row, name: &str) -> Option<&'a str> {
+        row.cells.get(self.find_index(name)?).map(str::trim).filter(|cell| !cell.is_empty())
+    }
+
+    fn get_cell<'a>(&self, row: &'a Row, name: &str) -> Result<&'a str, Rejection> {
+        self.find_cell(row, name).ok_or_else(|| Reason::Malformed.with(format!("{name} is empty")))
+    }
+
+    fn list_ignored_columns(&self) -> Vec<String> {
+        let is_known = |name: &str| REQUIRED_COLUMNS.contains(&name) || OPTIONAL_COLUMNS.contains(&name);
+        let columns = std::iter::zip(&self.names, &self.row.cells);
+        columns
+            .filter(|(name, _)| !name.is_empty() && !is_known(name))
+            .map(|(_, cell)| cell.trim().into())
+            .collect()
+    }
+
+    /// Refuses a transfer above the header, which would otherwise be skipped as a title.
+    fn check_title_row(&self, row: &Row, directory: &Directory) -> Result<(), Rejection> {
+        let has_currency =
+            self.find_cell(row, "currency").is_some_and(|cell| directory.resolve_currency(cell).is_ok());
+        let has_amount = self
+            .find_cell(row, "amount")
+            .is_some_and(|cell| cell.starts_with(|first: char| first.is_ascii_digit()));
+        let has_creditor = self
+            .find_cell(row, "creditor")
+            .is_some_and(|cell| matches!(directory.resolve_cell(cell), Some(BankName::Bic(_))));
+        if has_creditor && has_currency && has_amount {
+            let cause =
+                format!("row {}: a transfer is above the header in row {}", row.number, self.row.number);
+            return Err(Reason::Malformed.with(cause));
+        }
+        Ok(())
+    }
+
+    /// Refuses a row whose cells may not be the ones that its author meant.
+    fn check_row_shape(&self, row: &Row) -> Result<(), Rejection> {
+        let reject = |cause: &str| Err(Reason::Malformed.with(cause));
+        let has_no_column = |(index, cell): (usize, &str)| match self.row.cells.get(index) {
+            Some(name) => {
+                self.delimiter == b',' && index > 0 && name.trim().is_empty() && !cell.trim().is_empty()
+            }
+            // Even an empty extra cell may be the result of a comma in an amount.
+            None => self.delimiter == b',' || !cell.trim().is_empty(),
+        };
+        if row.cells.iter().enumerate().any(has_no_column) {
+            return reject(
+                "the row has more cells than the header has columns, so it is ambiguous; \
+                 quote an amount or a reference that contains the delimiter",
+            );
+        }
+        let is_row_like = |line: &str| line.bytes().filter(|&byte| byte == self.delimiter).count() >= 2;
+        if row.cells.iter().any(|cell| cell.lines().skip(1).any(is_row_like)) {
+            return reject("a quotation mark is not closed, so a cell contains the following rows");
+        }
+        let ends_in_amount = self.find_index("amount") == Some(row.cells.len() - 1);
+        if row.is_unterminated && ends_in_amount && row.cells.len() < self.names.len() {
+            return reject("the file ends within the row, so its amount may be truncated");
+        }
+        Ok(())
+    }
+
+    /// Returns the decimal mark that the amounts show, else the one that the delimiter implies.
+    fn infer_file_mark(&self, rows: &[Row]) -> Option<char> {
+        let mut marks = rows.iter().filter_map(|row| infer_decimal_mark(self.find_cell(row, "amount")?));
+        match (marks.next(), self.delimiter) {
+            (Some(first), _) => marks.all(|mark| mark == first).then_some(first),
+            (None, b',') => Some('.'),
+            (None, b';') => Some(','),
+            (None, _) => None,
+        }
+    }
+}
+
+/// Accepts the forms that have one reading: `2027-01-08`, `2027/01/08` and `08.01.2027`.
+fn parse_date(text: &str) -> Result<Date, Rejection> {
+    let iso_text = match text.split('.').collect::<Vec<_>>()[..] {
+        [day, month, year] => format!("{year}-{month:0>2}-{day:0>2}"),
+        _ => text.replace('/', "-"),
+    };
+    iso_text.parse().map_err(|_| {
+        Reason::Malformed
+            .with(format!("date {} is ambiguous or invalid; write it as YYYY-MM-DD", quote_excerpt(text)))
+    })
+}
+
+fn parse_boolean(text: &str) -> Result<bool, Rejection> {
+    match text.to_ascii_lowercase().as_str() {
+        "true" | "yes" | "1" => Ok(true),
+        "false" | "no" | "0" => Ok(false),
+        _ => {
+            Err(Reason::Malformed.with(format!("atomic is {}, expected true or false", quote_excerpt(text))))
+        }
+    }
+}
+
+struct BatchReader<'a> {
+    header: &'a Header,
+    directory: &'a Directory,
+    decimal_mark: Option<char>,
+    batch_id: Option<String>,
+    date: Option<Date>,
+    atomic: Option<bool>,
+    debtor: Option<BankName>,
+    list: TransferList,
+}
+
+impl BatchReader<'_> {
+    fn resolve_bank(&self, cell: &str, reason: Reason) -> Result<BankName, Rejection> {
+        self.directory.resolve_cell(cell).ok_or_else(|| reject_unknown_bank(reason, cell))
+    }
+
+    fn read_batch_cells(&mut self, row: &Row) -> Result<(), Rejection> {
+        if let Some(cell) = self.header.find_cell(row, "batchid") {
+            // A file that is saved again would get another id, and be paid again.
+            if cell.contains('+') && is_scientific_notation(cell) {
+                return Err(Reason::Malformed.with(format!(
+                    "batch_id {} was rounded by a spreadsheet; format the column as text",
+                    quote_excerpt(cell)
+                )));
+            }
+            merge_value("batch_id", &mut self.batch_id, cell.to_owned())?;
+        }
+        if let Some(cell) = self.header.find_cell(row, "date") {
+            merge_value("date", &mut self.date, parse_date(cell)?)?;
+        }
+        if let Some(cell) = self.header.find_cell(row, "atomic") {
+            merge_value("atomic", &mut self.atomic, parse_boolean(cell)?)?;
+        }
+        if let Some(cell) = self.header.find_cell(row, "debtor") {
+            let debtor = self.resolve_bank(cell, Reason::UnknownDebtor)?;
+            self.directory.check_debtor(&debtor)?;
+            merge_value("debtor", &mut self.debtor, debtor)?;
+        }
+        Ok(())
+    }
+
+    fn read_row(&mut self, row: &Row) -> Result<(), Rejection> {
+        let header = self.header;
+        header.check_row_shape(row)?;
+        self.read_batch_cells(row)?;
+        let creditor = self.resolve_bank(header.get_cell(row, "creditor")?, Reason::UnknownCreditor)?;
+        let (currency, exponent) = self.directory.resolve_currency(header.get_cell(row, "currency")?)?;
+        self.list.add_transfer(FileTransfer {
+            creditor,
+            currency,
+            amount: parse_csv_amount(header.get_cell(row, "amount")?, exponent, self.decimal_mark)?,
+            reference: header.find_cell(row, "reference").map(str::to_owned),
+            uetr: header.find_cell(row, "uetr").map(parse_uetr).transpose()?,
+        })
+    }
+
+    /// Reads every row, so that one refusal names several invalid rows.
+    fn read_transfers(&mut self, rows: &[Row]) -> Result<(), Rejection> {
+        let rejections: Vec<Rejection> = rows
+            .iter()
+            .filter_map(|row| {
+                Some(self.read_row(row).err()?.add_location(format_args!("row {}", row.number)))
+            })
+            .collect();
+        let Some(first) = rejections.first() else { return Ok(()) };
+        let mut lines: Vec<String> =
+            rejections.iter().take(MAX_REPORTED_ROW_COUNT).map(Rejection::to_string).collect();
+        if rejections.len() > lines.len() {
+            lines.push(format!("{} more rows are invalid", rejections.len() - lines.len()));
+        }
+        Err(first.reason.with(lines.join("\n")))
+    }
+}
+
+fn reject_missing_value(name: &str, flag: &str) -> Rejection {
+    Reason::Malformed.with(format!(
+        "{name} is missing: add a {name} column or pass {flag}; \
+         it has no default, because a default would turn a repeated upload into a second payment"
+    ))
+}
+
+pub(crate) fn parse_csv(
+    text: &str,
+    options: &ParseOptions,
+    directory: &Directory,
+) -> Result<PaymentFile, Rejection> {
+    // The same table must give the same batch on every platform, also with line breaks in a cell.
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    if let Some(index) = text.lines().position(|line| line.len() > MAX_LINE_BYTES) {
+        return Err(
+            Reason::TooLarge.with(format!("line {} exceeds the limit of {MAX_LINE_BYTES} bytes", index + 1))
+        );
+    }
+    let header = Header::find(&text)?;
+    let mut all_rows = read_rows(&text, header.delimiter);
+    all_rows
+        .by_ref()
+        .take_while(|row| row.number < header.row.number)
+        .try_for_each(|row| header.check_title_row(&row, directory))?;
+    let rows: Vec<Row> = all_rows.take(MAX_TRANSFER_COUNT + 1).collect();
+    check_transfer_count(rows.len())?;
+    let mut reader = BatchReader {
+        header: &header,
+        directory,
+        decimal_mark: header.infer_file_mark(&rows),
+        batch_id: options.batch_id.clone(),
+        date: options.date,
+        atomic: options.atomic.then_some(true),
+        debtor: None,
+        list: TransferList::default(),
+    };
+    reader.read_transfers(&rows)?;
+    let batch_id = reader.batch_id.ok_or_else(|| reject_missing_value("batch_id", "--batch-id"))?;
+    check_batch_id(&batch_id)?;
+    let transfers = reader.list.transfers;
+    let references = transfers.iter().map(|transfer| (&transfer.reference, transfer.uetr));
+    Ok(PaymentFile {
+        format: FileFormat::Csv,
+        original: OriginalMessage::from_references(&batch_id, references),
+        batch_id,
+        date: reader.date.ok_or_else(|| reject_missing_value("date", "--date"))?,
+        debtor: None,
+        atomic: reader.atomic.unwrap_or(false),
+        transfers,
+        ignored_columns: header.list_ignored_columns(),
+    })
+}

@@ -1,0 +1,124 @@
+//! Resolves the banks and currencies that a file names.
+
+use std::{
+    collections::{HashMap, HashSet},
+    fmt,
+};
+
+use meridel_types::{BankId, Currency, CurrencyDefinition, Genesis, Member, MemberRecord};
+use serde::Serialize;
+
+use crate::{Reason, Rejection, rejection::quote_excerpt};
+
+/// A bank as a payment file names it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(untagged)]
+pub enum BankName {
+    Bic(BankId),
+    /// A clearing member id or other id, as written. Only parsing without a ledger yields it.
+    Other(String),
+}
+
+impl fmt::Display for BankName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Bic(bank) => bank.fmt(formatter),
+            Self::Other(identifier) => identifier.escape_debug().fmt(formatter),
+        }
+    }
+}
+
+/// What is known of the ledger that a file is for.
+#[derive(Clone, Debug, Default)]
+pub struct Directory {
+    signer: Option<BankId>,
+    currencies: Vec<CurrencyDefinition>,
+    members: HashSet<BankId>,
+    aliases: HashMap<String, BankId>,
+}
+
+impl Directory {
+    /// For a dry run: ISO 4217 exponents, no aliases, and any debtor.
+    pub fn without_ledger() -> Self {
+        Self::default()
+    }
+
+    /// For files that `signer` pays: the exponents and aliases of `genesis`.
+    pub fn from_genesis(genesis: &Genesis, signer: BankId) -> Self {
+        let directory =
+            Self { signer: Some(signer), currencies: genesis.currencies.clone(), ..Self::default() };
+        directory.replace_members(genesis.members.iter())
+    }
+
+    /// Replaces the members of genesis with a verified member list.
+    #[must_use]
+    pub fn with_members(self, records: &[MemberRecord]) -> Self {
+        self.replace_members(records.iter().map(|record| &record.member))
+    }
+
+    fn replace_members<'a>(mut self, members: impl Iterator<Item = &'a Member>) -> Self {
+        self.members.clear();
+        self.aliases.clear();
+        for member in members {
+            self.members.insert(member.bank);
+            self.aliases.extend(member.aliases.iter().map(|alias| (alias.clone(), member.bank)));
+        }
+        self
+    }
+
+    /// Returns the ledger's exponent, else that of ISO 4217. The ledger then rejects only the
+    /// transfers in a currency that it does not settle.
+    pub fn find_exponent(&self, currency: Currency) -> Option<u8> {
+        match self.currencies.iter().find(|definition| definition.code == currency) {
+            Some(definition) => Some(definition.exponent),
+            None => iso_currency::Currency::from_code(&currency.to_string())?.exponent()?.try_into().ok(),
+        }
+    }
+
+    pub(crate) fn resolve_currency(&self, text: &str) -> Result<(Currency, u8), Rejection> {
+        let currency = text.trim().to_ascii_uppercase().parse().ok();
+        currency.and_then(|currency| Some((currency, self.find_exponent(currency)?))).ok_or_else(|| {
+            Reason::InvalidCurrency.with(format!("currency {} is not an ISO 4217 code", quote_excerpt(text)))
+        })
+    }
+
+    /// Looks up `SYSTEM:identifier`, then `identifier`. Returns `None` if no member has the alias.
+    pub(crate) fn resolve_alias(&self, clearing_system: Option<&str>, identifier: &str) -> Option<BankName> {
+        if self.signer.is_none() {
+            return Some(BankName::Other(identifier.to_owned()));
+        }
+        let qualified =
+            clearing_system.and_then(|system| self.aliases.get(&format!("{system}:{identifier}")));
+        qualified.or_else(|| self.aliases.get(identifier)).copied().map(BankName::Bic)
+    }
+
+    /// Resolves a CSV cell, which does not say whether it is a BIC or an alias.
+    pub(crate) fn resolve_cell(&self, text: &str) -> Option<BankName> {
+        let compact: String = text.split_whitespace().collect();
+        let has_country_code = |bank: &BankId| bank.as_bytes()[4..6].iter().all(u8::is_ascii_uppercase);
+        match BankId::normalize(&compact) {
+            Ok(bank) if self.members.contains(&bank) => Some(BankName::Bic(bank)),
+            Ok(bank) if has_country_code(&bank) && !self.aliases.contains_key(text) => {
+                Some(BankName::Bic(bank))
+            }
+            _ => self.resolve_alias(None, text),
+        }
+    }
+
+    pub(crate) fn check_debtor(&self, debtor: &BankName) -> Result<(), Rejection> {
+        self.signer.map_or(Ok(()), |signer| check_signer(debtor, signer))
+    }
+}
+
+pub(crate) fn check_signer(debtor: &BankName, signer: BankId) -> Result<(), Rejection> {
+    if *debtor == BankName::Bic(signer) {
+        return Ok(());
+    }
+    Err(Reason::UnknownDebtor.with(format!("the debtor is {debtor}, but the signing bank is {signer}")))
+}
+
+/// `reason` is `UnknownDebtor` or `UnknownCreditor`.
+pub(crate) fn reject_unknown_bank(reason: Reason, identifier: &str) -> Rejection {
+    let role = if reason == Reason::UnknownDebtor { "debtor" } else { "creditor" };
+    reason.with(format!("{role} {} is neither a BIC nor the alias of a member", quote_excerpt(identifier)))
+}

@@ -1,0 +1,92 @@
+//! Why a file or a transfer is rejected, in terms of ISO 20022 status reason codes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::OriginalMessage;
+
+/// The longest excerpt of a file that a message repeats.
+const MAX_EXCERPT_CHARACTERS: usize = 40;
+
+/// The stable cause of a rejection. Its JSON form is the snake_case name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    Malformed,
+    /// The file exceeds a limit on size, nesting or transfer count.
+    TooLarge,
+    InsufficientFunds,
+    /// The `MsgId` or `batch_id` was used for other content.
+    DuplicateMessage,
+    /// The UETR belongs to another transfer.
+    DuplicateTransfer,
+    UnknownDebtor,
+    UnknownCreditor,
+    UnsupportedCurrency,
+    InvalidCurrency,
+    TooManyDecimals,
+    ZeroAmount,
+    AmountTooLarge,
+    /// The amount has two readings, or a spreadsheet rounded it.
+    AmbiguousAmount,
+    WrongCount,
+    WrongSum,
+    UnknownAccount,
+    Expired,
+    /// The message of the rejection states the cause.
+    Other,
+}
+
+impl Reason {
+    /// Returns the code from ExternalStatusReason1Code.
+    pub fn get_iso_code(self) -> &'static str {
+        match self {
+            Self::Malformed | Self::TooLarge => "FF01",
+            Self::InsufficientFunds => "AM04",
+            Self::DuplicateMessage => "DU01",
+            Self::DuplicateTransfer => "AM05",
+            Self::UnknownDebtor => "DNOR",
+            Self::UnknownCreditor => "CNOR",
+            Self::UnsupportedCurrency => "AM03",
+            Self::InvalidCurrency => "AM11",
+            Self::TooManyDecimals => "CH20",
+            Self::ZeroAmount => "AM01",
+            Self::AmountTooLarge => "AM02",
+            Self::AmbiguousAmount => "AM12",
+            Self::WrongCount => "AM18",
+            Self::WrongSum => "AM10",
+            Self::UnknownAccount => "AC01",
+            Self::Expired => "TM01",
+            Self::Other => "NARR",
+        }
+    }
+
+    pub fn with(self, message: impl Into<String>) -> Rejection {
+        Rejection { reason: self, message: message.into(), original: None }
+    }
+}
+
+/// The refusal of a whole file: nothing from it is submitted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct Rejection {
+    pub reason: Reason,
+    /// Names the row or transaction, and the cause.
+    pub message: String,
+    /// The identifiers for a pacs.002 answer, if the file was readable as far as its `MsgId`.
+    pub original: Option<Box<OriginalMessage>>,
+}
+
+impl Rejection {
+    pub(crate) fn add_location(mut self, location: impl std::fmt::Display) -> Self {
+        self.message = format!("{location}: {}", self.message);
+        self
+    }
+}
+
+/// Quotes text from a file for a message: shortened, and with control characters escaped.
+pub(crate) fn quote_excerpt(text: &str) -> String {
+    match text.char_indices().nth(MAX_EXCERPT_CHARACTERS) {
+        Some((end, _)) => format!("{:?}...", &text[..end]),
+        None => format!("{text:?}"),
+    }
+}
