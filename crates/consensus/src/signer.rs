@@ -1,0 +1,336 @@
+//! The only code that signs with a voting key. It keeps the rules of docs/architecture.md even if
+//! its caller is wrong, except that it trusts the caller to execute blocks and to report syncs.
+
+use std::sync::Arc;
+
+use meridel_types::{
+    Certificate, Header, Membership, Rank, SignedStatement, StatementKind, TimeoutCertificate,
+    TimeoutStatement, Verified, VoteSignature, VoterIndex, VotingSecretKey,
+};
+
+use crate::{BlockRef, compute_leader};
+
+/// The views in which an earlier run of this node may have signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Fence {
+    /// Recovery has not finished in this epoch, so nothing is signed.
+    Unknown,
+    /// No proposal or vote up to `view`. If the epoch was closing, the earlier run may have signed
+    /// in the next one too, which then needs its own fence.
+    Set { view: u64, is_needed_again: bool },
+    /// The epoch began after this run had recovered.
+    Absent,
+}
+
+/// The part of the signer's state that must be on disk before a commit vote or a timeout.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct DurableState {
+    pub epoch: u64,
+    pub highest_rank: Rank,
+    pub timed_out_view: Option<u64>,
+}
+
+/// Why the first block of a view above 0 may extend its parent.
+#[derive(Clone, Debug)]
+pub struct Basis {
+    pub timeouts: Verified<TimeoutCertificate>,
+    /// `None` stands for the epoch's genesis.
+    pub parent: Option<Verified<Certificate>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SignerRefusal {
+    #[error("this node holds no voting key of the epoch")]
+    NotAVoter,
+    #[error("this node does not lead the view")]
+    NotTheLeader,
+    #[error("the view is not above the restart fence")]
+    Fenced,
+    #[error("this node lost data, so its highest certificate may be too low")]
+    DataLost,
+    #[error("the statement is not of the current epoch and view")]
+    WrongView,
+    #[error("this node has timed out in the view")]
+    TimedOut,
+    #[error("this node has signed a statement of this kind at this height or above")]
+    AlreadySigned,
+    #[error("the block extends neither the previous vote, nor a certificate of its view, nor its basis")]
+    Unjustified,
+    #[error("the state that the signature vouches for is not on disk")]
+    NotDurable,
+}
+
+fn require(condition: bool, refusal: SignerRefusal) -> Result<(), SignerRefusal> {
+    condition.then_some(()).ok_or(refusal)
+}
+
+/// What this run has signed in the current view.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Signed {
+    proposal_height: u64,
+    prepared: Option<BlockRef>,
+    commit_height: u64,
+}
+
+/// The signer of one epoch. A node without a vote has one too, which only tracks certificates.
+#[derive(Clone, Debug)]
+pub struct Signer {
+    membership: Arc<Membership>,
+    key: Option<(VoterIndex, VotingSecretKey)>,
+    genesis: BlockRef,
+    view: u64,
+    /// The block of the highest certificate, or `genesis`.
+    highest: BlockRef,
+    timed_out_view: Option<u64>,
+    durable: DurableState,
+    signed: Signed,
+    fence: Fence,
+    has_lost_data: bool,
+}
+
+impl Signer {
+    /// Creates the signer of a starting node, which signs nothing until [`Self::set_fence`].
+    /// It uses the one of `keys` that `membership` names.
+    pub fn new(membership: Arc<Membership>, genesis: BlockRef, keys: &[VotingSecretKey]) -> Self {
+        let key = keys.iter().find_map(|key| {
+            let public_key = key.get_public_key();
+            let index = membership.get_voters().position(|voter| voter.key == public_key)?;
+            Some((index as VoterIndex, key.clone()))
+        });
+        Self {
+            durable: DurableState { epoch: membership.get_epoch(), ..DurableState::default() },
+            membership,
+            key,
+            genesis,
+            view: 0,
+            highest: genesis,
+            timed_out_view: None,
+            signed: Signed::default(),
+            fence: Fence::Unknown,
+            has_lost_data: false,
+        }
+    }
+
+    /// Returns the next epoch's signer, if `certificate` commits a state that names `next`.
+    pub fn enter_next_epoch(
+        &self,
+        certificate: &Verified<Certificate>,
+        next: Arc<Membership>,
+        genesis: BlockRef,
+        keys: &[VotingSecretKey],
+    ) -> Option<Self> {
+        let closes_epoch = certificate.kind == StatementKind::Commit
+            && certificate.header.epoch == self.get_epoch()
+            && certificate.header.ledger.next_membership == Some(next.get_hash());
+        let mut signer = closes_epoch.then(|| Self::new(next, genesis, keys))?;
+        match self.fence {
+            Fence::Unknown | Fence::Set { is_needed_again: true, .. } => {
+                signer.has_lost_data = self.has_lost_data
+            }
+            Fence::Set { .. } | Fence::Absent => signer.fence = Fence::Absent,
+        }
+        Some(signer)
+    }
+
+    pub fn get_epoch(&self) -> u64 {
+        self.membership.get_epoch()
+    }
+
+    pub fn get_index(&self) -> Option<VoterIndex> {
+        self.key.as_ref().map(|(index, _)| *index)
+    }
+
+    pub fn get_genesis(&self) -> &BlockRef {
+        &self.genesis
+    }
+
+    pub fn get_view(&self) -> u64 {
+        self.view
+    }
+
+    pub fn get_highest(&self) -> &BlockRef {
+        &self.highest
+    }
+
+    /// Returns the last block that got this node's prepare vote in the current view.
+    pub fn get_prepared(&self) -> Option<&BlockRef> {
+        self.signed.prepared.as_ref()
+    }
+
+    pub fn get_fence(&self) -> Fence {
+        self.fence
+    }
+
+    pub fn has_lost_data(&self) -> bool {
+        self.has_lost_data
+    }
+
+    pub fn has_timed_out(&self) -> bool {
+        self.timed_out_view >= Some(self.view)
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        match self.fence {
+            Fence::Unknown => true,
+            Fence::Set { view, .. } => self.view <= view,
+            Fence::Absent => false,
+        }
+    }
+
+    /// Ends recovery. The caller has adopted the view and the highest certificate of every answer.
+    pub fn set_fence(&mut self) {
+        if self.fence == Fence::Unknown {
+            let is_needed_again = self.highest.get_ledger().is_closing();
+            self.fence = Fence::Set { view: self.view + 1, is_needed_again };
+        }
+    }
+
+    /// Sets the data loss mark. Clearing it this way needs a recovery order, or a log record.
+    pub fn set_data_loss(&mut self, has_lost_data: bool) {
+        self.has_lost_data = has_lost_data;
+    }
+
+    fn enter_view(&mut self, view: u64) {
+        if view > self.view {
+            (self.view, self.signed) = (view, Signed::default());
+        }
+    }
+
+    /// Adopts a certificate of either kind, for a block that the caller holds or that is committed.
+    pub fn adopt_certificate(&mut self, certificate: &Verified<Certificate>) {
+        let header = &certificate.header;
+        if header.epoch != self.get_epoch() {
+            return;
+        }
+        self.enter_view(header.view);
+        if header.get_rank() > self.highest.get_rank() {
+            self.highest = BlockRef::from_header(header);
+        }
+        let is_above_fence =
+            matches!(self.fence, Fence::Set { view, is_needed_again: false } if header.view > view);
+        if certificate.kind == StatementKind::Commit && is_above_fence {
+            self.has_lost_data = false;
+        }
+    }
+
+    pub fn adopt_timeouts(&mut self, certificate: &Verified<TimeoutCertificate>) {
+        if certificate.epoch == self.get_epoch() {
+            self.enter_view(certificate.view + 1);
+        }
+    }
+
+    /// Stops voting in the current view, for good.
+    pub fn begin_timeout(&mut self) {
+        self.timed_out_view = Some(self.view);
+    }
+
+    /// Returns the state to write to disk, together with the certificate that opened the view.
+    pub fn get_state(&self) -> DurableState {
+        DurableState {
+            epoch: self.get_epoch(),
+            highest_rank: self.highest.get_rank(),
+            timed_out_view: self.timed_out_view,
+        }
+    }
+
+    /// Reports that a value of [`Self::get_state`] is on disk.
+    pub fn confirm_durable(&mut self, state: DurableState) {
+        self.durable = self.durable.max(state.min(self.get_state()));
+    }
+
+    fn get_key(&self) -> Result<&VotingSecretKey, SignerRefusal> {
+        self.key.as_ref().map(|(_, key)| key).ok_or(SignerRefusal::NotAVoter)
+    }
+
+    /// Checks what every proposal and vote in the current view requires.
+    pub fn check_can_vote(&self) -> Result<(), SignerRefusal> {
+        self.get_key()?;
+        require(!self.is_fenced(), SignerRefusal::Fenced)?;
+        require(!self.has_timed_out(), SignerRefusal::TimedOut)
+    }
+
+    fn sign_header(
+        &self,
+        header: &Header,
+        kind: StatementKind,
+        signed_height: u64,
+    ) -> Result<SignedStatement, SignerRefusal> {
+        self.check_can_vote()?;
+        require(header.epoch == self.get_epoch() && header.view == self.view, SignerRefusal::WrongView)?;
+        require(header.height > signed_height, SignerRefusal::AlreadySigned)?;
+        let statement = header.build_statement(self.membership.get_chain_id(), kind);
+        Ok(SignedStatement { statement, signature: self.get_key()?.sign(&statement.compute_digest()) })
+    }
+
+    pub fn sign_proposal(&mut self, header: &Header) -> Result<SignedStatement, SignerRefusal> {
+        let leader = compute_leader(&self.membership, self.view);
+        require(self.get_index() == Some(leader), SignerRefusal::NotTheLeader)?;
+        let signed = self.sign_header(header, StatementKind::Proposal, self.signed.proposal_height)?;
+        self.signed.proposal_height = header.height;
+        Ok(signed)
+    }
+
+    /// Signs a prepare vote for a block that the caller has verified and executed.
+    pub fn sign_prepare(
+        &mut self,
+        header: &Header,
+        parent: &BlockRef,
+        basis: Option<&Basis>,
+    ) -> Result<SignedStatement, SignerRefusal> {
+        let is_certified_in_view =
+            *parent == self.highest && *parent != self.genesis && parent.get_rank().view == self.view;
+        let is_justified = match &self.signed.prepared {
+            Some(prepared) => prepared == parent,
+            None => self.can_start_view(parent, basis),
+        };
+        require(
+            parent.is_valid_child(header) && (is_justified || is_certified_in_view),
+            SignerRefusal::Unjustified,
+        )?;
+        let prepared_height = self.signed.prepared.map_or(0, |prepared| prepared.get_rank().height);
+        let signed = self.sign_header(header, StatementKind::Prepare, prepared_height)?;
+        self.signed.prepared = Some(BlockRef::from_header(header));
+        Ok(signed)
+    }
+
+    fn can_start_view(&self, parent: &BlockRef, basis: Option<&Basis>) -> bool {
+        let Some(Basis { timeouts, parent: certificate }) = basis else {
+            return self.view == 0 && *parent == self.genesis;
+        };
+        let is_certified = match certificate {
+            Some(certificate) => {
+                certificate.header.epoch == self.get_epoch()
+                    && BlockRef::from_header(&certificate.header) == *parent
+            }
+            None => *parent == self.genesis,
+        };
+        is_certified
+            && (timeouts.epoch, timeouts.view + 1) == (self.get_epoch(), self.view)
+            && parent.get_rank() >= timeouts.get_highest_rank()
+    }
+
+    /// Signs a commit vote, once a certificate that ranks at least as high is on disk.
+    pub fn sign_commit(
+        &mut self,
+        certificate: &Verified<Certificate>,
+    ) -> Result<SignedStatement, SignerRefusal> {
+        let header = &certificate.header;
+        require(self.durable.highest_rank >= header.get_rank(), SignerRefusal::NotDurable)?;
+        let signed = self.sign_header(header, StatementKind::Commit, self.signed.commit_height)?;
+        self.signed.commit_height = header.height;
+        Ok(signed)
+    }
+
+    /// Signs the timeout for the current view, once [`Self::begin_timeout`] is on disk.
+    pub fn sign_timeout(&self) -> Result<(TimeoutStatement, VoteSignature), SignerRefusal> {
+        require(self.fence != Fence::Unknown, SignerRefusal::Fenced)?;
+        require(!self.has_lost_data, SignerRefusal::DataLost)?;
+        require(self.durable.timed_out_view == Some(self.view), SignerRefusal::NotDurable)?;
+        let statement = TimeoutStatement {
+            epoch: self.get_epoch(),
+            view: self.view,
+            highest_rank: self.durable.highest_rank,
+        };
+        Ok((statement, self.get_key()?.sign(&statement.compute_digest(self.membership.get_chain_id()))))
+    }
+}

@@ -1,0 +1,85 @@
+//! Balances, credit limits and transfers.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridel_types::{Account, BankAccounts, BankId, Currency, MotionRejection, Outcome, merkle};
+
+/// The accounts of every member, by member index. Blocks share the members that they do not touch.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Accounts(Vec<Arc<BankAccounts>>);
+
+impl Accounts {
+    pub fn add_member(&mut self, bank: BankId) {
+        self.0.push(Arc::new(BankAccounts { bank, accounts: Vec::new() }));
+    }
+
+    pub fn get_members(&self) -> &[Arc<BankAccounts>] {
+        &self.0
+    }
+
+    pub fn build_tree(&self) -> merkle::Tree {
+        self.0.iter().map(|accounts| accounts.compute_leaf_hash()).collect()
+    }
+
+    fn find_account(&self, member_index: usize, currency: Currency) -> Option<Account> {
+        self.0[member_index].accounts.iter().find(|account| account.currency == currency).copied()
+    }
+
+    /// Returns the account, which is opened empty if the member has none in `currency`.
+    pub fn open_account(&mut self, member_index: usize, currency: Currency) -> &mut Account {
+        let accounts = &mut Arc::make_mut(&mut self.0[member_index]).accounts;
+        let index = accounts.partition_point(|account| account.currency < currency);
+        if accounts.get(index).is_none_or(|account| account.currency != currency) {
+            accounts.insert(index, Account { currency, balance: 0, credit_limit: 0 });
+        }
+        &mut accounts[index]
+    }
+
+    /// Moves `amount`, at most `MAX_AMOUNT`, or changes nothing.
+    pub fn apply_transfer(
+        &mut self,
+        debtor: usize,
+        creditor: usize,
+        currency: Currency,
+        amount: u64,
+    ) -> Outcome {
+        let (Some(source), Some(target)) =
+            (self.find_account(debtor, currency), self.find_account(creditor, currency))
+        else {
+            return Outcome::UnknownAccount;
+        };
+        let amount = amount as i64;
+        if !is_within_limit(source, -amount) {
+            return Outcome::InsufficientFunds;
+        }
+        if debtor != creditor && target.balance.checked_add(amount).is_none() {
+            return Outcome::BalanceOverflow;
+        }
+        self.open_account(debtor, currency).balance -= amount;
+        self.open_account(creditor, currency).balance += amount;
+        Outcome::Settled
+    }
+
+    pub fn fund_account(
+        &mut self,
+        member_index: usize,
+        currency: Currency,
+        amount: i64,
+    ) -> Result<(), MotionRejection> {
+        let account = self.find_account(member_index, currency).unwrap_or(Account {
+            currency,
+            balance: 0,
+            credit_limit: 0,
+        });
+        let balance =
+            account.balance.checked_add(amount).filter(|_| amount > 0 || is_within_limit(account, amount));
+        let balance = balance.ok_or(MotionRejection::BalanceOutOfRange)?;
+        self.open_account(member_index, currency).balance = balance;
+        Ok(())
+    }
+}
+
+fn is_within_limit(account: Account, change: i64) -> bool {
+    i128::from(account.balance) + i128::from(change) >= -i128::from(account.credit_limit)
+}

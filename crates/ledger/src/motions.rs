@@ -1,0 +1,153 @@
+//! The effect of each kind of motion. A rejected motion changes nothing.
+
+use std::collections::BTreeSet;
+
+use meridel_types::{
+    BankId, Currency, Decision, ExclusionCause, Genesis, KeyRole, MAX_MEMBER_COUNT, Member, MemberRecord,
+    MemberStatus, MotionAction, MotionRejection, ProvenVotingKey,
+};
+
+use crate::{
+    accounts::Accounts,
+    governance::{Governance, hash_key},
+};
+
+fn require(condition: bool, rejection: MotionRejection) -> Result<(), MotionRejection> {
+    condition.then_some(()).ok_or(rejection)
+}
+
+pub(crate) struct MotionExecutor<'a> {
+    pub genesis: &'a Genesis,
+    pub governance: &'a mut Governance,
+    pub accounts: &'a mut Accounts,
+    pub position: u64,
+}
+
+impl MotionExecutor<'_> {
+    /// Applies an action that passed `validate_motion`.
+    pub fn apply_action(mut self, action: &MotionAction) -> Result<Decision, MotionRejection> {
+        match action {
+            &MotionAction::Exclude { bank } => {
+                self.require_unrefused_voter(bank)?;
+                return Ok(self.governance.exclude_voter(bank, ExclusionCause::Motion, self.position));
+            }
+            &MotionAction::WithdrawExclusion { bank } => {
+                let cause = self.governance.find_refusal(bank).map(|refusal| refusal.cause);
+                require(cause == Some(ExclusionCause::Motion), MotionRejection::NoSuchRefusal)?;
+                self.governance.withdraw_refusal(bank);
+            }
+            MotionAction::Register { member } => _ = self.register_member(member)?,
+            MotionAction::Admit { member } => self.admit_member(member)?,
+            MotionAction::Readmit { bank, voting_key } => self.readmit_member(*bank, voting_key)?,
+            MotionAction::ReplaceVotingKey { bank, voting_key } => {
+                let index = self.require_unrefused_voter(*bank)?;
+                self.assign_voting_key(index, voting_key)?;
+            }
+            MotionAction::ReplaceKey { bank, role, key } => {
+                let index = self.find_member(*bank)?;
+                self.reserve_keys([&key.key.0[..]])?;
+                let member = self.edit_member(index);
+                *match role {
+                    KeyRole::Transport => &mut member.transport_key,
+                    KeyRole::Payment => &mut member.payment_key,
+                    KeyRole::Governance => &mut member.governance_key,
+                    KeyRole::Access => &mut member.access_key,
+                    KeyRole::Voting => unreachable!("validate_motion refuses the role Voting"),
+                } = key.clone();
+            }
+            MotionAction::ChangeAddresses { bank, addresses } => {
+                let index = self.find_member(*bank)?;
+                self.edit_member(index).addresses = addresses.clone();
+            }
+            &MotionAction::Fund { bank, currency, amount } => {
+                let index = self.find_account_owner(bank, currency)?;
+                self.accounts.fund_account(index, currency, amount)?;
+            }
+            &MotionAction::ChangeLimit { bank, currency, credit_limit } => {
+                let index = self.find_account_owner(bank, currency)?;
+                self.accounts.open_account(index, currency).credit_limit = credit_limit;
+            }
+        }
+        Ok(Decision::Applied { excluded: self.governance.apply_refused_exclusions(self.position) })
+    }
+
+    fn find_member(&self, bank: BankId) -> Result<usize, MotionRejection> {
+        self.governance.find_member_index(bank).ok_or(MotionRejection::UnknownBank)
+    }
+
+    fn find_account_owner(&self, bank: BankId, currency: Currency) -> Result<usize, MotionRejection> {
+        self.genesis.find_exponent(currency).ok_or(MotionRejection::UnknownCurrency)?;
+        self.find_member(bank)
+    }
+
+    fn require_unrefused_voter(&self, bank: BankId) -> Result<usize, MotionRejection> {
+        let index = self.find_member(bank)?;
+        require(self.governance.members[index].status == MemberStatus::Voter, MotionRejection::NotAVoter)?;
+        require(self.governance.find_refusal(bank).is_none(), MotionRejection::AlreadyRefused)?;
+        Ok(index)
+    }
+
+    /// Every change of a member closes the epoch, so keys and addresses are constant within one.
+    fn edit_member(&mut self, index: usize) -> &mut Member {
+        self.governance.is_closing = true;
+        &mut self.governance.members[index].member
+    }
+
+    fn reserve_keys<'k>(&mut self, keys: impl IntoIterator<Item = &'k [u8]>) -> Result<(), MotionRejection> {
+        let mut hashes = BTreeSet::new();
+        let is_new = |hash| !self.governance.used_keys.contains(&hash) && hashes.insert(hash);
+        require(keys.into_iter().map(hash_key).all(is_new), MotionRejection::KeyAlreadyUsed)?;
+        self.governance.used_keys.extend(hashes);
+        Ok(())
+    }
+
+    fn assign_voting_key(
+        &mut self,
+        index: usize,
+        voting_key: &ProvenVotingKey,
+    ) -> Result<(), MotionRejection> {
+        self.reserve_keys([voting_key.key.as_bytes()])?;
+        self.edit_member(index).voting_key = voting_key.clone();
+        self.governance.append_voter(index);
+        Ok(())
+    }
+
+    fn register_member(&mut self, member: &Member) -> Result<usize, MotionRejection> {
+        let members = &self.governance.members;
+        let index = members.len();
+        require(self.find_member(member.bank).is_err(), MotionRejection::AlreadyAMember)?;
+        require(index < MAX_MEMBER_COUNT, MotionRejection::TooManyMembers)?;
+        let mut aliases: BTreeSet<_> = members.iter().flat_map(|record| &record.member.aliases).collect();
+        require(member.aliases.iter().all(|alias| aliases.insert(alias)), MotionRejection::AliasAlreadyUsed)?;
+        self.reserve_keys(member.get_key_bytes())?;
+        self.governance.members.push(MemberRecord { member: member.clone(), status: MemberStatus::Observer });
+        self.governance.is_closing = true;
+        self.accounts.add_member(member.bank);
+        Ok(index)
+    }
+
+    fn admit_member(&mut self, member: &Member) -> Result<(), MotionRejection> {
+        let is_this_observer =
+            |record: &MemberRecord| record.status == MemberStatus::Observer && record.member == *member;
+        let index = match self.governance.members.iter().position(is_this_observer) {
+            Some(index) => index,
+            None => self.register_member(member)?,
+        };
+        self.governance.append_voter(index);
+        Ok(())
+    }
+
+    fn readmit_member(&mut self, bank: BankId, voting_key: &ProvenVotingKey) -> Result<(), MotionRejection> {
+        let index = self.find_member(bank)?;
+        match self.governance.members[index].status {
+            MemberStatus::Voter if self.governance.find_refusal(bank).is_none() => {
+                return Err(MotionRejection::AlreadyAVoter);
+            }
+            MemberStatus::Observer => return Err(MotionRejection::NoSuchRefusal),
+            MemberStatus::Voter | MemberStatus::Excluded { .. } => {}
+        }
+        self.assign_voting_key(index, voting_key)?;
+        self.governance.withdraw_refusal(bank);
+        Ok(())
+    }
+}

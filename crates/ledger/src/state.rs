@@ -1,0 +1,203 @@
+//! The ledger after one block, and the hashes that certify it.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use meridel_types::{
+    BankAccounts, BankId, Error, Genesis, Halt, Hash, LeafPath, LedgerCommitment, MemberRecord, Membership,
+    MembershipDelta, PreparedKey, PublicKey, StateSummary, Voter, compute_members_hash,
+    merkle::{self, Frontier},
+};
+
+use crate::{accounts::Accounts, governance::Governance};
+
+/// The governance state with what is derived from it. Only proofs and motions replace it.
+#[derive(Debug)]
+pub(crate) struct Registry {
+    pub governance: Governance,
+    member_indexes: HashMap<BankId, usize>,
+    payment_keys: Vec<(PublicKey, PreparedKey)>,
+    members_hash: Hash,
+    governance_hash: Hash,
+    next_membership: Option<Arc<Membership>>,
+}
+
+impl Registry {
+    /// Reuses the prepared keys of `previous`.
+    pub fn new(governance: Governance, membership: &Membership, previous: Option<&Self>) -> Self {
+        let prepare_key = |(index, record): (usize, &MemberRecord)| {
+            let key = record.member.payment_key.key;
+            let reusable = previous.and_then(|previous| previous.payment_keys.get(index));
+            reusable
+                .filter(|(previous_key, _)| *previous_key == key)
+                .cloned()
+                .unwrap_or_else(|| (key, PreparedKey::new(&key).expect("registered keys are valid")))
+        };
+        let next_membership = governance.is_closing.then(|| {
+            let next = membership.apply_delta(&governance.compute_delta(membership));
+            Arc::new(next.expect("governance keeps 3f + 1 voters with valid keys"))
+        });
+        Self {
+            member_indexes: governance.members.iter().map(|record| record.member.bank).zip(0..).collect(),
+            payment_keys: governance.members.iter().enumerate().map(prepare_key).collect(),
+            members_hash: compute_members_hash(&governance.members),
+            governance_hash: governance.compute_hash(),
+            next_membership,
+            governance,
+        }
+    }
+
+    pub fn find_member_index(&self, bank: BankId) -> Option<usize> {
+        self.member_indexes.get(&bank).copied()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Ledger {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) membership: Arc<Membership>,
+    pub(crate) registry: Arc<Registry>,
+    pub(crate) accounts: Accounts,
+    /// The tree over `accounts`. It is out of date only inside an `Execution`.
+    pub(crate) account_tree: Arc<merkle::Tree>,
+    pub(crate) frontier: Frontier,
+    pub(crate) time_ms: u64,
+}
+
+/// A ledger as a node stores it. It is not checked against a certificate.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LedgerSnapshot {
+    epoch: u64,
+    voters: Vec<Voter>,
+    governance: Governance,
+    accounts: Accounts,
+    frontier: Frontier,
+    time_ms: u64,
+}
+
+impl Ledger {
+    /// `genesis` must have passed `Genesis::verify`.
+    pub fn new(genesis: Arc<Genesis>) -> Result<Self, Error> {
+        let membership = genesis.build_membership()?;
+        let mut accounts = Accounts::default();
+        genesis.members.iter().for_each(|member| accounts.add_member(member.bank));
+        for definition in &genesis.accounts {
+            let index = membership.find_index(definition.bank).expect("genesis has been verified");
+            let account = accounts.open_account(index.into(), definition.currency);
+            (account.balance, account.credit_limit) = (definition.balance, definition.credit_limit);
+        }
+        let snapshot = LedgerSnapshot {
+            epoch: 0,
+            voters: membership.get_voters().copied().collect(),
+            governance: Governance::new(&genesis, &membership),
+            accounts,
+            frontier: Frontier::default(),
+            time_ms: 0,
+        };
+        Self::from_snapshot(genesis, snapshot)
+    }
+
+    pub fn from_snapshot(genesis: Arc<Genesis>, snapshot: LedgerSnapshot) -> Result<Self, Error> {
+        let LedgerSnapshot { epoch, voters, governance, accounts, frontier, time_ms } = snapshot;
+        let membership =
+            Arc::new(Membership::new(genesis.compute_chain_id(), epoch, genesis.fault_bound, voters)?);
+        let registry = Arc::new(Registry::new(governance, &membership, None));
+        let account_tree = Arc::new(accounts.build_tree());
+        Ok(Self { genesis, membership, registry, accounts, account_tree, frontier, time_ms })
+    }
+
+    pub fn to_snapshot(&self) -> LedgerSnapshot {
+        LedgerSnapshot {
+            epoch: self.membership.get_epoch(),
+            voters: self.membership.get_voters().copied().collect(),
+            governance: self.registry.governance.clone(),
+            accounts: self.accounts.clone(),
+            frontier: self.frontier.clone(),
+            time_ms: self.time_ms,
+        }
+    }
+
+    /// Returns the voters in force. A closing state still has the old ones.
+    pub fn get_membership(&self) -> &Arc<Membership> {
+        &self.membership
+    }
+
+    pub fn get_members(&self) -> &[MemberRecord] {
+        &self.registry.governance.members
+    }
+
+    pub fn find_member(&self, bank: BankId) -> Option<&MemberRecord> {
+        self.registry.find_member_index(bank).map(|index| &self.get_members()[index])
+    }
+
+    pub fn find_payment_key(&self, bank: BankId) -> Option<&PreparedKey> {
+        self.registry.find_member_index(bank).map(|index| &self.registry.payment_keys[index].1)
+    }
+
+    pub fn get_accounts(&self) -> impl Iterator<Item = &BankAccounts> {
+        self.accounts.get_members().iter().map(Arc::as_ref)
+    }
+
+    /// Returns the accounts of `bank` and their path to `StateSummary::accounts_root`.
+    pub fn prove_accounts(&self, bank: BankId) -> Option<(BankAccounts, LeafPath)> {
+        let index = self.registry.find_member_index(bank)?;
+        let accounts = BankAccounts::clone(&self.accounts.get_members()[index]);
+        Some((accounts, LeafPath::build(&self.account_tree, index)))
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.frontier.get_size()
+    }
+
+    pub fn get_frontier(&self) -> &Frontier {
+        &self.frontier
+    }
+
+    pub fn get_time_ms(&self) -> u64 {
+        self.time_ms
+    }
+
+    pub fn get_halt(&self) -> Option<Halt> {
+        self.registry.governance.get_halt()
+    }
+
+    pub fn is_halted(&self) -> bool {
+        !self.registry.governance.refusals.is_empty()
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.registry.governance.is_closing
+    }
+
+    pub fn build_summary(&self) -> StateSummary {
+        StateSummary {
+            accounts_root: self.account_tree.compute_root(),
+            member_count: self.get_members().len() as u32,
+            members_hash: self.registry.members_hash,
+            governance_hash: self.registry.governance_hash,
+            halt: self.get_halt(),
+        }
+    }
+
+    pub fn compute_commitment(&self) -> LedgerCommitment {
+        LedgerCommitment {
+            size: self.get_size(),
+            history_root: self.frontier.compute_root(),
+            state_root: self.build_summary().compute_root(),
+            time_ms: self.time_ms,
+            next_membership: self.registry.next_membership.as_ref().map(|next| next.get_hash()),
+        }
+    }
+
+    /// Returns the first state of the next epoch and the change of voters, if this state is closing.
+    /// The caller must hold a commit certificate on this state.
+    pub fn open_next_epoch(&self) -> Option<(Self, MembershipDelta)> {
+        let membership = self.registry.next_membership.clone()?;
+        let mut governance = self.registry.governance.clone();
+        let delta = governance.compute_delta(&self.membership);
+        governance.is_closing = false;
+        let registry = Arc::new(Registry::new(governance, &membership, Some(&self.registry)));
+        Some((Self { membership, registry, ..self.clone() }, delta))
+    }
+}
