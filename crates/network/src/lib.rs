@@ -1,0 +1,3 @@
+//! Mutual TLS with pinned keys, and the peer network.
+
+pub mod tls;
