@@ -1,0 +1,243 @@
+//! The client handle, its options, and the verification that every call shares.
+
+use std::{
+    path::Path,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
+
+use meridel_types::{
+    BATCH_VERSION, BankId, Batch, Certificate, DEFAULT_VALIDITY_MS, Date, ErrorCode, Genesis, Hash,
+    SecretKey, SignedBatch, Transfer,
+    api::{Request, Response},
+};
+
+use crate::{
+    ClientConfig, ClientError, NodeEndpoint, NodeFailure, Verifier, node::Node, node_table::NodeTable,
+};
+
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+pub const DEFAULT_HEDGE_DELAY: Duration = Duration::from_millis(500);
+const MEMBER_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+
+pub fn get_unix_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as u64)
+}
+
+#[derive(Clone)]
+pub struct ClientOptions {
+    pub verifier: Arc<Verifier>,
+    /// The debtor of the batches that the client builds.
+    pub bank: BankId,
+    pub payment_key: Option<SecretKey>,
+    pub access_key: Option<SecretKey>,
+    /// Each token is sent only to the node of its bank.
+    pub operator_tokens: Vec<(BankId, String)>,
+    /// In failover order. If empty, the members' addresses, own bank first.
+    pub nodes: Vec<NodeEndpoint>,
+    /// The time after which a call ends without a result.
+    pub timeout: Duration,
+    /// The time without an answer after which one more node is asked.
+    pub hedge_delay: Duration,
+}
+
+impl ClientOptions {
+    pub fn new(verifier: Arc<Verifier>, bank: BankId) -> Self {
+        Self {
+            verifier,
+            bank,
+            payment_key: None,
+            access_key: None,
+            operator_tokens: Vec::new(),
+            nodes: Vec::new(),
+            timeout: DEFAULT_TIMEOUT,
+            hedge_delay: DEFAULT_HEDGE_DELAY,
+        }
+    }
+}
+
+pub(crate) struct ClientInner {
+    pub verifier: Arc<Verifier>,
+    pub nodes: NodeTable,
+    pub hedge_delay: Duration,
+    bank: BankId,
+    payment_key: Option<SecretKey>,
+    member_refresh_time: Mutex<Option<Instant>>,
+}
+
+/// Clones are cheap and share their connections. Calls must run inside a Tokio runtime.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) inner: Arc<ClientInner>,
+    pub(crate) timeout: Duration,
+    pub(crate) has_failover: bool,
+    entry_node: Option<BankId>,
+}
+
+impl Client {
+    /// Opens no connection: each node is connected when it is first asked.
+    pub fn new(options: ClientOptions) -> Result<Self, ClientError> {
+        let inner = ClientInner {
+            nodes: NodeTable::new(&options)?,
+            verifier: options.verifier,
+            hedge_delay: options.hedge_delay,
+            bank: options.bank,
+            payment_key: options.payment_key,
+            member_refresh_time: Mutex::default(),
+        };
+        Ok(Self { inner: Arc::new(inner), timeout: options.timeout, has_failover: true, entry_node: None })
+    }
+
+    pub fn from_config_file(path: &Path) -> Result<Self, ClientError> {
+        let config = ClientConfig::read(path)?;
+        Self::new(config.load_options(config.load_verifier()?)?)
+    }
+
+    /// Returns a clone that asks the node of `bank` first.
+    #[must_use]
+    pub fn with_entry_node(&self, bank: BankId) -> Self {
+        Self { entry_node: Some(bank), ..self.clone() }
+    }
+
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Returns a clone that asks only the entry node, once. Answers are still verified.
+    #[must_use]
+    pub fn without_failover(&self) -> Self {
+        Self { has_failover: false, ..self.clone() }
+    }
+
+    pub fn get_bank(&self) -> BankId {
+        self.inner.bank
+    }
+
+    pub fn get_verifier(&self) -> &Arc<Verifier> {
+        &self.inner.verifier
+    }
+
+    pub fn get_genesis(&self) -> &Arc<Genesis> {
+        self.inner.verifier.get_genesis()
+    }
+
+    /// Returns the nodes in failover order.
+    pub fn list_nodes(&self) -> Vec<NodeEndpoint> {
+        let to_endpoint =
+            |node: &Arc<Node>| NodeEndpoint { bank: node.get_bank(), stream: node.target.address.clone() };
+        self.inner.nodes.get_nodes().iter().map(to_endpoint).collect()
+    }
+
+    /// Builds a batch of the client's bank that expires in an hour.
+    pub fn build_batch(&self, batch_id: &str, date: Date, atomic: bool, transfers: Vec<Transfer>) -> Batch {
+        Batch {
+            version: BATCH_VERSION,
+            chain_id: self.inner.verifier.get_chain_id(),
+            debtor: self.inner.bank,
+            batch_id: batch_id.into(),
+            date,
+            atomic,
+            transfers,
+            expires_at_ms: get_unix_ms() + DEFAULT_VALIDITY_MS,
+        }
+    }
+
+    /// Checks the limits, and signs with the payment key.
+    pub fn sign_batch(&self, batch: Batch) -> Result<SignedBatch, ClientError> {
+        let ClientInner { bank, payment_key, .. } = &*self.inner;
+        let key = payment_key
+            .as_ref()
+            .ok_or_else(|| ClientError::Config("payment_key is not configured".into()))?;
+        if batch.debtor != *bank {
+            let message = format!("the debtor is {}, but the payment key belongs to {bank}", batch.debtor);
+            return Err(ClientError::Invalid(ErrorCode::InvalidKey.with(message)));
+        }
+        batch.validate().map_err(ClientError::Invalid)?;
+        Ok(batch.sign(key))
+    }
+
+    pub(crate) fn check_chain_id(&self, chain_id: Hash) -> Result<(), ClientError> {
+        let expected = self.inner.verifier.get_chain_id();
+        if chain_id == expected {
+            return Ok(());
+        }
+        Err(ClientError::Invalid(
+            ErrorCode::WrongChain.with(format!("chain_id is {chain_id}, expected {expected}")),
+        ))
+    }
+
+    pub(crate) fn find_entry_index(&self, nodes: &[Arc<Node>]) -> Result<usize, ClientError> {
+        let Some(bank) = self.entry_node else { return Ok(0) };
+        let index = nodes.iter().position(|node| node.get_bank() == bank);
+        index.ok_or_else(|| ClientError::Config(format!("the client knows no node of {bank}")))
+    }
+
+    /// Returns a verified commit certificate on the same header, to be used instead of the argument.
+    pub(crate) async fn verify_certificate(
+        &self,
+        node: &Node,
+        certificate: &Arc<Certificate>,
+    ) -> Result<Arc<Certificate>, NodeFailure> {
+        self.fetch_epoch_links(node, certificate.header.epoch).await?;
+        self.inner.verifier.verify_commit(certificate).await.map_err(NodeFailure::InvalidAnswer)
+    }
+
+    /// Extends the verified chain to `epoch` with links from `node`, which claimed that epoch.
+    pub(crate) async fn fetch_epoch_links(&self, node: &Node, epoch: u64) -> Result<(), NodeFailure> {
+        if self.inner.verifier.get_newest_epoch() < epoch {
+            // Boxed, to keep the future of the usual call small.
+            Box::pin(self.fetch_missing_links(node, epoch)).await?;
+        }
+        Ok(())
+    }
+
+    async fn fetch_missing_links(&self, node: &Node, epoch: u64) -> Result<(), NodeFailure> {
+        let _guard = node.link_fetch.lock().await;
+        loop {
+            let first_epoch = self.inner.verifier.get_newest_epoch();
+            if first_epoch >= epoch {
+                return Ok(());
+            }
+            // A node's refusal of this request says nothing about the caller's request.
+            let links = match node.call(&Request::GetEpochLinks { first_epoch }).await {
+                Ok(Response::EpochLinks(links)) if !links.is_empty() => links,
+                Ok(_) | Err(NodeFailure::Refusal(_)) => {
+                    let message =
+                        format!("the node claims epoch {epoch}, but has no link of epoch {first_epoch}");
+                    return Err(NodeFailure::from_invalid_answer(message));
+                }
+                Err(failure) => return Err(failure),
+            };
+            let verifier = Arc::clone(&self.inner.verifier);
+            let result = tokio::task::spawn_blocking(move || verifier.add_links(first_epoch, &links)).await;
+            result
+                .map_err(|error| NodeFailure::Connection(error.to_string()))?
+                .map_err(NodeFailure::InvalidAnswer)?;
+            self.schedule_member_refresh();
+        }
+    }
+
+    /// Reads the member list in the background, because addresses or transport keys may have changed.
+    pub(crate) fn schedule_member_refresh(&self) {
+        if !self.inner.nodes.depends_on_members() {
+            return;
+        }
+        let mut refresh_time = self.inner.member_refresh_time.lock().expect("no holder panics");
+        if refresh_time.is_some_and(|time| time.elapsed() < MEMBER_REFRESH_INTERVAL) {
+            return;
+        }
+        *refresh_time = Some(Instant::now());
+        let client = Self {
+            inner: Arc::clone(&self.inner),
+            timeout: DEFAULT_TIMEOUT,
+            has_failover: true,
+            entry_node: None,
+        };
+        tokio::spawn(async move {
+            if let Err(error) = client.get_members().await {
+                tracing::debug!("cannot refresh the member list: {error}");
+            }
+        });
+    }
+}

@@ -1,0 +1,72 @@
+//! The `client.toml` file.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use meridel_keystore::{KeyFile, KeystoreError, read_genesis, read_token};
+use meridel_types::{BankId, KeyRole};
+use serde::{Deserialize, Serialize};
+
+use crate::{ClientError, ClientOptions, NodeEndpoint, Verifier};
+
+/// Paths in the file are relative to its directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    pub genesis: PathBuf,
+    pub bank: BankId,
+    /// Not needed to read.
+    pub payment_key: Option<PathBuf>,
+    /// Not needed for nodes on loopback.
+    pub access_key: Option<PathBuf>,
+    /// It is sent only to the node of `bank`.
+    pub operator_token: Option<PathBuf>,
+    pub state_directory: Option<PathBuf>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub nodes: Vec<NodeEndpoint>,
+}
+
+impl From<KeystoreError> for ClientError {
+    fn from(error: KeystoreError) -> Self {
+        Self::Config(error.to_string())
+    }
+}
+
+impl ClientConfig {
+    /// Reads the file, and resolves its paths.
+    pub fn read(path: &Path) -> Result<Self, ClientError> {
+        let text = std::fs::read_to_string(path)
+            .map_err(|error| ClientError::Config(format!("cannot read {}: {error}", path.display())))?;
+        let mut config: Self = toml::from_str(&text)
+            .map_err(|error| ClientError::Config(format!("{} is invalid: {error}", path.display())))?;
+        let Self { genesis, payment_key, access_key, operator_token, state_directory, .. } = &mut config;
+        let optional_paths = [payment_key, access_key, operator_token, state_directory].into_iter().flatten();
+        for relative in optional_paths.chain([genesis]) {
+            *relative = path.parent().unwrap_or(Path::new("")).join(&*relative);
+        }
+        Ok(config)
+    }
+
+    /// Reads genesis and the stored epoch links.
+    pub fn load_verifier(&self) -> Result<Arc<Verifier>, ClientError> {
+        Verifier::new(Arc::new(read_genesis(&self.genesis)?), self.state_directory.as_deref())
+    }
+
+    /// Reads the keys. Clients of several banks can share `verifier`.
+    pub fn load_options(&self, verifier: Arc<Verifier>) -> Result<ClientOptions, ClientError> {
+        let read_key = |path: &Option<PathBuf>, role| {
+            let key = path.as_ref().map(|path| KeyFile::read_with_owner(path, self.bank, role)).transpose();
+            key.map(|key| key.map(|key| key.to_secret_key()))
+        };
+        let operator_token = self.operator_token.as_deref().map(read_token).transpose()?;
+        Ok(ClientOptions {
+            payment_key: read_key(&self.payment_key, KeyRole::Payment)?,
+            access_key: read_key(&self.access_key, KeyRole::Access)?,
+            operator_tokens: operator_token.map(|token| (self.bank, token)).into_iter().collect(),
+            nodes: self.nodes.clone(),
+            ..ClientOptions::new(verifier, self.bank)
+        })
+    }
+}

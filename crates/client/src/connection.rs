@@ -1,0 +1,197 @@
+//! One pipelined stream to one node: framing, write coalescing and the matching of responses.
+
+use std::{
+    io,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use bytes::{Buf, BytesMut};
+use foldhash::HashMap;
+use meridel_types::{
+    Certificate, Receipt,
+    api::{ClientFrame, MAX_RESPONSE_BYTES, Request, Response, STREAM_PREAMBLE, ServerFrame},
+    decode,
+};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    sync::{Notify, oneshot},
+};
+
+use crate::NodeFailure;
+
+/// A node that stops reading costs at most about twice this much memory.
+const MAX_UNSENT_BYTES: usize = 32 << 20;
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+struct State {
+    unsent: Vec<u8>,
+    waiters: HashMap<u64, oneshot::Sender<Response>>,
+    next_id: u64,
+    close_reason: Option<String>,
+}
+
+impl State {
+    fn push_frame(&mut self, frame: &ClientFrame) {
+        let start = self.unsent.len();
+        self.unsent.extend([0; 4]);
+        borsh::to_writer(&mut self.unsent, frame).expect("writing to memory succeeds");
+        let length = (self.unsent.len() - start - 4) as u32;
+        self.unsent[start..start + 4].copy_from_slice(&length.to_le_bytes());
+    }
+}
+
+/// Requests can be queued at once, before the socket is connected.
+pub(crate) struct Connection {
+    state: Mutex<State>,
+    has_unsent: Notify,
+}
+
+/// Cancels a request whose caller stops waiting.
+struct CancelGuard<'a> {
+    connection: &'a Connection,
+    id: u64,
+}
+
+impl Drop for CancelGuard<'_> {
+    fn drop(&mut self) {
+        let mut state = self.connection.lock_state();
+        if state.waiters.remove(&self.id).is_some() {
+            state.push_frame(&ClientFrame::Cancel { id: self.id });
+            self.connection.has_unsent.notify_one();
+        }
+    }
+}
+
+impl Connection {
+    pub fn new(operator_token: Option<&str>) -> Arc<Self> {
+        let mut state = State { unsent: STREAM_PREAMBLE.to_vec(), ..State::default() };
+        if let Some(token) = operator_token {
+            state.push_frame(&ClientFrame::Authenticate { operator_token: token.into() });
+        }
+        Arc::new(Self { state: Mutex::new(state), has_unsent: Notify::new() })
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
+    }
+
+    /// Fails every waiting and every later request.
+    pub fn close(&self, reason: String) {
+        *self.lock_state() = State { close_reason: Some(reason), ..State::default() };
+    }
+
+    pub async fn call(&self, request: &Request) -> Result<Response, NodeFailure> {
+        let (sender, receiver) = oneshot::channel();
+        let guard = CancelGuard { connection: self, id: self.enqueue(request, sender)? };
+        let response = receiver.await;
+        std::mem::forget(guard);
+        response
+            .map_err(|_| NodeFailure::Connection(self.lock_state().close_reason.clone().unwrap_or_default()))
+    }
+
+    fn enqueue(&self, request: &Request, sender: oneshot::Sender<Response>) -> Result<u64, NodeFailure> {
+        let mut state = self.lock_state();
+        if let Some(reason) = &state.close_reason {
+            return Err(NodeFailure::Connection(reason.clone()));
+        }
+        if state.unsent.len() > MAX_UNSENT_BYTES {
+            return Err(NodeFailure::Connection(format!("more than {MAX_UNSENT_BYTES} bytes are unsent")));
+        }
+        let (id, was_idle) = (state.next_id, state.unsent.is_empty());
+        state.next_id += 1;
+        state.push_frame(&ClientFrame::Request { id, request: request.clone() });
+        state.waiters.insert(id, sender);
+        drop(state);
+        if was_idle {
+            self.has_unsent.notify_one();
+        }
+        Ok(id)
+    }
+
+    /// Moves frames in both directions, and returns the error that ended the stream.
+    pub async fn run(&self, reader: impl AsyncRead + Unpin, writer: impl AsyncWrite + Unpin) -> io::Error {
+        let Err(error) = tokio::select! {
+            result = self.read_frames(reader) => result,
+            result = self.write_frames(writer) => result,
+        };
+        error
+    }
+
+    /// Sends everything that was queued during the previous write in one write.
+    async fn write_frames(
+        &self,
+        mut writer: impl AsyncWrite + Unpin,
+    ) -> io::Result<std::convert::Infallible> {
+        let mut buffer = Vec::new();
+        loop {
+            std::mem::swap(&mut buffer, &mut self.lock_state().unsent);
+            if buffer.is_empty() {
+                self.has_unsent.notified().await;
+                continue;
+            }
+            writer.write_all(&buffer).await?;
+            writer.flush().await?;
+            buffer.clear();
+        }
+    }
+
+    async fn read_frames(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<std::convert::Infallible> {
+        let mut buffer = BytesMut::new();
+        fill_buffer(&mut reader, &mut buffer, STREAM_PREAMBLE.len()).await?;
+        if buffer.split_to(STREAM_PREAMBLE.len()) != STREAM_PREAMBLE[..] {
+            return Err(io::Error::other("the server does not speak this version of the stream protocol"));
+        }
+        let mut certificate = None;
+        loop {
+            fill_buffer(&mut reader, &mut buffer, 4).await?;
+            let length = buffer.get_u32_le() as usize;
+            if length > MAX_RESPONSE_BYTES {
+                return Err(io::Error::other(format!(
+                    "a frame of {length} bytes exceeds {MAX_RESPONSE_BYTES}"
+                )));
+            }
+            fill_buffer(&mut reader, &mut buffer, length).await?;
+            self.handle_frame(decode(&buffer[..length]).map_err(io::Error::other)?, &mut certificate)?;
+            buffer.advance(length);
+        }
+    }
+
+    fn handle_frame(&self, frame: ServerFrame, current: &mut Option<Arc<Certificate>>) -> io::Result<()> {
+        let (id, response) = match frame {
+            ServerFrame::Response { id, response } => (id, response),
+            ServerFrame::Certificate(certificate) => {
+                *current = Some(certificate);
+                return Ok(());
+            }
+            ServerFrame::Receipt { id, position, entry, path } => {
+                let certificate =
+                    current.clone().ok_or_else(|| io::Error::other("a receipt preceded its certificate"))?;
+                (id, Response::Receipt(Receipt { position, entry, path, certificate }))
+            }
+            ServerFrame::Close(error) => {
+                return Err(io::Error::other(format!("closed by the node: {error}")));
+            }
+        };
+        let waiter = self.lock_state().waiters.remove(&id);
+        if let Some(waiter) = waiter {
+            // The caller may have stopped waiting in the meantime.
+            let _ = waiter.send(response);
+        }
+        Ok(())
+    }
+}
+
+async fn fill_buffer(
+    reader: &mut (impl AsyncRead + Unpin),
+    buffer: &mut BytesMut,
+    length: usize,
+) -> io::Result<()> {
+    while buffer.len() < length {
+        buffer.reserve(READ_BUFFER_BYTES);
+        if reader.read_buf(buffer).await? == 0 {
+            return Err(io::Error::other("the node closed the connection"));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,79 @@
+//! Why a call has no verified result.
+
+use meridel_types::{BankId, Error, ErrorCode};
+
+/// No variant means that a submitted item failed: only a receipt is final.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ClientError {
+    /// A local check failed, and nothing was sent.
+    #[error("{0}")]
+    Invalid(Error),
+    /// The configuration, a key or the state directory is unusable.
+    #[error("{0}")]
+    Config(String),
+    /// More than f voters gave the same refusal, so at least one honest voter did. For a request
+    /// to a single node, that node refused. An earlier copy of a batch may have settled.
+    #[error("refused by {} ({}): {error}", format_banks(banks), format_code(error.code))]
+    Refused { error: Error, banks: Vec<BankId> },
+    /// No verified answer arrived. A submitted item may still be ordered.
+    #[error("no verified answer: {}", format_failures(failures))]
+    Unknown { failures: Vec<(BankId, NodeFailure)> },
+    /// Two certified histories contradict each other: the fault bound was exceeded.
+    #[error("the certified history is inconsistent: {0}")]
+    Inconsistent(String),
+}
+
+/// The last result of one node that gave no verified answer.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum NodeFailure {
+    #[error("{0}")]
+    Connection(String),
+    /// The node's own words, unverified.
+    #[error("refused ({}): {}", format_code(.0.code), .0)]
+    Refusal(Error),
+    #[error("invalid answer: {0}")]
+    InvalidAnswer(Error),
+    #[error("no answer before the timeout")]
+    Timeout,
+}
+
+impl ClientError {
+    /// Returns the code of a local check or a confirmed refusal.
+    pub fn get_code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Invalid(error) | Self::Refused { error, .. } => Some(error.code),
+            _ => None,
+        }
+    }
+}
+
+impl NodeFailure {
+    pub(crate) fn from_invalid_answer(message: impl Into<String>) -> Self {
+        Self::InvalidAnswer(ErrorCode::InvalidProof.with(message))
+    }
+
+    pub(crate) fn from_unexpected_response() -> Self {
+        Self::from_invalid_answer("the response type does not match the request")
+    }
+}
+
+fn format_code(code: ErrorCode) -> String {
+    serde_json::to_string(&code).unwrap_or_default().replace('"', "")
+}
+
+fn format_banks(banks: &[BankId]) -> String {
+    match banks {
+        [bank] => format!("node {bank}"),
+        _ => format!("{} nodes", banks.len()),
+    }
+}
+
+fn format_failures(failures: &[(BankId, NodeFailure)]) -> String {
+    const SHOWN_COUNT: usize = 3;
+    let mut parts: Vec<_> =
+        failures.iter().take(SHOWN_COUNT).map(|(bank, failure)| format!("{bank}: {failure}")).collect();
+    if failures.len() > SHOWN_COUNT {
+        parts.push(format!("{} more nodes were tried", failures.len() - SHOWN_COUNT));
+    }
+    parts.join("; ")
+}

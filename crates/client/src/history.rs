@@ -1,0 +1,121 @@
+//! Verified history, page by page.
+
+use meridel_types::{
+    HistoryPage, LedgerCommitment,
+    api::{Request, Response},
+    merkle::Frontier,
+};
+use tokio::task::JoinHandle;
+
+use crate::{Client, ClientError, NodeFailure};
+
+const PAGE_LIMIT: u64 = 4096;
+
+type PageResult = Result<(HistoryPage, Frontier), ClientError>;
+
+impl Client {
+    /// Returns 1 to `limit` entries from `position` on. An empty page proves nothing, so it is
+    /// never accepted: `position` must be below a ledger size that the caller has verified.
+    pub async fn get_history_page(&self, position: u64, limit: u32) -> Result<HistoryPage, ClientError> {
+        Ok(self.fetch_page(position, limit).await?.0)
+    }
+
+    async fn fetch_page(&self, position: u64, limit: u32) -> PageResult {
+        let request = &Request::GetHistory { position, limit };
+        self.call_with_failover(|node| async move {
+            let Response::History(mut page) = node.call(request).await? else {
+                return Err(NodeFailure::from_unexpected_response());
+            };
+            if page.frontier.get_size() != position || !(1..=limit as usize).contains(&page.entries.len()) {
+                let message = format!("the page does not hold 1 to {limit} entries from position {position}");
+                return Err(NodeFailure::from_invalid_answer(message));
+            }
+            page.certificate = self.verify_certificate(&node, &page.certificate).await?;
+            let frontier = page.verify_inclusion().map_err(NodeFailure::InvalidAnswer)?;
+            Ok((page, frontier))
+        })
+        .await
+    }
+
+    /// Reads every entry from `position` to the end of `ledger`, which comes from a verified read.
+    pub fn read_history(&self, position: u64, ledger: LedgerCommitment) -> HistoryReader {
+        HistoryReader {
+            client: self.clone(),
+            position,
+            end: ledger.size,
+            ledger,
+            frontier: None,
+            prefetch: None,
+        }
+    }
+
+    /// Returns the first position whose ledger time is at least `time_ms`, or `ledger_size`.
+    pub async fn find_position_by_time(&self, time_ms: u64, ledger_size: u64) -> Result<u64, ClientError> {
+        let (mut start, mut end) = (0, ledger_size);
+        while start < end {
+            let middle = start.midpoint(end);
+            if self.get_receipt(middle).await?.entry.time_ms < time_ms {
+                start = middle + 1;
+            } else {
+                end = middle;
+            }
+        }
+        Ok(start)
+    }
+}
+
+/// Yields consecutive verified pages, and fetches the next while the caller handles one.
+pub struct HistoryReader {
+    client: Client,
+    position: u64,
+    end: u64,
+    ledger: LedgerCommitment,
+    frontier: Option<Frontier>,
+    prefetch: Option<JoinHandle<PageResult>>,
+}
+
+impl HistoryReader {
+    /// Stops before position `end`, if that is earlier than the end of the ledger.
+    #[must_use]
+    pub fn with_end(mut self, end: u64) -> Self {
+        self.end = self.end.min(end);
+        self
+    }
+
+    /// Returns the position of the next entry.
+    pub fn get_position(&self) -> u64 {
+        self.position
+    }
+
+    fn start_fetch(&self) -> Option<JoinHandle<PageResult>> {
+        let (client, position) = (self.client.clone(), self.position);
+        let limit = self.end.saturating_sub(position).min(PAGE_LIMIT) as u32;
+        (limit > 0).then(|| tokio::spawn(async move { client.fetch_page(position, limit).await }))
+    }
+
+    /// Returns `None` at the end. After an error, the same page can be asked for again.
+    pub async fn read_page(&mut self) -> Result<Option<HistoryPage>, ClientError> {
+        let Some(fetch) = self.prefetch.take().or_else(|| self.start_fetch()) else { return Ok(None) };
+        let (page, frontier) = fetch.await.expect("the fetch is aborted only on drop")?;
+        let is_continuous = self.frontier.as_ref().is_none_or(|previous| *previous == page.frontier);
+        let is_last = frontier.get_size() == self.ledger.size;
+        if !is_continuous || (is_last && frontier.compute_root() != self.ledger.history_root) {
+            let (start, end) = (self.position, frontier.get_size());
+            return Err(ClientError::Inconsistent(format!(
+                "the page of positions {start}..{end} contradicts another certified root"
+            )));
+        }
+        self.position = frontier.get_size();
+        self.frontier = Some(frontier);
+        self.prefetch = self.start_fetch();
+        Ok(Some(page))
+    }
+}
+
+impl Drop for HistoryReader {
+    fn drop(&mut self) {
+        if let Some(fetch) = &self.prefetch {
+            fetch.abort();
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! The verifying client. It signs, pipelines and fails over between nodes, and returns nothing
+//! that it has not verified against genesis.
+//!
+//! ```no_run
+//! # async fn pay(transfers: Vec<meridel_types::Transfer>) -> Result<(), Box<dyn std::error::Error>> {
+//! let client = meridel_client::Client::from_config_file("client.toml".as_ref())?;
+//! let batch = client.sign_batch(client.build_batch("INV-1", "2027-01-08".parse()?, false, transfers))?;
+//! let receipt = client.submit_batch(&batch).await?;
+//! println!("position {}", receipt.position);
+//! # Ok(()) }
+//! ```
+
+mod certificate_cache;
+mod client;
+mod config;
+mod connection;
+mod error;
+mod failover;
+mod feed;
+mod history;
+mod link_log;
+mod node;
+mod node_table;
+mod operator;
+mod read;
+mod receipt;
+mod verifier;
+
+pub use client::{Client, ClientOptions, DEFAULT_HEDGE_DELAY, DEFAULT_TIMEOUT, get_unix_ms};
+pub use config::ClientConfig;
+pub use error::{ClientError, NodeFailure};
+pub use feed::{Feed, FeedPage, Movement, MovementSource, list_movements};
+pub use history::HistoryReader;
+pub use node_table::NodeEndpoint;
+pub use read::{Balance, LedgerStatus, VerifiedRead};
+pub use verifier::Verifier;

@@ -1,0 +1,139 @@
+//! Fresh verified reads.
+
+use std::sync::Arc;
+
+use meridel_types::{
+    Account, BankId, Currency, ErrorCode, Halt, Hash, LedgerCommitment, MemberRecord, Membership, Nonce,
+    ReadQuery,
+    api::{Request, Response},
+};
+use serde::Serialize;
+
+use crate::{Client, ClientError, NodeFailure, node::Node};
+
+/// Certified state that reflects every batch committed before the read began.
+#[derive(Clone, Debug)]
+pub struct VerifiedRead {
+    /// The voters in force after this state. If it closes an epoch, they are the next epoch's.
+    pub membership: Arc<Membership>,
+    pub ledger: LedgerCommitment,
+    pub halt: Option<Halt>,
+    /// Empty unless the read named a bank.
+    pub accounts: Vec<Account>,
+    /// Empty unless the read asked for them.
+    pub members: Vec<MemberRecord>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Balance {
+    pub bank: BankId,
+    pub currency: Currency,
+    /// In minor units.
+    pub balance: i64,
+    pub credit_limit: u64,
+    pub ledger_size: u64,
+    pub epoch: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct LedgerStatus {
+    pub chain_id: Hash,
+    pub epoch: u64,
+    pub voter_count: usize,
+    pub fault_bound: u16,
+    pub quorum: usize,
+    pub exclusions_left: usize,
+    pub halted: bool,
+    pub halt_reason: Option<String>,
+    pub halt: Option<Halt>,
+    pub ledger_size: u64,
+    pub ledger_time_ms: u64,
+    pub history_root: Hash,
+}
+
+impl VerifiedRead {
+    pub fn to_status(&self) -> LedgerStatus {
+        let Self { membership, ledger, halt, .. } = self;
+        LedgerStatus {
+            chain_id: membership.get_chain_id(),
+            epoch: membership.get_epoch(),
+            voter_count: membership.get_voter_count(),
+            fault_bound: membership.get_fault_bound(),
+            quorum: membership.get_quorum(),
+            exclusions_left: membership.get_exclusions_left(),
+            halted: halt.is_some(),
+            halt_reason: halt.as_ref().map(Halt::to_string),
+            halt: halt.clone(),
+            ledger_size: ledger.size,
+            ledger_time_ms: ledger.time_ms,
+            history_root: ledger.history_root,
+        }
+    }
+}
+
+impl Client {
+    /// Reads the ledger state, with the accounts of `bank` and the member list if asked for.
+    pub async fn read_state(
+        &self,
+        bank: Option<BankId>,
+        include_members: bool,
+    ) -> Result<VerifiedRead, ClientError> {
+        let query = ReadQuery { nonce: Nonce::generate(), bank, include_members };
+        let (request, verifier) = (&Request::Read(query), &self.inner.verifier);
+        // The voters of a closed epoch could certify any nonce with their old keys.
+        let oldest_epoch = verifier.get_newest_epoch();
+        let attempt = |node: Arc<Node>| async move {
+            let Response::Read(proof) = node.call(request).await? else {
+                return Err(NodeFailure::from_unexpected_response());
+            };
+            let header = proof.certificate.header;
+            if header.epoch < oldest_epoch {
+                return Err(NodeFailure::from_invalid_answer(format!(
+                    "the read is certified by epoch {}, but epoch {oldest_epoch} has begun",
+                    header.epoch
+                )));
+            }
+            proof.verify_answer(&query).map_err(NodeFailure::InvalidAnswer)?;
+            self.verify_certificate(&node, &proof.certificate).await?;
+            let epoch = header.epoch + u64::from(header.ledger.is_closing());
+            self.fetch_epoch_links(&node, epoch).await?;
+            Ok(VerifiedRead {
+                membership: verifier.get_membership(epoch).map_err(NodeFailure::InvalidAnswer)?,
+                ledger: header.ledger,
+                halt: proof.state.halt,
+                accounts: proof.accounts.map_or_else(Vec::new, |(leaf, _)| leaf.accounts),
+                members: proof.members.unwrap_or_default(),
+            })
+        };
+        let read = self.call_with_failover(attempt).await?;
+        if include_members {
+            self.inner.nodes.update_members(read.ledger.size, &read.members);
+        }
+        Ok(read)
+    }
+
+    pub async fn get_status(&self) -> Result<LedgerStatus, ClientError> {
+        Ok(self.read_state(None, false).await?.to_status())
+    }
+
+    /// Returns the members. The client uses their current addresses and transport keys from then on.
+    pub async fn get_members(&self) -> Result<Vec<MemberRecord>, ClientError> {
+        Ok(self.read_state(None, true).await?.members)
+    }
+
+    /// Returns `ClientError::Invalid` with `NotFound` if the verified state has no such account.
+    pub async fn get_balance(&self, bank: BankId, currency: Currency) -> Result<Balance, ClientError> {
+        let read = self.read_state(Some(bank), false).await?;
+        let account = read.accounts.iter().find(|account| account.currency == currency).ok_or_else(|| {
+            ClientError::Invalid(ErrorCode::NotFound.with(format!("{bank} has no {currency} account")))
+        })?;
+        Ok(Balance {
+            bank,
+            currency,
+            balance: account.balance,
+            credit_limit: account.credit_limit,
+            ledger_size: read.ledger.size,
+            epoch: read.membership.get_epoch(),
+        })
+    }
+}

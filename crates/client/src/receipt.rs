@@ -1,0 +1,77 @@
+//! Submissions and receipt lookups.
+
+use meridel_types::{
+    BankId, BatchResult, EntryBody, EquivocationProof, Item, Receipt, SignedBatch, SignedMotion,
+    api::{Request, Response},
+};
+
+use crate::{Client, ClientError, NodeFailure};
+
+impl Client {
+    /// Returns the receipt for this content. Its result may be a conflict or an expiry.
+    /// Any error leaves the result unknown, and submitting the same content again is always safe.
+    pub async fn submit_batch(&self, batch: &SignedBatch) -> Result<Receipt, ClientError> {
+        batch.validate().map_err(ClientError::Invalid)?;
+        self.check_chain_id(batch.chain_id)?;
+        self.fetch_receipt(Request::Submit(Item::Batch(batch.clone())), |receipt| {
+            matches!(&receipt.entry.body, EntryBody::Batch { batch: ordered, .. }
+                if ordered.get_content_hash() == batch.get_content_hash())
+        })
+        .await
+    }
+
+    /// Returns the receipt of this proof, or of another proof against the same voting key.
+    pub async fn submit_proof(&self, proof: &EquivocationProof) -> Result<Receipt, ClientError> {
+        self.fetch_receipt(Request::Submit(Item::Proof(Box::new(proof.clone()))), |receipt| {
+            // A readmitted bank may have an old exclusion, which concerns its former key.
+            let membership = self.inner.verifier.get_membership(receipt.entry.epoch);
+            matches!(&receipt.entry.body, EntryBody::Proof { proof: ordered, .. }
+                if ordered.offender == proof.offender)
+                && membership.is_ok_and(|membership| proof.verify(&membership).is_ok())
+        })
+        .await
+    }
+
+    /// Returns the receipt of this motion, whichever approvals it was ordered with.
+    pub async fn submit_motion(&self, signed: &SignedMotion) -> Result<Receipt, ClientError> {
+        self.check_chain_id(signed.motion.chain_id)?;
+        self.fetch_receipt(Request::Submit(Item::Motion(Box::new(signed.clone()))), |receipt| {
+            matches!(&receipt.entry.body, EntryBody::Motion { motion, .. } if motion.motion == signed.motion)
+        })
+        .await
+    }
+
+    pub async fn get_receipt(&self, position: u64) -> Result<Receipt, ClientError> {
+        self.fetch_receipt(Request::GetReceipt { position }, |receipt| receipt.position == position).await
+    }
+
+    /// Returns the receipt of a batch that took this id. An id can be used again after its date
+    /// window, so check the date. A `NotFound` refusal does not prove that no such batch exists.
+    pub async fn find_receipt(&self, debtor: BankId, batch_id: &str) -> Result<Receipt, ClientError> {
+        self.fetch_receipt(Request::FindReceipt { debtor, batch_id: batch_id.into() }, |receipt| {
+            matches!(&receipt.entry.body, EntryBody::Batch { batch, result }
+                if batch.debtor == debtor && batch.batch_id == batch_id && *result != BatchResult::Conflict)
+        })
+        .await
+    }
+
+    async fn fetch_receipt(
+        &self,
+        request: Request,
+        is_requested: impl Fn(&Receipt) -> bool,
+    ) -> Result<Receipt, ClientError> {
+        let (request, is_requested) = (&request, &is_requested);
+        self.call_with_failover(|node| async move {
+            let Response::Receipt(mut receipt) = node.call(request).await? else {
+                return Err(NodeFailure::from_unexpected_response());
+            };
+            receipt.certificate = self.verify_certificate(&node, &receipt.certificate).await?;
+            receipt.verify_inclusion().map_err(NodeFailure::InvalidAnswer)?;
+            if !is_requested(&receipt) {
+                return Err(NodeFailure::from_invalid_answer("the receipt is for another entry"));
+            }
+            Ok(receipt)
+        })
+        .await
+    }
+}
