@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use crate::{
-    AggregateSignature, Error, Hash, Header, MAX_MEMBER_COUNT, Membership, Rank, StatementKind,
-    VoteSignature, VoterIndex,
+    AggregateSignature, Error, Hash, Header, MAX_MEMBER_COUNT, Membership, Rank, StatementKind, VoterIndex,
+    multisignature::{MultiSignatureCheck, verify_multisignatures},
 };
 
 /// A set of voter indexes: a bitmap in the binary form, an ascending list in JSON.
@@ -52,9 +52,10 @@ impl TryFrom<Vec<VoterIndex>> for SignerSet {
 
     fn try_from(indexes: Vec<VoterIndex>) -> Result<Self, Error> {
         ensure!(
-            indexes.is_sorted_by(|left, right| left < right),
+            indexes.is_sorted_by(|left, right| left < right)
+                && indexes.last().is_none_or(|&index| usize::from(index) < MAX_MEMBER_COUNT),
             Malformed,
-            "signers must be strictly ascending"
+            "signers must be strictly ascending and below {MAX_MEMBER_COUNT}"
         );
         Ok(indexes.into_iter().collect())
     }
@@ -151,30 +152,32 @@ impl<T> std::ops::Deref for Verified<T> {
     }
 }
 
+fn check_signature_verdict(is_valid: bool) -> Result<(), Error> {
+    ensure!(is_valid, InvalidCertificate, "the certificate has an invalid signature or an unknown signer");
+    Ok(())
+}
+
+/// Verifies many commit certificates, each against the membership of its epoch, in one batch.
+/// The results are those of [`Membership::verify_commit`], in the order of `commits`.
+pub fn verify_commits(
+    commits: &[(&Membership, &Arc<Certificate>)],
+) -> Vec<Result<Verified<Certificate>, Error>> {
+    let checks: Vec<_> = commits
+        .iter()
+        .map(|(membership, certificate)| membership.build_check(certificate, StatementKind::Commit))
+        .collect();
+    let batch: Vec<_> = checks.iter().flatten().copied().collect();
+    let mut verdicts = verify_multisignatures(&batch).into_iter();
+    std::iter::zip(commits, checks)
+        .map(|((_, certificate), check)| {
+            check?;
+            check_signature_verdict(verdicts.next() == Some(true))?;
+            Ok(Verified(Arc::clone(certificate)))
+        })
+        .collect()
+}
+
 impl Membership {
-    /// Verifies and combines votes of distinct voters on `digest`, or returns the invalid voters.
-    pub fn aggregate_votes(
-        &self,
-        digest: &Hash,
-        mut votes: Vec<(VoterIndex, VoteSignature)>,
-    ) -> Result<MultiSignature, Vec<VoterIndex>> {
-        votes.sort_unstable_by_key(|(index, _)| *index);
-        let (indexes, signatures): (Vec<_>, Vec<_>) = votes.into_iter().unzip();
-        let keys = indexes.iter().map(|&index| self.get_key(index).map_err(|_| vec![index]));
-        let keys = keys.collect::<Result<Vec<_>, _>>()?;
-        match AggregateSignature::aggregate(&keys, digest, &signatures) {
-            Ok(signature) => Ok(MultiSignature { signers: indexes.into_iter().collect(), signature }),
-            Err(invalid) => Err(invalid.into_iter().map(|index| indexes[index]).collect()),
-        }
-    }
-
-    fn verify_votes(&self, digest: &Hash, votes: &MultiSignature) -> Result<(), Error> {
-        let keys = votes.signers.iter().map(|index| self.get_key(index)).collect::<Result<Vec<_>, _>>()?;
-        let is_valid = !keys.is_empty() && votes.signature.verify(&keys, digest);
-        ensure!(is_valid, InvalidCertificate, "the certificate has an invalid signature");
-        Ok(())
-    }
-
     fn check_quorum(&self, epoch: u64, signer_count: usize) -> Result<(), Error> {
         let (expected_epoch, quorum) = (self.get_epoch(), self.get_quorum());
         ensure!(
@@ -190,24 +193,41 @@ impl Membership {
         Ok(())
     }
 
-    /// Verifies a prepare certificate or a commit certificate of this epoch.
-    pub fn verify_certificate(&self, certificate: &Arc<Certificate>) -> Result<Verified<Certificate>, Error> {
-        let Certificate { kind, header, votes } = &**certificate;
+    /// Checks everything except the signatures, and returns the check that remains.
+    fn build_check<'a>(
+        &'a self,
+        certificate: &'a Certificate,
+        expected_kind: StatementKind,
+    ) -> Result<MultiSignatureCheck<'a>, Error> {
+        let Certificate { kind, header, votes } = certificate;
+        ensure!(
+            *kind == expected_kind,
+            InvalidCertificate,
+            "the certificate kind is {kind:?}, expected {expected_kind:?}"
+        );
         ensure!(*kind != StatementKind::Proposal, InvalidCertificate, "proposals form no certificate");
         self.check_quorum(header.epoch, votes.signers.count())?;
-        self.verify_votes(&header.build_statement(self.get_chain_id(), *kind).compute_digest(), votes)?;
+        let digest = header.build_statement(self.get_chain_id(), *kind).compute_digest();
+        Ok(MultiSignatureCheck { membership: self, digest, votes })
+    }
+
+    fn verify_kind(
+        &self,
+        certificate: &Arc<Certificate>,
+        kind: StatementKind,
+    ) -> Result<Verified<Certificate>, Error> {
+        check_signature_verdict(verify_multisignatures(&[self.build_check(certificate, kind)?]) == [true])?;
         Ok(Verified(Arc::clone(certificate)))
+    }
+
+    /// Verifies a prepare certificate or a commit certificate of this epoch.
+    pub fn verify_certificate(&self, certificate: &Arc<Certificate>) -> Result<Verified<Certificate>, Error> {
+        self.verify_kind(certificate, certificate.kind)
     }
 
     /// Verifies the only kind of certificate that proves anything to a client.
     pub fn verify_commit(&self, certificate: &Arc<Certificate>) -> Result<Verified<Certificate>, Error> {
-        let kind = certificate.kind;
-        ensure!(
-            kind == StatementKind::Commit,
-            InvalidCertificate,
-            "the certificate kind is {kind:?}, expected Commit"
-        );
-        self.verify_certificate(certificate)
+        self.verify_kind(certificate, StatementKind::Commit)
     }
 
     pub fn verify_timeout_certificate(
@@ -217,7 +237,8 @@ impl Membership {
         let TimeoutCertificate { epoch, view, ref groups } = **certificate;
         let mut signers = SignerSet::default();
         ensure!(
-            groups.is_sorted_by(|left, right| left.0 < right.0)
+            groups.len() <= self.get_voter_count()
+                && groups.is_sorted_by(|left, right| left.0 < right.0)
                 && groups
                     .iter()
                     .flat_map(|(_, votes)| votes.signers.iter())
@@ -226,10 +247,18 @@ impl Membership {
             "the timeout certificate repeats a rank or a signer"
         );
         self.check_quorum(epoch, signers.count())?;
-        for (highest_rank, votes) in groups {
-            let statement = TimeoutStatement { epoch, view, highest_rank: *highest_rank };
-            self.verify_votes(&statement.compute_digest(self.get_chain_id()), votes)?;
-        }
+        let checks: Vec<_> = groups
+            .iter()
+            .map(|(highest_rank, votes)| {
+                let statement = TimeoutStatement { epoch, view, highest_rank: *highest_rank };
+                MultiSignatureCheck {
+                    membership: self,
+                    digest: statement.compute_digest(self.get_chain_id()),
+                    votes,
+                }
+            })
+            .collect();
+        check_signature_verdict(!verify_multisignatures(&checks).contains(&false))?;
         Ok(Verified(Arc::clone(certificate)))
     }
 }

@@ -1,8 +1,17 @@
 //! The chain of epoch certificates, which leads from genesis to the voters of any epoch.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use crate::{Certificate, Error, ErrorCode, Genesis, Membership, MembershipDelta};
+use crate::{
+    Certificate, Error, ErrorCode, Genesis, Hash, Membership, MembershipDelta, Voter, verify_commits,
+};
+
+/// The chain keeps the membership of every epoch that is a multiple of this number, and of this
+/// many of the newest epochs. It rebuilds the others from the deltas.
+const MEMBERSHIP_INTERVAL: u64 = 32;
+/// The links that one thread verifies in one batch.
+const LINKS_PER_BATCH: usize = 64;
+const MAX_THREAD_COUNT: usize = 8;
 
 define_formats! {
     /// The end of one epoch: a commit certificate on its closing state, and the change of voters.
@@ -10,62 +19,179 @@ define_formats! {
         pub certificate: Arc<Certificate>,
         pub delta: MembershipDelta,
     }
+
+    /// The voters of one epoch, from which verification can start instead of from genesis.
+    pub struct EpochCheckpoint {
+        pub chain_id: Hash,
+        pub epoch: u64,
+        pub fault_bound: u16,
+        pub voters: Vec<Voter>,
+    }
+}
+
+fn build_link_error(epoch: u64, error: &Error) -> Error {
+    ErrorCode::InvalidEpochLink.with(format!("the link of epoch {epoch} is invalid: {error}"))
 }
 
 impl Membership {
     /// Verifies the link that closes this epoch, and returns the next epoch's membership.
     pub fn verify_link(&self, link: &EpochLink) -> Result<Self, Error> {
-        let epoch = self.get_epoch();
-        self.verify_commit(&link.certificate).map_err(|error| {
-            ErrorCode::InvalidEpochLink.with(format!("the link of epoch {epoch} is invalid: {error}"))
-        })?;
+        self.verify_commit(&link.certificate).map_err(|error| build_link_error(self.get_epoch(), &error))?;
+        self.apply_link(link)
+    }
+
+    /// Checks everything except the certificate itself.
+    fn apply_link(&self, link: &EpochLink) -> Result<Self, Error> {
         let next = self.apply_delta(&link.delta)?;
         ensure!(
             link.certificate.header.ledger.next_membership == Some(next.get_hash()),
             InvalidEpochLink,
-            "the link of epoch {epoch} does not certify the voters that its delta yields"
+            "the link of epoch {} does not certify the voters that its delta yields",
+            self.get_epoch()
         );
         Ok(next)
     }
+
+    pub fn build_checkpoint(&self) -> EpochCheckpoint {
+        EpochCheckpoint {
+            chain_id: self.get_chain_id(),
+            epoch: self.get_epoch(),
+            fault_bound: self.get_fault_bound(),
+            voters: self.get_voters().copied().collect(),
+        }
+    }
 }
 
-/// The verified memberships from genesis to the newest known epoch.
+/// Verifies each link's certificate against the membership at the same index, with one thread for
+/// each batch. Returns the index and the error of the first invalid one.
+fn find_invalid_link(memberships: &[Arc<Membership>], links: &[EpochLink]) -> Option<(usize, Error)> {
+    let commits: Vec<_> = std::iter::zip(memberships, links)
+        .map(|(membership, link)| (&**membership, &link.certificate))
+        .collect();
+    let mut batches = commits.chunks(LINKS_PER_BATCH);
+    let first_batch = batches.next()?;
+    let results = std::thread::scope(|scope| {
+        let spawn =
+            |batch| (batch, std::thread::Builder::new().spawn_scoped(scope, move || verify_commits(batch)));
+        let threads: Vec<_> = batches.map(spawn).collect();
+        let mut results = verify_commits(first_batch);
+        for (batch, thread) in threads {
+            // If the system refused a thread, this one does its work.
+            results.extend(match thread {
+                Ok(thread) => thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+                Err(_) => verify_commits(batch),
+            });
+        }
+        results
+    });
+    results.into_iter().enumerate().find_map(|(index, result)| Some((index, result.err()?)))
+}
+
+/// The verified memberships from genesis, or from a checkpoint, to the newest known epoch.
 #[derive(Clone, Debug)]
 pub struct EpochChain {
-    memberships: Vec<Arc<Membership>>,
+    first_epoch: u64,
+    newest: Arc<Membership>,
+    /// Holds the first epoch, and those that `MEMBERSHIP_INTERVAL` selects.
+    memberships: BTreeMap<u64, Arc<Membership>>,
     links: Vec<EpochLink>,
 }
 
 impl EpochChain {
+    /// Starts from `genesis`, which must have passed [`Genesis::verify`].
     pub fn new(genesis: &Genesis) -> Result<Self, Error> {
-        Ok(Self { memberships: vec![Arc::new(genesis.build_membership()?)], links: Vec::new() })
+        Ok(Self::from_membership(Arc::new(genesis.build_membership()?)))
+    }
+
+    /// Starts from a membership that the caller trusts.
+    pub fn from_membership(membership: Arc<Membership>) -> Self {
+        let first_epoch = membership.get_epoch();
+        let memberships = BTreeMap::from([(first_epoch, Arc::clone(&membership))]);
+        Self { first_epoch, newest: membership, memberships, links: Vec::new() }
+    }
+
+    /// Starts from `checkpoint`, which can come from anywhere. `trusted_hash` must be the
+    /// [`Membership::get_hash`] of a membership that the caller, or a party it trusts, has verified.
+    pub fn from_checkpoint(checkpoint: &EpochCheckpoint, trusted_hash: Hash) -> Result<Self, Error> {
+        let EpochCheckpoint { chain_id, epoch, fault_bound, ref voters } = *checkpoint;
+        let membership = Membership::new(chain_id, epoch, fault_bound, voters.clone())
+            .map_err(|error| ErrorCode::InvalidEpochLink.with(error.message))?;
+        let hash = membership.get_hash();
+        ensure!(
+            hash == trusted_hash,
+            InvalidEpochLink,
+            "the checkpoint has hash {hash}, expected {trusted_hash}"
+        );
+        Ok(Self::from_membership(Arc::new(membership)))
+    }
+
+    /// Returns 0, or the epoch of the checkpoint.
+    pub fn get_first_epoch(&self) -> u64 {
+        self.first_epoch
     }
 
     pub fn get_newest(&self) -> &Arc<Membership> {
-        &self.memberships[self.links.len()]
+        &self.newest
     }
 
+    /// Returns the membership of `epoch`. An old one may have to be rebuilt from up to 31 deltas.
     pub fn get_membership(&self, epoch: u64) -> Result<Arc<Membership>, Error> {
-        let membership = usize::try_from(epoch).ok().and_then(|index| self.memberships.get(index));
-        membership.cloned().ok_or_else(|| {
-            let newest = self.links.len();
-            ErrorCode::UnknownEpoch.with(format!("epoch {epoch} is past the newest verified epoch {newest}"))
-        })
+        let (first_epoch, newest_epoch) = (self.first_epoch, self.newest.get_epoch());
+        ensure!(
+            epoch <= newest_epoch,
+            UnknownEpoch,
+            "epoch {epoch} is past the newest verified epoch {newest_epoch}"
+        );
+        let (&kept_epoch, kept) = self.memberships.range(..=epoch).next_back().ok_or_else(|| {
+            ErrorCode::UnknownEpoch
+                .with(format!("epoch {epoch} is before the checkpoint of epoch {first_epoch}"))
+        })?;
+        let links = &self.links[(kept_epoch - first_epoch) as usize..(epoch - first_epoch) as usize];
+        links
+            .iter()
+            .try_fold(Arc::clone(kept), |membership, link| membership.apply_delta(&link.delta).map(Arc::new))
     }
 
-    /// Returns the links in order. The one at index `e` closes epoch `e`.
+    /// Returns the links in order. The one at index `i` closes epoch `get_first_epoch() + i`.
     pub fn get_links(&self) -> &[EpochLink] {
         &self.links
     }
 
     /// Verifies and appends consecutive links, of which the first closes the newest epoch.
-    /// The valid links before an invalid one are kept.
+    /// The valid links before an invalid one are kept. More than 64 links use several threads.
     pub fn extend(&mut self, links: &[EpochLink]) -> Result<(), Error> {
-        for link in links {
-            let next = self.get_newest().verify_link(link)?;
-            self.memberships.push(Arc::new(next));
-            self.links.push(link.clone());
+        let thread_count = if links.len() > LINKS_PER_BATCH {
+            std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_THREAD_COUNT))
+        } else {
+            1
+        };
+        links.chunks(thread_count * LINKS_PER_BATCH).try_for_each(|links| self.extend_in_parallel(links))
+    }
+
+    /// Applies the deltas first, which is cheap and sequential, and then verifies the certificates.
+    fn extend_in_parallel(&mut self, links: &[EpochLink]) -> Result<(), Error> {
+        let mut memberships = vec![Arc::clone(&self.newest)];
+        let mut result = links.iter().enumerate().try_for_each(|(index, link)| {
+            memberships.push(Arc::new(memberships[index].apply_link(link)?));
+            Ok(())
+        });
+        if let Some((index, error)) = find_invalid_link(&memberships, links) {
+            result = Err(build_link_error(memberships[index].get_epoch(), &error));
+            memberships.truncate(index + 1);
         }
-        Ok(())
+        for (link, next) in std::iter::zip(links, memberships.into_iter().skip(1)) {
+            self.push(link.clone(), next);
+        }
+        result
+    }
+
+    fn push(&mut self, link: EpochLink, next: Arc<Membership>) {
+        let old_epoch = next.get_epoch().saturating_sub(MEMBERSHIP_INTERVAL);
+        if old_epoch > self.first_epoch && !old_epoch.is_multiple_of(MEMBERSHIP_INTERVAL) {
+            self.memberships.remove(&old_epoch);
+        }
+        self.memberships.insert(next.get_epoch(), Arc::clone(&next));
+        self.newest = next;
+        self.links.push(link);
     }
 }

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use crate::{BankId, Error, ErrorCode, Hash, MAX_MEMBER_COUNT, PreparedVotingKey, VoteSignature, VotingKey};
+use crate::{
+    BankId, Error, ErrorCode, Hash, MAX_MEMBER_COUNT, PreparedVotingKey, SignatureScheme, SignerSet,
+    VoteSignature, VotingKey, primitives::bls::KeyPoint,
+};
 
 /// An index into the voters of one epoch. It has no meaning in another epoch.
 pub type VoterIndex = u16;
@@ -52,12 +55,24 @@ pub struct Membership {
     voters: Vec<Arc<PreparedVoter>>,
     indexes: BTreeMap<BankId, VoterIndex>,
     hash: Hash,
+    /// The sum of all keys, under BLS.
+    key_sum: Option<Box<KeyPoint>>,
+}
+
+/// Returns `None` if there is no key, or if one is not a BLS key.
+fn sum_keys<'a>(mut keys: impl Iterator<Item = Option<&'a PreparedVotingKey>>) -> Option<KeyPoint> {
+    let mut sum = *keys.next()??.as_bls()?;
+    for key in keys {
+        sum.add(key?.as_bls()?);
+    }
+    Some(sum)
 }
 
 impl Membership {
     pub fn new(chain_id: Hash, epoch: u64, fault_bound: u16, voters: Vec<Voter>) -> Result<Self, Error> {
-        let voters = voters.into_iter().map(PreparedVoter::new).collect::<Result<_, _>>()?;
-        Self::from_prepared(chain_id, epoch, fault_bound, voters)
+        let voters: Vec<_> = voters.into_iter().map(PreparedVoter::new).collect::<Result<_, _>>()?;
+        let key_sum = sum_keys(voters.iter().map(|prepared| Some(&prepared.key))).map(Box::new);
+        Self::from_prepared(chain_id, epoch, fault_bound, voters, key_sum)
     }
 
     fn from_prepared(
@@ -65,6 +80,7 @@ impl Membership {
         epoch: u64,
         fault_bound: u16,
         voters: Vec<Arc<PreparedVoter>>,
+        key_sum: Option<Box<KeyPoint>>,
     ) -> Result<Self, Error> {
         let required_count = compute_required_voter_count(fault_bound);
         ensure!(
@@ -73,11 +89,14 @@ impl Membership {
             "fault_bound {fault_bound} needs {required_count} to {MAX_MEMBER_COUNT} voters, found {}",
             voters.len()
         );
+        let scheme = voters[0].voter.key.get_scheme();
+        let has_one_scheme = voters.iter().all(|prepared| prepared.voter.key.get_scheme() == scheme);
+        ensure!(has_one_scheme, InvalidGenesis, "the voting keys are of different signature schemes");
         let indexes: BTreeMap<_, _> = voters.iter().map(|prepared| prepared.voter.bank).zip(0..).collect();
         ensure!(indexes.len() == voters.len(), InvalidGenesis, "a bank is listed twice among the voters");
         let voter_hashes: Vec<Hash> = voters.iter().map(|prepared| prepared.hash).collect();
         let hash = Hash::digest_value("meridel/membership/1", &(chain_id, epoch, fault_bound, voter_hashes));
-        Ok(Self { chain_id, epoch, fault_bound, voters, indexes, hash })
+        Ok(Self { chain_id, epoch, fault_bound, voters, indexes, hash, key_sum })
     }
 
     /// Returns n - f. This is the only definition of a quorum.
@@ -95,6 +114,10 @@ impl Membership {
 
     pub fn get_fault_bound(&self) -> u16 {
         self.fault_bound
+    }
+
+    pub fn get_scheme(&self) -> SignatureScheme {
+        self.voters[0].voter.key.get_scheme()
     }
 
     pub fn get_hash(&self) -> Hash {
@@ -122,15 +145,28 @@ impl Membership {
         self.indexes.get(&bank).copied()
     }
 
-    pub(crate) fn get_key(&self, index: VoterIndex) -> Result<&PreparedVotingKey, Error> {
-        self.voters.get(usize::from(index)).map(|prepared| &prepared.key).ok_or_else(|| {
-            ErrorCode::InvalidCertificate.with(format!("epoch {} has no voter {index}", self.epoch))
-        })
+    pub(crate) fn get_key(&self, index: VoterIndex) -> Option<&PreparedVotingKey> {
+        self.voters.get(usize::from(index)).map(|prepared| &prepared.key)
+    }
+
+    /// Returns the sum of the BLS keys of `signers`, or `None` if it is empty or names no voter.
+    pub(crate) fn sum_bls_keys(&self, signers: &SignerSet) -> Option<KeyPoint> {
+        if 2 * signers.count() <= self.voters.len() {
+            return sum_keys(signers.iter().map(|index| self.get_key(index)));
+        }
+        // A quorum is most of the voters, so it is cheaper to subtract the others from the total.
+        self.get_key(signers.iter().last()?)?;
+        let mut sum = *self.key_sum.as_deref()?;
+        for (_, prepared) in std::iter::zip(0.., &self.voters).filter(|(index, _)| !signers.contains(*index))
+        {
+            sum.subtract(prepared.key.as_bls()?);
+        }
+        Some(sum)
     }
 
     #[must_use]
     pub fn verify_signature(&self, index: VoterIndex, digest: &Hash, signature: &VoteSignature) -> bool {
-        self.get_key(index).is_ok_and(|key| key.verify(digest, signature))
+        self.get_key(index).is_some_and(|key| key.verify(digest, signature))
     }
 
     /// Returns the next epoch's membership, with the same fault bound.
@@ -143,14 +179,30 @@ impl Membership {
             "the delta does not list ascending voter indexes of epoch {}",
             self.epoch
         );
-        let mut voters: Vec<_> = std::iter::zip(0.., &self.voters)
-            .filter(|(index, _)| delta.removed.binary_search(index).is_err())
-            .map(|(_, prepared)| Arc::clone(prepared))
-            .collect();
-        for voter in &delta.added {
-            voters.push(PreparedVoter::new(*voter)?);
+        let scheme = self.get_scheme();
+        let has_same_scheme = delta.added.iter().all(|voter| voter.key.get_scheme() == scheme);
+        ensure!(has_same_scheme, InvalidEpochLink, "the delta adds a key that is not of the scheme {scheme}");
+        ensure!(self.epoch < u64::MAX, InvalidEpochLink, "epoch {} has no successor", self.epoch);
+        self.build_successor(delta).map_err(|error| ErrorCode::InvalidEpochLink.with(error.message))
+    }
+
+    fn build_successor(&self, delta: &MembershipDelta) -> Result<Self, Error> {
+        let mut key_sum = self.key_sum.clone();
+        let mut voters = Vec::with_capacity(self.voters.len() + delta.added.len());
+        for (index, prepared) in std::iter::zip(0.., &self.voters) {
+            if delta.removed.binary_search(&index).is_err() {
+                voters.push(Arc::clone(prepared));
+            } else if let (Some(sum), Some(key)) = (&mut key_sum, prepared.key.as_bls()) {
+                sum.subtract(key);
+            }
         }
-        Self::from_prepared(self.chain_id, self.epoch + 1, self.fault_bound, voters)
-            .map_err(|error| ErrorCode::InvalidEpochLink.with(error.message))
+        for voter in &delta.added {
+            let prepared = PreparedVoter::new(*voter)?;
+            if let (Some(sum), Some(key)) = (&mut key_sum, prepared.key.as_bls()) {
+                sum.add(key);
+            }
+            voters.push(prepared);
+        }
+        Self::from_prepared(self.chain_id, self.epoch + 1, self.fault_bound, voters, key_sum)
     }
 }

@@ -1,10 +1,7 @@
 //! Ed25519 over 32-byte digests, verified by the ZIP-215 rules so that batch and single
 //! verification always agree.
 
-use curve25519_dalek::edwards::CompressedEdwardsY;
-use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
-
-use crate::{Error, ErrorCode, Hash};
+use crate::{Error, ErrorCode, Hash, primitives::ed25519};
 
 define_bytes!(
     /// An Ed25519 public key.
@@ -19,7 +16,7 @@ define_bytes!(
 
 /// An Ed25519 secret key.
 #[derive(Clone)]
-pub struct SecretKey(SigningKey);
+pub struct SecretKey(ed25519::Signer);
 
 impl SecretKey {
     pub fn generate() -> Self {
@@ -27,19 +24,19 @@ impl SecretKey {
     }
 
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(SigningKey::from(seed))
+        Self(ed25519::Signer::from_seed(seed))
     }
 
     pub fn get_seed(&self) -> [u8; 32] {
-        self.0.to_bytes()
+        self.0.get_seed()
     }
 
     pub fn get_public_key(&self) -> PublicKey {
-        PublicKey(VerificationKeyBytes::from(&self.0).into())
+        PublicKey(self.0.get_public_key())
     }
 
     pub fn sign(&self, digest: &Hash) -> Signature {
-        Signature(self.0.sign(&digest.0).into())
+        Signature(self.0.sign(digest))
     }
 }
 
@@ -53,14 +50,12 @@ impl PublicKey {
     /// Verifies one signature. Use a [`PreparedKey`] for a key that verifies many.
     #[must_use]
     pub fn verify(&self, digest: &Hash, signature: &Signature) -> bool {
-        VerificationKey::try_from(self.0).and_then(|key| key.verify(&signature.0.into(), &digest.0)).is_ok()
+        ed25519::Verifier::decode(&self.0).is_some_and(|key| key.verify_without_table(digest, &signature.0))
     }
 
     /// Refuses keys for which anyone can sign, and second encodings of one key.
     pub fn check_strength(&self) -> Result<(), Error> {
-        let is_strong = CompressedEdwardsY(self.0).decompress().is_some_and(|point| {
-            point.compress().0 == self.0 && !point.is_small_order() && point.is_torsion_free()
-        });
+        let is_strong = ed25519::is_strong_key(&self.0);
         ensure!(is_strong, InvalidKey, "key {self} is not a canonical point of prime order");
         Ok(())
     }
@@ -68,22 +63,23 @@ impl PublicKey {
 
 /// A public key in the form that verifies fastest. Clones are cheap.
 #[derive(Clone, Debug)]
-pub struct PreparedKey(VerificationKey);
+pub struct PreparedKey(pub(crate) ed25519::Verifier);
 
 impl PreparedKey {
     pub fn new(key: &PublicKey) -> Result<Self, Error> {
-        VerificationKey::try_from(key.0)
+        ed25519::Verifier::decode(&key.0)
             .map(Self)
-            .map_err(|_| ErrorCode::InvalidKey.with(format!("key {key} is not a curve point")))
+            .ok_or_else(|| ErrorCode::InvalidKey.with(format!("key {key} is not a curve point")))
     }
 
     #[must_use]
     pub fn verify(&self, digest: &Hash, signature: &Signature) -> bool {
-        self.0.verify(&signature.0.into(), &digest.0).is_ok()
+        find_invalid_signatures(&[SignatureCheck { key: self, digest: *digest, signature }]).is_empty()
     }
 }
 
 /// One signature to verify.
+#[derive(Clone, Copy)]
 pub struct SignatureCheck<'a> {
     pub key: &'a PreparedKey,
     pub digest: Hash,
@@ -93,16 +89,5 @@ pub struct SignatureCheck<'a> {
 /// Returns the ascending indexes of the invalid signatures in `checks`.
 #[must_use]
 pub fn find_invalid_signatures(checks: &[SignatureCheck<'_>]) -> Vec<usize> {
-    if checks.len() > 1 {
-        let mut verifier = batch::Verifier::new();
-        for check in checks {
-            let key = VerificationKeyBytes::from(check.key.0);
-            verifier.queue((key, check.signature.0.into(), &check.digest.0));
-        }
-        if verifier.verify(rand::rng()).is_ok() {
-            return Vec::new();
-        }
-    }
-    let is_valid = |check: &SignatureCheck<'_>| check.key.verify(&check.digest, check.signature);
-    (0..checks.len()).filter(|&index| !is_valid(&checks[index])).collect()
+    ed25519::find_invalid(checks)
 }
