@@ -1,0 +1,57 @@
+//! A voter that signs a second block at every rank at which it votes.
+
+use std::collections::VecDeque;
+
+use meridel_replica::{Interceptor, Message, Now, Routed, Vote};
+use meridel_types::{Hash, SignedStatement, Statement, StatementKind, api::NodeStatus};
+
+use crate::context::{Context, NO_DEADLINE, push_bounded};
+
+pub struct DoubleVoter {
+    context: Context,
+    /// Recent proposals, so that the second vote supports a real block if the leader equivocates.
+    proposals: VecDeque<SignedStatement>,
+}
+
+impl DoubleVoter {
+    pub fn new(context: Context) -> Self {
+        Self { context, proposals: VecDeque::new() }
+    }
+
+    fn build_conflicting_vote(&self, vote: &Vote) -> Message {
+        let Statement { epoch, view, height, block_hash, .. } = vote.statement;
+        let competitor = self.proposals.iter().find(|SignedStatement { statement, .. }| {
+            (statement.epoch, statement.view, statement.height) == (epoch, view, height)
+                && statement.block_hash != block_hash
+        });
+        let (block_hash, leader_signature) = match competitor {
+            Some(proposal) => (proposal.statement.block_hash, proposal.signature),
+            None => (Hash::digest_parts(&[&block_hash.0]), vote.leader_signature),
+        };
+        self.context.build_vote(Statement { block_hash, ..vote.statement }, leader_signature)
+    }
+}
+
+impl Interceptor for DoubleVoter {
+    fn handle_message(&mut self, _now: Now, message: Routed, routed: &mut Vec<Routed>) {
+        routed.push(message.clone());
+        match message {
+            Routed::Incoming { message: Message::Proposal(proposal), .. } => {
+                let statement =
+                    proposal.header.build_statement(self.context.chain_id, StatementKind::Proposal);
+                push_bounded(
+                    &mut self.proposals,
+                    SignedStatement { statement, signature: proposal.signature },
+                );
+            }
+            Routed::Outgoing { recipient, message: Message::Vote(vote) } => {
+                routed.push(Routed::Outgoing { recipient, message: self.build_conflicting_vote(&vote) });
+            }
+            _ => {}
+        }
+    }
+
+    fn poll(&mut self, _now: Now, _get_status: &dyn Fn() -> NodeStatus, _routed: &mut Vec<Routed>) -> u64 {
+        NO_DEADLINE
+    }
+}

@@ -1,0 +1,220 @@
+//! A voter that precedes some of its messages with a copy whose fields have extreme values. The
+//! copy decodes and carries valid signatures of the sender, so it reaches the receiver's arithmetic.
+
+use std::sync::Arc;
+
+use meridel_replica::{Interceptor, Message, Now, Progress, Proposal, Routed, SyncResponse, Work};
+use meridel_types::{
+    Certificate, Date, Header, Item, SignedBatch, StatementKind, TimeoutCertificate, api::NodeStatus,
+};
+use rand::RngExt;
+
+use crate::context::{Context, NO_DEADLINE};
+
+const COPY_PROBABILITY: f64 = 0.25;
+
+pub struct ExtremeValues {
+    context: Context,
+    /// The replica's newest claim, from which plausible epochs and views are derived.
+    progress: Progress,
+}
+
+impl ExtremeValues {
+    pub fn new(context: Context) -> Self {
+        Self { context, progress: Progress::default() }
+    }
+
+    /// Changes one or two of `fields`. The others stay valid, so that early checks pass.
+    fn mutate_fields(&mut self, fields: &mut [&mut u64]) {
+        let random = &mut self.context.random;
+        for _ in 0..random.random_range(1..=2) {
+            let field = &mut *fields[random.random_range(0..fields.len())];
+            let near = [field.wrapping_add(1), field.wrapping_sub(1), field.wrapping_add(1000)];
+            let values = [0, near[0], near[1], near[2], 1 << 32, 1 << 63, u64::MAX - 1, u64::MAX, u64::MAX];
+            *field = values[random.random_range(0..values.len())];
+        }
+    }
+
+    fn mutate_progress(&mut self, progress: &mut Progress) {
+        let Progress { epoch, view, highest_rank: highest, committed_rank: committed, ledger_size } =
+            progress;
+        self.mutate_fields(&mut [
+            epoch,
+            view,
+            &mut highest.view,
+            &mut highest.height,
+            &mut committed.view,
+            &mut committed.height,
+            ledger_size,
+        ]);
+    }
+
+    fn mutate_header(&mut self, header: &mut Header) {
+        let Header { epoch, view, height, ledger, read_count, .. } = header;
+        let mut count = u64::from(*read_count);
+        self.mutate_fields(&mut [epoch, view, height, &mut ledger.size, &mut ledger.time_ms, &mut count]);
+        *read_count = count as u32;
+    }
+
+    fn mutate_certificate(&mut self, certificate: &mut Arc<Certificate>) {
+        let certificate = Arc::make_mut(certificate);
+        match self.context.random.random_range(0..5) {
+            0 => certificate.votes.signers = (0..4096).collect(),
+            1 => certificate.votes.signers = Default::default(),
+            2 => certificate.kind = StatementKind::Proposal,
+            _ => self.mutate_header(&mut certificate.header),
+        }
+    }
+
+    fn mutate_timeouts(&mut self, timeouts: &mut Arc<TimeoutCertificate>) {
+        let TimeoutCertificate { epoch, view, groups } = Arc::make_mut(timeouts);
+        match self.context.random.random_range(0..3) {
+            0 => groups.clear(),
+            1 => groups.extend_from_within(..),
+            _ => self.mutate_fields(&mut [epoch, view]),
+        }
+    }
+
+    fn mutate_item(&mut self, item: &mut Item) {
+        match item {
+            Item::Batch(signed) => {
+                let mut batch = (**signed).clone();
+                match (self.context.random.random_range(0..4), batch.transfers.first_mut()) {
+                    (0, Some(transfer)) => self.mutate_fields(&mut [&mut transfer.amount]),
+                    (1, _) => batch.date = Date(u16::MAX),
+                    (2, _) => batch.transfers.clear(),
+                    _ => self.mutate_fields(&mut [&mut batch.expires_at_ms]),
+                }
+                *signed = SignedBatch::new(batch, *signed.get_signature());
+            }
+            Item::Proof(proof) => proof.second = proof.first,
+            Item::Motion(signed) => match self.context.random.random_range(0..3) {
+                0 => signed.approvals.extend_from_within(..),
+                1 => signed.approvals.truncate(1),
+                _ => self.mutate_fields(&mut [&mut signed.motion.expires_at_ms]),
+            },
+        }
+    }
+
+    fn mutate_proposal(&mut self, proposal: &mut Proposal) {
+        let Proposal { header, payload, justification, .. } = proposal;
+        match (self.context.random.random_range(0..6), payload.items.first_mut(), justification.as_mut()) {
+            (0, Some(item), _) => self.mutate_item(item),
+            (1, Some(_), _) => payload.items.extend_from_within(..),
+            (2, _, Some(justification)) => self.mutate_timeouts(&mut justification.timeouts),
+            (3, _, Some(justification)) => justification.parent = None,
+            _ => self.mutate_header(header),
+        }
+        header.payload_hash = payload.compute_hash();
+        proposal.signature = self.context.sign_header(&proposal.header);
+    }
+
+    fn mutate_sync_response(&mut self, response: &mut SyncResponse) {
+        match (self.context.random.random_range(0..6), response) {
+            (0, SyncResponse { pages, .. }) => pages.extend_from_within(..),
+            (1, SyncResponse { pages, .. }) => pages.iter_mut().for_each(|page| page.entries.clear()),
+            (2, SyncResponse { proposals, .. }) => {
+                proposals.iter_mut().for_each(|proposal| self.mutate_proposal(Arc::make_mut(proposal)));
+            }
+            (3, SyncResponse { commit: Some(certificate), .. }) => self.mutate_certificate(certificate),
+            (4, SyncResponse { view_opener: Some(timeouts), .. }) => self.mutate_timeouts(timeouts),
+            (_, SyncResponse { progress, .. }) => self.mutate_progress(progress),
+        }
+    }
+
+    /// Returns a request that the replica itself sends rarely, with plausible values.
+    fn build_unsolicited_message(&mut self) -> Message {
+        let progress @ Progress { epoch, view, .. } = self.progress;
+        match self.context.random.random_range(0..4) {
+            0 => Message::Complaint { epoch, through_view: view },
+            1 => Message::HandoverRequest { epoch, fence: view },
+            2 => Message::SyncRequest(meridel_replica::SyncRequest {
+                id: 0,
+                progress,
+                held_blocks: Vec::new(),
+            }),
+            _ => Message::Forward {
+                work: vec![Work::ReadMarker(self.context.generate_hash())],
+                is_overdue: true,
+            },
+        }
+    }
+
+    fn mutate_message(&mut self, message: &mut Message) {
+        match message {
+            Message::Proposal(proposal) => self.mutate_proposal(Arc::make_mut(proposal)),
+            Message::Vote(vote) => {
+                let statement = &mut vote.statement;
+                if self.context.random.random_bool(0.1) {
+                    statement.kind = StatementKind::Proposal;
+                } else {
+                    self.mutate_fields(&mut [
+                        &mut statement.epoch,
+                        &mut statement.view,
+                        &mut statement.height,
+                    ]);
+                }
+                vote.signature = self.context.sign_statement(vote.statement).signature;
+            }
+            Message::Certificate(certificate) => self.mutate_certificate(certificate),
+            Message::Complaint { epoch, through_view: view }
+            | Message::HandoverRequest { epoch, fence: view } => {
+                self.mutate_fields(&mut [epoch, view]);
+            }
+            Message::Timeout(timeout) => {
+                let statement = &mut timeout.statement;
+                let rank = &mut statement.highest_rank;
+                self.mutate_fields(&mut [
+                    &mut statement.epoch,
+                    &mut statement.view,
+                    &mut rank.view,
+                    &mut rank.height,
+                ]);
+                timeout.signature =
+                    self.context.voting_key.sign(&statement.compute_digest(self.context.chain_id));
+            }
+            Message::Forward { work, is_overdue } => {
+                *is_overdue = true;
+                if let Some(Work::Item(item)) = work.first_mut() {
+                    self.mutate_item(item);
+                }
+            }
+            Message::Flag(flag) => flag.accuser = flag.accusation.accused,
+            Message::Ping { id, progress } | Message::Pong { id, progress } => {
+                self.mutate_fields(&mut [id]);
+                self.mutate_progress(progress);
+            }
+            Message::SyncRequest(request) => self.mutate_progress(&mut request.progress),
+            Message::SyncResponse(response) => self.mutate_sync_response(Arc::make_mut(response)),
+            Message::RecoveryRequest { progress, .. } => self.mutate_progress(progress),
+            Message::RecoveryAnswer(answer) => {
+                self.mutate_progress(&mut answer.progress);
+                answer.commit_witness.iter_mut().for_each(|witness| self.mutate_certificate(witness));
+                answer.timeout_witness.iter_mut().for_each(|witness| self.mutate_timeouts(witness));
+            }
+        }
+    }
+}
+
+impl Interceptor for ExtremeValues {
+    fn handle_message(&mut self, _now: Now, message: Routed, routed: &mut Vec<Routed>) {
+        if let Routed::Outgoing { recipient, message } = &message {
+            let mut originals = vec![message.clone()];
+            if let Message::Ping { progress, .. } | Message::Pong { progress, .. } = message {
+                self.progress = *progress;
+                originals.push(self.build_unsolicited_message());
+            }
+            for mut message in originals {
+                if self.context.random.random_bool(COPY_PROBABILITY) {
+                    self.mutate_message(&mut message);
+                    routed.push(Routed::Outgoing { recipient: *recipient, message });
+                }
+            }
+        }
+        routed.push(message);
+    }
+
+    fn poll(&mut self, _now: Now, _get_status: &dyn Fn() -> NodeStatus, _routed: &mut Vec<Routed>) -> u64 {
+        NO_DEADLINE
+    }
+}

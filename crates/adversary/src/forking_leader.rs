@@ -1,0 +1,78 @@
+//! A leader that opens its view on an old certificate, in an attempt to undo later blocks.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use meridel_replica::{Interceptor, Justification, Message, Now, Proposal, Routed, VoteRouting};
+use meridel_types::{Certificate, Header, Payload, api::NodeStatus};
+
+use crate::context::{Context, NO_DEADLINE, push_bounded};
+
+pub struct ForkingLeader {
+    context: Context,
+    certificates: VecDeque<Arc<Certificate>>,
+}
+
+impl ForkingLeader {
+    pub fn new(context: Context) -> Self {
+        Self { context, certificates: VecDeque::new() }
+    }
+
+    fn record_certificates(&mut self, message: &Message) {
+        let certificate = match message {
+            Message::Certificate(certificate) => Some(certificate),
+            Message::Proposal(proposal) => {
+                proposal.justification.as_ref().and_then(|justification| justification.parent.as_ref())
+            }
+            Message::SyncResponse(response) => response.highest.as_ref(),
+            _ => None,
+        };
+        if let Some(certificate) = certificate.filter(|&new| self.certificates.back() != Some(new)) {
+            push_bounded(&mut self.certificates, Arc::clone(certificate));
+        }
+    }
+
+    /// Returns an empty block on the highest known certificate that the timeouts do not allow.
+    fn build_fork(&self, real: &Proposal) -> Option<Proposal> {
+        let timeouts = Arc::clone(&real.justification.as_ref()?.timeouts);
+        let is_too_low = |header: &Header| {
+            header.epoch == real.header.epoch && header.get_rank() < timeouts.get_highest_rank()
+        };
+        let candidates = self.certificates.iter().filter(|certificate| is_too_low(&certificate.header));
+        let parent = candidates.max_by_key(|certificate| certificate.header.get_rank())?;
+        let payload = Payload::default();
+        let header = Header {
+            height: parent.header.height.checked_add(1)?,
+            parent_hash: parent.header.compute_hash(),
+            payload_hash: payload.compute_hash(),
+            read_root: payload.build_read_tree().compute_root(),
+            read_count: 0,
+            ledger: parent.header.ledger,
+            ..real.header
+        };
+        Some(Proposal {
+            header,
+            signature: self.context.sign_header(&header),
+            // The replica does not know this block, so it would not collect the votes.
+            routing: VoteRouting::All,
+            justification: Some(Justification { timeouts, parent: Some(Arc::clone(parent)) }),
+            payload,
+        })
+    }
+}
+
+impl Interceptor for ForkingLeader {
+    fn handle_message(&mut self, _now: Now, mut message: Routed, routed: &mut Vec<Routed>) {
+        let (Routed::Incoming { message: inner, .. } | Routed::Outgoing { message: inner, .. }) = &message;
+        self.record_certificates(inner);
+        if let Routed::Outgoing { message: Message::Proposal(proposal), .. } = &mut message
+            && let Some(fork) = self.build_fork(proposal)
+        {
+            *proposal = Arc::new(fork);
+        }
+        routed.push(message);
+    }
+
+    fn poll(&mut self, _now: Now, _get_status: &dyn Fn() -> NodeStatus, _routed: &mut Vec<Routed>) -> u64 {
+        NO_DEADLINE
+    }
+}

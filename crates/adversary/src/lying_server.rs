@@ -1,0 +1,155 @@
+//! A node that votes correctly but falsifies what it serves to clients and to lagging peers.
+
+use std::sync::Arc;
+
+use meridel_replica::{Interceptor, Message, Now, Progress, Routed, SyncResponse};
+use meridel_types::{
+    BatchResult, Certificate, Decision, Entry, EntryBody, HistoryPage, MotionRejection, Rank, ReadProof,
+    StatementKind,
+    api::{NodeStatus, Response},
+};
+use rand::RngExt;
+
+use crate::context::{Context, NO_DEADLINE};
+
+const HUGE_CLAIM: u64 = 1 << 40;
+
+pub struct LyingServer {
+    context: Context,
+    previous_read: Option<Box<ReadProof>>,
+}
+
+fn alter_entry(entry: &mut Entry) {
+    match &mut entry.body {
+        EntryBody::Batch { result: result @ BatchResult::Expired, .. } => *result = BatchResult::Conflict,
+        EntryBody::Batch { result, .. } => *result = BatchResult::Expired,
+        EntryBody::Proof { decision, .. } | EntryBody::Motion { decision, .. } => {
+            *decision = Decision::Rejected(MotionRejection::TooManyMembers);
+        }
+    }
+}
+
+impl LyingServer {
+    pub fn new(context: Context) -> Self {
+        Self { context, previous_read: None }
+    }
+
+    fn forge_certificate(&mut self, certificate: &mut Arc<Certificate>) {
+        let Certificate { kind, header, votes } = Arc::make_mut(certificate);
+        match self.context.random.random_range(0..4) {
+            0 if *kind == StatementKind::Commit => *kind = StatementKind::Prepare,
+            0 => *kind = StatementKind::Commit,
+            1 => header.ledger.next_membership = Some(self.context.generate_hash()),
+            2 => header.ledger.size = HUGE_CLAIM,
+            _ => votes.signers = votes.signers.iter().skip(1).collect(),
+        }
+    }
+
+    /// Skips or reorders elements of `sequence`, or alters one with `alter`.
+    fn falsify_sequence<T>(&mut self, sequence: &mut Vec<T>, alter: impl FnOnce(&mut Self, &mut T)) {
+        if sequence.is_empty() {
+            return;
+        }
+        let index = self.context.random.random_range(0..sequence.len());
+        match self.context.random.random_range(0..4) {
+            0 if sequence.len() > 1 => drop(sequence.remove(index.min(sequence.len() - 2))),
+            1 if sequence.len() > 1 => sequence.rotate_left(1),
+            _ => alter(self, &mut sequence[index]),
+        }
+    }
+
+    fn falsify_page(&mut self, page: &mut HistoryPage) {
+        if page.entries.is_empty() || self.context.random.random_bool(0.3) {
+            self.forge_certificate(&mut page.certificate);
+        } else {
+            self.falsify_sequence(&mut page.entries, |_, entry| alter_entry(entry));
+        }
+    }
+
+    fn falsify_progress(&mut self, progress: &mut Progress) {
+        let huge_rank = Rank { view: progress.view, height: HUGE_CLAIM };
+        match self.context.random.random_range(0..5) {
+            0 => *progress = Progress::default(),
+            1 => progress.epoch = HUGE_CLAIM,
+            2 => progress.view = HUGE_CLAIM,
+            3 => progress.highest_rank = huge_rank,
+            _ => (progress.committed_rank, progress.ledger_size) = (huge_rank, HUGE_CLAIM),
+        }
+    }
+
+    fn falsify_sync_response(&mut self, response: &mut SyncResponse) {
+        self.falsify_sequence(&mut response.pages, Self::falsify_page);
+        self.falsify_sequence(&mut response.proposals, |server, proposal| {
+            let proposal = Arc::make_mut(proposal);
+            if proposal.payload.items.pop().is_none() {
+                proposal.payload.read_markers.push(server.context.generate_hash());
+            }
+        });
+        for certificate in [&mut response.commit, &mut response.highest].into_iter().flatten() {
+            if self.context.random.random_bool(0.3) {
+                self.forge_certificate(certificate);
+            }
+        }
+        if let Some(opener) = response.view_opener.as_mut().filter(|_| self.context.random.random_bool(0.3)) {
+            Arc::make_mut(opener).view = HUGE_CLAIM;
+        }
+        self.falsify_progress(&mut response.progress);
+    }
+
+    /// Answers with the previous read's proof, with its state under the new nonce, or with a
+    /// state that no certificate covers.
+    fn falsify_read(&mut self, proof: &mut Box<ReadProof>) {
+        match (self.previous_read.replace(proof.clone()), self.context.random.random_range(0..3)) {
+            (Some(stale), 0) => *proof = stale,
+            (Some(stale), 1) => {
+                (proof.certificate, proof.state, proof.accounts) =
+                    (stale.certificate, stale.state, stale.accounts);
+            }
+            _ => match proof.accounts.as_mut().and_then(|(leaf, _)| leaf.accounts.first_mut()) {
+                Some(account) => account.balance ^= 1,
+                None => proof.state.member_count ^= 1,
+            },
+        }
+    }
+}
+
+impl Interceptor for LyingServer {
+    fn handle_message(&mut self, _now: Now, mut message: Routed, routed: &mut Vec<Routed>) {
+        if let Routed::Outgoing { message, .. } = &mut message {
+            match message {
+                Message::Ping { progress, .. } | Message::Pong { progress, .. } => {
+                    self.falsify_progress(progress)
+                }
+                Message::RecoveryAnswer(answer) => self.falsify_progress(&mut answer.progress),
+                // A response that never arrives stalls the requester.
+                Message::SyncResponse(_) if self.context.random.random_bool(0.2) => return,
+                Message::SyncResponse(response) => self.falsify_sync_response(Arc::make_mut(response)),
+                _ => {}
+            }
+        }
+        routed.push(message);
+    }
+
+    fn handle_response(&mut self, _now: Now, response: &mut Response) {
+        match response {
+            Response::Receipt(receipt) => match self.context.random.random_range(0..3) {
+                0 => alter_entry(&mut receipt.entry),
+                1 => receipt.position ^= 1,
+                _ => self.forge_certificate(&mut receipt.certificate),
+            },
+            Response::Read(proof) => self.falsify_read(proof),
+            Response::History(page) => self.falsify_page(page),
+            Response::EpochLinks(links) => self.falsify_sequence(links, |server, link| {
+                if link.delta.removed.pop().is_none() {
+                    server.forge_certificate(&mut link.certificate);
+                }
+            }),
+            Response::ConsistencyProof(proof) => proof.push(self.context.generate_hash()),
+            _ => {}
+        }
+    }
+
+    fn poll(&mut self, _now: Now, _get_status: &dyn Fn() -> NodeStatus, _routed: &mut Vec<Routed>) -> u64 {
+        NO_DEADLINE
+    }
+}
