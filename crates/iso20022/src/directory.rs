@@ -8,7 +8,7 @@ use std::{
 use meridel_types::{BankId, Currency, CurrencyDefinition, Genesis, Member, MemberRecord};
 use serde::Serialize;
 
-use crate::{Reason, Rejection, rejection::quote_excerpt};
+use crate::{Reason, Rejection, rejection::quote_excerpt, xml_writer::has_country_code};
 
 /// A bank as a payment file names it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -95,10 +95,9 @@ impl Directory {
     /// Resolves a CSV cell, which does not say whether it is a BIC or an alias.
     pub(crate) fn resolve_cell(&self, text: &str) -> Option<BankName> {
         let compact: String = text.split_whitespace().collect();
-        let has_country_code = |bank: &BankId| bank.as_bytes()[4..6].iter().all(u8::is_ascii_uppercase);
         match BankId::normalize(&compact) {
             Ok(bank) if self.members.contains(&bank) => Some(BankName::Bic(bank)),
-            Ok(bank) if has_country_code(&bank) && !self.aliases.contains_key(text) => {
+            Ok(bank) if has_country_code(bank) && !self.aliases.contains_key(text) => {
                 Some(BankName::Bic(bank))
             }
             _ => self.resolve_alias(None, text),

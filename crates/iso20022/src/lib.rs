@@ -11,13 +11,25 @@
 //! ```
 
 mod amount;
+mod camt053;
 mod csv_amount;
 mod csv_file;
+mod csv_statement;
 mod directory;
+mod movement;
+mod pacs_file;
 mod payment_file;
 mod rejection;
+mod statement;
+mod status_report;
+mod text_decoding;
+mod xml_reader;
+mod xml_writer;
 
 pub use amount::{format_amount, parse_amount};
 pub use directory::{BankName, Directory};
+pub use movement::*;
 pub use payment_file::*;
 pub use rejection::{Reason, Rejection};
+pub use statement::*;
+pub use status_report::*;

@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     BankName, Directory, Reason, Rejection, csv_file,
     directory::{check_signer, reject_unknown_bank},
+    pacs_file,
     rejection::quote_excerpt,
+    text_decoding::decode_text,
 };
 
 /// Callers should stop reading a file or a request body past this size.
@@ -86,8 +88,12 @@ pub fn parse_payment_file(
     if bytes.len() > MAX_FILE_BYTES {
         return Err(Reason::TooLarge.with(format!("the file exceeds the limit of {MAX_FILE_BYTES} bytes")));
     }
-    let (text, _, _) = encoding_rs::UTF_8.decode(bytes);
-    csv_file::parse_csv(&text, options, directory)
+    let text = decode_text(bytes)?;
+    if text.trim_start().starts_with('<') {
+        pacs_file::parse_pacs(&text, options, directory)
+    } else {
+        csv_file::parse_csv(&text, options, directory)
+    }
 }
 
 impl PaymentFile {

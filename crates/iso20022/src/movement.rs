@@ -1,0 +1,77 @@
+//! A bank's debits and credits, derived from entries of the history.
+
+use meridel_types::{
+    BankId, BatchResult, Currency, Date, Decision, Entry, EntryBody, Hash, MotionAction, Outcome, Uetr,
+};
+use serde::Serialize;
+
+/// One change of one balance.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Movement {
+    pub position: u64,
+    pub time_ms: u64,
+    pub currency: Currency,
+    /// In minor units: positive for a credit, negative for a debit.
+    pub amount: i64,
+    #[serde(flatten)]
+    pub source: MovementSource,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum MovementSource {
+    Transfer {
+        debtor: BankId,
+        creditor: BankId,
+        batch_id: String,
+        date: Date,
+        transfer_index: usize,
+        reference: Option<String>,
+        uetr: Option<Uetr>,
+    },
+    Funding {
+        motion: Hash,
+        note: String,
+    },
+}
+
+/// Returns what `entry` did to the balances of `bank`. A transfer to itself yields a debit and a credit.
+pub fn list_movements(bank: BankId, position: u64, entry: &Entry) -> Vec<Movement> {
+    let build =
+        |currency, amount, source| Movement { position, time_ms: entry.time_ms, currency, amount, source };
+    let mut movements = Vec::new();
+    match &entry.body {
+        EntryBody::Batch { batch, result: BatchResult::Executed(outcomes) } => {
+            for (transfer_index, (transfer, outcome)) in
+                std::iter::zip(&batch.transfers, outcomes).enumerate()
+            {
+                for (party, sign) in [(batch.debtor, -1), (transfer.creditor, 1)] {
+                    if party == bank && *outcome == Outcome::Settled {
+                        let source = MovementSource::Transfer {
+                            debtor: batch.debtor,
+                            creditor: transfer.creditor,
+                            batch_id: batch.batch_id.clone(),
+                            date: batch.date,
+                            transfer_index,
+                            reference: transfer.reference.clone(),
+                            uetr: transfer.uetr,
+                        };
+                        movements.push(build(transfer.currency, sign * transfer.amount as i64, source));
+                    }
+                }
+            }
+        }
+        EntryBody::Motion { motion: signed, decision: Decision::Applied { .. } } => {
+            let motion = &signed.motion;
+            if let MotionAction::Fund { bank: funded, currency, amount } = motion.action
+                && funded == bank
+            {
+                let source =
+                    MovementSource::Funding { motion: motion.compute_digest(), note: motion.note.clone() };
+                movements.push(build(currency, amount, source));
+            }
+        }
+        _ => {}
+    }
+    movements
+}

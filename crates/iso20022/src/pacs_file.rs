@@ -1,0 +1,290 @@
+//! Maps a pacs.008 or pacs.009 message to a batch.
+
+use meridel_types::{BankId, Date, MAX_TRANSFER_COUNT};
+use roxmltree::{Document, Node};
+
+use crate::{
+    BankName, Directory, FileFormat, FileTransfer, OriginalMessage, OriginalTransaction, ParseOptions,
+    PaymentFile, Reason, Rejection,
+    amount::Decimal,
+    directory::reject_unknown_bank,
+    format_amount, parse_amount,
+    payment_file::{TransferList, check_batch_id, check_transfer_count, merge_value, parse_uetr},
+    rejection::quote_excerpt,
+    xml_reader::{Element, find_outermost, parse_xml},
+    xml_writer::NAMESPACE_PREFIX,
+};
+
+/// The largest exponent of a currency, so that every amount is an integer at this scale.
+const SUM_EXPONENT: u8 = 9;
+
+/// The elements that may name one side's bank. The first one present counts.
+struct Role {
+    /// In the transaction, else in the group header.
+    instruction_agent: &'static str,
+    agents: &'static [&'static str],
+    /// A bank only in pacs.009.
+    party: &'static str,
+    reason: Reason,
+}
+
+const DEBTOR: Role = Role {
+    instruction_agent: "InstgAgt",
+    agents: &["DbtrAgt"],
+    party: "Dbtr",
+    reason: Reason::UnknownDebtor,
+};
+const CREDITOR: Role = Role {
+    instruction_agent: "InstdAgt",
+    agents: &["IntrmyAgt1", "CdtrAgt"],
+    party: "Cdtr",
+    reason: Reason::UnknownCreditor,
+};
+
+fn get_message_name<'a>(node: Node<'a, '_>) -> Option<&'a str> {
+    node.tag_name().namespace()?.strip_prefix(NAMESPACE_PREFIX)
+}
+
+/// Finds the message in any envelope. A `Document` inside another one is only supplementary data.
+fn find_document<'a>(tree: &'a Document) -> Result<Element<'a>, Rejection> {
+    let is_document = |node: Node| node.tag_name().name() == "Document" && get_message_name(node).is_some();
+    match find_outermost(tree.root(), is_document)[..] {
+        [document] => Ok(document),
+        [] => Err(Reason::Malformed.with(format!(
+            "the XML has no Document element in a namespace such as {NAMESPACE_PREFIX}pacs.009.001.08; \
+             check that xmlns binds the prefix that the elements use"
+        ))),
+        ref documents => Err(Reason::Malformed
+            .with(format!("the XML has {} Document elements; one file is one message", documents.len()))),
+    }
+}
+
+struct Message<'a> {
+    format: FileFormat,
+    name: &'a str,
+    group_header: Element<'a>,
+    transactions: Vec<Element<'a>>,
+    directory: &'a Directory,
+}
+
+fn add_transaction_number(index: usize) -> impl Fn(Rejection) -> Rejection {
+    move |rejection| rejection.add_location(format_args!("transaction {}", index + 1))
+}
+
+fn read_identifiers(transaction: Element) -> Result<OriginalTransaction, Rejection> {
+    Ok(OriginalTransaction {
+        instruction_id: transaction.find_text("PmtId/InstrId")?,
+        end_to_end_id: transaction.find_text("PmtId/EndToEndId")?,
+        transaction_id: transaction.find_text("PmtId/TxId")?,
+        uetr: transaction.find_text("PmtId/UETR")?.as_deref().map(parse_uetr).transpose()?,
+    })
+}
+
+impl<'a> Message<'a> {
+    fn new(document: Element<'a>, directory: &'a Directory) -> Result<Self, Rejection> {
+        let name = get_message_name(document.0).unwrap_or_default();
+        let (format, body) = match name.rsplit_once('.') {
+            Some(("pacs.008.001", _)) => (FileFormat::Pacs008, "FIToFICstmrCdtTrf"),
+            Some(("pacs.009.001", "01" | "02" | "03")) => (FileFormat::Pacs009, "FinInstnCdtTrf"),
+            Some(("pacs.009.001", _)) => (FileFormat::Pacs009, "FICdtTrf"),
+            _ => {
+                let cause = format!("the message is {}, expected pacs.008 or pacs.009", quote_excerpt(name));
+                return Err(Reason::Malformed.with(cause));
+            }
+        };
+        let body = document.get_element(body)?;
+        let transactions = body.list_children("CdtTrfTxInf").take(MAX_TRANSFER_COUNT + 1).collect();
+        Ok(Self { format, name, group_header: body.get_element("GrpHdr")?, transactions, directory })
+    }
+
+    fn read_agent(&self, agent: Element, reason: Reason) -> Result<BankName, Rejection> {
+        let institution = agent.get_element("FinInstnId")?;
+        if let Some(bic) = institution.find_text("BICFI")?.or(institution.find_text("BIC")?) {
+            return BankId::normalize(&bic).map(BankName::Bic).map_err(|_| reject_unknown_bank(reason, &bic));
+        }
+        let clearing_system = institution
+            .find_text("ClrSysMmbId/ClrSysId/Cd")?
+            .or(institution.find_text("ClrSysMmbId/ClrSysId/Prtry")?);
+        let mut first_identifier = None;
+        for (system, path) in
+            [(clearing_system.as_deref(), "ClrSysMmbId/MmbId"), (None, "Othr/Id"), (None, "LEI")]
+        {
+            let Some(identifier) = institution.find_text(path)? else { continue };
+            if let Some(bank) = self.directory.resolve_alias(system, &identifier) {
+                return Ok(bank);
+            }
+            first_identifier.get_or_insert(identifier);
+        }
+        Err(match first_identifier {
+            Some(identifier) => reject_unknown_bank(reason, &identifier),
+            None => reason.with(format!("{} has no BIC, clearing member id or other id", agent.get_name())),
+        })
+    }
+
+    fn read_group_bank(&self, role: &Role) -> Option<Result<BankName, Rejection>> {
+        let agent = self.group_header.find_element(role.instruction_agent).transpose()?;
+        Some(agent.and_then(|agent| self.read_agent(agent, role.reason)))
+    }
+
+    /// `group_bank` is read once for the message, so that the work stays linear.
+    fn read_bank(
+        &self,
+        transaction: Element,
+        role: &Role,
+        group_bank: &Option<Result<BankName, Rejection>>,
+    ) -> Result<BankName, Rejection> {
+        if let Some(agent) = transaction.find_element(role.instruction_agent)? {
+            return self.read_agent(agent, role.reason);
+        }
+        if let Some(bank) = group_bank {
+            return bank.clone();
+        }
+        let party = (self.format == FileFormat::Pacs009).then_some(&role.party);
+        for name in role.agents.iter().chain(party) {
+            if let Some(agent) = transaction.find_element(name)? {
+                return self.read_agent(agent, role.reason);
+            }
+        }
+        let names = role.agents.join(" or ");
+        Err(Reason::Malformed.with(format!("it has no {} or {names}", role.instruction_agent)))
+    }
+
+    fn read_debtor(&self) -> Result<Option<BankName>, Rejection> {
+        let group_bank = self.read_group_bank(&DEBTOR);
+        let mut debtor = None;
+        for (index, &transaction) in self.transactions.iter().enumerate() {
+            let bank =
+                self.read_bank(transaction, &DEBTOR, &group_bank).map_err(add_transaction_number(index))?;
+            merge_value("debtor", &mut debtor, bank)
+                .map_err(|rejection| Reason::UnknownDebtor.with(rejection.message))
+                .map_err(add_transaction_number(index))?;
+        }
+        debtor.iter().try_for_each(|debtor| self.directory.check_debtor(debtor))?;
+        Ok(debtor)
+    }
+
+    fn read_transfers(&self) -> Result<Vec<FileTransfer>, Rejection> {
+        let group_bank = self.read_group_bank(&CREDITOR);
+        let mut list = TransferList::default();
+        let mut read_transfer = |transaction: Element| {
+            let identifiers = read_identifiers(transaction)?;
+            let amount = transaction.get_element("IntrBkSttlmAmt")?;
+            let (currency, exponent) = self.directory.resolve_currency(amount.get_attribute("Ccy")?)?;
+            list.add_transfer(FileTransfer {
+                creditor: self.read_bank(transaction, &CREDITOR, &group_bank)?,
+                currency,
+                amount: parse_amount(&amount.read_text()?, exponent)?,
+                reference: identifiers.end_to_end_id,
+                uetr: identifiers.uetr,
+            })
+        };
+        for (index, &transaction) in self.transactions.iter().enumerate() {
+            read_transfer(transaction).map_err(add_transaction_number(index))?;
+        }
+        Ok(list.transfers)
+    }
+
+    fn check_group_header(&self) -> Result<(), Rejection> {
+        if self
+            .group_header
+            .find_text("SttlmInf/SttlmMtd")?
+            .is_some_and(|method| method.eq_ignore_ascii_case("COVE"))
+        {
+            return Err(Reason::Other
+                .with("SttlmMtd is COVE, so the money moves by another message; submit that one"));
+        }
+        let stated_count = self.group_header.get_text("NbOfTxs")?;
+        if stated_count.parse() != Ok(self.transactions.len()) {
+            return Err(Reason::WrongCount.with(format!(
+                "NbOfTxs is {}, but the number of transactions is {}",
+                quote_excerpt(&stated_count),
+                self.transactions.len()
+            )));
+        }
+        Ok(())
+    }
+
+    fn check_totals(&self, transfers: &[FileTransfer]) -> Result<(), Rejection> {
+        let scale_amount = |transfer: &FileTransfer| {
+            let exponent = self.directory.find_exponent(transfer.currency).unwrap_or(0);
+            i128::from(transfer.amount) * 10i128.pow(SUM_EXPONENT.saturating_sub(exponent).into())
+        };
+        let sum: i128 = transfers.iter().map(scale_amount).sum();
+        for name in ["CtrlSum", "TtlIntrBkSttlmAmt"] {
+            let Some(text) = self.group_header.find_text(name)? else { continue };
+            if Decimal::parse(&text).and_then(|total| total.scale(SUM_EXPONENT)) != Some(sum.unsigned_abs()) {
+                return Err(Reason::WrongSum.with(format!(
+                    "{name} is {}, but the amounts add up to {}",
+                    quote_excerpt(&text),
+                    format_amount(sum, SUM_EXPONENT).trim_end_matches('0').trim_end_matches('.')
+                )));
+            }
+        }
+        let Some(total) = self.group_header.find_element("TtlIntrBkSttlmAmt")? else { return Ok(()) };
+        let (currency, _) = self.directory.resolve_currency(total.get_attribute("Ccy")?)?;
+        match transfers.iter().find(|transfer| transfer.currency != currency) {
+            Some(other) => Err(Reason::WrongSum.with(format!(
+                "TtlIntrBkSttlmAmt is in {currency}, but a transaction is in {}",
+                other.currency
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the date as written: a conversion to UTC could change it.
+    fn read_date(&self) -> Result<Date, Rejection> {
+        let text = self.group_header.get_text("CreDtTm")?;
+        text.split_once('T').and_then(|(date, _)| date.parse().ok()).ok_or_else(|| {
+            Reason::Malformed
+                .with(format!("CreDtTm is {}, expected YYYY-MM-DDThh:mm:ss", quote_excerpt(&text)))
+        })
+    }
+
+    fn build_file(
+        &self,
+        original: &OriginalMessage,
+        options: &ParseOptions,
+    ) -> Result<PaymentFile, Rejection> {
+        let (batch_id, date) = (original.message_id.clone(), self.read_date()?);
+        check_batch_id(&batch_id).map_err(|rejection| rejection.add_location("MsgId"))?;
+        merge_value("batch_id", &mut options.batch_id.clone(), batch_id.clone())
+            .map_err(|rejection| rejection.add_location("MsgId"))?;
+        merge_value("date", &mut { options.date }, date)
+            .map_err(|rejection| rejection.add_location("CreDtTm"))?;
+        check_transfer_count(self.transactions.len())?;
+        self.check_group_header()?;
+        let debtor = self.read_debtor()?;
+        let transfers = self.read_transfers()?;
+        self.check_totals(&transfers)?;
+        Ok(PaymentFile {
+            format: self.format,
+            batch_id,
+            date,
+            debtor,
+            atomic: options.atomic,
+            transfers,
+            ignored_columns: Vec::new(),
+            original: original.clone(),
+        })
+    }
+}
+
+pub(crate) fn parse_pacs(
+    text: &str,
+    options: &ParseOptions,
+    directory: &Directory,
+) -> Result<PaymentFile, Rejection> {
+    let tree = parse_xml(text)?;
+    let message = Message::new(find_document(&tree)?, directory)?;
+    // These serve a rejection too, so an unreadable identifier is reported later, with its transfer.
+    let transactions =
+        message.transactions.iter().map(|&transaction| read_identifiers(transaction).unwrap_or_default());
+    let original = OriginalMessage {
+        message_id: message.group_header.get_text("MsgId")?,
+        message_name: message.name.to_owned(),
+        transactions: transactions.collect(),
+    };
+    message
+        .build_file(&original, options)
+        .map_err(|rejection| Rejection { original: Some(Box::new(original)), ..rejection })
+}

@@ -1,0 +1,143 @@
+//! The statement of one account, written in one pass over its movements and in constant memory.
+
+use std::{
+    io::{self, Write},
+    str::FromStr,
+};
+
+use meridel_types::{BankId, Currency, Hash};
+use serde::{Deserialize, Serialize};
+
+use crate::{Movement, camt053::CamtWriter, csv_statement::CsvWriter};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StatementFormat {
+    Camt053,
+    Csv,
+}
+
+impl FromStr for StatementFormat {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text {
+            "camt053" | "camt.053" => Ok(Self::Camt053),
+            "csv" => Ok(Self::Csv),
+            _ => Err(format!("the statement format is {text:?}, expected camt053 or csv")),
+        }
+    }
+}
+
+/// The account and the period. With the movements, it determines every byte of a statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StatementHeader {
+    pub chain_id: Hash,
+    pub bank: BankId,
+    pub currency: Currency,
+    pub exponent: u8,
+    /// The balance in minor units after every entry before `start_ms`.
+    pub opening_balance: i64,
+    /// The first ledger time in the period.
+    pub start_ms: u64,
+    /// The first ledger time after the period.
+    pub end_ms: u64,
+}
+
+impl StatementHeader {
+    pub(crate) fn get_last_ms(&self) -> u64 {
+        self.end_ms.saturating_sub(1).max(self.start_ms)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct StatementSummary {
+    pub opening_balance: i64,
+    pub closing_balance: i64,
+    pub credit_count: u64,
+    pub debit_count: u64,
+    pub credit_sum: i128,
+    pub debit_sum: i128,
+}
+
+enum Backend<W: Write> {
+    Camt053(CamtWriter<W>),
+    Csv(Box<CsvWriter<W>>),
+}
+
+/// Buffers its output. The output is complete only after [`StatementWriter::finish`].
+pub struct StatementWriter<W: Write> {
+    header: StatementHeader,
+    summary: StatementSummary,
+    last_position: u64,
+    backend: Backend<W>,
+}
+
+pub(crate) fn build_input_error(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidInput, message)
+}
+
+impl<W: Write> StatementWriter<W> {
+    pub fn new(format: StatementFormat, header: StatementHeader, output: W) -> io::Result<Self> {
+        let StatementHeader { start_ms, end_ms, opening_balance, .. } = header;
+        if end_ms < start_ms {
+            return Err(build_input_error(format!("end_ms {end_ms} is before start_ms {start_ms}")));
+        }
+        let backend = match format {
+            StatementFormat::Camt053 => Backend::Camt053(CamtWriter::new(header, output)?),
+            StatementFormat::Csv => Backend::Csv(Box::new(CsvWriter::new(header, output)?)),
+        };
+        let summary = StatementSummary {
+            opening_balance,
+            closing_balance: opening_balance,
+            credit_count: 0,
+            debit_count: 0,
+            credit_sum: 0,
+            debit_sum: 0,
+        };
+        Ok(Self { header, summary, last_position: 0, backend })
+    }
+
+    /// Adds the bank's next movement of the period. One in another currency is skipped.
+    pub fn add_movement(&mut self, movement: &Movement) -> io::Result<()> {
+        let &Movement { position, time_ms, currency, amount, .. } = movement;
+        if currency != self.header.currency {
+            return Ok(());
+        }
+        let period_ms = self.header.start_ms..self.header.end_ms;
+        if !period_ms.contains(&time_ms) || position < self.last_position {
+            return Err(build_input_error(format!(
+                "the movement at position {position} and time_ms {time_ms} is outside the period \
+                 {period_ms:?} or precedes position {}",
+                self.last_position
+            )));
+        }
+        self.last_position = position;
+        let summary = &mut self.summary;
+        summary.closing_balance = summary.closing_balance.checked_add(amount).ok_or_else(|| {
+            build_input_error(format!(
+                "the balance overflows at position {position}; opening_balance is wrong"
+            ))
+        })?;
+        if amount < 0 {
+            summary.debit_count += 1;
+            summary.debit_sum -= i128::from(amount);
+        } else {
+            summary.credit_count += 1;
+            summary.credit_sum += i128::from(amount);
+        }
+        match &mut self.backend {
+            Backend::Camt053(writer) => writer.write_entry(movement),
+            Backend::Csv(writer) => writer.write_entry(movement, summary.closing_balance),
+        }
+    }
+
+    /// Completes and flushes the output.
+    pub fn finish(self) -> io::Result<StatementSummary> {
+        match self.backend {
+            Backend::Camt053(writer) => writer.finish(&self.summary)?,
+            Backend::Csv(writer) => writer.finish(self.summary.closing_balance)?,
+        }
+        Ok(self.summary)
+    }
+}

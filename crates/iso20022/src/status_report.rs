@@ -1,0 +1,193 @@
+//! pacs.002 answers to payment files.
+
+use meridel_types::{BatchResult, Entry, EntryBody, Hash, Outcome};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    OriginalMessage, OriginalTransaction, Reason, Rejection,
+    payment_file::NOT_PROVIDED,
+    xml_writer::{XmlWriter, format_time, format_transfer_reference, is_identifier},
+};
+
+const MAX_DETAIL_CHARACTERS: usize = 105;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub enum PaymentStatus {
+    /// A verified receipt shows the transfer as settled at this position and index in its batch.
+    Settled {
+        position: u64,
+        transfer_index: usize,
+        time_ms: u64,
+    },
+    /// There is no receipt, so the transfer may still settle.
+    Pending {
+        detail: String,
+    },
+    Rejected {
+        reason: Reason,
+        detail: String,
+    },
+}
+
+impl PaymentStatus {
+    pub fn from_outcome(outcome: Outcome, position: u64, transfer_index: usize, time_ms: u64) -> Self {
+        let (reason, detail) = match outcome {
+            Outcome::Settled => return Self::Settled { position, transfer_index, time_ms },
+            Outcome::InsufficientFunds => (Reason::InsufficientFunds, "insufficient funds"),
+            Outcome::UnknownCreditor => (Reason::UnknownCreditor, "the creditor is not a member"),
+            Outcome::UnknownCurrency => {
+                (Reason::UnsupportedCurrency, "the ledger does not settle the currency")
+            }
+            Outcome::UnknownAccount => {
+                (Reason::UnknownAccount, "the debtor or the creditor has no account in the currency")
+            }
+            Outcome::BalanceOverflow => {
+                (Reason::AmountTooLarge, "the balance of the creditor would overflow")
+            }
+            Outcome::AtomicBatchRejected => {
+                (Reason::Other, "another transfer of the atomic batch was rejected")
+            }
+        };
+        Self::Rejected { reason, detail: detail.into() }
+    }
+
+    pub fn get_iso_code(&self) -> &'static str {
+        match self {
+            Self::Settled { .. } => "ACSC",
+            Self::Pending { .. } => "PDNG",
+            Self::Rejected { .. } => "RJCT",
+        }
+    }
+}
+
+/// The content of a pacs.002.001.10 message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatusReport {
+    pub original: OriginalMessage,
+    /// The status of the message as a whole, if it has one cause.
+    pub group_status: Option<PaymentStatus>,
+    /// One for each of `original.transactions`.
+    pub statuses: Vec<PaymentStatus>,
+}
+
+impl StatusReport {
+    fn from_group_status(original: OriginalMessage, status: PaymentStatus) -> Self {
+        // Only the group repeats the detail, which may concern another transaction.
+        let transaction_status = match status {
+            PaymentStatus::Rejected { reason, .. } => {
+                PaymentStatus::Rejected { reason, detail: String::new() }
+            }
+            _ => PaymentStatus::Pending { detail: String::new() },
+        };
+        Self {
+            statuses: vec![transaction_status; original.transactions.len()],
+            original,
+            group_status: Some(status),
+        }
+    }
+
+    /// `entry` must come from a verified receipt for the batch that `original` describes.
+    pub fn from_entry(original: OriginalMessage, position: u64, entry: &Entry) -> Self {
+        let (reason, detail) = match &entry.body {
+            EntryBody::Batch { result: BatchResult::Executed(outcomes), .. }
+                if outcomes.len() == original.transactions.len() =>
+            {
+                let convert_outcome =
+                    |(index, &outcome)| PaymentStatus::from_outcome(outcome, position, index, entry.time_ms);
+                let statuses = outcomes.iter().enumerate().map(convert_outcome).collect();
+                return Self { original, group_status: None, statuses };
+            }
+            EntryBody::Batch { result: BatchResult::Conflict, .. } => {
+                (Reason::DuplicateMessage, "the MsgId was already used for other content")
+            }
+            EntryBody::Batch { result: BatchResult::Expired, .. } => {
+                (Reason::Expired, "the batch expired before it was ordered")
+            }
+            _ => return Self::pending(original, "the receipt is not for this message"),
+        };
+        Self::from_group_status(original, PaymentStatus::Rejected { reason, detail: detail.into() })
+    }
+
+    /// For a file that was refused before anything was signed.
+    pub fn from_rejection(rejection: &Rejection) -> Self {
+        let original = rejection.original.as_deref().cloned();
+        let original =
+            original.unwrap_or_else(|| OriginalMessage::from_references(NOT_PROVIDED, std::iter::empty()));
+        let status = PaymentStatus::Rejected { reason: rejection.reason, detail: rejection.message.clone() };
+        Self::from_group_status(original, status)
+    }
+
+    /// For every signed batch without a receipt: after a timeout, in a halt, or refused by a node.
+    pub fn pending(original: OriginalMessage, detail: impl Into<String>) -> Self {
+        Self::from_group_status(original, PaymentStatus::Pending { detail: detail.into() })
+    }
+
+    /// Returns ACSC, PDNG or RJCT if every transaction has that status, else PART.
+    pub fn get_group_code(&self) -> &'static str {
+        let mut codes = self.statuses.iter().map(PaymentStatus::get_iso_code);
+        match codes.next() {
+            Some(first) if codes.all(|code| code == first) => first,
+            Some(_) => "PART",
+            None => self.group_status.as_ref().map_or("PDNG", PaymentStatus::get_iso_code),
+        }
+    }
+
+    pub fn to_xml(&self, created_at_ms: u64) -> String {
+        let OriginalMessage { message_id, message_name, transactions } = &self.original;
+        let codes: Vec<&str> = self.statuses.iter().map(PaymentStatus::get_iso_code).collect();
+        let report_id = Hash::digest_value("meridel/status-report/1", &(message_id, codes, created_at_ms));
+        let mut xml = XmlWriter::start_document("pacs.002.001.10");
+        xml.open_element("FIToFIPmtStsRpt");
+        xml.open_element("GrpHdr");
+        xml.write_text("MsgId", &report_id.to_string()[..32]);
+        xml.write_text("CreDtTm", &format_time(created_at_ms));
+        xml.close_element();
+        xml.open_element("OrgnlGrpInfAndSts");
+        for (name, value) in [("OrgnlMsgId", message_id), ("OrgnlMsgNmId", message_name)] {
+            xml.write_text(name, if is_identifier(value) { value } else { NOT_PROVIDED });
+        }
+        xml.write_text("GrpSts", self.get_group_code());
+        self.group_status.iter().for_each(|status| write_status_details(&mut xml, status));
+        xml.close_element();
+        for (transaction, status) in std::iter::zip(transactions, &self.statuses) {
+            write_transaction(&mut xml, transaction, status);
+        }
+        xml.finish_document()
+    }
+}
+
+fn write_transaction(xml: &mut XmlWriter, transaction: &OriginalTransaction, status: &PaymentStatus) {
+    xml.open_element("TxInfAndSts");
+    xml.write_identifier("OrgnlInstrId", transaction.instruction_id.as_deref());
+    xml.write_identifier("OrgnlEndToEndId", transaction.end_to_end_id.as_deref());
+    xml.write_identifier("OrgnlTxId", transaction.transaction_id.as_deref());
+    xml.write_uetr("OrgnlUETR", transaction.uetr);
+    xml.write_text("TxSts", status.get_iso_code());
+    write_status_details(xml, status);
+    if let &PaymentStatus::Settled { position, transfer_index, time_ms } = status {
+        xml.write_text("FctvIntrBkSttlmDt/DtTm", &format_time(time_ms));
+        xml.write_text("ClrSysRef", &format_transfer_reference(position, transfer_index));
+    }
+    xml.close_element();
+}
+
+fn write_status_details(xml: &mut XmlWriter, status: &PaymentStatus) {
+    let (code, detail) = match status {
+        PaymentStatus::Pending { detail } if !detail.is_empty() => ("", detail.as_str()),
+        // NARR is only valid with a narrative.
+        PaymentStatus::Rejected { reason: Reason::Other, detail } if detail.is_empty() => {
+            (Reason::Other.get_iso_code(), "see the group status")
+        }
+        PaymentStatus::Rejected { reason, detail } => (reason.get_iso_code(), detail.as_str()),
+        _ => return,
+    };
+    xml.open_element("StsRsnInf");
+    xml.write_text("Rsn/Cd", code);
+    for line in detail.lines() {
+        for chunk in line.chars().collect::<Vec<_>>().chunks(MAX_DETAIL_CHARACTERS) {
+            xml.write_text("AddtlInf", &String::from_iter(chunk));
+        }
+    }
+    xml.close_element();
+}

@@ -1,0 +1,144 @@
+//! Reads XML within limits, and navigates it by namespace and direct children.
+
+use quick_xml::events::Event;
+use roxmltree::{Document, Node, ParsingOptions};
+
+use crate::{Reason, Rejection};
+
+const MAX_DEPTH: usize = 64;
+const MAX_ELEMENT_COUNT: usize = 2_000_000;
+/// Bounds the tree's memory, including its text and comment nodes.
+const MAX_NODE_COUNT: u32 = 5_000_000;
+/// Over an element and its ancestors, because the work for an element is quadratic in the
+/// namespace declarations in scope.
+const MAX_ATTRIBUTE_COUNT: usize = 64;
+
+fn reject_syntax(cause: impl std::fmt::Display) -> Rejection {
+    // The cause may repeat a name of any length from the file.
+    Reason::Malformed.with(format!("the XML is not well-formed: {:.200}", cause.to_string()))
+}
+
+/// Runs before the tree parser, which recurses for each level and has no such limits.
+fn check_limits(text: &str) -> Result<(), Rejection> {
+    let reject = |limit: usize, unit: &str| {
+        Err(Reason::TooLarge.with(format!("the XML has more than {limit} {unit}")))
+    };
+    let mut reader = quick_xml::Reader::from_str(text);
+    let mut attribute_counts: Vec<usize> = Vec::new();
+    let mut element_count = 0;
+    loop {
+        let event = reader.read_event().map_err(|error| {
+            let preceding = text.bytes().take(reader.error_position() as usize);
+            reject_syntax(format_args!(
+                "line {}: {error}",
+                preceding.filter(|&byte| byte == b'\n').count() + 1
+            ))
+        })?;
+        match &event {
+            Event::Start(element) | Event::Empty(element) => {
+                let own_count = element.attributes().with_checks(false).take(MAX_ATTRIBUTE_COUNT + 1).count();
+                let attribute_count = attribute_counts.last().unwrap_or(&0) + own_count;
+                element_count += 1;
+                if attribute_counts.len() == MAX_DEPTH {
+                    return reject(MAX_DEPTH, "levels of nesting");
+                } else if attribute_count > MAX_ATTRIBUTE_COUNT {
+                    return reject(MAX_ATTRIBUTE_COUNT, "attributes on an element and its ancestors");
+                } else if element_count > MAX_ELEMENT_COUNT {
+                    return reject(MAX_ELEMENT_COUNT, "elements");
+                } else if matches!(event, Event::Start(_)) {
+                    attribute_counts.push(attribute_count);
+                }
+            }
+            Event::End(_) => drop(attribute_counts.pop()),
+            Event::DocType(_) => {
+                return Err(Reason::Malformed.with("the XML has a DTD (DOCTYPE), which is not allowed"));
+            }
+            Event::Eof => return Ok(()),
+            _ => {}
+        }
+    }
+}
+
+pub(crate) fn parse_xml(text: &str) -> Result<Document<'_>, Rejection> {
+    let text = text.trim_start();
+    check_limits(text)?;
+    let options =
+        ParsingOptions { allow_dtd: false, nodes_limit: MAX_NODE_COUNT, ..ParsingOptions::default() };
+    Document::parse_with_options(text, options).map_err(|error| match error {
+        roxmltree::Error::NodesLimitReached => {
+            Reason::TooLarge.with(format!("the XML has more than {MAX_NODE_COUNT} nodes"))
+        }
+        error => reject_syntax(error),
+    })
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Element<'a>(pub(crate) Node<'a, 'a>);
+
+impl<'a> Element<'a> {
+    pub(crate) fn get_name(self) -> &'a str {
+        self.0.tag_name().name()
+    }
+
+    /// Returns the direct children with this name in the element's own namespace.
+    pub(crate) fn list_children(self, name: &str) -> impl Iterator<Item = Self> {
+        let namespace = self.0.tag_name().namespace();
+        let is_match =
+            move |child: &Node| child.tag_name().name() == name && child.tag_name().namespace() == namespace;
+        self.0.children().filter(is_match).map(Self)
+    }
+
+    /// Follows a path such as `PmtId/UETR`. A repeated step is ambiguous, and so an error.
+    pub(crate) fn find_element(self, path: &str) -> Result<Option<Self>, Rejection> {
+        let mut current = self;
+        for name in path.split('/') {
+            let mut children = current.list_children(name);
+            let Some(child) = children.next() else { return Ok(None) };
+            if children.next().is_some() {
+                return Err(
+                    Reason::Malformed.with(format!("{} has more than one {name}", current.get_name()))
+                );
+            }
+            current = child;
+        }
+        Ok(Some(current))
+    }
+
+    pub(crate) fn get_element(self, path: &str) -> Result<Self, Rejection> {
+        self.find_element(path)?.ok_or_else(|| self.reject_missing(path))
+    }
+
+    /// Returns all of the element's text, which comments may split, without outer white space.
+    pub(crate) fn read_text(self) -> Result<String, Rejection> {
+        if self.0.first_element_child().is_some() {
+            return Err(
+                Reason::Malformed.with(format!("{} has a child element, expected text", self.get_name()))
+            );
+        }
+        let text: String = self.0.children().filter(Node::is_text).filter_map(|child| child.text()).collect();
+        Ok(text.trim().to_owned())
+    }
+
+    pub(crate) fn find_text(self, path: &str) -> Result<Option<String>, Rejection> {
+        Ok(self.find_element(path)?.map(Self::read_text).transpose()?.filter(|text| !text.is_empty()))
+    }
+
+    pub(crate) fn get_text(self, path: &str) -> Result<String, Rejection> {
+        self.find_text(path)?.ok_or_else(|| self.reject_missing(path))
+    }
+
+    pub(crate) fn get_attribute(self, name: &str) -> Result<&'a str, Rejection> {
+        let attribute = self.0.attributes().find(|other| other.name() == name && other.namespace().is_none());
+        attribute.map(|attribute| attribute.value()).ok_or_else(|| self.reject_missing(name))
+    }
+
+    fn reject_missing(self, name: &str) -> Rejection {
+        Reason::Malformed.with(format!("{} has no {name}", self.get_name()))
+    }
+}
+
+/// Returns the outermost elements that satisfy `is_match`.
+pub(crate) fn find_outermost<'a>(parent: Node<'a, 'a>, is_match: fn(Node) -> bool) -> Vec<Element<'a>> {
+    let search = |child| if is_match(child) { vec![Element(child)] } else { find_outermost(child, is_match) };
+    parent.children().filter(Node::is_element).flat_map(search).collect()
+}
