@@ -1,0 +1,198 @@
+//! A link proxy inside the node process. It works on decoded messages behind TLS, so a replay
+//! reaches the replica and its fraud monitor.
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use meridel_replica::{Interceptor, Message, Now, Routed};
+use meridel_types::api::{NodeStatus, Response};
+use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
+use super::LinkFaults;
+
+const RELOAD_INTERVAL_US: u64 = 10_000;
+const MAX_REORDER_US: u64 = 10_000;
+const MAX_REPLAY_US: u64 = 2_000_000;
+/// Further messages are dropped, as by a full router queue.
+const MAX_HELD_COUNT: usize = 1 << 18;
+
+pub struct LinkProxy {
+    control_path: PathBuf,
+    faults: LinkFaults,
+    reload_us: u64,
+    /// By delivery time, then by arrival.
+    held: BTreeMap<(u64, u64), Routed>,
+    arrival_count: u64,
+    rng: SmallRng,
+    /// A lying voter's interceptor, between the proxy and the replica.
+    liar: Option<Box<dyn Interceptor>>,
+}
+
+impl LinkProxy {
+    pub fn new(control_path: PathBuf, seed: u64, liar: Option<Box<dyn Interceptor>>) -> Self {
+        let (faults, held, rng) = (LinkFaults::default(), BTreeMap::new(), SmallRng::seed_from_u64(seed));
+        Self { control_path, faults, reload_us: 0, held, arrival_count: 0, rng, liar }
+    }
+
+    fn reload_faults(&mut self, now: Now) {
+        if now.monotonic_us < self.reload_us {
+            return;
+        }
+        self.reload_us = now.monotonic_us + RELOAD_INTERVAL_US;
+        match LinkFaults::read(&self.control_path) {
+            Ok(faults) => self.faults = faults,
+            Err(error) => {
+                eprintln!(
+                    "cannot read {}; the link faults stay as they are: {error}",
+                    self.control_path.display()
+                );
+                self.reload_us += 1_000_000;
+            }
+        }
+    }
+
+    fn draw_event(&mut self, percent: f64) -> bool {
+        percent > 0.0 && self.rng.random::<f64>() * 100.0 < percent
+    }
+
+    fn deliver_message(&mut self, now: Now, message: Routed, routed: &mut Vec<Routed>) {
+        match &mut self.liar {
+            Some(liar) => liar.handle_message(now, message, routed),
+            None => routed.push(message),
+        }
+    }
+
+    fn delay_message(&mut self, now: Now, delay_us: u64, message: Routed, routed: &mut Vec<Routed>) {
+        self.arrival_count += 1;
+        if delay_us == 0 {
+            self.deliver_message(now, message, routed);
+        } else if self.held.len() < MAX_HELD_COUNT {
+            self.held.insert((now.monotonic_us.saturating_add(delay_us), self.arrival_count), message);
+        }
+    }
+
+    fn receive_message(&mut self, now: Now, mut delay_us: u64, message: Routed, routed: &mut Vec<Routed>) {
+        if self.draw_event(self.faults.replay_percent) {
+            let replay_us = delay_us.saturating_add(self.rng.random_range(1..=MAX_REPLAY_US));
+            self.delay_message(now, replay_us, message.clone(), routed);
+        }
+        if self.draw_event(self.faults.duplicate_percent) {
+            self.delay_message(now, delay_us, message.clone(), routed);
+        }
+        if self.draw_event(self.faults.reorder_percent) {
+            delay_us = delay_us.saturating_add(self.rng.random_range(1..=MAX_REORDER_US));
+        }
+        self.delay_message(now, delay_us, message, routed);
+    }
+
+    /// Applies the outgoing faults to the messages from `first_index` on, the liar's included.
+    fn drop_outgoing(&self, routed: &mut Vec<Routed>, first_index: usize) {
+        let LinkFaults { is_silent, drops_proposals, .. } = self.faults;
+        let is_dropped = |routed: &mut Routed| match routed {
+            Routed::Outgoing { message: Message::Proposal(_), .. } => is_silent || drops_proposals,
+            Routed::Outgoing { .. } => is_silent,
+            Routed::Incoming { .. } => false,
+        };
+        routed.extract_if(first_index.., is_dropped).for_each(drop);
+    }
+}
+
+impl Interceptor for LinkProxy {
+    fn handle_message(&mut self, now: Now, message: Routed, routed: &mut Vec<Routed>) {
+        self.reload_faults(now);
+        let first_index = routed.len();
+        match message {
+            Routed::Outgoing { .. } => self.deliver_message(now, message, routed),
+            Routed::Incoming { sender, .. } => {
+                if !self.faults.unreachable.contains(&sender) && !self.draw_event(self.faults.drop_percent) {
+                    let delay_us = if self.faults.site.contains(&sender) { 0 } else { self.faults.delay_us };
+                    self.receive_message(now, delay_us, message, routed);
+                }
+            }
+        }
+        self.drop_outgoing(routed, first_index);
+    }
+
+    fn handle_response(&mut self, now: Now, response: &mut Response) {
+        if let Some(liar) = &mut self.liar {
+            liar.handle_response(now, response);
+        }
+    }
+
+    fn poll(&mut self, now: Now, get_status: &dyn Fn() -> NodeStatus, routed: &mut Vec<Routed>) -> u64 {
+        self.reload_faults(now);
+        let first_index = routed.len();
+        while let Some(entry) = self.held.first_entry().filter(|entry| entry.key().0 <= now.monotonic_us) {
+            let message = entry.remove();
+            self.deliver_message(now, message, routed);
+        }
+        let liar_deadline_us = self.liar.as_mut().map_or(u64::MAX, |liar| liar.poll(now, get_status, routed));
+        self.drop_outgoing(routed, first_index);
+        self.held.first_key_value().map_or(u64::MAX, |(key, _)| key.0).min(liar_deadline_us)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridel_types::BankId;
+
+    use super::*;
+
+    const MESSAGE_COUNT: u64 = 1000;
+
+    /// Sends one message each 100 us from bank 1, and returns each id with its delivery time.
+    fn pass_messages(faults: &LinkFaults, is_outgoing: bool) -> Vec<(u64, u64)> {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("links.json");
+        let mut proxy = LinkProxy::new(path.clone(), 1, None);
+        // The faults are written after the first poll, as a drill does.
+        proxy.poll(Now::default(), &|| unreachable!(), &mut Vec::new());
+        faults.write(&path).unwrap();
+        let (bank, mut deliveries) = (BankId::from_devnet_index(1), Vec::new());
+        for id in 0..MESSAGE_COUNT + MAX_REPLAY_US / 100 {
+            let now = Now { monotonic_us: RELOAD_INTERVAL_US + id * 100, unix_ms: 0 };
+            let (message, mut routed) = (Message::HandoverRequest { epoch: id, fence: 0 }, Vec::new());
+            if id < MESSAGE_COUNT && is_outgoing {
+                proxy.handle_message(now, Routed::Outgoing { recipient: bank, message }, &mut routed);
+            } else if id < MESSAGE_COUNT {
+                proxy.handle_message(now, Routed::Incoming { sender: bank, message }, &mut routed);
+            }
+            proxy.poll(now, &|| unreachable!(), &mut routed);
+            for Routed::Incoming { message, .. } | Routed::Outgoing { message, .. } in routed {
+                let Message::HandoverRequest { epoch, .. } = message else { unreachable!() };
+                deliveries.push((epoch, id * 100));
+            }
+        }
+        deliveries
+    }
+
+    #[test]
+    fn delays_other_sites_in_order() {
+        let faults = LinkFaults { delay_us: 15_000, ..LinkFaults::default() };
+        let build_expected =
+            |delay_us| (0..MESSAGE_COUNT).map(|id| (id, id * 100 + delay_us)).collect::<Vec<_>>();
+        assert_eq!(pass_messages(&faults, false), build_expected(15_000));
+        let site = [BankId::from_devnet_index(1)].into();
+        assert_eq!(pass_messages(&LinkFaults { site, ..faults }, false), build_expected(0));
+    }
+
+    #[test]
+    fn drops_duplicates_replays_and_reorders() {
+        let pass = |faults| pass_messages(&faults, false);
+        let count = pass(LinkFaults { drop_percent: 20.0, ..LinkFaults::default() }).len();
+        assert!((740..860).contains(&count), "{count}");
+        assert_eq!(pass(LinkFaults { duplicate_percent: 100.0, ..LinkFaults::default() }).len(), 2000);
+        let replayed = pass(LinkFaults { replay_percent: 100.0, ..LinkFaults::default() });
+        assert_eq!(replayed.iter().filter(|(id, time_us)| *time_us > id * 100).count(), 1000);
+        let reordered = pass(LinkFaults { reorder_percent: 10.0, ..LinkFaults::default() });
+        assert!(reordered.len() == 1000 && !reordered.is_sorted());
+    }
+
+    #[test]
+    fn cuts_one_direction_at_a_time() {
+        let deaf = LinkFaults { unreachable: [BankId::from_devnet_index(1)].into(), ..LinkFaults::default() };
+        let silent = LinkFaults { is_silent: true, ..LinkFaults::default() };
+        let counts = [(&deaf, false), (&deaf, true), (&silent, false), (&silent, true)]
+            .map(|(faults, is_outgoing)| pass_messages(faults, is_outgoing).len());
+        assert_eq!(counts, [0, 1000, 1000, 0]);
+    }
+}

@@ -1,0 +1,11 @@
+//! Open-loop load: what to send, when to send it, and what came back.
+
+mod latency;
+mod lookahead;
+mod operation;
+mod recorder;
+mod signer;
+mod statistics;
+mod workload;
+
+pub use self::{latency::*, lookahead::*, operation::*, recorder::*, signer::*, statistics::*, workload::*};

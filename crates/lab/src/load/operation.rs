@@ -1,0 +1,63 @@
+//! One scheduled call, and how it ended.
+
+use meridel_types::{BatchResult, Currency, SignedBatch};
+
+use crate::check::{CertificateSummary, Interval, Observation};
+
+/// Each class has its own latency figures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Class {
+    Batch,
+    LargeBatch,
+    /// Sent to one node only, and not repeated after a refusal.
+    Overload,
+    Read,
+}
+
+#[derive(Clone, Debug)]
+pub enum Call {
+    Submit(SignedBatch),
+    Read(Currency),
+}
+
+#[derive(Clone, Debug)]
+pub struct Operation {
+    /// The 0-based trace line, for an operation of a scenario.
+    pub line: usize,
+    pub class: Class,
+    pub scheduled_us: u64,
+    /// For a retry, the scheduled time of the first attempt, which may be the one that is ordered.
+    pub first_attempt_us: Option<u64>,
+    pub bank: usize,
+    pub node: usize,
+    pub call: Call,
+}
+
+#[derive(Clone, Debug)]
+pub enum Answer {
+    Receipt {
+        position: u64,
+        certificate: CertificateSummary,
+        result: BatchResult,
+    },
+    Value {
+        balance: Option<i64>,
+        ledger_size: u64,
+    },
+    Halted,
+    Refused,
+    /// With the last error.
+    Unanswered(String),
+}
+
+#[derive(Clone, Debug)]
+pub struct Completion {
+    pub line: usize,
+    pub class: Class,
+    pub bank: usize,
+    pub scheduled_us: u64,
+    pub interval: Interval,
+    pub answer: Answer,
+    pub observation: Option<Observation>,
+}

@@ -1,0 +1,59 @@
+//! Signs the batches of one run, which all have one date.
+
+use std::{
+    collections::BTreeMap,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use meridel_types::{
+    BATCH_VERSION, BankId, Batch, DAY_MS, Date, Genesis, Hash, SecretKey, SignedBatch, Transfer,
+};
+
+pub fn get_unix_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+pub struct BatchSigner {
+    chain_id: Hash,
+    bank_ids: Vec<BankId>,
+    payment_keys: BTreeMap<usize, SecretKey>,
+    date: Date,
+    expires_at_ms: u64,
+}
+
+impl BatchSigner {
+    /// The batches stay valid for a day beyond `duration_us`, so that clock skew expires none.
+    pub fn new(genesis: &Genesis, payment_keys: BTreeMap<usize, SecretKey>, duration_us: u64) -> Self {
+        let now_ms = get_unix_ms();
+        Self {
+            chain_id: genesis.compute_chain_id(),
+            bank_ids: genesis.members.iter().map(|member| member.bank).collect(),
+            payment_keys,
+            date: Date::from_unix_ms(now_ms),
+            expires_at_ms: now_ms + duration_us / 1000 + DAY_MS,
+        }
+    }
+
+    /// Returns the indexes of the banks that it can sign for.
+    pub fn list_banks(&self) -> Vec<usize> {
+        self.payment_keys.keys().copied().collect()
+    }
+
+    /// An `index` beyond genesis names a bank that is no member.
+    pub fn get_bank_id(&self, index: usize) -> BankId {
+        self.bank_ids.get(index).copied().unwrap_or_else(|| BankId::from_devnet_index(index))
+    }
+
+    pub fn sign_batch(
+        &self,
+        bank: usize,
+        batch_id: String,
+        atomic: bool,
+        transfers: Vec<Transfer>,
+    ) -> SignedBatch {
+        let Self { chain_id, date, expires_at_ms, .. } = *self;
+        let debtor = self.bank_ids[bank];
+        Batch { version: BATCH_VERSION, chain_id, debtor, batch_id, date, atomic, transfers, expires_at_ms }
+            .sign(&self.payment_keys[&bank])
+    }
+}
