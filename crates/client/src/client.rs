@@ -2,8 +2,11 @@
 
 use std::{
     path::Path,
-    sync::{Arc, Mutex},
-    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use meridel_types::{
@@ -18,7 +21,6 @@ use crate::{
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 pub const DEFAULT_HEDGE_DELAY: Duration = Duration::from_millis(500);
-const MEMBER_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 
 pub fn get_unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as u64)
@@ -35,6 +37,8 @@ pub struct ClientOptions {
     pub operator_tokens: Vec<(BankId, String)>,
     /// In failover order. If empty, the members' addresses, own bank first.
     pub nodes: Vec<NodeEndpoint>,
+    /// Uses TLS to loopback addresses too, for nodes whose API has the same setting.
+    pub protect_loopback: bool,
     /// The time after which a call ends without a result.
     pub timeout: Duration,
     /// The time without an answer after which one more node is asked.
@@ -50,6 +54,7 @@ impl ClientOptions {
             access_key: None,
             operator_tokens: Vec::new(),
             nodes: Vec::new(),
+            protect_loopback: false,
             timeout: DEFAULT_TIMEOUT,
             hedge_delay: DEFAULT_HEDGE_DELAY,
         }
@@ -62,7 +67,7 @@ pub(crate) struct ClientInner {
     pub hedge_delay: Duration,
     bank: BankId,
     payment_key: Option<SecretKey>,
-    member_refresh_time: Mutex<Option<Instant>>,
+    is_refreshing_members: AtomicBool,
 }
 
 /// Clones are cheap and share their connections. Calls must run inside a Tokio runtime.
@@ -83,7 +88,7 @@ impl Client {
             hedge_delay: options.hedge_delay,
             bank: options.bank,
             payment_key: options.payment_key,
-            member_refresh_time: Mutex::default(),
+            is_refreshing_members: AtomicBool::new(false),
         };
         Ok(Self { inner: Arc::new(inner), timeout: options.timeout, has_failover: true, entry_node: None })
     }
@@ -180,6 +185,7 @@ impl Client {
         certificate: &Arc<Certificate>,
     ) -> Result<Arc<Certificate>, NodeFailure> {
         self.fetch_epoch_links(node, certificate.header.epoch).await?;
+        self.schedule_member_refresh();
         self.inner.verifier.verify_commit(certificate).await.map_err(NodeFailure::InvalidAnswer)
     }
 
@@ -214,30 +220,26 @@ impl Client {
             result
                 .map_err(|error| NodeFailure::Connection(error.to_string()))?
                 .map_err(NodeFailure::InvalidAnswer)?;
-            self.schedule_member_refresh();
         }
     }
 
-    /// Reads the member list in the background, because addresses or transport keys may have changed.
-    pub(crate) fn schedule_member_refresh(&self) {
-        if !self.inner.nodes.depends_on_members() {
+    /// Calls `refresh_members` in the background, if it is due and not already running.
+    fn schedule_member_refresh(&self) {
+        if !self.are_members_stale() || self.inner.is_refreshing_members.swap(true, Ordering::AcqRel) {
             return;
         }
-        let mut refresh_time = self.inner.member_refresh_time.lock().expect("no holder panics");
-        if refresh_time.is_some_and(|time| time.elapsed() < MEMBER_REFRESH_INTERVAL) {
-            return;
-        }
-        *refresh_time = Some(Instant::now());
-        let client = Self {
-            inner: Arc::clone(&self.inner),
-            timeout: DEFAULT_TIMEOUT,
-            has_failover: true,
-            entry_node: None,
-        };
+        let inner = Arc::clone(&self.inner);
+        let client = Self { inner, timeout: DEFAULT_TIMEOUT, has_failover: true, entry_node: None };
         tokio::spawn(async move {
-            if let Err(error) = client.get_members().await {
+            if let Err(error) = client.refresh_members().await {
                 tracing::debug!("cannot refresh the member list: {error}");
             }
+            client.inner.is_refreshing_members.store(false, Ordering::Release);
         });
+    }
+
+    pub(crate) fn are_members_stale(&self) -> bool {
+        let ClientInner { nodes, verifier, .. } = &*self.inner;
+        nodes.get_epoch() < verifier.get_newest_epoch() && nodes.depends_on_members()
     }
 }

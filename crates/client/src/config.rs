@@ -24,6 +24,8 @@ pub struct ClientConfig {
     /// It is sent only to the node of `bank`.
     pub operator_token: Option<PathBuf>,
     pub state_directory: Option<PathBuf>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub protect_loopback: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub nodes: Vec<NodeEndpoint>,
 }
@@ -65,6 +67,7 @@ impl ClientConfig {
             payment_key: read_key(&self.payment_key, KeyRole::Payment)?,
             access_key: read_key(&self.access_key, KeyRole::Access)?,
             operator_tokens: operator_token.map(|token| (self.bank, token)).into_iter().collect(),
+            protect_loopback: self.protect_loopback,
             nodes: self.nodes.clone(),
             ..ClientOptions::new(verifier, self.bank)
         })

@@ -131,7 +131,6 @@ impl Client {
     fn judge_failure(&self, schedule: &Schedule<'_>, slot: usize) -> Result<Duration, ClientError> {
         let delay = if schedule.has_untried_node() { Duration::ZERO } else { RETRY_DELAY };
         let NodeFailure::Refusal(error) = &schedule.attempts[slot].failure else {
-            self.schedule_member_refresh();
             return Ok(delay);
         };
         let membership = self.inner.verifier.get_newest_membership();

@@ -28,6 +28,7 @@ pub(crate) struct Target {
     /// `None` if no verified member list names the bank. Only loopback is then reachable.
     pub transport_key: Option<PublicKey>,
     pub operator_token: Option<String>,
+    pub protect_loopback: bool,
 }
 
 struct OpenConnection {
@@ -106,14 +107,14 @@ async fn connect_and_run(
 ) -> io::Result<std::convert::Infallible> {
     let mut socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(&target.address)).await??;
     socket.set_nodelay(true)?;
-    if socket.peer_addr()?.ip().to_canonical().is_loopback() {
+    if !target.protect_loopback && socket.peer_addr()?.ip().to_canonical().is_loopback() {
         let (reader, writer) = socket.split();
         return Err(connection.run(reader, writer).await);
     }
     let transport_key = target.transport_key.ok_or_else(|| {
         io::Error::other(format!("no verified member list has the transport key of {}", target.bank))
     })?;
-    let access_key = access_key.ok_or_else(|| io::Error::other("access_key is required beyond loopback"))?;
+    let access_key = access_key.ok_or_else(|| io::Error::other("access_key is required for TLS"))?;
     let config = tls::build_client_config(Some(&tls::Identity::new(access_key)), transport_key);
     let handshake = TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), socket);
     let (reader, writer) = tokio::io::split(tokio::time::timeout(CONNECT_TIMEOUT, handshake).await??);

@@ -25,8 +25,8 @@ pub struct NodeEndpoint {
 }
 
 struct Snapshot {
-    /// The ledger size at which the member list was read.
-    ledger_size: u64,
+    /// The epoch of the member list. Every change of a member starts a new one.
+    epoch: u64,
     nodes: Arc<[Arc<Node>]>,
 }
 
@@ -35,6 +35,7 @@ pub(crate) struct NodeTable {
     endpoints: Vec<NodeEndpoint>,
     access_key: Option<SecretKey>,
     operator_tokens: Vec<(BankId, String)>,
+    protect_loopback: bool,
     members_path: Option<PathBuf>,
     snapshot: Mutex<Snapshot>,
 }
@@ -46,20 +47,21 @@ impl NodeTable {
             endpoints: options.nodes.clone(),
             access_key: options.access_key.clone(),
             operator_tokens: options.operator_tokens.clone(),
+            protect_loopback: options.protect_loopback,
             members_path: options.verifier.get_directory().map(|directory| directory.join(MEMBERS_FILE_NAME)),
-            snapshot: Mutex::new(Snapshot { ledger_size: 0, nodes: Arc::new([]) }),
+            snapshot: Mutex::new(Snapshot { epoch: 0, nodes: Arc::new([]) }),
         };
         for (index, NodeEndpoint { bank, .. }) in table.endpoints.iter().enumerate() {
             if table.endpoints[..index].iter().any(|earlier| earlier.bank == *bank) {
                 return Err(ClientError::Config(format!("nodes lists {bank} twice")));
             }
         }
-        let (ledger_size, members) = table.load_members().unwrap_or_else(|| {
+        let (epoch, members) = table.load_members().unwrap_or_else(|| {
             let to_record =
                 |member: &Member| MemberRecord { member: member.clone(), status: MemberStatus::Voter };
             (0, options.verifier.get_genesis().members.iter().map(to_record).collect())
         });
-        *table.lock_snapshot() = Snapshot { ledger_size, nodes: table.build_nodes(&members, &[]) };
+        *table.lock_snapshot() = Snapshot { epoch, nodes: table.build_nodes(&members, &[]) };
         Ok(table)
     }
 
@@ -72,26 +74,28 @@ impl NodeTable {
         Arc::clone(&self.lock_snapshot().nodes)
     }
 
+    pub fn get_epoch(&self) -> u64 {
+        self.lock_snapshot().epoch
+    }
+
     /// Returns false if a newer member list cannot change how any node is reached.
     pub fn depends_on_members(&self) -> bool {
         let is_loopback = |endpoint: &NodeEndpoint| {
             endpoint.stream.parse::<std::net::SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
         };
-        self.endpoints.is_empty() || !self.endpoints.iter().all(is_loopback)
+        self.endpoints.is_empty() || self.protect_loopback || !self.endpoints.iter().all(is_loopback)
     }
 
     /// Adopts a verified member list, unless a newer one is known. Unchanged nodes stay connected.
-    pub fn update_members(&self, ledger_size: u64, members: &[MemberRecord]) {
+    pub fn update_members(&self, epoch: u64, members: &[MemberRecord]) {
         let mut snapshot = self.lock_snapshot();
-        if ledger_size <= snapshot.ledger_size {
+        if epoch <= snapshot.epoch {
             return;
         }
         let nodes = self.build_nodes(members, &snapshot.nodes);
-        let has_changed =
-            !nodes.iter().map(|node| &node.target).eq(snapshot.nodes.iter().map(|node| &node.target));
-        *snapshot = Snapshot { ledger_size, nodes };
+        *snapshot = Snapshot { epoch, nodes };
         drop(snapshot);
-        if has_changed && let Err(cause) = self.store_members(ledger_size, members) {
+        if let Err(cause) = self.store_members(epoch, members) {
             tracing::warn!("cannot store the verified member list: {cause}");
         }
     }
@@ -105,6 +109,7 @@ impl NodeTable {
                 address: stream,
                 transport_key: record.map(|record| record.member.transport_key.key),
                 operator_token: token.map(|(_, token)| token.clone()),
+                protect_loopback: self.protect_loopback,
             };
             let unchanged = previous.iter().find(|node| node.target == target).cloned();
             unchanged.unwrap_or_else(|| Node::new(target, self.access_key.clone()))
@@ -133,17 +138,17 @@ impl NodeTable {
     /// The file only says where to connect, so an unreadable one is replaced by genesis.
     fn load_members(&self) -> Option<(u64, Vec<MemberRecord>)> {
         let bytes = std::fs::read(self.members_path.as_ref()?).ok()?;
-        let (version, ledger_size, members): (u8, u64, Vec<MemberRecord>) = decode(&bytes).ok()?;
-        (version == MEMBERS_FILE_VERSION && !members.is_empty()).then_some((ledger_size, members))
+        let (version, epoch, members): (u8, u64, Vec<MemberRecord>) = decode(&bytes).ok()?;
+        (version == MEMBERS_FILE_VERSION && !members.is_empty()).then_some((epoch, members))
     }
 
     fn store_members(
         &self,
-        ledger_size: u64,
+        epoch: u64,
         members: &[MemberRecord],
     ) -> Result<(), meridel_keystore::KeystoreError> {
         let Some(path) = &self.members_path else { return Ok(()) };
         meridel_keystore::create_private_directory(path.parent().expect("the path has a file name"))?;
-        meridel_keystore::replace_public_file(path, &encode(&(MEMBERS_FILE_VERSION, ledger_size, members)))
+        meridel_keystore::replace_public_file(path, &encode(&(MEMBERS_FILE_VERSION, epoch, members)))
     }
 }

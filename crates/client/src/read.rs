@@ -107,7 +107,7 @@ impl Client {
         };
         let read = self.call_with_failover(attempt).await?;
         if include_members {
-            self.inner.nodes.update_members(read.ledger.size, &read.members);
+            self.inner.nodes.update_members(read.membership.get_epoch(), &read.members);
         }
         Ok(read)
     }
@@ -119,6 +119,15 @@ impl Client {
     /// Returns the members. The client uses their current addresses and transport keys from then on.
     pub async fn get_members(&self) -> Result<Vec<MemberRecord>, ClientError> {
         Ok(self.read_state(None, true).await?.members)
+    }
+
+    /// Reads the members if an epoch has begun since they were last read. A long-lived client does
+    /// so in the background; a short-lived one calls this, so that the next run finds the nodes.
+    pub async fn refresh_members(&self) -> Result<(), ClientError> {
+        if self.are_members_stale() {
+            self.get_members().await?;
+        }
+        Ok(())
     }
 
     /// Returns `ClientError::Invalid` with `NotFound` if the verified state has no such account.

@@ -1,0 +1,166 @@
+use std::time::Duration;
+
+use meridel_client::{Client, ClientError, ClientOptions, NodeFailure};
+use meridel_types::{
+    ErrorCode,
+    api::{ClientFrame, Response, ServerFrame},
+    encode,
+};
+
+use crate::mock_node::{MockCluster, Reply, encode_frame, get_bank, wait_until};
+
+fn refuse_with(code: ErrorCode) -> Reply {
+    Reply::Respond(Response::Error(code.with("refused by the mock")))
+}
+
+fn build_hedging_client(cluster: &MockCluster) -> Client {
+    Client::new(ClientOptions { hedge_delay: Duration::from_millis(20), ..cluster.build_options() }).unwrap()
+}
+
+#[tokio::test]
+async fn entry_node_alone_is_asked_while_it_answers() {
+    let cluster = MockCluster::start(4).await;
+    let client = cluster.build_client().with_entry_node(get_bank(2));
+    let batches: Vec<_> = (0..200).map(|index| cluster.sign_batch(&format!("b-{index}"))).collect();
+    let calls = batches.iter().map(|batch| client.submit_batch(batch));
+    let receipts = futures_util::future::try_join_all(calls).await.unwrap();
+    let mut positions: Vec<_> = receipts.iter().map(|receipt| receipt.position).collect();
+    positions.sort_unstable();
+    assert_eq!(positions, Vec::from_iter(0..200));
+    assert_eq!(cluster.list_asked_nodes(), [2; 200]);
+}
+
+#[tokio::test]
+async fn each_kind_of_failure_leads_to_the_next_node_without_a_delay() {
+    let replies: [fn() -> Reply; 6] = [
+        || Reply::Disconnect,
+        || refuse_with(ErrorCode::InvalidSignature),
+        || refuse_with(ErrorCode::Unavailable),
+        || Reply::SendBytes(encode(&vec![0xffu8; 9])),
+        || Reply::SendBytes(u32::MAX.to_le_bytes().to_vec()),
+        || Reply::SendBytes(encode_frame(&ServerFrame::Close(ErrorCode::Overloaded.with("full")))),
+    ];
+    for build_reply in replies {
+        let cluster = MockCluster::start(4).await;
+        cluster.set_behavior(0, move |_, _| build_reply());
+        assert_eq!(cluster.build_client().submit_batch(&cluster.sign_batch("b")).await.unwrap().position, 0);
+        assert_eq!(cluster.list_asked_nodes(), [0, 1]);
+    }
+}
+
+#[tokio::test]
+async fn silent_nodes_lead_to_more_nodes_and_are_cancelled() {
+    let cluster = MockCluster::start(4).await;
+    for index in 0..3 {
+        cluster.set_behavior(index, |_, _| Reply::Ignore);
+    }
+    let client = build_hedging_client(&cluster);
+    assert_eq!(client.submit_batch(&cluster.sign_batch("b")).await.unwrap().position, 0);
+    let count_cancellations = || {
+        cluster
+            .lock_state()
+            .frames
+            .iter()
+            .filter(|(_, frame)| matches!(frame, ClientFrame::Cancel { .. }))
+            .count()
+    };
+    wait_until(|| count_cancellations() == 3).await;
+}
+
+#[tokio::test]
+async fn late_answer_of_the_entry_node_still_counts() {
+    let cluster = MockCluster::start(4).await;
+    for index in 0..4 {
+        cluster.set_behavior(index, |_, _| Reply::Ignore);
+    }
+    let (client, batch) = (build_hedging_client(&cluster), cluster.sign_batch("b"));
+    let answer_late = async {
+        wait_until(|| cluster.list_asked_nodes().len() == 4).await;
+        // The second request on the stream makes the mock answer the first, whose id is 0.
+        let item = meridel_types::Item::Batch(batch.clone());
+        cluster.set_behavior(0, move |ledger, _| {
+            let response = Response::Receipt(ledger.submit_item(&item).unwrap());
+            Reply::SendBytes(encode_frame(&ServerFrame::Response { id: 0, response }))
+        });
+        client.get_node_status().await
+    };
+    tokio::select! {
+        receipt = client.submit_batch(&batch) => assert_eq!(receipt.unwrap().position, 0),
+        status = answer_late => panic!("unexpected result {status:?}"),
+    }
+}
+
+#[tokio::test]
+async fn timeout_is_an_unknown_result() {
+    let cluster = MockCluster::start(4).await;
+    cluster.set_behavior(0, |_, _| Reply::Ignore);
+    let client = cluster.build_client().with_timeout(Duration::from_millis(50));
+    let error = client.submit_batch(&cluster.sign_batch("b")).await.unwrap_err();
+    assert!(
+        matches!(&error, ClientError::Unknown { failures } if matches!(failures[..], [(_, NodeFailure::Timeout)]))
+    );
+}
+
+#[tokio::test]
+async fn refusal_is_reported_once_more_than_f_voters_agree() {
+    let cluster = MockCluster::start(4).await;
+    for (index, code) in [ErrorCode::InvalidSignature, ErrorCode::WrongChain].into_iter().enumerate() {
+        cluster.set_behavior(index, move |_, _| refuse_with(code));
+    }
+    let client = cluster.build_client();
+    client.submit_batch(&cluster.sign_batch("first")).await.unwrap();
+
+    cluster.set_behavior(2, |_, _| refuse_with(ErrorCode::InvalidSignature));
+    let error = client.submit_batch(&cluster.sign_batch("second")).await.unwrap_err();
+    assert!(matches!(&error, ClientError::Refused { banks, .. } if *banks == [get_bank(0), get_bank(2)]));
+    assert!(error.to_string().contains("invalid_signature"), "{error}");
+}
+
+#[tokio::test]
+async fn refusal_of_the_only_configured_node_is_not_confirmed() {
+    let cluster = MockCluster::start(4).await;
+    cluster.set_behavior(0, |_, _| refuse_with(ErrorCode::InvalidSignature));
+    let client =
+        Client::new(ClientOptions { nodes: cluster.endpoints[..1].to_vec(), ..cluster.build_options() });
+    let error = client.unwrap().submit_batch(&cluster.sign_batch("b")).await.unwrap_err();
+    assert!(matches!(error, ClientError::Unknown { .. }), "{error}");
+}
+
+#[tokio::test]
+async fn call_outlasts_an_outage_of_every_node() {
+    let cluster = MockCluster::start(4).await;
+    for index in 0..4 {
+        let mut failures = vec![Reply::Disconnect, refuse_with(ErrorCode::Unavailable)];
+        cluster.set_behavior(index, move |ledger, request| {
+            failures.pop().unwrap_or_else(|| Reply::Respond(ledger.answer_request(request)))
+        });
+    }
+    assert_eq!(cluster.build_client().submit_batch(&cluster.sign_batch("b")).await.unwrap().position, 0);
+}
+
+#[tokio::test]
+async fn overloaded_cluster_is_not_asked_node_by_node() {
+    let cluster = MockCluster::start(4).await;
+    for index in 0..4 {
+        cluster.set_behavior(index, |_, _| refuse_with(ErrorCode::Overloaded));
+    }
+    let client = cluster.build_client().with_timeout(Duration::from_millis(500));
+    assert!(matches!(client.submit_batch(&cluster.sign_batch("b")).await, Err(ClientError::Unknown { .. })));
+    wait_until(|| !cluster.list_asked_nodes().is_empty()).await;
+    assert!(cluster.list_asked_nodes().len() <= 2);
+}
+
+#[tokio::test]
+async fn invalid_batch_is_not_sent() {
+    let cluster = MockCluster::start(4).await;
+    let client = cluster.build_client();
+    let zero_amount = cluster.consortium.sign_batch(0, "b", &[(1, 0)]);
+    assert_eq!(
+        client.submit_batch(&zero_amount).await.unwrap_err().get_code(),
+        Some(ErrorCode::InvalidAmount)
+    );
+    let other_chain = meridel_types::testing::TestConsortium::new(5, 1).sign_batch(0, "b", &[(1, 1)]);
+    assert_eq!(client.submit_batch(&other_chain).await.unwrap_err().get_code(), Some(ErrorCode::WrongChain));
+    assert!(client.sign_batch(cluster.consortium.build_batch(1, "b", &[(0, 1)])).is_err());
+    assert!(cluster.list_asked_nodes().is_empty());
+}
