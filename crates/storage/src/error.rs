@@ -1,0 +1,36 @@
+//! Errors, which tell repairable damage from every other failure.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridel_replica::StoreError;
+
+use crate::history::StreamKind;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Where damage was found, which selects the repair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Location {
+    Manifest,
+    Table,
+    Page(StreamKind, u64),
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// A failed system call or a refused request. It never triggers a repair.
+    #[error("{0}")]
+    Failed(String),
+    #[error("damaged data: {1}")]
+    Damaged(Location, String),
+}
+
+impl From<Error> for StoreError {
+    fn from(error: Error) -> Self {
+        Self(error.to_string())
+    }
+}
+
+/// Decodes bytes whose checksum matched, so that a failure means another format and not damage.
+pub fn decode_checked<T: BorshDeserialize>(bytes: &[u8], name: &str) -> Result<T> {
+    meridel_types::decode(bytes).map_err(|error| Error::Failed(format!("cannot decode {name}: {error}")))
+}

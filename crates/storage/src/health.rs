@@ -1,0 +1,131 @@
+//! The state that all threads of a store share: its first failure, and the backlog of writes.
+
+use std::{
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering},
+    },
+    thread,
+    time::Duration,
+};
+
+use meridel_replica::{StoreError, SyncId};
+
+use crate::{
+    error::{Error, Result},
+    file_system::Directory,
+    recovery::write_damage_marker,
+};
+
+/// Appends block while this much waits for the disk, so that a stalled disk cannot exhaust memory.
+const MAX_BACKLOG_BYTES: usize = 128 << 20;
+
+pub type SyncCallback = Box<dyn Fn(Result<SyncId, StoreError>) + Send + Sync>;
+
+pub struct Health {
+    root: Directory,
+    on_synced: SyncCallback,
+    failure: OnceLock<StoreError>,
+    backlog_bytes: AtomicUsize,
+}
+
+impl Health {
+    pub fn new(root: Directory, on_synced: SyncCallback) -> Arc<Self> {
+        Arc::new(Self { root, on_synced, failure: OnceLock::new(), backlog_bytes: AtomicUsize::new(0) })
+    }
+
+    pub fn check(&self) -> Result<(), StoreError> {
+        self.failure.get().map_or(Ok(()), |failure| Err(failure.clone()))
+    }
+
+    pub fn report_synced(&self, id: SyncId) {
+        if self.failure.get().is_none() {
+            (self.on_synced)(Ok(id));
+        }
+    }
+
+    /// Fails the store for good and returns its first failure. Later ones may be mere
+    /// consequences, so only the first can leave a damage marker.
+    pub fn fail(&self, error: Error) -> StoreError {
+        let mut is_first = false;
+        let failure = self.failure.get_or_init(|| {
+            is_first = true;
+            StoreError(match &error {
+                Error::Failed(message) => message.clone(),
+                Error::Damaged(location, _) => match write_damage_marker(&self.root, *location) {
+                    Ok(()) => format!("{error}; the next start repairs it"),
+                    Err(marker_error) => format!("{error}; no repair is scheduled: {marker_error}"),
+                },
+            })
+        });
+        if is_first {
+            tracing::error!(%failure, "the store has stopped");
+            (self.on_synced)(Err(failure.clone()));
+        }
+        failure.clone()
+    }
+
+    /// Spawns a thread whose error fails the store before anything that `run` owns is dropped.
+    pub fn spawn(
+        self: &Arc<Self>,
+        name: &str,
+        mut run: impl FnMut() -> Result<()> + Send + 'static,
+    ) -> Result<Worker<()>> {
+        let health = self.clone();
+        Worker::spawn(name, move || {
+            if let Err(error) = run() {
+                health.fail(error);
+            }
+        })
+    }
+
+    pub fn reserve_backlog(&self, byte_count: usize) -> Result<(), StoreError> {
+        while self.backlog_bytes.load(Ordering::Relaxed) > MAX_BACKLOG_BYTES {
+            self.check()?;
+            thread::sleep(Duration::from_millis(1));
+        }
+        self.backlog_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        Ok(())
+    }
+
+    pub fn release_backlog(&self, byte_count: usize) {
+        self.backlog_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+    }
+}
+
+/// A thread that is joined when this is dropped.
+pub struct Worker<T>(Option<thread::JoinHandle<T>>);
+
+impl<T: Send + 'static> Worker<T> {
+    pub fn spawn(name: &str, run: impl FnOnce() -> T + Send + 'static) -> Result<Self> {
+        let handle = thread::Builder::new().name(name.into()).spawn(run);
+        let handle = handle.map_err(|error| Error::Failed(format!("cannot start thread {name}: {error}")))?;
+        Ok(Self(Some(handle)))
+    }
+
+    /// Spawns a thread for bulk work, which yields the processor to the commit path.
+    pub fn spawn_background(name: &str, run: impl FnOnce() -> T + Send + 'static) -> Result<Self> {
+        Self::spawn(name, || {
+            // On Linux the nice value belongs to the calling thread.
+            let _ = rustix::process::nice(10);
+            run()
+        })
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.0.as_ref().is_none_or(thread::JoinHandle::is_finished)
+    }
+
+    pub fn join(mut self) -> Result<T> {
+        let result = self.0.take().and_then(|handle| handle.join().ok());
+        result.ok_or_else(|| Error::Failed("a storage thread panicked".into()))
+    }
+}
+
+impl<T> Drop for Worker<T> {
+    fn drop(&mut self) {
+        if let Some(handle) = self.0.take() {
+            let _ = handle.join();
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! The interior nodes of the Merkle tree.
+
+use std::collections::VecDeque;
+
+use meridel_types::{Hash, merkle::hash_children};
+
+use super::stream::Stream;
+use crate::{checksum::get_array, error::Result};
+
+/// Nodes from this level up are stored, in post-order. Lower ones are recomputed from entries.
+pub const STORED_LEVEL: u32 = 4;
+/// The paths of this many newest leaves are in memory.
+const RECENT_LEAF_COUNT: usize = if cfg!(test) { 8 } else { 1 << 15 };
+const HASH_BYTES: u64 = 32;
+
+/// The right edge of a tree.
+#[derive(Default)]
+pub struct RecentNodes {
+    size: u64,
+    /// The last complete nodes of each level. They include every peak.
+    levels: Vec<VecDeque<Hash>>,
+}
+
+impl RecentNodes {
+    /// `peaks` are the complete subtrees of a tree of `size` leaves, the largest first.
+    pub fn from_peaks(size: u64, mut peaks: Vec<Hash>) -> Self {
+        let build_level =
+            |level| (size >> level & 1 == 1).then(|| peaks.pop()).flatten().into_iter().collect();
+        Self { size, levels: (0..u64::BITS - size.leading_zeros()).map(build_level).collect() }
+    }
+
+    pub fn get(&self, level: u32, index: u64) -> Option<Hash> {
+        let nodes = self.levels.get(level as usize)?;
+        let first_index = (self.size >> level) - nodes.len() as u64;
+        nodes.get(index.checked_sub(first_index)? as usize).copied()
+    }
+
+    /// Adds a leaf, and passes each node that it completes from [`STORED_LEVEL`] up to `store`.
+    pub fn push(&mut self, leaf_hash: Hash, mut store: impl FnMut(&Hash)) {
+        let top_level = self.size.trailing_ones();
+        self.size += 1;
+        self.levels.resize_with(self.size.ilog2() as usize + 1, VecDeque::new);
+        let mut hash = leaf_hash;
+        for (level, nodes) in (0..=top_level).zip(&mut self.levels) {
+            if level >= STORED_LEVEL {
+                store(&hash);
+            }
+            let parent = nodes.back().filter(|_| level < top_level).map(|left| hash_children(left, &hash));
+            if nodes.len() >= (RECENT_LEAF_COUNT >> level).max(4) {
+                nodes.pop_front();
+            }
+            nodes.push_back(hash);
+            hash = parent.unwrap_or(hash);
+        }
+    }
+}
+
+/// Reads a complete node of at least [`STORED_LEVEL`].
+pub fn read_stored_node(stream: &Stream, level: u32, index: u64) -> Result<Hash> {
+    let height = level - STORED_LEVEL;
+    // The node follows the nodes over all earlier groups of leaves, and its own right edge.
+    let last_group = ((index + 1) << height) - 1;
+    let offset = (2 * last_group - u64::from(last_group.count_ones()) + u64::from(height)) * HASH_BYTES;
+    Ok(Hash(get_array(&stream.read(offset..offset + HASH_BYTES)?, 0)))
+}

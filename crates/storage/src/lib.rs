@@ -1,0 +1,27 @@
+//! The production [`meridel_replica::Store`]: a write-ahead log, the history and the duplicate table.
+//!
+//! One file, the manifest, names everything that a checkpoint made durable, and is replaced
+//! atomically. Whatever it does not name is discarded at open, apart from the log.
+//! `docs/storage.md` has the formats and the assumptions about the operating system.
+
+mod backup;
+mod checksum;
+mod error;
+mod file_system;
+mod health;
+mod history;
+mod log;
+mod maintenance;
+mod manifest;
+mod options;
+mod recovery;
+mod snapshot;
+mod store;
+mod table;
+mod verify;
+
+pub use backup::create_backup;
+pub use options::StoreOptions;
+pub use snapshot::StoreSummary;
+pub use store::DiskStore;
+pub use verify::{Verification, verify_store};

@@ -1,0 +1,93 @@
+//! The manifest: the initial record, and later the checkpoint with everything that it covers.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridel_replica::Checkpoint;
+use meridel_types::{BankId, Hash, encode};
+
+use crate::{
+    checksum::{CHECKSUM_BYTES, get_array, seal_block, verify_block},
+    error::{Error, Location, Result, decode_checked},
+    file_system::{BLOCK_BYTES, Directory},
+    history::HistoryState,
+    log::LogStart,
+    table::TableState,
+};
+
+pub const MANIFEST_NAME: &str = "manifest";
+/// The version of every format in the data directory.
+const FORMAT_VERSION: u32 = 1;
+const MAGIC: &[u8; 8] = b"MERIDEL\0";
+/// The magic, the version and the length of the body.
+const HEADER_BYTES: usize = 8 + 4 + 8;
+
+/// What never changes in the life of a data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Identity {
+    pub chain_id: Hash,
+    pub bank: BankId,
+    pub log_segment_sectors: u64,
+    pub history_segment_pages: u64,
+}
+
+impl Identity {
+    /// Selects log segments of 1 MiB and history segments of 256 MiB.
+    pub fn new(chain_id: Hash, bank: BankId) -> Self {
+        Self { chain_id, bank, log_segment_sectors: 2048, history_segment_pages: 65_536 }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Manifest {
+    pub identity: Identity,
+    pub has_lost_data: bool,
+    pub log_start: LogStart,
+    pub history: HistoryState,
+    pub table: TableState,
+    pub checkpoint: Option<Checkpoint>,
+}
+
+impl Manifest {
+    pub fn new(identity: Identity, has_lost_data: bool) -> Self {
+        Self {
+            identity,
+            has_lost_data,
+            log_start: LogStart::new(&identity),
+            history: HistoryState::default(),
+            table: TableState::generate(),
+            checkpoint: None,
+        }
+    }
+
+    /// Writes two copies into one file, since the loss of the manifest costs the whole history.
+    pub fn write(&self, root: &Directory) -> Result<()> {
+        let body = encode(self);
+        let mut copy =
+            [MAGIC, &FORMAT_VERSION.to_le_bytes()[..], &(body.len() as u64).to_le_bytes(), &body].concat();
+        copy.resize((copy.len() + CHECKSUM_BYTES).next_multiple_of(BLOCK_BYTES), 0);
+        seal_block(0, &mut copy);
+        root.replace_file(MANIFEST_NAME, |file| file.write(0, &copy.repeat(2)))
+    }
+
+    /// Returns the manifest, if the file exists, and whether both copies are intact.
+    pub fn read(root: &Directory) -> Result<Option<(Self, bool)>> {
+        let Some(bytes) = root.read_file(MANIFEST_NAME)? else { return Ok(None) };
+        let path = root.path.join(MANIFEST_NAME);
+        let (first, second) = bytes.split_at(bytes.len() / 2);
+        let is_manifest = |copy: &&[u8]| copy.len() >= HEADER_BYTES && copy.starts_with(MAGIC);
+        let Some(copy) = verify_block(0, first).or_else(|| verify_block(0, second)).filter(is_manifest)
+        else {
+            let message = format!("both copies in {} have a wrong checksum", path.display());
+            return Err(Error::Damaged(Location::Manifest, message));
+        };
+        let version = u32::from_le_bytes(get_array(copy, 8));
+        if version != FORMAT_VERSION {
+            return Err(Error::Failed(format!(
+                "{} has format version {version}; this program reads version {FORMAT_VERSION}",
+                path.display()
+            )));
+        }
+        let length = u64::from_le_bytes(get_array(copy, 12)) as usize;
+        let body = copy[HEADER_BYTES..].get(..length).unwrap_or_default();
+        Ok(Some((decode_checked(body, "the manifest")?, first == second)))
+    }
+}

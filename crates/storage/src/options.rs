@@ -1,0 +1,30 @@
+//! Settings that may change between two openings of a store.
+
+use std::path::PathBuf;
+
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StoreOptions {
+    /// A checkpoint is due once the log or the history has grown by at most this much. It bounds
+    /// the size of the log and the work of a restart.
+    pub checkpoint_interval_bytes: u64,
+    /// The memory for the duplicate table's filters, which take 2 bytes for each record. Filters
+    /// that do not fit are read from their files.
+    pub filter_memory_bytes: u64,
+    /// If set, sealed history segments move to this directory, and are read from there.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub archive_directory: Option<PathBuf>,
+    /// The number of newest sealed segments that do not move to `archive_directory`.
+    pub local_segment_count: u64,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self {
+            checkpoint_interval_bytes: 16 << 20,
+            filter_memory_bytes: 128 << 20,
+            archive_directory: None,
+            local_segment_count: 16,
+        }
+    }
+}

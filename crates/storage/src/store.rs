@@ -1,0 +1,244 @@
+//! The store as the replica sees it.
+
+use std::{
+    path::Path,
+    sync::{Arc, mpsc},
+};
+
+use meridel_replica::{Checkpoint, Recovered, Store, StoreError, SyncId};
+use meridel_types::{
+    BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash, merkle::ProofSource,
+};
+
+use crate::{
+    StoreOptions,
+    error::{Error, Result},
+    file_system::{Directory, Lock},
+    health::{Health, SyncCallback, Worker},
+    history::{Archiver, History, HistoryState, Stream, StreamKind, StreamWriter, decode_entry},
+    log::{Log, Segments},
+    maintenance::{CheckpointJob, Job, Maintenance},
+    manifest::{Identity, MANIFEST_NAME},
+    recovery::{Recovery, initialize_store, recover_store},
+    table::Table,
+};
+
+/// The history goes to its files in parts of about this size.
+const CHUNK_BYTES: usize = if cfg!(test) { 16 << 10 } else { 256 << 10 };
+
+/// A store in a directory. Its writes run on three threads of its own. Dropping it waits for them.
+pub struct DiskStore {
+    health: Arc<Health>,
+    history: History,
+    table: Table,
+    checkpoint_interval_bytes: u64,
+    /// The growth that makes the next checkpoint due.
+    checkpoint_threshold: u64,
+    /// The size of the history at the last checkpoint.
+    checkpoint_history_bytes: u64,
+    /// Each checkpoint in progress holds a clone.
+    checkpoint_token: Arc<()>,
+    chunk_threshold: usize,
+    // The rest is dropped in this order: each thread stops after those that send to it.
+    jobs: mpsc::Sender<Job>,
+    _maintenance: Worker<()>,
+    log: Log,
+    _lock: Lock,
+}
+
+/// Returns 75% to 100% of `limit`. All nodes append the same bytes, and without this they would
+/// all be slow at the same moment.
+fn apply_jitter(limit: u64) -> u64 {
+    limit - rand::random_range(0..=limit / 4)
+}
+
+impl DiskStore {
+    /// Writes the initial record of a new node. Fails if `directory` already holds a store.
+    pub fn create(directory: impl AsRef<Path>, chain_id: Hash, bank: BankId) -> Result<(), StoreError> {
+        Ok(Self::create_in(&Directory::from_os_path(directory.as_ref())?, Identity::new(chain_id, bank))?)
+    }
+
+    pub(crate) fn create_in(root: &Directory, identity: Identity) -> Result<()> {
+        root.create()?;
+        let _lock = root.lock()?;
+        if root.list()?.iter().any(|name| name == MANIFEST_NAME) {
+            return Err(Error::Failed(format!("{} already holds a store", root.path.display())));
+        }
+        initialize_store(root, identity, false).map(drop)
+    }
+
+    /// Opens the store and repairs it if necessary. A missing or empty directory opens with
+    /// `has_lost_data`.
+    ///
+    /// `on_synced` receives the greatest completed sync id on the log's thread, and the store's
+    /// first failure on whichever thread meets it, including the caller's. It must not block.
+    pub fn open(
+        directory: impl AsRef<Path>,
+        chain_id: Hash,
+        bank: BankId,
+        options: StoreOptions,
+        on_synced: impl Fn(Result<SyncId, StoreError>) + Send + Sync + 'static,
+    ) -> Result<(Self, Recovered), StoreError> {
+        let root = Directory::from_os_path(directory.as_ref())?;
+        Ok(Self::open_in(&root, Identity::new(chain_id, bank), &options, Box::new(on_synced))?)
+    }
+
+    pub(crate) fn open_in(
+        root: &Directory,
+        identity: Identity,
+        options: &StoreOptions,
+        on_synced: SyncCallback,
+    ) -> Result<(Self, Recovered)> {
+        root.create()?;
+        let lock = root.lock()?;
+        let Recovery { manifest, history, table, table_writer, log: scan, log_segments } =
+            recover_store(root, identity, options)?;
+        let health = Health::new(root.clone(), on_synced);
+        let (log, releaser) = Log::start(
+            Segments::new(root, &manifest.identity),
+            log_segments,
+            manifest.log_start.position..scan.last_group.end,
+            options.checkpoint_interval_bytes.saturating_mul(2),
+            &health,
+        )?;
+        let (jobs, job_receiver) = mpsc::channel();
+        let entry_files = history.get_streams()[StreamKind::Entries as usize].files.clone();
+        let mut maintenance = Maintenance {
+            root: root.clone(),
+            identity: manifest.identity,
+            health: health.clone(),
+            jobs: job_receiver,
+            streams: history.get_streams().map(|stream| StreamWriter::new(stream.files.clone())),
+            table: table_writer,
+            releaser,
+            archiver: Archiver::new(entry_files, options.local_segment_count, health.clone()),
+        };
+        let store = Self {
+            _maintenance: health.spawn("store-write", move || maintenance.run())?,
+            health,
+            checkpoint_interval_bytes: options.checkpoint_interval_bytes,
+            checkpoint_threshold: apply_jitter(options.checkpoint_interval_bytes),
+            checkpoint_history_bytes: history.get_byte_count(),
+            checkpoint_token: Arc::default(),
+            chunk_threshold: apply_jitter(CHUNK_BYTES as u64) as usize,
+            history,
+            table,
+            jobs,
+            log,
+            _lock: lock,
+        };
+        let (checkpoint, has_lost_data) = (manifest.checkpoint, manifest.has_lost_data);
+        Ok((store, Recovered { checkpoint, records: scan.records, has_lost_data }))
+    }
+
+    /// Returns true from `write_checkpoint` until that checkpoint is durable or the store has failed.
+    pub fn is_checkpoint_in_progress(&self) -> bool {
+        Arc::strong_count(&self.checkpoint_token) > 1
+    }
+
+    fn send_job(&self, job: Job) -> Result<(), StoreError> {
+        // Fail while the job is alive, for the reason given in `Maintenance::run`.
+        self.jobs
+            .send(job)
+            .map_err(|_job| self.health.fail(Error::Failed("the history thread has stopped".into())))
+    }
+
+    fn submit_chunks(&mut self, min_bytes: usize) -> Result<(), StoreError> {
+        for chunk in
+            self.history.get_streams_mut().map(|stream| stream.take_chunk(min_bytes)).into_iter().flatten()
+        {
+            self.health.reserve_backlog(chunk.data.len())?;
+            self.send_job(Job::Write(chunk))?;
+        }
+        Ok(())
+    }
+
+    /// Runs a read. Damage fails the store for good.
+    fn run_read<T>(&self, read: impl FnOnce() -> Result<T>) -> Result<T, StoreError> {
+        self.health.check()?;
+        read().map_err(|error| match error {
+            Error::Damaged(..) => self.health.fail(error),
+            Error::Failed(_) => error.into(),
+        })
+    }
+}
+
+impl ProofSource for DiskStore {
+    type Error = StoreError;
+
+    fn get_subtree_hash(&self, level: u32, index: u64) -> Result<Hash, StoreError> {
+        self.run_read(|| self.history.get_subtree_hash(level, index))
+    }
+}
+
+impl Store for DiskStore {
+    fn append_record(&mut self, record: Vec<u8>) -> Result<(), StoreError> {
+        self.health.check()?;
+        self.log.append(record)
+    }
+
+    fn request_sync(&mut self) -> Result<SyncId, StoreError> {
+        self.health.check()?;
+        self.log.request_sync()
+    }
+
+    /// The growth of the history counts too, because catch-up can append entries without records.
+    fn is_checkpoint_due(&self) -> bool {
+        let history_bytes = self.history.get_byte_count() - self.checkpoint_history_bytes;
+        let growth = self.log.get_bytes_since_cut().max(history_bytes);
+        growth > self.checkpoint_threshold && !self.is_checkpoint_in_progress()
+    }
+
+    fn write_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), StoreError> {
+        self.health.check()?;
+        let (size, link_count) = (self.history.get_size(), self.history.get_link_count());
+        if (checkpoint.ledger_size, checkpoint.epoch) != (size, link_count) {
+            return Err(StoreError(format!(
+                "a checkpoint has ledger_size {} and epoch {}, but the store has {size} entries and {link_count} links",
+                checkpoint.ledger_size, checkpoint.epoch
+            )));
+        }
+        self.submit_chunks(0)?;
+        self.checkpoint_history_bytes = self.history.get_byte_count();
+        self.checkpoint_threshold = apply_jitter(self.checkpoint_interval_bytes);
+        let job = CheckpointJob {
+            checkpoint,
+            history: HistoryState { streams: self.history.get_streams().map(Stream::get_state) },
+            records: self.table.freeze(),
+            log_start: self.log.cut()?,
+            _closed_files: self.history.get_streams_mut()[StreamKind::Entries as usize].close_files(),
+            _token: self.checkpoint_token.clone(),
+        };
+        self.send_job(Job::Checkpoint(Box::new(job)))
+    }
+
+    fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError> {
+        self.health.check()?;
+        for entry in entries {
+            self.history.append_entry(entry);
+            self.table.apply(entry.entry.time_ms, &entry.index_updates);
+        }
+        self.submit_chunks(self.chunk_threshold)
+    }
+
+    fn read_entries(&self, start: u64, end: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError> {
+        let mut entries = Vec::new();
+        let push_entry = |encoded: &[u8]| decode_entry(encoded).map(|entry| entries.push(entry));
+        self.run_read(|| self.history.visit_entries(start..end, max_bytes as u64, push_entry))?;
+        Ok(entries)
+    }
+
+    fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError> {
+        self.run_read(|| self.table.find(key))
+    }
+
+    fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError> {
+        self.health.check()?;
+        self.history.append_link(link);
+        self.submit_chunks(self.chunk_threshold)
+    }
+
+    fn read_epoch_link(&self, epoch: u64) -> Result<EpochLink, StoreError> {
+        self.run_read(|| self.history.read_link(epoch))
+    }
+}

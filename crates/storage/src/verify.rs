@@ -1,0 +1,119 @@
+//! Read-only verification of a data directory.
+
+use std::path::Path;
+
+use meridel_replica::StoreError;
+use meridel_types::{DAY_MS, Entry, derive_index_updates, merkle};
+
+use crate::{
+    StoreOptions, StoreSummary,
+    error::{Error, Result},
+    file_system::Directory,
+    history::{RecentNodes, StreamKind, decode_entry},
+    snapshot::Snapshot,
+    table::Table,
+};
+
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct Verification {
+    #[serde(flatten)]
+    pub summary: StoreSummary,
+    /// The first defect of each damaged file. The store is intact if this is empty.
+    pub problems: Vec<String>,
+}
+
+/// Checks every checksum in `directory` and its archive, and that the Merkle tree and the duplicate
+/// table match the entries. It checks no signature. It writes nothing, and a node may be running.
+/// `on_progress` receives the bytes done and their total.
+///
+/// It fails if the directory has no readable manifest; all other defects are in `problems`.
+pub fn verify_store(
+    directory: &Path,
+    options: &StoreOptions,
+    mut on_progress: impl FnMut(u64, u64),
+) -> Result<Verification, StoreError> {
+    Ok(verify_directory(&Directory::from_os_path(directory)?, options, &mut on_progress)?)
+}
+
+pub fn verify_directory(
+    root: &Directory,
+    options: &StoreOptions,
+    on_progress: &mut dyn FnMut(u64, u64),
+) -> Result<Verification> {
+    let snapshot = Snapshot::take(root, options)?;
+    let summary = snapshot.build_summary();
+    // One pass over the files, and one over the entries.
+    let (total_bytes, mut done_bytes) = (summary.byte_count + snapshot.history.get_byte_count(), 0);
+    let mut add_progress = |byte_count: u64| {
+        done_bytes = total_bytes.min(done_bytes + byte_count);
+        on_progress(done_bytes, total_bytes);
+    };
+    let mut errors = verify_checksums(&snapshot, &mut add_progress);
+    if errors.is_empty() {
+        errors.extend(verify_indexes(&snapshot, &mut add_progress).err());
+    }
+    add_progress(total_bytes);
+    let mut problems: Vec<_> = errors.iter().map(Error::to_string).chain(snapshot.log.damage).collect();
+    if !snapshot.is_manifest_intact {
+        problems.push("one of the two copies in the manifest is damaged".into());
+    }
+    Ok(Verification { summary, problems })
+}
+
+fn verify_checksums(snapshot: &Snapshot, add_progress: &mut impl FnMut(u64)) -> Vec<Error> {
+    let mut errors = Vec::new();
+    for (stream, state) in snapshot.history.get_streams().iter().zip(&snapshot.manifest.history.streams) {
+        for segment in 0..state.page_count.div_ceil(stream.files.segment_pages) {
+            let result = stream.files.scan_segment(segment, state.page_count, |_, pages| {
+                add_progress(pages.len() as u64);
+                Ok(())
+            });
+            errors.extend(result.err());
+        }
+    }
+    for run in &snapshot.runs {
+        let result = run.clone().and_then(|run| {
+            add_progress(run.info.get_file_length());
+            run.split_buckets().try_for_each(|buckets| run.read_buckets(buckets).map(drop))
+        });
+        errors.extend(result.err());
+    }
+    errors
+}
+
+fn verify_indexes(snapshot: &Snapshot, add_progress: &mut impl FnMut(u64)) -> Result<()> {
+    let history = &snapshot.history;
+    (0..history.get_link_count()).try_for_each(|epoch| history.read_link(epoch).map(drop))?;
+    let Some(last_position) = history.get_size().checked_sub(1) else { return Ok(()) };
+    let day = history.read_entry(last_position)?.time_ms / DAY_MS;
+    let table = Table::new(&snapshot.manifest.table, snapshot.runs.iter().cloned().collect::<Result<_>>()?);
+    let tree = history.get_streams()[StreamKind::Tree as usize];
+    let (mut nodes, mut tree_offset, mut expected) = (RecentNodes::default(), 0, Vec::new());
+    let mut unreported_bytes = 0;
+    history.scan_entries(0, |position, encoded| {
+        verify_records(&table, &decode_entry(encoded)?, position, day)?;
+        nodes.push(merkle::hash_leaf(encoded), |node| expected.extend(node.0));
+        unreported_bytes += encoded.len() as u64;
+        if expected.len() >= 4096 || position == last_position {
+            let range = tree_offset..tree_offset + expected.len() as u64;
+            tree_offset = range.end;
+            if tree.read(range)? != std::mem::take(&mut expected) {
+                return Err(Error::Failed(format!("the Merkle tree does not match entries 0 to {position}")));
+            }
+            add_progress(std::mem::take(&mut unreported_bytes));
+        }
+        Ok(())
+    })
+}
+
+/// Checks that each key of the entry is reserved for as long as the entry requires.
+fn verify_records(table: &Table, entry: &Entry, position: u64, day: u64) -> Result<()> {
+    for (key, record) in derive_index_updates(entry, position, None).into_iter().flatten() {
+        if day < u64::from(record.end_day)
+            && table.find(&key)?.is_none_or(|found| found.end_day < record.end_day)
+        {
+            return Err(Error::Failed(format!("the duplicate table lacks the record of entry {position}")));
+        }
+    }
+    Ok(())
+}
