@@ -11,7 +11,7 @@ use std::{
 
 use meridel_types::{
     BATCH_VERSION, BankId, Batch, Certificate, DEFAULT_VALIDITY_MS, Date, ErrorCode, Genesis, Hash,
-    SecretKey, SignedBatch, Transfer,
+    Membership, SecretKey, SignedBatch, Transfer,
     api::{Request, Response},
 };
 
@@ -187,6 +187,12 @@ impl Client {
         self.fetch_epoch_links(node, certificate.header.epoch).await?;
         self.schedule_member_refresh();
         self.inner.verifier.verify_commit(certificate).await.map_err(NodeFailure::InvalidAnswer)
+    }
+
+    /// Extends the verified chain to `epoch`. Unlike a read, it works while no quorum can vote.
+    pub async fn fetch_membership(&self, epoch: u64) -> Result<Arc<Membership>, ClientError> {
+        self.call_with_failover(|node| async move { self.fetch_epoch_links(&node, epoch).await }).await?;
+        self.inner.verifier.get_membership(epoch).map_err(ClientError::Invalid)
     }
 
     /// Extends the verified chain to `epoch` with links from `node`, which claimed that epoch.

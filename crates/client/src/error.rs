@@ -11,6 +11,9 @@ pub enum ClientError {
     /// The configuration, a key or the state directory is unusable.
     #[error("{0}")]
     Config(String),
+    /// The output of a statement cannot be written.
+    #[error("cannot write the statement: {0}")]
+    Output(String),
     /// More than f voters gave the same refusal, so at least one honest voter did. For a request
     /// to a single node, that node refused. An earlier copy of a batch may have settled.
     #[error("refused by {} ({}): {error}", format_banks(banks), format_code(error.code))]

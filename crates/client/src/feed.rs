@@ -3,84 +3,11 @@
 //! Both read the whole history of their range and filter it locally, up to a ledger size from a
 //! fresh read. So a lying node can omit nothing.
 
-use meridel_types::{
-    BankId, BatchResult, Currency, Date, Decision, Entry, EntryBody, Hash, MotionAction, Outcome, Receipt,
-    Uetr,
-};
+use meridel_iso20022::{Movement, list_movements};
+use meridel_types::{BankId, EntryBody, HistoryPage, Receipt, Uetr};
 use serde::Serialize;
 
 use crate::{Client, ClientError, HistoryReader, VerifiedRead};
-
-/// One change of one balance.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Movement {
-    pub position: u64,
-    pub time_ms: u64,
-    pub currency: Currency,
-    /// In minor units: positive for a credit, negative for a debit.
-    pub amount: i64,
-    #[serde(flatten)]
-    pub source: MovementSource,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-#[serde(tag = "type", rename_all = "snake_case")]
-pub enum MovementSource {
-    Transfer {
-        debtor: BankId,
-        creditor: BankId,
-        batch_id: String,
-        date: Date,
-        transfer_index: usize,
-        reference: Option<String>,
-        uetr: Option<Uetr>,
-    },
-    Funding {
-        motion: Hash,
-        note: String,
-    },
-}
-
-/// Returns what `entry` did to the balances of `bank`. A transfer to itself yields a debit and a credit.
-pub fn list_movements(bank: BankId, position: u64, entry: &Entry) -> Vec<Movement> {
-    let build =
-        |currency, amount, source| Movement { position, time_ms: entry.time_ms, currency, amount, source };
-    let mut movements = Vec::new();
-    match &entry.body {
-        EntryBody::Batch { batch, result: BatchResult::Executed(outcomes) } => {
-            for (transfer_index, (transfer, outcome)) in
-                std::iter::zip(&batch.transfers, outcomes).enumerate()
-            {
-                for (party, sign) in [(batch.debtor, -1), (transfer.creditor, 1)] {
-                    if party == bank && *outcome == Outcome::Settled {
-                        let source = MovementSource::Transfer {
-                            debtor: batch.debtor,
-                            creditor: transfer.creditor,
-                            batch_id: batch.batch_id.clone(),
-                            date: batch.date,
-                            transfer_index,
-                            reference: transfer.reference.clone(),
-                            uetr: transfer.uetr,
-                        };
-                        movements.push(build(transfer.currency, sign * transfer.amount as i64, source));
-                    }
-                }
-            }
-        }
-        EntryBody::Motion { motion: signed, decision: Decision::Applied { .. } } => {
-            let motion = &signed.motion;
-            if let MotionAction::Fund { bank: funded, currency, amount } = motion.action
-                && funded == bank
-            {
-                let source =
-                    MovementSource::Funding { motion: motion.compute_digest(), note: motion.note.clone() };
-                movements.push(build(currency, amount, source));
-            }
-        }
-        _ => {}
-    }
-    movements
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct FeedPage {
@@ -109,14 +36,17 @@ impl Feed {
 
     /// Returns `None` at the end.
     pub async fn read_page(&mut self) -> Result<Option<FeedPage>, ClientError> {
-        let start = self.reader.get_position();
-        Ok(self.reader.read_page().await?.map(|page| FeedPage {
-            movements: std::iter::zip(start.., &page.entries)
-                .flat_map(|(position, entry)| list_movements(self.bank, position, entry))
-                .collect(),
-            cursor: self.reader.get_position(),
+        let page = self.reader.read_page().await?;
+        Ok(page.map(|page| FeedPage {
+            movements: list_page_movements(self.bank, &page),
+            cursor: self.get_cursor(),
         }))
     }
+}
+
+pub(crate) fn list_page_movements(bank: BankId, page: &HistoryPage) -> Vec<Movement> {
+    let entries = std::iter::zip(page.frontier.get_size().., &page.entries);
+    entries.flat_map(|(position, entry)| list_movements(bank, position, entry)).collect()
 }
 
 impl Client {

@@ -24,13 +24,16 @@ mod node_table;
 mod operator;
 mod read;
 mod receipt;
+mod statement;
 mod verifier;
 
 pub use client::{Client, ClientOptions, DEFAULT_HEDGE_DELAY, DEFAULT_TIMEOUT, get_unix_ms};
 pub use config::ClientConfig;
 pub use error::{ClientError, NodeFailure};
-pub use feed::{Feed, FeedPage, Movement, MovementSource, list_movements};
+pub use feed::{Feed, FeedPage};
 pub use history::HistoryReader;
+pub use meridel_iso20022::{Movement, MovementSource, list_movements};
 pub use node_table::NodeEndpoint;
 pub use read::{Balance, LedgerStatus, VerifiedRead};
+pub use statement::{Statement, StatementQuery};
 pub use verifier::Verifier;

@@ -31,6 +31,12 @@ pub(crate) struct Target {
     pub protect_loopback: bool,
 }
 
+/// Any other host name gets TLS even if it resolves to loopback, as a machine's own name often does.
+pub(crate) fn is_loopback_address(address: &str) -> bool {
+    address.starts_with("localhost:")
+        || address.parse::<std::net::SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
+}
+
 struct OpenConnection {
     connection: Arc<Connection>,
     task: AbortHandle,
@@ -107,7 +113,10 @@ async fn connect_and_run(
 ) -> io::Result<std::convert::Infallible> {
     let mut socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(&target.address)).await??;
     socket.set_nodelay(true)?;
-    if !target.protect_loopback && socket.peer_addr()?.ip().to_canonical().is_loopback() {
+    if !target.protect_loopback
+        && is_loopback_address(&target.address)
+        && socket.peer_addr()?.ip().is_loopback()
+    {
         let (reader, writer) = socket.split();
         return Err(connection.run(reader, writer).await);
     }

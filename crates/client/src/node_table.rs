@@ -9,7 +9,7 @@ use meridel_types::{BankId, Member, MemberRecord, MemberStatus, SecretKey, decod
 
 use crate::{
     ClientError, ClientOptions,
-    node::{Node, Target},
+    node::{Node, Target, is_loopback_address},
 };
 
 const MEMBERS_FILE_NAME: &str = "members.bin";
@@ -80,9 +80,7 @@ impl NodeTable {
 
     /// Returns false if a newer member list cannot change how any node is reached.
     pub fn depends_on_members(&self) -> bool {
-        let is_loopback = |endpoint: &NodeEndpoint| {
-            endpoint.stream.parse::<std::net::SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
-        };
+        let is_loopback = |endpoint: &NodeEndpoint| is_loopback_address(&endpoint.stream);
         self.endpoints.is_empty() || self.protect_loopback || !self.endpoints.iter().all(is_loopback)
     }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use meridel_types::{
-    Account, BankId, Currency, ErrorCode, Halt, Hash, LedgerCommitment, MemberRecord, Membership, Nonce,
-    ReadQuery,
+    Account, BankId, Certificate, Currency, ErrorCode, Halt, Hash, LedgerCommitment, MemberRecord,
+    Membership, Nonce, ReadQuery,
     api::{Request, Response},
 };
 use serde::Serialize;
@@ -17,6 +17,8 @@ pub struct VerifiedRead {
     /// The voters in force after this state. If it closes an epoch, they are the next epoch's.
     pub membership: Arc<Membership>,
     pub ledger: LedgerCommitment,
+    /// The commit certificate on `ledger`.
+    pub certificate: Arc<Certificate>,
     pub halt: Option<Halt>,
     /// Empty unless the read named a bank.
     pub accounts: Vec<Account>,
@@ -52,6 +54,12 @@ pub struct LedgerStatus {
 }
 
 impl VerifiedRead {
+    pub(crate) fn find_account(&self, bank: BankId, currency: Currency) -> Result<Account, ClientError> {
+        self.accounts.iter().find(|account| account.currency == currency).copied().ok_or_else(|| {
+            ClientError::Invalid(ErrorCode::NotFound.with(format!("{bank} has no {currency} account")))
+        })
+    }
+
     pub fn to_status(&self) -> LedgerStatus {
         let Self { membership, ledger, halt, .. } = self;
         LedgerStatus {
@@ -94,12 +102,13 @@ impl Client {
                 )));
             }
             proof.verify_answer(&query).map_err(NodeFailure::InvalidAnswer)?;
-            self.verify_certificate(&node, &proof.certificate).await?;
+            let certificate = self.verify_certificate(&node, &proof.certificate).await?;
             let epoch = header.epoch + u64::from(header.ledger.is_closing());
             self.fetch_epoch_links(&node, epoch).await?;
             Ok(VerifiedRead {
                 membership: verifier.get_membership(epoch).map_err(NodeFailure::InvalidAnswer)?,
                 ledger: header.ledger,
+                certificate,
                 halt: proof.state.halt,
                 accounts: proof.accounts.map_or_else(Vec::new, |(leaf, _)| leaf.accounts),
                 members: proof.members.unwrap_or_default(),
@@ -133,9 +142,7 @@ impl Client {
     /// Returns `ClientError::Invalid` with `NotFound` if the verified state has no such account.
     pub async fn get_balance(&self, bank: BankId, currency: Currency) -> Result<Balance, ClientError> {
         let read = self.read_state(Some(bank), false).await?;
-        let account = read.accounts.iter().find(|account| account.currency == currency).ok_or_else(|| {
-            ClientError::Invalid(ErrorCode::NotFound.with(format!("{bank} has no {currency} account")))
-        })?;
+        let account = read.find_account(bank, currency)?;
         Ok(Balance {
             bank,
             currency,

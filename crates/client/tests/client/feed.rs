@@ -1,4 +1,4 @@
-use meridel_client::{Client, ClientError};
+use meridel_client::{Client, ClientError, StatementQuery};
 use meridel_types::{
     api::{Request, Response},
     testing::{TEST_BALANCE, TEST_TIME_MS, get_euro},
@@ -103,4 +103,26 @@ async fn transfer_is_found_by_uetr_within_the_time_range() {
     assert!(matches!(&matches[..], [(Receipt { position: 5, .. }, 1)]));
     assert!(client.find_transfers_by_uetr(UETR, TEST_TIME_MS + 5001).await.unwrap().is_empty());
     assert!(client.find_transfers_by_uetr(Uetr([8; 16]), 0).await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn consecutive_statements_add_up_to_the_balance() {
+    let cluster = start_cluster_with_history().await;
+    let client = cluster.build_client();
+    let mut balance = TEST_BALANCE;
+    for (seconds, change, is_final) in
+        [(0..1, 10, true), (1..6, 10, true), (6..7, 500, true), (7..60, -40, false)]
+    {
+        let query = StatementQuery {
+            bank: get_bank(1),
+            currency: get_euro(),
+            period_ms: TEST_TIME_MS + 1000 * seconds.start..TEST_TIME_MS + 1000 * seconds.end,
+            format: meridel_iso20022::StatementFormat::Csv,
+        };
+        let statement = client.write_statement(&query, std::io::sink()).await.unwrap();
+        assert_eq!(statement.summary.opening_balance, balance);
+        balance += change;
+        assert_eq!((statement.summary.closing_balance, statement.is_final), (balance, is_final));
+    }
+    assert_eq!(client.get_balance(get_bank(1), get_euro()).await.unwrap().balance, balance);
 }
