@@ -38,7 +38,10 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         ring::cipher_suite::TLS13_AES_256_GCM_SHA384,
         ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    // Deprecated only because `ring` has no post-quantum key exchange. See docs/configuration.md.
+    #[allow(deprecated)]
+    let default_provider = ring::default_provider();
+    Arc::new(CryptoProvider { cipher_suites, ..default_provider })
 });
 
 pub fn get_provider() -> Arc<CryptoProvider> {
