@@ -25,3 +25,6 @@ pub use options::StoreOptions;
 pub use snapshot::StoreSummary;
 pub use store::DiskStore;
 pub use verify::{Verification, verify_store};
+
+#[cfg(test)]
+mod tests;

@@ -49,32 +49,37 @@ impl Maintenance {
         while let Ok(job) = self.jobs.recv()
             && self.health.check().is_ok()
         {
-            match job {
-                Job::Write(chunk) => {
-                    // Fail while the chunk is alive: afterwards readers look for it in the file.
-                    if let Err(error) = self.streams[chunk.kind as usize].write(&chunk) {
-                        self.health.fail(error);
-                    }
-                    self.health.release_backlog(chunk.data.len());
-                }
-                Job::Checkpoint(job) => self.complete_checkpoint(*job)?,
+            // Fail while the job is alive: once it is dropped, the caller takes it to be done.
+            if let Err(error) = self.run_job(&job) {
+                self.health.fail(error);
             }
         }
         Ok(())
     }
 
-    fn complete_checkpoint(&mut self, job: CheckpointJob) -> Result<()> {
+    fn run_job(&mut self, job: &Job) -> Result<()> {
+        match job {
+            Job::Write(chunk) => {
+                self.streams[chunk.kind as usize].write(chunk)?;
+                self.health.release_backlog(chunk.data.len());
+                Ok(())
+            }
+            Job::Checkpoint(job) => self.complete_checkpoint(job),
+        }
+    }
+
+    fn complete_checkpoint(&mut self, job: &CheckpointJob) -> Result<()> {
         self.streams.iter_mut().try_for_each(StreamWriter::sync)?;
         let manifest = Manifest {
             identity: self.identity,
             has_lost_data: false,
-            table: self.table.flush(job.records)?,
+            table: self.table.flush(&job.records)?,
             log_start: job
                 .log_start
                 .recv()
                 .map_err(|_| Error::Failed("the log thread has stopped".into()))?,
-            history: job.history,
-            checkpoint: Some(job.checkpoint),
+            history: job.history.clone(),
+            checkpoint: Some(job.checkpoint.clone()),
         };
         manifest.write(&self.root)?;
         self.releaser.release_before(manifest.log_start);

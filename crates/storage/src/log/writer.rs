@@ -147,8 +147,12 @@ impl Committer {
                 byte_count += submission.byte_count;
             }
             let position = self.writer.end;
-            if !records.is_empty() {
-                self.write_group(&records)?;
+            if !records.is_empty()
+                && let Err(error) = self.write_group(&records)
+            {
+                // Fail while `cuts` is alive, so that the first failure is the cause.
+                self.health.fail(error);
+                break;
             }
             if let Some(id) = sync_id {
                 self.health.report_synced(id);

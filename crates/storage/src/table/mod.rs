@@ -134,12 +134,12 @@ impl Table {
             }
             self.apply(entry.time_ms, &updates);
             if self.memtable.len() >= REBUILD_RECORD_COUNT {
-                writer.flush(self.freeze())?;
+                writer.flush(&self.freeze())?;
                 writer.collect_garbage()?;
             }
             Ok(())
         })?;
-        writer.flush(self.freeze())
+        writer.flush(&self.freeze())
     }
 }
 

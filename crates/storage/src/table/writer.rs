@@ -76,7 +76,7 @@ impl TableWriter {
     }
 
     /// Writes the oldest frozen memtable, adopts finished merges, and returns a durable state.
-    pub fn flush(&mut self, frozen: Frozen) -> Result<TableState> {
+    pub fn flush(&mut self, frozen: &Frozen) -> Result<TableState> {
         self.state.day = frozen.day;
         self.adopt_merges()?;
         if !frozen.records.is_empty() {

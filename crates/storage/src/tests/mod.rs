@@ -1,0 +1,8 @@
+//! Tests on a simulated file system. `tests/` has those that need a real one.
+
+mod backup;
+mod crashes;
+mod damage;
+mod harness;
+mod model;
+mod simulated_disk;
