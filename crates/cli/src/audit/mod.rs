@@ -1,0 +1,60 @@
+//! `meridel audit`: executes the whole history again, and compares it with what was certified.
+
+mod replay;
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+
+use self::replay::Replay;
+use crate::{
+    connect::ClientArguments,
+    describe::format_money,
+    output::{Output, create_progress_bar},
+};
+
+pub async fn run_audit(arguments: ClientArguments, output: &Output) -> Result<()> {
+    let client = arguments.open_client()?;
+    let read = client.read_state(None, false).await?;
+    let links = client.get_verifier().get_links_before(read.certificate.header.epoch);
+    let mut replay = Replay::new(Arc::clone(client.get_genesis()), links)?;
+    let mut reader = client.read_history(0, read.ledger);
+    let bar = create_progress_bar(read.ledger.size, "{human_pos}/{human_len} entries");
+    while let Some(page) = reader.read_page().await? {
+        replay.apply_page(&page).context("the audit FAILED")?;
+        bar.set_position(reader.get_position());
+    }
+    bar.finish_and_clear();
+    replay.check_commitment(&read.ledger).context("the audit FAILED")?;
+
+    let counts = replay.get_counts();
+    let totals: Vec<_> = replay
+        .get_totals()
+        .iter()
+        .map(|(currency, total)| format_money(client.get_genesis(), *currency, *total))
+        .collect();
+    let report = json!({
+        "valid": true,
+        "ledger_size": read.ledger.size,
+        "history_root": read.ledger.history_root,
+        "state_root": read.ledger.state_root,
+        "epoch": read.membership.get_epoch(),
+        "counts": counts,
+        "totals": totals,
+    });
+    output.print_result(&report, || {
+        format!(
+            "valid: {} entries replay to the certified history root {} and state\n\
+             batches: {}, transfers: {}, proofs: {}, motions: {}, epoch: {}\nmoney is conserved: {}",
+            read.ledger.size,
+            read.ledger.history_root,
+            counts.batch_count,
+            counts.transfer_count,
+            counts.proof_count,
+            counts.motion_count,
+            read.membership.get_epoch(),
+            totals.join(", ")
+        )
+    })
+}

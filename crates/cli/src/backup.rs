@@ -1,0 +1,92 @@
+//! `meridel backup` and `meridel restore`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use indicatif::ProgressBar;
+use meridel_keystore::read_genesis;
+use meridel_node::NodeConfig;
+use meridel_storage::{StoreOptions, StoreSummary, Verification, verify_store};
+
+use crate::output::{Output, create_progress_bar};
+
+#[derive(Args)]
+pub struct BackupArguments {
+    /// The node.toml
+    #[arg(long, value_name = "FILE")]
+    node_config: PathBuf,
+    /// A missing or empty directory. The backup holds no key
+    #[arg(long, value_name = "DIRECTORY")]
+    output_directory: PathBuf,
+}
+
+#[derive(Args)]
+pub struct RestoreArguments {
+    /// The node.toml, whose data directory must be missing or empty
+    #[arg(long, value_name = "FILE")]
+    node_config: PathBuf,
+    /// The output directory of `meridel backup`
+    #[arg(long, value_name = "DIRECTORY")]
+    backup_directory: PathBuf,
+}
+
+fn show_byte_progress<T>(work: impl FnOnce(&mut dyn FnMut(u64, u64)) -> T) -> T {
+    let bar: ProgressBar = create_progress_bar(0, "{bytes}/{total_bytes}");
+    let result = work(&mut |done_bytes, total_bytes| {
+        bar.set_length(total_bytes);
+        bar.set_position(done_bytes);
+    });
+    bar.finish_and_clear();
+    result
+}
+
+/// Fails unless every checksum and index of the store in `directory` is intact.
+pub fn check_store(directory: &Path, options: &StoreOptions) -> Result<StoreSummary> {
+    let Verification { summary, problems } =
+        show_byte_progress(|report| verify_store(directory, options, report))?;
+    if !problems.is_empty() {
+        bail!("{} is damaged: {}", directory.display(), problems.join("; "));
+    }
+    Ok(summary)
+}
+
+fn copy_store(source: &Path, destination: &Path, options: &StoreOptions, output: &Output) -> Result<()> {
+    let summary =
+        show_byte_progress(|report| meridel_storage::create_backup(source, destination, options, report))
+            .with_context(|| format!("cannot copy {} to {}", source.display(), destination.display()))?;
+    output.print_result(&summary, || {
+        let StoreSummary { bank, ledger_size, log_record_count, .. } = &summary;
+        format!(
+            "copied the data of {bank} to {}: {ledger_size} entries up to the last checkpoint, and \
+             {log_record_count} log records after it",
+            destination.display()
+        )
+    })
+}
+
+pub fn create_backup(arguments: BackupArguments, output: &Output) -> Result<()> {
+    let config = NodeConfig::read(&arguments.node_config)?;
+    copy_store(&config.data_directory, &arguments.output_directory, &config.storage, output)
+}
+
+pub fn restore_backup(arguments: RestoreArguments, output: &Output) -> Result<()> {
+    let (config, backup) = (NodeConfig::read(&arguments.node_config)?, &arguments.backup_directory);
+    let is_empty = config.data_directory.read_dir().map_or(true, |mut entries| entries.next().is_none());
+    ensure!(
+        is_empty,
+        "{} is not empty; stop the node and move that directory away first",
+        config.data_directory.display()
+    );
+    // A backup includes the archived segments, so it is read without `archive_directory`.
+    let options = StoreOptions::default();
+    let StoreSummary { bank, chain_id, .. } = check_store(backup, &options)?;
+    let expected_chain_id = read_genesis(&config.genesis)?.compute_chain_id();
+    ensure!(
+        (bank, chain_id) == (config.bank, expected_chain_id),
+        "{} is a backup of {bank} on chain {chain_id}, expected {} on chain {expected_chain_id}",
+        backup.display(),
+        config.bank
+    );
+    copy_store(backup, &config.data_directory, &options, output)
+}

@@ -1,0 +1,57 @@
+//! The arguments that every command with a cluster shares.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use clap::Args;
+use meridel_client::{Client, ClientConfig};
+use meridel_types::{BankId, Currency};
+
+/// Limits the read of the member list after a command, whose own result is already out.
+const MEMBER_REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub const CONFIG_VARIABLE: &str = "MERIDEL_CLIENT_CONFIG";
+
+pub fn parse_currency(text: &str) -> Result<Currency, meridel_types::Error> {
+    text.trim().to_ascii_uppercase().parse()
+}
+
+#[derive(Args)]
+pub struct ClientArguments {
+    /// The bank's client.toml
+    #[arg(long, value_name = "FILE", env = CONFIG_VARIABLE)]
+    pub config: PathBuf,
+    #[command(flatten)]
+    pub call: CallArguments,
+}
+
+#[derive(Args)]
+pub struct CallArguments {
+    /// The node to ask first [default: the bank's own]
+    #[arg(long, value_name = "BIC", value_parser = BankId::normalize)]
+    node: Option<BankId>,
+    /// How long to wait for each verified answer
+    #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    pub timeout_s: u64,
+}
+
+impl CallArguments {
+    pub fn open_client(&self, config: &ClientConfig) -> Result<Client> {
+        let client = Client::new(config.load_options(config.load_verifier()?)?)?;
+        let client = client.with_timeout(Duration::from_secs(self.timeout_s));
+        Ok(self.node.map_or_else(|| client.clone(), |bank| client.with_entry_node(bank)))
+    }
+}
+
+impl ClientArguments {
+    /// Opens a client that has not read the payment key, which only `submit` needs.
+    pub fn open_client(&self) -> Result<Client> {
+        self.call.open_client(&ClientConfig { payment_key: None, ..ClientConfig::read(&self.config)? })
+    }
+}
+
+/// Stores the current addresses and transport keys for the next command, if they may have changed.
+pub async fn refresh_members(client: &Client) {
+    // The next command tries again, and any one reachable node is enough for it.
+    let _ = client.with_timeout(MEMBER_REFRESH_TIMEOUT).refresh_members().await;
+}

@@ -1,0 +1,168 @@
+//! The text form of ledger values. Text that a bank wrote is quoted with `{:?}`.
+
+use meridel_client::LedgerStatus;
+use meridel_iso20022::format_amount;
+use meridel_types::{
+    Addresses, BankId, BatchResult, Currency, Decision, Entry, EntryBody, Genesis, Halt, Member, Membership,
+    MotionAction, Outcome, Transfer,
+};
+use serde::Serialize;
+
+/// Returns the snake_case name of an enum variant without fields.
+pub fn format_name(value: impl Serialize) -> String {
+    serde_json::to_string(&value).unwrap_or_default().replace('"', "")
+}
+
+pub fn format_time(time_ms: u64) -> String {
+    let timestamp =
+        i64::try_from(time_ms).ok().and_then(|time_ms| jiff::Timestamp::from_millisecond(time_ms).ok());
+    timestamp.map_or_else(|| format!("{time_ms} ms after 1970"), |timestamp| format!("{timestamp:.3}"))
+}
+
+pub fn format_money(genesis: &Genesis, currency: Currency, amount: impl Into<i128>) -> String {
+    match genesis.find_exponent(currency) {
+        Some(exponent) => format!("{} {currency}", format_amount(amount, exponent)),
+        None => format!("{} minor units of {currency}", amount.into()),
+    }
+}
+
+pub fn format_banks(banks: impl IntoIterator<Item = BankId>) -> String {
+    let names: Vec<_> = banks.into_iter().map(|bank| bank.to_string()).collect();
+    if names.is_empty() { "none".into() } else { names.join(", ") }
+}
+
+pub fn describe_membership(membership: &Membership) -> String {
+    format!(
+        "{} voters, fault bound {}, quorum {}, exclusions before a halt: {}",
+        membership.get_voter_count(),
+        membership.get_fault_bound(),
+        membership.get_quorum(),
+        membership.get_exclusions_left()
+    )
+}
+
+pub fn describe_halt(halt: &Halt) -> String {
+    format!("HALTED: {halt}\nnext step: {}", Halt::NEXT_STEP)
+}
+
+pub fn describe_status(status: &LedgerStatus) -> String {
+    let LedgerStatus {
+        chain_id, epoch, voter_count, fault_bound, quorum, exclusions_left, ledger_size, ..
+    } = status;
+    format!(
+        "chain id: {chain_id}\nepoch: {epoch}\nvoters: {voter_count}\nfault bound: {fault_bound}\nquorum: {quorum}\n\
+         exclusions before a halt: {exclusions_left}\nledger size: {ledger_size}\n{}",
+        status.halt.as_ref().map_or("not halted".into(), describe_halt)
+    )
+}
+
+fn describe_addresses(Addresses { peer, stream, http }: &Addresses) -> String {
+    format!("peer {peer}, stream {stream}, http {http}")
+}
+
+/// The fingerprint covers every key, address and alias.
+pub fn describe_member(member: &Member) -> String {
+    let aliases =
+        if member.aliases.is_empty() { String::new() } else { format!(", aliases {:?}", member.aliases) };
+    let (addresses, fingerprint) =
+        (describe_addresses(&member.addresses), crate::keys::compute_fingerprint(member));
+    format!("{} (fingerprint {fingerprint}, {addresses}{aliases})", member.bank)
+}
+
+pub fn describe_action(genesis: &Genesis, action: &MotionAction) -> String {
+    match action {
+        MotionAction::Exclude { bank } => format!("exclude {bank}"),
+        MotionAction::WithdrawExclusion { bank } => format!("withdraw the refused exclusion of {bank}"),
+        MotionAction::Register { member } => format!("register as an observer {}", describe_member(member)),
+        MotionAction::Admit { member } => format!("admit as a voter {}", describe_member(member)),
+        MotionAction::Readmit { bank, voting_key } => {
+            format!("readmit {bank} with voting key {}", hex::encode(voting_key.key.as_bytes()))
+        }
+        MotionAction::ReplaceVotingKey { bank, voting_key } => {
+            format!("replace the voting key of {bank} with {}", hex::encode(voting_key.key.as_bytes()))
+        }
+        MotionAction::ReplaceKey { bank, role, key } => {
+            format!("replace the {} key of {bank} with {}", format_name(role), key.key)
+        }
+        MotionAction::ChangeAddresses { bank, addresses } => {
+            format!("change the addresses of {bank} to {}", describe_addresses(addresses))
+        }
+        &MotionAction::Fund { bank, currency, amount } if amount < 0 => {
+            format!("withdraw {} from {bank}", format_money(genesis, currency, amount.unsigned_abs()))
+        }
+        &MotionAction::Fund { bank, currency, amount } => {
+            format!("fund {bank} with {}", format_money(genesis, currency, amount))
+        }
+        &MotionAction::ChangeLimit { bank, currency, credit_limit } => {
+            format!("set the credit limit of {bank} to {}", format_money(genesis, currency, credit_limit))
+        }
+    }
+}
+
+pub fn describe_decision(decision: &Decision) -> String {
+    match decision {
+        Decision::Applied { excluded } if excluded.is_empty() => "applied".into(),
+        Decision::Applied { excluded } => {
+            format!("applied, excluded {}", format_banks(excluded.iter().copied()))
+        }
+        Decision::Refused(refusal) => Halt { refusals: vec![*refusal] }.to_string(),
+        Decision::Rejected(rejection) => format!("rejected ({})", format_name(rejection)),
+    }
+}
+
+pub fn describe_transfer(genesis: &Genesis, transfer: &Transfer) -> String {
+    let amount = format_money(genesis, transfer.currency, transfer.amount);
+    let reference = transfer.reference.as_ref().map_or(String::new(), |reference| format!(" {reference:?}"));
+    format!("{amount} to {}{reference}", transfer.creditor)
+}
+
+/// Returns one line.
+pub fn summarize_entry(genesis: &Genesis, position: u64, entry: &Entry) -> String {
+    let body = match &entry.body {
+        EntryBody::Batch { batch, result } => {
+            let result = match result {
+                BatchResult::Executed(outcomes) => {
+                    let settled_count =
+                        outcomes.iter().filter(|outcome| **outcome == Outcome::Settled).count();
+                    format!("{settled_count} of {} transfers settled", outcomes.len())
+                }
+                BatchResult::Conflict => "conflict, nothing settled".into(),
+                BatchResult::Expired => "expired, nothing settled".into(),
+            };
+            format!("batch {:?} of {}, dated {}: {result}", batch.batch_id, batch.debtor, batch.date)
+        }
+        EntryBody::Proof { proof, decision } => {
+            format!("proof against {}: {}", proof.offender, describe_decision(decision))
+        }
+        EntryBody::Motion { motion, decision } => {
+            format!(
+                "motion to {}: {}",
+                describe_action(genesis, &motion.motion.action),
+                describe_decision(decision)
+            )
+        }
+    };
+    format!("position {position}, epoch {}, {}: {body}", entry.epoch, format_time(entry.time_ms))
+}
+
+/// Returns the summary, and a line for each transfer whose outcome `is_listed` selects.
+pub fn describe_entry(
+    genesis: &Genesis,
+    position: u64,
+    entry: &Entry,
+    is_listed: fn(&Outcome) -> bool,
+) -> String {
+    let mut text = summarize_entry(genesis, position, entry);
+    if let EntryBody::Batch { batch, result: BatchResult::Executed(outcomes) } = &entry.body {
+        for (number, (transfer, outcome)) in (1..).zip(std::iter::zip(&batch.transfers, outcomes)) {
+            if is_listed(outcome) {
+                text += &format!(
+                    "\n  transfer {number}: {}: {}",
+                    describe_transfer(genesis, transfer),
+                    format_name(outcome)
+                );
+            }
+        }
+    }
+    text
+}

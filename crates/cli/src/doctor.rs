@@ -1,0 +1,314 @@
+//! `meridel doctor`: checks of one bank's set-up. It changes nothing.
+
+use std::{
+    io::Write,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::Args;
+use futures_util::{StreamExt, stream};
+use meridel_client::{Client, ClientConfig, get_unix_ms};
+use meridel_keystore::{KeyFile, get_key_path, get_role_name, read_genesis, read_node_keys, read_token};
+use meridel_node::NodeConfig;
+use meridel_types::{BankId, KeyRole, Member, api::NodeStatus};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::{
+    backup::check_store,
+    connect::ClientArguments,
+    describe::{describe_halt, describe_membership, format_banks, format_name},
+    output::Output,
+    read::is_ready,
+};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+const CONCURRENT_PROBE_COUNT: usize = 128;
+const MAX_CLOCK_OFFSET_MS: u64 = 1000;
+/// About ten days of history at 400 GB a year.
+const MIN_FREE_BYTES: u64 = 10 << 30;
+const MAX_SYNC_TIME: Duration = Duration::from_millis(20);
+
+#[derive(Args)]
+pub struct DoctorArguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    /// The node.toml, to check the node's configuration, keys and disk too
+    #[arg(long, value_name = "FILE")]
+    node_config: Option<PathBuf>,
+    /// Also read the whole data directory, and check every checksum
+    #[arg(long, requires = "node_config")]
+    verify_data: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Level {
+    Ok,
+    Warning,
+    Error,
+}
+
+#[derive(Serialize)]
+struct Check {
+    name: &'static str,
+    level: Level,
+    detail: String,
+}
+
+/// A finding that is not an error. An error is the `Err` of a check.
+type Finding = (Level, String);
+
+fn warn_if(condition: bool, detail: String) -> Result<Finding> {
+    Ok((if condition { Level::Warning } else { Level::Ok }, detail))
+}
+
+#[derive(Default)]
+struct Checks(Vec<Check>);
+
+impl Checks {
+    fn add_check(&mut self, name: &'static str, result: Result<Finding>) {
+        let (level, detail) = result.unwrap_or_else(|error| (Level::Error, format!("{error:#}")));
+        self.0.push(Check { name, level, detail });
+    }
+
+    /// Records a step whose value later checks need.
+    fn add_step<T>(
+        &mut self,
+        name: &'static str,
+        result: Result<T>,
+        describe: impl FnOnce(&T) -> Result<Finding>,
+    ) -> Option<T> {
+        let value = result.map_err(|error| self.add_check(name, Err(error))).ok()?;
+        self.add_check(name, describe(&value));
+        Some(value)
+    }
+}
+
+pub async fn run_doctor(arguments: DoctorArguments, output: &Output) -> Result<()> {
+    let mut checks = Checks::default();
+    let opened = ClientConfig::read(&arguments.client.config)
+        .map_err(Into::into)
+        .and_then(|config| Ok((arguments.client.call.open_client(&config)?, config)));
+    let describe_client = |(client, config): &(Client, ClientConfig)| {
+        let detail = format!("{} on chain {}", config.bank, client.get_verifier().get_chain_id());
+        let is_stateless = config.state_directory.is_none();
+        warn_if(
+            is_stateless,
+            detail + if is_stateless { "; without state_directory it forgets epochs" } else { "" },
+        )
+    };
+    if let Some((client, config)) = checks.add_step("client_config", opened, describe_client) {
+        let member = check_cluster(&mut checks, &client).await;
+        checks.add_check("client_keys", check_client_keys(&config, member.as_ref()));
+        if let Some(path) = &arguments.node_config {
+            check_node(&mut checks, path, &client, member.as_ref(), arguments.verify_data);
+        }
+    }
+    let error_count = checks.0.iter().filter(|check| check.level == Level::Error).count();
+    output.print_result(&json!({ "healthy": error_count == 0, "checks": checks.0 }), || {
+        let describe = |Check { name, level, detail }: &Check| {
+            format!("{:<8}{name}: {}", format_name(level), detail.replace('\n', "\n        "))
+        };
+        checks.0.iter().map(describe).collect::<Vec<_>>().join("\n")
+    })?;
+    ensure!(error_count == 0, "{error_count} of {} checks failed", checks.0.len());
+    Ok(())
+}
+
+async fn probe_node(client: &Client, bank: BankId) -> Result<NodeStatus> {
+    let status = client.with_entry_node(bank).with_timeout(PROBE_TIMEOUT).get_node_status().await?;
+    let expected = (bank, client.get_verifier().get_chain_id());
+    ensure!(
+        (status.bank, status.chain_id) == expected,
+        "the address belongs to {} on chain {}",
+        status.bank,
+        status.chain_id
+    );
+    Ok(status)
+}
+
+/// Probes every node that the client knows. `convert` runs as soon as a node's answer arrives.
+async fn probe_nodes<T>(client: &Client, convert: fn(NodeStatus) -> T) -> Vec<(BankId, Result<T>)> {
+    let probe = |bank| async move { (bank, probe_node(client, bank).await.map(convert)) };
+    let probes = client.list_nodes().into_iter().map(|endpoint| probe(endpoint.bank));
+    stream::iter(probes).buffered(CONCURRENT_PROBE_COUNT).collect().await
+}
+
+pub async fn collect_node_statuses(client: &Client) -> Vec<(BankId, Result<NodeStatus>)> {
+    probe_nodes(client, |status| status).await
+}
+
+/// Returns the bank's current record, or that of genesis if no verified read is possible.
+async fn check_cluster(checks: &mut Checks, client: &Client) -> Option<Member> {
+    let own_bank = client.get_bank();
+    let read = client.with_timeout(PROBE_TIMEOUT).read_state(None, true).await.map_err(Into::into);
+    let read = checks.add_step("ledger", read, |read| match &read.halt {
+        Some(halt) => Err(anyhow!(describe_halt(halt))),
+        None => {
+            let detail =
+                format!("epoch {}: {}", read.membership.get_epoch(), describe_membership(&read.membership));
+            warn_if(read.membership.get_exclusions_left() == 0, detail)
+        }
+    });
+    checks
+        .add_check("own_node", probe_node(client, own_bank).await.and_then(|status| check_own_node(&status)));
+    let offsets = probe_nodes(client, |status| i128::from(get_unix_ms()) - i128::from(status.clock_ms)).await;
+    checks.add_check("peers", check_peers(&offsets));
+    checks.add_check(
+        "clock",
+        check_clock(offsets.into_iter().filter(|(bank, _)| *bank != own_bank).flat_map(|(_, offset)| offset)),
+    );
+    match read {
+        Some(read) => {
+            read.members.into_iter().map(|record| record.member).find(|member| member.bank == own_bank)
+        }
+        None if client.get_verifier().get_newest_epoch() > 0 => None,
+        None => client.get_genesis().members.iter().find(|member| member.bank == own_bank).cloned(),
+    }
+}
+
+fn check_own_node(status: &NodeStatus) -> Result<Finding> {
+    let disconnected: Vec<_> = status
+        .peers
+        .iter()
+        .filter(|peer| peer.is_voter && !peer.is_connected)
+        .map(|peer| peer.bank)
+        .collect();
+    let detail =
+        format!("{}; disconnected voters: {}", format_name(status.phase), format_banks(disconnected.clone()));
+    ensure!(status.data_loss_id.is_none(), "the node has lost data and has not recovered yet; {detail}");
+    ensure!(is_ready(status), detail);
+    warn_if(!disconnected.is_empty() || status.excluded.contains(&status.bank), detail)
+}
+
+fn check_peers(probes: &[(BankId, Result<i128>)]) -> Result<Finding> {
+    let failures: Vec<_> = probes
+        .iter()
+        .filter_map(|(bank, result)| result.as_ref().err().map(|error| format!("\n{bank}: {error}")))
+        .collect();
+    let detail =
+        format!("{} of {} nodes answer{}", probes.len() - failures.len(), probes.len(), failures.concat());
+    warn_if(!failures.is_empty(), detail)
+}
+
+/// Uses the median, which a minority of wrong clocks cannot move.
+fn check_clock(offsets_ms: impl Iterator<Item = i128>) -> Result<Finding> {
+    let mut offsets_ms: Vec<_> = offsets_ms.collect();
+    offsets_ms.sort_unstable();
+    let Some(offset_ms) = offsets_ms.get(offsets_ms.len() / 2) else {
+        return warn_if(true, "no other node answers, so there is no clock to compare with".into());
+    };
+    let detail =
+        format!("this machine's clock differs by {offset_ms:+} ms from the median of the other nodes");
+    ensure!(
+        offset_ms.unsigned_abs() <= MAX_CLOCK_OFFSET_MS.into(),
+        "{detail}; the limit is {MAX_CLOCK_OFFSET_MS} ms"
+    );
+    Ok((Level::Ok, detail))
+}
+
+const NO_RECORD_DETAIL: &str = "readable, but no current member record is available to compare with";
+
+fn check_client_keys(config: &ClientConfig, member: Option<&Member>) -> Result<Finding> {
+    let Some(member) = member else { return warn_if(true, NO_RECORD_DETAIL.into()) };
+    let keys = [
+        (&config.payment_key, KeyRole::Payment, &member.payment_key),
+        (&config.access_key, KeyRole::Access, &member.access_key),
+    ];
+    for (path, role, registered) in keys {
+        let Some(path) = path else { continue };
+        let key = KeyFile::read_with_role(path, role)?.to_secret_key().get_public_key();
+        ensure!(
+            key == registered.key,
+            "{} is not the registered {} key {}",
+            path.display(),
+            get_role_name(role),
+            registered.key
+        );
+    }
+    Ok((Level::Ok, "the configured keys are private and match the member record".into()))
+}
+
+fn check_node(checks: &mut Checks, path: &Path, client: &Client, member: Option<&Member>, verify_data: bool) {
+    let describe = |config: &NodeConfig| check_node_config(config, client, member);
+    let Some(config) = checks.add_step("node_config", NodeConfig::read(path), describe) else { return };
+    checks.add_check("node_keys", check_node_keys(&config, member));
+    checks.add_check("disk", check_disk(&config.data_directory));
+    if verify_data {
+        let summary = check_store(&config.data_directory, &config.storage);
+        checks.add_check(
+            "data",
+            summary.map(|summary| (Level::Ok, format!("{} bytes are intact", summary.byte_count))),
+        );
+    }
+}
+
+fn check_node_config(config: &NodeConfig, client: &Client, member: Option<&Member>) -> Result<Finding> {
+    let chain_id = read_genesis(&config.genesis)?.compute_chain_id();
+    let expected = (client.get_bank(), client.get_verifier().get_chain_id());
+    ensure!(
+        (config.bank, chain_id) == expected,
+        "it is for {} on chain {chain_id}, unlike client.toml",
+        config.bank
+    );
+    for path in config.api.operator_token.iter().chain(&config.api.client_tokens) {
+        read_token(path)?;
+    }
+    let listeners = [config.network.listen, config.api.stream_listen, config.api.http_listen];
+    let registered =
+        member.map(|Member { addresses, .. }| [&addresses.peer, &addresses.stream, &addresses.http]);
+    for (listener, address) in std::iter::zip(listeners, registered.into_iter().flatten()) {
+        if !address.ends_with(&format!(":{}", listener.port())) {
+            return warn_if(true, format!("the node listens on {listener}, but is registered as {address}"));
+        }
+    }
+    Ok((Level::Ok, format!("listens on {}", listeners.map(|listener| listener.to_string()).join(", "))))
+}
+
+fn check_node_keys(config: &NodeConfig, member: Option<&Member>) -> Result<Finding> {
+    let keys = read_node_keys(&config.key_directory, config.bank)?;
+    let Some(member) = member else { return warn_if(true, NO_RECORD_DETAIL.into()) };
+    let directory = config.key_directory.display();
+    if keys.transport_key.get_public_key() != member.transport_key.key {
+        bail!("transport.key in {directory} is not the registered key {}", member.transport_key.key);
+    }
+    let has_voting_key = keys.voting_keys.iter().any(|key| key.get_public_key() == member.voting_key.key);
+    ensure!(has_voting_key, "no voting*.key in {directory} is the registered voting key");
+    if get_key_path(&config.key_directory, KeyRole::Governance).exists() {
+        return warn_if(true, format!("governance.key is in {directory}; move it to an offline machine"));
+    }
+    Ok((Level::Ok, "the keys are private and match the member record".into()))
+}
+
+fn check_disk(data_directory: &Path) -> Result<Finding> {
+    let context = || format!("cannot use {}", data_directory.display());
+    let statistics = rustix::fs::statvfs(data_directory).with_context(context)?;
+    let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    let sync_time = measure_sync_time(data_directory).with_context(context)?;
+    let detail =
+        format!("{:.1} GiB free; a sync takes {sync_time:.1?}", free_bytes as f64 / f64::from(1 << 30));
+    warn_if(free_bytes < MIN_FREE_BYTES || sync_time > MAX_SYNC_TIME, detail)
+}
+
+/// Returns the median of several synced writes to a file without a name.
+fn measure_sync_time(directory: &Path) -> std::io::Result<Duration> {
+    let mut file = tempfile::tempfile_in(directory)?;
+    let mut durations = [Duration::ZERO; 9];
+    for duration in &mut durations {
+        let start_time = Instant::now();
+        file.write_all(&[0; 4096])?;
+        file.sync_data()?;
+        *duration = start_time.elapsed();
+    }
+    durations.sort_unstable();
+    Ok(durations[durations.len() / 2])
+}
+
+#[test]
+fn clock_check_ignores_a_minority_of_wrong_clocks() {
+    assert!(check_clock([3, -60_000, 5].into_iter()).is_ok());
+    assert!(check_clock([3, -60_000, -60_010].into_iter()).is_err());
+}

@@ -1,0 +1,52 @@
+//! Exit codes, and the report of a failure.
+
+use std::process::ExitCode;
+
+use meridel_client::ClientError;
+use meridel_iso20022::Rejection;
+use serde_json::{Value, json};
+
+use crate::output::{Output, print_note};
+
+pub const EXIT_CODE_HELP: &str = "Exit codes: 0 success, 1 failure, 2 invalid arguments, 3 conflict, \
+    4 expired batch, 5 unknown result (submit the same file again).";
+
+/// A submission that did not take effect, or not provably.
+#[derive(Debug, thiserror::Error)]
+pub enum SubmitFailure {
+    #[error("conflict: {0}")]
+    Conflict(String),
+    #[error("expired: {0}")]
+    Expired(String),
+    #[error("the result is unknown: {0}")]
+    Unknown(String),
+}
+
+/// Returns the stable snake_case code of the first cause that has one.
+fn find_error_code(error: &anyhow::Error) -> Value {
+    if let Some(error) = error.downcast_ref::<ClientError>() {
+        return match (error, error.get_code()) {
+            (ClientError::Unknown { .. }, _) => json!("unknown"),
+            (_, code) => json!(code),
+        };
+    }
+    let rejection_code = error.downcast_ref::<Rejection>().map(|rejection| json!(rejection.reason));
+    rejection_code
+        .unwrap_or_else(|| json!(error.downcast_ref::<meridel_types::Error>().map(|error| error.code)))
+}
+
+pub fn report_failure(error: &anyhow::Error, output: &Output) -> ExitCode {
+    let (exit_code, code) = match error.downcast_ref() {
+        Some(SubmitFailure::Conflict(_)) => (3, json!("conflict")),
+        Some(SubmitFailure::Expired(_)) => (4, json!("expired")),
+        Some(SubmitFailure::Unknown(_)) => (5, json!("unknown")),
+        None => (1, find_error_code(error)),
+    };
+    let message = format!("{error:#}");
+    print_note(&format!("error: {message}"));
+    if output.is_json() && !output.has_result() {
+        // The cause is on stderr already, in case stdout is what failed.
+        let _ = output.print_result(&json!({ "error": { "code": code, "message": message } }), String::new);
+    }
+    ExitCode::from(exit_code)
+}

@@ -1,0 +1,85 @@
+//! Reading and writing the files that commands name.
+
+use std::{
+    fs::{File, Permissions},
+    io::{Read, Write},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Serialize, de::DeserializeOwned};
+use tempfile::NamedTempFile;
+
+/// Ample for a receipt with 100,000 epoch links.
+const MAX_DOCUMENT_BYTES: usize = 1 << 30;
+
+/// Reads at most `limit` + 1 bytes, so that the caller can tell that the file is too large.
+pub fn read_bounded(path: &Path, limit: usize) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(limit as u64 + 1).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(bytes)
+}
+
+/// `kind` names the expected document in an error message.
+pub fn read_json<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<T> {
+    let bytes = read_bounded(path, MAX_DOCUMENT_BYTES)?;
+    ensure!(bytes.len() <= MAX_DOCUMENT_BYTES, "{} exceeds {MAX_DOCUMENT_BYTES} bytes", path.display());
+    serde_json::from_slice(&bytes).with_context(|| format!("{} is not a valid {kind} file", path.display()))
+}
+
+pub fn check_version(path: &Path, version: u8, expected: u8) -> Result<()> {
+    ensure!(version == expected, "{} has version {version}, expected {expected}", path.display());
+    Ok(())
+}
+
+fn format_json(value: &impl Serialize) -> Result<Vec<u8>> {
+    Ok((serde_json::to_string_pretty(value)? + "\n").into_bytes())
+}
+
+/// For a document that cannot be made again. Fails if `path` exists.
+pub fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    Ok(meridel_keystore::create_public_file(path, &format_json(value)?)?)
+}
+
+/// A file that appears, or replaces its predecessor, only once it is complete.
+/// Opening it before the work reveals an unusable path while nothing has happened yet.
+pub struct OutputFile {
+    path: PathBuf,
+    temporary: NamedTempFile,
+}
+
+impl OutputFile {
+    pub fn open(path: &Path) -> Result<Self> {
+        let is_replaceable = path.symlink_metadata().map_or(true, |metadata| metadata.is_file());
+        ensure!(is_replaceable, "cannot write {}: it is not a regular file", path.display());
+        let directory =
+            path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        let temporary = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(0o666))
+            .tempfile_in(directory)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(Self { path: path.into(), temporary })
+    }
+
+    pub fn get_file(&self) -> &File {
+        self.temporary.as_file()
+    }
+
+    pub fn finish(self) -> Result<()> {
+        let Self { path, temporary } = self;
+        let result = temporary.as_file().sync_all().and_then(|()| Ok(temporary.persist(&path)?));
+        result.map(drop).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn write_bytes(self, bytes: &[u8]) -> Result<()> {
+        self.get_file().write_all(bytes).with_context(|| format!("cannot write {}", self.path.display()))?;
+        self.finish()
+    }
+
+    pub fn write_json(self, value: &impl Serialize) -> Result<()> {
+        self.write_bytes(&format_json(value)?)
+    }
+}

@@ -1,0 +1,253 @@
+//! `meridel keys` and `meridel init`: the steps of the key ceremony that stay inside one bank.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use meridel_keystore::{
+    KEY_ROLES, KeyFile, create_private_directory, generate_member_keys, get_role_name, read_genesis,
+    read_member, read_node_keys, write_member,
+};
+use meridel_node::NodeConfig;
+use meridel_types::{
+    Addresses, BankId, Hash, KeyRole, Member, MemberSecrets, ProvenKey, ProvenVotingKey, SignatureScheme,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::{
+    describe::describe_member,
+    files::{check_version, create_json, read_json},
+    output::Output,
+};
+
+const KEY_DIRECTORY_NAME: &str = "keys";
+const MEMBER_FILE_NAME: &str = "member.json";
+const GENESIS_FILE_NAME: &str = "genesis.json";
+const PUBLIC_KEY_FILE_VERSION: u8 = 1;
+
+#[derive(Subcommand)]
+pub enum KeysCommand {
+    /// Generate a bank's five keys and its public member file
+    Generate(GenerateArguments),
+    /// Generate one replacement key, and the public file for its motion
+    Rotate(RotateArguments),
+}
+
+#[derive(Args)]
+pub struct AddressArguments {
+    /// The host name or IP address at which other banks reach the node
+    #[arg(long)]
+    host: String,
+    /// The peer port. The stream and HTTP ports are the next two
+    #[arg(long, value_name = "PORT", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..=65_533))]
+    base_port: u16,
+}
+
+#[derive(Args)]
+pub struct GenerateArguments {
+    #[arg(long, value_name = "BIC", value_parser = BankId::normalize)]
+    bank: BankId,
+    /// Receives keys/ and member.json
+    #[arg(long, value_name = "DIRECTORY")]
+    directory: PathBuf,
+    #[command(flatten)]
+    addresses: AddressArguments,
+    /// Another identifier of the bank in payment files; repeatable
+    #[arg(long = "alias", value_name = "ID")]
+    aliases: Vec<String>,
+    /// The scheme of the voting key, the same for all banks: ed25519 or bls12381
+    #[arg(long, value_name = "SCHEME", default_value_t = SignatureScheme::Ed25519)]
+    signature_scheme: SignatureScheme,
+}
+
+#[derive(Args)]
+pub struct RotateArguments {
+    #[arg(long, value_name = "BIC", value_parser = BankId::normalize)]
+    bank: BankId,
+    /// voting, transport, payment, governance or access
+    #[arg(long, value_parser = parse_role)]
+    role: KeyRole,
+    /// The genesis.json of the ledger
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The secret key file to create. A node loads every keys/voting*.key when it starts
+    #[arg(long, value_name = "OUT")]
+    key_output: PathBuf,
+    /// The public key file to create
+    #[arg(long, value_name = "OUT")]
+    public_output: PathBuf,
+}
+
+#[derive(Args)]
+pub struct InitArguments {
+    /// The directory of `meridel keys generate`
+    #[arg(long, value_name = "DIRECTORY")]
+    directory: PathBuf,
+    /// The genesis.json, which is copied into the directory
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The fingerprint of genesis that the banks have compared
+    #[arg(long, value_name = "HASH")]
+    fingerprint: Hash,
+}
+
+/// A public key with its proof of possession.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub enum NewKey {
+    Voting(ProvenVotingKey),
+    Other { role: KeyRole, key: ProvenKey },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PublicKeyFile {
+    version: u8,
+    bank: BankId,
+    key: NewKey,
+}
+
+pub fn run_command(command: KeysCommand, output: &Output) -> Result<()> {
+    match command {
+        KeysCommand::Generate(arguments) => generate_keys(arguments, output),
+        KeysCommand::Rotate(arguments) => rotate_key(arguments, output),
+    }
+}
+
+fn parse_role(text: &str) -> Result<KeyRole, String> {
+    let role = KEY_ROLES.into_iter().find(|role| get_role_name(*role) == text);
+    role.ok_or_else(|| format!("expected one of {}", KEY_ROLES.map(get_role_name).join(", ")))
+}
+
+/// Returns the hash by which banks confirm a member file over a second channel.
+pub fn compute_fingerprint(member: &Member) -> Hash {
+    Hash::digest_value("meridel/member-fingerprint/1", member)
+}
+
+impl AddressArguments {
+    pub fn build_addresses(&self) -> Result<Addresses> {
+        let host = match self.host.trim_matches(['[', ']']) {
+            "localhost" => "127.0.0.1".into(),
+            host if host.parse::<std::net::Ipv6Addr>().is_ok() => format!("[{host}]"),
+            host => {
+                let is_host = host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
+                ensure!(is_host, "--host is {host:?}, expected a host name or IP address without a port");
+                host.into()
+            }
+        };
+        let [peer, stream, http] = [0, 1, 2].map(|offset| format!("{host}:{}", self.base_port + offset));
+        let addresses = Addresses { peer, stream, http };
+        addresses.validate()?;
+        Ok(addresses)
+    }
+}
+
+fn generate_keys(arguments: GenerateArguments, output: &Output) -> Result<()> {
+    let GenerateArguments { bank, directory, addresses, aliases, signature_scheme } = arguments;
+    let addresses = addresses.build_addresses()?;
+    let build_member = |secrets: MemberSecrets| Member {
+        aliases: aliases.clone(),
+        ..secrets.build_member(addresses.clone())
+    };
+    // A trial with placeholder keys, so that invalid aliases leave no key file behind.
+    build_member(MemberSecrets::from_seeds(bank, signature_scheme, |role| [role as u8; 32]))
+        .verify(signature_scheme)?;
+    let (key_directory, member_path) = (directory.join(KEY_DIRECTORY_NAME), directory.join(MEMBER_FILE_NAME));
+    ensure!(!member_path.exists(), "{} already exists and is not overwritten", member_path.display());
+    create_private_directory(&directory)?;
+    let member = build_member(generate_member_keys(&key_directory, bank, signature_scheme)?);
+    write_member(&member_path, &member)?;
+    output.print_result(&json!({ "bank": bank, "fingerprint": compute_fingerprint(&member) }), || {
+        format!(
+            "{}\nsecret keys: {} (move governance.key to an offline machine)\nsend to the other banks: {}",
+            describe_member(&member),
+            key_directory.display(),
+            member_path.display()
+        )
+    })
+}
+
+fn rotate_key(arguments: RotateArguments, output: &Output) -> Result<()> {
+    let RotateArguments { bank, role, genesis, key_output, public_output } = arguments;
+    ensure!(!public_output.exists(), "{} already exists and is not overwritten", public_output.display());
+    let key_file = KeyFile::generate(bank, role, read_genesis(&genesis)?.signature_scheme);
+    let key = match role {
+        KeyRole::Voting => NewKey::Voting(ProvenVotingKey::new(bank, &key_file.to_voting_key())),
+        role => NewKey::Other { role, key: ProvenKey::new(bank, role, &key_file.to_secret_key()) },
+    };
+    key_file.write(&key_output)?;
+    create_json(&public_output, &PublicKeyFile { version: PUBLIC_KEY_FILE_VERSION, bank, key })?;
+    let public_key = key_file.format_public_key();
+    output.print_result(&json!({ "bank": bank, "role": role, "public_key": public_key }), || {
+        format!(
+            "new {} key of {bank}: {public_key}\nsecret: {}\nfor `meridel motion propose`: {}",
+            get_role_name(role),
+            key_output.display(),
+            public_output.display()
+        )
+    })
+}
+
+/// The caller checks the proof of possession, as part of the motion.
+pub fn read_public_key_file(path: &Path) -> Result<(BankId, NewKey)> {
+    let file: PublicKeyFile = read_json(path, "public key")?;
+    check_version(path, file.version, PUBLIC_KEY_FILE_VERSION)?;
+    Ok((file.bank, file.key))
+}
+
+pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> {
+    let InitArguments { directory, genesis: genesis_path, fingerprint } = arguments;
+    let (genesis, member) = (read_genesis(&genesis_path)?, read_member(&directory.join(MEMBER_FILE_NAME))?);
+    let (chain_id, bank) = (genesis.compute_chain_id(), member.bank);
+    ensure!(
+        chain_id == fingerprint,
+        "{} has fingerprint {chain_id}, expected {fingerprint}",
+        genesis_path.display()
+    );
+    let record = genesis.members.iter().find(|record| record.bank == bank);
+    ensure!(
+        record.is_none_or(|record| *record == member),
+        "genesis has another record of {bank} than {MEMBER_FILE_NAME}"
+    );
+    member.verify(genesis.signature_scheme)?;
+    let transport_key =
+        read_node_keys(&directory.join(KEY_DIRECTORY_NAME), bank)?.transport_key.get_public_key();
+    ensure!(
+        transport_key == member.transport_key.key,
+        "the transport key is not the one in {MEMBER_FILE_NAME}"
+    );
+    let config_path = directory.join("node.toml");
+    ensure!(
+        !config_path.exists(),
+        "{} exists: a node is initialised once. After a lost disk, start it with an empty data directory",
+        config_path.display()
+    );
+    let copy_path = directory.join(GENESIS_FILE_NAME);
+    if !read_genesis(&copy_path).is_ok_and(|copy| copy == genesis) {
+        meridel_keystore::write_genesis(&copy_path, &genesis)?;
+    }
+    let template = NodeConfig::new(bank, GENESIS_FILE_NAME);
+    meridel_devnet::initialize_bank_directory(
+        &directory,
+        &member,
+        Path::new(GENESIS_FILE_NAME),
+        chain_id,
+        &template,
+    )
+    .with_context(|| format!("cannot initialise {}", directory.display()))?;
+    output.print_result(
+        &json!({ "bank": bank, "chain_id": chain_id, "in_genesis": record.is_some() }),
+        || {
+            let role = if record.is_some() {
+                "a voter of genesis"
+            } else {
+                "not in genesis: a motion must register or admit it"
+            };
+            format!(
+                "initialised {bank}, {role}\nstart it with `meridel node --config {}`",
+                config_path.display()
+            )
+        },
+    )
+}

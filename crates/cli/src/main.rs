@@ -1,0 +1,163 @@
+//! The `meridel` command. See docs/cli.md.
+
+mod approval;
+mod audit;
+mod backup;
+mod connect;
+mod demo;
+mod describe;
+mod devnet;
+mod doctor;
+mod failure;
+mod files;
+mod flag;
+mod genesis;
+mod history;
+mod keys;
+mod motion;
+mod motion_action;
+mod output;
+mod proof;
+mod read;
+mod receipt;
+mod recovery;
+mod statement;
+mod submit;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::output::Output;
+
+const _: () = assert!(!meridel_types::HAS_SIMULATED_SIGNATURES, "the meridel binary needs real signatures");
+
+/// A Byzantine fault tolerant settlement ledger. Start with `meridel demo`.
+#[derive(Parser)]
+#[command(name = "meridel", version, after_help = failure::EXIT_CODE_HELP)]
+struct Arguments {
+    /// Print one JSON document to stdout
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a local cluster, settle batches, verify receipts, exclude a voter, and stop
+    Demo(demo::DemoArguments),
+    /// Create or reopen a local cluster, and run it until SIGINT or SIGTERM
+    Devnet(devnet::DevnetArguments),
+    /// Sign and submit a CSV, pacs.008 or pacs.009 file, and verify its receipt
+    Submit(submit::SubmitArguments),
+    /// Read a balance, fresh and verified
+    Balance(read::BalanceArguments),
+    /// Read the epoch, quorum and halt, fresh and verified
+    Status(connect::ClientArguments),
+    /// List the members, fresh and verified
+    Members(connect::ClientArguments),
+    /// Check a receipt file offline
+    Verify(receipt::VerifyArguments),
+    /// Fetch a verified receipt by position or batch id
+    Receipt(receipt::ReceiptArguments),
+    /// List verified entries of the ledger
+    History(history::HistoryArguments),
+    /// List a bank's debits and credits from a cursor, with none omitted
+    Feed(history::FeedArguments),
+    /// Find transfers by UETR
+    Lookup(history::LookupArguments),
+    /// Write an account statement as camt.053 or CSV
+    Statement(statement::StatementArguments),
+    /// Replay the whole history from genesis and check it
+    Audit(connect::ClientArguments),
+    /// Propose, inspect, approve and submit changes of members, keys and accounts
+    #[command(subcommand)]
+    Motion(motion::MotionCommand),
+    /// Raise and list accusations at the own node
+    #[command(subcommand)]
+    Flag(flag::FlagCommand),
+    /// Export, verify and submit proofs of conflicting votes
+    #[command(subcommand)]
+    Proof(proof::ProofCommand),
+    /// Resume after more than f disks were lost at once
+    #[command(subcommand)]
+    Recovery(recovery::RecoveryCommand),
+    /// Generate and rotate a bank's keys
+    #[command(subcommand)]
+    Keys(keys::KeysCommand),
+    /// Create and inspect the founding document
+    #[command(subcommand)]
+    Genesis(genesis::GenesisCommand),
+    /// Write a new node's configuration files and initial record
+    Init(keys::InitArguments),
+    /// Show one node's own, unverified status, or wait until it is ready
+    NodeStatus(read::NodeStatusArguments),
+    /// Check configuration, keys, clock, disk and peers
+    Doctor(doctor::DoctorArguments),
+    /// Copy a node's data directory, also while the node runs
+    Backup(backup::BackupArguments),
+    /// Fill a stopped node's empty data directory from a backup
+    Restore(backup::RestoreArguments),
+    /// Print a shell completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    let Arguments { json, command } = Arguments::parse();
+    let output = Output::new(json);
+    match run_command(command, &output) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => failure::report_failure(&error, &output),
+    }
+}
+
+fn run_command(command: Command, output: &Output) -> Result<()> {
+    let warnings = tracing_subscriber::filter::LevelFilter::WARN;
+    tracing_subscriber::fmt().with_max_level(warnings).with_writer(std::io::stderr).without_time().init();
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let result = runtime.block_on(run_tool(command, output));
+    // A name lookup for an unreachable node must not delay the exit.
+    runtime.shutdown_timeout(std::time::Duration::from_secs(1));
+    result
+}
+
+async fn run_tool(command: Command, output: &Output) -> Result<()> {
+    match command {
+        Command::Demo(arguments) => demo::run_demo(arguments, output).await,
+        Command::Devnet(arguments) => devnet::run_devnet(arguments, output).await,
+        Command::Submit(arguments) => submit::submit_file(arguments, output).await,
+        Command::Balance(arguments) => read::show_balance(arguments, output).await,
+        Command::Status(arguments) => read::show_status(arguments, output).await,
+        Command::Members(arguments) => read::show_members(arguments, output).await,
+        Command::Verify(arguments) => receipt::verify_receipt(arguments, output),
+        Command::Receipt(arguments) => receipt::fetch_receipt(arguments, output).await,
+        Command::History(arguments) => history::show_history(arguments, output).await,
+        Command::Feed(arguments) => history::show_feed(arguments, output).await,
+        Command::Lookup(arguments) => history::find_transfers(arguments, output).await,
+        Command::Statement(arguments) => statement::write_statement(arguments, output).await,
+        Command::Audit(arguments) => audit::run_audit(arguments, output).await,
+        Command::Motion(command) => motion::run_command(command, output).await,
+        Command::Flag(command) => flag::run_command(command, output).await,
+        Command::Proof(command) => proof::run_command(command, output).await,
+        Command::Recovery(command) => recovery::run_command(command, output).await,
+        Command::Keys(command) => keys::run_command(command, output),
+        Command::Genesis(command) => genesis::run_command(command, output),
+        Command::Init(arguments) => keys::initialize_node(arguments, output),
+        Command::NodeStatus(arguments) => read::show_node_status(arguments, output).await,
+        Command::Doctor(arguments) => doctor::run_doctor(arguments, output).await,
+        Command::Backup(arguments) => backup::create_backup(arguments, output),
+        Command::Restore(arguments) => backup::restore_backup(arguments, output),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "meridel", &mut script);
+            output::write_stdout(&script)
+        }
+    }
+}
+
+#[test]
+fn argument_definitions_are_consistent() {
+    Arguments::command().debug_assert();
+}

@@ -1,0 +1,316 @@
+//! `meridel motion`: each step can run on another machine, and approval needs no network.
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, Subcommand};
+use meridel_client::{Client, ClientConfig, ClientError, VerifiedRead, get_unix_ms};
+use meridel_keystore::read_genesis;
+use meridel_ledger::validate_motion;
+use meridel_types::{
+    Approval, BankId, DAY_MS, Decision, EntryBody, Genesis, Halt, MOTION_VERSION, MemberStatus, Motion,
+    MotionAction, Nonce, Receipt, SignedMotion,
+};
+use serde::Serialize;
+
+use crate::{
+    approval::{ApproveArguments, read_approvals, write_approval},
+    connect::{CallArguments, ClientArguments, refresh_members},
+    describe::{describe_action, format_banks, format_name, format_time, summarize_entry},
+    failure::SubmitFailure,
+    files::{OutputFile, create_json, read_json},
+    motion_action::ActionArguments,
+    output::{Output, print_note},
+    receipt::ReceiptSummary,
+};
+
+const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Subcommand)]
+pub enum MotionCommand {
+    /// Write a motion file (offline)
+    Propose(ProposeArguments),
+    /// Show what a motion does; with --config, also which approvals count and what would follow
+    Inspect(InspectArguments),
+    /// Sign a motion with the bank's governance key (offline)
+    Approve(ApproveArguments),
+    /// Submit a motion with the approvals of a quorum, and verify its receipt
+    Submit(SubmitArguments),
+}
+
+#[derive(Args)]
+pub struct ProposeArguments {
+    /// The genesis.json of the ledger
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The motion file to write
+    #[arg(long, value_name = "OUT")]
+    output: PathBuf,
+    /// The reason, which the ledger records
+    #[arg(long, default_value = "")]
+    note: String,
+    /// The days until the motion expires
+    #[arg(long, value_name = "DAYS", default_value_t = 7, value_parser = clap::value_parser!(u64).range(1..=30))]
+    valid_days: u64,
+    #[command(subcommand)]
+    action: ActionArguments,
+}
+
+#[derive(Args)]
+pub struct InspectArguments {
+    /// The motion file
+    file: PathBuf,
+    /// Approval files to count
+    #[arg(conflicts_with = "genesis")]
+    approvals: Vec<PathBuf>,
+    /// The genesis.json of the ledger, to inspect offline
+    #[arg(long, value_name = "FILE", required_unless_present = "config", conflicts_with = "config")]
+    genesis: Option<PathBuf>,
+    /// The bank's client.toml
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    call: CallArguments,
+}
+
+#[derive(Args)]
+pub struct SubmitArguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    /// The motion file
+    file: PathBuf,
+    /// The approval files
+    #[arg(required = true)]
+    approvals: Vec<PathBuf>,
+    /// Write the receipt to this file
+    #[arg(long, value_name = "OUT")]
+    receipt: Option<PathBuf>,
+}
+
+pub async fn run_command(command: MotionCommand, output: &Output) -> Result<()> {
+    match command {
+        MotionCommand::Propose(arguments) => propose_motion(arguments, output),
+        MotionCommand::Inspect(arguments) => inspect_motion(arguments, output).await,
+        MotionCommand::Approve(arguments) => approve_motion(&arguments, output),
+        MotionCommand::Submit(arguments) => submit_motion(arguments, output).await,
+    }
+}
+
+pub fn build_motion(
+    genesis: &Genesis,
+    action: MotionAction,
+    note: String,
+    validity_ms: u64,
+) -> Result<Motion> {
+    let motion = Motion {
+        version: MOTION_VERSION,
+        chain_id: genesis.compute_chain_id(),
+        nonce: Nonce::generate(),
+        expires_at_ms: get_unix_ms() + validity_ms,
+        note,
+        action,
+    };
+    validate_motion(&motion, genesis.signature_scheme)?;
+    Ok(motion)
+}
+
+fn read_motion(path: &Path, genesis: &Genesis) -> Result<Motion> {
+    let motion: Motion = read_json(path, "motion")?;
+    let expected = genesis.compute_chain_id();
+    ensure!(
+        motion.chain_id == expected,
+        "{} is for chain {}, expected {expected}",
+        path.display(),
+        motion.chain_id
+    );
+    validate_motion(&motion, genesis.signature_scheme)
+        .with_context(|| format!("{} is invalid", path.display()))?;
+    Ok(motion)
+}
+
+fn describe_motion(genesis: &Genesis, motion: &Motion) -> String {
+    format!(
+        "motion: {}\nnote: {:?}\nexpires: {}\ndigest: {}",
+        describe_action(genesis, &motion.action),
+        motion.note,
+        format_time(motion.expires_at_ms),
+        motion.compute_digest()
+    )
+}
+
+#[derive(Serialize)]
+struct MotionReport<'a> {
+    digest: meridel_types::Hash,
+    motion: &'a Motion,
+    #[serde(flatten)]
+    tally: Option<Tally>,
+    warnings: Vec<String>,
+}
+
+impl<'a> MotionReport<'a> {
+    fn new(motion: &'a Motion) -> Self {
+        let warnings = (motion.expires_at_ms < get_unix_ms()).then(|| "the motion has expired".into());
+        Self {
+            digest: motion.compute_digest(),
+            motion,
+            tally: None,
+            warnings: warnings.into_iter().collect(),
+        }
+    }
+
+    fn print(&self, genesis: &Genesis, output: &Output) -> Result<()> {
+        output.print_result(self, || {
+            let lines = self
+                .tally
+                .iter()
+                .map(Tally::describe)
+                .chain(self.warnings.iter().map(|text| format!("warning: {text}")));
+            lines.fold(describe_motion(genesis, self.motion), |text, line| text + "\n" + &line)
+        })
+    }
+}
+
+fn propose_motion(arguments: ProposeArguments, output: &Output) -> Result<()> {
+    let genesis = read_genesis(&arguments.genesis)?;
+    let action = arguments.action.build_action(&genesis)?;
+    let motion = build_motion(&genesis, action, arguments.note, arguments.valid_days * DAY_MS)?;
+    create_json(&arguments.output, &motion)?;
+    MotionReport::new(&motion).print(&genesis, output)
+}
+
+fn approve_motion(arguments: &ApproveArguments, output: &Output) -> Result<()> {
+    let genesis = read_genesis(&arguments.genesis)?;
+    let motion = read_motion(&arguments.file, &genesis)?;
+    ensure!(
+        motion.expires_at_ms >= get_unix_ms(),
+        "the motion expired at {}",
+        format_time(motion.expires_at_ms)
+    );
+    write_approval(arguments, motion.compute_digest(), &describe_motion(&genesis, &motion), output)
+}
+
+/// The approvals, checked against the voters in force.
+#[derive(Serialize)]
+struct Tally {
+    quorum: usize,
+    approved: Vec<BankId>,
+    /// Not voters, or not signed with the bank's current governance key.
+    ignored: Vec<BankId>,
+}
+
+impl Tally {
+    fn new(read: &VerifiedRead, motion: &Motion, approvals: &[Approval]) -> Self {
+        let digest = motion.compute_digest();
+        let mut tally =
+            Self { quorum: read.membership.get_quorum(), approved: Vec::new(), ignored: Vec::new() };
+        for Approval { bank, signature } in approvals {
+            let record = read.members.iter().find(|record| record.member.bank == *bank);
+            let is_valid = record.is_some_and(|record| {
+                record.status == MemberStatus::Voter
+                    && record.member.governance_key.key.verify(&digest, signature)
+            });
+            if is_valid { &mut tally.approved } else { &mut tally.ignored }.push(*bank);
+        }
+        tally
+    }
+
+    fn describe(&self) -> String {
+        let mut text = format!("{} valid approvals, and the quorum is {}", self.approved.len(), self.quorum);
+        if !self.ignored.is_empty() {
+            let banks = format_banks(self.ignored.iter().copied());
+            text += &format!("; ignored, as not by a voter's current governance key: {banks}");
+        }
+        text
+    }
+}
+
+/// The ledger does not check that a new voter has caught up, so its approvers must.
+async fn check_candidate(client: &Client, read: &VerifiedRead, bank: BankId) -> Option<String> {
+    if !read.members.iter().any(|record| record.member.bank == bank) {
+        return Some(format!("{bank} is not registered, so its node cannot catch up before it is a voter"));
+    }
+    match client.with_entry_node(bank).with_timeout(CANDIDATE_TIMEOUT).get_node_status().await {
+        Ok(status) if status.ledger_size >= read.ledger.size => None,
+        Ok(status) => {
+            Some(format!("the node of {bank} has {} of {} entries", status.ledger_size, read.ledger.size))
+        }
+        Err(error) => Some(format!("the node of {bank} gave no status: {error}")),
+    }
+}
+
+async fn find_warning(client: &Client, read: &VerifiedRead, action: &MotionAction) -> Option<String> {
+    match action {
+        MotionAction::Exclude { bank } if read.membership.find_index(*bank).is_none() => Some(format!("{bank} is not a voter")),
+        MotionAction::Exclude { .. } if read.membership.get_exclusions_left() == 0 => {
+            Some("this exclusion will be refused and HALT the ledger, because fewer than 3f + 1 voters would remain".into())
+        }
+        MotionAction::Admit { member } => check_candidate(client, read, member.bank).await,
+        MotionAction::Readmit { bank, .. } => check_candidate(client, read, *bank).await,
+        _ => None,
+    }
+}
+
+async fn inspect_motion(arguments: InspectArguments, output: &Output) -> Result<()> {
+    let Some(config_path) = &arguments.config else {
+        let genesis = read_genesis(&arguments.genesis.unwrap_or_default())?;
+        return MotionReport::new(&read_motion(&arguments.file, &genesis)?).print(&genesis, output);
+    };
+    let client = arguments
+        .call
+        .open_client(&ClientConfig { payment_key: None, ..ClientConfig::read(config_path)? })?;
+    let motion = read_motion(&arguments.file, client.get_genesis())?;
+    let approvals = read_approvals(&arguments.approvals, motion.compute_digest())?;
+    let read = client.read_state(None, true).await?;
+    let mut report =
+        MotionReport { tally: Some(Tally::new(&read, &motion, &approvals)), ..MotionReport::new(&motion) };
+    report.warnings.extend(find_warning(&client, &read, &motion.action).await);
+    report.print(client.get_genesis(), output)
+}
+
+async fn submit_motion(arguments: SubmitArguments, output: &Output) -> Result<()> {
+    let client = arguments.client.open_client()?;
+    let receipt_file = arguments.receipt.as_deref().map(OutputFile::open).transpose()?;
+    let motion = read_motion(&arguments.file, client.get_genesis())?;
+    let approvals = read_approvals(&arguments.approvals, motion.compute_digest())?;
+    // The tally is not checked first: a motion that has executed may have changed it.
+    let result = client.submit_motion(&SignedMotion { motion, approvals }).await;
+    report_decision(&client, result, receipt_file, output).await
+}
+
+/// Reports the submission of a motion or a proof. It fails if the ledger rejected the motion.
+pub async fn report_decision(
+    client: &Client,
+    result: Result<Receipt, ClientError>,
+    receipt_file: Option<OutputFile>,
+    output: &Output,
+) -> Result<()> {
+    let receipt = match result {
+        Err(error @ ClientError::Unknown { .. }) => {
+            bail!(SubmitFailure::Unknown(format!(
+                "{error}\nSubmit the same files again: they take effect at most once."
+            )))
+        }
+        result => result?,
+    };
+    output.print_result(&ReceiptSummary::new(&receipt), || {
+        summarize_entry(client.get_genesis(), receipt.position, &receipt.entry)
+    })?;
+    if let Some(file) = receipt_file {
+        file.write_json(&client.get_verifier().build_receipt_file(receipt.clone()))?;
+    }
+    refresh_members(client).await;
+    let (EntryBody::Motion { decision, .. } | EntryBody::Proof { decision, .. }) = &receipt.entry.body else {
+        return Ok(());
+    };
+    match decision {
+        Decision::Applied { .. } => {}
+        Decision::Refused(_) => {
+            print_note(&format!("this refusal HALTED the ledger; next step: {}", Halt::NEXT_STEP))
+        }
+        Decision::Rejected(rejection) => bail!("the motion had no effect: {}", format_name(rejection)),
+    }
+    Ok(())
+}

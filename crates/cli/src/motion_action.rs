@@ -1,0 +1,117 @@
+//! The arguments of each kind of motion.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use clap::{Args, Subcommand};
+use meridel_iso20022::{Reason, parse_amount};
+use meridel_keystore::read_member;
+use meridel_types::{BankId, Currency, Genesis, MotionAction};
+
+use crate::{
+    connect::parse_currency,
+    keys::{AddressArguments, NewKey, read_public_key_file},
+};
+
+#[derive(Args)]
+pub struct BankArgument {
+    #[arg(value_name = "BIC", value_parser = BankId::normalize)]
+    bank: BankId,
+}
+
+#[derive(Args)]
+pub struct AccountArguments {
+    #[arg(value_name = "BIC", value_parser = BankId::normalize)]
+    bank: BankId,
+    #[arg(value_parser = parse_currency)]
+    currency: Currency,
+    /// In major units, such as 1250.00
+    #[arg(allow_negative_numbers = true)]
+    amount: String,
+}
+
+#[derive(Subcommand)]
+pub enum ActionArguments {
+    /// Take a bank's vote. Halts the ledger if fewer than 3f + 1 voters would remain
+    Exclude(BankArgument),
+    /// Withdraw a refused exclusion that a motion asked for
+    WithdrawExclusion(BankArgument),
+    /// Add a bank without a vote, so that its node can catch up
+    Register { member_file: PathBuf },
+    /// Make a new or registered bank a voter
+    Admit { member_file: PathBuf },
+    /// Make an excluded or refused member a voter, with a voting key from `meridel keys rotate`
+    Readmit { public_key_file: PathBuf },
+    /// Replace a key of any role with one from `meridel keys rotate`
+    ReplaceKey { public_key_file: PathBuf },
+    /// Change where a bank's node is reached
+    ChangeAddresses {
+        #[command(flatten)]
+        bank: BankArgument,
+        #[command(flatten)]
+        addresses: AddressArguments,
+    },
+    /// Add money to an account, opening it if needed. A negative amount withdraws
+    Fund(AccountArguments),
+    /// Set the credit limit of an account, opening it if needed
+    ChangeLimit(AccountArguments),
+}
+
+/// Converts major units, which may be zero or negative, to minor units.
+pub fn parse_signed_amount(text: &str, exponent: u8) -> Result<i64> {
+    let (sign, magnitude) = text.strip_prefix('-').map_or((1, text), |magnitude| (-1, magnitude));
+    match parse_amount(magnitude, exponent) {
+        Err(rejection) if rejection.reason == Reason::ZeroAmount => Ok(0),
+        result => Ok(sign * i64::try_from(result?)?),
+    }
+}
+
+impl AccountArguments {
+    fn parse_amount(&self, genesis: &Genesis) -> Result<i64> {
+        let currency = self.currency;
+        let exponent = genesis
+            .find_exponent(currency)
+            .with_context(|| format!("the ledger does not settle {currency}"))?;
+        parse_signed_amount(&self.amount, exponent)
+    }
+}
+
+impl ActionArguments {
+    pub fn build_action(self, genesis: &Genesis) -> Result<MotionAction> {
+        Ok(match self {
+            Self::Exclude(BankArgument { bank }) => MotionAction::Exclude { bank },
+            Self::WithdrawExclusion(BankArgument { bank }) => MotionAction::WithdrawExclusion { bank },
+            Self::Register { member_file } => {
+                MotionAction::Register { member: Box::new(read_member(&member_file)?) }
+            }
+            Self::Admit { member_file } => {
+                MotionAction::Admit { member: Box::new(read_member(&member_file)?) }
+            }
+            Self::Readmit { public_key_file } => match read_public_key_file(&public_key_file)? {
+                (bank, NewKey::Voting(voting_key)) => MotionAction::Readmit { bank, voting_key },
+                _ => bail!("{} holds no voting key", public_key_file.display()),
+            },
+            Self::ReplaceKey { public_key_file } => match read_public_key_file(&public_key_file)? {
+                (bank, NewKey::Voting(voting_key)) => MotionAction::ReplaceVotingKey { bank, voting_key },
+                (bank, NewKey::Other { role, key }) => MotionAction::ReplaceKey { bank, role, key },
+            },
+            Self::ChangeAddresses { bank, addresses } => {
+                MotionAction::ChangeAddresses { bank: bank.bank, addresses: addresses.build_addresses()? }
+            }
+            Self::Fund(account) => MotionAction::Fund {
+                bank: account.bank,
+                currency: account.currency,
+                amount: account.parse_amount(genesis)?,
+            },
+            Self::ChangeLimit(account) => MotionAction::ChangeLimit {
+                bank: account.bank,
+                currency: account.currency,
+                credit_limit: account
+                    .parse_amount(genesis)?
+                    .try_into()
+                    .ok()
+                    .context("a credit limit cannot be negative")?,
+            },
+        })
+    }
+}

@@ -1,0 +1,121 @@
+//! `meridel balance`, `status`, `members` and `node-status`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use clap::Args;
+use meridel_client::LedgerStatus;
+use meridel_types::{
+    BankId, Currency, Halt, MemberRecord, MemberStatus,
+    api::{NodePhase, NodeStatus},
+};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::{
+    connect::{ClientArguments, parse_currency, refresh_members},
+    describe::{describe_halt, describe_member, describe_status, format_banks, format_money, format_name},
+    output::Output,
+};
+
+const READY_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Args)]
+pub struct BalanceArguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    /// The currency code, such as EUR
+    #[arg(long, value_name = "CODE", value_parser = parse_currency)]
+    currency: Currency,
+    /// The owner of the account [default: the own bank]
+    #[arg(long, value_name = "BIC", value_parser = BankId::normalize)]
+    bank: Option<BankId>,
+}
+
+pub async fn show_balance(arguments: BalanceArguments, output: &Output) -> Result<()> {
+    let client = arguments.client.open_client()?;
+    let balance = client.get_balance(arguments.bank.unwrap_or(client.get_bank()), arguments.currency).await?;
+    output.print_result(&balance, || {
+        let amount = format_money(client.get_genesis(), balance.currency, balance.balance);
+        let limit = format_money(client.get_genesis(), balance.currency, balance.credit_limit);
+        format!("{}: {amount} (credit limit {limit}, ledger size {})", balance.bank, balance.ledger_size)
+    })?;
+    refresh_members(&client).await;
+    Ok(())
+}
+
+pub async fn show_status(arguments: ClientArguments, output: &Output) -> Result<()> {
+    #[derive(Serialize)]
+    struct Report<'a> {
+        #[serde(flatten)]
+        status: &'a LedgerStatus,
+        next_step: Option<&'static str>,
+    }
+
+    let client = arguments.open_client()?;
+    let status = client.get_status().await?;
+    let report = Report { status: &status, next_step: status.halted.then_some(Halt::NEXT_STEP) };
+    output.print_result(&report, || describe_status(&status))?;
+    refresh_members(&client).await;
+    Ok(())
+}
+
+pub async fn show_members(arguments: ClientArguments, output: &Output) -> Result<()> {
+    let read = arguments.open_client()?.read_state(None, true).await?;
+    let describe_record = |MemberRecord { member, status }: &MemberRecord| match status {
+        MemberStatus::Excluded { position } => {
+            format!("excluded at position {position}: {}", describe_member(member))
+        }
+        status => format!("{}: {}", format_name(status), describe_member(member)),
+    };
+    output.print_result(&json!({ "epoch": read.membership.get_epoch(), "members": read.members }), || {
+        read.members.iter().map(describe_record).collect::<Vec<_>>().join("\n")
+    })
+}
+
+#[derive(Args)]
+pub struct NodeStatusArguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    /// Wait until the node votes, or observes because it is no voter
+    #[arg(long)]
+    wait: bool,
+}
+
+pub fn is_ready(status: &NodeStatus) -> bool {
+    matches!(status.phase, NodePhase::Voting | NodePhase::Observing)
+}
+
+pub async fn show_node_status(arguments: NodeStatusArguments, output: &Output) -> Result<()> {
+    let client = arguments.client.open_client()?;
+    let timeout_s = arguments.client.call.timeout_s;
+    let deadline = Instant::now() + Duration::from_secs(timeout_s);
+    let status = loop {
+        let state = match client.get_node_status().await {
+            Ok(status) if is_ready(&status) || !arguments.wait => break status,
+            Ok(status) => format!("its phase is {}", format_name(status.phase)),
+            Err(error) if arguments.wait => error.to_string(),
+            Err(error) => return Err(error.into()),
+        };
+        if Instant::now() >= deadline {
+            bail!("the node is not ready after {timeout_s} s: {state}");
+        }
+        tokio::time::sleep(READY_POLL_INTERVAL).await;
+    };
+    output.print_result(&status, || describe_node_status(&status))
+}
+
+fn describe_node_status(status: &NodeStatus) -> String {
+    let NodeStatus { bank, epoch, view, leader, ledger_size, .. } = status;
+    let disconnected = status.peers.iter().filter(|peer| !peer.is_connected).map(|peer| peer.bank);
+    let mut text = format!(
+        "node {bank} (unverified): {}\nepoch {epoch}, view {view}, leader {leader}, ledger size {ledger_size}\n\
+         disconnected peers: {}",
+        format_name(status.phase),
+        format_banks(disconnected)
+    );
+    if let Some(id) = status.data_loss_id {
+        text += &format!("\nthe node has lost data (mark {id}) and counts as faulty until it has recovered");
+    }
+    status.halt.iter().fold(text, |text, halt| text + "\n" + &describe_halt(halt))
+}

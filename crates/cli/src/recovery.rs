@@ -1,0 +1,229 @@
+//! `meridel recovery`: the order that lets voters with lost disks vote again. See docs/runbooks.md.
+
+use std::{
+    cmp::Reverse,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use meridel_client::Client;
+use meridel_keystore::read_genesis;
+use meridel_types::{
+    BankId, EpochChain, EpochLink, Genesis, Membership, RecoveryOrder, SignedRecoveryOrder, api::NodeStatus,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::{
+    approval::{ApproveArguments, read_approvals, write_approval},
+    connect::ClientArguments,
+    describe::{format_banks, format_name},
+    doctor::collect_node_statuses,
+    files::{check_version, create_json, read_json},
+    output::{Output, print_note},
+};
+
+const ORDER_FILE_VERSION: u8 = 1;
+const EPOCH_FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OrderFile {
+    version: u8,
+    order: RecoveryOrder,
+    /// Lead to the order's epoch, so that an approver can verify the voter count offline.
+    epoch_links: Vec<EpochLink>,
+}
+
+#[derive(Subcommand)]
+pub enum RecoveryCommand {
+    /// Ask every node for its data loss mark, and write an order that clears as few as needed
+    Propose(ProposeArguments),
+    /// Sign an order with the bank's governance key (offline)
+    Approve(ApproveArguments),
+    /// Give an order with the approvals of a quorum to the own node, which the order must name
+    Apply(ApplyArguments),
+}
+
+#[derive(Args)]
+pub struct ProposeArguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    /// A voter whose mark to clear; repeatable [default: those with the most data]
+    #[arg(long = "bank", value_name = "BIC", value_parser = BankId::normalize)]
+    banks: Vec<BankId>,
+    /// The order file to write
+    #[arg(long, value_name = "OUT")]
+    output: PathBuf,
+}
+
+#[derive(Args)]
+pub struct ApplyArguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    /// The order file
+    file: PathBuf,
+    /// The approval files
+    #[arg(required = true)]
+    approvals: Vec<PathBuf>,
+}
+
+pub async fn run_command(command: RecoveryCommand, output: &Output) -> Result<()> {
+    match command {
+        RecoveryCommand::Propose(arguments) => propose_order(arguments, output).await,
+        RecoveryCommand::Approve(arguments) => {
+            let order = CheckedOrder::read(&arguments.file, &read_genesis(&arguments.genesis)?)?;
+            write_approval(&arguments, order.order.compute_digest(), &order.describe(), output)
+        }
+        RecoveryCommand::Apply(arguments) => apply_order(arguments, output).await,
+    }
+}
+
+/// An order that leaves zero or more liars tolerated.
+struct CheckedOrder {
+    order: RecoveryOrder,
+    membership: Arc<Membership>,
+    tolerated_liar_count: usize,
+}
+
+impl CheckedOrder {
+    fn new(order: RecoveryOrder, membership: Arc<Membership>) -> Result<Self> {
+        let (epoch, voter_count, fault_bound) =
+            (membership.get_epoch(), membership.get_voter_count(), membership.get_fault_bound());
+        let chain_id = membership.get_chain_id();
+        ensure!(
+            (order.chain_id, order.epoch) == (chain_id, epoch),
+            "the order is for epoch {} of chain {}, expected epoch {epoch} of chain {chain_id}",
+            order.epoch,
+            order.chain_id
+        );
+        ensure!(
+            !order.marks.is_empty()
+                && order.marks.is_sorted_by(|left, right| left.0 < right.0)
+                && order.marks.iter().all(|(bank, _)| membership.find_index(*bank).is_some()),
+            "the order must name voters of epoch {epoch}, in ascending order"
+        );
+        let tolerated_liar_count = order.compute_tolerated_liars(voter_count, fault_bound).with_context(|| {
+            format!(
+                "clearing {} marks could fork the ledger without any liar: {voter_count} voters with fault bound \
+                 {fault_bound} allow at most {} (n - 2f - 1); bring back more intact disks first",
+                order.marks.len(),
+                voter_count - 2 * usize::from(fault_bound) - 1
+            )
+        })?;
+        Ok(Self { order, membership, tolerated_liar_count })
+    }
+
+    fn read(path: &Path, genesis: &Genesis) -> Result<Self> {
+        let file: OrderFile = read_json(path, "recovery order")?;
+        check_version(path, file.version, ORDER_FILE_VERSION)?;
+        let mut chain = EpochChain::new(genesis)?;
+        chain.extend(&file.epoch_links).with_context(|| format!("{} is invalid", path.display()))?;
+        Self::new(file.order, Arc::clone(chain.get_newest()))
+    }
+
+    fn list_banks(&self) -> Vec<BankId> {
+        self.order.marks.iter().map(|(bank, _)| *bank).collect()
+    }
+
+    fn describe(&self) -> String {
+        format!(
+            "recovery order for epoch {}: clear the data loss marks of {}\n\
+             liars still tolerated without a fork: {} (the fault bound is {})\n\
+             approvals needed: {}\ndigest: {}",
+            self.order.epoch,
+            format_banks(self.list_banks()),
+            self.tolerated_liar_count,
+            self.membership.get_fault_bound(),
+            self.membership.get_quorum(),
+            self.order.compute_digest()
+        )
+    }
+}
+
+/// Returns the newest epoch that any node can prove.
+async fn find_newest_membership(client: &Client, statuses: &[NodeStatus]) -> Arc<Membership> {
+    for status in statuses {
+        let direct = client.with_entry_node(status.bank).with_timeout(EPOCH_FETCH_TIMEOUT).without_failover();
+        if let Err(error) = direct.fetch_membership(status.epoch).await {
+            print_note(&format!("warning: {error}"));
+        }
+    }
+    client.get_verifier().get_newest_membership()
+}
+
+/// Picks the marks that complete a quorum with the running voters that have none.
+fn select_banks(voters: &[NodeStatus], membership: &Membership) -> Result<Vec<BankId>> {
+    let (mut marked, intact): (Vec<_>, Vec<_>) =
+        voters.iter().partition(|status| status.data_loss_id.is_some());
+    let (quorum, voter_count) = (membership.get_quorum(), membership.get_voter_count());
+    ensure!(
+        intact.len() < quorum,
+        "{} running voters have no mark, which is a quorum: no order is needed",
+        intact.len()
+    );
+    ensure!(
+        voters.len() >= quorum,
+        "{} of {voter_count} voters answer, and the quorum is {quorum}: start more nodes first",
+        voters.len()
+    );
+    marked.sort_by_key(|status| (Reverse(status.ledger_size), status.bank));
+    Ok(marked[..quorum - intact.len()].iter().map(|status| status.bank).collect())
+}
+
+async fn propose_order(arguments: ProposeArguments, output: &Output) -> Result<()> {
+    let client = arguments.client.open_client()?;
+    let mut statuses = Vec::new();
+    for (bank, result) in collect_node_statuses(&client).await {
+        match result {
+            Ok(status) => statuses.push(status),
+            Err(error) => print_note(&format!("warning: {bank} gave no status: {error}")),
+        }
+    }
+    let membership = find_newest_membership(&client, &statuses).await;
+    statuses.retain(|status| membership.find_index(status.bank).is_some());
+    let mut banks =
+        if arguments.banks.is_empty() { select_banks(&statuses, &membership)? } else { arguments.banks };
+    banks.sort_unstable();
+    banks.dedup();
+    let find_mark = |bank: BankId| {
+        let id = statuses.iter().find(|status| status.bank == bank).and_then(|status| status.data_loss_id);
+        Ok((bank, id.with_context(|| format!("{bank} is not a running voter with a data loss mark"))?))
+    };
+    let (chain_id, epoch) = (membership.get_chain_id(), membership.get_epoch());
+    let order =
+        RecoveryOrder { chain_id, epoch, marks: banks.into_iter().map(find_mark).collect::<Result<_>>()? };
+    let checked = CheckedOrder::new(order.clone(), membership)?;
+    let epoch_links = client.get_verifier().get_links_before(epoch);
+    create_json(&arguments.output, &OrderFile { version: ORDER_FILE_VERSION, order, epoch_links })?;
+    let report = json!({
+        "digest": checked.order.compute_digest(),
+        "epoch": epoch,
+        "banks": checked.list_banks(),
+        "tolerated_liar_count": checked.tolerated_liar_count,
+        "quorum": checked.membership.get_quorum(),
+    });
+    output.print_result(&report, || checked.describe())
+}
+
+async fn apply_order(arguments: ApplyArguments, output: &Output) -> Result<()> {
+    let client = arguments.client.open_client()?;
+    let checked = CheckedOrder::read(&arguments.file, client.get_genesis())?;
+    let approvals = read_approvals(&arguments.approvals, checked.order.compute_digest())?;
+    let status =
+        client.apply_recovery_order(SignedRecoveryOrder { order: checked.order.clone(), approvals }).await?;
+    output.print_result(
+        &json!({ "tolerated_liar_count": checked.tolerated_liar_count, "node": status }),
+        || {
+            format!(
+                "{}\napplied at {}, whose phase is {}",
+                checked.describe(),
+                status.bank,
+                format_name(status.phase)
+            )
+        },
+    )
+}

@@ -1,0 +1,66 @@
+//! `meridel statement`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Args;
+use meridel_client::{Statement, StatementQuery};
+use meridel_iso20022::StatementFormat;
+use meridel_types::{BankId, Currency, DAY_MS, Date};
+
+use crate::{
+    connect::{ClientArguments, parse_currency},
+    describe::format_money,
+    files::OutputFile,
+    output::Output,
+};
+
+#[derive(Args)]
+pub struct StatementArguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    /// The currency code, such as EUR
+    #[arg(long, value_name = "CODE", value_parser = parse_currency)]
+    currency: Currency,
+    /// The first day, in ledger time (UTC)
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    from: Date,
+    /// The last day [default: the first]
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    to: Option<Date>,
+    /// camt053 or csv
+    #[arg(long, default_value = "camt053")]
+    format: StatementFormat,
+    /// The file to write
+    #[arg(long, value_name = "OUT")]
+    output: PathBuf,
+    /// The owner of the account [default: the own bank]
+    #[arg(long, value_name = "BIC", value_parser = BankId::normalize)]
+    bank: Option<BankId>,
+}
+
+pub async fn write_statement(arguments: StatementArguments, output: &Output) -> Result<()> {
+    let StatementArguments { currency, from, to, format, .. } = arguments;
+    let client = arguments.client.open_client()?;
+    let period_ms = from.get_start_ms()..to.unwrap_or(from).get_start_ms() + DAY_MS;
+    let query =
+        StatementQuery { bank: arguments.bank.unwrap_or(client.get_bank()), currency, period_ms, format };
+    let file = OutputFile::open(&arguments.output)?;
+    let statement = client.write_statement(&query, file.get_file()).await?;
+    file.finish()?;
+    output.print_result(&statement, || {
+        let Statement { summary, is_final, .. } = statement;
+        let format = |amount: i128| format_money(client.get_genesis(), currency, amount);
+        format!(
+            "opening balance: {}\ncredits: {}, total {}\ndebits: {}, total {}\nclosing balance: {}\nwrote {}{}",
+            format(summary.opening_balance.into()),
+            summary.credit_count,
+            format(summary.credit_sum),
+            summary.debit_count,
+            format(summary.debit_sum),
+            format(summary.closing_balance.into()),
+            arguments.output.display(),
+            if is_final { "" } else { " (interim: ledger time has not passed the end of the period)" }
+        )
+    })
+}
