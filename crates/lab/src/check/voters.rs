@@ -180,7 +180,7 @@ impl Voters {
         match action {
             MotionAction::Fund { .. } | MotionAction::ChangeLimit { .. } => return,
             MotionAction::Exclude { .. } | MotionAction::ChangeAddresses { .. } => {}
-            MotionAction::WithdrawExclusion { bank } => drop(self.refused.remove(bank)),
+            MotionAction::WithdrawExclusion { bank } => _ = self.refused.remove(bank),
             MotionAction::Register { member } => self.add_keys(member),
             MotionAction::Admit { member } => {
                 self.add_keys(member);
@@ -194,7 +194,7 @@ impl Voters {
                 self.next.entry(*bank).and_modify(|key| *key = voting_key.key);
             }
             MotionAction::ReplaceKey { bank, role, key } => {
-                drop(self.keys.insert((*bank, *role as u8), key.key))
+                self.keys.insert((*bank, *role as u8), key.key);
             }
         }
         self.may_close = true;

@@ -1,9 +1,36 @@
 //! What a node's link proxy does to its messages. A drill changes it while the node runs.
 
-use std::{collections::BTreeSet, fs, io, path::Path};
+use std::{collections::BTreeSet, fs, io, path::Path, sync::Arc};
 
-use meridel_types::BankId;
+use meridel_types::{BankId, Certificate, Hash};
 use serde::{Deserialize, Serialize};
+
+/// The file beside node.toml that a node started with `--link-proxy` reads every 10 ms.
+pub const LINK_FAULTS_FILE_NAME: &str = "link-faults.json";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChainDamage {
+    /// The first link certifies other voters than its signatures cover.
+    Forged,
+    /// The first link is left out.
+    Skipped,
+    /// The first link comes last.
+    Reordered,
+}
+
+impl ChainDamage {
+    /// Damages `links[0]`, whose certificate `get_certificate` returns.
+    pub fn apply<T>(self, links: &mut Vec<T>, get_certificate: impl FnOnce(&mut T) -> &mut Arc<Certificate>) {
+        match self {
+            Self::Forged => {
+                Arc::make_mut(get_certificate(&mut links[0])).header.ledger.next_membership = Some(Hash::ZERO);
+            }
+            Self::Reordered if links.len() > 1 => links.rotate_left(1),
+            Self::Skipped | Self::Reordered => drop(links.remove(0)),
+        }
+    }
+}
 
 /// Each percentage is drawn for each incoming message.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,10 +48,12 @@ pub struct LinkFaults {
     pub replay_percent: f64,
     /// The banks whose messages never arrive.
     pub unreachable: BTreeSet<BankId>,
-    /// Drops all outgoing messages.
-    pub is_silent: bool,
     /// Drops outgoing proposals only, which forces a leader change and leaves the node's vote.
     pub drops_proposals: bool,
+    /// Damages the epoch chain in each incoming catch-up response.
+    pub chain_damage: Option<ChainDamage>,
+    /// The lying behavior of the node, in the text form of `meridel_adversary::Behavior`.
+    pub behavior: Option<String>,
 }
 
 impl LinkFaults {

@@ -1,8 +1,9 @@
 //! A link proxy inside the node process. It works on decoded messages behind TLS, so a replay
 //! reaches the replica and its fraud monitor.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
+use anyhow::Result;
 use meridel_replica::{Interceptor, Message, Now, Routed};
 use meridel_types::api::{NodeStatus, Response};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -15,6 +16,11 @@ const MAX_REPLAY_US: u64 = 2_000_000;
 /// Further messages are dropped, as by a full router queue.
 const MAX_HELD_COUNT: usize = 1 << 18;
 
+pub const REPLAY_COUNTER: &str = "link_replayed_messages";
+pub const DAMAGE_COUNTER: &str = "link_damaged_chains";
+
+pub type LiarFactory = Box<dyn Fn(&str) -> Result<Box<dyn Interceptor>> + Send>;
+
 pub struct LinkProxy {
     control_path: PathBuf,
     faults: LinkFaults,
@@ -23,14 +29,17 @@ pub struct LinkProxy {
     held: BTreeMap<(u64, u64), Routed>,
     arrival_count: u64,
     rng: SmallRng,
+    /// Added to the counters of the node's status, so that a drill can see its faults at work.
+    counters: BTreeMap<&'static str, u64>,
     /// A lying voter's interceptor, between the proxy and the replica.
     liar: Option<Box<dyn Interceptor>>,
+    build_liar: LiarFactory,
 }
 
 impl LinkProxy {
-    pub fn new(control_path: PathBuf, seed: u64, liar: Option<Box<dyn Interceptor>>) -> Self {
+    pub fn new(control_path: PathBuf, seed: u64, build_liar: LiarFactory) -> Self {
         let (faults, held, rng) = (LinkFaults::default(), BTreeMap::new(), SmallRng::seed_from_u64(seed));
-        Self { control_path, faults, reload_us: 0, held, arrival_count: 0, rng, liar }
+        Self { control_path, faults, reload_us: 0, held, arrival_count: 0, rng, counters: BTreeMap::new(), liar: None, build_liar }
     }
 
     fn reload_faults(&mut self, now: Now) {
@@ -38,16 +47,19 @@ impl LinkProxy {
             return;
         }
         self.reload_us = now.monotonic_us + RELOAD_INTERVAL_US;
-        match LinkFaults::read(&self.control_path) {
-            Ok(faults) => self.faults = faults,
-            Err(error) => {
-                eprintln!(
-                    "cannot read {}; the link faults stay as they are: {error}",
-                    self.control_path.display()
-                );
-                self.reload_us += 1_000_000;
-            }
+        if let Err(error) = self.read_faults() {
+            eprintln!("cannot apply {}; the faults stay as they are: {error:#}", self.control_path.display());
+            self.reload_us += 1_000_000;
         }
+    }
+
+    fn read_faults(&mut self) -> Result<()> {
+        let faults = LinkFaults::read(&self.control_path)?;
+        if faults.behavior != self.faults.behavior {
+            self.liar = faults.behavior.as_deref().map(&self.build_liar).transpose()?;
+        }
+        self.faults = faults;
+        Ok(())
     }
 
     fn draw_event(&mut self, percent: f64) -> bool {
@@ -70,8 +82,24 @@ impl LinkProxy {
         }
     }
 
-    fn receive_message(&mut self, now: Now, mut delay_us: u64, message: Routed, routed: &mut Vec<Routed>) {
+    /// The pages of a catch-up response that carry an epoch certificate are its links.
+    fn damage_chain(&mut self, message: &mut Routed) {
+        if let Some(damage) = self.faults.chain_damage
+            && let Routed::Incoming { message: Message::SyncResponse(response), .. } = message
+            && let Some(index) = response.pages.iter().position(|page| page.certificate.header.ledger.is_closing())
+        {
+            let pages = &mut Arc::make_mut(response).pages;
+            let mut links = pages.split_off(index);
+            damage.apply(&mut links, |page| &mut page.certificate);
+            pages.append(&mut links);
+            *self.counters.entry(DAMAGE_COUNTER).or_default() += 1;
+        }
+    }
+
+    fn receive_message(&mut self, now: Now, mut delay_us: u64, mut message: Routed, routed: &mut Vec<Routed>) {
+        self.damage_chain(&mut message);
         if self.draw_event(self.faults.replay_percent) {
+            *self.counters.entry(REPLAY_COUNTER).or_default() += 1;
             let replay_us = delay_us.saturating_add(self.rng.random_range(1..=MAX_REPLAY_US));
             self.delay_message(now, replay_us, message.clone(), routed);
         }
@@ -84,15 +112,12 @@ impl LinkProxy {
         self.delay_message(now, delay_us, message, routed);
     }
 
-    /// Applies the outgoing faults to the messages from `first_index` on, the liar's included.
-    fn drop_outgoing(&self, routed: &mut Vec<Routed>, first_index: usize) {
-        let LinkFaults { is_silent, drops_proposals, .. } = self.faults;
-        let is_dropped = |routed: &mut Routed| match routed {
-            Routed::Outgoing { message: Message::Proposal(_), .. } => is_silent || drops_proposals,
-            Routed::Outgoing { .. } => is_silent,
-            Routed::Incoming { .. } => false,
-        };
-        routed.extract_if(first_index.., is_dropped).for_each(drop);
+    /// Applies to the messages from `first_index` on, the liar's included.
+    fn drop_proposals(&self, routed: &mut Vec<Routed>, first_index: usize) {
+        if self.faults.drops_proposals {
+            let is_proposal = |routed: &mut _| matches!(routed, Routed::Outgoing { message: Message::Proposal(_), .. });
+            routed.extract_if(first_index.., is_proposal).for_each(drop);
+        }
     }
 }
 
@@ -109,10 +134,13 @@ impl Interceptor for LinkProxy {
                 }
             }
         }
-        self.drop_outgoing(routed, first_index);
+        self.drop_proposals(routed, first_index);
     }
 
     fn handle_response(&mut self, now: Now, response: &mut Response) {
+        if let Response::NodeStatus(status) = response {
+            status.counters.extend(self.counters.iter().map(|(name, count)| (name.to_string(), *count)));
+        }
         if let Some(liar) = &mut self.liar {
             liar.handle_response(now, response);
         }
@@ -126,7 +154,7 @@ impl Interceptor for LinkProxy {
             self.deliver_message(now, message, routed);
         }
         let liar_deadline_us = self.liar.as_mut().map_or(u64::MAX, |liar| liar.poll(now, get_status, routed));
-        self.drop_outgoing(routed, first_index);
+        self.drop_proposals(routed, first_index);
         self.held.first_key_value().map_or(u64::MAX, |(key, _)| key.0).min(liar_deadline_us)
     }
 }
@@ -143,7 +171,7 @@ mod tests {
     fn pass_messages(faults: &LinkFaults, is_outgoing: bool) -> Vec<(u64, u64)> {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("links.json");
-        let mut proxy = LinkProxy::new(path.clone(), 1, None);
+        let mut proxy = LinkProxy::new(path.clone(), 1, Box::new(|_| unreachable!()));
         // The faults are written after the first poll, as a drill does.
         proxy.poll(Now::default(), &|| unreachable!(), &mut Vec::new());
         faults.write(&path).unwrap();
@@ -188,11 +216,8 @@ mod tests {
     }
 
     #[test]
-    fn cuts_one_direction_at_a_time() {
+    fn cuts_only_the_incoming_direction() {
         let deaf = LinkFaults { unreachable: [BankId::from_devnet_index(1)].into(), ..LinkFaults::default() };
-        let silent = LinkFaults { is_silent: true, ..LinkFaults::default() };
-        let counts = [(&deaf, false), (&deaf, true), (&silent, false), (&silent, true)]
-            .map(|(faults, is_outgoing)| pass_messages(faults, is_outgoing).len());
-        assert_eq!(counts, [0, 1000, 1000, 0]);
+        assert_eq!([false, true].map(|is_outgoing| pass_messages(&deaf, is_outgoing).len()), [0, 1000]);
     }
 }

@@ -1,5 +1,7 @@
 //! Open-loop load: what to send, when to send it, and what came back.
 
+mod caller;
+mod driver;
 mod latency;
 mod lookahead;
 mod operation;
@@ -8,4 +10,4 @@ mod signer;
 mod statistics;
 mod workload;
 
-pub use self::{latency::*, lookahead::*, operation::*, recorder::*, signer::*, statistics::*, workload::*};
+pub use self::{caller::*, driver::*, latency::*, lookahead::*, operation::*, recorder::*, signer::*, statistics::*, workload::*};

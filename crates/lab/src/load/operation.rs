@@ -61,3 +61,10 @@ pub struct Completion {
     pub answer: Answer,
     pub observation: Option<Observation>,
 }
+
+impl Operation {
+    pub fn complete(&self, interval: Interval, answer: Answer, observation: Option<Observation>) -> Completion {
+        let Self { line, class, bank, scheduled_us, .. } = *self;
+        Completion { line, class, bank, scheduled_us, interval, answer, observation }
+    }
+}

@@ -1,17 +1,11 @@
 //! Signs the batches of one run, which all have one date.
 
-use std::{
-    collections::BTreeMap,
-    time::{SystemTime, UNIX_EPOCH},
-};
+use std::collections::BTreeMap;
 
+use meridel_client::get_unix_ms;
 use meridel_types::{
     BATCH_VERSION, BankId, Batch, DAY_MS, Date, Genesis, Hash, SecretKey, SignedBatch, Transfer,
 };
-
-pub fn get_unix_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
-}
 
 pub struct BatchSigner {
     chain_id: Hash,

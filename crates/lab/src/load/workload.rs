@@ -26,9 +26,9 @@ pub struct WorkloadOptions {
     pub rate: f64,
     #[arg(long, default_value_t = 10)]
     pub transfers_per_batch: usize,
-    /// Verified balance reads per second, of all banks together.
-    #[arg(long, default_value_t = 0.0)]
-    pub read_rate: f64,
+    /// Verified balance reads per second, of all banks together [default: 0; in a drill, a tenth of --rate].
+    #[arg(long)]
+    pub read_rate: Option<f64>,
     /// Sends each read to a random node instead of the bank's own.
     #[arg(long)]
     pub read_any_node: bool,
@@ -51,7 +51,7 @@ pub struct WorkloadOptions {
 impl WorkloadOptions {
     pub fn validate(&self, bank_count: usize) -> Result<()> {
         for (name, rate) in
-            [("--rate", self.rate), ("--read-rate", self.read_rate), ("--overload-rate", self.overload_rate)]
+            [("--rate", self.rate), ("--read-rate", self.read_rate.unwrap_or(0.0)), ("--overload-rate", self.overload_rate)]
         {
             ensure!((0.0..=MAX_RATE).contains(&rate), "{name} is {rate}, expected 0 to {MAX_RATE}");
         }
@@ -114,7 +114,7 @@ impl Workload {
         let WorkloadOptions { rate, read_rate, transfers_per_batch, large_batch, .. } = self.options;
         let bytes_per_second = (rate * self.share + self.get_overload_rate())
             * estimate_batch_bytes(transfers_per_batch)
-            + read_rate * self.share * size_of::<Operation>() as f64
+            + read_rate.unwrap_or(0.0) * self.share * size_of::<Operation>() as f64
             + estimate_batch_bytes(large_batch.unwrap_or(0));
         let lookahead_count = (lookahead_bytes as f64 / bytes_per_second * CHUNKS_PER_SECOND as f64) as u64;
         prepare_schedule(duration_us.div_ceil(CHUNK_US), lookahead_count, move |index| {
@@ -138,7 +138,7 @@ impl Workload {
         let mut arrivals = Vec::new();
         for (class, rate) in [
             (Class::Batch, self.options.rate * self.share),
-            (Class::Read, self.options.read_rate * self.share),
+            (Class::Read, self.options.read_rate.unwrap_or(0.0) * self.share),
             (Class::Overload, self.get_overload_rate()),
         ] {
             arrivals.extend(draw_arrivals(rate, rng).map(|offset_us| (start_us + offset_us, class)));

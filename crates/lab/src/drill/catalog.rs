@@ -1,0 +1,140 @@
+//! The names of the drills, the cluster that each needs, and its script.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use meridel_types::compute_default_fault_bound;
+
+use self::DrillName::*;
+use super::{
+    Drill, DrillOptions, churn, flaky_links,
+    floor::{self, WayOut},
+    liars, outages,
+    storm::{self, Variant},
+};
+use crate::{cluster::ClusterPlan, scenario::Action};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum DrillName {
+    /// The leader is killed.
+    KillLeader,
+    /// The leader is frozen with SIGSTOP.
+    FreezeLeader,
+    /// f followers are killed.
+    KillVoters,
+    /// The leader and the next f - 1 leaders are killed at once.
+    KillLeaders,
+    /// Every node is killed and restarted.
+    KillAll,
+    /// With f + 1 voters down nothing commits, until one returns.
+    LoseQuorum,
+    /// The leader restarts from an old copy of its disk.
+    OldDisk,
+    /// The leader restarts with an empty disk.
+    EmptyDisk,
+    /// A minority is cut off, then the network splits in halves, then it heals.
+    Partition,
+    /// Each node in turn is stopped and started.
+    RollingRestart,
+    /// f + 1 true flags within two seconds, across leader changes, with batches in flight.
+    StormProofs,
+    /// The storm with true, forged and replayed flags.
+    StormMixed,
+    /// The storm with f liars that go silent once flagged.
+    StormSilent,
+    /// Replays and forgers raise false flags for ten minutes, at 3f + 1 voters.
+    FlakyLinks,
+    /// Exclusions until the halt, a restart of every node, and a motion that admits a new bank.
+    FloorAdmit,
+    /// The same, with a motion that readmits the refused bank.
+    FloorReadmit,
+    /// One of 151 voters misses 100 epochs, and catches up although it is lied to.
+    Churn,
+    /// The leader is flagged, and orders no proof.
+    AccusedLeader,
+    /// A follower is flagged, and the leader orders no proof.
+    CensoredProof,
+    /// The leader orders no batch of one bank.
+    CensoringLeader,
+    /// The leader delays its messages by less than the view timeout.
+    SlowLeader,
+    /// The leader proposes two chains.
+    EquivocatingLeader,
+    /// New leaders try to undo certified blocks.
+    ForkingLeader,
+    /// f voters sign conflicting votes.
+    DoubleVoter,
+    /// f voters accuse the others without proof.
+    FlagForger,
+    /// f voters answer pings but never vote.
+    VoteWithholder,
+    /// Nodes falsify reads, receipts and catch-up.
+    LyingServer,
+    /// f voters send signed messages with extreme values.
+    ExtremeValues,
+}
+
+impl DrillName {
+    pub fn get_default_duration(self) -> Duration {
+        Duration::from_secs(if self == FlakyLinks { 600 } else { 5 })
+    }
+
+    pub fn plan_cluster(self, options: &DrillOptions) -> ClusterPlan {
+        let mut plan = ClusterPlan::new(options.new_cluster.clone());
+        let cluster = &mut plan.options;
+        let voter_count = *cluster.voters.get_or_insert(if self == Churn { 151 } else { 31 });
+        cluster.fault_bound.get_or_insert(match self {
+            FlakyLinks => (voter_count.saturating_sub(1) / 3) as u16,
+            _ => compute_default_fault_bound(voter_count),
+        });
+        if self == Churn {
+            cluster.spare_keys.get_or_insert(options.epochs.div_ceil(2 * (voter_count.max(2) - 1)) + 1);
+        }
+        if matches!(self, AccusedLeader | CensoredProof | CensoringLeader | SlowLeader) {
+            // The end of its term must not be what replaces the leader.
+            cluster.settings.insert(0, ("leader_term_ms".into(), 3_600_000.into()));
+        }
+        plan.has_candidate = self == FloorAdmit;
+        // In the churn, only the nodes that get faults are restarted behind a proxy.
+        plan.has_link_proxies = !matches!(
+            self,
+            KillLeader | FreezeLeader | KillVoters | KillLeaders | KillAll | LoseQuorum | OldDisk | EmptyDisk
+                | RollingRestart | FloorAdmit | FloorReadmit | Churn
+        );
+        plan
+    }
+
+    pub fn run_script(self, drill: &Drill<'_>) -> Result<()> {
+        match self {
+            KillLeader => outages::fail_leader(drill, Action::Kill, 100.0),
+            FreezeLeader => outages::fail_leader(drill, Action::Pause, 300.0),
+            KillVoters => outages::kill_followers(drill),
+            KillLeaders => outages::kill_leaders(drill),
+            KillAll => outages::kill_all(drill),
+            LoseQuorum => outages::lose_quorum(drill),
+            OldDisk => outages::replace_disk(drill, Action::RestartOldDisk),
+            EmptyDisk => outages::replace_disk(drill, Action::RestartEmptyDisk),
+            Partition => outages::partition_network(drill),
+            RollingRestart => outages::restart_in_turn(drill),
+            StormProofs => storm::run_storm(drill, Variant::Proofs),
+            StormMixed => storm::run_storm(drill, Variant::Mixed),
+            StormSilent => storm::run_storm(drill, Variant::Silent),
+            FlakyLinks => flaky_links::replay_messages(drill),
+            FloorAdmit => floor::halt_and_resume(drill, WayOut::Admit),
+            FloorReadmit => floor::halt_and_resume(drill, WayOut::Readmit),
+            Churn => churn::miss_epochs(drill),
+            AccusedLeader => liars::censor_proof(drill, true),
+            CensoredProof => liars::censor_proof(drill, false),
+            CensoringLeader => liars::censor_bank(drill),
+            SlowLeader => liars::replace_bad_leader(drill, "slow-leader"),
+            EquivocatingLeader => liars::catch_liars(drill, "equivocating-leader", &[drill.cluster.find_leader()?]),
+            ForkingLeader => liars::fork_chain(drill),
+            DoubleVoter => liars::vote_twice(drill),
+            FlagForger => liars::forge_flags(drill),
+            VoteWithholder => liars::withhold_votes(drill),
+            LyingServer => liars::serve_lies(drill),
+            ExtremeValues => liars::send_extreme_values(drill),
+        }
+    }
+}

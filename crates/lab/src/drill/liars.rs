@@ -1,0 +1,126 @@
+//! Voters begin to lie while the load runs.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use meridel_types::api::NodeStatus;
+
+use super::Drill;
+use crate::{cluster::Evidence, scenario::Action, timeline::wait_until};
+
+fn select_liars(drill: &Drill<'_>) -> Result<Vec<usize>> {
+    drill.select_followers(drill.cluster.get_fault_bound(), &[])
+}
+
+/// Holds the state with the liars, and measures what they cost.
+fn measure_lies(drill: &Drill<'_>, fault_us: u64, wait_limit_ms: Option<f64>) -> Result<()> {
+    drill.measure_p99_ratio(fault_us, drill.hold_state(), None);
+    drill.measure_longest_wait(fault_us, wait_limit_ms);
+    drill.wait_for_receipt()
+}
+
+/// Nobody raises a flag: the fraud monitors must find the proof in the traffic.
+pub fn catch_liars(drill: &Drill<'_>, behavior: &str, liars: &[usize]) -> Result<()> {
+    drill.ensure_exclusions_fit(liars.len())?;
+    let fault_us = drill.start_lying(behavior, liars)?;
+    drill.wait_for_exclusion(liars)?;
+    measure_lies(drill, fault_us, None)
+}
+
+pub fn vote_twice(drill: &Drill<'_>) -> Result<()> {
+    catch_liars(drill, "double-voter", &select_liars(drill)?)
+}
+
+pub fn withhold_votes(drill: &Drill<'_>) -> Result<()> {
+    let liars = select_liars(drill)?;
+    measure_lies(drill, drill.start_lying("vote-withholder", &liars)?, None)?;
+    let certificate = drill.read_ledger()?.certificate;
+    let leader = drill.cluster.find_leader()?;
+    // A liar that leads collects its own vote without sending it.
+    let has_voted = |bank: &usize| *bank != leader && certificate.votes.signers.contains(*bank as u16);
+    drill.require(!liars.iter().any(has_voted), "certificates form without the liars");
+    Ok(())
+}
+
+pub fn send_extreme_values(drill: &Drill<'_>) -> Result<()> {
+    let liars = select_liars(drill)?;
+    drill.ensure_exclusions_fit(liars.len())?;
+    drill.findings.borrow_mut().suspects.extend(&liars);
+    measure_lies(drill, drill.start_lying("extreme-values", &liars)?, None)
+}
+
+pub fn forge_flags(drill: &Drill<'_>) -> Result<()> {
+    measure_lies(drill, drill.start_lying("flag-forger", &select_liars(drill)?)?, None)?;
+    let flags = drill.list_flags()?;
+    let dismissed_count: u64 = flags.iter().flat_map(|list| list.dismissed_counts.values()).sum();
+    drill.require(dismissed_count > 0, format!("the honest nodes dismissed {dismissed_count} flags"));
+    drill.require(flags.iter().all(|list| list.proven_count == 0), "no flag is proven");
+    Ok(())
+}
+
+/// The liars falsify answers to clients, and to an honest node that has to catch up.
+pub fn serve_lies(drill: &Drill<'_>) -> Result<()> {
+    let liars = drill.select_followers(drill.cluster.get_fault_bound().max(2) - 1, &[])?;
+    let lagging = drill.select_followers(1, &liars)?;
+    let fault_us = drill.start_lying("lying-server", &liars)?;
+    drill.apply_action(Action::Kill, &lagging)?;
+    measure_lies(drill, fault_us, None)?;
+    let client = drill.cluster.get_node_client(liars[0], drill.get_timeout()).without_failover();
+    let result = drill.cluster.get_runtime().block_on(client.get_status());
+    drill.require(result.is_err(), format!("the client refuses a read from bank {}", liars[0]));
+    drill.apply_action(Action::Restart, &lagging)?;
+    drill.wait_until_ready(&lagging)
+}
+
+fn wait_for_new_leader(drill: &Drill<'_>, deposed: usize) -> Result<()> {
+    let is_replaced = |status: &NodeStatus| status.leader != drill.cluster.get_bank_id(deposed);
+    let status = wait_until(&format!("a leader other than bank {deposed}"), drill.get_timeout(), || {
+        drill.cluster.fetch_newest_status().filter(is_replaced)
+    })?;
+    drill.events.add_event(format!("{} leads view {} of epoch {}", status.leader, status.view, status.epoch));
+    Ok(())
+}
+
+/// The leader is made to fail, so that the liars after it open the next views.
+pub fn fork_chain(drill: &Drill<'_>) -> Result<()> {
+    let leaders = drill.select_leaders(drill.cluster.get_fault_bound().max(2))?;
+    drill.ensure_exclusions_fit(leaders.len() - 1)?;
+    drill.findings.borrow_mut().suspects.extend(&leaders[1..]);
+    drill.start_lying("forking-leader", &leaders[1..])?;
+    // The liars collect the certificates that they will fork from.
+    drill.hold_state();
+    let fault_us = drill.update_links("proposals dropped", &leaders[..1], |faults| faults.drops_proposals = true)?;
+    wait_for_new_leader(drill, leaders[0])?;
+    drill.wait_for_receipt()?;
+    drill.update_links("proposals pass", &leaders[..1], |faults| faults.drops_proposals = false)?;
+    measure_lies(drill, fault_us, None)
+}
+
+pub fn replace_bad_leader(drill: &Drill<'_>, behavior: &str) -> Result<()> {
+    let leader = drill.cluster.find_leader()?;
+    let fault_us = drill.start_lying(behavior, &[leader])?;
+    wait_for_new_leader(drill, leader)?;
+    drill.measure_elapsed_time("until the leader is replaced, ms", fault_us, Some(1000.0));
+    measure_lies(drill, fault_us, Some(5000.0))
+}
+
+pub fn censor_bank(drill: &Drill<'_>) -> Result<()> {
+    let victim = drill.cluster.get_bank_id(drill.select_followers(1, &[])?[0]);
+    replace_bad_leader(drill, &format!("censor-bank:{victim}"))
+}
+
+/// The leader orders no proof, be it against itself or against a follower. One flag at one honest
+/// node must suffice.
+pub fn censor_proof(drill: &Drill<'_>, is_leader_accused: bool) -> Result<()> {
+    drill.ensure_exclusions_fit(1)?;
+    let (cluster, is_cancelled) = (drill.cluster, &drill.start_timer());
+    let leader = cluster.find_leader()?;
+    let accused = if is_leader_accused { leader } else { drill.select_followers(1, &[])?[0] };
+    drill.start_lying("censor-proofs", &[leader])?;
+    std::thread::sleep(Duration::from_millis(200));
+    let verdict = cluster.raise_flag(&cluster.build_accusation(accused, Evidence::Proof, is_cancelled)?, is_cancelled)?;
+    let flag_us = drill.events.add_event(format!("flag with proof against bank {accused}: {verdict:?}"));
+    drill.wait_for_exclusion(&[accused])?;
+    drill.measure_elapsed_time("from the flag to the exclusion, ms", flag_us, Some(1000.0));
+    measure_lies(drill, flag_us, Some(5000.0))
+}
