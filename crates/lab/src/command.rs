@@ -56,7 +56,10 @@ fn parse_banks(text: &str) -> Result<BTreeSet<usize>> {
     for range in text.split(',') {
         let (first, last) = range.split_once('-').unwrap_or((range, range));
         let (first, last): (usize, usize) = (first.parse()?, last.parse()?);
-        ensure!(first <= last && last < MAX_MEMBER_COUNT, "{range} is not an ascending range of bank indexes");
+        ensure!(
+            first <= last && last < MAX_MEMBER_COUNT,
+            "{range} is not an ascending range of bank indexes"
+        );
         banks.extend(first..=last);
     }
     Ok(banks)
@@ -102,23 +105,44 @@ impl Run<'_> {
         let FaultOptions { faults, churn_group, .. } = &self.faults;
         validate_faults(faults, cluster.get_voter_count())?;
         if let Some(fault) = faults.iter().find(|fault| !cluster.is_local && fault.action.needs_process()) {
-            anyhow::bail!("the action {} needs the node's process, which --cluster does not control", fault.action);
+            anyhow::bail!(
+                "the action {} needs the node's process, which --cluster does not control",
+                fault.action
+            );
         }
-        ensure!((1..=cluster.get_voter_count()).contains(churn_group), "--churn-group must be 1 to the voter count");
+        ensure!(
+            (1..=cluster.get_voter_count()).contains(churn_group),
+            "--churn-group must be 1 to the voter count"
+        );
         Ok(())
     }
 
-    fn execute(self, cluster: Arc<Cluster>, build_schedule: impl FnOnce(&Cluster) -> Result<Schedule>) -> Result<Record> {
+    fn execute(
+        self,
+        cluster: Arc<Cluster>,
+        build_schedule: impl FnOnce(&Cluster) -> Result<Schedule>,
+    ) -> Result<Record> {
         let Self { target, duration_us, history_path, .. } = self;
         self.validate(&cluster)?;
         let schedule = build_schedule(&cluster)?;
-        let time_left_ms = target.start_at_ms.map(|start_ms| start_ms.saturating_sub(get_unix_ms() + START_MARGIN_MS));
-        cluster.start(time_left_ms.map_or(READY_TIMEOUT, |time_ms| Duration::from_millis(time_ms / 2).max(Duration::from_secs(1))))?;
-        let options =
-            SessionOptions { duration_us, halt_policy: HaltPolicy::Report, history_path, start_unix_ms: target.start_at_ms };
+        let time_left_ms =
+            target.start_at_ms.map(|start_ms| start_ms.saturating_sub(get_unix_ms() + START_MARGIN_MS));
+        cluster.start(time_left_ms.map_or(READY_TIMEOUT, |time_ms| {
+            Duration::from_millis(time_ms / 2).max(Duration::from_secs(1))
+        }))?;
+        let options = SessionOptions {
+            duration_us,
+            halt_policy: HaltPolicy::Report,
+            history_path,
+            start_unix_ms: target.start_at_ms,
+        };
         let mut session = Session::start(Arc::clone(&cluster), schedule, &options)?;
         let events = Arc::clone(&session.events);
-        events.add_event(format!("load of {} banks on {} voters", cluster.banks.len(), cluster.get_voter_count()));
+        events.add_event(format!(
+            "load of {} banks on {} voters",
+            cluster.banks.len(),
+            cluster.get_voter_count()
+        ));
         let last_us = self.faults.faults.iter().map(|fault| fault.at_us).fold(duration_us, u64::max);
         let (labels, churn) = thread::scope(|scope| {
             let churn = scope.spawn(|| self.run_churn(&cluster, &events));
@@ -146,7 +170,12 @@ impl Run<'_> {
                 break;
             }
             events.clock.sleep_until(time_us, || false);
-            events.add_event(cluster.run_churn_step(&candidates, self.faults.churn_group, step_index, &is_cancelled)?);
+            events.add_event(cluster.run_churn_step(
+                &candidates,
+                self.faults.churn_group,
+                step_index,
+                &is_cancelled,
+            )?);
         }
         Ok(())
     }
@@ -195,7 +224,8 @@ fn plan_scenario(scenario: &Scenario, options: ClusterOptions) -> Result<Cluster
         options.voters.is_none() && options.fault_bound.is_none(),
         "scenario.json sets the voters and the fault bound; leave out --voters and --fault-bound"
     );
-    let options = ClusterOptions { voters: Some(scenario.voter_count), fault_bound: scenario.fault_bound, ..options };
+    let options =
+        ClusterOptions { voters: Some(scenario.voter_count), fault_bound: scenario.fault_bound, ..options };
     Ok(ClusterPlan { accounts: Some(scenario.accounts.clone()), ..ClusterPlan::new(options) })
 }
 
@@ -213,10 +243,12 @@ pub fn run_scenario(arguments: RunArguments) -> Result<Record> {
     let Scenario { trace, mut faults, .. } = scenario;
     // Of several processes, the one that drives bank 0 applies the faults.
     faults.retain(|_| cluster.banks.contains(&0));
-    let (duration_us, faults) = (trace.get_duration_us(), FaultOptions { faults, churn_interval_s: None, churn_group: 1 });
-    Run { target: &target, duration_us, faults, history_path: history.as_deref() }.execute(cluster, |cluster| {
-        Ok(trace.into_schedule(cluster.build_signer(duration_us)?, target.get_lookahead_bytes()))
-    })
+    let (duration_us, faults) =
+        (trace.get_duration_us(), FaultOptions { faults, churn_interval_s: None, churn_group: 1 });
+    Run { target: &target, duration_us, faults, history_path: history.as_deref() }
+        .execute(cluster, |cluster| {
+            Ok(trace.into_schedule(cluster.build_signer(duration_us)?, target.get_lookahead_bytes()))
+        })
 }
 
 #[derive(Debug, clap::Args)]
@@ -251,7 +283,8 @@ pub struct CreatedCluster {
 
 impl fmt::Display for CreatedCluster {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let format_node = |CreatedNode { bank, host, config }: &_| format!("{bank} {host} {}", config.display());
+        let format_node =
+            |CreatedNode { bank, host, config }: &_| format!("{bank} {host} {}", config.display());
         self.nodes.iter().map(format_node).join("\n").fmt(formatter)
     }
 }
@@ -268,7 +301,7 @@ pub fn create_cluster(arguments: CreateArguments) -> Result<CreatedCluster> {
     let describe_node = |(index, node): (usize, &meridel_devnet::Node)| {
         let address = &node.get_member().addresses.peer;
         let host = address.rsplit_once(':').map_or("", |(host, _)| host).into();
-CreatedNode { bank: index, host, config: node.get_config_path() }
+        CreatedNode { bank: index, host, config: node.get_config_path() }
     };
     Ok(CreatedCluster { nodes: devnet.get_nodes().iter().enumerate().map(describe_node).collect() })
 }

@@ -18,7 +18,8 @@ impl Cluster {
         step_index: usize,
         is_cancelled: &(dyn Fn() -> bool + Sync),
     ) -> Result<String> {
-        let group: Vec<_> = candidates.iter().copied().cycle().skip(step_index / 2 * group_size).take(group_size).collect();
+        let group: Vec<_> =
+            candidates.iter().copied().cycle().skip(step_index / 2 * group_size).take(group_size).collect();
         let change_bank = |bank| {
             let decision = match step_index % 4 {
                 0 => self.prove_offense(bank, is_cancelled)?,

@@ -44,7 +44,11 @@ fn order_faults(faults: &[Fault]) -> Vec<Fault> {
             decision_us = fault.at_us;
         }
         let targets = fault.label.clone().map(Target::Name).into_iter().chain([fault.target.clone()]);
-        target_times.extend(targets.filter(|target| *target != Target::Name(LEADER.into())).map(|target| (target, fault.at_us)));
+        target_times.extend(
+            targets
+                .filter(|target| *target != Target::Name(LEADER.into()))
+                .map(|target| (target, fault.at_us)),
+        );
     }
     ordered.sort_by_key(|fault| fault.at_us);
     ordered
@@ -82,11 +86,14 @@ impl Cluster {
     fn apply_action(&self, action: Action, bank: usize, events: &EventLog, deadline_us: u64) -> Result<()> {
         events.add_event(format!("{action} bank {bank}"));
         if action.needs_process() {
-            return self.apply_process_action(action, bank).with_context(|| format!("cannot {action} bank {bank}"));
+            return self
+                .apply_process_action(action, bank)
+                .with_context(|| format!("cannot {action} bank {bank}"));
         }
         let is_cancelled = &|| events.clock.get_us() >= deadline_us;
         let raise_false_flag = |evidence| {
-            let verdict = self.raise_flag(&self.build_accusation(bank, evidence, is_cancelled)?, is_cancelled)?;
+            let verdict =
+                self.raise_flag(&self.build_accusation(bank, evidence, is_cancelled)?, is_cancelled)?;
             Ok(format!("{verdict:?}"))
         };
         let describe = |decision| describe_decision(&decision);
@@ -128,8 +135,20 @@ mod tests {
     #[test]
     fn keeps_list_order_for_one_target_and_for_proofs() {
         let parse = |texts: &[&str]| texts.iter().map(|text| text.parse().unwrap()).collect::<Vec<Fault>>();
-        let listed = parse(&["5:kill:leader:a", "4:restart:a", "3:flag_with_proof:1", "2:flag_with_proof:2", "1:pause:leader"]);
-        let expected = parse(&["1:pause:leader", "3:flag_with_proof:1", "3:flag_with_proof:2", "5:kill:leader:a", "5:restart:a"]);
+        let listed = parse(&[
+            "5:kill:leader:a",
+            "4:restart:a",
+            "3:flag_with_proof:1",
+            "2:flag_with_proof:2",
+            "1:pause:leader",
+        ]);
+        let expected = parse(&[
+            "1:pause:leader",
+            "3:flag_with_proof:1",
+            "3:flag_with_proof:2",
+            "5:kill:leader:a",
+            "5:restart:a",
+        ]);
         assert_eq!(order_faults(&listed), expected);
     }
 }

@@ -5,9 +5,9 @@ use std::{sync::Arc, thread, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use meridel_client::{VerifiedRead, get_unix_ms};
 use meridel_types::{
-    Accusation, Approval, BankId, Certificate, DAY_MS, Decision, EntryBody, Hash, MOTION_VERSION, MemberStatus,
-    Motion, MotionAction, Nonce, ProvenVotingKey, Receipt, SignedMotion, SignedStatement, Statement,
-    StatementKind, VotingSecretKey, api::Verdict,
+    Accusation, Approval, BankId, Certificate, DAY_MS, Decision, EntryBody, Hash, MOTION_VERSION,
+    MemberStatus, Motion, MotionAction, Nonce, ProvenVotingKey, Receipt, SignedMotion, SignedStatement,
+    Statement, StatementKind, VotingSecretKey, api::Verdict,
 };
 use rand::seq::IndexedRandom;
 
@@ -51,7 +51,8 @@ fn get_decision(receipt: Receipt) -> Result<Decision> {
 }
 
 pub fn list_excluded(read: &VerifiedRead) -> Vec<BankId> {
-    let excluded = read.members.iter().filter(|record| matches!(record.status, MemberStatus::Excluded { .. }));
+    let excluded =
+        read.members.iter().filter(|record| matches!(record.status, MemberStatus::Excluded { .. }));
     excluded.map(|record| record.member.bank).collect()
 }
 
@@ -69,43 +70,66 @@ impl Cluster {
     fn find_certificate(&self, accused: BankId) -> Result<Arc<Certificate>> {
         let mut attempt_count = 0;
         loop {
-            let read = self.runtime.block_on(self.get_live_client(ATTEMPT_TIMEOUT).read_state(None, false))?;
+            let read =
+                self.runtime.block_on(self.get_live_client(ATTEMPT_TIMEOUT).read_state(None, false))?;
             attempt_count += 1;
             let voter_index = read.membership.find_index(accused);
-            if attempt_count == 3 || voter_index.is_none_or(|index| read.certificate.votes.signers.contains(index)) {
+            if attempt_count == 3
+                || voter_index.is_none_or(|index| read.certificate.votes.signers.contains(index))
+            {
                 return Ok(read.certificate);
             }
         }
     }
 
-    pub fn build_accusation(&self, index: usize, evidence: Evidence, is_cancelled: Cancellation<'_>) -> Result<Accusation> {
+    pub fn build_accusation(
+        &self,
+        index: usize,
+        evidence: Evidence,
+        is_cancelled: Cancellation<'_>,
+    ) -> Result<Accusation> {
         let (accused, verifier) = (self.get_bank_id(index), self.operator.get_verifier());
-        let (chain_id, epoch, kind) = (verifier.get_chain_id(), verifier.get_newest_epoch(), StatementKind::Prepare);
+        let (chain_id, epoch, kind) =
+            (verifier.get_chain_id(), verifier.get_newest_epoch(), StatementKind::Prepare);
         let statements = if evidence == Evidence::Replayed {
             // Signatures are deterministic, so signing a certified block again yields the real votes.
             let header = retry(is_cancelled, || self.find_certificate(accused))?.header;
             let second_kind = if rand::random() { StatementKind::Commit } else { kind };
             [StatementKind::Commit, second_kind].map(|kind| header.build_statement(chain_id, kind))
         } else {
-            [1, 2].map(|byte| Statement { chain_id, epoch, view: 0, height: 1, kind, block_hash: Hash([byte; 32]) })
+            [1, 2].map(|byte| Statement {
+                chain_id,
+                epoch,
+                view: 0,
+                height: 1,
+                kind,
+                block_hash: Hash([byte; 32]),
+            })
         };
         let key = match evidence {
-            Evidence::Forged => VotingSecretKey::from_seed(self.get_genesis().signature_scheme, rand::random()),
+            Evidence::Forged => {
+                VotingSecretKey::from_seed(self.get_genesis().signature_scheme, rand::random())
+            }
             Evidence::Proof | Evidence::Replayed => self.find_voting_key(index)?,
         };
-        Ok(Accusation { accused, evidence: Some(statements.map(|statement| sign_statement(&key, statement))) })
+        Ok(Accusation {
+            accused,
+            evidence: Some(statements.map(|statement| sign_statement(&key, statement))),
+        })
     }
 
     /// Raises the flag as the operator of a live, honest node other than the accused.
     pub fn raise_flag(&self, accusation: &Accusation, is_cancelled: Cancellation<'_>) -> Result<Verdict> {
         retry(is_cancelled, || {
-            let mut nodes = if self.is_local { self.list_honest_nodes() } else { (0..self.get_voter_count()).collect() };
+            let mut nodes =
+                if self.is_local { self.list_honest_nodes() } else { (0..self.get_voter_count()).collect() };
             let membership = self.operator.get_verifier().get_newest_membership();
             nodes.retain(|&index| {
                 let bank = self.get_bank_id(index);
                 bank != accusation.accused && membership.find_index(bank).is_some()
             });
-            let client = self.get_node_client(*nodes.choose(&mut rand::rng()).context("no node is live")?, FLAG_TIMEOUT);
+            let client = self
+                .get_node_client(*nodes.choose(&mut rand::rng()).context("no node is live")?, FLAG_TIMEOUT);
             Ok(self.runtime.block_on(client.raise_flag(accusation.clone()))?.verdict)
         })
     }
@@ -144,15 +168,21 @@ impl Cluster {
             note: "meridel-lab".into(),
             action,
         };
-        let (digest, membership) = (motion.compute_digest(), self.operator.get_verifier().get_newest_membership());
+        let (digest, membership) =
+            (motion.compute_digest(), self.operator.get_verifier().get_newest_membership());
         let mut approvals = Vec::new();
         for (index, node) in self.devnet.get_nodes().iter().enumerate() {
             if index < self.get_voter_count() || membership.find_index(node.get_bank()).is_some() {
-                approvals.push(Approval::new(node.get_bank(), &self.get_secrets(index)?.governance_key, &digest));
+                approvals.push(Approval::new(
+                    node.get_bank(),
+                    &self.get_secrets(index)?.governance_key,
+                    &digest,
+                ));
             }
         }
         let signed = SignedMotion { motion, approvals };
-        let submit = || Ok(self.runtime.block_on(self.get_live_client(ATTEMPT_TIMEOUT).submit_motion(&signed))?);
+        let submit =
+            || Ok(self.runtime.block_on(self.get_live_client(ATTEMPT_TIMEOUT).submit_motion(&signed))?);
         get_decision(retry(is_cancelled, submit)?)
     }
 
@@ -164,7 +194,8 @@ impl Cluster {
     pub fn readmit_bank(&self, index: usize, is_cancelled: Cancellation<'_>) -> Result<Decision> {
         let (bank, keys) = (self.get_bank_id(index), self.get_node(index).read_voting_keys()?);
         let members = retry(is_cancelled, || self.read_ledger(ATTEMPT_TIMEOUT))?.members;
-        let record = members.iter().find(|record| record.member.bank == bank).context("the bank is no member")?;
+        let record =
+            members.iter().find(|record| record.member.bank == bank).context("the bank is no member")?;
         let key_index = keys.iter().position(|key| key.get_public_key() == record.member.voting_key.key);
         let key_index = key_index.map_or(keys.len(), |index| index + 1);
         ensure!(key_index < keys.len(), "bank {index} has no spare voting key left; raise --spare-keys");

@@ -80,9 +80,13 @@ impl Cluster {
             options.nodes.push(NodeEndpoint { bank, stream });
         }
         options.nodes.rotate_left(banks[0]);
-        let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_RUNTIME_THREADS);
+        let thread_count =
+            std::thread::available_parallelism().map_or(1, usize::from).min(MAX_RUNTIME_THREADS);
         let cluster = Arc::new(Self {
-            runtime: tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?,
+            runtime: tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(thread_count)
+                .enable_all()
+                .build()?,
             operator: Client::new(options)?,
             secrets: devnet.get_nodes().iter().map(|_| OnceLock::new()).collect(),
             liars: Mutex::default(),
@@ -166,18 +170,22 @@ impl Cluster {
     /// verifier, so this process checks the signatures of each certificate once.
     pub fn connect_clients(&self) -> Result<BTreeMap<usize, Client>> {
         let build_client = |&bank: &usize| {
-            let mut options = ClientOptions::new(Arc::clone(self.operator.get_verifier()), self.get_bank_id(bank));
+            let mut options =
+                ClientOptions::new(Arc::clone(self.operator.get_verifier()), self.get_bank_id(bank));
             options.access_key = Some(self.get_secrets(bank)?.access_key.clone());
             Ok((bank, Client::new(options)?))
         };
         let clients: BTreeMap<_, _> = self.banks.iter().map(build_client).collect::<Result<_>>()?;
-        self.run_calls(clients.values(), async |client| client.with_timeout(STATUS_TIMEOUT).get_node_status().await);
+        self.run_calls(clients.values(), async |client| {
+            client.with_timeout(STATUS_TIMEOUT).get_node_status().await
+        });
         Ok(clients)
     }
 
     /// Runs `call` for all `inputs` concurrently, and returns the results in order.
     pub fn run_calls<I, T>(&self, inputs: impl IntoIterator<Item = I>, call: impl AsyncFn(I) -> T) -> Vec<T> {
-        self.runtime.block_on(stream::iter(inputs).map(|input| call(input)).buffered(MAX_CONCURRENT_CALLS).collect())
+        self.runtime
+            .block_on(stream::iter(inputs).map(|input| call(input)).buffered(MAX_CONCURRENT_CALLS).collect())
     }
 
     /// Starts the voters of genesis if the cluster is local, and waits until each can vote.
@@ -195,7 +203,10 @@ impl Cluster {
             waiting.is_empty().then_some(())
         });
         if let Err(error) = result {
-            ensure!(waiting.len() < self.banks.len() || self.read_ledger(timeout).is_ok(), "{error}: no node answers");
+            ensure!(
+                waiting.len() < self.banks.len() || self.read_ledger(timeout).is_ok(),
+                "{error}: no node answers"
+            );
             eprintln!("the nodes {waiting:?} cannot vote; the run starts without them");
         }
         Ok(())
@@ -235,7 +246,11 @@ impl Cluster {
         let (path, mut liars) = (self.get_link_faults_path(index), lock(&self.liars));
         let mut faults = LinkFaults::read(&path)?;
         update(&mut faults);
-        if faults.behavior.is_some() { liars.insert(index) } else { liars.remove(&index) };
+        if faults.behavior.is_some() {
+            liars.insert(index)
+        } else {
+            liars.remove(&index)
+        };
         Ok(faults.write(&path)?)
     }
 
@@ -262,7 +277,8 @@ impl Cluster {
     /// Leaves out the nodes that are down or do not answer.
     pub fn fetch_statuses(&self, indexes: &[usize], timeout: Duration) -> BTreeMap<usize, NodeStatus> {
         let live_indexes = indexes.iter().copied().filter(|&index| self.is_live(index));
-        let fetch = async |index| Some((index, self.get_node_client(index, timeout).get_node_status().await.ok()?));
+        let fetch =
+            async |index| Some((index, self.get_node_client(index, timeout).get_node_status().await.ok()?));
         self.run_calls(live_indexes, fetch).into_iter().flatten().collect()
     }
 

@@ -45,7 +45,11 @@ impl Cluster {
     /// other means is recognized by the path of its node.toml among its arguments.
     pub fn find_pids(&self) -> BTreeMap<usize, u32> {
         if self.is_local {
-            return self.banks.iter().filter_map(|&bank| Some((bank, self.get_node(bank).get_pid()?))).collect();
+            return self
+                .banks
+                .iter()
+                .filter_map(|&bank| Some((bank, self.get_node(bank).get_pid()?)))
+                .collect();
         }
         let find_bank = |entry: fs::DirEntry| {
             let pid = entry.file_name().to_str()?.parse().ok()?;
@@ -62,6 +66,8 @@ impl Cluster {
     /// Returns the size of each file and directory in the node's data directory.
     pub fn measure_disk(&self, bank: usize) -> BTreeMap<String, u64> {
         let entries = fs::read_dir(self.get_node(bank).get_data_directory()).into_iter().flatten().flatten();
-        entries.map(|entry| (entry.file_name().to_string_lossy().into(), measure_path(&entry.path()))).collect()
+        entries
+            .map(|entry| (entry.file_name().to_string_lossy().into(), measure_path(&entry.path())))
+            .collect()
     }
 }

@@ -99,8 +99,18 @@ impl DrillName {
         // In the churn, only the nodes that get faults are restarted behind a proxy.
         plan.has_link_proxies = !matches!(
             self,
-            KillLeader | FreezeLeader | KillVoters | KillLeaders | KillAll | LoseQuorum | OldDisk | EmptyDisk
-                | RollingRestart | FloorAdmit | FloorReadmit | Churn
+            KillLeader
+                | FreezeLeader
+                | KillVoters
+                | KillLeaders
+                | KillAll
+                | LoseQuorum
+                | OldDisk
+                | EmptyDisk
+                | RollingRestart
+                | FloorAdmit
+                | FloorReadmit
+                | Churn
         );
         plan
     }
@@ -128,7 +138,9 @@ impl DrillName {
             CensoredProof => liars::censor_proof(drill, false),
             CensoringLeader => liars::censor_bank(drill),
             SlowLeader => liars::replace_bad_leader(drill, "slow-leader"),
-            EquivocatingLeader => liars::catch_liars(drill, "equivocating-leader", &[drill.cluster.find_leader()?]),
+            EquivocatingLeader => {
+                liars::catch_liars(drill, "equivocating-leader", &[drill.cluster.find_leader()?])
+            }
             ForkingLeader => liars::fork_chain(drill),
             DoubleVoter => liars::vote_twice(drill),
             FlagForger => liars::forge_flags(drill),

@@ -15,7 +15,8 @@ const DAMAGES: [ChainDamage; 3] = [ChainDamage::Forged, ChainDamage::Skipped, Ch
 const DAMAGED_RESPONSE_COUNT: u64 = 3;
 
 fn change_epochs(drill: &Drill<'_>, lagging: usize) -> Result<()> {
-    let candidates: Vec<_> = drill.cluster.banks.iter().rev().copied().filter(|bank| *bank != lagging).collect();
+    let candidates: Vec<_> =
+        drill.cluster.banks.iter().rev().copied().filter(|bank| *bank != lagging).collect();
     let start_us = drill.get_us();
     // An even number of steps leaves nobody excluded.
     for step_index in 0..drill.options.epochs.next_multiple_of(2) {
@@ -26,21 +27,29 @@ fn change_epochs(drill: &Drill<'_>, lagging: usize) -> Result<()> {
     }
     drill.measure_p99_ratio(start_us, start_us..drill.get_us(), None);
     let epoch = drill.read_ledger()?.membership.get_epoch();
-    drill.require(epoch >= drill.options.epochs as u64, format!("bank {lagging} has missed {epoch} epoch changes"));
+    drill.require(
+        epoch >= drill.options.epochs as u64,
+        format!("bank {lagging} has missed {epoch} epoch changes"),
+    );
     Ok(())
 }
 
 /// Every peer's catch-up response arrives with a damaged first link, so the node must stay in epoch 0.
 fn offer_damaged_chains(drill: &Drill<'_>, lagging: usize) -> Result<()> {
     for damage in DAMAGES {
-        drill.update_links(&format!("gets {damage:?} links"), &[lagging], |faults| faults.chain_damage = Some(damage))?;
+        drill.update_links(&format!("gets {damage:?} links"), &[lagging], |faults| {
+            faults.chain_damage = Some(damage)
+        })?;
         drill.cluster.start_node(lagging)?;
         let status = wait_until("damaged catch-up responses", drill.get_timeout(), || {
             let status = drill.cluster.fetch_status(lagging)?;
             let count = status.counters.get(DAMAGE_COUNTER).copied().unwrap_or(0);
             (count >= DAMAGED_RESPONSE_COUNT || status.epoch > 0).then_some(status)
         })?;
-        drill.require(status.epoch == 0, format!("bank {lagging} refuses {damage:?} links: epoch {}", status.epoch));
+        drill.require(
+            status.epoch == 0,
+            format!("bank {lagging} refuses {damage:?} links: epoch {}", status.epoch),
+        );
         drill.cluster.kill_node(lagging);
     }
     drill.cluster.update_links(lagging, |faults| faults.chain_damage = None)
@@ -58,7 +67,10 @@ fn check_chain_as_client(drill: &Drill<'_>) -> Result<()> {
         damage.apply(&mut links, |link| &mut link.certificate);
         check_links(&links).is_err()
     };
-    drill.require(DAMAGES.into_iter().all(is_refused), "a client refuses a forged, a skipped and a reordered link");
+    drill.require(
+        DAMAGES.into_iter().all(is_refused),
+        "a client refuses a forged, a skipped and a reordered link",
+    );
     Ok(())
 }
 
@@ -72,7 +84,9 @@ fn catch_up_beside_liar(drill: &Drill<'_>, lagging: usize) -> Result<()> {
     // With f = 1, the liar and the lagging node together are more than the cluster tolerates.
     wait_until("the liar to answer", drill.get_timeout(), || cluster.fetch_status(liar))?;
     let honest = cluster.banks.iter().filter(|bank| **bank != liar).map(|&bank| cluster.get_bank_id(bank));
-    drill.update_links("hears only the liar", &[lagging], |faults| faults.unreachable = honest.clone().collect())?;
+    drill.update_links("hears only the liar", &[lagging], |faults| {
+        faults.unreachable = honest.clone().collect()
+    })?;
     drill.apply_action(Action::Restart, &[lagging])?;
     drill.hold_state();
     let start_us = drill.update_links("hears every peer", &[lagging], |faults| faults.unreachable.clear())?;

@@ -69,7 +69,12 @@ impl Drill<'_> {
         self.findings.borrow_mut().conditions.push(Condition { text, passed });
     }
 
-    pub fn add_measure(&self, text: &str, limit: Option<f64>, measure: impl FnOnce(&Statistics) -> f64 + 'static) {
+    pub fn add_measure(
+        &self,
+        text: &str,
+        limit: Option<f64>,
+        measure: impl FnOnce(&Statistics) -> f64 + 'static,
+    ) {
         self.findings.borrow_mut().measures.push((text.into(), limit, Box::new(measure)));
     }
 
@@ -79,7 +84,8 @@ impl Drill<'_> {
 
     /// Measures the longest wait of the batches from one second before `fault_us` to the present second.
     pub fn measure_longest_wait(&self, fault_us: u64, limit_ms: Option<f64>) {
-        let seconds = (fault_us / 1_000_000).saturating_sub(1)..(self.get_us() / 1_000_000).max(fault_us / 1_000_000 + 1);
+        let seconds = (fault_us / 1_000_000).saturating_sub(1)
+            ..(self.get_us() / 1_000_000).max(fault_us / 1_000_000 + 1);
         self.add_measure("longest wait, ms", limit_ms, |statistics| {
             statistics.collect_latencies(seconds).compute_percentiles().max
         });
@@ -88,8 +94,12 @@ impl Drill<'_> {
     /// Measures p99 in the whole seconds of `during_us`, as a multiple of p99 before `fault_us`.
     pub fn measure_p99_ratio(&self, fault_us: u64, during_us: Range<u64>, limit: Option<f64>) {
         let (before, during) = (select_seconds(0..fault_us), select_seconds(during_us));
-        let get_p99 = |statistics: &Statistics, seconds| statistics.collect_latencies(seconds).compute_percentiles().p99;
-        for (text, seconds) in [("p99 before the fault, ms", before.clone()), ("p99 with the fault, ms", during.clone())] {
+        let get_p99 = |statistics: &Statistics, seconds| {
+            statistics.collect_latencies(seconds).compute_percentiles().p99
+        };
+        for (text, seconds) in
+            [("p99 before the fault, ms", before.clone()), ("p99 with the fault, ms", during.clone())]
+        {
             self.add_measure(text, None, move |statistics| get_p99(statistics, seconds));
         }
         self.add_measure("p99 as a multiple of fault-free p99", limit, move |statistics| {
@@ -148,15 +158,20 @@ impl Drill<'_> {
         wait_until("a new receipt", self.get_timeout(), || {
             (self.load.get_progress().newest_scheduled_us > start_us).then_some(())
         })?;
-        self.events.add_event(format!("a new batch has its receipt, after {} ms", (self.get_us() - start_us) / 1000));
+        self.events.add_event(format!(
+            "a new batch has its receipt, after {} ms",
+            (self.get_us() - start_us) / 1000
+        ));
         Ok(())
     }
 
     /// Requires that, for `duration`, no batch scheduled from now on gets a receipt.
     pub fn require_no_progress(&self) {
         let start_us = self.hold_state().start;
-        let (newest_us, pending_count) = (self.load.get_progress().newest_scheduled_us, self.load.get_pending_count());
-        let text = format!("no new batch commits for {:?}, while {pending_count} operations wait", self.duration);
+        let (newest_us, pending_count) =
+            (self.load.get_progress().newest_scheduled_us, self.load.get_pending_count());
+        let text =
+            format!("no new batch commits for {:?}, while {pending_count} operations wait", self.duration);
         self.require(newest_us <= start_us && pending_count > 0, text);
     }
 
@@ -183,7 +198,10 @@ impl Drill<'_> {
         let epoch = wait_until(&format!("the exclusion of banks {banks:?}"), self.get_timeout(), || {
             let read = self.read_ledger().ok()?;
             let excluded = list_excluded(&read);
-            banks.iter().all(|&bank| excluded.contains(&self.cluster.get_bank_id(bank))).then(|| read.membership.get_epoch())
+            banks
+                .iter()
+                .all(|&bank| excluded.contains(&self.cluster.get_bank_id(bank)))
+                .then(|| read.membership.get_epoch())
         })?;
         self.events.add_event(format!("{} excluded, in epoch {epoch}", format_banks(banks)));
         Ok(())
@@ -224,7 +242,11 @@ impl Drill<'_> {
 
     pub fn list_flags(&self) -> Result<Vec<FlagList>> {
         let list = async |bank| self.cluster.get_node_client(bank, self.get_timeout()).list_flags().await;
-        Ok(self.cluster.run_calls(self.cluster.list_honest_nodes(), list).into_iter().collect::<Result<_, _>>()?)
+        Ok(self
+            .cluster
+            .run_calls(self.cluster.list_honest_nodes(), list)
+            .into_iter()
+            .collect::<Result<_, _>>()?)
     }
 
     /// Returns the leader and its successors, `count` in all. It holds in the first epoch.
@@ -238,7 +260,9 @@ impl Drill<'_> {
         let (membership, leader) = (self.read_ledger()?.membership, self.cluster.find_leader()?);
         let mut banks = self.cluster.list_honest_nodes();
         banks.retain(|&bank| {
-            bank != leader && !spared.contains(&bank) && membership.find_index(self.cluster.get_bank_id(bank)).is_some()
+            bank != leader
+                && !spared.contains(&bank)
+                && membership.find_index(self.cluster.get_bank_id(bank)).is_some()
         });
         ensure!(banks.len() >= count, "the drill needs {count} followers, found {}", banks.len());
         banks.sort_by_key(|&bank| (bank < leader, bank));

@@ -43,13 +43,19 @@ pub fn replay_messages(drill: &Drill<'_>) -> Result<()> {
     drill.start_lying("flag-forger", &forgers)?;
     let counts = (1..PERIOD_COUNT).map(|_| run_period(drill)).collect::<Result<Vec<_>>>()?;
     drill.measure_p99_ratio(fault_us, fault_us..drill.get_us(), None);
-    drill.require(counts.iter().all(|count| *count > 0), format!("false flags came in every period: {counts:?}"));
+    drill.require(
+        counts.iter().all(|count| *count > 0),
+        format!("false flags came in every period: {counts:?}"),
+    );
     let dismissals = count_dismissals(drill)?;
     let forged_count = dismissals.get(&DismissalReason::InvalidSignature).copied().unwrap_or(0);
     drill.require(forged_count > 0, format!("{forged_count} flags with forged signatures were dismissed"));
     drill.require(drill.list_flags()?.iter().all(|list| list.proven_count == 0), "no flag is proven");
     for (reason, count) in dismissals {
-        drill.add_figure(format!("flags dismissed as {}", serde_json::to_string(&reason)?.trim_matches('"')), count as f64);
+        drill.add_figure(
+            format!("flags dismissed as {}", serde_json::to_string(&reason)?.trim_matches('"')),
+            count as f64,
+        );
     }
     let statuses = cluster.fetch_statuses(&cluster.banks, Duration::from_secs(5));
     let replay_count: u64 = statuses.values().filter_map(|status| status.counters.get(REPLAY_COUNTER)).sum();

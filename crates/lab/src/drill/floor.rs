@@ -23,7 +23,8 @@ fn reach_floor(drill: &Drill<'_>) -> Result<usize> {
         drill.events.add_event(format!("proof against bank {bank}: {}", describe_decision(&decision)));
         decisions.push(decision);
     }
-    let applied_count = decisions.iter().take_while(|decision| matches!(decision, Decision::Applied { .. })).count();
+    let applied_count =
+        decisions.iter().take_while(|decision| matches!(decision, Decision::Applied { .. })).count();
     drill.require(
         applied_count == exclusions_left && matches!(decisions.last(), Some(Decision::Refused(_))),
         format!("{applied_count} exclusions are applied, and exclusion {} is refused", exclusions_left + 1),
@@ -40,7 +41,10 @@ fn require_halt(drill: &Drill<'_>, refused: usize) -> Result<()> {
         && refusal.position + 1 == ledger.size
         && usize::from(refusal.fault_bound) == drill.cluster.get_fault_bound()
         && usize::from(refusal.required_count) == membership.get_voter_count());
-    drill.require(is_expected, format!("the refusal is the last entry, and a verified read states that {halt}"));
+    drill.require(
+        is_expected,
+        format!("the refusal is the last entry, and a verified read states that {halt}"),
+    );
     Ok(())
 }
 

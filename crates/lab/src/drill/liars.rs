@@ -89,7 +89,8 @@ pub fn fork_chain(drill: &Drill<'_>) -> Result<()> {
     drill.start_lying("forking-leader", &leaders[1..])?;
     // The liars collect the certificates that they will fork from.
     drill.hold_state();
-    let fault_us = drill.update_links("proposals dropped", &leaders[..1], |faults| faults.drops_proposals = true)?;
+    let fault_us =
+        drill.update_links("proposals dropped", &leaders[..1], |faults| faults.drops_proposals = true)?;
     wait_for_new_leader(drill, leaders[0])?;
     drill.wait_for_receipt()?;
     drill.update_links("proposals pass", &leaders[..1], |faults| faults.drops_proposals = false)?;
@@ -118,7 +119,8 @@ pub fn censor_proof(drill: &Drill<'_>, is_leader_accused: bool) -> Result<()> {
     let accused = if is_leader_accused { leader } else { drill.select_followers(1, &[])?[0] };
     drill.start_lying("censor-proofs", &[leader])?;
     std::thread::sleep(Duration::from_millis(200));
-    let verdict = cluster.raise_flag(&cluster.build_accusation(accused, Evidence::Proof, is_cancelled)?, is_cancelled)?;
+    let verdict = cluster
+        .raise_flag(&cluster.build_accusation(accused, Evidence::Proof, is_cancelled)?, is_cancelled)?;
     let flag_us = drill.events.add_event(format!("flag with proof against bank {accused}: {verdict:?}"));
     drill.wait_for_exclusion(&[accused])?;
     drill.measure_elapsed_time("from the flag to the exclusion, ms", flag_us, Some(1000.0));

@@ -93,7 +93,12 @@ fn start_session(name: DrillName, options: &DrillOptions) -> Result<Session> {
     let workload = Workload::new(workload, cluster.get_genesis(), cluster.build_signer(duration_us)?)?;
     let schedule = workload.into_schedule(duration_us, LOOKAHEAD_BYTES);
     cluster.start(READY_TIMEOUT)?;
-    let options = SessionOptions { duration_us, halt_policy: HaltPolicy::Wait, history_path: None, start_unix_ms: None };
+    let options = SessionOptions {
+        duration_us,
+        halt_policy: HaltPolicy::Wait,
+        history_path: None,
+        start_unix_ms: None,
+    };
     Session::start(cluster, schedule, &options)
 }
 
@@ -115,10 +120,21 @@ pub fn run_drill(DrillArguments { name, options }: DrillArguments) -> Result<Dri
     let mut conditions = list_final_conditions(&cluster, &record, &findings);
     conditions.splice(..0, findings.conditions);
     if options.assert_targets {
-        conditions.extend(targets.iter().map(|target| Condition { text: format!("target: {}", target.text), passed: target.met }));
+        conditions.extend(
+            targets
+                .iter()
+                .map(|target| Condition { text: format!("target: {}", target.text), passed: target.met }),
+        );
     }
     let passed = conditions.iter().all(|condition| condition.passed);
-    Ok(DrillReport { drill: name, passed, conditions, targets, figures: findings.figures, report: record.into() })
+    Ok(DrillReport {
+        drill: name,
+        passed,
+        conditions,
+        targets,
+        figures: findings.figures,
+        report: record.into(),
+    })
 }
 
 /// A script that cannot go on is a failed condition, and the history is still checked.
@@ -127,7 +143,10 @@ fn run_script(name: DrillName, options: &DrillOptions, session: &Session) -> Fin
     let duration = options.duration_s.unwrap_or(name.get_default_duration());
     let drill = Drill { cluster, events, load, options, duration, findings: Default::default() };
     let (voter_count, fault_bound) = (cluster.get_voter_count(), cluster.get_fault_bound());
-    events.add_event(format!("{} batches/s on {voter_count} voters, fault bound {fault_bound}", options.workload.rate));
+    events.add_event(format!(
+        "{} batches/s on {voter_count} voters, fault bound {fault_bound}",
+        options.workload.rate
+    ));
     std::thread::sleep(options.warmup_s);
     if let Err(error) = drill.wait_for_receipt().and_then(|()| name.run_script(&drill)) {
         drill.require(false, format!("{error:#}"));
@@ -140,15 +159,23 @@ fn list_final_conditions(cluster: &Cluster, record: &Record, findings: &Findings
     let Findings { guilty, suspects, .. } = findings;
     let receipt_count: u64 = statistics.seconds.iter().map(|second| second.receipt_count).sum();
     let is_current = |bank: &usize| {
-        nodes.get(bank).is_some_and(|node| (node.epoch, node.ledger_size) == (ledger.epoch, ledger.ledger_size))
+        nodes
+            .get(bank)
+            .is_some_and(|node| (node.epoch, node.ledger_size) == (ledger.epoch, ledger.ledger_size))
     };
     let lagging: Vec<_> = cluster.list_honest_nodes().into_iter().filter(|bank| !is_current(bank)).collect();
     let is_exclusion_exact = guilty.iter().all(|bank| ledger.excluded.contains(bank))
         && ledger.excluded.iter().all(|bank| guilty.contains(bank) || suspects.contains(bank));
     let conditions = [
-        (check.violations.count() == 0 && check.is_conservation_checked, "the history check finds no violation".into()),
+        (
+            check.violations.count() == 0 && check.is_conservation_checked,
+            "the history check finds no violation".into(),
+        ),
         (statistics.sum_classes(|totals| totals.unanswered_count) == 0, "every operation is answered".into()),
-        (receipt_count == check.batch_count, format!("{receipt_count} receipts for {} batches in the history", check.batch_count)),
+        (
+            receipt_count == check.batch_count,
+            format!("{receipt_count} receipts for {} batches in the history", check.batch_count),
+        ),
         (is_exclusion_exact, format!("exactly the guilty are excluded: {:?}", ledger.excluded)),
         (!ledger.halted, "the ledger is not halted".into()),
         (lagging.is_empty(), format!("every live honest node has the whole history; behind: {lagging:?}")),
@@ -159,7 +186,11 @@ fn list_final_conditions(cluster: &Cluster, record: &Record, findings: &Findings
 
 impl DrillReport {
     pub fn list_failures(&self) -> Vec<&str> {
-        self.conditions.iter().filter(|condition| !condition.passed).map(|condition| &*condition.text).collect()
+        self.conditions
+            .iter()
+            .filter(|condition| !condition.passed)
+            .map(|condition| &*condition.text)
+            .collect()
     }
 }
 
@@ -173,7 +204,11 @@ impl fmt::Display for DrillReport {
             writeln!(formatter, "{:12} {name}: {value}", "measured")?;
         }
         for Target { text, measured, limit, met } in &self.targets {
-            writeln!(formatter, "{:12} {text}: {measured} (at most {limit})", if *met { "target met" } else { "MISSED" })?;
+            writeln!(
+                formatter,
+                "{:12} {text}: {measured} (at most {limit})",
+                if *met { "target met" } else { "MISSED" }
+            )?;
         }
         write!(formatter, "{}", if self.passed { "passed" } else { "FAILED" })
     }

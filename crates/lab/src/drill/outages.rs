@@ -25,7 +25,8 @@ pub fn fail_leader(drill: &Drill<'_>, action: Action, limit_ms: f64) -> Result<(
 }
 
 pub fn kill_followers(drill: &Drill<'_>) -> Result<()> {
-    let fault_us = drill.apply_action(Action::Kill, &drill.select_followers(drill.cluster.get_fault_bound(), &[])?)?;
+    let fault_us =
+        drill.apply_action(Action::Kill, &drill.select_followers(drill.cluster.get_fault_bound(), &[])?)?;
     drill.wait_for_receipt()?;
     drill.measure_p99_ratio(fault_us, drill.hold_state(), Some(1.3));
     drill.measure_longest_wait(fault_us, None);
@@ -33,7 +34,8 @@ pub fn kill_followers(drill: &Drill<'_>) -> Result<()> {
 }
 
 pub fn kill_leaders(drill: &Drill<'_>) -> Result<()> {
-    let fault_us = drill.apply_action(Action::Kill, &drill.select_leaders(drill.cluster.get_fault_bound())?)?;
+    let fault_us =
+        drill.apply_action(Action::Kill, &drill.select_leaders(drill.cluster.get_fault_bound())?)?;
     drill.wait_for_receipt()?;
     drill.hold_state();
     drill.measure_longest_wait(fault_us, Some(1000.0));
@@ -42,7 +44,11 @@ pub fn kill_leaders(drill: &Drill<'_>) -> Result<()> {
 
 fn measure_recovery(drill: &Drill<'_>, heal_us: u64) -> Result<()> {
     drill.wait_for_receipt()?;
-    drill.measure_elapsed_time("from the end of the outage to a new receipt, ms", heal_us, Some(RECOVERY_TARGET_MS));
+    drill.measure_elapsed_time(
+        "from the end of the outage to a new receipt, ms",
+        heal_us,
+        Some(RECOVERY_TARGET_MS),
+    );
     Ok(())
 }
 
@@ -83,7 +89,8 @@ pub fn replace_disk(drill: &Drill<'_>, action: Action) -> Result<()> {
 fn split_network(drill: &Drill<'_>, side: &[usize]) -> Result<()> {
     let others: Vec<_> = drill.cluster.banks.iter().copied().filter(|bank| !side.contains(bank)).collect();
     for (banks, unreachable) in [(side, &others[..]), (&others, side)] {
-        let unreachable: BTreeSet<_> = unreachable.iter().map(|&bank| drill.cluster.get_bank_id(bank)).collect();
+        let unreachable: BTreeSet<_> =
+            unreachable.iter().map(|&bank| drill.cluster.get_bank_id(bank)).collect();
         let text = format!("cut off from the other {}", unreachable.len());
         drill.update_links(&text, banks, |faults| faults.unreachable = unreachable.clone())?;
     }
@@ -100,7 +107,10 @@ pub fn partition_network(drill: &Drill<'_>) -> Result<()> {
     drill.hold_state();
     split_network(drill, &cluster.banks.iter().copied().step_by(2).collect::<Vec<_>>())?;
     drill.require_no_progress();
-    measure_recovery(drill, drill.update_links("healed", &cluster.banks, |faults| faults.unreachable.clear())?)?;
+    measure_recovery(
+        drill,
+        drill.update_links("healed", &cluster.banks, |faults| faults.unreachable.clear())?,
+    )?;
     drill.hold_state();
     Ok(())
 }
@@ -110,11 +120,15 @@ pub fn restart_in_turn(drill: &Drill<'_>) -> Result<()> {
     let mut clean_count = 0;
     for &bank in &drill.cluster.banks {
         drill.cluster.record_crash(bank);
-        clean_count += usize::from(drill.cluster.get_node(bank).stop()?.is_some_and(|status| status.success()));
+        clean_count +=
+            usize::from(drill.cluster.get_node(bank).stop()?.is_some_and(|status| status.success()));
         drill.apply_action(Action::Restart, &[bank])?;
         drill.wait_until_ready(&[bank])?;
     }
-    drill.require(clean_count == drill.cluster.banks.len(), format!("{clean_count} nodes exited with 0 on SIGTERM"));
+    drill.require(
+        clean_count == drill.cluster.banks.len(),
+        format!("{clean_count} nodes exited with 0 on SIGTERM"),
+    );
     drill.hold_state();
     drill.measure_longest_wait(start_us, None);
     drill.wait_for_receipt()

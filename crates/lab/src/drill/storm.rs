@@ -56,7 +56,9 @@ fn select_evidence(variant: Variant, index: usize, flag_count: usize) -> Evidenc
 fn delay_links(drill: &Drill<'_>) -> Result<()> {
     let delay_us = drill.options.link_delay_ms * 1000;
     let text = format!("every link delayed by {} ms each way", drill.options.link_delay_ms);
-    drill.update_links(&text, &drill.cluster.banks, |faults| (faults.delay_us, faults.site) = (delay_us, BTreeSet::new()))?;
+    drill.update_links(&text, &drill.cluster.banks, |faults| {
+        (faults.delay_us, faults.site) = (delay_us, BTreeSet::new())
+    })?;
     drill.wait_for_receipt()
 }
 
@@ -72,11 +74,17 @@ pub fn run_storm(drill: &Drill<'_>, variant: Variant) -> Result<()> {
     }
     storm.check_conditions(flag_count);
     let start_us = storm.waves[0].start_us;
-    let boundary_us = wait_until("a new epoch", drill.get_timeout(), || storm.sample_nodes().and(storm.first_boundary_us))?;
-    drill.add_measure("from the first proof to a new epoch, in commit latencies", Some(3.0), move |statistics| {
-        let commit_ms = statistics.collect_latencies(select_seconds(delayed_us)).compute_percentiles().p50;
-        (boundary_us - start_us) as f64 / 1000.0 / commit_ms
-    });
+    let boundary_us =
+        wait_until("a new epoch", drill.get_timeout(), || storm.sample_nodes().and(storm.first_boundary_us))?;
+    drill.add_measure(
+        "from the first proof to a new epoch, in commit latencies",
+        Some(3.0),
+        move |statistics| {
+            let commit_ms =
+                statistics.collect_latencies(select_seconds(delayed_us)).compute_percentiles().p50;
+            (boundary_us - start_us) as f64 / 1000.0 / commit_ms
+        },
+    );
     drill.wait_for_exclusion(&storm.guilty)?;
     drill.update_links("proposals pass", &storm.muted, |faults| faults.drops_proposals = false)?;
     drill.hold_state();
@@ -95,7 +103,18 @@ impl<'a> Storm<'a> {
         }
         followers.reverse();
         let (guilty, muted, waves) = (Vec::new(), Vec::new(), Vec::new());
-        Ok(Self { drill, variant, false_flags, followers, accused, guilty, muted, waves, wrong_verdict_count: 0, first_boundary_us: None })
+        Ok(Self {
+            drill,
+            variant,
+            false_flags,
+            followers,
+            accused,
+            guilty,
+            muted,
+            waves,
+            wrong_verdict_count: 0,
+            first_boundary_us: None,
+        })
     }
 
     /// Returns the status with the most batches in flight among those of the newest view. A muted
@@ -104,7 +123,8 @@ impl<'a> Storm<'a> {
         let mut banks = self.drill.cluster.list_honest_nodes();
         banks.retain(|bank| !self.muted.contains(bank));
         let statuses = self.drill.cluster.fetch_statuses(&banks, Duration::from_secs(1)).into_values();
-        let status = statuses.max_by_key(|status| (status.epoch, status.view, status.uncommitted_batch_count))?;
+        let status =
+            statuses.max_by_key(|status| (status.epoch, status.view, status.uncommitted_batch_count))?;
         if status.epoch > 0 {
             self.first_boundary_us.get_or_insert(self.drill.get_us());
         }
@@ -117,16 +137,22 @@ impl<'a> Storm<'a> {
 
     fn run_wave(&mut self, evidence: &[Evidence]) -> Result<()> {
         let (drill, minimum, mut highest_count) = (self.drill, self.get_in_flight_minimum(), 0);
-        let status = wait_until(&format!("a new leader with {minimum} batches in flight"), drill.get_timeout(), || {
-            let status = self.sample_nodes()?;
-            drill.cluster.find_index(status.leader).filter(|leader| !self.muted.contains(leader))?;
-            highest_count = status.uncommitted_batch_count.max(highest_count);
-            (status.uncommitted_batch_count >= minimum).then_some(status)
-        });
+        let status = wait_until(
+            &format!("a new leader with {minimum} batches in flight"),
+            drill.get_timeout(),
+            || {
+                let status = self.sample_nodes()?;
+                drill.cluster.find_index(status.leader).filter(|leader| !self.muted.contains(leader))?;
+                highest_count = status.uncommitted_batch_count.max(highest_count);
+                (status.uncommitted_batch_count >= minimum).then_some(status)
+            },
+        );
         let status = status.with_context(|| format!("at most {highest_count} batches were in flight"))?;
         let NodeStatus { epoch, view, uncommitted_batch_count, .. } = status;
         let leader = drill.cluster.find_index(status.leader).context("the leader is unknown")?;
-        let text = format!("leads view {view} of epoch {epoch} with {uncommitted_batch_count} batches in flight; proposals dropped");
+        let text = format!(
+            "leads view {view} of epoch {epoch} with {uncommitted_batch_count} batches in flight; proposals dropped"
+        );
         let start_us = drill.update_links(&text, &[leader], |faults| faults.drops_proposals = true)?;
         self.muted.push(leader);
         evidence.iter().try_for_each(|&evidence| self.raise_flag(evidence, leader))?;
@@ -137,7 +163,8 @@ impl<'a> Storm<'a> {
     fn raise_flag(&mut self, evidence: Evidence, leader: usize) -> Result<()> {
         let (drill, is_cancelled) = (self.drill, &self.drill.start_timer());
         let accusation = if evidence == Evidence::Proof {
-            let bank = [leader].iter().chain(&self.followers).copied().find(|&bank| self.accused.insert(bank));
+            let bank =
+                [leader].iter().chain(&self.followers).copied().find(|&bank| self.accused.insert(bank));
             let bank = bank.context("no bank is left to accuse")?;
             self.guilty.push(bank);
             if self.variant == Variant::Silent {
@@ -150,17 +177,22 @@ impl<'a> Storm<'a> {
         let verdict = drill.cluster.raise_flag(&accusation, is_cancelled)?;
         let bank = drill.cluster.find_index(accusation.accused).context("the accused is unknown")?;
         drill.events.add_event(format!("flag against bank {bank}, {evidence:?}: {verdict:?}"));
-        self.wrong_verdict_count += usize::from((verdict == Verdict::Proven) != (evidence == Evidence::Proof));
+        self.wrong_verdict_count +=
+            usize::from((verdict == Verdict::Proven) != (evidence == Evidence::Proof));
         Ok(())
     }
 
     fn check_conditions(&self, flag_count: usize) {
         let (drill, waves, window) = (self.drill, &self.waves, self.drill.options.storm_window_s);
         let span = Duration::from_micros(waves[waves.len() - 1].end_us - waves[0].start_us);
-        drill.require(span <= window, format!("{flag_count} flags landed in {} ms; the limit is {window:?}", span.as_millis()));
+        drill.require(
+            span <= window,
+            format!("{flag_count} flags landed in {} ms; the limit is {window:?}", span.as_millis()),
+        );
         let pairs = || waves.windows(2).map(|pair| (&pair[0].status, &pair[1].status));
         let change_count = pairs().filter(|(earlier, later)| earlier.leader != later.leader).count();
-        let timeout_count = pairs().filter(|(earlier, later)| earlier.epoch == later.epoch || later.view > 0).count();
+        let timeout_count =
+            pairs().filter(|(earlier, later)| earlier.epoch == later.epoch || later.view > 0).count();
         drill.require(
             change_count >= (flag_count - 1).min(2) && timeout_count > 0,
             format!("the flags span {change_count} leader changes, {timeout_count} of them by timeouts"),
@@ -169,7 +201,9 @@ impl<'a> Storm<'a> {
         let minimum = self.get_in_flight_minimum();
         drill.require(
             counts.iter().all(|count| *count >= minimum),
-            format!("the waves met {counts:?} batches in proposed, uncommitted blocks; the minimum is {minimum}"),
+            format!(
+                "the waves met {counts:?} batches in proposed, uncommitted blocks; the minimum is {minimum}"
+            ),
         );
         drill.require(self.wrong_verdict_count == 0, "exactly the true flags are proven");
     }

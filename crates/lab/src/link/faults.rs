@@ -24,7 +24,8 @@ impl ChainDamage {
     pub fn apply<T>(self, links: &mut Vec<T>, get_certificate: impl FnOnce(&mut T) -> &mut Arc<Certificate>) {
         match self {
             Self::Forged => {
-                Arc::make_mut(get_certificate(&mut links[0])).header.ledger.next_membership = Some(Hash::ZERO);
+                Arc::make_mut(get_certificate(&mut links[0])).header.ledger.next_membership =
+                    Some(Hash::ZERO);
             }
             Self::Reordered if links.len() > 1 => links.rotate_left(1),
             Self::Skipped | Self::Reordered => drop(links.remove(0)),

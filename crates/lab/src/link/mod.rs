@@ -19,7 +19,18 @@ pub fn build_link_proxy(config_path: &Path) -> Result<LinkProxy> {
         let keys = read_node_keys(&config.key_directory, config.bank)?;
         let voting_key = keys.voting_keys.first().context("a liar needs a voting key")?.clone();
         let (behavior, seed) = (behavior.parse()?, rand::random());
-        Ok(meridel_adversary::build_interceptor(behavior, genesis, config.bank, voting_key, keys.transport_key, seed))
+        Ok(meridel_adversary::build_interceptor(
+            behavior,
+            genesis,
+            config.bank,
+            voting_key,
+            keys.transport_key,
+            seed,
+        ))
     };
-    Ok(LinkProxy::new(config_path.with_file_name(LINK_FAULTS_FILE_NAME), rand::random(), Box::new(build_liar)))
+    Ok(LinkProxy::new(
+        config_path.with_file_name(LINK_FAULTS_FILE_NAME),
+        rand::random(),
+        Box::new(build_liar),
+    ))
 }

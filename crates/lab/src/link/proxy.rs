@@ -39,7 +39,17 @@ pub struct LinkProxy {
 impl LinkProxy {
     pub fn new(control_path: PathBuf, seed: u64, build_liar: LiarFactory) -> Self {
         let (faults, held, rng) = (LinkFaults::default(), BTreeMap::new(), SmallRng::seed_from_u64(seed));
-        Self { control_path, faults, reload_us: 0, held, arrival_count: 0, rng, counters: BTreeMap::new(), liar: None, build_liar }
+        Self {
+            control_path,
+            faults,
+            reload_us: 0,
+            held,
+            arrival_count: 0,
+            rng,
+            counters: BTreeMap::new(),
+            liar: None,
+            build_liar,
+        }
     }
 
     fn reload_faults(&mut self, now: Now) {
@@ -86,7 +96,8 @@ impl LinkProxy {
     fn damage_chain(&mut self, message: &mut Routed) {
         if let Some(damage) = self.faults.chain_damage
             && let Routed::Incoming { message: Message::SyncResponse(response), .. } = message
-            && let Some(index) = response.pages.iter().position(|page| page.certificate.header.ledger.is_closing())
+            && let Some(index) =
+                response.pages.iter().position(|page| page.certificate.header.ledger.is_closing())
         {
             let pages = &mut Arc::make_mut(response).pages;
             let mut links = pages.split_off(index);
@@ -96,7 +107,13 @@ impl LinkProxy {
         }
     }
 
-    fn receive_message(&mut self, now: Now, mut delay_us: u64, mut message: Routed, routed: &mut Vec<Routed>) {
+    fn receive_message(
+        &mut self,
+        now: Now,
+        mut delay_us: u64,
+        mut message: Routed,
+        routed: &mut Vec<Routed>,
+    ) {
         self.damage_chain(&mut message);
         if self.draw_event(self.faults.replay_percent) {
             *self.counters.entry(REPLAY_COUNTER).or_default() += 1;
@@ -115,7 +132,8 @@ impl LinkProxy {
     /// Applies to the messages from `first_index` on, the liar's included.
     fn drop_proposals(&self, routed: &mut Vec<Routed>, first_index: usize) {
         if self.faults.drops_proposals {
-            let is_proposal = |routed: &mut _| matches!(routed, Routed::Outgoing { message: Message::Proposal(_), .. });
+            let is_proposal =
+                |routed: &mut _| matches!(routed, Routed::Outgoing { message: Message::Proposal(_), .. });
             routed.extract_if(first_index.., is_proposal).for_each(drop);
         }
     }

@@ -54,7 +54,8 @@ pub fn observe_balance(
     (bank, currency): (BankId, Currency),
     interval: Interval,
 ) -> (Option<i64>, Observation) {
-    let balance = read.accounts.iter().find(|account| account.currency == currency).map(|account| account.balance);
+    let balance =
+        read.accounts.iter().find(|account| account.currency == currency).map(|account| account.balance);
     let certificate = summarize_certificate(client, &read.certificate);
     let claim = Claim::Balance { interval, certificate, bank, currency, balance };
     (balance, Observation::from_state(read.ledger.size, claim))
@@ -97,7 +98,13 @@ impl Caller {
         Ok((Answer::Value { balance, ledger_size: read.ledger.size }, Some(observation)))
     }
 
-    async fn submit_batch(&self, client: Client, batch: &SignedBatch, operation: &Operation, start_us: u64) -> Result {
+    async fn submit_batch(
+        &self,
+        client: Client,
+        batch: &SignedBatch,
+        operation: &Operation,
+        start_us: u64,
+    ) -> Result {
         let is_overload = operation.class == Class::Overload;
         let client = if is_overload { client.without_failover() } else { client };
         let receipt = match client.submit_batch(batch).await {
@@ -111,7 +118,10 @@ impl Caller {
             }
             Err(error) => return Err(error),
         };
-        let interval = Interval { start_us: operation.first_attempt_us.unwrap_or(start_us), end_us: self.clock.get_us() };
+        let interval = Interval {
+            start_us: operation.first_attempt_us.unwrap_or(start_us),
+            end_us: self.clock.get_us(),
+        };
         let certificate = summarize_certificate(&client, &receipt.certificate);
         let observation = Observation::from_receipt(batch, &receipt, certificate, interval);
         let EntryBody::Batch { result, .. } = receipt.entry.body else {
@@ -122,10 +132,14 @@ impl Caller {
 
     /// More than f voters have refused `batch` because of a halt, so an honest one has no entry for
     /// it. Returns `None` if it is to be submitted again.
-    async fn handle_halt(&self, client: &Client, batch: &SignedBatch) -> Result<Option<(Answer, Option<Observation>)>> {
+    async fn handle_halt(
+        &self,
+        client: &Client,
+        batch: &SignedBatch,
+    ) -> Result<Option<(Answer, Option<Observation>)>> {
         if self.halt_policy == HaltPolicy::Wait {
             self.wait_for_halt_end(client).await;
- return Ok(None);
+            return Ok(None);
         }
         let read = client.with_timeout(self.get_timeout()).read_state(None, false).await?;
         let claim = Claim::Halted { id_key: batch.get_id_key(), content: BatchKey::from_content(batch) };

@@ -10,4 +10,7 @@ mod signer;
 mod statistics;
 mod workload;
 
-pub use self::{caller::*, driver::*, latency::*, lookahead::*, operation::*, recorder::*, signer::*, statistics::*, workload::*};
+pub use self::{
+    caller::*, driver::*, latency::*, lookahead::*, operation::*, recorder::*, signer::*, statistics::*,
+    workload::*,
+};

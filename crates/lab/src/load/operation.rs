@@ -63,7 +63,12 @@ pub struct Completion {
 }
 
 impl Operation {
-    pub fn complete(&self, interval: Interval, answer: Answer, observation: Option<Observation>) -> Completion {
+    pub fn complete(
+        &self,
+        interval: Interval,
+        answer: Answer,
+        observation: Option<Observation>,
+    ) -> Completion {
         let Self { line, class, bank, scheduled_us, .. } = *self;
         Completion { line, class, bank, scheduled_us, interval, answer, observation }
     }

@@ -50,9 +50,11 @@ pub struct WorkloadOptions {
 
 impl WorkloadOptions {
     pub fn validate(&self, bank_count: usize) -> Result<()> {
-        for (name, rate) in
-            [("--rate", self.rate), ("--read-rate", self.read_rate.unwrap_or(0.0)), ("--overload-rate", self.overload_rate)]
-        {
+        for (name, rate) in [
+            ("--rate", self.rate),
+            ("--read-rate", self.read_rate.unwrap_or(0.0)),
+            ("--overload-rate", self.overload_rate),
+        ] {
             ensure!((0.0..=MAX_RATE).contains(&rate), "{name} is {rate}, expected 0 to {MAX_RATE}");
         }
         for (name, count) in [

@@ -103,7 +103,8 @@ impl From<&ClassStatistics> for ClassReport {
 
 fn build_timeline(record: &Record) -> Vec<SecondReport> {
     let build_second = |(second, totals): (usize, &crate::load::Second)| {
-        let Percentiles { p50: p50_ms, p99: p99_ms, max: max_ms, .. } = totals.latencies.compute_percentiles();
+        let Percentiles { p50: p50_ms, p99: p99_ms, max: max_ms, .. } =
+            totals.latencies.compute_percentiles();
         let (scheduled_count, receipt_count) = (totals.latencies.count(), totals.receipt_count);
         let sample = record.samples.get(second).copied().unwrap_or_default();
         SecondReport { second, scheduled_count, receipt_count, p50_ms, p99_ms, max_ms, sample }
@@ -119,10 +120,14 @@ impl From<Record> for Report {
         let elapsed_s = record.duration_us.max(statistics.last_receipt_us).max(1) as f64 / 1e6;
         let transfer_count = statistics.sum_classes(|totals| totals.transfer_count);
         let receipt_count: u64 = timeline.iter().map(|second| second.receipt_count).sum();
-        let classes: BTreeMap<_, _> = statistics.classes.iter().map(|(class, totals)| (*class, ClassReport::from(totals))).collect();
+        let classes: BTreeMap<_, _> =
+            statistics.classes.iter().map(|(class, totals)| (*class, ClassReport::from(totals))).collect();
         let latency_ms = classes.get(&Class::Batch).map(|class| class.latency_ms).unwrap_or_default();
-        let bank_p99_ms: BTreeMap<_, _> =
-            statistics.banks.iter().map(|(bank, latencies)| (*bank, latencies.compute_percentiles().p99)).collect();
+        let bank_p99_ms: BTreeMap<_, _> = statistics
+            .banks
+            .iter()
+            .map(|(bank, latencies)| (*bank, latencies.compute_percentiles().p99))
+            .collect();
         let worst_bank_ms = bank_p99_ms.values().copied().fold(0.0, f64::max);
         let view_changes = nodes.values().filter_map(|node| node.counters.get(VIEW_CHANGE_COUNTER));
         let disk_growths = nodes.values().filter(|node| node.disk_growth_bytes > 0 && transfer_count > 0);
@@ -143,7 +148,8 @@ impl From<Record> for Report {
                 .filter(|_| record.banks.len() == record.bank_count)
                 .map(|bytes| round_figure(bytes / transfer_count as f64)),
             classes,
-            bank_p99_ratio: compute_median(bank_p99_ms.values().copied()).map(|median| round_figure(worst_bank_ms / median)),
+            bank_p99_ratio: compute_median(bank_p99_ms.values().copied())
+                .map(|median| round_figure(worst_bank_ms / median)),
             bank_p99_ms,
             start_lag_ms: statistics.start_lags.compute_percentiles(),
             generator: record.generator,
@@ -170,6 +176,10 @@ impl Report {
             (self.unanswered_count, "unanswered operations"),
             (self.crashes.len() as u64, "crashed nodes"),
         ];
-        failures.into_iter().filter(|(count, _)| *count > 0).map(|(count, name)| format!("{count} {name}")).collect()
+        failures
+            .into_iter()
+            .filter(|(count, _)| *count > 0)
+            .map(|(count, name)| format!("{count} {name}"))
+            .collect()
     }
 }

@@ -80,8 +80,14 @@ pub struct Record {
 impl Record {
     pub fn read(path: &Path) -> Result<Self> {
         let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let record: Self = serde_json::from_slice(&bytes).with_context(|| format!("{} is no record", path.display()))?;
-        ensure!(record.version == RECORD_VERSION, "{} has version {}, expected {RECORD_VERSION}", path.display(), record.version);
+        let record: Self =
+            serde_json::from_slice(&bytes).with_context(|| format!("{} is no record", path.display()))?;
+        ensure!(
+            record.version == RECORD_VERSION,
+            "{} has version {}, expected {RECORD_VERSION}",
+            path.display(),
+            record.version
+        );
         Ok(record)
     }
 
@@ -111,7 +117,8 @@ impl Record {
             sample.memory_bytes = sample.memory_bytes.max(other.memory_bytes);
         }
         self.generator.cpu_cores += other.generator.cpu_cores;
-        self.generator.peak_memory_bytes = self.generator.peak_memory_bytes.max(other.generator.peak_memory_bytes);
+        self.generator.peak_memory_bytes =
+            self.generator.peak_memory_bytes.max(other.generator.peak_memory_bytes);
         self.crashes.extend(other.crashes);
         Ok(())
     }
@@ -119,9 +126,11 @@ impl Record {
     fn merge_check(&mut self, other: CheckResult) {
         let check = &mut self.check;
         for (size, root) in other.roots {
-            check.violations.require(*check.roots.entry(size).or_insert(root) == root, ViolationKind::Disagreement, || {
-                format!("two load processes replayed different histories of size {size}")
-            });
+            check.violations.require(
+                *check.roots.entry(size).or_insert(root) == root,
+                ViolationKind::Disagreement,
+                || format!("two load processes replayed different histories of size {size}"),
+            );
         }
         check.entry_count = check.entry_count.max(other.entry_count);
         check.batch_count = check.batch_count.max(other.batch_count);
@@ -135,10 +144,13 @@ impl Record {
     /// within `tolerance_s`. Within each process it has been checked exactly.
     pub fn check_merged_order(&mut self, tolerance_s: usize) {
         let (seconds, mut highest_ended) = (&self.statistics.seconds, None);
-        for (index, (earlier, later)) in std::iter::zip(seconds, seconds.iter().skip(tolerance_s + 1)).enumerate() {
+        for (index, (earlier, later)) in
+            std::iter::zip(seconds, seconds.iter().skip(tolerance_s + 1)).enumerate()
+        {
             highest_ended = earlier.highest_ended.max(highest_ended);
             let (Some(ended), Some(started)) = (highest_ended, later.lowest_started) else { continue };
-            let kind = if started.is_position() { ViolationKind::RealTimeOrder } else { ViolationKind::StaleRead };
+            let kind =
+                if started.is_position() { ViolationKind::RealTimeOrder } else { ViolationKind::StaleRead };
             self.check.violations.require(started >= ended, kind, || {
                 format!("the operation at {started} began over {tolerance_s} s after the one at {ended} had ended by second {}", index + 1)
             });
@@ -155,7 +167,11 @@ mod tests {
     fn build_record(bank: usize, second: usize, key: OrderKey, root: Hash) -> Record {
         let mut statistics = Statistics::default();
         statistics.seconds.resize_with(second, Second::default);
-        statistics.seconds.push(Second { lowest_started: Some(key), highest_ended: Some(key), ..Second::default() });
+        statistics.seconds.push(Second {
+            lowest_started: Some(key),
+            highest_ended: Some(key),
+            ..Second::default()
+        });
         statistics.seconds[second].latencies.record_latency(10 << (10 * bank));
         let record = Record {
             version: RECORD_VERSION,

@@ -9,11 +9,16 @@ const MAX_TIMELINE_ROW_COUNT: usize = 30;
 
 impl Report {
     fn write_timeline(&self, formatter: &mut Formatter<'_>) -> Result {
-        writeln!(formatter, "second  scheduled  receipts   p50 ms   p99 ms   max ms  epoch   view  node MiB")?;
+        writeln!(
+            formatter,
+            "second  scheduled  receipts   p50 ms   p99 ms   max ms  epoch   view  node MiB"
+        )?;
         let format_option = |value: Option<u64>| value.map_or("-".into(), |value| value.to_string());
         let group_length = self.timeline.len().div_ceil(MAX_TIMELINE_ROW_COUNT).max(1);
         for group in self.timeline.chunks(group_length) {
-            let Some(row) = group.iter().max_by(|left, right| left.p99_ms.total_cmp(&right.p99_ms)) else { continue };
+            let Some(row) = group.iter().max_by(|left, right| left.p99_ms.total_cmp(&right.p99_ms)) else {
+                continue;
+            };
             writeln!(
                 formatter,
                 "{:6} {:10} {:9} {:8.1} {:8.1} {:8.1} {:>6} {:>6} {:9.0}",
@@ -36,12 +41,19 @@ impl Report {
 
     fn write_latencies(&self, formatter: &mut Formatter<'_>) -> Result {
         let Self { transfers_per_second, batches_per_second, longest_gap_ms, view_change_count, .. } = self;
-        writeln!(formatter, "throughput   {transfers_per_second:.0} transfers/s, {batches_per_second:.0} batches/s")?;
+        writeln!(
+            formatter,
+            "throughput   {transfers_per_second:.0} transfers/s, {batches_per_second:.0} batches/s"
+        )?;
         for (class, report) in &self.classes {
             let name = format!("{class:?}").to_lowercase();
             writeln!(formatter, "{name:12} {} answered: {}", report.answered_count, report.latency_ms)?;
             if report.refused_count > 0 {
-                writeln!(formatter, "{name:12} {} refused: {}", report.refused_count, report.refusal_latency_ms)?;
+                writeln!(
+                    formatter,
+                    "{name:12} {} refused: {}",
+                    report.refused_count, report.refusal_latency_ms
+                )?;
             }
             if report.halted_count > 0 {
                 writeln!(formatter, "{name:12} {} ended by the halt", report.halted_count)?;
@@ -50,13 +62,19 @@ impl Report {
         if let Some(ratio) = self.bank_p99_ratio {
             writeln!(formatter, "banks        the highest p99 is {ratio} times the median bank's")?;
         }
-        writeln!(formatter, "pauses       at most {longest_gap_ms:.1} ms without a receipt, {view_change_count} view changes")
+        writeln!(
+            formatter,
+            "pauses       at most {longest_gap_ms:.1} ms without a receipt, {view_change_count} view changes"
+        )
     }
 
     fn write_resources(&self, formatter: &mut Formatter<'_>) -> Result {
         let nodes = || self.nodes.iter().flatten();
         let summarize = |get_value: fn(&NodeReport) -> f64| {
-            (compute_median(nodes().map(get_value)).unwrap_or(0.0), nodes().map(get_value).fold(0.0, f64::max))
+            (
+                compute_median(nodes().map(get_value)).unwrap_or(0.0),
+                nodes().map(get_value).fold(0.0, f64::max),
+            )
         };
         let (median_cores, max_cores) = summarize(|node| node.usage.cpu_cores);
         let (median_mib, max_mib) = summarize(|node| node.usage.peak_memory_bytes as f64 / MIB);
@@ -80,12 +98,20 @@ impl Display for Report {
         self.write_timeline(formatter)?;
         self.write_latencies(formatter)?;
         self.write_resources(formatter)?;
-        let super::LedgerSummary { epoch, ledger_size, fault_bound, excluded, halt_reason, .. } = &self.ledger;
-        writeln!(formatter, "ledger       size {ledger_size}, epoch {epoch}, fault bound {fault_bound}, excluded {excluded:?}")?;
+        let super::LedgerSummary { epoch, ledger_size, fault_bound, excluded, halt_reason, .. } =
+            &self.ledger;
+        writeln!(
+            formatter,
+            "ledger       size {ledger_size}, epoch {epoch}, fault bound {fault_bound}, excluded {excluded:?}"
+        )?;
         halt_reason.iter().try_for_each(|reason| writeln!(formatter, "halted       {reason}"))?;
         self.errors.iter().try_for_each(|error| writeln!(formatter, "unanswered   {error}"))?;
         self.crashes.iter().try_for_each(|crash| writeln!(formatter, "crash        {crash}"))?;
-        self.check.violations.examples.iter().try_for_each(|example| writeln!(formatter, "violation    {example}"))?;
+        self.check
+            .violations
+            .examples
+            .iter()
+            .try_for_each(|example| writeln!(formatter, "violation    {example}"))?;
         write!(
             formatter,
             "check        {} violations, {} unanswered; {} observations against {} entries{}",

@@ -41,7 +41,8 @@ impl Inspector<'_> {
         let first_read = self.read_quiet_ledger();
         let statuses = self.wait_for_nodes(first_read.as_ref());
         for status in statuses.values() {
-            let claim = Claim::NodeState { bank: status.bank, history_root: truncate_hash(status.history_root) };
+            let claim =
+                Claim::NodeState { bank: status.bank, history_root: truncate_hash(status.history_root) };
             self.observations.push(Observation::from_state(status.ledger_size, claim))?;
         }
         let ledger = first_read.as_ref().map(|read| self.summarize_read(read));
@@ -54,7 +55,10 @@ impl Inspector<'_> {
         let last_read = last_read.map(|read| self.observe_final_state(read)).transpose()?;
         let ledger = ledger.or_else(|| last_read.as_ref().map(|read| self.summarize_read(read)));
         let end = last_read.map(|read| read.ledger).or_else(|| self.find_longest_history());
-        let ledger = ledger.unwrap_or(LedgerSummary { fault_bound: cluster.get_genesis().fault_bound, ..Default::default() });
+        let ledger = ledger.unwrap_or(LedgerSummary {
+            fault_bound: cluster.get_genesis().fault_bound,
+            ..Default::default()
+        });
         Ok(Inspection { ledger, statuses, check: self.check_history(end)? })
     }
 
@@ -148,7 +152,8 @@ impl Inspector<'_> {
         }
         for ((ledger_size, currency), (bank_count, total)) in sums {
             if bank_count == banks.len() {
-                self.observations.push(Observation::from_state(ledger_size, Claim::Supply { currency, total }))?;
+                self.observations
+                    .push(Observation::from_state(ledger_size, Claim::Supply { currency, total }))?;
             }
         }
         Ok(())
@@ -157,7 +162,8 @@ impl Inspector<'_> {
     fn check_history(self, end: Option<LedgerCommitment>) -> Result<CheckResult> {
         let Self { cluster, events, observations } = self;
         let debtors = cluster.banks.iter().map(|&bank| cluster.get_bank_id(bank)).collect();
-        let mut checker = Checker::new(cluster.get_genesis(), debtors, observations, cluster.get_scratch_directory())?;
+        let mut checker =
+            Checker::new(cluster.get_genesis(), debtors, observations, cluster.get_scratch_directory())?;
         let mut failure = None;
         if let Some(end) = end {
             events.add_event(format!("checking {} entries", end.size));
@@ -166,7 +172,10 @@ impl Inspector<'_> {
                 match page {
                     Ok(page) => page.entries.iter().try_for_each(|entry| checker.push_entry(entry))?,
                     Err(error) => {
-                        events.add_event(format!("the history ends at position {}: {error}", checker.get_ledger_size()));
+                        events.add_event(format!(
+                            "the history ends at position {}: {error}",
+                            checker.get_ledger_size()
+                        ));
                         failure = Some(error);
                         break;
                     }
@@ -180,14 +189,25 @@ impl Inspector<'_> {
     }
 
     fn summarize_read(&self, read: &VerifiedRead) -> LedgerSummary {
-        self.summarize_ledger(read.membership.get_epoch(), read.ledger.size, &list_excluded(read), read.halt.as_ref())
+        self.summarize_ledger(
+            read.membership.get_epoch(),
+            read.ledger.size,
+            &list_excluded(read),
+            read.halt.as_ref(),
+        )
     }
 
     fn summarize_status(&self, status: &NodeStatus) -> LedgerSummary {
         self.summarize_ledger(status.epoch, status.ledger_size, &status.excluded, status.halt.as_ref())
     }
 
-    fn summarize_ledger(&self, epoch: u64, ledger_size: u64, excluded: &[BankId], halt: Option<&Halt>) -> LedgerSummary {
+    fn summarize_ledger(
+        &self,
+        epoch: u64,
+        ledger_size: u64,
+        excluded: &[BankId],
+        halt: Option<&Halt>,
+    ) -> LedgerSummary {
         let refused = halt.iter().flat_map(|halt| &halt.refusals).map(|refusal| refusal.bank);
         let newest_membership = self.cluster.get_operator().get_verifier().get_newest_membership();
         LedgerSummary {

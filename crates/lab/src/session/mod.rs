@@ -68,10 +68,15 @@ impl Session {
         let clients = cluster.connect_clients()?;
         let baseline = Baseline {
             statuses: cluster.fetch_statuses(&cluster.banks, Duration::from_secs(2)),
-            disk_bytes: cluster.banks.iter().map(|&bank| (bank, cluster.measure_disk(bank).values().sum())).collect(),
+            disk_bytes: cluster
+                .banks
+                .iter()
+                .map(|&bank| (bank, cluster.measure_disk(bank).values().sum()))
+                .collect(),
         };
         let wait_ms = start_unix_ms.map_or(Some(0), |start_ms| start_ms.checked_sub(get_unix_ms()));
-        let wait_ms = wait_ms.context("--start-at-ms passed before the load was ready; choose a later time")?;
+        let wait_ms =
+            wait_ms.context("--start-at-ms passed before the load was ready; choose a later time")?;
         let clock = Clock::new(Instant::now() + Duration::from_millis(wait_ms));
         let caller = Caller {
             clock,
@@ -113,11 +118,24 @@ impl DrainedSession {
         let Inspection { ledger, statuses, check } = inspector.inspect_cluster()?;
         let build_node_report = |(bank, status): (usize, NodeStatus)| {
             let disk_bytes = cluster.measure_disk(bank);
-            let disk_growth_bytes = disk_bytes.values().sum::<u64>().saturating_sub(baseline.disk_bytes[&bank]);
+            let disk_growth_bytes =
+                disk_bytes.values().sum::<u64>().saturating_sub(baseline.disk_bytes[&bank]);
             let NodeStatus { epoch, ledger_size, view, phase, mut counters, .. } = status;
             subtract_counters(&mut counters, baseline.statuses.get(&bank));
             let usage = samples.nodes.get(&bank).copied().unwrap_or_default();
-            (bank, NodeReport { epoch, ledger_size, view, phase, usage, disk_bytes, disk_growth_bytes, counters })
+            (
+                bank,
+                NodeReport {
+                    epoch,
+                    ledger_size,
+                    view,
+                    phase,
+                    usage,
+                    disk_bytes,
+                    disk_growth_bytes,
+                    counters,
+                },
+            )
         };
         Ok(Record {
             version: RECORD_VERSION,

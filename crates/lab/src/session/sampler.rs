@@ -67,7 +67,8 @@ impl Sampler {
 }
 
 fn collect_samples(cluster: &Cluster, clock: Clock, duration_us: u64, is_stopping: &AtomicBool) -> Samples {
-    let (mut meters, mut generator, mut seconds) = (BTreeMap::<_, Meter>::new(), Meter::default(), Vec::new());
+    let (mut meters, mut generator, mut seconds) =
+        (BTreeMap::<_, Meter>::new(), Meter::default(), Vec::new());
     for time_us in (0..).step_by(1_000_000) {
         let is_running = clock.sleep_until(duration_us.min(time_us), || is_stopping.load(Ordering::Relaxed));
         let (mut memory_bytes, elapsed_us) = (0, clock.get_us());
