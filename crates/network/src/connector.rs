@@ -1,0 +1,240 @@
+//! The thread that accepts, dials and runs handshakes.
+
+use std::{
+    collections::VecDeque,
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use foldhash::HashMap;
+use meridel_replica::Lane;
+use meridel_types::{Hash, PublicKey};
+use parking_lot::RwLock;
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream, lookup_host},
+    runtime,
+    sync::{mpsc, oneshot},
+    task::{AbortHandle, JoinSet},
+    time::{Instant, sleep, sleep_until, timeout},
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tracing::{debug, warn};
+
+use crate::{
+    NetworkConfig,
+    handshake::{MAX_HEARTBEAT_INTERVAL_S, Outcome, Preamble, exchange_preambles},
+    link::{LANES, Link},
+    tls::{self, ClientAuthentication, Identity},
+};
+
+const LISTEN_BACKLOG: u32 = 4096;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Incoming handshakes in progress, beyond two for each peer.
+pub(crate) const SPARE_HANDSHAKE_COUNT: usize = 128;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Peers that start together refuse each other briefly, which is not worth a warning.
+const SILENT_FAILURE_COUNT: u32 = 6;
+const OUTCOME_CAPACITY: usize = 256;
+/// The heartbeat interval grows by a second for this many peers, which caps the heartbeat rate.
+const PEERS_PER_HEARTBEAT_SECOND: usize = 100;
+
+struct Shared {
+    chain_id: Hash,
+    identity: Identity,
+    acceptor: TlsAcceptor,
+    link_timeout_ms: u32,
+    connect_timeout: Duration,
+    links: RwLock<HashMap<PublicKey, Arc<Link>>>,
+    outcomes: mpsc::Sender<Outcome>,
+}
+
+/// Dropping it closes the listener and ends the thread.
+pub(crate) struct Connector {
+    pub local_address: SocketAddr,
+    shared: Arc<Shared>,
+    runtime: runtime::Handle,
+    thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Connector {
+    pub(crate) fn start(
+        config: &NetworkConfig,
+        chain_id: Hash,
+        identity: Identity,
+    ) -> io::Result<(Self, mpsc::Receiver<Outcome>)> {
+        let listener = bind_listener(config.listen)?.into_std()?;
+        let local_address = listener.local_addr()?;
+        let (outcomes, receiver) = mpsc::channel(OUTCOME_CAPACITY);
+        let shared = Arc::new(Shared {
+            chain_id,
+            acceptor: Arc::new(tls::build_server_config(&identity, ClientAuthentication::Required)).into(),
+            identity,
+            link_timeout_ms: config.link_timeout_ms.get(),
+            connect_timeout: config.get_connect_timeout(),
+            links: RwLock::default(),
+            outcomes,
+        });
+        // The blocking threads resolve host names.
+        let runtime = runtime::Builder::new_current_thread().enable_all().max_blocking_threads(32).build()?;
+        let handle = runtime.handle().clone();
+        let listener = {
+            let _context = handle.enter();
+            TcpListener::from_std(listener)?
+        };
+        handle.spawn(Arc::clone(&shared).accept_connections(listener));
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let thread = thread::Builder::new().name("connector".into()).spawn(move || {
+            let _ = runtime.block_on(stop_receiver);
+            // A name lookup in progress must not delay the exit.
+            runtime.shutdown_background();
+        })?;
+        Ok((Self { local_address, shared, runtime: handle, thread: Some((stop_sender, thread)) }, receiver))
+    }
+
+    /// Replaces the peers that may connect.
+    pub(crate) fn set_links<'a>(&self, links: impl Iterator<Item = &'a Arc<Link>>) {
+        *self.shared.links.write() = links.map(|link| (link.transport_key, Arc::clone(link))).collect();
+    }
+
+    /// Keeps both lanes of `link` connected until the result is dropped.
+    pub(crate) fn start_dialers(&self, link: &Arc<Link>) -> JoinSet<()> {
+        let mut dialers = JoinSet::new();
+        for lane in LANES {
+            dialers.spawn_on(Arc::clone(&self.shared).maintain_lane(Arc::clone(link), lane), &self.runtime);
+        }
+        dialers
+    }
+}
+
+impl Drop for Connector {
+    fn drop(&mut self) {
+        if let Some((stop_sender, thread)) = self.thread.take() {
+            drop(stop_sender);
+            let _ = thread.join();
+        }
+    }
+}
+
+fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+impl Shared {
+    async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
+        let mut handshakes = VecDeque::<AbortHandle>::new();
+        loop {
+            let (socket, address) = match listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    warn!(%error, "cannot accept a peer connection");
+                    sleep(MAX_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            // Evicting the oldest handshake means that idle sockets cannot lock peers out.
+            handshakes.retain(|handshake| !handshake.is_finished());
+            let max_count = LANES.len() * self.links.read().len() + SPARE_HANDSHAKE_COUNT;
+            let excess_count = (handshakes.len() + 1).saturating_sub(max_count);
+            handshakes.drain(..excess_count).for_each(|handshake| handshake.abort());
+            let shared = Arc::clone(&self);
+            let handshake = tokio::spawn(async move {
+                if let Err(error) = shared.run_handshake(shared.answer_peer(socket)).await {
+                    debug!(%address, %error, "refused a peer connection");
+                }
+            });
+            handshakes.push_back(handshake.abort_handle());
+        }
+    }
+
+    async fn answer_peer(&self, socket: TcpStream) -> io::Result<Outcome> {
+        self.configure_socket(&socket)?;
+        let stream = self.acceptor.accept(socket).await?;
+        let key = tls::get_peer_key(stream.get_ref().1).ok_or(io::ErrorKind::PermissionDenied)?;
+        let link = self.links.read().get(&key).cloned();
+        let link = link.ok_or_else(|| io::Error::other(format!("transport key {key} belongs to no peer")))?;
+        exchange_preambles(stream.into(), &link, None, self.build_preamble()).await
+    }
+
+    async fn maintain_lane(self: Arc<Self>, link: Arc<Link>, lane: Lane) {
+        loop {
+            self.connect_lane(&link, lane).await;
+            link.wait_for_state(lane, false).await;
+            // The arbiter goes first, which usually saves a duplicate handshake.
+            sleep(if link.is_arbiter { MIN_RETRY_DELAY } else { 3 * MIN_RETRY_DELAY }).await;
+        }
+    }
+
+    /// Returns once the lane is connected, by either side.
+    async fn connect_lane(&self, link: &Arc<Link>, lane: Lane) {
+        let (mut retry_delay, mut attempt_count, mut last_warning) = (MIN_RETRY_DELAY, 0_u32, String::new());
+        while !link.is_connected(lane) {
+            let next_attempt = Instant::now() + retry_delay.mul_f64(rand::random_range(0.75..1.0));
+            let address = link.address.lock().clone();
+            let result = self.run_handshake(self.dial_peer(link, lane, &address, attempt_count)).await;
+            if link.is_connected(lane) {
+                return;
+            }
+            attempt_count = attempt_count.saturating_add(1);
+            if let Err(error) = result
+                && attempt_count > SILENT_FAILURE_COUNT
+                && error.to_string() != last_warning
+            {
+                warn!(peer = %link.bank, address, %error, "cannot connect to a peer");
+                last_warning = error.to_string();
+            }
+            if lane == Lane::Payload && !link.is_connected(Lane::Control) {
+                // One lane is enough to find out when an unreachable peer returns.
+                link.wait_for_state(Lane::Control, true).await;
+                retry_delay = MIN_RETRY_DELAY;
+            } else {
+                sleep_until(next_attempt).await;
+                retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+            }
+        }
+    }
+
+    async fn dial_peer(
+        &self,
+        link: &Arc<Link>,
+        lane: Lane,
+        address: &str,
+        attempt: u32,
+    ) -> io::Result<Outcome> {
+        // Attempts rotate through the host's addresses, so that one without an answer blocks no other.
+        let candidates: Vec<SocketAddr> = lookup_host(address).await?.collect();
+        let index = (attempt as usize).checked_rem(candidates.len()).ok_or(io::ErrorKind::NotFound)?;
+        let socket = timeout(self.connect_timeout, TcpStream::connect(candidates[index]))
+            .await
+            .map_err(|_| io::Error::other(format!("no TCP answer within {:?}", self.connect_timeout)))??;
+        self.configure_socket(&socket)?;
+        let config = tls::build_client_config(Some(&self.identity), link.transport_key);
+        let stream = TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), socket).await?;
+        exchange_preambles(stream.into(), link, Some(lane), self.build_preamble()).await
+    }
+
+    async fn run_handshake(&self, handshake: impl Future<Output = io::Result<Outcome>>) -> io::Result<()> {
+        let limit = self.connect_timeout + HANDSHAKE_TIMEOUT;
+        let outcome = timeout(limit, handshake)
+            .await
+            .map_err(|_| io::Error::other(format!("no handshake within {limit:?}")))??;
+        self.outcomes.send(outcome).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+
+    fn configure_socket(&self, socket: &TcpStream) -> io::Result<()> {
+        socket.set_nodelay(true)?;
+        // This also ends a connection whose peer has stopped reading (tcp(7)).
+        Ok(rustix::net::sockopt::set_tcp_user_timeout(socket, self.link_timeout_ms)?)
+    }
+
+    fn build_preamble(&self) -> Preamble {
+        let interval_s = self.links.read().len().div_ceil(PEERS_PER_HEARTBEAT_SECOND);
+        Preamble::new(self.chain_id, interval_s.min(MAX_HEARTBEAT_INTERVAL_S.into()) as u8)
+    }
+}

@@ -1,0 +1,154 @@
+//! What follows the TLS handshake: a preamble from each side, the dialer's first, and then the
+//! arbiter's verdict.
+//!
+//! Both sides dial, so that a restarted node reconnects at once and one correct address per pair
+//! suffices. The verdict picks one connection per lane before any message is sent, so simultaneous
+//! dials lose nothing.
+
+use std::{io, sync::Arc};
+
+use meridel_replica::{Lane, PEER_PROTOCOL_VERSION};
+use meridel_types::Hash;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+use tokio_rustls::TlsStream;
+
+use crate::{
+    frame::build_protocol_error,
+    link::{LANES, Lease, Link},
+};
+
+/// The last byte is the version of the preamble and the framing.
+const MAGIC: [u8; 8] = *b"MRDPEER\x01";
+const VERDICT_DUPLICATE: u8 = 0;
+const VERDICT_ACCEPTED: u8 = 1;
+pub(crate) const MAX_HEARTBEAT_INTERVAL_S: u8 = 30;
+
+#[derive(Clone, Copy, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub(crate) struct Preamble {
+    magic: [u8; 8],
+    pub protocol_version: u8,
+    chain_id: Hash,
+    pub lane_index: u8,
+    /// The connection uses the longer of the two sides' intervals.
+    heartbeat_interval_s: u8,
+}
+
+const PREAMBLE_BYTES: usize = 43;
+
+impl Preamble {
+    pub(crate) fn new(chain_id: Hash, heartbeat_interval_s: u8) -> Self {
+        Self {
+            magic: MAGIC,
+            protocol_version: PEER_PROTOCOL_VERSION,
+            chain_id,
+            lane_index: 0,
+            heartbeat_interval_s,
+        }
+    }
+
+    fn check_match(&self, expected: &Self) -> io::Result<Lane> {
+        let problem = if self.magic != expected.magic {
+            "the peer does not use this version of the framing".into()
+        } else if self.protocol_version != expected.protocol_version {
+            format!(
+                "the peer's protocol version is {}, expected {}",
+                self.protocol_version, expected.protocol_version
+            )
+        } else if self.chain_id != expected.chain_id {
+            format!("the peer's chain id is {}, expected {}", self.chain_id, expected.chain_id)
+        } else {
+            match LANES.get(usize::from(self.lane_index)) {
+                Some(&lane) if self.lane_index == expected.lane_index => return Ok(lane),
+                _ => format!("the peer names lane {}", self.lane_index),
+            }
+        };
+        Err(build_protocol_error(problem))
+    }
+}
+
+/// An authenticated connection on its way from the connector thread to the node's thread.
+#[derive(Debug)]
+pub(crate) struct Established {
+    pub socket: std::net::TcpStream,
+    pub tls: rustls::Connection,
+    pub lease: Lease,
+    pub heartbeat_interval_s: u8,
+}
+
+#[derive(Debug)]
+pub(crate) enum Outcome {
+    Established(Box<Established>),
+    /// The arbiter already has a connection for the lane.
+    Duplicate(Arc<Link>, Lane),
+}
+
+/// `dialed_lane` is `None` on the accepting side.
+pub(crate) async fn exchange_preambles(
+    mut stream: TlsStream<TcpStream>,
+    link: &Arc<Link>,
+    dialed_lane: Option<Lane>,
+    mut own: Preamble,
+) -> io::Result<Outcome> {
+    if let Some(lane) = dialed_lane {
+        own.lane_index = lane as u8;
+        send_bytes(&mut stream, &meridel_types::encode(&own)).await?;
+    }
+    let mut bytes = [0; PREAMBLE_BYTES];
+    stream.read_exact(&mut bytes).await.map_err(|error| {
+        io::Error::other(format!("no preamble; the peer may not know this node's transport key: {error}"))
+    })?;
+    let theirs: Preamble = borsh::from_slice(&bytes)?;
+    if dialed_lane.is_none() {
+        // Sent even on a mismatch, so that the dialer can report the cause.
+        own.lane_index = theirs.lane_index;
+        send_bytes(&mut stream, &meridel_types::encode(&own)).await?;
+    }
+    let lane = theirs.check_match(&own)?;
+    let Some(lease) = exchange_verdict(&mut stream, link, lane).await? else {
+        return Ok(Outcome::Duplicate(Arc::clone(link), lane));
+    };
+    let (socket, tls) = split_stream(stream);
+    let heartbeat_interval_s =
+        own.heartbeat_interval_s.max(theirs.heartbeat_interval_s).clamp(1, MAX_HEARTBEAT_INTERVAL_S);
+    Ok(Outcome::Established(Box::new(Established {
+        socket: socket.into_std()?,
+        tls,
+        lease,
+        heartbeat_interval_s,
+    })))
+}
+
+async fn exchange_verdict(
+    stream: &mut TlsStream<TcpStream>,
+    link: &Arc<Link>,
+    lane: Lane,
+) -> io::Result<Option<Lease>> {
+    if !link.is_arbiter {
+        let is_accepted = stream.read_u8().await? == VERDICT_ACCEPTED;
+        return Ok(if is_accepted { link.acquire_lease(lane) } else { None });
+    }
+    let lease = link.acquire_lease(lane);
+    send_bytes(stream, &[if lease.is_some() { VERDICT_ACCEPTED } else { VERDICT_DUPLICATE }]).await?;
+    Ok(lease)
+}
+
+async fn send_bytes(stream: &mut TlsStream<TcpStream>, bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}
+
+fn split_stream(stream: TlsStream<TcpStream>) -> (TcpStream, rustls::Connection) {
+    match stream {
+        TlsStream::Client(stream) => {
+            let (socket, tls) = stream.into_inner();
+            (socket, tls.into())
+        }
+        TlsStream::Server(stream) => {
+            let (socket, tls) = stream.into_inner();
+            (socket, tls.into())
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The state of one peer that the node's thread and the connector thread share.
+
+use std::sync::Arc;
+
+use meridel_replica::Lane;
+use meridel_types::{BankId, PublicKey};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+/// In order of priority. A lane's index here is `lane as usize`.
+pub(crate) const LANES: [Lane; 2] = [Lane::Control, Lane::Payload];
+
+/// A peer under one transport key. A new key makes a new link.
+#[derive(Debug)]
+pub(crate) struct Link {
+    pub bank: BankId,
+    pub transport_key: PublicKey,
+    /// Whether this side decides which connection a lane uses. It has the lower bank id.
+    pub is_arbiter: bool,
+    pub address: Mutex<String>,
+    lease_counts: [watch::Sender<usize>; 2],
+}
+
+/// Marks a lane as connected for as long as its connection exists, on whichever thread.
+#[derive(Debug)]
+pub(crate) struct Lease {
+    pub link: Arc<Link>,
+    pub lane: Lane,
+}
+
+impl Link {
+    pub(crate) fn new(own_bank: BankId, bank: BankId, transport_key: PublicKey, address: &str) -> Arc<Self> {
+        Arc::new(Self {
+            bank,
+            transport_key,
+            is_arbiter: own_bank < bank,
+            address: Mutex::new(address.into()),
+            lease_counts: Default::default(),
+        })
+    }
+
+    /// Returns `None` if this side is the arbiter and the lane has a connection. The other side
+    /// follows the arbiter, so a second lease means that its first connection is dead.
+    pub(crate) fn acquire_lease(self: &Arc<Self>, lane: Lane) -> Option<Lease> {
+        let is_granted = self.lease_counts[lane as usize].send_if_modified(|lease_count| {
+            let is_granted = *lease_count == 0 || !self.is_arbiter;
+            *lease_count += usize::from(is_granted);
+            is_granted
+        });
+        is_granted.then(|| Lease { link: Arc::clone(self), lane })
+    }
+
+    pub(crate) fn is_connected(&self, lane: Lane) -> bool {
+        *self.lease_counts[lane as usize].borrow() > 0
+    }
+
+    pub(crate) async fn wait_for_state(&self, lane: Lane, is_connected: bool) {
+        let mut lease_count = self.lease_counts[lane as usize].subscribe();
+        // The wait fails only without a sender, which `self` holds.
+        let _ = lease_count.wait_for(|&lease_count| (lease_count > 0) == is_connected).await;
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.link.lease_counts[self.lane as usize].send_modify(|lease_count| *lease_count -= 1);
+    }
+}

@@ -1,0 +1,312 @@
+//! The peer network as the node's loop sees it.
+
+use std::{
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use meridel_replica::{Lane, Message};
+use meridel_types::{BankId, Hash, MemberRecord, SecretKey};
+use tokio::{
+    sync::mpsc,
+    time::{Interval, MissedTickBehavior, interval},
+};
+use tracing::{error, warn};
+
+use crate::{
+    NetworkConfig,
+    connection::Connection,
+    connector::Connector,
+    frame::{HEARTBEAT_FRAME, encode_frame},
+    handshake::{Established, Outcome},
+    link::{LANES, Link},
+    peer::Peer,
+    readiness::ReadyQueue,
+    tls::Identity,
+};
+
+/// For each lane, what one peer may deliver in a round before the next peer gets its turn.
+const READ_QUANTUM_BYTES: [usize; 2] = [16 << 10, 128 << 10];
+/// For each lane, what a round reads before the caller can answer.
+const ROUND_BYTES: usize = 512 << 10;
+/// The total size of incomplete large frames. Beyond it, the oldest one loses its connection.
+pub(crate) const RECEIVE_BUDGET_BYTES: usize = 128 << 20;
+/// Peers are spread over the ticks, so that heartbeats cause no burst.
+const TICKS_PER_SECOND: u8 = 8;
+
+#[derive(Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "almost every event is a message")]
+pub enum NetworkEvent {
+    Message {
+        sender: BankId,
+        message: Message,
+    },
+    /// A peer is connected while both lanes are. For each peer, the values alternate, starting with true.
+    Connection {
+        peer: BankId,
+        is_connected: bool,
+    },
+}
+
+/// Totals since the start. Bytes are those of TLS records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct NetworkCounters {
+    pub messages_sent: u64,
+    /// Messages for a full queue or a disconnected peer.
+    pub messages_dropped: u64,
+    pub messages_received: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    pub connections_closed: u64,
+    /// Connections closed for an oversized or malformed frame.
+    pub invalid_frames: u64,
+}
+
+/// Authenticated, best-effort delivery to every member. Messages of one lane and one connection
+/// arrive in order.
+///
+/// One task calls [`Self::poll_events`], then any number of [`Self::send_message`], then
+/// [`Self::flush_queues`], whenever it is woken. No method blocks.
+pub struct Network {
+    config: NetworkConfig,
+    bank: BankId,
+    peers: HashMap<BankId, Peer>,
+    connector: Connector,
+    outcomes: mpsc::Receiver<Outcome>,
+    ready_queue: Arc<ReadyQueue>,
+    /// For each lane, the peers with something to write.
+    scheduled_flushes: [Vec<BankId>; 2],
+    read_buffer: Vec<u8>,
+    large_frame_bytes: usize,
+    ticks: Interval,
+    tick_phase: u8,
+    counters: NetworkCounters,
+}
+
+impl Network {
+    /// Listens, and has no peer until [`Self::set_members`]. It must be called within a Tokio runtime.
+    pub fn start(
+        config: NetworkConfig,
+        chain_id: Hash,
+        bank: BankId,
+        transport_key: &SecretKey,
+    ) -> io::Result<Self> {
+        let (connector, outcomes) = Connector::start(&config, chain_id, Identity::new(transport_key))?;
+        let mut ticks = interval(Duration::from_secs(1) / u32::from(TICKS_PER_SECOND));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Ok(Self {
+            config,
+            bank,
+            peers: HashMap::default(),
+            connector,
+            outcomes,
+            ready_queue: Arc::default(),
+            scheduled_flushes: Default::default(),
+            read_buffer: vec![0; READ_QUANTUM_BYTES[Lane::Payload as usize]],
+            large_frame_bytes: 0,
+            ticks,
+            tick_phase: 0,
+            counters: NetworkCounters::default(),
+        })
+    }
+
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.connector.local_address
+    }
+
+    pub fn get_counters(&self) -> NetworkCounters {
+        self.counters
+    }
+
+    /// Sets the members of `epoch`. A peer whose transport key is gone is disconnected at once. A new
+    /// address applies to the next connection attempt.
+    pub fn set_members(&mut self, members: &[MemberRecord], epoch: u64, events: &mut Vec<NetworkEvent>) {
+        let mut new_links = Vec::new();
+        let mut retained_peers = HashMap::default();
+        for member in members.iter().map(|record| &record.member).filter(|member| member.bank != self.bank) {
+            let (transport_key, address) = self.config.resolve_peer(member, epoch);
+            if self.peers.get(&member.bank).is_some_and(|peer| peer.link.transport_key == transport_key) {
+                address.clone_into(&mut self.peers[&member.bank].link.address.lock());
+                retained_peers.extend(self.peers.remove_entry(&member.bank));
+            } else {
+                new_links.push(Link::new(self.bank, member.bank, transport_key, address));
+            }
+        }
+        let cause = io::Error::other("its transport key is no longer registered");
+        for bank in self.peers.keys().copied().collect::<Vec<_>>() {
+            LANES.into_iter().for_each(|lane| self.close_lane(bank, lane, &cause, events));
+        }
+        self.peers = retained_peers;
+        self.connector.set_links(self.peers.values().map(|peer| &peer.link).chain(&new_links));
+        for link in new_links {
+            let dialers = self.connector.start_dialers(&link);
+            let tick_phase = (self.peers.len() % usize::from(TICKS_PER_SECOND)) as u8;
+            self.peers.insert(link.bank, Peer::new(link, tick_phase, dialers));
+        }
+    }
+
+    /// Encodes `message` once, and queues it for each recipient.
+    pub fn send_message(&mut self, recipients: &[BankId], message: &Message) {
+        let lane = message.get_lane();
+        let frame = encode_frame(message);
+        if frame.is_none() {
+            error!(
+                ?lane,
+                limit_bytes = lane.get_max_message_bytes(),
+                "dropped a message that exceeds the limit"
+            );
+        }
+        for &recipient in recipients {
+            if frame.as_ref().is_some_and(|frame| self.queue_frame(recipient, lane, frame)) {
+                self.counters.messages_sent += 1;
+            } else {
+                self.counters.messages_dropped += 1;
+            }
+        }
+    }
+
+    /// Writes the queued frames, control before payload, with one system call per connection for up
+    /// to 64 KiB.
+    pub fn flush_queues(&mut self) {
+        for lane in LANES {
+            for bank in self.scheduled_flushes[lane as usize].drain(..) {
+                let Some(peer) = self.peers.get_mut(&bank) else { continue };
+                let state = &mut peer.lanes[lane as usize];
+                state.is_flush_scheduled = false;
+                if let Some(connection) = &mut state.connection {
+                    self.counters.bytes_sent += connection.write_frames(&mut state.queue) as u64;
+                }
+            }
+        }
+    }
+
+    /// Runs one bounded round over the ready connections, control before payload, and appends what it
+    /// finds to `events`. The task is woken when there is more to read or write.
+    pub fn poll_events(&mut self, context: &mut Context<'_>, events: &mut Vec<NetworkEvent>) {
+        while let Poll::Ready(Some(outcome)) = self.outcomes.poll_recv(context) {
+            match outcome {
+                Outcome::Established(established) => self.adopt_connection(*established, events),
+                // The peer may have lost the existing connection. A write makes its host reset it.
+                Outcome::Duplicate(link, lane) => _ = self.queue_frame(link.bank, lane, &HEARTBEAT_FRAME),
+            }
+        }
+        for lane in LANES {
+            let mut round_bytes = 0;
+            for _ in 0..self.ready_queue.get_ready_count(lane) {
+                let Some(bank) = self.ready_queue.pop_bank(lane) else { break };
+                round_bytes += self.serve_connection(bank, lane, events);
+                if round_bytes >= ROUND_BYTES {
+                    break;
+                }
+            }
+        }
+        while self.ticks.poll_tick(context).is_ready() {
+            self.advance_idle_timers(events);
+        }
+        self.ready_queue.register_task(context.waker());
+    }
+
+    fn queue_frame(&mut self, bank: BankId, lane: Lane, frame: &Bytes) -> bool {
+        let Some(peer) = self.peers.get_mut(&bank).filter(|peer| peer.count_connections() > 0) else {
+            return false;
+        };
+        let state = &mut peer.lanes[lane as usize];
+        if !std::mem::replace(&mut state.is_flush_scheduled, true) {
+            self.scheduled_flushes[lane as usize].push(bank);
+        }
+        state.queue.push_frame(lane, frame)
+    }
+
+    fn adopt_connection(&mut self, established: Established, events: &mut Vec<NetworkEvent>) {
+        let (link, lane) = (Arc::clone(&established.lease.link), established.lease.lane);
+        // The key may have been replaced during the handshake.
+        if !self.peers.get(&link.bank).is_some_and(|peer| Arc::ptr_eq(&peer.link, &link)) {
+            return;
+        }
+        self.close_lane(link.bank, lane, &io::Error::other("the peer opened a new connection"), events);
+        match (Connection::new(established, &self.ready_queue), self.peers.get_mut(&link.bank)) {
+            (Ok(connection), Some(peer)) => peer.open_lane(lane, connection, events),
+            (Ok(_), None) => {}
+            (Err(error), _) => warn!(peer = %link.bank, %error, "cannot register a peer connection"),
+        }
+    }
+
+    /// Returns the number of bytes read.
+    fn serve_connection(&mut self, bank: BankId, lane: Lane, events: &mut Vec<NetworkEvent>) -> usize {
+        let Some(state) = self.peers.get_mut(&bank).map(|peer| &mut peer.lanes[lane as usize]) else {
+            return 0;
+        };
+        let Some(connection) = &mut state.connection else { return 0 };
+        let event_count = events.len();
+        self.large_frame_bytes -= connection.decoder.get_large_frame_bytes();
+        let result = connection.read_messages(
+            &mut self.read_buffer[..READ_QUANTUM_BYTES[lane as usize]],
+            &mut |message| {
+                events.push(NetworkEvent::Message { sender: bank, message });
+            },
+        );
+        self.large_frame_bytes += connection.decoder.get_large_frame_bytes();
+        self.counters.messages_received += (events.len() - event_count) as u64;
+        let has_unsent_bytes = connection.has_unsent_records() || !state.queue.is_empty();
+        if has_unsent_bytes && !std::mem::replace(&mut state.is_flush_scheduled, true) {
+            self.scheduled_flushes[lane as usize].push(bank);
+        }
+        let read_bytes = result.unwrap_or_else(|cause| {
+            self.counters.invalid_frames += u64::from(cause.kind() == io::ErrorKind::InvalidData);
+            self.close_lane(bank, lane, &cause, events);
+            0
+        });
+        self.counters.bytes_received += read_bytes as u64;
+        if self.large_frame_bytes > RECEIVE_BUDGET_BYTES {
+            self.close_slowest_sender(events);
+        }
+        read_bytes
+    }
+
+    fn close_slowest_sender(&mut self, events: &mut Vec<NetworkEvent>) {
+        let large_frames = self.peers.iter().flat_map(|(&bank, peer)| {
+            std::iter::zip(LANES, &peer.lanes).filter_map(move |(lane, state)| {
+                Some((state.connection.as_ref()?.decoder.get_large_frame_start()?, bank, lane))
+            })
+        });
+        if let Some((_, bank, lane)) = large_frames.min_by_key(|&(start, ..)| start) {
+            let cause =
+                format!("incomplete frames exceed {RECEIVE_BUDGET_BYTES} bytes, and its frame is the oldest");
+            self.close_lane(bank, lane, &io::Error::other(cause), events);
+        }
+    }
+
+    /// Detects what TCP cannot: a frozen peer, or a dead connection behind a proxy.
+    fn advance_idle_timers(&mut self, events: &mut Vec<NetworkEvent>) {
+        self.tick_phase = (self.tick_phase + 1) % TICKS_PER_SECOND;
+        let mut results = Vec::new();
+        for (&bank, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.tick_phase == self.tick_phase) {
+            for (lane, state) in std::iter::zip(LANES, &mut peer.lanes) {
+                results.extend(
+                    state.connection.as_mut().map(|connection| (bank, lane, connection.advance_second())),
+                );
+            }
+        }
+        for (bank, lane, result) in results {
+            match result {
+                Ok(true) => _ = self.queue_frame(bank, lane, &HEARTBEAT_FRAME),
+                Ok(false) => {}
+                Err(cause) => self.close_lane(bank, lane, &cause, events),
+            }
+        }
+    }
+
+    fn close_lane(&mut self, bank: BankId, lane: Lane, cause: &io::Error, events: &mut Vec<NetworkEvent>) {
+        if let Some(connection) =
+            self.peers.get_mut(&bank).and_then(|peer| peer.close_lane(lane, cause, events))
+        {
+            self.large_frame_bytes -= connection.decoder.get_large_frame_bytes();
+            self.counters.connections_closed += 1;
+        }
+    }
+}

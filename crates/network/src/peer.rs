@@ -1,0 +1,68 @@
+//! One peer's connections and send queues, on the node's thread.
+
+use std::{io, sync::Arc};
+
+use meridel_replica::Lane;
+use tokio::task::JoinSet;
+use tracing::{debug, info, warn};
+
+use crate::{NetworkEvent, connection::Connection, frame::SendQueue, link::Link};
+
+#[derive(Default)]
+pub(crate) struct LaneState {
+    pub connection: Option<Box<Connection>>,
+    /// It also fills while only the other lane is connected, because the peer may already have both.
+    pub queue: SendQueue,
+    pub is_flush_scheduled: bool,
+}
+
+pub(crate) struct Peer {
+    pub link: Arc<Link>,
+    pub lanes: [LaneState; 2],
+    /// The tick of each second in which the peer's idle timers advance.
+    pub tick_phase: u8,
+    _dialers: JoinSet<()>,
+}
+
+impl Peer {
+    pub(crate) fn new(link: Arc<Link>, tick_phase: u8, dialers: JoinSet<()>) -> Self {
+        Self { link, lanes: Default::default(), tick_phase, _dialers: dialers }
+    }
+
+    pub(crate) fn count_connections(&self) -> usize {
+        self.lanes.iter().filter(|state| state.connection.is_some()).count()
+    }
+
+    pub(crate) fn is_connected(&self) -> bool {
+        self.count_connections() == self.lanes.len()
+    }
+
+    /// The lane must have no connection.
+    pub(crate) fn open_lane(&mut self, lane: Lane, connection: Connection, events: &mut Vec<NetworkEvent>) {
+        self.lanes[lane as usize].connection = Some(Box::new(connection));
+        if self.is_connected() {
+            info!(peer = %self.link.bank, "peer connected");
+            events.push(NetworkEvent::Connection { peer: self.link.bank, is_connected: true });
+        }
+    }
+
+    /// Drops the lane's unsent frames, and returns its connection.
+    pub(crate) fn close_lane(
+        &mut self,
+        lane: Lane,
+        cause: &io::Error,
+        events: &mut Vec<NetworkEvent>,
+    ) -> Option<Box<Connection>> {
+        let (peer, was_connected) = (self.link.bank, self.is_connected());
+        let connection = self.lanes[lane as usize].connection.take()?;
+        self.lanes[lane as usize].queue = SendQueue::default();
+        if was_connected {
+            warn!(%peer, ?lane, %cause, "peer disconnected");
+            events.push(NetworkEvent::Connection { peer, is_connected: false });
+        } else {
+            debug!(%peer, ?lane, %cause, "closed the remaining connection of a peer");
+            self.lanes.iter_mut().for_each(|state| state.queue = SendQueue::default());
+        }
+        Some(connection)
+    }
+}

@@ -1,0 +1,120 @@
+use std::time::Duration;
+
+use meridel_replica::Lane;
+use tokio::{io::copy_bidirectional, net::TcpStream, sync::watch, time::sleep};
+
+use super::harness::*;
+use crate::{
+    NetworkConfig, PeerOverride,
+    frame::{FrameDecoder, HEARTBEAT_FRAME, encode_frame},
+};
+
+#[test]
+fn frames_decode_the_same_at_every_split() {
+    let messages = [build_ping(1), build_ping(2)];
+    let frames = messages.iter().flat_map(|message| [encode_frame(message).unwrap(), HEARTBEAT_FRAME]);
+    let bytes = frames.collect::<Vec<_>>().concat();
+    for chunk_bytes in 1..=bytes.len() {
+        let (mut decoder, mut decoded) = (FrameDecoder::new(Lane::Control), Vec::new());
+        for chunk in bytes.chunks(chunk_bytes) {
+            decoder.decode_bytes(chunk, &mut |message| decoded.push(message)).unwrap();
+        }
+        assert_eq!(decoded, messages);
+    }
+}
+
+#[tokio::test]
+async fn simultaneous_dials_connect_once_and_deliver_in_order() {
+    let mut nodes = start_connected_nodes(6).await;
+    let recipients: Vec<_> = (1..6).map(get_bank).collect();
+    let controls: Vec<_> = (0..200).map(build_ping).collect();
+    let payloads: Vec<_> = (0..40).map(|tag| build_payload(tag, 1 << (tag % 20))).collect();
+    controls.iter().chain(&payloads).for_each(|message| nodes[0].network.send_message(&recipients, message));
+    run_until(&mut nodes, |nodes| nodes[1..].iter().all(|node| node.messages.len() == 240)).await;
+    for node in &nodes[1..] {
+        assert!(node.messages.iter().all(|(sender, _)| *sender == get_bank(0)));
+        let messages = node.messages.iter().map(|(_, message)| message.clone());
+        let lanes: (Vec<_>, Vec<_>) = messages.partition(|message| message.get_lane() == Lane::Control);
+        assert!(lanes.0 == controls && lanes.1 == payloads);
+        assert_eq!(node.connection_events.len(), 5);
+    }
+}
+
+#[tokio::test]
+async fn control_overtakes_the_largest_payload() {
+    let mut nodes = start_connected_nodes(2).await;
+    let limit_bytes = Lane::Payload.get_max_message_bytes();
+    let payload = build_payload(1, limit_bytes - 6);
+    for message in [&build_payload(2, limit_bytes + 33), &payload, &build_ping(1)] {
+        nodes[0].network.send_message(&[get_bank(1)], message);
+    }
+    run_until(&mut nodes, |nodes| nodes[1].messages.len() == 2).await;
+    assert!(nodes[1].messages == [(get_bank(0), build_ping(1)), (get_bank(0), payload)]);
+    assert_eq!(nodes[0].network.get_counters().messages_dropped, 1);
+}
+
+#[tokio::test]
+async fn restarted_peer_reconnects_in_either_role() {
+    for restarted_index in [0, 1] {
+        let mut nodes = start_connected_nodes(2).await;
+        let survivor_index = 1 - restarted_index;
+        // The survivor cannot dial, so the restarted peer must.
+        let closed_port = ClosedPort::bind();
+        let survivor_members = [build_record(&get_secrets(restarted_index, 0), closed_port.address)];
+        nodes[survivor_index].set_members(&survivor_members, 0);
+        nodes.remove(restarted_index);
+        run_until(&mut nodes, |nodes| !nodes[0].is_connected(restarted_index)).await;
+
+        let mut restarted = TestNode::start(restarted_index);
+        restarted.set_members(&[nodes[0].record.clone()], 0);
+        nodes.push(restarted);
+        run_until(&mut nodes, |nodes| nodes[0].is_connected(restarted_index)).await;
+        nodes[0].network.send_message(&[get_bank(restarted_index)], &build_ping(1));
+        run_until(&mut nodes, |nodes| !nodes[1].messages.is_empty()).await;
+        assert_eq!(nodes[1].messages, [(get_bank(survivor_index), build_ping(1))]);
+    }
+}
+
+#[tokio::test]
+async fn idle_link_stays_connected() {
+    let mut nodes = start_connected_nodes(2).await;
+    run_during(&mut nodes, sleep(Duration::from_secs(8))).await;
+    assert_eq!(nodes[0].get_connection_history(1), [true]);
+    assert!(nodes[0].messages.is_empty());
+}
+
+#[tokio::test]
+async fn silent_connection_behind_a_proxy_is_replaced() {
+    let (proxy, closed_port) = (bind_listener().await, ClosedPort::bind());
+    let proxy_override =
+        PeerOverride { address: Some(proxy.local_addr().unwrap().to_string()), bootstrap: None };
+    let config = NetworkConfig { peers: [(get_bank(1), proxy_override)].into(), ..NetworkConfig::default() };
+    let mut nodes = [TestNode::start_with(&get_secrets(0, 0), config), TestNode::start(1)];
+    let target = nodes[1].network.get_local_address();
+    let freeze = watch::Sender::new(());
+    let freeze_source = freeze.clone();
+    tokio::spawn(async move {
+        while let Ok((mut incoming, _)) = proxy.accept().await {
+            let mut frozen = freeze_source.subscribe();
+            let mut outgoing = TcpStream::connect(target).await.unwrap();
+            tokio::spawn(async move {
+                tokio::select! {
+                    _ = copy_bidirectional(&mut incoming, &mut outgoing) => {}
+                    _ = frozen.changed() => sleep(TIMEOUT).await,
+                }
+            });
+        }
+    });
+    let members = [0, 1].map(|index| build_record(&get_secrets(index, 0), closed_port.address));
+    nodes.iter_mut().for_each(|node| node.set_members(&members, 0));
+    run_until(&mut nodes, |nodes| nodes[0].is_connected(1) && nodes[1].is_connected(0)).await;
+
+    freeze.send_replace(());
+    run_until(&mut nodes, |nodes| {
+        nodes[0].network.send_message(&[get_bank(1)], &build_payload(1, 0));
+        std::thread::sleep(Duration::from_millis(1));
+        nodes[0].get_connection_history(1).len() >= 3 && !nodes[1].messages.is_empty()
+    })
+    .await;
+    assert_eq!(nodes[0].get_connection_history(1)[..3], [true, false, true]);
+}

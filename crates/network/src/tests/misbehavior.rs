@@ -1,0 +1,122 @@
+use meridel_replica::Lane;
+use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
+
+use super::harness::*;
+use crate::{connector::SPARE_HANDSHAKE_COUNT, frame::encode_frame, network::RECEIVE_BUDGET_BYTES};
+
+/// Banks 0 and 1 are real nodes. The test plays the later banks through raw streams.
+async fn start_nodes(raw_peer_count: usize) -> (Vec<TestNode>, ClosedPort) {
+    let (mut nodes, closed_port) = (start_connected_nodes(2).await, ClosedPort::bind());
+    let raw_peers =
+        (2..2 + raw_peer_count).map(|index| build_record(&get_secrets(index, 0), closed_port.address));
+    let members: Vec<_> = nodes.iter().map(|node| node.record.clone()).chain(raw_peers).collect();
+    nodes[0].set_members(&members, 0);
+    (nodes, closed_port)
+}
+
+async fn open_lane(nodes: &mut [TestNode], index: usize, lane: Lane) -> RawStream {
+    let target = nodes[0].record.clone();
+    run_during(nodes, open_raw_lane(&target, &get_secrets(index, 0), lane)).await.unwrap()
+}
+
+async fn send_bytes(nodes: &mut [TestNode], stream: &mut RawStream, bytes: &[u8]) {
+    run_during(nodes, stream.write_all(bytes)).await.unwrap();
+    run_during(nodes, stream.flush()).await.unwrap();
+}
+
+async fn assert_real_peer_is_served(nodes: &mut [TestNode]) {
+    nodes[0].network.send_message(&[get_bank(1)], &build_payload(9, 100));
+    nodes[1].network.send_message(&[get_bank(0)], &build_ping(9));
+    run_until(nodes, |nodes| {
+        nodes[1].messages.contains(&(get_bank(0), build_payload(9, 100)))
+            && nodes[0].messages.contains(&(get_bank(1), build_ping(9)))
+    })
+    .await;
+    assert_eq!(nodes[0].get_connection_history(1), [true]);
+}
+
+#[tokio::test]
+async fn invalid_frame_closes_only_its_connection() {
+    let (mut nodes, _closed_port) = start_nodes(1).await;
+    let encode_excess_length = |lane: Lane| (lane.get_max_message_bytes() as u32 + 1).to_le_bytes().to_vec();
+    let mut trailing_byte = encode_frame(&build_ping(1)).unwrap().to_vec();
+    trailing_byte[0] += 1;
+    trailing_byte.push(0);
+    let cases = [
+        (Lane::Control, encode_excess_length(Lane::Control)),
+        (Lane::Payload, encode_excess_length(Lane::Payload)),
+        (Lane::Control, vec![1, 0, 0, 0, 255]),
+        (Lane::Control, trailing_byte),
+        (Lane::Control, encode_frame(&build_payload(1, 100)).unwrap().to_vec()),
+        (Lane::Payload, encode_frame(&build_ping(1)).unwrap().to_vec()),
+    ];
+    for (expected_count, (lane, bytes)) in std::iter::zip(1.., cases) {
+        let mut stream = open_lane(&mut nodes, 2, lane).await;
+        send_bytes(&mut nodes, &mut stream, &bytes).await;
+        run_during(&mut nodes, wait_for_close(&mut stream)).await;
+        assert_eq!(nodes[0].network.get_counters().invalid_frames, expected_count);
+    }
+    assert_eq!(nodes[0].messages, []);
+    assert_real_peer_is_served(&mut nodes).await;
+}
+
+#[tokio::test]
+async fn peer_that_never_reads_gets_a_bounded_queue_and_is_disconnected() {
+    let (mut nodes, _closed_port) = start_nodes(1).await;
+    let _streams =
+        [open_lane(&mut nodes, 2, Lane::Control).await, open_lane(&mut nodes, 2, Lane::Payload).await];
+    run_until(&mut nodes, |nodes| nodes[0].is_connected(2)).await;
+    let payload = build_payload(1, 1 << 20);
+    for _ in 0..100 {
+        nodes[0].network.send_message(&[get_bank(2)], &payload);
+    }
+    let counters = nodes[0].network.get_counters();
+    assert_eq!((counters.messages_sent, counters.messages_dropped), (8, 92));
+    assert_real_peer_is_served(&mut nodes).await;
+    run_until(&mut nodes, |nodes| !nodes[0].is_connected(2)).await;
+}
+
+#[tokio::test]
+async fn backlog_of_one_peer_does_not_delay_another() {
+    let (mut nodes, _closed_port) = start_nodes(2).await;
+    let mut busy_stream = open_lane(&mut nodes, 2, Lane::Control).await;
+    let mut quiet_stream = open_lane(&mut nodes, 3, Lane::Control).await;
+    let frame = encode_frame(&build_ping(1)).unwrap();
+    // Four read quanta, which still fit the socket buffers.
+    let backlog_count = (64 << 10) / frame.len();
+    for (stream, frame_count) in [(&mut busy_stream, backlog_count), (&mut quiet_stream, 1)] {
+        stream.write_all(&frame.repeat(frame_count)).await.unwrap();
+        stream.flush().await.unwrap();
+    }
+    run_until(&mut nodes, |nodes| nodes[0].messages.len() == backlog_count + 1).await;
+    assert_eq!(nodes[0].messages.last().unwrap().0, get_bank(2));
+}
+
+#[tokio::test]
+async fn oldest_incomplete_frame_is_evicted_beyond_the_receive_budget() {
+    let frame_bytes = Lane::Payload.get_max_message_bytes();
+    let peer_count = RECEIVE_BUDGET_BYTES / frame_bytes + 1;
+    let (mut nodes, _closed_port) = start_nodes(peer_count).await;
+    let mut incomplete_frame = vec![0; frame_bytes];
+    incomplete_frame[..4].copy_from_slice(&(frame_bytes as u32).to_le_bytes());
+    let mut streams = Vec::new();
+    for index in 2..2 + peer_count {
+        let mut stream = open_lane(&mut nodes, index, Lane::Payload).await;
+        send_bytes(&mut nodes, &mut stream, &incomplete_frame).await;
+        streams.push(stream);
+    }
+    run_during(&mut nodes, wait_for_close(&mut streams[0])).await;
+    assert_real_peer_is_served(&mut nodes).await;
+    assert_eq!(nodes[0].network.get_counters().connections_closed, 1);
+}
+
+#[tokio::test]
+async fn idle_sockets_do_not_lock_out_a_peer() {
+    let (mut nodes, _closed_port) = start_nodes(1).await;
+    let mut sockets = Vec::new();
+    for _ in 0..SPARE_HANDSHAKE_COUNT + 20 {
+        sockets.push(TcpStream::connect(nodes[0].network.get_local_address()).await.unwrap());
+    }
+    open_lane(&mut nodes, 2, Lane::Control).await;
+    timeout(TIMEOUT, wait_for_close(&mut sockets[0])).await.unwrap();
+}
