@@ -14,6 +14,7 @@ use crate::error::{Error, Result};
 
 /// The alignment of the offset, length and address of a direct read or write.
 pub const BLOCK_BYTES: usize = 4096;
+const TEMPORARY_NAME: &str = "temporary";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
@@ -275,14 +276,22 @@ impl Directory {
         Ok(file.try_read(0, &mut bytes)?.then_some(bytes))
     }
 
-    /// Creates or replaces a file atomically and durably. One thread at a time may use a directory.
-    pub fn replace_file(&self, name: &str, write: impl FnOnce(&File) -> Result<()>) -> Result<()> {
-        const TEMPORARY_NAME: &str = "temporary";
-        let file = self.create_file(TEMPORARY_NAME)?;
-        write(&file)?;
+    /// A directory has one temporary file, so one thread at a time may use this.
+    pub fn create_temporary_file(&self) -> Result<File> {
+        self.create_file(TEMPORARY_NAME)
+    }
+
+    /// Makes the temporary file durable under `name`, and replaces any file there atomically.
+    pub fn persist_temporary_file(&self, file: &File, name: &str) -> Result<()> {
         file.sync()?;
         self.rename(TEMPORARY_NAME, self, name)?;
         self.sync()
+    }
+
+    pub fn replace_file(&self, name: &str, write: impl FnOnce(&File) -> Result<()>) -> Result<()> {
+        let file = self.create_temporary_file()?;
+        write(&file)?;
+        self.persist_temporary_file(&file, name)
     }
 
     pub fn rename(&self, name: &str, destination: &Self, new_name: &str) -> Result<()> {

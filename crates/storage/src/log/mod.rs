@@ -5,14 +5,17 @@
 //! sector has its own checksum. A power loss leaves every sector valid, either old or new, which
 //! tells a torn write from damage even in the last group. A position counts sectors.
 
+mod allocator;
 mod scan;
 mod segments;
 mod writer;
 
+use allocator::Allocator;
+pub use allocator::Releaser;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use scan::{LogScan, scan_log};
 pub use segments::Segments;
-pub use writer::{GroupWriter, Log, Releaser};
+pub use writer::{GroupWriter, Log};
 
 use crate::{
     checksum::{CHECKSUM_BYTES, get_array, seal_block, verify_block},

@@ -20,6 +20,12 @@ pub struct Segments {
     pub sector_count: u64,
 }
 
+/// The directory's temporary file, on its way to become a segment.
+pub struct PartialSegment {
+    file: File,
+    written_count: u64,
+}
+
 fn format_name(segment: u64) -> String {
     format_numbered_name(PREFIX, segment)
 }
@@ -58,12 +64,36 @@ impl Segments {
             return Ok(());
         }
         self.directory.create()?;
-        let mut bytes = vec![0; self.get_segment_bytes()];
-        Header::default().encode_sectors(0, &mut bytes, &mut &[][..]);
         for segment in segments {
-            self.directory.replace_file(&format_name(segment), |file| file.write(0, &bytes))?;
+            self.prewrite_part(&mut None, segment, u64::MAX)?;
         }
         Ok(())
+    }
+
+    /// Continues to prewrite `segment` up to `position`. Returns true if it is complete, and exists.
+    pub fn prewrite_part(
+        &self,
+        partial: &mut Option<PartialSegment>,
+        segment: u64,
+        position: u64,
+    ) -> Result<bool> {
+        let PartialSegment { file, written_count } = match partial {
+            Some(partial) => partial,
+            None => partial
+                .insert(PartialSegment { file: self.directory.create_temporary_file()?, written_count: 0 }),
+        };
+        let end = (position - segment * self.sector_count).min(self.sector_count);
+        if *written_count < end {
+            let mut bytes = vec![0; (end - *written_count) as usize * SECTOR_BYTES];
+            Header::default().encode_sectors(*written_count, &mut bytes, &mut &[][..]);
+            file.write_through(*written_count * SECTOR_BYTES as u64, &bytes)?;
+            *written_count = end;
+        }
+        if end == self.sector_count {
+            self.directory.persist_temporary_file(file, &format_name(segment))?;
+            *partial = None;
+        }
+        Ok(partial.is_none())
     }
 
     /// Renames `retired` to the start of `free` and deletes those that do not fit there.

@@ -1,4 +1,4 @@
-//! Group commit on one thread, and the allocation of segments on another.
+//! Group commit.
 
 use std::{
     mem,
@@ -8,7 +8,7 @@ use std::{
 
 use meridel_replica::{StoreError, SyncId};
 
-use super::{Header, LogStart, SECTOR_BYTES, Segments};
+use super::{Allocator, Header, LogStart, Releaser, SECTOR_BYTES, Segments};
 use crate::{
     error::{Error, Result},
     file_system::{AlignedBuffer, BLOCK_BYTES, File},
@@ -18,20 +18,21 @@ use crate::{
 const MAX_RECORD_BYTES: usize = 16 << 20;
 /// Records are written without a sync request once this much is pending.
 const MAX_PENDING_BYTES: usize = 4 << 20;
-/// The most segments that are prewritten ahead of need. An idle log has none.
-const MAX_LOOKAHEAD_SEGMENTS: u64 = 4;
+/// The most memory that the log's thread keeps after a large group.
+const RETAINED_PAYLOAD_BYTES: usize = 2 << 20;
 
 /// Writes groups to prewritten segments.
 pub struct GroupWriter {
     segments: Segments,
     end: u64,
     open_segment: Option<(u64, File)>,
+    payload: Vec<u8>,
     buffer: AlignedBuffer,
 }
 
 impl GroupWriter {
     pub fn new(segments: Segments, end: u64) -> Self {
-        Self { segments, end, open_segment: None, buffer: AlignedBuffer::default() }
+        Self { segments, end, open_segment: None, payload: Vec::new(), buffer: AlignedBuffer::default() }
     }
 
     /// Makes `records` durable. `wait_for_segments` must ensure that all segments below its
@@ -41,9 +42,12 @@ impl GroupWriter {
         records: &[Vec<u8>],
         wait_for_segments: impl FnOnce(u64) -> Result<()>,
     ) -> Result<()> {
-        let payload = meridel_types::encode(records);
-        let payload_length = u32::try_from(payload.len())
-            .map_err(|_| Error::Failed(format!("a log group of {} bytes is too large", payload.len())))?;
+        self.payload.clear();
+        self.payload.shrink_to(RETAINED_PAYLOAD_BYTES);
+        let length = borsh::to_writer(&mut self.payload, records).ok().map(|()| self.payload.len());
+        let payload_length = length.and_then(|length| u32::try_from(length).ok());
+        let payload_length =
+            payload_length.ok_or_else(|| Error::Failed("a log group exceeds 4 GiB".into()))?;
         let header = Header { tag: self.end, payload_length };
         let (group_sectors, segment_sectors) = (header.get_sector_count(), self.segments.sector_count);
         // A group that spans two segments takes two syncs, so leave a gap instead.
@@ -51,7 +55,7 @@ impl GroupWriter {
         let mut position = if fits { self.end } else { self.end.next_multiple_of(segment_sectors) };
         let end = position + group_sectors;
         wait_for_segments(self.segments.get_required_end(end))?;
-        let mut remaining = payload.as_slice();
+        let mut remaining = self.payload.as_slice();
         while position < end {
             let (segment, index) = (position / segment_sectors, position % segment_sectors);
             let file = match &mut self.open_segment {
@@ -69,53 +73,6 @@ impl GroupWriter {
     }
 }
 
-enum Allocation {
-    /// Makes all segments below this one exist.
-    Extend(u64),
-    /// Recycles the segments before this position.
-    Release(u64),
-}
-
-/// Lets the log reuse the space before a durable checkpoint.
-pub struct Releaser(mpsc::Sender<Allocation>);
-
-impl Releaser {
-    pub fn release_before(&self, start: LogStart) {
-        let _ = self.0.send(Allocation::Release(start.position));
-    }
-}
-
-struct Allocator {
-    segments: Segments,
-    existing: Range<u64>,
-    max_count: u64,
-    requests: mpsc::Receiver<Allocation>,
-    ready_ends: mpsc::Sender<u64>,
-}
-
-impl Allocator {
-    fn run(&mut self) -> Result<()> {
-        for request in &self.requests {
-            match request {
-                Allocation::Extend(end) => {
-                    while self.existing.end < end {
-                        self.segments.prewrite(self.existing.end..self.existing.end + 1)?;
-                        self.existing.end += 1;
-                        let _ = self.ready_ends.send(self.existing.end);
-                    }
-                }
-                Allocation::Release(position) => {
-                    let first = position / self.segments.sector_count;
-                    let free = self.existing.end..first + self.max_count;
-                    self.existing = first..self.segments.recycle(self.existing.start..first, free)?;
-                    let _ = self.ready_ends.send(self.existing.end);
-                }
-            }
-        }
-        Ok(())
-    }
-}
-
 /// The records appended since the last submission, and what to do once they are durable.
 struct Submission {
     records: Vec<Vec<u8>>,
@@ -129,11 +86,7 @@ struct Committer {
     writer: GroupWriter,
     health: Arc<Health>,
     submissions: mpsc::Receiver<Submission>,
-    allocations: mpsc::Sender<Allocation>,
-    ready_ends: mpsc::Receiver<u64>,
-    ready_end: u64,
-    requested_end: u64,
-    initial_position: u64,
+    allocator: Allocator,
 }
 
 impl Committer {
@@ -148,7 +101,8 @@ impl Committer {
             }
             let position = self.writer.end;
             if !records.is_empty()
-                && let Err(error) = self.write_group(&records)
+                && let Err(error) =
+                    self.writer.write_group(&records, |end| self.allocator.wait_for_segments(end))
             {
                 // Fail while `cuts` is alive, so that the first failure is the cause.
                 self.health.fail(error);
@@ -165,35 +119,9 @@ impl Committer {
                     LogStart { position, skipped_count: skipped_count as u64 }
                 });
             }
-            self.request_lookahead();
+            self.allocator.advance(self.writer.end);
         }
         Ok(())
-    }
-
-    fn write_group(&mut self, records: &[Vec<u8>]) -> Result<()> {
-        self.writer.write_group(records, |end| {
-            if self.ready_end < end {
-                let _ = self.allocations.send(Allocation::Extend(end));
-            }
-            while self.ready_end < end {
-                let ready_end = self.ready_ends.recv();
-                self.ready_end =
-                    ready_end.map_err(|_| Error::Failed("the log allocator has stopped".into()))?;
-            }
-            Ok(())
-        })
-    }
-
-    fn request_lookahead(&mut self) {
-        self.ready_end = self.ready_ends.try_iter().last().unwrap_or(self.ready_end);
-        let GroupWriter { segments, end, .. } = &self.writer;
-        let lookahead =
-            (4 * (end - self.initial_position)).min(MAX_LOOKAHEAD_SEGMENTS * segments.sector_count);
-        let target_end = segments.get_required_end(end + lookahead);
-        if target_end > self.requested_end.max(self.ready_end) {
-            self.requested_end = target_end;
-            let _ = self.allocations.send(Allocation::Extend(target_end));
-        }
     }
 }
 
@@ -220,33 +148,13 @@ impl Log {
         health: &Arc<Health>,
     ) -> Result<(Self, Releaser)> {
         let (submissions, submission_receiver) = mpsc::channel();
-        let (allocations, requests) = mpsc::channel();
-        let (ready_sender, ready_ends) = mpsc::channel();
-        let mut committer = Committer {
-            writer: GroupWriter::new(segments.clone(), positions.end),
-            health: health.clone(),
-            submissions: submission_receiver,
-            allocations: allocations.clone(),
-            ready_ends,
-            ready_end: existing.end,
-            requested_end: 0,
-            initial_position: positions.end,
-        };
-        let max_count = capacity_bytes / segments.get_segment_bytes() as u64 + MAX_LOOKAHEAD_SEGMENTS + 2;
-        let mut allocator = Allocator { segments, existing, max_count, requests, ready_ends: ready_sender };
-        let threads = (
-            health.spawn("log-commit", move || committer.run()),
-            health.spawn("log-allocate", move || allocator.run()),
-        );
-        let releaser = Releaser(allocations);
-        let threads = match threads {
-            (Ok(first), Ok(second)) => [first, second],
-            (Err(error), other) | (other, Err(error)) => {
-                // The other thread can be joined only after its channel is closed.
-                drop((submissions, releaser, other));
-                return Err(error);
-            }
-        };
+        let (allocator_thread, allocator) =
+            Allocator::start(segments.clone(), existing, positions.end, capacity_bytes, health)?;
+        let releaser = allocator.create_releaser();
+        let writer = GroupWriter::new(segments, positions.end);
+        let mut committer =
+            Committer { writer, health: health.clone(), submissions: submission_receiver, allocator };
+        let commit_thread = health.spawn("log-commit", move || committer.run())?;
         let log = Self {
             health: health.clone(),
             pending: Vec::new(),
@@ -254,7 +162,7 @@ impl Log {
             last_sync_id: 0,
             bytes_since_cut: (positions.end - positions.start) * SECTOR_BYTES as u64,
             submissions,
-            _threads: threads,
+            _threads: [commit_thread, allocator_thread],
         };
         Ok((log, releaser))
     }

@@ -15,6 +15,9 @@ use crate::error::{Error, Result};
 
 /// Bounds the extra space of a merge to 12 GB.
 const MAX_RUN_RECORDS: u64 = 1 << 28;
+/// A merge pauses for a millisecond after this many records, which caps its writes at 190 MB/s and
+/// leaves the device to the log.
+const RECORDS_PER_PAUSE: u64 = 4096;
 
 /// Returns the index from which to merge runs of these sizes, the oldest first: that of the oldest
 /// run that is at most half as large as all newer ones together.
@@ -61,12 +64,17 @@ pub fn merge_runs(
     let mut cursors: Vec<_> =
         runs.iter().map(|run| Cursor { run, steps: run.split_buckets(), records: Vec::new() }).collect();
     cursors.iter_mut().try_for_each(Cursor::refill)?;
+    let mut record_count = 0;
     // Of equal keys, `min_by_key` returns the first.
     while let Some(&(key, record)) =
         cursors.iter().rev().filter_map(|cursor| cursor.records.last()).min_by_key(|pair| pair.0)
     {
         if is_stopping.load(Ordering::Relaxed) {
             return Err(Error::Failed("the store is closing".into()));
+        }
+        record_count += 1;
+        if record_count % RECORDS_PER_PAUSE == 0 {
+            std::thread::sleep(std::time::Duration::from_millis(1));
         }
         if day < record.end_day {
             output.push(key, &record)?;
