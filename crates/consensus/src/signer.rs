@@ -219,9 +219,9 @@ impl Signer {
         }
     }
 
-    /// Stops voting in the current view, for good.
-    pub fn begin_timeout(&mut self) {
-        self.timed_out_view = Some(self.view);
+    /// Stops voting in `view`, which is the current one unless the log is being replayed.
+    pub fn begin_timeout(&mut self, view: u64) {
+        self.timed_out_view = self.timed_out_view.max(Some(view.min(self.view)));
     }
 
     /// Returns the state to write to disk, together with the certificate that opened the view.

@@ -117,6 +117,10 @@ impl TimeoutTally {
         }
     }
 
+    pub fn has_timeouts(&self) -> bool {
+        !self.views.is_empty()
+    }
+
     /// Returns the voters that claim to have timed out in `view` or later.
     pub fn collect_voters(&self, view: u64) -> SignerSet {
         self.views.range(view..).flat_map(|(_, timeouts)| timeouts.keys().copied()).collect()

@@ -44,6 +44,12 @@ pub enum FatalError {
     Inconsistent(String),
 }
 
+impl From<meridel_types::Error> for FatalError {
+    fn from(error: meridel_types::Error) -> Self {
+        Self::Inconsistent(error.message)
+    }
+}
+
 /// Timing and routing. No value weakens safety.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]

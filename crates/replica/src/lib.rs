@@ -1,9 +1,34 @@
-//! One node's logic as a state machine without I/O.
+//! One node's logic as a state machine without I/O. Start with [`Replica`].
 
+mod admission;
+mod catch_up;
+mod chain;
+mod commit;
+mod deferred;
+mod forwarding;
 mod interface;
+mod leader;
+mod log;
+mod mempool;
 mod message;
+mod monitor;
+mod pacemaker;
+mod peers;
+mod proposals;
+mod rate_limit;
+mod reads;
+mod recovery;
+mod replica;
+mod requests;
+mod serving;
+mod state;
+mod status;
 mod store;
+mod voting;
 
 pub use interface::*;
 pub use message::*;
+pub use replica::Replica;
 pub use store::*;
+
+type Fallible<T = ()> = Result<T, FatalError>;

@@ -105,7 +105,7 @@ pub struct SyncResponse {
     pub id: u64,
     /// Committed entries. Each page but the last ends with its epoch certificate's state.
     pub pages: Vec<HistoryPage>,
-    /// Uncommitted blocks, parents first.
+    /// The uncommitted blocks up to that of `highest`, parents first.
     pub proposals: Vec<Arc<Proposal>>,
     pub commit: Option<Arc<Certificate>>,
     pub highest: Option<Arc<Certificate>>,
@@ -163,10 +163,54 @@ pub enum Message {
 }
 
 impl Message {
+    /// Returns the epoch of a consensus message.
+    pub(crate) fn get_epoch(&self) -> Option<u64> {
+        match self {
+            Self::Proposal(proposal) => Some(proposal.header.epoch),
+            Self::Vote(vote) => Some(vote.statement.epoch),
+            Self::Certificate(certificate) => Some(certificate.header.epoch),
+            Self::Timeout(timeout) => Some(timeout.statement.epoch),
+            Self::Complaint { epoch, .. } | Self::HandoverRequest { epoch, .. } => Some(*epoch),
+            _ => None,
+        }
+    }
+
     pub fn get_lane(&self) -> Lane {
         match self {
             Self::Proposal(_) | Self::Forward { .. } | Self::SyncResponse(_) => Lane::Payload,
             _ => Lane::Control,
         }
     }
+}
+
+impl Progress {
+    pub(crate) fn is_ahead_of(&self, other: &Self) -> bool {
+        self.epoch > other.epoch
+            || (self.epoch == other.epoch
+                && (self.view > other.view
+                    || self.highest_rank > other.highest_rank
+                    || self.committed_rank > other.committed_rank
+                    || self.ledger_size > other.ledger_size))
+    }
+}
+
+impl Work {
+    pub(crate) fn compute_key(&self) -> Hash {
+        match self {
+            Self::Item(item) => item.compute_key(),
+            Self::ReadMarker(marker) => compute_marker_key(marker),
+        }
+    }
+
+    pub(crate) fn compute_encoded_length(&self) -> usize {
+        match self {
+            Self::Item(item) => item.compute_encoded_length(),
+            Self::ReadMarker(_) => 32,
+        }
+    }
+}
+
+/// A peer chooses a marker freely, so it is hashed to keep it from taking the key of an item.
+pub(crate) fn compute_marker_key(marker: &Hash) -> Hash {
+    Hash::digest_parts(&[b"meridel/marker/1\0", &marker.0])
 }

@@ -1,0 +1,227 @@
+//! Fetches what peers claim to have. Only certificates are trusted, and peers take turns, so one
+//! that lies or stalls costs a bounded time.
+
+use meridel_ledger::Execution;
+use meridel_types::{BankId, Certificate, HistoryPage, StatementKind, Verified};
+
+use crate::{
+    Fallible, FatalError, Message, Replica, Store, SyncRequest, SyncResponse,
+    chain::{BranchIndex, compute_block_key},
+    log::Record,
+};
+
+const MIN_BACKOFF_US: u64 = 50_000;
+const MAX_BACKOFF_US: u64 = 1_000_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct CatchUp {
+    last_id: u64,
+    last_peer: Option<BankId>,
+    /// No other peer is asked before this time. A later response is still accepted.
+    waiting_until_us: u64,
+    /// Set while responses bring progress, so that the next request need not wait.
+    is_active: bool,
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn request_sync_if_behind(&mut self) {
+        let (now_us, own, timeout_us) =
+            (self.now.monotonic_us, self.get_progress(), self.compute_base_timeout_us());
+        // What a peer has is usually on its way to this node as well.
+        let is_urgent = self.catch_up.is_active || self.is_recovering() || self.chain.is_detached();
+        let delay_us = if is_urgent { 0 } else { timeout_us / 4 };
+        let mut is_behind = false;
+        let candidate = self.peers.iterate_after(self.catch_up.last_peer).find(|(bank, peer)| {
+            let claim_us =
+                peer.claim.filter(|(claim, _)| claim.is_ahead_of(&own)).map(|(_, time_us)| time_us);
+            let since_us = claim_us.into_iter().chain(self.deferred.find_oldest_arrival_us(*bank)).min();
+            is_behind |= peer.is_connected && since_us.is_some();
+            peer.is_connected
+                && now_us >= peer.sync_backoff.until_us.max(peer.muted_until_us)
+                && since_us.is_some_and(|since_us| now_us >= since_us + delay_us)
+        });
+        let candidate = candidate.map(|(bank, _)| bank).filter(|_| now_us >= self.catch_up.waiting_until_us);
+        if is_behind {
+            self.schedule_tick();
+        }
+        self.catch_up.is_active = false;
+        let Some((bank, peer)) = candidate.and_then(|bank| Some((bank, self.peers.by_bank.get_mut(&bank)?)))
+        else {
+            return;
+        };
+        let id = self.catch_up.last_id + 1;
+        self.catch_up = CatchUp {
+            last_id: id,
+            last_peer: Some(bank),
+            waiting_until_us: now_us + timeout_us,
+            is_active: false,
+        };
+        // The request counts as failed until a useful response resets the backoff.
+        peer.sync_request_id.get_or_insert(id);
+        peer.sync_backoff.extend(now_us, MIN_BACKOFF_US, MAX_BACKOFF_US);
+        let held_blocks = self.chain.get_blocks().map(|block| block.reference.get_hash()).collect();
+        self.send_to(bank, Message::SyncRequest(SyncRequest { id, progress: own, held_blocks }));
+        self.count_event("sync_requests");
+    }
+
+    pub(crate) fn handle_sync_response(&mut self, sender: BankId, response: &SyncResponse) -> Fallible {
+        let Some(peer) = self.peers.by_bank.get_mut(&sender) else { return Ok(()) };
+        if peer.sync_request_id.take_if(|oldest_id| response.id >= *oldest_id).is_none() {
+            return Ok(());
+        }
+        peer.claim = None;
+        let get_position = |replica: &Self| (replica.get_progress(), replica.chain.get_blocks().count());
+        let before = get_position(self);
+        self.apply_sync_response(sender, response)?;
+        let (has_advanced, is_behind) =
+            (get_position(self) != before, response.progress.is_ahead_of(&self.get_progress()));
+        if has_advanced && let Some(peer) = self.peers.by_bank.get_mut(&sender) {
+            peer.sync_backoff = Default::default();
+        }
+        self.record_progress(sender, response.progress);
+        if self.catch_up.last_peer == Some(sender) {
+            self.catch_up.waiting_until_us = 0;
+        }
+        if is_behind {
+            self.catch_up.is_active = has_advanced;
+            self.request_sync_if_behind();
+        }
+        Ok(())
+    }
+
+    fn apply_sync_response(&mut self, sender: BankId, response: &SyncResponse) -> Fallible {
+        for page in &response.pages {
+            if let Err(error) = self.handle_page(page)? {
+                self.mute_peer(sender, &error.message);
+                return Ok(());
+            }
+        }
+        let is_of_epoch = |replica: &Self, epoch: u64| epoch == replica.epoch.membership.get_epoch();
+        if let Some(commit) = response.commit.as_ref().filter(|commit| is_of_epoch(self, commit.header.epoch))
+        {
+            self.handle_certificate(sender, commit)?;
+        }
+        if let Some(highest) = &response.highest
+            && is_of_epoch(self, highest.header.epoch)
+            && self.is_new_certificate(StatementKind::Prepare, highest.header.get_rank())
+        {
+            match self.epoch.membership.verify_certificate(highest) {
+                Ok(highest) => self.apply_certified_branch(sender, response, highest)?,
+                Err(error) => self.mute_peer(sender, &error.message),
+            }
+        }
+        if let Some(opener) = response.view_opener.as_ref().filter(|opener| self.is_usable_opener(opener)) {
+            match self.epoch.membership.verify_timeout_certificate(opener) {
+                Ok(opener) => self.adopt_opener(&opener)?,
+                Err(error) => self.mute_peer(sender, &error.message),
+            }
+        }
+        Ok(())
+    }
+
+    /// The response may hold only the first blocks of the branch. The next one brings more.
+    fn apply_certified_branch(
+        &mut self,
+        sender: BankId,
+        response: &SyncResponse,
+        highest: Verified<Certificate>,
+    ) -> Fallible {
+        for proposal in &response.proposals {
+            let header = &proposal.header;
+            let key = compute_block_key(header);
+            if header.height <= self.chain.root.get_rank().height || self.chain.find_block(key).is_some() {
+                continue;
+            }
+            let is_of_epoch =
+                header.epoch == highest.header.epoch && header.epoch == self.epoch.membership.get_epoch();
+            if !is_of_epoch
+                || header.get_rank() > highest.header.get_rank()
+                || !self.can_attach_block(proposal)
+            {
+                break;
+            }
+            self.report_repeated_proposal(sender, proposal);
+            self.accept_proposal(sender, proposal, None)?;
+            if self.chain.find_block(key).is_none() {
+                break;
+            }
+        }
+        if self.chain.find_block(compute_block_key(&highest.header)).is_some()
+            && self.is_new_certificate(highest.kind, highest.header.get_rank())
+        {
+            self.adopt_certificate(highest)?;
+        }
+        Ok(())
+    }
+
+    fn handle_page(&mut self, page: &HistoryPage) -> Fallible<Result<(), meridel_types::Error>> {
+        let header = &page.certificate.header;
+        let (start, size) = (page.frontier.get_size(), self.chain.ledger.get_size());
+        let is_newer = self.is_new_certificate(StatementKind::Commit, header.get_rank());
+        if header.epoch != self.epoch.membership.get_epoch()
+            || start > size
+            || !(is_newer || start + page.entries.len() as u64 > size)
+        {
+            return Ok(Ok(()));
+        }
+        let certificate = match page
+            .verify_inclusion()
+            .and_then(|_| self.epoch.membership.verify_commit(&page.certificate))
+        {
+            Ok(certificate) => certificate,
+            Err(error) => return Ok(Err(error)),
+        };
+        if self.chain.find_block(compute_block_key(header)).is_some() {
+            return self.commit_block(certificate).map(Ok);
+        }
+        self.append_record(&Record::Page(Box::new(page.clone())))?;
+        self.count_event("synced_pages");
+        self.apply_page(page, certificate).map(Ok)
+    }
+
+    /// Executes the new entries of a verified page, whose certified block is not held.
+    pub(crate) fn apply_page(&mut self, page: &HistoryPage, certificate: Verified<Certificate>) -> Fallible {
+        if self.is_new_certificate(StatementKind::Commit, certificate.header.get_rank()) {
+            self.inform_signer(&certificate);
+            self.chain.move_root(certificate.clone());
+        }
+        let known_count = self.chain.ledger.get_size().saturating_sub(page.frontier.get_size());
+        let entries = page.entries.get(known_count as usize..).unwrap_or_default();
+        let mut execution = Execution::new(&self.chain.ledger);
+        for entry in entries {
+            execution.advance_time(entry.time_ms);
+            // A refusal shows in the comparison below.
+            _ = execution.apply_item(&entry.to_item(), &BranchIndex::from_store(&self.store))?;
+        }
+        let certified = self.chain.root.get_ledger();
+        if self.chain.ledger.get_size() + entries.len() as u64 == certified.size {
+            execution.advance_time(certified.time_ms);
+        }
+        let executed = execution.finish();
+        if !executed.entries.iter().map(|executed| &executed.entry).eq(entries) {
+            let position = self.chain.ledger.get_size();
+            return Err(FatalError::Inconsistent(format!(
+                "the certified entries from position {position} on execute differently here"
+            )));
+        }
+        self.chain.ledger = executed.ledger;
+        self.check_attached_state()?;
+        self.append_entries(&executed.entries, Some(self.now.monotonic_us))?;
+        // This node's read markers may have been in the blocks that it never saw.
+        if !self.is_leader() && !self.chain.is_detached() {
+            self.mempool.rewind_read_markers();
+        }
+        self.due.view_review = true;
+        self.finish_commit(&self.chain.commit.clone().unwrap_or(certificate))
+    }
+
+    pub(crate) fn check_attached_state(&self) -> Fallible {
+        let (own, certified) = (self.chain.ledger.compute_commitment(), self.chain.root.get_ledger());
+        if !self.chain.is_detached() && own != *certified {
+            return Err(FatalError::Inconsistent(format!(
+                "the ledger is {own:?}, but {certified:?} is certified"
+            )));
+        }
+        Ok(())
+    }
+}

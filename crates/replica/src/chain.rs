@@ -1,0 +1,179 @@
+//! The committed ledger, and the tree of executed blocks above it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use meridel_consensus::{Basis, BlockRef};
+use meridel_ledger::{BatchIndex, ExecutedBlock, Ledger};
+use meridel_types::{BatchKey, BatchRecord, Certificate, Hash, Header, Verified};
+
+use crate::{Proposal, Store, StoreError};
+
+/// The limits of one branch. An empty first block of a view always fits, so a view can always commit.
+pub(crate) const MAX_VIEW_DEPTH: usize = 64;
+pub(crate) const MAX_BRANCH_BYTES: usize = 64 << 20;
+const MAX_TREE_BLOCK_COUNT: usize = 4 * MAX_VIEW_DEPTH;
+
+/// A block's height and hash.
+pub(crate) type BlockKey = (u64, Hash);
+
+pub(crate) fn get_block_key(reference: &BlockRef) -> BlockKey {
+    (reference.get_rank().height, reference.get_hash())
+}
+
+pub(crate) fn compute_block_key(header: &Header) -> BlockKey {
+    (header.height, header.compute_hash())
+}
+
+pub(crate) fn get_parent_key(header: &Header) -> BlockKey {
+    (header.height.wrapping_sub(1), header.parent_hash)
+}
+
+#[derive(Debug)]
+pub(crate) struct Block {
+    pub reference: BlockRef,
+    /// Without its justification, whose size the leader's signature does not bound.
+    pub proposal: Arc<Proposal>,
+    pub basis: Option<Basis>,
+    pub executed: ExecutedBlock,
+    pub byte_count: usize,
+    pub received_us: u64,
+    /// A block is logged only once it, or a descendant, is certified.
+    pub is_logged: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Chain {
+    /// The state after the last stored entry. It is that of `root`, unless the chain is detached.
+    pub ledger: Ledger,
+    /// The newest committed block, or the epoch's genesis.
+    pub root: BlockRef,
+    /// The certificate on `root`.
+    pub commit: Option<Verified<Certificate>>,
+    blocks: BTreeMap<BlockKey, Block>,
+}
+
+impl Chain {
+    pub fn new(ledger: Ledger, genesis: BlockRef) -> Self {
+        Self { ledger, root: genesis, commit: None, blocks: BTreeMap::new() }
+    }
+
+    /// Returns true while committed entries are missing. There are no uncommitted blocks then.
+    pub fn is_detached(&self) -> bool {
+        self.ledger.get_size() < self.root.get_ledger().size
+    }
+
+    /// Returns the uncommitted blocks, parents first.
+    pub fn get_blocks(&self) -> impl Iterator<Item = &Block> {
+        self.blocks.values()
+    }
+
+    pub fn find_block(&self, key: BlockKey) -> Option<&Block> {
+        self.blocks.get(&key)
+    }
+
+    pub fn find_next_key(&self, after: BlockKey) -> Option<BlockKey> {
+        self.blocks.range(after..).map(|(key, _)| *key).find(|key| *key != after)
+    }
+
+    /// Returns the block or the root, with the state that its children start from.
+    pub fn find_state(&self, key: BlockKey) -> Option<(&BlockRef, &Ledger)> {
+        if key == get_block_key(&self.root) {
+            return (!self.is_detached()).then_some((&self.root, &self.ledger));
+        }
+        self.find_block(key).map(|block| (&block.reference, &block.executed.ledger))
+    }
+
+    /// Returns the block `tip` and its uncommitted ancestors, children first.
+    pub fn get_branch(&self, tip: BlockKey) -> impl Iterator<Item = &Block> {
+        std::iter::successors(self.find_block(tip), |block| {
+            self.find_block(get_parent_key(&block.proposal.header))
+        })
+    }
+
+    /// Returns the number of blocks of `view` in the branch, and the bytes of all its blocks.
+    pub fn measure_branch(&self, tip: BlockKey, view: u64) -> (usize, usize) {
+        self.get_branch(tip).fold((0, 0), |(depth, byte_count), block| {
+            (depth + usize::from(block.proposal.header.view == view), byte_count + block.byte_count)
+        })
+    }
+
+    pub fn compute_byte_count(&self) -> usize {
+        self.get_blocks().map(|block| block.byte_count).sum()
+    }
+
+    pub fn build_index<'a, S: Store>(&'a self, tip: BlockKey, store: &'a S) -> BranchIndex<'a, S> {
+        BranchIndex { branch: self.get_branch(tip).collect(), store }
+    }
+
+    /// Inserts a child of a held block. If the tree is too large, only its branch and those of
+    /// `protected` remain.
+    pub fn insert_block(&mut self, block: Block, protected: impl Iterator<Item = BlockKey>) {
+        let key = get_block_key(&block.reference);
+        self.blocks.insert(key, block);
+        if self.blocks.len() > MAX_TREE_BLOCK_COUNT || self.compute_byte_count() > 2 * MAX_BRANCH_BYTES {
+            let branches = protected.chain([key]).flat_map(|tip| self.get_branch(tip));
+            let kept: Vec<_> = branches.map(|block| get_block_key(&block.reference)).collect();
+            self.blocks.retain(|key, _| kept.contains(key));
+        }
+    }
+
+    /// Marks the branch as logged, and returns the blocks that were not, parents first.
+    pub fn take_unlogged(&mut self, mut key: BlockKey) -> Vec<Arc<Proposal>> {
+        let mut proposals = Vec::new();
+        while let Some(block) = self.blocks.get_mut(&key).filter(|block| !block.is_logged) {
+            block.is_logged = true;
+            key = get_parent_key(&block.proposal.header);
+            proposals.push(Arc::clone(&block.proposal));
+        }
+        proposals.reverse();
+        proposals
+    }
+
+    /// Makes the certified block the root, and returns its branch, parents first. If the block is
+    /// not held, the branch is empty and `ledger` stays behind.
+    pub fn move_root(&mut self, certificate: Verified<Certificate>) -> Vec<Block> {
+        self.root = BlockRef::from_header(&certificate.header);
+        self.commit = Some(certificate);
+        let root_key = get_block_key(&self.root);
+        let mut branch: Vec<Block> = Vec::new();
+        let mut key = root_key;
+        while let Some(block) = self.blocks.remove(&key) {
+            key = get_parent_key(&block.proposal.header);
+            branch.push(block);
+        }
+        if let Some(tip) = branch.first() {
+            self.ledger = tip.executed.ledger.clone();
+        }
+        for (key, block) in std::mem::take(&mut self.blocks) {
+            let parent_key = get_parent_key(&block.proposal.header);
+            if parent_key == root_key || self.blocks.contains_key(&parent_key) {
+                self.blocks.insert(key, block);
+            }
+        }
+        branch.reverse();
+        branch
+    }
+}
+
+/// The duplicate table as of the tip of a branch.
+pub(crate) struct BranchIndex<'a, S> {
+    branch: Vec<&'a Block>,
+    store: &'a S,
+}
+
+impl<'a, S> BranchIndex<'a, S> {
+    pub fn from_store(store: &'a S) -> Self {
+        Self { branch: Vec::new(), store }
+    }
+}
+
+impl<S: Store> BatchIndex for BranchIndex<'_, S> {
+    type Error = StoreError;
+
+    fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError> {
+        match self.branch.iter().find_map(|block| block.executed.records.get(key)) {
+            Some(record) => Ok(Some(*record)),
+            None => self.store.find_batch_record(key),
+        }
+    }
+}

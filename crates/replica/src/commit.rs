@@ -1,0 +1,136 @@
+//! Commits blocks, and crosses epoch boundaries. See docs/membership.md.
+
+use std::sync::Arc;
+
+use meridel_consensus::BlockRef;
+use meridel_types::{Certificate, Decision, EntryBody, EpochLink, ExecutedEntry, Halt, Verified};
+
+use crate::{
+    Fallible, FatalError, Output, Replica, Store,
+    chain::Chain,
+    log::Record,
+    message::compute_marker_key,
+    state::{EpochState, ViewState},
+};
+
+/// After a block of this size, waiting work blames the load and not the leader.
+const BUSY_BLOCK_BYTES: usize = 64 << 10;
+
+impl<S: Store> Replica<S> {
+    /// Commits a held block and its ancestors.
+    pub(crate) fn commit_block(&mut self, certificate: Verified<Certificate>) -> Fallible {
+        self.log_branch(&certificate.header)?;
+        self.append_record(&Record::Commit(certificate.to_arc()))?;
+        self.inform_signer(&certificate);
+        let blocks = self.chain.move_root(certificate.clone());
+        let busy_bytes = BUSY_BLOCK_BYTES.min(self.config.settings.target_block_bytes);
+        for block in &blocks {
+            let busy_us = (block.byte_count >= busy_bytes).then_some(self.now.monotonic_us);
+            self.append_entries(&block.executed.entries, busy_us)?;
+            for marker in &block.proposal.payload.read_markers {
+                self.mempool.remove_work(&compute_marker_key(marker), busy_us);
+            }
+            self.add_to_counter("commit_wait_us", self.now.monotonic_us - block.received_us);
+            self.count_event("committed_blocks");
+        }
+        self.answer_reads(&blocks, &certificate);
+        self.finish_commit(&certificate)
+    }
+
+    /// Stores committed entries. `chain.ledger` is already the state after them, or a later one.
+    pub(crate) fn append_entries(&mut self, entries: &[ExecutedEntry], busy_us: Option<u64>) -> Fallible {
+        if entries.is_empty() {
+            return Ok(());
+        }
+        self.store.append_entries(entries)?;
+        for (position, ExecutedEntry { entry, .. }) in std::iter::zip(self.log.stored_size.., entries) {
+            let key = match &entry.body {
+                EntryBody::Batch { batch, .. } => batch.get_content_hash(),
+                EntryBody::Proof { decision, .. } | EntryBody::Motion { decision, .. } => {
+                    self.report_decision(position, decision);
+                    self.admission.is_governance_check_due = true;
+                    entry.to_item().compute_key()
+                }
+            };
+            self.mempool.remove_work(&key, busy_us);
+            self.requests.complete_waiters(&key, position, Some(entry));
+        }
+        self.log.stored_size += entries.len() as u64;
+        self.view.first_entry_us.get_or_insert(self.now.monotonic_us);
+        self.add_to_counter("committed_entries", entries.len() as u64);
+        Ok(())
+    }
+
+    fn report_decision(&self, position: u64, decision: &Decision) {
+        if self.log.is_replaying {
+            return;
+        }
+        match decision {
+            Decision::Refused(refusal) => {
+                let reason = Halt { refusals: vec![*refusal] };
+                tracing::error!(position, %reason, next_step = Halt::NEXT_STEP, "the ledger halts");
+            }
+            _ => tracing::info!(position, ?decision, "a proof or motion is decided"),
+        }
+    }
+
+    /// Runs after the root has moved, or after a detached chain has gained entries.
+    pub(crate) fn finish_commit(&mut self, certificate: &Verified<Certificate>) -> Fallible {
+        for voter in certificate.votes.signers.iter() {
+            self.epoch.witnesses[usize::from(voter)].commit = Some(certificate.to_arc());
+        }
+        self.epoch.tally.prune_below(self.compute_tally_floor());
+        if certificate.header.view == self.view.number {
+            self.restart_view_timer();
+        }
+        self.due.deferred_retry = true;
+        if certificate.header.ledger.is_closing() && !self.chain.is_detached() {
+            self.enter_next_epoch(certificate)?;
+        }
+        self.record_cleared_data_loss()
+    }
+
+    /// The boundary: consensus, the ledger and the store switch in one step.
+    fn enter_next_epoch(&mut self, certificate: &Verified<Certificate>) -> Fallible {
+        let build_error =
+            || FatalError::Inconsistent("the epoch certificate does not match the ledger".into());
+        let (ledger, delta) = self.chain.ledger.open_next_epoch().ok_or_else(build_error)?;
+        let membership = Arc::clone(ledger.get_membership());
+        let genesis = BlockRef::from_epoch_start(&membership, ledger.compute_commitment());
+        let signer =
+            self.epoch.signer.enter_next_epoch(certificate, membership, genesis, &self.config.voting_keys);
+        self.store.append_epoch_link(&EpochLink { certificate: certificate.to_arc(), delta })?;
+        self.drop_batches_of_replaced_keys(&ledger);
+        self.epoch = EpochState::new(&ledger, signer.ok_or_else(build_error)?, self.config.bank);
+        self.chain = Chain::new(ledger, genesis);
+        self.view = ViewState::new(&self.epoch, self.now.monotonic_us);
+        self.admission.is_governance_check_due = true;
+        self.count_event("epoch_changes");
+        if !self.log.is_replaying {
+            self.announce_epoch();
+            self.restart_recovery();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn announce_epoch(&mut self) {
+        for bank in self.epoch.collect_other_members() {
+            self.peers.by_bank.entry(bank).or_default();
+        }
+        self.outputs.push(Output::Members(Arc::clone(&self.epoch.members)));
+        self.pacemaker.own_complaint = None;
+        self.start_view();
+        let (membership, is_voter) = (&self.epoch.membership, self.epoch.signer.get_index().is_some());
+        let (epoch, voter_count) = (membership.get_epoch(), membership.get_voter_count());
+        tracing::info!(epoch, voter_count, quorum = membership.get_quorum(), is_voter, "entered an epoch");
+        if !is_voter && membership.find_index(self.config.bank).is_some() {
+            tracing::error!(
+                epoch,
+                "this node lacks the voting key that the membership names, and only observes"
+            );
+        }
+        if let Some(reason) = self.chain.ledger.get_halt() {
+            tracing::error!(%reason, next_step = Halt::NEXT_STEP, "the ledger is halted");
+        }
+    }
+}

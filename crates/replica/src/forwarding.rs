@@ -1,0 +1,65 @@
+//! Sends work to the leader, and to every voter once the leader has left it out for too long.
+
+use crate::{
+    Fallible, Message, Replica, Store, Work,
+    mempool::{Class, Overdue},
+};
+
+const TARGET_FORWARD_BYTES: usize = 256 << 10;
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn forward_work(&mut self) {
+        if !self.peers.is_connected(self.view.leader) {
+            return;
+        }
+        let (mut work, mut byte_count) = (Vec::new(), 0);
+        for class in [Class::Control, Class::Batch] {
+            while let Some(next) = self.mempool.take_unsent_work(class) {
+                byte_count += next.compute_encoded_length();
+                work.push(next);
+                if byte_count >= TARGET_FORWARD_BYTES {
+                    self.send_to(
+                        self.view.leader,
+                        Message::Forward { work: std::mem::take(&mut work), is_overdue: false },
+                    );
+                    byte_count = 0;
+                }
+            }
+        }
+        if !work.is_empty() {
+            self.send_to(self.view.leader, Message::Forward { work, is_overdue: false });
+        }
+    }
+
+    /// Only work that can be ordered now is overdue, and its timer restarts in each view.
+    pub(crate) fn escalate_overdue_work(&mut self) -> Fallible {
+        let (now_us, timeout_us) = (self.now.monotonic_us, self.compute_view_timeout_us());
+        self.view.has_overdue_work = false;
+        if now_us < self.view.started_us + timeout_us || self.is_recovering() || self.chain.is_detached() {
+            return Ok(());
+        }
+        for Overdue { queue_id, first, is_escalation_due } in self.mempool.collect_overdue(now_us, timeout_us)
+        {
+            if queue_id.get_class() == Class::Batch && self.chain.ledger.is_halted() {
+                continue;
+            }
+            if is_escalation_due {
+                if let Work::Item(item) = &first
+                    && !self.recheck_item(item)?
+                {
+                    continue;
+                }
+                // The forward may have been lost.
+                if !self.is_leader() {
+                    self.mempool.rewind_queue(queue_id);
+                }
+                if queue_id.source.bank == self.config.bank {
+                    self.send_to_voters(Message::Forward { work: vec![first], is_overdue: true });
+                    self.count_event("overdue_broadcasts");
+                }
+            }
+            self.view.has_overdue_work = true;
+        }
+        Ok(())
+    }
+}

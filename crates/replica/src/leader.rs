@@ -1,0 +1,172 @@
+//! Builds and proposes blocks.
+
+use std::sync::Arc;
+
+use meridel_consensus::{Basis, BlockRef};
+use meridel_ledger::{ExecutedBlock, Execution, Unorderable};
+use meridel_types::{Header, Payload};
+
+use crate::{
+    Fallible, Justification, Message, Proposal, Replica, Store, VoteRouting, Work,
+    chain::{BlockKey, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key},
+    mempool::Class,
+    proposals::MAX_BLOCK_BYTES,
+};
+
+/// From this round trip on, message delays outweigh the processor time of more messages.
+const WIDE_AREA_ROUND_TRIP_US: u64 = 8_000;
+const MAX_VOTERS_FOR_VOTES_TO_ALL: usize = 64;
+const WIDE_AREA_WINDOW: u64 = 12;
+const WIDE_AREA_BLOCKS_PER_ROUND_TRIP: u64 = 4;
+const MAX_CONTROL_BYTES: usize = 256 << 10;
+
+struct Pacing {
+    routing: VoteRouting,
+    window: u64,
+    interval_us: u64,
+}
+
+impl<S: Store> Replica<S> {
+    fn choose_pacing(&self) -> Pacing {
+        let (settings, distance_us) = (&self.config.settings, self.peers.distance_us);
+        let is_small = self.epoch.membership.get_voter_count() <= MAX_VOTERS_FOR_VOTES_TO_ALL;
+        let default = if is_small && distance_us >= WIDE_AREA_ROUND_TRIP_US {
+            let interval_us = distance_us / WIDE_AREA_BLOCKS_PER_ROUND_TRIP;
+            Pacing { routing: VoteRouting::All, window: WIDE_AREA_WINDOW, interval_us }
+        } else {
+            Pacing { routing: VoteRouting::Collector, window: 1, interval_us: 0 }
+        };
+        Pacing {
+            routing: settings.vote_routing.unwrap_or(default.routing),
+            window: settings.window.unwrap_or(default.window).max(1),
+            interval_us: settings.block_interval_us.unwrap_or(default.interval_us),
+        }
+    }
+
+    pub(crate) fn can_lead(&self) -> bool {
+        self.epoch.signer.check_can_vote().is_ok()
+            && !self.chain.is_detached()
+            && (self.view.number == 0 || self.epoch.opener.is_some())
+    }
+
+    /// Proposes what the window allows, and returns when the block interval allows more.
+    pub(crate) fn propose_blocks(&mut self) -> Fallible<Option<u64>> {
+        while self.is_leader() && self.can_lead() {
+            let pacing = self.choose_pacing();
+            let parent_key = match self.view.last_proposal {
+                None => get_block_key(self.epoch.signer.get_highest()),
+                Some((key, _)) if !self.can_extend_block(key, pacing.window) => break,
+                Some((_, time_us)) if self.now.monotonic_us < time_us.saturating_add(pacing.interval_us) => {
+                    return Ok(Some(time_us.saturating_add(pacing.interval_us)));
+                }
+                Some((key, _)) => key,
+            };
+            if !self.propose_block(parent_key, pacing.routing)? {
+                break;
+            }
+        }
+        Ok(None)
+    }
+
+    fn can_extend_block(&self, key: BlockKey, window: u64) -> bool {
+        let Some((_, ledger)) = self.chain.find_state(key) else { return false };
+        let has_work = self.mempool.has_unsent_work(Class::Control)
+            || (self.mempool.has_unsent_work(Class::Batch) && !ledger.is_halted());
+        let highest_rank = self.epoch.signer.get_highest().get_rank();
+        let uncertified =
+            self.chain.get_branch(key).take_while(|block| block.reference.get_rank() > highest_rank);
+        has_work
+            && !ledger.is_closing()
+            && (uncertified.count() as u64) < window
+            && self.has_room_for_work(key)
+    }
+
+    /// The leader stays well below the limits of voters, whose commits may lag behind its own.
+    fn has_room_for_work(&self, parent_key: BlockKey) -> bool {
+        let (depth, byte_count) = self.chain.measure_branch(parent_key, self.view.number);
+        depth < MAX_VIEW_DEPTH / 2 && byte_count < MAX_BRANCH_BYTES / 4
+    }
+
+    /// Returns false if there was nothing to propose. A view's first block may be empty.
+    fn propose_block(&mut self, parent_key: BlockKey, routing: VoteRouting) -> Fallible<bool> {
+        let Some((parent, payload, executed)) = self.fill_block(parent_key)? else { return Ok(false) };
+        let is_first = self.view.last_proposal.is_none();
+        if payload.is_empty() && !is_first {
+            return Ok(false);
+        }
+        let header = Header {
+            epoch: self.epoch.membership.get_epoch(),
+            view: self.view.number,
+            height: parent.get_rank().height + 1,
+            parent_hash: parent.get_hash(),
+            payload_hash: payload.compute_hash(),
+            read_root: payload.build_read_tree().compute_root(),
+            read_count: payload.read_markers.len() as u32,
+            ledger: executed.ledger.compute_commitment(),
+        };
+        let Ok(signed) = self.epoch.signer.sign_proposal(&header) else { return Ok(false) };
+        let opener = self.epoch.opener.clone().filter(|_| is_first);
+        let basis = opener.map(|timeouts| Basis { timeouts, parent: self.epoch.highest.clone() });
+        let justification = basis.as_ref().map(|Basis { timeouts, parent }| Justification {
+            timeouts: timeouts.to_arc(),
+            parent: parent.as_ref().map(|parent| parent.to_arc()),
+        });
+        let proposal =
+            Arc::new(Proposal { header, signature: signed.signature, routing, justification, payload });
+        self.send_message(self.epoch.collect_other_members(), Message::Proposal(Arc::clone(&proposal)));
+        self.view.last_proposal = Some((compute_block_key(&header), self.now.monotonic_us));
+        self.count_event(if parent.get_ledger().is_closing() {
+            "proposed_closing_descendants"
+        } else {
+            "proposed_blocks"
+        });
+        self.store_block(&proposal, basis, executed)?;
+        Ok(true)
+    }
+
+    fn fill_block(&mut self, parent_key: BlockKey) -> Fallible<Option<(BlockRef, Payload, ExecutedBlock)>> {
+        let Some((&parent, ledger)) = self.chain.find_state(parent_key) else { return Ok(None) };
+        let (mut execution, mut payload) = (Execution::new(ledger), Payload::default());
+        if ledger.is_closing() {
+            return Ok(Some((parent, payload, execution.finish())));
+        }
+        execution.advance_time(self.now.unix_ms);
+        let has_room = self.has_room_for_work(parent_key);
+        let batch_bytes = if ledger.is_halted() {
+            0
+        } else {
+            self.config.settings.target_block_bytes.clamp(1, MAX_BLOCK_BYTES / 2)
+        };
+        let index = self.chain.build_index(parent_key, &self.store);
+        let mut unorderable = Vec::new();
+        // Batches go first, because none may follow an entry that halts the ledger or closes the epoch.
+        for (class, max_bytes) in [(Class::Batch, batch_bytes), (Class::Control, MAX_CONTROL_BYTES)] {
+            let mut byte_count = 0;
+            while has_room
+                && byte_count < max_bytes
+                && let Some(work) = self.mempool.take_unsent_work(class)
+            {
+                let length = work.compute_encoded_length();
+                match work {
+                    Work::ReadMarker(marker) => payload.read_markers.push(marker),
+                    Work::Item(item) => match execution.apply_item(&item, &index)? {
+                        Ok(()) => payload.items.push(item),
+                        Err(reason) => {
+                            unorderable.push((item.compute_key(), reason));
+                            continue;
+                        }
+                    },
+                }
+                byte_count += length;
+            }
+        }
+        for (key, reason) in unorderable {
+            // A duplicate of an uncommitted entry waits for that entry's commit, or for the next view.
+            if !matches!(reason, Unorderable::Duplicate { position } if position >= self.chain.ledger.get_size())
+            {
+                self.resolve_item(&key, reason);
+            }
+        }
+        Ok(Some((parent, payload, execution.finish())))
+    }
+}

@@ -1,0 +1,179 @@
+//! The records of the write-ahead log, syncs, checkpoints, and the replay at a start.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridel_consensus::{BlockRef, DurableState, Signer};
+use meridel_ledger::{Ledger, LedgerSnapshot};
+use meridel_types::{
+    Certificate, Header, HistoryPage, LedgerCommitment, Nonce, TimeoutCertificate, Verified, decode, encode,
+};
+
+use crate::{
+    Checkpoint, Fallible, FatalError, Proposal, Recovered, Replica, Store, SyncId,
+    chain::{Chain, compute_block_key},
+    state::{EpochState, ViewState},
+};
+
+/// The first byte of every record and of a checkpoint's state.
+const FORMAT_VERSION: u8 = 1;
+
+/// Only verified data is logged, so a replay checks no signature.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Record {
+    Block(Arc<Proposal>),
+    Highest(Arc<Certificate>),
+    Commit(Arc<Certificate>),
+    Opener(Arc<TimeoutCertificate>),
+    Timeout {
+        view: u64,
+    },
+    Page(Box<HistoryPage>),
+    /// Sets the data loss mark to this id, or clears it.
+    DataLoss(Option<Nonce>),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Snapshot {
+    ledger: LedgerSnapshot,
+    epoch_start: LedgerCommitment,
+    commit: Option<Arc<Certificate>>,
+    records: Vec<Record>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct LogState {
+    pub is_replaying: bool,
+    pub is_sync_needed: bool,
+    /// A moving average.
+    pub sync_time_us: u64,
+    /// The number of entries in the store.
+    pub stored_size: u64,
+    /// Each sync in progress, with the state that it covers and its start time.
+    pending_syncs: VecDeque<(SyncId, DurableState, u64)>,
+}
+
+fn decode_versioned<T: BorshDeserialize>(bytes: &[u8]) -> Fallible<T> {
+    match bytes.split_first() {
+        Some((&FORMAT_VERSION, rest)) => Ok(decode(rest)?),
+        _ => Err(FatalError::Inconsistent(format!(
+            "the log format version is {:?}, expected {FORMAT_VERSION}",
+            bytes.first()
+        ))),
+    }
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn append_record(&mut self, record: &Record) -> Fallible {
+        if !self.log.is_replaying {
+            self.store.append_record(encode(&(FORMAT_VERSION, record)))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn log_branch(&mut self, tip: &Header) -> Fallible {
+        let proposals = self.chain.take_unlogged(compute_block_key(tip));
+        proposals.into_iter().try_for_each(|proposal| self.append_record(&Record::Block(proposal)))
+    }
+
+    pub(crate) fn flush_log(&mut self) -> Fallible {
+        if std::mem::take(&mut self.log.is_sync_needed) {
+            let id = self.store.request_sync()?;
+            self.log.pending_syncs.push_back((id, self.epoch.signer.get_state(), self.now.monotonic_us));
+        }
+        if self.store.is_checkpoint_due() { self.write_checkpoint() } else { Ok(()) }
+    }
+
+    pub(crate) fn complete_sync(&mut self, id: SyncId) {
+        while let Some((_, state, start_us)) =
+            self.log.pending_syncs.pop_front_if(|(pending_id, ..)| *pending_id <= id)
+        {
+            self.epoch.signer.confirm_durable(state);
+            let duration_us = self.now.monotonic_us - start_us;
+            self.log.sync_time_us = (7 * self.log.sync_time_us + duration_us) / 8;
+            self.add_to_counter("sync_wait_us", duration_us);
+            self.count_event("syncs");
+        }
+        self.due.view_review |= self.epoch.signer.has_timed_out();
+    }
+
+    pub(crate) fn write_checkpoint(&mut self) -> Fallible {
+        let logged_blocks = self.chain.get_blocks().filter(|block| block.is_logged);
+        let records = logged_blocks
+            .map(|block| Record::Block(Arc::clone(&block.proposal)))
+            .chain(self.epoch.highest.as_ref().map(|certificate| Record::Highest(certificate.to_arc())))
+            .chain(self.epoch.opener.as_ref().map(|certificate| Record::Opener(certificate.to_arc())))
+            .chain(self.epoch.signer.get_state().timed_out_view.map(|view| Record::Timeout { view }))
+            .chain([Record::DataLoss(self.recovery.data_loss_id)]);
+        let snapshot = Snapshot {
+            ledger: self.chain.ledger.to_snapshot(),
+            epoch_start: *self.epoch.signer.get_genesis().get_ledger(),
+            commit: self.chain.commit.as_ref().map(Verified::to_arc),
+            records: records.collect(),
+        };
+        self.count_event("checkpoints");
+        Ok(self.store.write_checkpoint(Checkpoint {
+            ledger_size: self.chain.ledger.get_size(),
+            epoch: self.epoch.membership.get_epoch(),
+            state: encode(&(FORMAT_VERSION, snapshot)),
+        })?)
+    }
+
+    pub(crate) fn replay_log(&mut self, recovered: Recovered) -> Fallible {
+        self.log.is_replaying = true;
+        if let Some(checkpoint) = recovered.checkpoint {
+            self.restore_snapshot(decode_versioned(&checkpoint.state)?)?;
+        }
+        for record in recovered.records {
+            self.replay_record(decode_versioned(&record)?)?;
+        }
+        self.log.is_replaying = false;
+        // What was read may be in the page cache only.
+        self.log.is_sync_needed = true;
+        self.counters.clear();
+        Ok(())
+    }
+
+    fn restore_snapshot(&mut self, snapshot: Snapshot) -> Fallible {
+        let ledger = Ledger::from_snapshot(Arc::clone(&self.config.genesis), snapshot.ledger)?;
+        let genesis = BlockRef::from_epoch_start(ledger.get_membership(), snapshot.epoch_start);
+        let signer = Signer::new(Arc::clone(ledger.get_membership()), genesis, &self.config.voting_keys);
+        self.log.stored_size = ledger.get_size();
+        self.epoch = EpochState::new(&ledger, signer, self.config.bank);
+        self.view = ViewState::new(&self.epoch, self.now.monotonic_us);
+        self.chain = Chain::new(ledger, genesis);
+        if let Some(certificate) = snapshot.commit.map(Verified::assume_verified) {
+            self.inform_signer(&certificate);
+            self.chain.move_root(certificate.clone());
+            self.finish_commit(&certificate)?;
+        }
+        self.check_attached_state()?;
+        snapshot.records.into_iter().try_for_each(|record| self.replay_record(record))
+    }
+
+    fn replay_record(&mut self, record: Record) -> Fallible {
+        let build_error = |name: &str| {
+            FatalError::Inconsistent(format!("a logged {name} does not fit the records before it"))
+        };
+        match record {
+            Record::Block(proposal) => {
+                let executed = self.execute_block(&proposal)?.ok_or_else(|| build_error("block"))?;
+                self.store_block(&proposal, None, executed)?;
+            }
+            Record::Highest(certificate) => self.raise_highest(&Verified::assume_verified(certificate))?,
+            Record::Commit(certificate) => {
+                self.chain
+                    .find_block(compute_block_key(&certificate.header))
+                    .ok_or_else(|| build_error("commit"))?;
+                self.commit_block(Verified::assume_verified(certificate))?;
+            }
+            Record::Opener(certificate) => self.adopt_opener(&Verified::assume_verified(certificate))?,
+            Record::Timeout { view } => self.epoch.signer.begin_timeout(view),
+            Record::Page(page) => {
+                self.apply_page(&page, Verified::assume_verified(Arc::clone(&page.certificate)))?
+            }
+            Record::DataLoss(id) => self.set_data_loss(id)?,
+        }
+        Ok(())
+    }
+}

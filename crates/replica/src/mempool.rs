@@ -1,0 +1,309 @@
+//! Verified work that waits for a commit, in bounded queues that are fair by bytes.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use foldhash::HashMap;
+use meridel_types::{BankId, Hash, Item, SignedBatch};
+
+use crate::Work;
+
+const OWN_BANK_QUEUE_BYTES: usize = 4 << 20;
+const OTHER_QUEUE_BYTES: usize = 1 << 20;
+const OWN_SOURCE_BYTES: usize = 8 << 20;
+/// Overdue work of one peer, which sends only the first of each queue.
+const OVERDUE_SOURCE_BYTES: usize = 256 << 10;
+const TOTAL_BYTES: usize = 128 << 20;
+/// Approximates the memory of an element beyond its encoding.
+const OVERHEAD_BYTES: usize = 256;
+const QUANTUM_BYTES: usize = 4 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Class {
+    Batch,
+    /// Proofs, motions and read markers, which go on during a halt.
+    Control,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Proof,
+    Motion,
+    ReadMarker,
+    Batch { debtor: BankId },
+}
+
+/// The node that work came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Source {
+    /// This node forwards watched work, and complains when it is overdue. Its own work is watched.
+    pub is_watched: bool,
+    pub bank: BankId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct QueueId {
+    pub source: Source,
+    kind: Kind,
+}
+
+impl QueueId {
+    fn new(source: Source, work: &Work) -> Self {
+        let kind = match work {
+            Work::Item(Item::Batch(batch)) => Kind::Batch { debtor: batch.debtor },
+            Work::Item(Item::Proof(_)) => Kind::Proof,
+            Work::Item(Item::Motion(_)) => Kind::Motion,
+            Work::ReadMarker(_) => Kind::ReadMarker,
+        };
+        Self { source, kind }
+    }
+
+    pub fn get_class(&self) -> Class {
+        if matches!(self.kind, Kind::Batch { .. }) { Class::Batch } else { Class::Control }
+    }
+}
+
+#[derive(Debug)]
+struct Element {
+    work: Work,
+    queue_id: QueueId,
+    sequence: u64,
+    byte_count: usize,
+    arrival_us: u64,
+}
+
+#[derive(Debug, Default)]
+struct Queue {
+    keys: BTreeMap<u64, Hash>,
+    byte_count: usize,
+    /// Work before this sequence number has been forwarded or proposed in the current view.
+    cursor: u64,
+    credit_bytes: usize,
+    is_scheduled: bool,
+    /// When a busy leader last served the queue.
+    served_us: u64,
+    escalated_us: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Overdue {
+    pub queue_id: QueueId,
+    pub first: Work,
+    /// Set at most once per timeout.
+    pub is_escalation_due: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Mempool {
+    own_bank: BankId,
+    elements: HashMap<Hash, Element>,
+    queues: BTreeMap<QueueId, Queue>,
+    /// The queues with unsent work, in deficit round-robin order, by class.
+    schedules: [VecDeque<QueueId>; 2],
+    source_bytes: BTreeMap<Source, usize>,
+    byte_count: usize,
+    proof_count: usize,
+    next_sequence: u64,
+    is_leading: bool,
+}
+
+impl Mempool {
+    pub fn new(own_bank: BankId) -> Self {
+        Self {
+            own_bank,
+            elements: HashMap::default(),
+            queues: BTreeMap::new(),
+            schedules: Default::default(),
+            source_bytes: BTreeMap::new(),
+            byte_count: 0,
+            proof_count: 0,
+            next_sequence: 0,
+            is_leading: false,
+        }
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.elements.len()
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn get_proof_count(&self) -> usize {
+        self.proof_count
+    }
+
+    pub fn contains_key(&self, key: &Hash) -> bool {
+        self.elements.contains_key(key)
+    }
+
+    /// Returns true if this very batch, with its signature, has been verified.
+    pub fn contains_batch(&self, batch: &SignedBatch) -> bool {
+        let work = self.elements.get(&batch.get_content_hash()).map(|element| &element.work);
+        matches!(work, Some(Work::Item(Item::Batch(held))) if held == batch)
+    }
+
+    pub fn has_watched_work(&self) -> bool {
+        self.queues.last_key_value().is_some_and(|(id, _)| id.source.is_watched)
+    }
+
+    pub fn has_unsent_work(&self, class: Class) -> bool {
+        !self.schedules[class as usize].is_empty()
+    }
+
+    /// A limit may be exceeded by one element, so that the largest batch fits.
+    pub fn has_room(&self, source: Source, work: &Work) -> bool {
+        let id = QueueId::new(source, work);
+        let queue_bytes = self.queues.get(&id).map_or(0, |queue| queue.byte_count);
+        let source_bytes = self.source_bytes.get(&source).copied().unwrap_or(0);
+        let queue_limit = if id.kind == (Kind::Batch { debtor: source.bank }) {
+            OWN_BANK_QUEUE_BYTES
+        } else {
+            OTHER_QUEUE_BYTES
+        };
+        let (queue_limit, source_limit) = match source {
+            Source { is_watched: true, bank } if bank == self.own_bank => (queue_limit, OWN_SOURCE_BYTES),
+            Source { is_watched: true, .. } => (queue_limit, OVERDUE_SOURCE_BYTES),
+            // A peer's own limits must bind first, or its work would be dropped and become overdue.
+            Source { is_watched: false, .. } => (2 * queue_limit, 2 * OWN_SOURCE_BYTES),
+        };
+        let is_within_shared_limits =
+            source_bytes < source_limit && (self.byte_count < TOTAL_BYTES || source_bytes == 0);
+        queue_bytes < queue_limit
+            && (is_within_shared_limits || (id.get_class() == Class::Control && queue_bytes < QUANTUM_BYTES))
+    }
+
+    /// Returns false if there is no room. Known work keeps its queue, unless it becomes watched.
+    pub fn insert_work(&mut self, key: Hash, source: Source, work: Work, now_us: u64) -> bool {
+        let known_source = self.elements.get(&key).map(|element| element.queue_id.source);
+        let is_promoted = |known: Source| {
+            source.is_watched
+                && known.bank != self.own_bank
+                && (!known.is_watched || source.bank == self.own_bank)
+        };
+        if known_source.is_some_and(|known| !is_promoted(known)) {
+            return true;
+        }
+        if !self.has_room(source, &work) {
+            return false;
+        }
+        // The caller does not verify work whose key is known, so the held copy is the one to keep.
+        let work = self.remove_work(&key, None).unwrap_or(work);
+        let (queue_id, sequence) = (QueueId::new(source, &work), self.next_sequence);
+        let byte_count = work.compute_encoded_length() + OVERHEAD_BYTES;
+        self.next_sequence += 1;
+        self.byte_count += byte_count;
+        self.proof_count += usize::from(queue_id.kind == Kind::Proof);
+        *self.source_bytes.entry(source).or_default() += byte_count;
+        let queue = self.queues.entry(queue_id).or_default();
+        queue.keys.insert(sequence, key);
+        queue.byte_count += byte_count;
+        self.elements.insert(key, Element { work, queue_id, sequence, byte_count, arrival_us: now_us });
+        self.schedule_queue(queue_id);
+        true
+    }
+
+    fn schedule_queue(&mut self, id: QueueId) {
+        if (self.is_leading || id.source.is_watched)
+            && let Some(queue) = self.queues.get_mut(&id)
+            && !std::mem::replace(&mut queue.is_scheduled, true)
+        {
+            self.schedules[id.get_class() as usize].push_back(id);
+        }
+    }
+
+    /// `served_us` restarts the queue's timer, if the work was its first.
+    pub fn remove_work(&mut self, key: &Hash, served_us: Option<u64>) -> Option<Work> {
+        let Element { work, queue_id, sequence, byte_count, .. } = self.elements.remove(key)?;
+        self.byte_count -= byte_count;
+        self.proof_count -= usize::from(queue_id.kind == Kind::Proof);
+        *self.source_bytes.get_mut(&queue_id.source)? -= byte_count;
+        let queue = self.queues.get_mut(&queue_id)?;
+        if queue.keys.first_key_value().is_some_and(|(first, _)| *first == sequence) {
+            queue.served_us = served_us.unwrap_or(queue.served_us);
+        }
+        queue.keys.remove(&sequence);
+        queue.byte_count -= byte_count;
+        if queue.keys.is_empty() && self.queues.remove(&queue_id)?.is_scheduled {
+            self.schedules[queue_id.get_class() as usize].retain(|id| *id != queue_id);
+        }
+        Some(work)
+    }
+
+    /// Returns the next work to forward or propose. It stays in its queue until it is removed.
+    pub fn take_unsent_work(&mut self, class: Class) -> Option<Work> {
+        let schedule = &mut self.schedules[class as usize];
+        loop {
+            let queue = self.queues.get_mut(schedule.front()?)?;
+            let mut unsent = queue.keys.range(queue.cursor..);
+            let (next, has_more) =
+                (unsent.next().map(|(_, key)| &self.elements[key]), unsent.next().is_some());
+            if next.is_some_and(|element| element.byte_count > queue.credit_bytes) {
+                queue.credit_bytes += QUANTUM_BYTES;
+                schedule.rotate_left(1);
+                continue;
+            }
+            queue.credit_bytes -= next.map_or(0, |element| element.byte_count);
+            if !has_more {
+                (queue.is_scheduled, queue.credit_bytes) = (false, 0);
+                schedule.pop_front();
+            }
+            if let Some(element) = next {
+                queue.cursor = element.sequence + 1;
+                return Some(element.work.clone());
+            }
+        }
+    }
+
+    /// Marks all work as unsent. A node that does not lead sends only watched work.
+    pub fn rewind_queues(&mut self, is_leading: bool) {
+        self.is_leading = is_leading;
+        self.schedules.iter_mut().for_each(VecDeque::clear);
+        self.queues.values_mut().for_each(|queue| queue.is_scheduled = false);
+        for id in self.queues.keys().copied().collect::<Vec<_>>() {
+            self.rewind_queue(id);
+        }
+    }
+
+    pub fn rewind_queue(&mut self, id: QueueId) {
+        if let Some(queue) = self.queues.get_mut(&id) {
+            queue.cursor = 0;
+            self.schedule_queue(id);
+        }
+    }
+
+    pub fn rewind_read_markers(&mut self) {
+        let source = Source { is_watched: true, bank: self.own_bank };
+        self.rewind_queue(QueueId { source, kind: Kind::ReadMarker });
+    }
+
+    /// Returns the first work of each watched queue that has waited for `timeout_us`.
+    pub fn collect_overdue(&mut self, now_us: u64, timeout_us: u64) -> Vec<Overdue> {
+        let watched = self.queues.iter_mut().rev().take_while(|(id, _)| id.source.is_watched);
+        let check_queue = |(&queue_id, queue): (&QueueId, &mut Queue)| {
+            let first = &self.elements[queue.keys.first_key_value()?.1];
+            (now_us >= first.arrival_us.max(queue.served_us) + timeout_us).then(|| {
+                let is_escalation_due = now_us >= queue.escalated_us + timeout_us;
+                if is_escalation_due {
+                    queue.escalated_us = now_us;
+                }
+                Overdue { queue_id, first: first.work.clone(), is_escalation_due }
+            })
+        };
+        watched.filter_map(check_queue).collect()
+    }
+
+    fn collect_items(&self, is_selected: impl Fn(Kind) -> bool) -> Vec<Item> {
+        let queues = self.queues.iter().filter(|(id, _)| is_selected(id.kind));
+        let work = queues.flat_map(|(_, queue)| queue.keys.values()).map(|key| &self.elements[key].work);
+        work.filter_map(|work| if let Work::Item(item) = work { Some(item.clone()) } else { None }).collect()
+    }
+
+    pub fn collect_governance_items(&self) -> Vec<Item> {
+        self.collect_items(|kind| matches!(kind, Kind::Proof | Kind::Motion))
+    }
+
+    pub fn collect_batches(&self, debtor: BankId) -> Vec<Item> {
+        self.collect_items(|kind| kind == Kind::Batch { debtor })
+    }
+}

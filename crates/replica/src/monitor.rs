@@ -1,0 +1,210 @@
+//! The fraud monitor. It only suspects: a flag becomes an exclusion through an ordered proof alone.
+//! See docs/membership.md.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use meridel_types::{
+    Accusation, BankId, DismissalReason, EquivocationProof, Flag, Item, Signature, SignatureScheme,
+    SignedStatement, VoterIndex,
+    api::{FlagList, FlagRecord, FlagSource, Response, Verdict},
+    compute_proof_key,
+};
+
+use crate::{Fallible, Message, Replica, RequestId, Store, Work, rate_limit::RateLimit};
+
+const SOURCE_INTERVAL_US: u64 = 20_000;
+const SOURCE_BURST: u64 = 64;
+const KEPT_RECORD_COUNT: usize = 256;
+
+#[derive(Debug)]
+struct PendingFlag {
+    proof: EquivocationProof,
+    /// The accuser's signature, if a peer raised the flag.
+    signature: Option<Signature>,
+    request_id: Option<RequestId>,
+}
+
+#[derive(Debug, Default)]
+struct SourceQueue {
+    flags: VecDeque<PendingFlag>,
+    rate: RateLimit,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Monitor {
+    queues: BTreeMap<FlagSource, SourceQueue>,
+    /// The sources with waiting flags. They take turns, so a flood delays a true flag by one round.
+    schedule: VecDeque<FlagSource>,
+    next_check_us: u64,
+    proven: VecDeque<FlagRecord>,
+    dismissed: VecDeque<FlagRecord>,
+    proven_count: u64,
+    dismissed_counts: BTreeMap<DismissalReason, u64>,
+}
+
+impl Monitor {
+    pub fn build_list(&self) -> FlagList {
+        FlagList {
+            proven: self.proven.iter().cloned().collect(),
+            dismissed: self.dismissed.iter().cloned().collect(),
+            proven_count: self.proven_count,
+            dismissed_counts: self.dismissed_counts.clone(),
+        }
+    }
+
+    fn keep_record(&mut self, record: FlagRecord) {
+        let (records, count) = match record.verdict {
+            Verdict::Proven => (&mut self.proven, &mut self.proven_count),
+            Verdict::Dismissed(reason) => {
+                (&mut self.dismissed, self.dismissed_counts.entry(reason).or_default())
+            }
+        };
+        *count += 1;
+        records.push_back(record);
+        if records.len() > KEPT_RECORD_COUNT {
+            records.pop_front();
+        }
+    }
+}
+
+impl<S: Store> Replica<S> {
+    /// Flags `accused` for two unverified statements of one view, height and kind, seen in traffic from `sender`.
+    pub(crate) fn report_statements(
+        &mut self,
+        sender: BankId,
+        accused: VoterIndex,
+        evidence: [SignedStatement; 2],
+    ) {
+        let accused = self.epoch.get_bank(accused);
+        if !self.mempool.contains_key(&compute_proof_key(accused)) {
+            self.raise_flag(
+                FlagSource::Monitor(sender),
+                Accusation { accused, evidence: Some(evidence) },
+                None,
+                None,
+            );
+        }
+    }
+
+    pub(crate) fn raise_operator_flag(&mut self, id: RequestId, accusation: Accusation) {
+        self.raise_flag(FlagSource::Operator, accusation, None, Some(id));
+    }
+
+    pub(crate) fn handle_flag(&mut self, sender: BankId, flag: &Flag) {
+        let (source, accusation) = (FlagSource::Peer(sender), flag.accusation.clone());
+        if flag.accuser == sender {
+            self.raise_flag(source, accusation, Some(flag.signature), None);
+        } else {
+            self.record_verdict(source, accusation, Err(DismissalReason::InvalidAccuser), None);
+        }
+    }
+
+    /// Dismisses at once what needs no signature check, so that replays use up no rate.
+    fn raise_flag(
+        &mut self,
+        source: FlagSource,
+        accusation: Accusation,
+        signature: Option<Signature>,
+        request_id: Option<RequestId>,
+    ) {
+        let outcome = accusation.to_proof().and_then(|proof| {
+            proof.check_conflict(self.epoch.membership.get_chain_id())?;
+            let queue = self.monitor.queues.entry(source).or_default();
+            if queue.flags.len() >= SOURCE_BURST as usize
+                || !queue.rate.try_acquire(self.now.monotonic_us, SOURCE_INTERVAL_US, SOURCE_BURST)
+            {
+                return Err(DismissalReason::RateLimited);
+            }
+            if queue.flags.is_empty() {
+                self.monitor.schedule.push_back(source);
+            }
+            queue.flags.push_back(PendingFlag { proof, signature, request_id });
+            Ok(())
+        });
+        if outcome.is_err() {
+            self.record_verdict(source, accusation, outcome, request_id);
+        }
+    }
+
+    /// Checks one flag, at a pace that leaves the processor to voting. Returns when the next is due.
+    pub(crate) fn check_next_flag(&mut self) -> Fallible<Option<u64>> {
+        if self.now.monotonic_us >= self.monitor.next_check_us
+            && let Some(source) = self.monitor.schedule.pop_front()
+            && let Some(queue) = self.monitor.queues.get_mut(&source)
+            && let Some(flag) = queue.flags.pop_front()
+        {
+            if !queue.flags.is_empty() {
+                self.monitor.schedule.push_back(source);
+            }
+            let is_fast = self.config.genesis.signature_scheme == SignatureScheme::Ed25519;
+            self.monitor.next_check_us = self.now.monotonic_us + if is_fast { 2_000 } else { 20_000 };
+            let accusation = Accusation::from(&flag.proof);
+            let outcome = self.verify_flag(source, &accusation, &flag);
+            self.record_verdict(source, accusation, outcome, flag.request_id);
+            if outcome.is_ok() {
+                self.submit_proof(source, flag.proof)?;
+            }
+        }
+        Ok((!self.monitor.schedule.is_empty()).then_some(self.monitor.next_check_us))
+    }
+
+    fn verify_flag(
+        &self,
+        source: FlagSource,
+        accusation: &Accusation,
+        flag: &PendingFlag,
+    ) -> Result<(), DismissalReason> {
+        if let (FlagSource::Peer(accuser), Some(signature)) = (source, &flag.signature) {
+            let digest = accusation.compute_digest(self.epoch.membership.get_chain_id(), accuser);
+            let record = self.chain.ledger.find_member(accuser);
+            if !record.is_some_and(|record| record.member.transport_key.key.verify(&digest, signature)) {
+                return Err(DismissalReason::InvalidAccuser);
+            }
+        }
+        flag.proof.verify(&self.epoch.membership)
+    }
+
+    /// Every voter that holds the proof watches it, so no leader can leave it out for long.
+    fn submit_proof(&mut self, source: FlagSource, proof: EquivocationProof) -> Fallible {
+        let accusation = Accusation::from(&proof);
+        let item = Item::Proof(Box::new(proof));
+        let key = item.compute_key();
+        let is_known = self.mempool.contains_key(&key);
+        if !is_known && self.check_item(&item)?.is_err() {
+            return Ok(());
+        }
+        self.mempool.insert_work(key, self.get_own_source(), Work::Item(item), self.now.monotonic_us);
+        self.due.view_review = true;
+        if !is_known && !matches!(source, FlagSource::Peer(_)) {
+            let flag = accusation.sign(
+                self.epoch.membership.get_chain_id(),
+                self.config.bank,
+                &self.config.transport_key,
+            );
+            self.send_to_voters(Message::Flag(Box::new(flag)));
+        }
+        Ok(())
+    }
+
+    fn record_verdict(
+        &mut self,
+        source: FlagSource,
+        accusation: Accusation,
+        outcome: Result<(), DismissalReason>,
+        request_id: Option<RequestId>,
+    ) {
+        match outcome {
+            Ok(()) => tracing::warn!(accused = %accusation.accused, ?source, "a flag is proven"),
+            Err(reason) => {
+                tracing::debug!(accused = %accusation.accused, ?source, %reason, "a flag is dismissed")
+            }
+        }
+        self.count_event(if outcome.is_ok() { "flags_proven" } else { "flags_dismissed" });
+        let verdict = outcome.map_or_else(Verdict::Dismissed, |()| Verdict::Proven);
+        let record = FlagRecord { time_ms: self.now.unix_ms, source, accusation, verdict };
+        if let Some(id) = request_id {
+            self.respond(id, Response::Flag(Box::new(record.clone())));
+        }
+        self.monitor.keep_record(record);
+    }
+}

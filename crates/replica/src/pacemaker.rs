@@ -1,0 +1,286 @@
+//! Decides when to leave a view. It affects progress only: the signer alone guards safety.
+//!
+//! A voter first complains, which binds nobody and expires. It signs a timeout, and so stops voting
+//! in the view, only when f + 1 voters or the leader itself want to leave.
+
+use meridel_consensus::{Fence, compute_leader};
+use meridel_types::{BankId, SignerSet, TimeoutCertificate, Verified, compute_proof_key};
+
+use crate::{
+    Fallible, Message, Progress, Replica, Store, Timeout,
+    log::Record,
+    state::{Complaint, ViewState},
+};
+
+const MAX_MEASURED_ALLOWANCE_US: u64 = 2_000_000;
+/// The timeout doubles after this many views in which it expired.
+const VIEWS_PER_DOUBLING: u32 = 4;
+const MAX_DOUBLING_COUNT: u32 = 4;
+const MIN_HANDOVER_INTERVAL_US: u64 = 100_000;
+const MAX_HANDOVER_INTERVAL_US: u64 = 2_000_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct Pacemaker {
+    /// The last complaint that this node sent.
+    pub own_complaint: Option<Complaint>,
+    expired_view_count: u32,
+}
+
+impl<S: Store> Replica<S> {
+    /// A leader cannot stretch it, except by the payload that it really sends.
+    pub(crate) fn compute_base_timeout_us(&self) -> u64 {
+        let measured_us = 4 * self.peers.round_trip_us
+            + 4 * self.log.sync_time_us
+            + self.chain.compute_byte_count() as u64 / 10;
+        let size_allowance_us = 1000 * self.epoch.membership.get_voter_count().saturating_sub(32) as u64;
+        1000 * self.config.settings.min_view_timeout_ms
+            + measured_us.min(MAX_MEASURED_ALLOWANCE_US)
+            + size_allowance_us
+    }
+
+    pub(crate) fn compute_view_timeout_us(&self) -> u64 {
+        self.compute_base_timeout_us()
+            << (self.pacemaker.expired_view_count / VIEWS_PER_DOUBLING).min(MAX_DOUBLING_COUNT)
+    }
+
+    /// Returns the interval at which a message to all voters is repeated.
+    pub(crate) fn compute_resend_interval_us(&self) -> u64 {
+        1000 * self.epoch.membership.get_voter_count().max(100) as u64
+    }
+
+    /// Runs after a commit in the current view.
+    pub(crate) fn restart_view_timer(&mut self) {
+        let now_us = self.now.monotonic_us;
+        if self
+            .view
+            .waiting_since_us
+            .is_some_and(|since_us| now_us - since_us < self.compute_base_timeout_us() / 2)
+        {
+            self.pacemaker.expired_view_count = 0;
+        }
+        let has_uncommitted =
+            self.chain.get_blocks().any(|block| block.proposal.header.view == self.view.number);
+        self.view.waiting_since_us = has_uncommitted.then_some(now_us);
+    }
+
+    pub(crate) fn handle_complaint(&mut self, sender: BankId, through_view: u64) {
+        if let Some(voter) = self.epoch.membership.find_index(sender)
+            && through_view >= self.view.number
+        {
+            self.epoch.complaints.insert(voter, Complaint { through_view, time_us: self.now.monotonic_us });
+            self.due.view_review = true;
+        }
+    }
+
+    pub(crate) fn handle_timeout(&mut self, sender: BankId, timeout: &Timeout) {
+        let Some(voter) = self.epoch.membership.find_index(sender) else { return };
+        let statement = timeout.statement;
+        // Voters skip up to f suspected leaders in quick succession.
+        let max_view = self.view.number + u64::from(self.epoch.membership.get_fault_bound()) + 2;
+        if (self.view.number..=max_view).contains(&statement.view) {
+            self.epoch.timeouts.record_timeout(voter, statement, timeout.signature);
+            self.due.view_review = true;
+        }
+        let claim = Progress {
+            epoch: statement.epoch,
+            view: statement.view,
+            highest_rank: statement.highest_rank,
+            ..Progress::default()
+        };
+        self.record_claim(sender, claim);
+    }
+
+    pub(crate) fn handle_handover_request(&mut self, sender: BankId, fence: u64) {
+        let now_us = self.now.monotonic_us;
+        if (self.view.number..=self.view.number + 1).contains(&fence)
+            && self.epoch.handover_view < Some(fence)
+            && self.epoch.membership.find_index(sender).is_some()
+            && let Some(peer) = self.peers.by_bank.get_mut(&sender)
+            && now_us >= peer.handover_backoff.until_us
+        {
+            peer.handover_backoff.extend(now_us, MIN_HANDOVER_INTERVAL_US, MAX_HANDOVER_INTERVAL_US);
+            self.epoch.handover_view = Some(fence);
+            self.due.view_review = true;
+            self.count_event("handovers");
+        }
+    }
+
+    pub(crate) fn review_view(&mut self) -> Fallible {
+        let highest_rank = self.epoch.signer.get_highest().get_rank();
+        match self.epoch.timeouts.build_certificate(&self.epoch.membership, highest_rank) {
+            Ok(Some(certificate)) => self.adopt_opener(&certificate)?,
+            Ok(None) => {}
+            Err(voters) => {
+                voters
+                    .into_iter()
+                    .for_each(|voter| self.mute_peer(self.epoch.get_bank(voter), "invalid timeout"));
+                self.due.view_review = true;
+            }
+        }
+        if self.epoch.signer.get_index().is_none() {
+            return Ok(());
+        }
+        self.request_handover();
+        self.send_complaint();
+        let signer = &self.epoch.signer;
+        if !signer.has_timed_out()
+            && !signer.has_lost_data()
+            && !self.is_recovering()
+            && self.is_view_abandoned()
+        {
+            self.epoch.signer.begin_timeout(self.view.number);
+            self.append_record(&Record::Timeout { view: self.view.number })?;
+            self.log.is_sync_needed = true;
+            self.count_event("timeouts");
+        }
+        self.send_timeout();
+        Ok(())
+    }
+
+    fn is_view_abandoned(&self) -> bool {
+        let max_age_us = 3 * self.compute_resend_interval_us();
+        let mut voters: SignerSet = self.epoch.timeouts.collect_voters(self.view.number);
+        for (&voter, complaint) in &self.epoch.complaints {
+            if complaint.through_view >= self.view.number
+                && self.now.monotonic_us < complaint.time_us + max_age_us
+            {
+                voters.insert(voter);
+            }
+        }
+        let membership = &self.epoch.membership;
+        voters.count() > membership.get_fault_bound().into()
+            || voters.contains(compute_leader(membership, self.view.number))
+    }
+
+    fn request_handover(&mut self) {
+        if let Fence::Set { view: fence, .. } = self.epoch.signer.get_fence()
+            && self.view.number <= fence
+            && self.now.monotonic_us >= self.view.next_handover_request_us
+        {
+            self.view.next_handover_request_us = self.now.monotonic_us + self.compute_resend_interval_us();
+            self.epoch.handover_view = self.epoch.handover_view.max(Some(fence));
+            self.send_to_voters(Message::HandoverRequest { epoch: self.epoch.membership.get_epoch(), fence });
+        }
+    }
+
+    fn send_complaint(&mut self) {
+        let (view, now_us) = (self.view.number, self.now.monotonic_us);
+        let handover_view = self.epoch.handover_view.filter(|handover_view| *handover_view >= view);
+        if handover_view.is_none() && !self.should_leave_view() {
+            return;
+        }
+        let first_view = handover_view.unwrap_or(view);
+        let fault_bound = self.epoch.membership.get_fault_bound().into();
+        let next_leaders = (first_view + 1..).map(|view| self.epoch.find_leader(view)).take(fault_bound);
+        let timeout_us = self.compute_base_timeout_us();
+        let through_view = first_view
+            + next_leaders.take_while(|leader| self.is_suspected(*leader, timeout_us)).count() as u64;
+        let resend_us = self.compute_resend_interval_us();
+        if self
+            .pacemaker
+            .own_complaint
+            .is_none_or(|sent| through_view > sent.through_view || now_us >= sent.time_us + resend_us)
+        {
+            self.pacemaker.own_complaint = Some(Complaint { through_view, time_us: now_us });
+            self.send_to_voters(Message::Complaint {
+                epoch: self.epoch.membership.get_epoch(),
+                through_view,
+            });
+            self.handle_complaint(self.config.bank, through_view);
+            self.count_event("complaints");
+        }
+    }
+
+    fn should_leave_view(&mut self) -> bool {
+        let now_us = self.now.monotonic_us;
+        let term_us = 1000 * self.config.settings.leader_term_ms;
+        let leading_us = self.view.first_entry_us.map_or(0, |since_us| now_us - since_us);
+        if self.is_leader() {
+            return !self.can_lead() || leading_us > term_us;
+        }
+        if self.is_recovering() || self.chain.is_detached() {
+            return false;
+        }
+        let timeout_us = self.compute_view_timeout_us();
+        let has_expired = self.view.has_overdue_work
+            || self.view.waiting_since_us.is_some_and(|since_us| now_us >= since_us + timeout_us);
+        if has_expired && !std::mem::replace(&mut self.view.has_timer_expired, true) {
+            // If the next leaders are silent too, one more timeout reveals all of them.
+            for offset in 1..=u64::from(self.epoch.membership.get_fault_bound()).min(16) {
+                self.send_ping(self.epoch.find_leader(self.view.number + offset));
+            }
+        }
+        has_expired
+            || self.view.has_invalid_proposal
+            || leading_us > term_us + timeout_us
+            || self.is_suspected(self.view.leader, timeout_us)
+    }
+
+    fn is_suspected(&self, bank: BankId, timeout_us: u64) -> bool {
+        let Some(peer) = self.peers.by_bank.get(&bank) else { return false };
+        // With more than f proofs waiting, skipping the guilty could skip every leader.
+        let is_guilty = self.mempool.contains_key(&compute_proof_key(bank))
+            && self.mempool.get_proof_count() <= self.epoch.membership.get_fault_bound().into();
+        is_guilty
+            || !peer.is_connected
+            || peer.silent_since_us.is_some_and(|since_us| self.now.monotonic_us >= since_us + timeout_us)
+    }
+
+    fn send_timeout(&mut self) {
+        if self.now.monotonic_us < self.view.next_timeout_us || !self.epoch.signer.has_timed_out() {
+            return;
+        }
+        let Ok((statement, signature)) = self.epoch.signer.sign_timeout() else { return };
+        self.view.next_timeout_us = self.now.monotonic_us + 2 * self.compute_resend_interval_us();
+        // The vote carries the leader's signature, which exposes a leader that split the voters.
+        if let Some(vote) = self.view.unpublished_vote.take()
+            && vote.statement.get_rank() > self.chain.root.get_rank()
+        {
+            let others = self.epoch.other_voters.iter().copied().filter(|bank| *bank != self.view.leader);
+            self.send_message(others.collect(), Message::Vote(Box::new(vote)));
+        }
+        let timeout = Timeout { statement, signature };
+        self.send_to_voters(Message::Timeout(timeout));
+        self.handle_timeout(self.config.bank, &timeout);
+    }
+
+    /// Enters the view after that of `certificate`, if this node holds the block of its highest rank.
+    pub(crate) fn adopt_opener(&mut self, certificate: &Verified<TimeoutCertificate>) -> Fallible {
+        if self.is_usable_opener(certificate) {
+            self.append_record(&Record::Opener(certificate.to_arc()))?;
+            for voter in certificate.groups.iter().flat_map(|(_, votes)| votes.signers.iter()) {
+                self.epoch.witnesses[usize::from(voter)].timeouts = Some(certificate.to_arc());
+            }
+            self.epoch.signer.adopt_timeouts(certificate);
+            self.follow_view(Some(certificate));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn is_usable_opener(&self, certificate: &TimeoutCertificate) -> bool {
+        certificate.epoch == self.epoch.membership.get_epoch()
+            && certificate.view >= self.view.number
+            && certificate.get_highest_rank() <= self.epoch.signer.get_highest().get_rank()
+    }
+
+    /// Resets the view's state if the signer has entered a new view.
+    pub(crate) fn follow_view(&mut self, opener: Option<&Verified<TimeoutCertificate>>) {
+        if self.epoch.signer.get_view() == self.view.number {
+            return;
+        }
+        self.pacemaker.expired_view_count =
+            self.pacemaker.expired_view_count.saturating_add(self.view.has_timer_expired.into());
+        self.count_event(if opener.is_some() { "view_changes" } else { "views_entered_by_certificate" });
+        self.epoch.opener = opener.cloned();
+        self.view = ViewState::new(&self.epoch, self.now.monotonic_us);
+        self.epoch.tally.prune_below(self.compute_tally_floor());
+        self.epoch.timeouts.prune_below(self.view.number);
+        self.start_view();
+    }
+
+    pub(crate) fn start_view(&mut self) {
+        tracing::debug!(epoch = self.epoch.membership.get_epoch(), view = self.view.number, leader = %self.view.leader, "entered a view");
+        self.mempool.rewind_queues(self.is_leader());
+        (self.due.deferred_retry, self.due.view_review, self.due.prepare_votes) = (true, true, true);
+    }
+}

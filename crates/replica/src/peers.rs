@@ -1,0 +1,146 @@
+//! What this node has observed of the other members: connections, round trips and claims.
+
+use std::collections::BTreeMap;
+
+use meridel_types::BankId;
+
+use crate::{Message, Progress, Replica, Store};
+
+/// How long a peer is ignored after it sent something that no honest node sends.
+const MUTE_US: u64 = 2_000_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct Peer {
+    pub is_connected: bool,
+    pub progress: Progress,
+    /// The oldest claim that this node has not reached, and when it arrived.
+    pub claim: Option<(Progress, u64)>,
+    /// When the oldest ping went out that no message has followed.
+    pub silent_since_us: Option<u64>,
+    /// The lower of the last two samples, so that one stall does not count.
+    pub round_trip_us: Option<u64>,
+    last_sample_us: Option<u64>,
+    min_round_trip_us: Option<u64>,
+    last_pong_id: u64,
+    pub muted_until_us: u64,
+    pub forwards_muted_until_us: u64,
+    pub sync_request_id: Option<u64>,
+    pub sync_backoff: Backoff,
+    pub handover_backoff: Backoff,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Backoff {
+    pub until_us: u64,
+    delay_us: u64,
+}
+
+impl Backoff {
+    /// Starts the next delay, which doubles from `min_us` to `max_us`.
+    pub fn extend(&mut self, now_us: u64, min_us: u64, max_us: u64) {
+        let was_quiet = now_us > self.until_us + 2 * max_us;
+        self.delay_us = if was_quiet { min_us } else { (2 * self.delay_us).clamp(min_us, max_us) };
+        self.until_us = now_us + self.delay_us;
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Peers {
+    /// Every member but this node.
+    pub by_bank: BTreeMap<BankId, Peer>,
+    /// The median over the voters, which f liars cannot move past an honest value. It includes queueing.
+    pub round_trip_us: u64,
+    /// The median of the lowest samples, which reflects distance and not load.
+    pub distance_us: u64,
+    next_ping_us: u64,
+    last_pinged: Option<BankId>,
+}
+
+impl Peers {
+    /// Returns the peers in turn, starting after `last`.
+    pub fn iterate_after(&self, last: Option<BankId>) -> impl Iterator<Item = (BankId, &Peer)> {
+        let earlier = self.by_bank.iter().take_while(move |(bank, _)| Some(**bank) <= last);
+        let later = self.by_bank.iter().skip_while(move |(bank, _)| Some(**bank) <= last);
+        later.chain(earlier).map(|(bank, peer)| (*bank, peer))
+    }
+
+    pub fn is_connected(&self, bank: BankId) -> bool {
+        self.by_bank.get(&bank).is_some_and(|peer| peer.is_connected)
+    }
+
+    /// A voter without a sample counts as near.
+    fn compute_median(&self, voters: &[BankId], get_sample: impl Fn(&Peer) -> Option<u64>) -> u64 {
+        let samples = voters.iter().map(|bank| self.by_bank.get(bank).and_then(&get_sample).unwrap_or(0));
+        let mut samples: Vec<u64> = samples.collect();
+        let middle = samples.len() / 2;
+        if samples.is_empty() { 0 } else { *samples.select_nth_unstable(middle).1 }
+    }
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn send_ping(&mut self, bank: BankId) {
+        let now_us = self.now.monotonic_us;
+        if let Some(peer) = self.peers.by_bank.get_mut(&bank) {
+            peer.silent_since_us.get_or_insert(now_us);
+            self.send_to(bank, Message::Ping { id: now_us, progress: self.get_progress() });
+        }
+    }
+
+    /// Pings one peer per interval, and returns when the next is due.
+    pub(crate) fn ping_next_peer(&mut self) -> u64 {
+        if self.now.monotonic_us >= self.peers.next_ping_us {
+            self.peers.next_ping_us =
+                self.now.monotonic_us + 1000 * self.config.settings.ping_interval_ms.max(1);
+            let next = self.peers.iterate_after(self.peers.last_pinged).find(|(_, peer)| peer.is_connected);
+            if let Some((bank, _)) = next {
+                self.peers.last_pinged = Some(bank);
+                self.send_ping(bank);
+            }
+        }
+        self.peers.next_ping_us
+    }
+
+    /// `id` is the time at which the ping went out.
+    pub(crate) fn handle_pong(&mut self, sender: BankId, id: u64) {
+        let Some(sample_us) = self.now.monotonic_us.checked_sub(id) else { return };
+        let Some(peer) = self.peers.by_bank.get_mut(&sender).filter(|peer| id > peer.last_pong_id) else {
+            return;
+        };
+        let select_lower =
+            |earlier: Option<u64>| Some(earlier.map_or(sample_us, |earlier| earlier.min(sample_us)));
+        peer.last_pong_id = id;
+        peer.round_trip_us = select_lower(peer.last_sample_us.replace(sample_us));
+        // The minimum drifts upwards, so that it follows a longer route.
+        peer.min_round_trip_us = select_lower(peer.min_round_trip_us.map(|min_us| min_us + min_us / 8 + 1));
+        let voters = &self.epoch.other_voters;
+        self.peers.round_trip_us = self.peers.compute_median(voters, |peer| peer.round_trip_us);
+        self.peers.distance_us = self.peers.compute_median(voters, |peer| peer.min_round_trip_us);
+    }
+
+    pub(crate) fn record_progress(&mut self, sender: BankId, progress: Progress) {
+        if let Some(peer) = self.peers.by_bank.get_mut(&sender) {
+            peer.progress = progress;
+        }
+        self.record_claim(sender, progress);
+    }
+
+    pub(crate) fn record_claim(&mut self, sender: BankId, claim: Progress) {
+        let own = self.get_progress();
+        if claim.is_ahead_of(&own)
+            && let Some(peer) = self.peers.by_bank.get_mut(&sender)
+            && !peer.claim.is_some_and(|(earlier, _)| earlier.is_ahead_of(&own))
+        {
+            peer.claim = Some((claim, self.now.monotonic_us));
+            self.schedule_tick();
+        }
+    }
+
+    /// Bounds the signature checks that a faulty peer can waste.
+    pub(crate) fn mute_peer(&mut self, bank: BankId, reason: &str) {
+        if let Some(peer) = self.peers.by_bank.get_mut(&bank) {
+            tracing::warn!(peer = %bank, reason, "ignoring a peer for {} ms", MUTE_US / 1000);
+            peer.muted_until_us = self.now.monotonic_us + MUTE_US;
+            self.count_event("peers_muted");
+        }
+    }
+}

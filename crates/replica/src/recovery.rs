@@ -1,0 +1,208 @@
+//! The path that every start takes before it signs, because a node cannot tell an old disk from a
+//! current one. See docs/architecture.md.
+
+use std::collections::BTreeMap;
+
+use meridel_consensus::{DurableState, Fence};
+use meridel_types::{BankId, Error, ErrorCode, Nonce, SignedRecoveryOrder};
+
+use crate::{Fallible, Message, Progress, RecoveryAnswer, Replica, Store, log::Record};
+
+#[derive(Debug, Default)]
+pub(crate) struct Recovery {
+    pub data_loss_id: Option<Nonce>,
+    nonce: Option<Nonce>,
+    /// What the disk held at the start.
+    disk_state: DurableState,
+    /// The first answer of each voter in the current epoch.
+    answers: BTreeMap<BankId, Progress>,
+    is_loss_witnessed: bool,
+    next_request_us: u64,
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn is_recovering(&self) -> bool {
+        self.epoch.signer.get_fence() == Fence::Unknown
+    }
+
+    pub(crate) fn start_recovery(&mut self, has_lost_data: bool) -> Fallible {
+        self.recovery.nonce = Some(self.generate_nonce());
+        self.recovery.disk_state = self.epoch.signer.get_state();
+        if has_lost_data {
+            self.mark_data_loss("the data directory is empty or damaged")?;
+            // The store reports the loss until a checkpoint holds the mark.
+            self.write_checkpoint()?;
+        }
+        Ok(())
+    }
+
+    /// Runs at each epoch boundary. Answers count only in the epoch that they name.
+    pub(crate) fn restart_recovery(&mut self) {
+        self.recovery.answers.clear();
+        if self.is_recovering() {
+            self.count_event("recoveries_across_boundary");
+            self.recovery.next_request_us = self.recovery.next_request_us.min(self.now.monotonic_us + 10_000);
+        }
+    }
+
+    pub(crate) fn request_recovery_answers(&mut self, banks: &[BankId]) {
+        if let Some(nonce) = self.recovery.nonce.filter(|_| self.is_recovering()) {
+            let is_missing = |bank: &BankId| {
+                self.epoch.membership.find_index(*bank).is_some() && !self.has_counted_answer(*bank)
+            };
+            let recipients = banks.iter().copied().filter(is_missing).collect();
+            self.send_message(recipients, Message::RecoveryRequest { nonce, progress: self.get_progress() });
+        }
+    }
+
+    pub(crate) fn handle_recovery_request(&mut self, sender: BankId, nonce: Nonce, progress: Progress) {
+        self.record_progress(sender, progress);
+        if self.epoch.signer.has_lost_data() {
+            return;
+        }
+        let voter = self.epoch.membership.find_index(sender);
+        let witnesses =
+            voter.map(|voter| self.epoch.witnesses[usize::from(voter)].clone()).unwrap_or_default();
+        let answer = RecoveryAnswer {
+            nonce,
+            progress: self.get_progress(),
+            commit_witness: witnesses.commit,
+            timeout_witness: witnesses.timeouts,
+        };
+        self.send_to(sender, Message::RecoveryAnswer(Box::new(answer)));
+    }
+
+    pub(crate) fn handle_recovery_answer(&mut self, sender: BankId, answer: &RecoveryAnswer) {
+        if !self.is_recovering() || self.recovery.nonce != Some(answer.nonce) {
+            return;
+        }
+        self.record_progress(sender, answer.progress);
+        if answer.progress.epoch == self.epoch.membership.get_epoch()
+            && self.epoch.membership.find_index(sender).is_some()
+        {
+            match self.check_witnesses(answer) {
+                Ok(is_loss_witnessed) => self.recovery.is_loss_witnessed |= is_loss_witnessed,
+                Err(error) => return self.mute_peer(sender, &error.message),
+            }
+            self.recovery.answers.entry(sender).or_insert(answer.progress);
+            self.due.view_review = true;
+        }
+        self.request_sync_if_behind();
+    }
+
+    /// Returns true if the answer proves that this node signed something that its disk lacked.
+    fn check_witnesses(&self, answer: &RecoveryAnswer) -> Result<bool, Error> {
+        let (membership, disk) = (&self.epoch.membership, self.recovery.disk_state);
+        let Some(own_index) = self.epoch.signer.get_index().filter(|_| !self.epoch.signer.has_lost_data())
+        else {
+            return Ok(false);
+        };
+        if let Some(commit) = &answer.commit_witness
+            && commit.votes.signers.contains(own_index)
+            && (commit.header.epoch, commit.header.get_rank()) > (disk.epoch, disk.highest_rank)
+        {
+            return membership.verify_commit(commit).map(|_| true);
+        }
+        if let Some(timeouts) = &answer.timeout_witness
+            && timeouts.has_signer(own_index)
+            && (timeouts.epoch, Some(timeouts.view)) > (disk.epoch, disk.timed_out_view)
+        {
+            return membership.verify_timeout_certificate(timeouts).map(|_| true);
+        }
+        Ok(false)
+    }
+
+    /// An answer counts once this node holds the certificates for all that it claims.
+    fn has_counted_answer(&self, bank: BankId) -> bool {
+        self.recovery.answers.get(&bank).is_some_and(|claim| !claim.is_ahead_of(&self.get_progress()))
+    }
+
+    pub(crate) fn advance_recovery(&mut self) -> Fallible {
+        if std::mem::take(&mut self.recovery.is_loss_witnessed) && !self.epoch.signer.has_lost_data() {
+            self.mark_data_loss("a certificate holds a signature of this node that is newer than its disk")?;
+        }
+        if !self.is_recovering() {
+            return Ok(());
+        }
+        let membership = &self.epoch.membership;
+        let required_count =
+            membership.get_quorum() - usize::from(membership.find_index(self.config.bank).is_some());
+        let answer_count =
+            self.recovery.answers.keys().filter(|bank| self.has_counted_answer(**bank)).count();
+        if answer_count >= required_count && !self.chain.is_detached() {
+            self.epoch.signer.set_fence();
+            tracing::info!(epoch = membership.get_epoch(), fence = ?self.epoch.signer.get_fence(), "recovery is complete");
+            self.count_event(if self.epoch.signer.get_highest().get_ledger().is_closing() {
+                "fences_on_closing_state"
+            } else {
+                "fences"
+            });
+        } else if self.now.monotonic_us >= self.recovery.next_request_us {
+            self.recovery.next_request_us = self.now.monotonic_us + self.compute_resend_interval_us();
+            self.request_recovery_answers(&self.epoch.other_voters.clone());
+        }
+        Ok(())
+    }
+
+    fn mark_data_loss(&mut self, cause: &str) -> Fallible {
+        let id = self.generate_nonce();
+        tracing::warn!(cause, data_loss_id = %id, "this node lost data, and repairs itself from its peers");
+        self.count_event("data_losses");
+        self.set_data_loss(Some(id))
+    }
+
+    pub(crate) fn set_data_loss(&mut self, id: Option<Nonce>) -> Fallible {
+        self.recovery.data_loss_id = id;
+        self.epoch.signer.set_data_loss(id.is_some());
+        self.log.is_sync_needed = true;
+        self.append_record(&Record::DataLoss(id))
+    }
+
+    /// The signer clears its mark on a commit above its fence.
+    pub(crate) fn record_cleared_data_loss(&mut self) -> Fallible {
+        if self.recovery.data_loss_id.is_some() && !self.epoch.signer.has_lost_data() {
+            tracing::info!("the repair is complete");
+            self.set_data_loss(None)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn apply_recovery_order(
+        &mut self,
+        signed: &SignedRecoveryOrder,
+    ) -> Fallible<Result<(), Error>> {
+        if let Err(error) = self.check_recovery_order(signed) {
+            return Ok(Err(error));
+        }
+        tracing::warn!("a recovery order clears the data loss mark");
+        self.due.view_review = true;
+        self.set_data_loss(None).map(Ok)
+    }
+
+    fn check_recovery_order(
+        &self,
+        SignedRecoveryOrder { order, approvals }: &SignedRecoveryOrder,
+    ) -> Result<(), Error> {
+        let (membership, bank) = (&self.epoch.membership, self.config.bank);
+        let refusal = if order.chain_id != membership.get_chain_id() {
+            ErrorCode::WrongChain.with("the order is for another chain")
+        } else if order.epoch != membership.get_epoch() {
+            ErrorCode::InvalidMotion.with(format!(
+                "the order is for epoch {}, expected {}",
+                order.epoch,
+                membership.get_epoch()
+            ))
+        } else if !self.recovery.data_loss_id.is_some_and(|id| order.marks.contains(&(bank, id))) {
+            ErrorCode::InvalidMotion
+                .with(format!("the order does not name a current data loss mark of {bank}"))
+        } else if order
+            .compute_tolerated_liars(membership.get_voter_count(), membership.get_fault_bound())
+            .is_none()
+        {
+            ErrorCode::InvalidMotion.with("the order names more than n - 2f - 1 voters")
+        } else {
+            return self.chain.ledger.verify_approvals(&order.compute_digest(), approvals);
+        };
+        Err(refusal)
+    }
+}

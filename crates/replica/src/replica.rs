@@ -1,0 +1,329 @@
+//! The replica's entry points, and the order in which it works.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use meridel_consensus::{BlockRef, Signer};
+use meridel_ledger::Ledger;
+use meridel_types::{BankId, Hash, Nonce, api::Request};
+
+use crate::{
+    Fallible, FatalError, Message, Now, Output, Progress, Recovered, ReplicaConfig, RequestId, Store, SyncId,
+    admission::Admission,
+    catch_up::CatchUp,
+    chain::Chain,
+    deferred::{Deferred, DeferredMessage},
+    log::LogState,
+    mempool::Mempool,
+    monitor::Monitor,
+    pacemaker::Pacemaker,
+    peers::Peers,
+    reads::Reads,
+    recovery::Recovery,
+    requests::Requests,
+    serving::Serving,
+    state::{EpochState, ViewState},
+};
+
+/// The resolution of the timers while anything is outstanding. An idle replica wakes only to ping.
+const TICK_US: u64 = 10_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Disposition {
+    Done,
+    /// The message depends on a block, a view or an epoch that this node has not reached.
+    Deferred,
+}
+
+/// Work that an event has made necessary, and that the next poll does once for all events.
+#[derive(Debug, Default)]
+pub(crate) struct Due {
+    pub deferred_retry: bool,
+    pub prepare_votes: bool,
+    pub view_review: bool,
+}
+
+/// One node's logic. The driver calls any number of `handle_*` methods, then [`Self::poll`], then
+/// [`Self::drain_outputs`], and polls again at the deadline that `poll` returns.
+pub struct Replica<S> {
+    pub(crate) config: ReplicaConfig,
+    pub(crate) store: S,
+    pub(crate) now: Now,
+    pub(crate) chain: Chain,
+    pub(crate) epoch: EpochState,
+    pub(crate) view: ViewState,
+    pub(crate) log: LogState,
+    pub(crate) recovery: Recovery,
+    pub(crate) pacemaker: Pacemaker,
+    pub(crate) peers: Peers,
+    pub(crate) deferred: Deferred,
+    pub(crate) catch_up: CatchUp,
+    pub(crate) serving: Serving,
+    pub(crate) admission: Admission,
+    pub(crate) mempool: Mempool,
+    pub(crate) requests: Requests,
+    pub(crate) reads: Reads,
+    pub(crate) monitor: Monitor,
+    pub(crate) due: Due,
+    pub(crate) counters: BTreeMap<&'static str, u64>,
+    pub(crate) outputs: Vec<Output>,
+    next_tick_us: u64,
+    nonce_count: u64,
+    fatal_error: Option<FatalError>,
+}
+
+impl<S: Store> Replica<S> {
+    pub fn new(config: ReplicaConfig, store: S, recovered: Recovered, now: Now) -> Result<Self, FatalError> {
+        let ledger = Ledger::new(Arc::clone(&config.genesis))?;
+        let genesis = BlockRef::from_epoch_start(ledger.get_membership(), ledger.compute_commitment());
+        let signer = Signer::new(Arc::clone(ledger.get_membership()), genesis, &config.voting_keys);
+        let epoch = EpochState::new(&ledger, signer, config.bank);
+        let mut replica = Self {
+            view: ViewState::new(&epoch, now.monotonic_us),
+            mempool: Mempool::new(config.bank),
+            config,
+            store,
+            now,
+            chain: Chain::new(ledger, genesis),
+            epoch,
+            log: LogState::default(),
+            recovery: Recovery::default(),
+            pacemaker: Pacemaker::default(),
+            peers: Peers::default(),
+            deferred: Deferred::default(),
+            catch_up: CatchUp::default(),
+            serving: Serving::default(),
+            admission: Admission::default(),
+            requests: Requests::default(),
+            reads: Reads::default(),
+            monitor: Monitor::default(),
+            due: Due::default(),
+            counters: BTreeMap::new(),
+            outputs: Vec::new(),
+            next_tick_us: 0,
+            nonce_count: 0,
+            fatal_error: None,
+        };
+        let has_lost_data = recovered.has_lost_data;
+        replica.replay_log(recovered)?;
+        replica.announce_epoch();
+        replica.start_recovery(has_lost_data)?;
+        Ok(replica)
+    }
+
+    /// Runs `step` unless the replica has stopped. [`Self::poll`] reports its failure.
+    fn run_step(&mut self, now: Now, step: impl FnOnce(&mut Self) -> Fallible) {
+        self.now = Now { monotonic_us: now.monotonic_us.max(self.now.monotonic_us), ..now };
+        if self.fatal_error.is_none()
+            && let Err(error) = step(self)
+        {
+            self.fatal_error = Some(error);
+            self.outputs.clear();
+        }
+    }
+
+    /// `sender` must be authenticated.
+    pub fn handle_message(&mut self, now: Now, sender: BankId, message: Message) {
+        self.run_step(now, |replica| {
+            let Some(peer) = replica.peers.by_bank.get_mut(&sender) else { return Ok(()) };
+            if now.monotonic_us < peer.muted_until_us {
+                return Ok(());
+            }
+            peer.silent_since_us = None;
+            if replica.dispatch_message(sender, &message)? == Disposition::Deferred {
+                replica.deferred.push_message(sender, DeferredMessage::new(message, now.monotonic_us));
+                replica.schedule_tick();
+            }
+            Ok(())
+        });
+    }
+
+    /// All peers start disconnected.
+    pub fn handle_connection(&mut self, now: Now, bank: BankId, is_connected: bool) {
+        self.run_step(now, |replica| {
+            let Some(peer) = replica.peers.by_bank.get_mut(&bank) else { return Ok(()) };
+            (peer.is_connected, peer.silent_since_us) = (is_connected, None);
+            replica.due.view_review = true;
+            if is_connected {
+                peer.sync_backoff = Default::default();
+                replica.send_ping(bank);
+                replica.request_recovery_answers(&[bank]);
+                if bank == replica.view.leader {
+                    replica.mempool.rewind_queues(false);
+                }
+            }
+            Ok(())
+        });
+    }
+
+    pub fn handle_synced(&mut self, now: Now, id: SyncId) {
+        self.run_step(now, |replica| {
+            replica.complete_sync(id);
+            replica.cast_commit_votes()
+        });
+    }
+
+    /// Leads to at most one response, which may never come: the driver times out and cancels.
+    pub fn handle_request(&mut self, now: Now, id: RequestId, request: Request) {
+        self.run_step(now, |replica| replica.dispatch_request(id, request));
+    }
+
+    pub fn cancel_request(&mut self, id: RequestId) {
+        self.requests.close_request(id);
+    }
+
+    /// Does the work that is due, and returns the `monotonic_us` of the next deadline.
+    pub fn poll(&mut self, now: Now) -> Result<u64, FatalError> {
+        let mut deadline_us = 0;
+        self.run_step(now, |replica| replica.run_due_work().map(|next_us| deadline_us = next_us));
+        self.fatal_error.clone().map_or(Ok(deadline_us), Err)
+    }
+
+    pub fn drain_outputs(&mut self) -> std::vec::Drain<'_, Output> {
+        self.outputs.drain(..)
+    }
+
+    pub fn get_store(&self) -> &S {
+        &self.store
+    }
+
+    pub fn get_store_mut(&mut self) -> &mut S {
+        &mut self.store
+    }
+
+    pub fn into_store(self) -> S {
+        self.store
+    }
+
+    fn dispatch_message(&mut self, sender: BankId, message: &Message) -> Fallible<Disposition> {
+        // A consensus message counts only in the epoch that it names.
+        match message.get_epoch().map(|epoch| epoch.cmp(&self.epoch.membership.get_epoch())) {
+            Some(std::cmp::Ordering::Less) => return Ok(Disposition::Done),
+            Some(std::cmp::Ordering::Greater) => return Ok(Disposition::Deferred),
+            _ => {}
+        }
+        match message {
+            Message::Proposal(proposal) => return self.handle_proposal(sender, proposal),
+            Message::Vote(vote) => return self.handle_vote(sender, vote),
+            Message::Certificate(certificate) => return self.handle_certificate(sender, certificate),
+            Message::Complaint { through_view, .. } => self.handle_complaint(sender, *through_view),
+            Message::Timeout(timeout) => self.handle_timeout(sender, timeout),
+            Message::HandoverRequest { fence, .. } => self.handle_handover_request(sender, *fence),
+            Message::Forward { work, is_overdue } => self.handle_forward(sender, work, *is_overdue),
+            Message::Flag(flag) => self.handle_flag(sender, flag),
+            &Message::Ping { id, progress } => {
+                self.record_progress(sender, progress);
+                self.send_to(sender, Message::Pong { id, progress: self.get_progress() });
+            }
+            &Message::Pong { id, progress } => {
+                self.record_progress(sender, progress);
+                self.handle_pong(sender, id);
+            }
+            Message::SyncRequest(request) => self.serving.enqueue_request(sender, request),
+            Message::SyncResponse(response) => self.handle_sync_response(sender, response)?,
+            &Message::RecoveryRequest { nonce, progress } => {
+                self.handle_recovery_request(sender, nonce, progress)
+            }
+            Message::RecoveryAnswer(answer) => self.handle_recovery_answer(sender, answer),
+        }
+        Ok(Disposition::Done)
+    }
+
+    fn run_due_work(&mut self) -> Fallible<u64> {
+        self.admit_submissions()?;
+        self.submit_read_marker();
+        self.advance_consensus()?;
+        if self.now.monotonic_us >= self.next_tick_us {
+            self.run_timers()?;
+        }
+        let monitor_deadline_us = self.check_next_flag()?;
+        self.advance_consensus()?;
+        let proposal_deadline_us = self.propose_blocks()?;
+        self.advance_consensus()?;
+        self.forward_work();
+        self.flush_log()?;
+        self.send_ready_receipts()?;
+        let serving_deadline_us = self.serve_next_sync_request()?;
+        if self.view.waiting_since_us.is_some() || self.mempool.has_watched_work() {
+            self.schedule_tick();
+        }
+        let deadlines = [monitor_deadline_us, proposal_deadline_us, serving_deadline_us];
+        Ok(deadlines.into_iter().flatten().fold(self.next_tick_us, u64::min))
+    }
+
+    fn advance_consensus(&mut self) -> Fallible {
+        loop {
+            if std::mem::take(&mut self.due.deferred_retry) {
+                for (sender, deferred) in self.deferred.take_all() {
+                    if self.dispatch_message(sender, &deferred.message)? == Disposition::Deferred {
+                        self.deferred.push_message(sender, deferred);
+                    }
+                }
+            } else if std::mem::take(&mut self.due.view_review) {
+                self.advance_recovery()?;
+                self.review_view()?;
+            } else if std::mem::take(&mut self.due.prepare_votes) {
+                self.cast_prepare_votes()?;
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    fn run_timers(&mut self) -> Fallible {
+        self.next_tick_us = self.ping_next_peer();
+        self.deferred.drop_expired(self.now.monotonic_us);
+        self.escalate_overdue_work()?;
+        self.request_sync_if_behind();
+        (self.due.view_review, self.due.prepare_votes) = (true, true);
+        if !self.deferred.is_empty() || self.is_recovering() {
+            self.schedule_tick();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn schedule_tick(&mut self) {
+        self.next_tick_us = self.next_tick_us.min(self.now.monotonic_us + TICK_US);
+    }
+
+    pub(crate) fn get_progress(&self) -> Progress {
+        Progress {
+            epoch: self.epoch.membership.get_epoch(),
+            view: self.view.number,
+            highest_rank: self.epoch.signer.get_highest().get_rank(),
+            committed_rank: self.chain.root.get_rank(),
+            ledger_size: self.chain.ledger.get_size(),
+        }
+    }
+
+    pub(crate) fn is_leader(&self) -> bool {
+        self.view.leader == self.config.bank
+    }
+
+    pub(crate) fn send_message(&mut self, recipients: Vec<BankId>, message: Message) {
+        if !recipients.is_empty() {
+            self.outputs.push(Output::Send { recipients, message });
+        }
+    }
+
+    pub(crate) fn send_to(&mut self, recipient: BankId, message: Message) {
+        self.send_message(vec![recipient], message);
+    }
+
+    pub(crate) fn send_to_voters(&mut self, message: Message) {
+        self.send_message(self.epoch.other_voters.clone(), message);
+    }
+
+    pub(crate) fn generate_nonce(&mut self) -> Nonce {
+        self.nonce_count += 1;
+        let hash = Hash::digest_value("meridel/nonce/1", &(self.config.random_seed, self.nonce_count));
+        Nonce(std::array::from_fn(|index| hash.0[index]))
+    }
+
+    pub(crate) fn count_event(&mut self, name: &'static str) {
+        self.add_to_counter(name, 1);
+    }
+
+    pub(crate) fn add_to_counter(&mut self, name: &'static str, amount: u64) {
+        *self.counters.entry(name).or_default() += amount;
+    }
+}

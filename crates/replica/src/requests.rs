@@ -1,0 +1,211 @@
+//! Answers client requests, and tracks those that wait for a commit.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use meridel_types::{
+    BankId, BatchKey, Certificate, Entry, Error, ErrorCode, Hash, HistoryPage, Receipt,
+    api::{Request, Response},
+};
+
+use crate::{Fallible, Output, Replica, RequestId, Store, StoreError};
+
+/// A page is read on the thread that votes, so it must take only a few milliseconds.
+pub(crate) const PAGE_BYTES: usize = 256 << 10;
+
+#[derive(Debug, Default)]
+pub(crate) struct Requests {
+    /// Each open request, with the key of the item that it waits for.
+    open: HashMap<RequestId, Option<Hash>>,
+    waiters: HashMap<Hash, Vec<RequestId>>,
+    /// Requests whose entry is stored, with its position.
+    ready: Vec<(RequestId, u64, Option<Entry>)>,
+}
+
+impl Requests {
+    pub fn add_waiter(&mut self, id: RequestId, key: Hash) {
+        if let Some(awaited) = self.open.get_mut(&id) {
+            *awaited = Some(key);
+            self.waiters.entry(key).or_default().push(id);
+        }
+    }
+
+    pub fn take_waiters(&mut self, key: &Hash) -> Vec<RequestId> {
+        self.waiters.remove(key).unwrap_or_default()
+    }
+
+    pub fn queue_receipt(&mut self, id: RequestId, position: u64, entry: Option<Entry>) {
+        self.ready.push((id, position, entry));
+    }
+
+    pub fn complete_waiters(&mut self, key: &Hash, position: u64, entry: Option<&Entry>) {
+        for id in self.take_waiters(key) {
+            self.queue_receipt(id, position, entry.cloned());
+        }
+    }
+
+    pub fn is_open(&self, id: RequestId) -> bool {
+        self.open.contains_key(&id)
+    }
+
+    /// Returns false if the request was not open.
+    pub fn close_request(&mut self, id: RequestId) -> bool {
+        let Some(awaited) = self.open.remove(&id) else { return false };
+        if let Some(key) = awaited
+            && let Some(ids) = self.waiters.get_mut(&key)
+        {
+            ids.retain(|other| *other != id);
+            if ids.is_empty() {
+                self.waiters.remove(&key);
+            }
+        }
+        true
+    }
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn respond(&mut self, id: RequestId, response: Response) {
+        if self.requests.close_request(id) {
+            self.outputs.push(Output::Respond { id, response });
+        }
+    }
+
+    pub(crate) fn dispatch_request(&mut self, id: RequestId, request: Request) -> Fallible {
+        self.requests.open.insert(id, None);
+        let size = self.chain.ledger.get_size();
+        let response =
+            match request {
+                Request::GetNodeStatus => Ok(Response::NodeStatus(Box::new(self.get_status(self.now)))),
+                Request::ListFlags => Ok(Response::Flags(self.monitor.build_list())),
+                Request::GetEpochLinks { first_epoch } => Ok(self.read_epoch_links(first_epoch)?),
+                Request::ApplyRecoveryOrder(order) => self
+                    .apply_recovery_order(&order)?
+                    .map(|()| Response::NodeStatus(Box::new(self.get_status(self.now)))),
+                _ if self.is_recovering() || self.chain.is_detached() => Err(ErrorCode::Unavailable
+                    .with("the node is starting or catching up; another node can answer")),
+                Request::Submit(item) => {
+                    self.submit_item(id, item);
+                    return Ok(());
+                }
+                Request::Read(query) => {
+                    self.start_read(id, query);
+                    return Ok(());
+                }
+                Request::RaiseFlag(accusation) => {
+                    self.raise_operator_flag(id, *accusation);
+                    return Ok(());
+                }
+                Request::GetReceipt { position } if position < size => {
+                    Ok(Response::Receipt(self.build_receipt(position, None)?))
+                }
+                Request::FindReceipt { debtor, batch_id } => self.find_receipt(debtor, &batch_id)?,
+                Request::GetHistory { position, limit } if position <= size => {
+                    self.read_history(position, limit)?
+                }
+                Request::GetConsistencyProof { old_size, new_size }
+                    if old_size <= new_size && new_size <= size =>
+                {
+                    Ok(Response::ConsistencyProof(self.store.build_consistency_proof(old_size, new_size)?))
+                }
+                Request::GetReceipt { .. }
+                | Request::GetHistory { .. }
+                | Request::GetConsistencyProof { .. } => Err(ErrorCode::NotFound
+                    .with(format!("the request is outside this node's history of {size} entries"))),
+            };
+        self.respond(id, response.unwrap_or_else(Response::Error));
+        Ok(())
+    }
+
+    /// A receipt needs the whole tree that its certificate covers, so a detached node waits.
+    pub(crate) fn send_ready_receipts(&mut self) -> Fallible {
+        for (id, position, entry) in std::mem::take(&mut self.requests.ready) {
+            if !self.requests.is_open(id) {
+                continue;
+            }
+            if self.chain.is_detached() {
+                self.requests.queue_receipt(id, position, entry);
+            } else {
+                let receipt = self.build_receipt(position, entry)?;
+                self.respond(id, Response::Receipt(receipt));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the newest commit certificate of `epoch`, which is at most the current one.
+    pub(crate) fn find_commit_certificate(&self, epoch: u64) -> Fallible<Option<Arc<Certificate>>> {
+        if epoch < self.epoch.membership.get_epoch() {
+            return Ok(Some(self.store.read_epoch_link(epoch)?.certificate));
+        }
+        Ok(self.chain.commit.as_ref().map(|certificate| certificate.to_arc()))
+    }
+
+    fn read_entry(&self, position: u64) -> Fallible<Entry> {
+        let entry = self.store.read_entries(position, position + 1, 1)?.pop();
+        Ok(entry.ok_or_else(|| StoreError(format!("entry {position} is missing")))?)
+    }
+
+    fn build_receipt(&self, position: u64, entry: Option<Entry>) -> Fallible<Receipt> {
+        let entry = entry.map_or_else(|| self.read_entry(position), Ok)?;
+        let certificate = self.find_commit_certificate(entry.epoch)?;
+        let certificate =
+            certificate.ok_or_else(|| StoreError(format!("entry {position} has no certificate")))?;
+        let path = self.store.build_inclusion_path(position, certificate.header.ledger.size)?;
+        Ok(Receipt { position, entry, path, certificate })
+    }
+
+    fn find_receipt(&self, debtor: BankId, batch_id: &str) -> Fallible<Result<Response, Error>> {
+        Ok(match self.store.find_batch_record(&BatchKey::from_batch_id(debtor, batch_id))? {
+            Some(record) => Ok(Response::Receipt(self.build_receipt(record.position, None)?)),
+            None => Err(ErrorCode::NotFound
+                .with(format!("this node's duplicate table has no such batch_id of {debtor}"))),
+        })
+    }
+
+    fn read_history(&self, position: u64, limit: u32) -> Fallible<Result<Response, Error>> {
+        let epoch = match self.chain.commit {
+            _ if position < self.chain.ledger.get_size() => Some(self.read_entry(position)?.epoch),
+            Some(_) => Some(self.epoch.membership.get_epoch()),
+            None => self.epoch.membership.get_epoch().checked_sub(1),
+        };
+        Ok(match epoch.map(|epoch| self.find_commit_certificate(epoch)).transpose()?.flatten() {
+            Some(certificate) => {
+                Ok(Response::History(self.build_page(position, limit.into(), PAGE_BYTES, certificate)?))
+            }
+            None => Err(ErrorCode::Unavailable.with("no block has been committed yet")),
+        })
+    }
+
+    /// `start` must be at most the size of the certified history, all of which must be stored.
+    pub(crate) fn build_page(
+        &self,
+        start: u64,
+        limit: u64,
+        max_bytes: usize,
+        certificate: Arc<Certificate>,
+    ) -> Fallible<HistoryPage> {
+        let size = certificate.header.ledger.size;
+        let end = size.min(start.saturating_add(limit));
+        let entries = if start < end { self.store.read_entries(start, end, max_bytes)? } else { Vec::new() };
+        let consistency_proof = self.store.build_consistency_proof(start + entries.len() as u64, size)?;
+        Ok(HistoryPage {
+            frontier: self.store.build_frontier(start)?,
+            entries,
+            consistency_proof,
+            certificate,
+        })
+    }
+
+    fn read_epoch_links(&self, first_epoch: u64) -> Fallible<Response> {
+        let (mut links, mut byte_count) = (Vec::new(), 0);
+        for epoch in first_epoch..self.epoch.membership.get_epoch() {
+            let link = self.store.read_epoch_link(epoch)?;
+            byte_count += borsh::object_length(&link).unwrap_or(PAGE_BYTES);
+            links.push(link);
+            if byte_count >= PAGE_BYTES {
+                break;
+            }
+        }
+        Ok(Response::EpochLinks(links))
+    }
+}

@@ -1,0 +1,124 @@
+//! The replica's state that lasts for one epoch, and for one view.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use meridel_consensus::{Signer, Tally, TimeoutTally, compute_leader};
+use meridel_ledger::Ledger;
+use meridel_types::{
+    BankId, Certificate, MemberRecord, Membership, TimeoutCertificate, Verified, VoterIndex,
+};
+
+use crate::{Vote, chain::BlockKey};
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Complaint {
+    pub through_view: u64,
+    pub time_us: u64,
+}
+
+/// The newest certificates that one voter signed.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Witnesses {
+    pub commit: Option<Arc<Certificate>>,
+    pub timeouts: Option<Arc<TimeoutCertificate>>,
+}
+
+#[derive(Debug)]
+pub(crate) struct EpochState {
+    pub membership: Arc<Membership>,
+    /// The members as of the start of the epoch.
+    pub members: Arc<Vec<MemberRecord>>,
+    pub signer: Signer,
+    /// The certificate on `signer.get_highest()`. Its block is held or committed.
+    pub highest: Option<Verified<Certificate>>,
+    /// The timeouts that opened the current view, unless `highest` did.
+    pub opener: Option<Verified<TimeoutCertificate>>,
+    pub tally: Tally,
+    pub timeouts: TimeoutTally,
+    pub complaints: BTreeMap<VoterIndex, Complaint>,
+    /// The highest fence that this node has agreed to move past.
+    pub handover_view: Option<u64>,
+    pub witnesses: Vec<Witnesses>,
+    pub other_voters: Vec<BankId>,
+    pub other_observers: Vec<BankId>,
+}
+
+impl EpochState {
+    pub fn new(ledger: &Ledger, signer: Signer, own_bank: BankId) -> Self {
+        let membership = Arc::clone(ledger.get_membership());
+        let others =
+            ledger.get_members().iter().map(|record| record.member.bank).filter(|bank| *bank != own_bank);
+        let (other_voters, other_observers) = others.partition(|bank| membership.find_index(*bank).is_some());
+        Self {
+            witnesses: vec![Witnesses::default(); membership.get_voter_count()],
+            membership,
+            members: Arc::new(ledger.get_members().to_vec()),
+            signer,
+            highest: None,
+            opener: None,
+            tally: Tally::default(),
+            timeouts: TimeoutTally::default(),
+            complaints: BTreeMap::new(),
+            handover_view: None,
+            other_voters,
+            other_observers,
+        }
+    }
+
+    pub fn get_bank(&self, voter: VoterIndex) -> BankId {
+        self.membership.get_voter(voter).expect("the index comes from this membership").bank
+    }
+
+    pub fn find_leader(&self, view: u64) -> BankId {
+        self.get_bank(compute_leader(&self.membership, view))
+    }
+
+    pub fn collect_other_members(&self) -> Vec<BankId> {
+        [&self.other_voters[..], &self.other_observers].concat()
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct ViewState {
+    pub number: u64,
+    pub leader: BankId,
+    pub started_us: u64,
+    /// Since when this node has expected a commit in this view.
+    pub waiting_since_us: Option<u64>,
+    pub first_entry_us: Option<u64>,
+    pub has_overdue_work: bool,
+    pub has_invalid_proposal: bool,
+    pub has_timer_expired: bool,
+    /// The leader's last block, and when it proposed it.
+    pub last_proposal: Option<(BlockKey, u64)>,
+    /// The last prepare vote that only the leader has seen.
+    pub unpublished_vote: Option<Vote>,
+    /// Prepare certificates whose commit vote waits for a sync.
+    pub commit_queue: VecDeque<Verified<Certificate>>,
+    pub next_timeout_us: u64,
+    pub next_handover_request_us: u64,
+}
+
+impl ViewState {
+    pub fn new(epoch: &EpochState, now_us: u64) -> Self {
+        let number = epoch.signer.get_view();
+        Self {
+            number,
+            leader: epoch.find_leader(number),
+            started_us: now_us,
+            waiting_since_us: Some(now_us),
+            first_entry_us: None,
+            has_overdue_work: false,
+            has_invalid_proposal: false,
+            has_timer_expired: false,
+            last_proposal: None,
+            unpublished_vote: None,
+            commit_queue: VecDeque::new(),
+            next_timeout_us: 0,
+            next_handover_request_us: 0,
+        }
+    }
+}

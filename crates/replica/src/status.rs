@@ -1,0 +1,68 @@
+//! The node's own, unverified account of itself.
+
+use meridel_types::{
+    Item, MemberStatus,
+    api::{NodePhase, NodeStatus, PeerStatus},
+};
+
+use crate::{Now, Replica, Store};
+
+impl<S: Store> Replica<S> {
+    fn get_phase(&self) -> NodePhase {
+        if self.chain.is_detached() {
+            NodePhase::CatchingUp
+        } else if self.is_recovering() {
+            NodePhase::Recovering
+        } else if self.epoch.signer.get_index().is_none() {
+            NodePhase::Observing
+        } else if self.epoch.signer.is_fenced() {
+            NodePhase::Fenced
+        } else {
+            NodePhase::Voting
+        }
+    }
+
+    pub fn get_status(&self, now: Now) -> NodeStatus {
+        let (membership, ledger) = (&self.epoch.membership, &self.chain.ledger);
+        let peers = self.peers.by_bank.iter().map(|(&bank, peer)| PeerStatus {
+            bank,
+            is_voter: membership.find_index(bank).is_some(),
+            is_connected: peer.is_connected,
+            round_trip_us: peer.round_trip_us,
+            epoch: peer.progress.epoch,
+            ledger_size: peer.progress.ledger_size,
+        });
+        let excluded = ledger
+            .get_members()
+            .iter()
+            .filter(|record| matches!(record.status, MemberStatus::Excluded { .. }));
+        let uncommitted_items = self.chain.get_blocks().flat_map(|block| &block.proposal.payload.items);
+        NodeStatus {
+            chain_id: membership.get_chain_id(),
+            bank: self.config.bank,
+            phase: self.get_phase(),
+            data_loss_id: self.recovery.data_loss_id,
+            epoch: membership.get_epoch(),
+            view: self.view.number,
+            leader: self.view.leader,
+            voter_count: membership.get_voter_count() as u16,
+            fault_bound: membership.get_fault_bound(),
+            quorum: membership.get_quorum() as u16,
+            exclusions_left: membership.get_exclusions_left() as u16,
+            halt: ledger.get_halt(),
+            excluded: excluded.map(|record| record.member.bank).collect(),
+            ledger_size: ledger.get_size(),
+            ledger_time_ms: ledger.get_time_ms(),
+            history_root: ledger.get_frontier().compute_root(),
+            committed_rank: self.chain.root.get_rank(),
+            uncommitted_batch_count: uncommitted_items.filter(|item| matches!(item, Item::Batch(_))).count()
+                as u64,
+            mempool_count: self.mempool.get_count() as u64,
+            mempool_bytes: self.mempool.get_byte_count() as u64,
+            view_timeout_us: self.compute_view_timeout_us(),
+            clock_ms: now.unix_ms,
+            peers: peers.collect(),
+            counters: self.counters.iter().map(|(name, count)| (name.to_string(), *count)).collect(),
+        }
+    }
+}

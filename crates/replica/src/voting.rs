@@ -1,0 +1,228 @@
+//! Casts and collects votes, and adopts certificates.
+
+use std::sync::Arc;
+
+use meridel_consensus::{Recorded, SignerRefusal, compute_leader};
+use meridel_types::{BankId, Certificate, Hash, Rank, SignedStatement, Statement, StatementKind, Verified};
+
+use crate::{
+    Fallible, Message, Progress, Replica, Store, Vote, VoteRouting,
+    chain::{BlockKey, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
+    log::Record,
+    replica::Disposition,
+};
+
+/// How far a new block's time may be from a voter's clock.
+const MAX_CLOCK_SKEW_MS: u64 = 30_000;
+/// Statements on this many committed blocks are kept, so that the monitor sees late double votes.
+const MONITORED_DEPTH: u64 = 16;
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn cast_prepare_votes(&mut self) -> Fallible {
+        let mut key = (0, Hash::ZERO);
+        while self.epoch.signer.check_can_vote().is_ok()
+            && let Some(next_key) = self.chain.find_next_key(key)
+        {
+            key = next_key;
+            let Some(block) = self.chain.find_block(key) else { break };
+            let header = &block.proposal.header;
+            let Some((parent, _)) = self.chain.find_state(get_parent_key(header)) else { break };
+            let is_timely = parent.get_ledger().is_closing()
+                || header.ledger.time_ms.abs_diff(self.now.unix_ms) <= MAX_CLOCK_SKEW_MS;
+            if is_timely
+                && header.get_rank() > self.epoch.signer.get_highest().get_rank()
+                && let Ok(signed) = self.epoch.signer.sign_prepare(header, parent, block.basis.as_ref())
+            {
+                self.send_vote(key, signed)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn cast_commit_votes(&mut self) -> Fallible {
+        while let Some(certificate) = self.view.commit_queue.pop_front() {
+            let key = compute_block_key(&certificate.header);
+            if self.chain.find_block(key).is_none() {
+                continue;
+            }
+            match self.epoch.signer.sign_commit(&certificate) {
+                Ok(signed) => self.send_vote(key, signed)?,
+                Err(SignerRefusal::NotDurable) => {
+                    self.view.commit_queue.push_front(certificate);
+                    break;
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn send_vote(&mut self, key: BlockKey, signed: SignedStatement) -> Fallible {
+        let Some(block) = self.chain.find_block(key) else { return Ok(()) };
+        let SignedStatement { statement, signature } = signed;
+        let vote = Vote { statement, signature, leader_signature: block.proposal.signature };
+        match block.proposal.routing {
+            VoteRouting::All => self.send_to_voters(Message::Vote(Box::new(vote))),
+            VoteRouting::Collector if self.is_leader() => {}
+            VoteRouting::Collector => {
+                if statement.kind == StatementKind::Prepare {
+                    self.view.unpublished_vote = Some(vote);
+                }
+                self.send_to(self.view.leader, Message::Vote(Box::new(vote)));
+                return Ok(());
+            }
+        }
+        self.handle_vote(self.config.bank, &vote).map(drop)
+    }
+
+    /// Returns the lowest rank for which proposals and votes are kept.
+    pub(crate) fn compute_tally_floor(&self) -> Rank {
+        let root = self.chain.root.get_rank();
+        let previous_view = Rank { view: self.view.number.saturating_sub(1), height: 0 };
+        Rank { height: root.height.saturating_sub(MONITORED_DEPTH), ..root }.max(previous_view)
+    }
+
+    pub(crate) fn handle_vote(&mut self, sender: BankId, vote: &Vote) -> Fallible<Disposition> {
+        let (statement, membership) = (vote.statement, &self.epoch.membership);
+        let rank = statement.get_rank();
+        let root_height = self.chain.root.get_rank().height;
+        let Some(voter) = membership.find_index(sender) else { return Ok(Disposition::Done) };
+        if statement.chain_id != membership.get_chain_id()
+            || statement.kind == StatementKind::Proposal
+            || rank < self.compute_tally_floor()
+            || rank.height < root_height.saturating_sub(MONITORED_DEPTH)
+        {
+            return Ok(Disposition::Done);
+        }
+        let max_height = self.epoch.signer.get_highest().get_rank().height + 2 * MAX_VIEW_DEPTH as u64;
+        if rank.view > self.view.number || rank.height > max_height {
+            return Ok(Disposition::Deferred);
+        }
+        let signed = SignedStatement { statement, signature: vote.signature };
+        match self.epoch.tally.record_statement(membership, voter, signed) {
+            Recorded::Repeated(earlier) => self.report_statements(sender, voter, [*earlier, signed]),
+            Recorded::First { is_quorum } => {
+                self.compare_leader_signature(sender, vote);
+                let key = (rank.height, statement.block_hash);
+                if is_quorum && self.chain.find_block(key).is_none() {
+                    self.record_claim(
+                        sender,
+                        Progress { epoch: statement.epoch, highest_rank: rank, ..Progress::default() },
+                    );
+                } else if is_quorum {
+                    self.certify_block(key, statement.kind)?;
+                }
+            }
+        }
+        Ok(Disposition::Done)
+    }
+
+    /// Tells the monitor if the vote shows that the leader proposed another block to its sender.
+    fn compare_leader_signature(&mut self, sender: BankId, vote: &Vote) {
+        let leader = compute_leader(&self.epoch.membership, vote.statement.view);
+        if let Some(&proposed) =
+            self.epoch.tally.find_statement(vote.statement.get_rank(), StatementKind::Proposal, leader)
+            && proposed.statement.block_hash != vote.statement.block_hash
+        {
+            let statement = Statement { kind: StatementKind::Proposal, ..vote.statement };
+            self.report_statements(
+                sender,
+                leader,
+                [proposed, SignedStatement { statement, signature: vote.leader_signature }],
+            );
+        }
+    }
+
+    /// Builds and adopts a certificate on a held block, if the votes for it have a quorum.
+    pub(crate) fn certify_block(&mut self, key: BlockKey, kind: StatementKind) -> Fallible {
+        let Some(proposal) = self.chain.find_block(key).map(|block| Arc::clone(&block.proposal)) else {
+            return Ok(());
+        };
+        if !self.is_new_certificate(kind, proposal.header.get_rank()) {
+            return Ok(());
+        }
+        let certificate = loop {
+            match self.epoch.tally.build_certificate(&self.epoch.membership, kind, &proposal.header) {
+                Ok(Some(certificate)) => break certificate,
+                Ok(None) => return Ok(()),
+                Err(voters) => voters
+                    .into_iter()
+                    .for_each(|voter| self.mute_peer(self.epoch.get_bank(voter), "invalid vote")),
+            }
+        };
+        if self.epoch.find_leader(proposal.header.view) == self.config.bank {
+            let mut recipients = Vec::new();
+            if proposal.routing == VoteRouting::Collector {
+                recipients.extend(&self.epoch.other_voters);
+            }
+            if kind == StatementKind::Commit {
+                recipients.extend(&self.epoch.other_observers);
+            }
+            self.send_message(recipients, Message::Certificate(certificate.to_arc()));
+        }
+        self.adopt_certificate(certificate)
+    }
+
+    pub(crate) fn is_new_certificate(&self, kind: StatementKind, rank: Rank) -> bool {
+        let known =
+            if kind == StatementKind::Commit { &self.chain.root } else { self.epoch.signer.get_highest() };
+        rank > known.get_rank()
+    }
+
+    pub(crate) fn handle_certificate(
+        &mut self,
+        sender: BankId,
+        certificate: &Arc<Certificate>,
+    ) -> Fallible<Disposition> {
+        if !self.is_new_certificate(certificate.kind, certificate.header.get_rank()) {
+            return Ok(Disposition::Done);
+        }
+        if self.chain.find_block(compute_block_key(&certificate.header)).is_none() {
+            return Ok(Disposition::Deferred);
+        }
+        match self.epoch.membership.verify_certificate(certificate) {
+            Ok(certificate) => self.adopt_certificate(certificate)?,
+            Err(error) => self.mute_peer(sender, &error.message),
+        }
+        Ok(Disposition::Done)
+    }
+
+    /// Adopts a new certificate on a held block.
+    pub(crate) fn adopt_certificate(&mut self, certificate: Verified<Certificate>) -> Fallible {
+        if certificate.kind == StatementKind::Commit {
+            return self.commit_block(certificate);
+        }
+        if let Some(block) = self.chain.find_block(compute_block_key(&certificate.header)) {
+            self.add_to_counter("prepare_wait_us", self.now.monotonic_us - block.received_us);
+            self.count_event("prepare_certificates");
+        }
+        self.raise_highest(&certificate)?;
+        if certificate.header.view == self.view.number && self.epoch.signer.check_can_vote().is_ok() {
+            self.view.commit_queue.push_back(certificate);
+            self.log.is_sync_needed = true;
+        }
+        Ok(())
+    }
+
+    /// Logs and keeps a certificate on a held block, if it is the highest.
+    pub(crate) fn raise_highest(&mut self, certificate: &Verified<Certificate>) -> Fallible {
+        if self.is_new_certificate(StatementKind::Prepare, certificate.header.get_rank()) {
+            self.log_branch(&certificate.header)?;
+            self.append_record(&Record::Highest(certificate.to_arc()))?;
+            self.inform_signer(certificate);
+        }
+        Ok(())
+    }
+
+    /// The caller has logged the certificate.
+    pub(crate) fn inform_signer(&mut self, certificate: &Verified<Certificate>) {
+        if self.is_new_certificate(StatementKind::Prepare, certificate.header.get_rank()) {
+            self.epoch.highest = Some(certificate.clone());
+        }
+        self.epoch.signer.adopt_certificate(certificate);
+        self.follow_view(None);
+        // Timeouts and recovery answers may have waited for this rank.
+        self.due.view_review |= self.epoch.timeouts.has_timeouts() || self.is_recovering();
+        self.due.prepare_votes = true;
+    }
+}
