@@ -40,7 +40,6 @@ pub(crate) const RECEIVE_BUDGET_BYTES: usize = 128 << 20;
 const TICKS_PER_SECOND: u8 = 8;
 
 #[derive(Debug, PartialEq, Eq)]
-#[expect(clippy::large_enum_variant, reason = "almost every event is a message")]
 pub enum NetworkEvent {
     Message {
         sender: BankId,

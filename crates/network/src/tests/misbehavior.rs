@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use meridel_replica::Lane;
 use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
 
@@ -119,4 +121,7 @@ async fn idle_sockets_do_not_lock_out_a_peer() {
     }
     open_lane(&mut nodes, 2, Lane::Control).await;
     timeout(TIMEOUT, wait_for_close(&mut sockets[0])).await.unwrap();
+    // The newest socket is still open, so the oldest was evicted and did not time out.
+    let newest_socket = sockets.last_mut().unwrap();
+    timeout(Duration::from_millis(200), wait_for_close(newest_socket)).await.unwrap_err();
 }

@@ -1,0 +1,195 @@
+//! Real node processes. This program is also the node that its tests start.
+
+use std::{
+    env, fs,
+    io::{BufRead, BufReader},
+    path::Path,
+    process::{Command, ExitCode, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use libtest_mimic::{Arguments, Trial};
+use meridel_client::{Client, get_unix_ms};
+use meridel_devnet::{Devnet, DevnetOptions};
+use meridel_node::{LogFormat, run_node};
+use meridel_replica::{Interceptor, Now, Routed};
+use meridel_types::{BankId, Date, Transfer, api::NodeStatus, testing::get_euro};
+use tempfile::TempDir;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+fn main() -> anyhow::Result<ExitCode> {
+    let arguments: Vec<String> = env::args().skip(1).collect();
+    match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
+        ["node", "--config", path] => run_node(path.as_ref(), None)?,
+        ["node", "--config", path, "--delay"] => run_node(path.as_ref(), Some(Box::<Delay>::default()))?,
+        ["node", "--config", path, "--mute"] => run_node(path.as_ref(), Some(Box::new(Mute)))?,
+        ["parent", directory] => run_parent(directory.as_ref())?,
+        _ => return Ok(libtest_mimic::run(&Arguments::from_args(), list_tests()).exit_code()),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn list_tests() -> Vec<Trial> {
+    macro_rules! build_trials {
+        ($($test:ident),*) => {
+            vec![$(Trial::test(stringify!($test), || Ok::<(), _>($test()))),*]
+        };
+    }
+    build_trials![
+        cluster_stops_cleanly_and_reopens_with_its_ledger,
+        node_rejoins_after_pause_kill_old_disk_and_empty_disk,
+        interceptor_decides_what_is_delivered,
+        failed_start_reports_its_cause,
+        nodes_end_with_their_parent
+    ]
+}
+
+/// Holds every message for 2 ms.
+#[derive(Default)]
+struct Delay(std::collections::VecDeque<(u64, Routed)>);
+
+impl Interceptor for Delay {
+    fn handle_message(&mut self, now: Now, message: Routed, _routed: &mut Vec<Routed>) {
+        self.0.push_back((now.monotonic_us + 2000, message));
+    }
+
+    fn poll(&mut self, now: Now, _get_status: &dyn Fn() -> NodeStatus, routed: &mut Vec<Routed>) -> u64 {
+        while let Some((_, message)) = self.0.pop_front_if(|(due_us, _)| *due_us <= now.monotonic_us) {
+            routed.push(message);
+        }
+        self.0.front().map_or(u64::MAX, |(due_us, _)| *due_us)
+    }
+}
+
+/// Drops every message.
+struct Mute;
+
+impl Interceptor for Mute {
+    fn handle_message(&mut self, _now: Now, _message: Routed, _routed: &mut Vec<Routed>) {}
+
+    fn poll(&mut self, _now: Now, _get_status: &dyn Fn() -> NodeStatus, _routed: &mut Vec<Routed>) -> u64 {
+        u64::MAX
+    }
+}
+
+fn create_devnet() -> (TempDir, Devnet) {
+    let directory = TempDir::new().unwrap();
+    let devnet = Devnet::create(directory.path(), &DevnetOptions::with_voter_count(4)).unwrap();
+    (directory, devnet)
+}
+
+fn start_nodes(devnet: &Devnet) {
+    devnet.start_all(&env::current_exe().unwrap()).unwrap();
+}
+
+/// Pays through the client configuration of bank 0, and returns the verified position.
+fn submit_batch(devnet: &Devnet, batch_id: &str) -> u64 {
+    let transfer = Transfer {
+        creditor: BankId::from_devnet_index(1),
+        currency: get_euro(),
+        amount: 1,
+        reference: None,
+        uetr: None,
+    };
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let client = Client::from_config_file(&devnet.get_node(0).get_client_config_path()).unwrap();
+        let batch = client.build_batch(batch_id, Date::from_unix_ms(get_unix_ms()), false, vec![transfer]);
+        let batch = client.sign_batch(batch).unwrap();
+        client.with_timeout(TIMEOUT).submit_batch(&batch).await.unwrap().position
+    })
+}
+
+fn cluster_stops_cleanly_and_reopens_with_its_ledger() {
+    let (directory, devnet) = create_devnet();
+    devnet.get_node(0).update_config(|config| config.log.format = LogFormat::Json).unwrap();
+    start_nodes(&devnet);
+    devnet.wait_until_ready(TIMEOUT).unwrap();
+    assert_eq!(submit_batch(&devnet, "first"), 0);
+    assert!(devnet.get_node(0).stop().unwrap().unwrap().success());
+    devnet.stop_all().unwrap();
+    assert!(!devnet.get_nodes().iter().any(|node| node.is_running()));
+    let log = fs::read_to_string(devnet.get_node(0).get_log_path()).unwrap();
+    let events: Vec<serde_json::Value> =
+        log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert_eq!(events.last().unwrap()["message"], "node stopped");
+
+    let reopened = Devnet::open(directory.path()).unwrap();
+    start_nodes(&reopened);
+    reopened.wait_until_ready(TIMEOUT).unwrap();
+    assert_eq!(submit_batch(&reopened, "second"), 1);
+}
+
+fn node_rejoins_after_pause_kill_old_disk_and_empty_disk() {
+    let (_directory, devnet) = create_devnet();
+    start_nodes(&devnet);
+    devnet.wait_until_ready(TIMEOUT).unwrap();
+    let node = devnet.get_node(3);
+    node.snapshot_disk().unwrap();
+    assert!(!node.is_paused());
+    let faults: [&dyn Fn(); 4] =
+        [&|| node.pause().unwrap(), &|| node.kill(), &|| node.restore_disk().unwrap(), &|| {
+            node.wipe_disk().unwrap()
+        }];
+    for (position, apply_fault) in std::iter::zip(0.., faults) {
+        apply_fault();
+        assert!(node.fetch_status().is_err());
+        assert_eq!(submit_batch(&devnet, &format!("batch-{position}")), position);
+        node.resume().unwrap();
+        node.start().unwrap();
+        node.wait_for_status(TIMEOUT, |status| status.ledger_size == position + 1).unwrap();
+        devnet.wait_until_ready(TIMEOUT).unwrap();
+    }
+}
+
+fn interceptor_decides_what_is_delivered() {
+    let (_directory, devnet) = create_devnet();
+    devnet.get_node(2).set_extra_arguments(["--delay"]);
+    devnet.get_node(3).set_extra_arguments(["--mute"]);
+    start_nodes(&devnet);
+    // The quorum of three needs the delayed node.
+    assert_eq!(submit_batch(&devnet, "first"), 0);
+    let has_traffic = |status: &NodeStatus| status.counters["peer_messages_received"] > 10;
+    let status = devnet.get_node(3).wait_for_status(TIMEOUT, has_traffic).unwrap();
+    assert_eq!((status.ledger_size, status.counters["peer_messages_sent"]), (0, 0));
+}
+
+fn failed_start_reports_its_cause() {
+    let (_directory, devnet) = create_devnet();
+    fs::remove_file(devnet.get_node(0).get_key_directory().join("transport.key")).unwrap();
+    start_nodes(&devnet);
+    let message = devnet.wait_until_ready(TIMEOUT).unwrap_err().to_string();
+    assert!(message.contains("exit status: 1") && message.contains("transport.key"), "{message}");
+}
+
+/// Starts the nodes from a thread that ends, pauses one, prints their pids, and waits to be killed.
+fn run_parent(directory: &Path) -> anyhow::Result<()> {
+    let devnet = Devnet::open(directory)?;
+    thread::scope(|scope| scope.spawn(|| start_nodes(&devnet)).join().unwrap());
+    devnet.wait_until_ready(TIMEOUT)?;
+    devnet.get_node(0).pause()?;
+    devnet.get_nodes().iter().for_each(|node| println!("{}", node.get_pid().unwrap()));
+    thread::sleep(TIMEOUT);
+    Ok(())
+}
+
+fn nodes_end_with_their_parent() {
+    let (directory, _devnet) = create_devnet();
+    let mut command = Command::new(env::current_exe().unwrap());
+    let mut parent = command.arg("parent").arg(directory.path()).stdout(Stdio::piped()).spawn().unwrap();
+    let lines = BufReader::new(parent.stdout.take().unwrap()).lines();
+    let pids: Vec<String> = lines.take(4).map(Result::unwrap).collect();
+    // An orphan stays a zombie until init reaps it.
+    let is_alive = |pid: &String| {
+        fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+    };
+    assert_eq!(pids.iter().filter(|pid| is_alive(pid)).count(), 4);
+    parent.kill().unwrap();
+    parent.wait().unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    while pids.iter().any(is_alive) {
+        assert!(Instant::now() < deadline, "a node outlived its parent");
+        thread::sleep(Duration::from_millis(10));
+    }
+}

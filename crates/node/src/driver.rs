@@ -1,0 +1,218 @@
+//! The node's loop: hand everything that is ready to the replica, poll it once, write its outputs.
+
+use std::{
+    future::poll_fn,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use anyhow::{Result, bail};
+use foldhash::HashMap;
+use meridel_api::{ApiHandle, Command, Reply};
+use meridel_network::{Network, NetworkCounters, NetworkEvent};
+use meridel_replica::{FatalError, Interceptor, Now, Output, Replica, RequestId, Routed, StoreError, SyncId};
+use meridel_storage::DiskStore;
+use meridel_types::{
+    BankId, MemberRecord, PublicKey,
+    api::{NodeStatus, Response},
+};
+use tokio::{sync::mpsc, task::coop};
+use tracing::warn;
+
+use crate::clock::Clock;
+
+/// Bounds how long clients can keep the loop from reading its peers.
+const COMMANDS_PER_TURN: usize = 256;
+
+/// Fields drop in this order, so peers and clients see the node leave before the store closes.
+pub(crate) struct DriverParts {
+    pub network: Network,
+    pub api: ApiHandle,
+    pub replica: Replica<DiskStore>,
+    pub commands: mpsc::Receiver<Command>,
+    pub syncs: mpsc::UnboundedReceiver<Result<SyncId, StoreError>>,
+    pub clock: Clock,
+    pub transport_key: PublicKey,
+    pub interceptor: Option<Box<dyn Interceptor>>,
+}
+
+pub(crate) struct Driver {
+    parts: DriverParts,
+    replies: HashMap<RequestId, Reply>,
+    /// When the replica must be polled next. Any input makes it 0.
+    deadline_us: u64,
+    events: Vec<NetworkEvent>,
+    routed: Vec<Routed>,
+}
+
+impl Driver {
+    pub(crate) fn new(parts: DriverParts) -> Self {
+        Self { parts, replies: HashMap::default(), deadline_us: 0, events: Vec::new(), routed: Vec::new() }
+    }
+
+    pub(crate) async fn run_until_failure(&mut self) -> anyhow::Error {
+        // Each turn bounds its own work and then yields. Tokio's budget would split a broadcast.
+        coop::unconstrained(poll_fn(|context| {
+            self.run_turn(context).err().map_or(Poll::Pending, Poll::Ready)
+        }))
+        .await
+    }
+
+    fn run_turn(&mut self, context: &mut Context<'_>) -> Result<()> {
+        self.parts.network.poll_events(context, &mut self.events);
+        let now = self.parts.clock.get_now();
+        self.handle_syncs(context, now)?;
+        self.handle_network_events(now);
+        self.handle_commands(context, now)?;
+        let now = self.parts.clock.get_now();
+        if self.deadline_us <= now.monotonic_us {
+            self.deadline_us = self.parts.replica.poll(now)?;
+            self.apply_outputs(now);
+        }
+        self.parts.network.flush_queues();
+        Ok(self.parts.clock.schedule_wake(context, self.deadline_us)?)
+    }
+
+    fn handle_syncs(&mut self, context: &mut Context<'_>, now: Now) -> Result<(), FatalError> {
+        while let Poll::Ready(Some(result)) = self.parts.syncs.poll_recv(context) {
+            self.parts.replica.handle_synced(now, result?);
+            self.deadline_us = 0;
+        }
+        Ok(())
+    }
+
+    fn handle_network_events(&mut self, now: Now) {
+        let DriverParts { network, replica, interceptor, .. } = &mut self.parts;
+        for event in self.events.drain(..) {
+            self.deadline_us = 0;
+            match (event, &mut *interceptor) {
+                (NetworkEvent::Connection { peer, is_connected }, _) => {
+                    replica.handle_connection(now, peer, is_connected);
+                }
+                (NetworkEvent::Message { sender, message }, None) => {
+                    replica.handle_message(now, sender, message)
+                }
+                (NetworkEvent::Message { sender, message }, Some(interceptor)) => {
+                    interceptor.handle_message(now, Routed::Incoming { sender, message }, &mut self.routed);
+                    deliver_routed(now, &mut self.routed, replica, network);
+                }
+            }
+        }
+    }
+
+    fn handle_commands(&mut self, context: &mut Context<'_>, now: Now) -> Result<()> {
+        for _ in 0..COMMANDS_PER_TURN {
+            match self.parts.commands.poll_recv(context) {
+                Poll::Pending => return Ok(()),
+                Poll::Ready(None) => bail!("the API has stopped"),
+                Poll::Ready(Some(Command::Call { id, request, reply })) => {
+                    self.replies.insert(id, reply);
+                    self.parts.replica.handle_request(now, id, request);
+                    self.deadline_us = 0;
+                }
+                Poll::Ready(Some(Command::Cancel { id })) => {
+                    if self.replies.remove(&id).is_some() {
+                        self.parts.replica.cancel_request(id);
+                    }
+                }
+            }
+        }
+        context.waker().wake_by_ref();
+        Ok(())
+    }
+
+    fn apply_outputs(&mut self, now: Now) {
+        let DriverParts { network, replica, interceptor, .. } = &mut self.parts;
+        let mut newest_members = None;
+        for output in replica.drain_outputs() {
+            match (output, &mut *interceptor) {
+                (Output::Send { recipients, message }, None) => network.send_message(&recipients, &message),
+                (Output::Send { recipients, message }, Some(interceptor)) => {
+                    for recipient in recipients {
+                        let outgoing = Routed::Outgoing { recipient, message: message.clone() };
+                        interceptor.handle_message(now, outgoing, &mut self.routed);
+                    }
+                }
+                (Output::Respond { id, mut response }, interceptor) => {
+                    let Some(reply) = self.replies.remove(&id) else { continue };
+                    if let Response::NodeStatus(status) = &mut response {
+                        add_network_counters(status, network.get_counters());
+                    }
+                    if let Some(interceptor) = interceptor {
+                        interceptor.handle_response(now, &mut response);
+                    }
+                    reply.send(response);
+                }
+                (Output::Members(members), _) => newest_members = Some(members),
+            }
+        }
+        if let Some(interceptor) = interceptor {
+            let deadline_us = interceptor.poll(now, &|| replica.get_status(now), &mut self.routed);
+            let has_new_input = deliver_routed(now, &mut self.routed, replica, network);
+            self.deadline_us = if has_new_input { 0 } else { self.deadline_us.min(deadline_us) };
+        }
+        if let Some(members) = newest_members {
+            self.apply_members(now, members);
+        }
+    }
+
+    fn apply_members(&mut self, now: Now, members: Arc<Vec<MemberRecord>>) {
+        let NodeStatus { bank, epoch, .. } = self.parts.replica.get_status(now);
+        check_transport_key(&members, bank, self.parts.transport_key, epoch);
+        // A peer whose key is being removed still gets the messages of the epoch that just ended.
+        self.parts.network.flush_queues();
+        self.parts.network.set_members(&members, epoch, &mut self.events);
+        self.parts.api.set_members(members);
+        self.handle_network_events(now);
+    }
+}
+
+/// Returns true if the replica got a message.
+fn deliver_routed(
+    now: Now,
+    routed: &mut Vec<Routed>,
+    replica: &mut Replica<DiskStore>,
+    network: &mut Network,
+) -> bool {
+    let mut has_new_input = false;
+    for message in routed.drain(..) {
+        match message {
+            Routed::Outgoing { recipient, message } => network.send_message(&[recipient], &message),
+            Routed::Incoming { sender, message } => {
+                replica.handle_message(now, sender, message);
+                has_new_input = true;
+            }
+        }
+    }
+    has_new_input
+}
+
+/// A mismatch is no error, because a node that lags may hold a key that a later epoch registers.
+fn check_transport_key(members: &[MemberRecord], bank: BankId, transport_key: PublicKey, epoch: u64) {
+    match members
+        .iter()
+        .find(|record| record.member.bank == bank)
+        .map(|record| record.member.transport_key.key)
+    {
+        Some(registered_key) if registered_key == transport_key => {}
+        Some(registered_key) => {
+            warn!(epoch, %registered_key, "transport.key is not the registered key; peers in this epoch refuse it");
+        }
+        None => {
+            warn!(epoch, "this bank is no member in this epoch; peers accept it once a motion registers it")
+        }
+    }
+}
+
+fn add_network_counters(status: &mut NodeStatus, counters: NetworkCounters) {
+    let values = [
+        ("peer_messages_sent", counters.messages_sent),
+        ("peer_messages_dropped", counters.messages_dropped),
+        ("peer_messages_received", counters.messages_received),
+        ("peer_bytes_sent", counters.bytes_sent),
+        ("peer_bytes_received", counters.bytes_received),
+        ("peer_connections_closed", counters.connections_closed),
+        ("peer_invalid_frames", counters.invalid_frames),
+    ];
+    status.counters.extend(values.map(|(name, value)| (name.into(), value)));
+}

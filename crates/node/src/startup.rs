@@ -1,0 +1,106 @@
+//! Starts a node from its configuration file, and stops it on a signal.
+
+use std::{path::Path, sync::Arc};
+
+use anyhow::{Context, Result};
+use meridel_api::{ApiContext, COMMAND_CAPACITY, start_api};
+use meridel_keystore::{read_genesis, read_node_keys};
+use meridel_network::{Network, raise_file_limit};
+use meridel_replica::{Interceptor, Replica, ReplicaConfig};
+use meridel_storage::DiskStore;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::mpsc,
+};
+use tracing::{error, info, warn};
+
+use crate::{
+    NodeConfig,
+    clock::Clock,
+    driver::{Driver, DriverParts},
+    logging::install_subscriber,
+};
+
+/// File descriptors for the store and the API's clients.
+const RESERVED_FILE_COUNT: u64 = 512;
+/// For each member, two connections and two duplicate handshakes.
+const FILES_PER_MEMBER: u64 = 4;
+
+/// Runs a node on the calling thread until SIGTERM or SIGINT, or until it fails. The thread must not
+/// belong to a Tokio runtime. If there is an `interceptor`, every peer message passes through it.
+pub fn run_node(config_path: &Path, interceptor: Option<Box<dyn Interceptor>>) -> Result<()> {
+    let config = NodeConfig::read(config_path)?;
+    install_subscriber(config.log);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(run_until_signal(config, interceptor));
+    match &result {
+        Ok(()) => info!("node stopped"),
+        Err(error) => error!(cause = format!("{error:#}"), "node failed"),
+    }
+    result
+}
+
+async fn run_until_signal(config: NodeConfig, interceptor: Option<Box<dyn Interceptor>>) -> Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut driver = start_driver(config, interceptor).await?;
+    let signal_name = tokio::select! {
+        biased;
+        _ = terminate.recv() => "SIGTERM",
+        _ = interrupt.recv() => "SIGINT",
+        error = driver.run_until_failure() => return Err(error),
+    };
+    info!(signal = signal_name, "node stopping");
+    Ok(())
+}
+
+async fn start_driver(config: NodeConfig, interceptor: Option<Box<dyn Interceptor>>) -> Result<Driver> {
+    let (bank, data_directory) = (config.bank, &config.data_directory);
+    let genesis = Arc::new(read_genesis(&config.genesis)?);
+    let chain_id = genesis.compute_chain_id();
+    let keys = read_node_keys(&config.key_directory, bank)?;
+    check_file_limit(genesis.members.len())?;
+
+    // The channel holds at most one value for each sync that the replica has requested.
+    let (sync_sender, syncs) = mpsc::unbounded_channel();
+    let on_synced = move |result| _ = sync_sender.send(result);
+    let (store, recovered) = DiskStore::open(data_directory, chain_id, bank, config.storage, on_synced)
+        .with_context(|| format!("cannot open the data directory {}", data_directory.display()))?;
+    let clock = Clock::new()?;
+    let replica_config = ReplicaConfig {
+        genesis: Arc::clone(&genesis),
+        bank,
+        voting_keys: keys.voting_keys,
+        transport_key: keys.transport_key.clone(),
+        random_seed: rand::random(),
+        settings: config.replica,
+    };
+    let replica = Replica::new(replica_config, store, recovered, clock.get_now())?;
+
+    let listen_address = config.network.listen;
+    let network = Network::start(config.network, chain_id, bank, &keys.transport_key)
+        .with_context(|| format!("cannot listen for peers on {listen_address}"))?;
+    let (command_sender, commands) = mpsc::channel(COMMAND_CAPACITY);
+    let context =
+        ApiContext { genesis, bank, transport_key: keys.transport_key.clone(), commands: command_sender };
+    let api = start_api(config.api, context).await?;
+    info!(
+        version = env!("CARGO_PKG_VERSION"),
+        %bank,
+        %chain_id,
+        peer_address = %network.get_local_address(),
+        stream_address = %api.stream_address,
+        http_address = %api.http_address,
+        "node started"
+    );
+    let transport_key = keys.transport_key.get_public_key();
+    Ok(Driver::new(DriverParts { network, api, replica, commands, syncs, clock, transport_key, interceptor }))
+}
+
+fn check_file_limit(member_count: usize) -> Result<()> {
+    let limit = raise_file_limit().context("cannot raise the limit on open files")?;
+    let recommended_limit = RESERVED_FILE_COUNT + FILES_PER_MEMBER * member_count as u64;
+    if limit < recommended_limit {
+        warn!(limit, recommended_limit, "the hard limit on open files is too low; raise RLIMIT_NOFILE");
+    }
+    Ok(())
+}
