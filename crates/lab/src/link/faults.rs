@@ -15,20 +15,19 @@ pub enum ChainDamage {
     Forged,
     /// The first link is left out.
     Skipped,
-    /// The first link comes last.
+    /// The first two links trade their certificates.
     Reordered,
 }
 
 impl ChainDamage {
-    /// Damages `links[0]`, whose certificate `get_certificate` returns.
-    pub fn apply<T>(self, links: &mut Vec<T>, get_certificate: impl FnOnce(&mut T) -> &mut Arc<Certificate>) {
+    /// `links` must not be empty, and needs two elements to be reordered.
+    pub fn apply<T>(self, links: &mut Vec<T>, get_certificate: impl Fn(&mut T) -> &mut Arc<Certificate>) {
+        let (first, later) = links.split_at_mut(1);
+        let certificate = get_certificate(&mut first[0]);
         match self {
-            Self::Forged => {
-                Arc::make_mut(get_certificate(&mut links[0])).header.ledger.next_membership =
-                    Some(Hash::ZERO);
-            }
-            Self::Reordered if links.len() > 1 => links.rotate_left(1),
-            Self::Skipped | Self::Reordered => drop(links.remove(0)),
+            Self::Forged => Arc::make_mut(certificate).header.ledger.next_membership = Some(Hash::ZERO),
+            Self::Skipped => drop(links.remove(0)),
+            Self::Reordered => std::mem::swap(certificate, get_certificate(&mut later[0])),
         }
     }
 }

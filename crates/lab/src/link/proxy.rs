@@ -5,10 +5,10 @@ use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
 use anyhow::Result;
 use meridel_replica::{Interceptor, Message, Now, Routed};
-use meridel_types::api::{NodeStatus, Response};
+use meridel_types::{HistoryPage, api::{NodeStatus, Response}};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
-use super::LinkFaults;
+use super::{ChainDamage, LinkFaults};
 
 const RELOAD_INTERVAL_US: u64 = 10_000;
 const MAX_REORDER_US: u64 = 10_000;
@@ -92,15 +92,20 @@ impl LinkProxy {
         }
     }
 
-    /// The pages of a catch-up response that carry an epoch certificate are its links.
+    /// A page of a catch-up response that ends an epoch is a link.
     fn damage_chain(&mut self, message: &mut Routed) {
+        let is_link = |page: &HistoryPage| {
+            let ledger = &page.certificate.header.ledger;
+            ledger.is_closing() && page.frontier.get_size() + page.entries.len() as u64 == ledger.size
+        };
         if let Some(damage) = self.faults.chain_damage
             && let Routed::Incoming { message: Message::SyncResponse(response), .. } = message
-            && let Some(index) =
-                response.pages.iter().position(|page| page.certificate.header.ledger.is_closing())
+            && let Some(index) = response.pages.iter().position(is_link)
         {
             let pages = &mut Arc::make_mut(response).pages;
             let mut links = pages.split_off(index);
+            // A response that reached its size limit with this link has no second one to reorder.
+            let damage = if links.len() > 1 { damage } else { ChainDamage::Skipped };
             damage.apply(&mut links, |page| &mut page.certificate);
             pages.append(&mut links);
             *self.counters.entry(DAMAGE_COUNTER).or_default() += 1;

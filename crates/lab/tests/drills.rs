@@ -1,0 +1,52 @@
+//! Every drill, on a few voters under a light load.
+
+mod common;
+
+fn run_drill(name: &str, options: &str) {
+    let directory = tempfile::tempdir().unwrap();
+    let name = name.replace('_', "-");
+    let arguments = format!("drill {name} --rate 100 --warmup-s 0 --duration-s 0.5 {options}");
+    let report = common::parse_report(&common::run_lab(directory.path(), &arguments));
+    assert_eq!(report["passed"], true);
+    assert!(report["check"]["entry_count"].as_u64().unwrap() > 0);
+}
+
+const STORM: &str = "--voters 7 --in-flight 5 --link-delay-ms 30 --storm-window-s 120";
+
+macro_rules! define_tests {
+    ($($name:ident: $options:expr,)*) => {$(
+        #[test]
+        fn $name() {
+            run_drill(stringify!($name), $options);
+        }
+    )*};
+}
+
+define_tests! {
+    kill_leader: "--voters 4",
+    freeze_leader: "--voters 4",
+    kill_voters: "--voters 4",
+    kill_leaders: "--voters 7 --fault-bound 2",
+    kill_all: "--voters 4",
+    lose_quorum: "--voters 4",
+    old_disk: "--voters 4",
+    empty_disk: "--voters 4",
+    partition: "--voters 4",
+    rolling_restart: "--voters 4",
+    storm_proofs: STORM,
+    storm_mixed: STORM,
+    storm_silent: STORM,
+    floor_admit: "--voters 5",
+    floor_readmit: "--voters 4",
+    churn: "--voters 6 --epochs 6 --signature-scheme bls12381",
+    accused_leader: "--voters 5",
+    censored_proof: "--voters 5",
+    censoring_leader: "--voters 4",
+    equivocating_leader: "--voters 5",
+    forking_leader: "--voters 5",
+    double_voter: "--voters 5",
+    flag_forger: "--voters 4",
+    vote_withholder: "--voters 4",
+    lying_server: "--voters 4",
+    extreme_values: "--voters 5",
+}
