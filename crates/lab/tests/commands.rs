@@ -12,7 +12,11 @@ fn write_scenario(directory: &Path, settings: &Value, trace: &[Value]) {
     let accounts = "bank,currency,balance,credit_limit\n0,EUR,100,0\n1,EUR,0,0\n";
     fs::write(directory.join("accounts.csv"), accounts).unwrap();
     fs::write(directory.join("scenario.json"), settings.to_string()).unwrap();
-    fs::write(directory.join("trace.jsonl"), trace.iter().map(|line| format!("{line}\n")).collect::<String>()).unwrap();
+    fs::write(
+        directory.join("trace.jsonl"),
+        trace.iter().map(|line| format!("{line}\n")).collect::<String>(),
+    )
+    .unwrap();
 }
 
 fn read_history(directory: &Path) -> Vec<Value> {
@@ -47,7 +51,8 @@ fn run_replays_the_example_scenario() {
     let example = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/exclusion");
     std::os::unix::fs::symlink(example, directory.path().join("example")).unwrap();
     let report = parse_report(&run_lab(directory.path(), "run example --history history.jsonl"));
-    let summary = ["violation_count", "unanswered_count", "epoch", "fault_bound", "excluded", "refused", "halted"];
+    let summary =
+        ["violation_count", "unanswered_count", "epoch", "fault_bound", "excluded", "refused", "halted"];
     assert_eq!(json!(summary.map(|name| &report[name])), json!([0, 0, 1, 1, [4], [3], true]), "{report}");
     assert!(report["labels"]["first_leader"].is_u64() && report["halt_reason"].is_string());
     let history = read_history(directory.path());
@@ -62,9 +67,11 @@ fn run_replays_the_example_scenario() {
 #[test]
 fn run_counts_a_batch_without_a_quorum_as_unanswered() {
     let directory = tempfile::tempdir().unwrap();
-    let faults = [(0, "kill"), (0, "kill"), (1, "pause")].map(|(target, action)| json!({"at_us": 0, "action": action, "target": target}));
+    let faults = [(0, "kill"), (0, "kill"), (1, "pause")]
+        .map(|(target, action)| json!({"at_us": 0, "action": action, "target": target}));
     let transfers = [json!({"creditor": 1, "currency": "EUR", "amount": 5})];
-    let line = json!({"at_us": 2_000_000, "op": "submit", "bank": 0, "batch_id": "a", "transfers": transfers});
+    let line =
+        json!({"at_us": 2_000_000, "op": "submit", "bank": 0, "batch_id": "a", "transfers": transfers});
     write_scenario(directory.path(), &json!({"voters": 4, "faults": faults}), &[line]);
     let report = parse_report(&run_lab(directory.path(), "run . --history history.jsonl"));
     assert_eq!((&report["unanswered_count"], &report["violation_count"]), (&json!(1), &json!(0)));
@@ -85,7 +92,9 @@ fn merge_combines_two_load_processes_under_churn() {
     devnet.wait_until_ready(Duration::from_secs(120)).unwrap();
     let start_ms = meridel_client::get_unix_ms() + 5000;
     let run_load = |options: &str| {
-        let arguments = format!("bench --cluster cluster --rate 200 --read-rate 50 --duration-s 2 --start-at-ms {start_ms}");
+        let arguments = format!(
+            "bench --cluster cluster --rate 200 --read-rate 50 --duration-s 2 --start-at-ms {start_ms}"
+        );
         parse_report(&run_lab(directory, &format!("{arguments} {options}")))
     };
     let parts = thread::scope(|scope| {
@@ -96,7 +105,9 @@ fn merge_combines_two_load_processes_under_churn() {
     let get_count = |report: &Value| report["classes"]["batch"]["answered_count"].as_u64().unwrap();
     assert_eq!(get_count(&merged), parts.iter().map(get_count).sum::<u64>());
     assert!((300..500).contains(&get_count(&merged)) && merged["epoch"].as_u64() > Some(0), "{merged}");
-    assert!(merged["nodes"].as_array().unwrap().iter().all(|node| node["peak_memory_bytes"].as_u64() > Some(0)));
+    assert!(
+        merged["nodes"].as_array().unwrap().iter().all(|node| node["peak_memory_bytes"].as_u64() > Some(0))
+    );
     assert_refused(directory, "merge a.json", "no record covers the banks [1, 4]");
     assert_refused(directory, "bench --cluster cluster --fault 1:kill:0", "needs the node's process");
 }

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
 use anyhow::Result;
 use meridel_replica::{Interceptor, Message, Now, Routed};
-use meridel_types::{HistoryPage, api::{NodeStatus, Response}};
+use meridel_types::{
+    HistoryPage,
+    api::{NodeStatus, Response},
+};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use super::{ChainDamage, LinkFaults};

@@ -16,6 +16,11 @@ pub fn run_lab(directory: &Path, arguments: &str) -> Output {
 
 #[track_caller]
 pub fn parse_report(output: &Output) -> serde_json::Value {
-    assert!(output.status.success(), "{}\n{}", String::from_utf8_lossy(&output.stderr), String::from_utf8_lossy(&output.stdout));
+    assert!(
+        output.status.success(),
+        "{}\n{}",
+        String::from_utf8_lossy(&output.stderr),
+        String::from_utf8_lossy(&output.stdout)
+    );
     serde_json::from_slice(&output.stdout).unwrap()
 }
