@@ -3,6 +3,7 @@
 mod approval;
 mod audit;
 mod backup;
+mod checkpoint;
 mod connect;
 mod demo;
 mod describe;
@@ -23,6 +24,7 @@ mod receipt;
 mod recovery;
 mod statement;
 mod submit;
+mod uetr_journal;
 
 use std::process::ExitCode;
 
@@ -84,6 +86,9 @@ enum Command {
     /// Resume after more than f disks were lost at once
     #[command(subcommand)]
     Recovery(recovery::RecoveryCommand),
+    /// Let a new client start from the current voters instead of from genesis
+    #[command(subcommand)]
+    Checkpoint(checkpoint::CheckpointCommand),
     /// Generate and rotate a bank's keys
     #[command(subcommand)]
     Keys(keys::KeysCommand),
@@ -142,6 +147,7 @@ async fn run_tool(command: Command, output: &Output) -> Result<()> {
         Command::Flag(command) => flag::run_command(command, output).await,
         Command::Proof(command) => proof::run_command(command, output).await,
         Command::Recovery(command) => recovery::run_command(command, output).await,
+        Command::Checkpoint(command) => checkpoint::run_command(command, output).await,
         Command::Keys(command) => keys::run_command(command, output),
         Command::Genesis(command) => genesis::run_command(command, output),
         Command::Init(arguments) => keys::initialize_node(arguments, output),

@@ -24,7 +24,7 @@ use crate::{
     files::{OutputFile, create_json, read_json},
     motion_action::ActionArguments,
     output::{Output, print_note},
-    receipt::ReceiptSummary,
+    receipt::{ReceiptSummary, write_receipt},
 };
 
 const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -298,9 +298,7 @@ pub async fn report_decision(
     output.print_result(&ReceiptSummary::new(&receipt), || {
         summarize_entry(client.get_genesis(), receipt.position, &receipt.entry)
     })?;
-    if let Some(file) = receipt_file {
-        file.write_json(&client.get_verifier().build_receipt_file(receipt.clone()))?;
-    }
+    write_receipt(client, receipt_file, &receipt, false).await?;
     refresh_members(client).await;
     let (EntryBody::Motion { decision, .. } | EntryBody::Proof { decision, .. }) = &receipt.entry.body else {
         return Ok(());

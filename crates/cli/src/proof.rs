@@ -130,7 +130,7 @@ async fn export_proof(arguments: ExportArguments, output: &Output) -> Result<()>
     let EntryBody::Proof { proof, .. } = entry.body else {
         bail!("the entry at position {position} is not a proof")
     };
-    let epoch_links = client.get_verifier().get_links_before(entry.epoch);
+    let epoch_links = client.fetch_links_before(entry.epoch).await?;
     let file = ProofFile { version: PROOF_FILE_VERSION, proof: *proof, epoch_links };
     output_file.write_json(&file)?;
     output.print_result(&json!({ "position": position, "proof": file.proof }), || {

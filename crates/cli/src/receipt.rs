@@ -65,11 +65,11 @@ impl<'a> ReceiptSummary<'a> {
     }
 }
 
-pub fn build_receipt_file(client: &Client, receipt: Receipt, omit_epoch_links: bool) -> ReceiptFile {
-    if omit_epoch_links {
-        return ReceiptFile { version: RECEIPT_VERSION, receipt, epoch_links: Vec::new() };
-    }
-    client.get_verifier().build_receipt_file(receipt)
+/// Does nothing without a `file`.
+pub async fn write_receipt(client: &Client, file: Option<OutputFile>, receipt: &Receipt, omit_epoch_links: bool) -> Result<()> {
+    let Some(file) = file else { return Ok(()) };
+    let epoch_links = client.fetch_links_before(if omit_epoch_links { 0 } else { receipt.entry.epoch }).await?;
+    file.write_json(&ReceiptFile { version: RECEIPT_VERSION, receipt: receipt.clone(), epoch_links })
 }
 
 #[derive(Args)]
@@ -104,9 +104,7 @@ pub async fn fetch_receipt(arguments: ReceiptArguments, output: &Output) -> Resu
         }
     };
     let receipt = receipt.context("no receipt was found, which does not prove that there is none")?;
-    if let Some(file) = receipt_file {
-        file.write_json(&build_receipt_file(&client, receipt.clone(), arguments.omit_epoch_links))?;
-    }
+    write_receipt(&client, receipt_file, &receipt, arguments.omit_epoch_links).await?;
     output.print_result(&ReceiptSummary::new(&receipt), || {
         describe_entry(client.get_genesis(), receipt.position, &receipt.entry, |_| true)
     })

@@ -197,7 +197,7 @@ async fn propose_order(arguments: ProposeArguments, output: &Output) -> Result<(
     let order =
         RecoveryOrder { chain_id, epoch, marks: banks.into_iter().map(find_mark).collect::<Result<_>>()? };
     let checked = CheckedOrder::new(order.clone(), membership)?;
-    let epoch_links = client.get_verifier().get_links_before(epoch);
+    let epoch_links = client.fetch_links_before(epoch).await?;
     create_json(&arguments.output, &OrderFile { version: ORDER_FILE_VERSION, order, epoch_links })?;
     let report = json!({
         "digest": checked.order.compute_digest(),

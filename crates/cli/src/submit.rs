@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use meridel_client::{Client, ClientConfig, ClientError, get_unix_ms};
 use meridel_iso20022::{
-    Directory, MAX_FILE_BYTES, ParseOptions, PaymentFile, Reason, Rejection, StatusReport, format_amount,
+    Directory, MAX_FILE_BYTES, OriginalMessage, ParseOptions, PaymentFile, Reason, Rejection, StatusReport, format_amount,
     parse_payment_file,
 };
 use meridel_types::{BatchResult, Date, EntryBody, ErrorCode, Halt, Outcome, Receipt, SignedBatch};
@@ -21,7 +21,8 @@ use crate::{
     failure::SubmitFailure,
     files::{OutputFile, read_bounded},
     output::{Output, print_note},
-    receipt::{ReceiptSummary, build_receipt_file},
+    receipt::{ReceiptSummary, write_receipt},
+    uetr_journal::Reservation,
 };
 
 /// How often a submission without an answer checks whether the ledger is halted.
@@ -76,8 +77,8 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
         report_file.map_or(Ok(()), |file| file.write_bytes(report.to_xml(get_unix_ms()).as_bytes()))
     };
 
-    let (file, batch) = match prepare_batch(&client, &bytes, &options, arguments.expires_in_s).await {
-        Ok(prepared) => prepared,
+    let Payment { original, batch, reservation } = match prepare_payment(&client, &bytes, &options, arguments.expires_in_s).await {
+        Ok(payment) => payment,
         Err(error) => {
             error.downcast_ref().map(StatusReport::from_rejection).map_or(Ok(()), write_report)?;
             return Err(error.context(format!("nothing from {} was submitted", arguments.file.display())));
@@ -86,19 +87,35 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
     let receipt = match wait_for_receipt(&client, &batch).await {
         Ok(receipt) => receipt,
         Err(missing) => {
-            let written = write_report(StatusReport::pending(file.original, &missing.cause));
-            return missing.report(&batch, output).and(written);
+            if missing.refusal == Some(ErrorCode::OutsideDateWindow) && !can_enter_window(&batch) {
+                warn_on_error(reservation.map(Reservation::cancel));
+            }
+            warn_on_error(Some(write_report(StatusReport::pending(original, &missing.cause))));
+            return missing.report(&batch, output);
         }
     };
+    if let EntryBody::Batch { result, .. } = &receipt.entry.body {
+        warn_on_error(reservation.map(|reservation| reservation.record_result(&batch, receipt.position, result)));
+    }
     let outcome = report_receipt(&client, &receipt, output);
-    write_report(StatusReport::from_entry(file.original, receipt.position, &receipt.entry))
-        .and_then(|()| {
-            let document = build_receipt_file(&client, receipt, arguments.omit_epoch_links);
-            receipt_file.map_or(Ok(()), |file| file.write_json(&document))
-        })
+    write_report(StatusReport::from_entry(original, receipt.position, &receipt.entry))
+        .and(write_receipt(&client, receipt_file, &receipt, arguments.omit_epoch_links).await)
         .context("the batch has a receipt, which submitting the same file again returns")?;
     refresh_members(&client).await;
     outcome
+}
+
+/// For a side effect whose failure must not hide the result of the batch.
+fn warn_on_error(result: Option<Result<()>>) {
+    if let Some(Err(error)) = result {
+        print_note(&format!("warning: {error:#}"));
+    }
+}
+
+/// Returns true if the batch's date window is open at any time from now to its expiry.
+fn can_enter_window(batch: &SignedBatch) -> bool {
+    let window_ms = batch.get_window_ms();
+    window_ms.start <= batch.expires_at_ms && get_unix_ms() < window_ms.end
 }
 
 fn warn_about_ignored_columns(file: &PaymentFile) {
@@ -139,17 +156,37 @@ async fn parse_for_ledger(client: &Client, bytes: &[u8], options: &ParseOptions)
     }
 }
 
-async fn prepare_batch(
-    client: &Client,
-    bytes: &[u8],
-    options: &ParseOptions,
-    expires_in_s: u32,
-) -> Result<(PaymentFile, SignedBatch)> {
+/// A signed batch that has not left the process.
+struct Payment {
+    original: OriginalMessage,
+    batch: SignedBatch,
+    reservation: Option<Reservation>,
+}
+
+async fn prepare_payment(client: &Client, bytes: &[u8], options: &ParseOptions, expires_in_s: u32) -> Result<Payment> {
     let file = parse_for_ledger(client, bytes, options).await?;
     warn_about_ignored_columns(&file);
     let expires_at_ms = get_unix_ms() + 1000 * u64::from(expires_in_s);
     let batch = file.build_batch(client.get_verifier().get_chain_id(), client.get_bank(), expires_at_ms)?;
-    Ok((file, client.sign_batch(batch)?))
+    let batch = client.sign_batch(batch)?;
+    let reservation = reserve_uetrs(client, &file, &batch).map_err(|mut error| {
+        if let Some(rejection) = error.downcast_mut::<Rejection>() {
+            rejection.original = Some(Box::new(file.original.clone()));
+        }
+        error
+    })?;
+    Ok(Payment { original: file.original, batch, reservation })
+}
+
+fn reserve_uetrs(client: &Client, file: &PaymentFile, batch: &SignedBatch) -> Result<Option<Reservation>> {
+    if file.transfers.iter().all(|transfer| transfer.uetr.is_none()) {
+        return Ok(None);
+    }
+    let Some(directory) = client.get_verifier().get_directory() else {
+        print_note("warning: without state_directory, a UETR that was paid under another batch id is paid again");
+        return Ok(None);
+    };
+    Reservation::create(&directory.join("uetrs"), file.format, batch).map(Some)
 }
 
 /// Why a signed batch has no receipt.

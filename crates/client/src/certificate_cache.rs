@@ -29,11 +29,11 @@ impl CertificateCache {
     /// certificate, so a forged one never causes the refusal of a valid one.
     pub async fn verify(
         &self,
-        membership: &Membership,
         certificate: &Arc<Certificate>,
+        get_membership: impl FnOnce() -> Result<Arc<Membership>, Error>,
     ) -> Result<Arc<Certificate>, Error> {
         let slot = self.get_slot(&certificate.header);
-        let verify = || async { membership.verify_commit(certificate).map(|verified| verified.to_arc()) };
+        let verify = || async { get_membership()?.verify_commit(certificate).map(|verified| verified.to_arc()) };
         slot.get_or_try_init(verify).await.cloned()
     }
 

@@ -10,7 +10,7 @@ use std::{
 };
 
 use meridel_types::{
-    BATCH_VERSION, BankId, Batch, Certificate, DEFAULT_VALIDITY_MS, Date, ErrorCode, Genesis, Hash,
+    BATCH_VERSION, BankId, Batch, Certificate, DEFAULT_VALIDITY_MS, Date, EpochLink, ErrorCode, Genesis, Hash,
     Membership, SecretKey, SignedBatch, Transfer,
     api::{Request, Response},
 };
@@ -189,6 +189,14 @@ impl Client {
         self.inner.verifier.verify_commit(certificate).await.map_err(NodeFailure::InvalidAnswer)
     }
 
+    /// Returns the links from genesis to `epoch`, which the client has verified.
+    pub async fn fetch_links_before(&self, epoch: u64) -> Result<Vec<EpochLink>, ClientError> {
+        if epoch > 0 {
+            self.fetch_membership(0).await?;
+        }
+        Ok(self.inner.verifier.get_links_before(epoch))
+    }
+
     /// Extends the verified chain to `epoch`. Unlike a read, it works while no quorum can vote.
     pub async fn fetch_membership(&self, epoch: u64) -> Result<Arc<Membership>, ClientError> {
         self.call_with_failover(|node| async move { self.fetch_epoch_links(&node, epoch).await }).await?;
@@ -197,7 +205,7 @@ impl Client {
 
     /// Extends the verified chain to `epoch` with links from `node`, which claimed that epoch.
     pub(crate) async fn fetch_epoch_links(&self, node: &Node, epoch: u64) -> Result<(), NodeFailure> {
-        if self.inner.verifier.get_newest_epoch() < epoch {
+        if !self.inner.verifier.has_epoch(epoch) {
             // Boxed, to keep the future of the usual call small.
             Box::pin(self.fetch_missing_links(node, epoch)).await?;
         }
@@ -206,27 +214,29 @@ impl Client {
 
     async fn fetch_missing_links(&self, node: &Node, epoch: u64) -> Result<(), NodeFailure> {
         let _guard = node.link_fetch.lock().await;
-        loop {
-            let first_epoch = self.inner.verifier.get_newest_epoch();
-            if first_epoch >= epoch {
-                return Ok(());
-            }
+        while !self.inner.verifier.has_epoch(epoch)
+            && let Some(first_epoch) = self.run_verifier(move |verifier| verifier.find_missing_link(epoch)).await?
+        {
             // A node's refusal of this request says nothing about the caller's request.
             let links = match node.call(&Request::GetEpochLinks { first_epoch }).await {
                 Ok(Response::EpochLinks(links)) if !links.is_empty() => links,
                 Ok(_) | Err(NodeFailure::Refusal(_)) => {
-                    let message =
-                        format!("the node claims epoch {epoch}, but has no link of epoch {first_epoch}");
-                    return Err(NodeFailure::from_invalid_answer(message));
+                    return Err(NodeFailure::from_invalid_answer(format!("the node has no link of epoch {first_epoch}")));
                 }
                 Err(failure) => return Err(failure),
             };
-            let verifier = Arc::clone(&self.inner.verifier);
-            let result = tokio::task::spawn_blocking(move || verifier.add_links(first_epoch, &links)).await;
-            result
-                .map_err(|error| NodeFailure::Connection(error.to_string()))?
-                .map_err(NodeFailure::InvalidAnswer)?;
+            self.run_verifier(move |verifier| verifier.add_links(first_epoch, &links)).await?;
         }
+        Ok(())
+    }
+
+    async fn run_verifier<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Verifier) -> Result<T, meridel_types::Error> + Send + 'static,
+    ) -> Result<T, NodeFailure> {
+        let verifier = Arc::clone(&self.inner.verifier);
+        let result = tokio::task::spawn_blocking(move || work(&verifier)).await;
+        result.map_err(|error| NodeFailure::Connection(error.to_string()))?.map_err(NodeFailure::InvalidAnswer)
     }
 
     /// Calls `refresh_members` in the background, if it is due and not already running.

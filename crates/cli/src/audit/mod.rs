@@ -17,7 +17,7 @@ use crate::{
 pub async fn run_audit(arguments: ClientArguments, output: &Output) -> Result<()> {
     let client = arguments.open_client()?;
     let read = client.read_state(None, false).await?;
-    let links = client.get_verifier().get_links_before(read.certificate.header.epoch);
+    let links = client.fetch_links_before(read.certificate.header.epoch).await?;
     let mut replay = Replay::new(Arc::clone(client.get_genesis()), links)?;
     let mut reader = client.read_history(0, read.ledger);
     let bar = create_progress_bar(read.ledger.size, "{human_pos}/{human_len} entries");

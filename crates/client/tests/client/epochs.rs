@@ -97,15 +97,44 @@ async fn processes_share_a_state_directory_and_damage_is_reported() {
         exclude_banks(&cluster, excluded);
         client.get_status().await.unwrap();
     }
-    assert_eq!(open_client(&cluster, directory.path()).unwrap().get_verifier().get_newest_epoch(), 7);
+    let load_links = || open_client(&cluster, directory.path()).unwrap().get_verifier().get_links_before(7);
+    let expected_links = cluster.lock_state().ledger.links.clone();
+    assert_eq!(load_links(), expected_links);
 
-    let path =
-        directory.path().join(cluster.consortium.chain_id.to_string()).join("epoch-links-0000000002.bin");
-    let mut bytes = std::fs::read(&path).unwrap();
-    bytes[40] ^= 1;
-    std::fs::write(&path, bytes).unwrap();
+    let damage_file = |name: &str| {
+        let path = directory.path().join(cluster.consortium.chain_id.to_string()).join(name);
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[40] ^= 1;
+        std::fs::write(&path, bytes).unwrap();
+    };
+    damage_file("epoch-links-0000000002.bin");
+    assert!(load_links().is_empty());
+    assert_eq!(open_client(&cluster, directory.path()).unwrap().get_receipt(0).await.unwrap().entry.epoch, 0);
+    assert_eq!(load_links(), expected_links);
+    damage_file("epoch-checkpoint.bin");
     let error = open_client(&cluster, directory.path()).err().unwrap();
-    assert!(error.to_string().contains("epoch-links-0000000002.bin"), "{error}");
+    assert!(error.to_string().contains("epoch-checkpoint.bin"), "{error}");
+}
+
+#[tokio::test]
+async fn imported_checkpoint_spares_the_links_until_they_are_needed() {
+    let cluster = MockCluster::start(11).await;
+    exclude_banks(&cluster, 4..10);
+    let membership = Arc::clone(cluster.lock_state().ledger.ledger.get_membership());
+    let directory = tempfile::tempdir().unwrap();
+    let importer = open_client(&cluster, directory.path()).unwrap();
+    let import = |hash| importer.get_verifier().import_checkpoint(&membership.build_checkpoint(), hash);
+    assert!(import(Hash::ZERO).is_err());
+    import(membership.get_hash()).unwrap();
+
+    let client = open_client(&cluster, directory.path()).unwrap();
+    assert_eq!(client.get_status().await.unwrap().epoch, 6);
+    assert_eq!(cluster.list_asked_nodes().len(), 1);
+    exclude_banks(&cluster, 10..11);
+    assert_eq!(client.get_status().await.unwrap().epoch, 7);
+    let links = client.fetch_links_before(7).await.unwrap();
+    assert_eq!(links, cluster.lock_state().ledger.links);
+    assert_eq!(open_client(&cluster, directory.path()).unwrap().get_verifier().get_links_before(7), links);
 }
 
 #[tokio::test]

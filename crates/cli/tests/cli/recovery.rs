@@ -1,0 +1,60 @@
+use serde_json::json;
+
+use crate::harness::{OPENING_BALANCE, PROGRAM, READY_TIMEOUT, Workspace, get_config};
+
+#[test]
+fn node_is_restored_from_an_online_backup() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    let node_config = "--node-config banks/B004ZZT0/node.toml";
+    workspace.settle_payment(3, "before");
+    workspace.run_json(&format!("backup {node_config} --output-directory backup"));
+    workspace.run_failing(&format!("backup {node_config} --output-directory backup"), "not empty");
+    workspace.settle_payment(3, "after");
+    let restore = format!("restore {node_config} --backup-directory backup");
+    workspace.run_failing(&restore, "not empty");
+
+    devnet.get_node(2).wipe_disk().unwrap();
+    workspace.run_failing("restore --node-config banks/B003ZZT0/node.toml --backup-directory backup", "backup of B004ZZT0");
+    devnet.get_node(2).start().unwrap();
+    devnet.get_node(2).wait_for_status(READY_TIMEOUT, |status| status.data_loss_id.is_none()).unwrap();
+
+    devnet.get_node(3).wipe_disk().unwrap();
+    workspace.run_json(&restore);
+    devnet.get_node(3).start().unwrap();
+    let status = workspace.run_json(&format!("node-status {} --wait --timeout-s 120", get_config(3)));
+    assert_eq!(status["ledger_size"], 2);
+    assert_eq!(workspace.run_json(&format!("doctor {} {node_config} --verify-data", get_config(3)))["healthy"], true);
+}
+
+#[test]
+fn recovery_order_resumes_a_cluster_that_lost_more_than_f_disks() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    let propose = format!("recovery propose {} --output order.json", get_config(0));
+    workspace.settle_payment(0, "before");
+    workspace.run_failing(&propose, "no order is needed");
+    devnet.kill_all();
+    [2, 3].into_iter().for_each(|index| devnet.get_node(index).wipe_disk().unwrap());
+    devnet.start_all(PROGRAM.as_ref()).unwrap();
+    for node in devnet.get_nodes() {
+        node.wait_for_status(READY_TIMEOUT, |_| true).unwrap();
+    }
+    workspace.run_failing(&format!("status {} --timeout-s 1", get_config(0)), "no verified answer");
+
+    workspace.run_failing(&format!("{propose} --bank B003ZZT0 --bank B004ZZT0"), "allow at most 1");
+    workspace.run_failing(&format!("{propose} --bank B001ZZT0"), "data loss mark");
+    let order = workspace.run_json(&format!("{propose} --bank B003ZZT0"));
+    assert_eq!((&order["banks"], &order["tolerated_liar_count"]), (&json!(["B003ZZT0"]), &json!(0)));
+    let automatic = workspace.run_json(&propose.replace("order.json", "automatic.json"));
+    assert_eq!(automatic["banks"].as_array().unwrap().len(), 1);
+
+    let files = workspace.approve_file("recovery", "order.json", 0..3);
+    let (too_few, _) = files.rsplit_once(' ').unwrap();
+    workspace.run_failing(&format!("recovery apply {} {too_few}", get_config(2)), "insufficient_approvals");
+    workspace.run_text(&format!("recovery apply {} {files}", get_config(2)));
+    devnet.wait_until_ready(READY_TIMEOUT).unwrap();
+    assert_eq!(workspace.settle_payment(0, "before")["position"], 0);
+    workspace.settle_payment(3, "after");
+    assert_eq!(workspace.get_balance(1), OPENING_BALANCE + 2000);
+}

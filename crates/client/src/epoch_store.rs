@@ -1,0 +1,100 @@
+//! The verified epochs on disk: the newest membership, and one file for each fetched page of links.
+//!
+//! Files are written atomically and under a lock, so several processes can share a directory.
+
+use std::{
+    error::Error as StdError,
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+use borsh::BorshDeserialize;
+use meridel_keystore::{create_private_directory, replace_public_file};
+use meridel_types::{EpochChain, EpochCheckpoint, EpochLink, Hash, Membership, decode, encode};
+
+const FILE_VERSION: u8 = 1;
+const CHECKPOINT_FILE_NAME: &str = "epoch-checkpoint.bin";
+
+/// The error names the file.
+type StoreResult<T> = Result<T, Box<dyn StdError + Send + Sync>>;
+
+fn describe_error(path: &Path, cause: impl std::fmt::Display) -> String {
+    format!("{}: {cause}", path.display())
+}
+
+fn read_file<T: BorshDeserialize>(path: &Path) -> StoreResult<Option<T>> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result.map_err(|error| describe_error(path, error))?,
+    };
+    let Some((&FILE_VERSION, body)) = bytes.split_first() else {
+        return Err(describe_error(path, format_args!("expected version {FILE_VERSION}")).into());
+    };
+    Ok(Some(decode(body).map_err(|error| describe_error(path, error))?))
+}
+
+pub(crate) struct EpochStore {
+    pub directory: PathBuf,
+}
+
+impl EpochStore {
+    fn get_page_path(&self, first_epoch: u64) -> PathBuf {
+        self.directory.join(format!("epoch-links-{first_epoch:010}.bin"))
+    }
+
+    fn read_page(&self, first_epoch: u64) -> StoreResult<Option<Vec<EpochLink>>> {
+        Ok(read_file::<Vec<EpochLink>>(&self.get_page_path(first_epoch))?.filter(|links| !links.is_empty()))
+    }
+
+    fn lock_directory(&self) -> StoreResult<File> {
+        create_private_directory(&self.directory)?;
+        let lock = File::open(&self.directory).and_then(|file| file.lock().map(|()| file));
+        Ok(lock.map_err(|error| describe_error(&self.directory, error))?)
+    }
+
+    /// Returns a chain that starts at the stored membership. Its hash reveals damage.
+    pub fn load_checkpoint(&self) -> StoreResult<Option<EpochChain>> {
+        let path = self.directory.join(CHECKPOINT_FILE_NAME);
+        let Some((checkpoint, hash)) = read_file::<(EpochCheckpoint, Hash)>(&path)? else { return Ok(None) };
+        Ok(Some(EpochChain::from_checkpoint(&checkpoint, hash).map_err(|error| describe_error(&path, error))?))
+    }
+
+    /// Does nothing if the same or a later epoch is stored.
+    pub fn store_checkpoint(&self, membership: &Membership) -> StoreResult<()> {
+        let (_lock, path) = (self.lock_directory()?, self.directory.join(CHECKPOINT_FILE_NAME));
+        let stored = read_file::<(EpochCheckpoint, Hash)>(&path)?;
+        if stored.map_or(0, |(checkpoint, _)| checkpoint.epoch) < membership.get_epoch() {
+            replace_public_file(&path, &encode(&(FILE_VERSION, membership.build_checkpoint(), membership.get_hash())))?;
+        }
+        Ok(())
+    }
+
+    /// Verifies and appends the stored links that follow `chain`, up to `end_epoch`.
+    pub fn load_links(&self, chain: &mut EpochChain, end_epoch: u64) -> StoreResult<()> {
+        loop {
+            let first_epoch = chain.get_newest().get_epoch();
+            let Some(mut links) = self.read_page(first_epoch)?.filter(|_| first_epoch < end_epoch) else {
+                return Ok(());
+            };
+            links.truncate((end_epoch - first_epoch) as usize);
+            chain.extend(&links).map_err(|error| describe_error(&self.get_page_path(first_epoch), error))?;
+        }
+    }
+
+    /// Stores verified links, of which the first closes `first_epoch`. Another process may have
+    /// stored some of them, so each page starts where the one before it ends.
+    pub fn store_links(&self, first_epoch: u64, links: &[EpochLink]) -> StoreResult<()> {
+        let _lock = self.lock_directory()?;
+        let mut stored_count = 0;
+        while stored_count < links.len() {
+            let epoch = first_epoch + stored_count as u64;
+            let remaining = &links[stored_count..];
+            match self.read_page(epoch) {
+                Ok(Some(page)) if remaining.starts_with(&page) || page.starts_with(remaining) => stored_count += page.len(),
+                _ => return Ok(replace_public_file(&self.get_page_path(epoch), &encode(&(FILE_VERSION, remaining)))?),
+            }
+        }
+        Ok(())
+    }
+}
