@@ -48,7 +48,10 @@ pub async fn run_command(command: CheckpointCommand, output: &Output) -> Result<
     let (epoch, hash) = match command {
         CheckpointCommand::Export { client, output: path } => {
             let membership = client.open_client()?.read_state(None, false).await?.membership;
-            let file = CheckpointFile { version: CHECKPOINT_FILE_VERSION, checkpoint: membership.build_checkpoint() };
+            let file = CheckpointFile {
+                version: CHECKPOINT_FILE_VERSION,
+                checkpoint: membership.build_checkpoint(),
+            };
             OutputFile::open(&path)?.write_json(&file)?;
             (membership.get_epoch(), membership.get_hash())
         }
@@ -59,5 +62,7 @@ pub async fn run_command(command: CheckpointCommand, output: &Output) -> Result<
             (file.checkpoint.epoch, hash)
         }
     };
-    output.print_result(&json!({ "epoch": epoch, "hash": hash }), || format!("checkpoint of epoch {epoch}: {hash}"))
+    output.print_result(&json!({ "epoch": epoch, "hash": hash }), || {
+        format!("checkpoint of epoch {epoch}: {hash}")
+    })
 }

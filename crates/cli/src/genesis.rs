@@ -108,8 +108,8 @@ fn read_accounts(path: &Path) -> Result<Vec<GenesisAccount>> {
     for record in reader.records() {
         let record = record?;
         if record.iter().any(|cell| !cell.is_empty()) {
-            let line = record.position().map_or(0, csv::Position::line);
-            accounts.push(parse_account(&record).with_context(|| format!("line {line}"))?);
+            let describe_row = || format!("row {:?}", record.iter().collect::<Vec<_>>().join(","));
+            accounts.push(parse_account(&record).with_context(describe_row)?);
         }
     }
     Ok(accounts)

@@ -26,7 +26,7 @@ mod statement;
 mod submit;
 mod uetr_journal;
 
-use std::process::ExitCode;
+use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
@@ -52,6 +52,12 @@ enum Command {
     Demo(demo::DemoArguments),
     /// Create or reopen a local cluster, and run it until SIGINT or SIGTERM
     Devnet(devnet::DevnetArguments),
+    /// Run one node
+    Node {
+        /// The node.toml
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
     /// Sign and submit a CSV, pacs.008 or pacs.009 file, and verify its receipt
     Submit(submit::SubmitArguments),
     /// Read a balance, fresh and verified
@@ -119,6 +125,10 @@ fn main() -> ExitCode {
 }
 
 fn run_command(command: Command, output: &Output) -> Result<()> {
+    // A server sets up its own logging and runtime.
+    if let Command::Node { config } = &command {
+        return meridel_node::run_node(config, None);
+    }
     let warnings = tracing_subscriber::filter::LevelFilter::WARN;
     tracing_subscriber::fmt().with_max_level(warnings).with_writer(std::io::stderr).without_time().init();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
@@ -130,6 +140,7 @@ fn run_command(command: Command, output: &Output) -> Result<()> {
 
 async fn run_tool(command: Command, output: &Output) -> Result<()> {
     match command {
+        Command::Node { .. } => unreachable!("run_command runs servers"),
         Command::Demo(arguments) => demo::run_demo(arguments, output).await,
         Command::Devnet(arguments) => devnet::run_devnet(arguments, output).await,
         Command::Submit(arguments) => submit::submit_file(arguments, output).await,

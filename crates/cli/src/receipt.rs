@@ -66,9 +66,15 @@ impl<'a> ReceiptSummary<'a> {
 }
 
 /// Does nothing without a `file`.
-pub async fn write_receipt(client: &Client, file: Option<OutputFile>, receipt: &Receipt, omit_epoch_links: bool) -> Result<()> {
+pub async fn write_receipt(
+    client: &Client,
+    file: Option<OutputFile>,
+    receipt: &Receipt,
+    omit_epoch_links: bool,
+) -> Result<()> {
     let Some(file) = file else { return Ok(()) };
-    let epoch_links = client.fetch_links_before(if omit_epoch_links { 0 } else { receipt.entry.epoch }).await?;
+    let epoch_links =
+        client.fetch_links_before(if omit_epoch_links { 0 } else { receipt.entry.epoch }).await?;
     file.write_json(&ReceiptFile { version: RECEIPT_VERSION, receipt: receipt.clone(), epoch_links })
 }
 

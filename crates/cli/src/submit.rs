@@ -9,8 +9,8 @@ use anyhow::{Context, Result};
 use clap::Args;
 use meridel_client::{Client, ClientConfig, ClientError, get_unix_ms};
 use meridel_iso20022::{
-    Directory, MAX_FILE_BYTES, OriginalMessage, ParseOptions, PaymentFile, Reason, Rejection, StatusReport, format_amount,
-    parse_payment_file,
+    Directory, MAX_FILE_BYTES, OriginalMessage, ParseOptions, PaymentFile, Reason, Rejection, StatusReport,
+    format_amount, parse_payment_file,
 };
 use meridel_types::{BatchResult, Date, EntryBody, ErrorCode, Halt, Outcome, Receipt, SignedBatch};
 use serde_json::json;
@@ -77,13 +77,14 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
         report_file.map_or(Ok(()), |file| file.write_bytes(report.to_xml(get_unix_ms()).as_bytes()))
     };
 
-    let Payment { original, batch, reservation } = match prepare_payment(&client, &bytes, &options, arguments.expires_in_s).await {
-        Ok(payment) => payment,
-        Err(error) => {
-            error.downcast_ref().map(StatusReport::from_rejection).map_or(Ok(()), write_report)?;
-            return Err(error.context(format!("nothing from {} was submitted", arguments.file.display())));
-        }
-    };
+    let Payment { original, batch, reservation } =
+        match prepare_payment(&client, &bytes, &options, arguments.expires_in_s).await {
+            Ok(payment) => payment,
+            Err(error) => {
+                error.downcast_ref().map(StatusReport::from_rejection).map_or(Ok(()), write_report)?;
+                return Err(error.context(format!("nothing from {} was submitted", arguments.file.display())));
+            }
+        };
     let receipt = match wait_for_receipt(&client, &batch).await {
         Ok(receipt) => receipt,
         Err(missing) => {
@@ -95,7 +96,9 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
         }
     };
     if let EntryBody::Batch { result, .. } = &receipt.entry.body {
-        warn_on_error(reservation.map(|reservation| reservation.record_result(&batch, receipt.position, result)));
+        warn_on_error(
+            reservation.map(|reservation| reservation.record_result(&batch, receipt.position, result)),
+        );
     }
     let outcome = report_receipt(&client, &receipt, output);
     write_report(StatusReport::from_entry(original, receipt.position, &receipt.entry))
@@ -163,7 +166,12 @@ struct Payment {
     reservation: Option<Reservation>,
 }
 
-async fn prepare_payment(client: &Client, bytes: &[u8], options: &ParseOptions, expires_in_s: u32) -> Result<Payment> {
+async fn prepare_payment(
+    client: &Client,
+    bytes: &[u8],
+    options: &ParseOptions,
+    expires_in_s: u32,
+) -> Result<Payment> {
     let file = parse_for_ledger(client, bytes, options).await?;
     warn_about_ignored_columns(&file);
     let expires_at_ms = get_unix_ms() + 1000 * u64::from(expires_in_s);
@@ -183,7 +191,9 @@ fn reserve_uetrs(client: &Client, file: &PaymentFile, batch: &SignedBatch) -> Re
         return Ok(None);
     }
     let Some(directory) = client.get_verifier().get_directory() else {
-        print_note("warning: without state_directory, a UETR that was paid under another batch id is paid again");
+        print_note(
+            "warning: without state_directory, a UETR that was paid under another batch id is paid again",
+        );
         return Ok(None);
     };
     Reservation::create(&directory.join("uetrs"), file.format, batch).map(Some)

@@ -61,9 +61,15 @@ impl Record {
         let Some(uetr) = earlier.uetrs.iter().find(|uetr| uetrs.contains(uetr)) else { return Ok(()) };
         let state = match earlier.position {
             Some(position) => format!("settled at position {position}"),
-            None => format!("may still settle; submit that batch again to learn its result (record {})", earlier_path.display()),
+            None => format!(
+                "may still settle; submit that batch again to learn its result (record {})",
+                earlier_path.display()
+            ),
         };
-        bail!(Reason::DuplicateTransfer.with(format!("UETR {uetr} is in batch {:?}, and {state}", earlier.batch_id)))
+        bail!(
+            Reason::DuplicateTransfer
+                .with(format!("UETR {uetr} is in batch {:?}, and {state}", earlier.batch_id))
+        )
     }
 }
 
@@ -93,7 +99,8 @@ impl Reservation {
     /// Keeps only the settled UETRs. The record stays, so that a retry is recognised as one.
     pub fn record_result(mut self, batch: &SignedBatch, position: u64, result: &BatchResult) -> Result<()> {
         let outcomes = if let BatchResult::Executed(outcomes) = result { &outcomes[..] } else { &[] };
-        let settled = std::iter::zip(&batch.transfers, outcomes).filter(|(_, outcome)| **outcome == Outcome::Settled);
+        let settled =
+            std::iter::zip(&batch.transfers, outcomes).filter(|(_, outcome)| **outcome == Outcome::Settled);
         self.record.uetrs = settled.filter_map(|(transfer, _)| transfer.uetr).collect();
         self.record.position = Some(position);
         self.record.write(&self.path)
@@ -117,7 +124,9 @@ fn check_earlier_records(directory: &Path, record: &Record) -> Result<()> {
         }
         let earlier: Record = read_json(&path, "UETR record")?;
         check_version(&path, earlier.version, RECORD_VERSION)?;
-        if earlier.position.is_some() && path.metadata()?.modified()?.elapsed().is_ok_and(|age| age > RETENTION) {
+        if earlier.position.is_some()
+            && path.metadata()?.modified()?.elapsed().is_ok_and(|age| age > RETENTION)
+        {
             fs::remove_file(&path)?;
         } else {
             record.check_overlap(&uetrs, &earlier, &path)?;

@@ -33,7 +33,8 @@ impl CertificateCache {
         get_membership: impl FnOnce() -> Result<Arc<Membership>, Error>,
     ) -> Result<Arc<Certificate>, Error> {
         let slot = self.get_slot(&certificate.header);
-        let verify = || async { get_membership()?.verify_commit(certificate).map(|verified| verified.to_arc()) };
+        let verify =
+            || async { get_membership()?.verify_commit(certificate).map(|verified| verified.to_arc()) };
         slot.get_or_try_init(verify).await.cloned()
     }
 

@@ -10,8 +10,8 @@ use std::{
 };
 
 use meridel_types::{
-    BATCH_VERSION, BankId, Batch, Certificate, DEFAULT_VALIDITY_MS, Date, EpochLink, ErrorCode, Genesis, Hash,
-    Membership, SecretKey, SignedBatch, Transfer,
+    BATCH_VERSION, BankId, Batch, Certificate, DEFAULT_VALIDITY_MS, Date, EpochLink, ErrorCode, Genesis,
+    Hash, Membership, SecretKey, SignedBatch, Transfer,
     api::{Request, Response},
 };
 
@@ -215,13 +215,16 @@ impl Client {
     async fn fetch_missing_links(&self, node: &Node, epoch: u64) -> Result<(), NodeFailure> {
         let _guard = node.link_fetch.lock().await;
         while !self.inner.verifier.has_epoch(epoch)
-            && let Some(first_epoch) = self.run_verifier(move |verifier| verifier.find_missing_link(epoch)).await?
+            && let Some(first_epoch) =
+                self.run_verifier(move |verifier| verifier.find_missing_link(epoch)).await?
         {
             // A node's refusal of this request says nothing about the caller's request.
             let links = match node.call(&Request::GetEpochLinks { first_epoch }).await {
                 Ok(Response::EpochLinks(links)) if !links.is_empty() => links,
                 Ok(_) | Err(NodeFailure::Refusal(_)) => {
-                    return Err(NodeFailure::from_invalid_answer(format!("the node has no link of epoch {first_epoch}")));
+                    return Err(NodeFailure::from_invalid_answer(format!(
+                        "the node has no link of epoch {first_epoch}"
+                    )));
                 }
                 Err(failure) => return Err(failure),
             };
@@ -236,7 +239,9 @@ impl Client {
     ) -> Result<T, NodeFailure> {
         let verifier = Arc::clone(&self.inner.verifier);
         let result = tokio::task::spawn_blocking(move || work(&verifier)).await;
-        result.map_err(|error| NodeFailure::Connection(error.to_string()))?.map_err(NodeFailure::InvalidAnswer)
+        result
+            .map_err(|error| NodeFailure::Connection(error.to_string()))?
+            .map_err(NodeFailure::InvalidAnswer)
     }
 
     /// Calls `refresh_members` in the background, if it is due and not already running.

@@ -57,7 +57,9 @@ impl EpochStore {
     pub fn load_checkpoint(&self) -> StoreResult<Option<EpochChain>> {
         let path = self.directory.join(CHECKPOINT_FILE_NAME);
         let Some((checkpoint, hash)) = read_file::<(EpochCheckpoint, Hash)>(&path)? else { return Ok(None) };
-        Ok(Some(EpochChain::from_checkpoint(&checkpoint, hash).map_err(|error| describe_error(&path, error))?))
+        Ok(Some(
+            EpochChain::from_checkpoint(&checkpoint, hash).map_err(|error| describe_error(&path, error))?,
+        ))
     }
 
     /// Does nothing if the same or a later epoch is stored.
@@ -65,7 +67,10 @@ impl EpochStore {
         let (_lock, path) = (self.lock_directory()?, self.directory.join(CHECKPOINT_FILE_NAME));
         let stored = read_file::<(EpochCheckpoint, Hash)>(&path)?;
         if stored.map_or(0, |(checkpoint, _)| checkpoint.epoch) < membership.get_epoch() {
-            replace_public_file(&path, &encode(&(FILE_VERSION, membership.build_checkpoint(), membership.get_hash())))?;
+            replace_public_file(
+                &path,
+                &encode(&(FILE_VERSION, membership.build_checkpoint(), membership.get_hash())),
+            )?;
         }
         Ok(())
     }
@@ -91,8 +96,15 @@ impl EpochStore {
             let epoch = first_epoch + stored_count as u64;
             let remaining = &links[stored_count..];
             match self.read_page(epoch) {
-                Ok(Some(page)) if remaining.starts_with(&page) || page.starts_with(remaining) => stored_count += page.len(),
-                _ => return Ok(replace_public_file(&self.get_page_path(epoch), &encode(&(FILE_VERSION, remaining)))?),
+                Ok(Some(page)) if remaining.starts_with(&page) || page.starts_with(remaining) => {
+                    stored_count += page.len()
+                }
+                _ => {
+                    return Ok(replace_public_file(
+                        &self.get_page_path(epoch),
+                        &encode(&(FILE_VERSION, remaining)),
+                    )?);
+                }
             }
         }
         Ok(())

@@ -43,14 +43,18 @@ impl Verifier {
     /// error, because ignoring it would make the client trust the voters of an older epoch again.
     pub fn new(genesis: Arc<Genesis>, state_directory: Option<&Path>) -> Result<Arc<Self>, ClientError> {
         let chain_id = genesis.compute_chain_id();
-        let store = state_directory.map(|directory| EpochStore { directory: directory.join(chain_id.to_string()) });
+        let store =
+            state_directory.map(|directory| EpochStore { directory: directory.join(chain_id.to_string()) });
         let stored = store.as_ref().map_or(Ok(None), EpochStore::load_checkpoint);
         let chain = match stored.map_err(|cause| ClientError::Config(format!("cannot load {cause}")))? {
             Some(chain) if chain.get_newest().get_chain_id() == chain_id => chain,
-            Some(_) => return Err(ClientError::Config("state_directory holds another chain's checkpoint".into())),
+            Some(_) => {
+                return Err(ClientError::Config("state_directory holds another chain's checkpoint".into()));
+            }
             None => EpochChain::new(&genesis).map_err(ClientError::Invalid)?,
         };
-        let (chain, backfill, certificates) = (RwLock::new(chain), Mutex::default(), CertificateCache::default());
+        let (chain, backfill, certificates) =
+            (RwLock::new(chain), Mutex::default(), CertificateCache::default());
         Ok(Arc::new(Self { genesis, chain_id, chain, backfill, certificates, store }))
     }
 
@@ -108,13 +112,24 @@ impl Verifier {
 
     /// Makes later verifiers with this state directory start from `checkpoint`. `trusted_hash` must
     /// come from a party that has verified that membership.
-    pub fn import_checkpoint(&self, checkpoint: &EpochCheckpoint, trusted_hash: Hash) -> Result<(), ClientError> {
-        let store = self.store.as_ref().ok_or_else(|| ClientError::Config("state_directory is not configured".into()))?;
+    pub fn import_checkpoint(
+        &self,
+        checkpoint: &EpochCheckpoint,
+        trusted_hash: Hash,
+    ) -> Result<(), ClientError> {
+        let store = self
+            .store
+            .as_ref()
+            .ok_or_else(|| ClientError::Config("state_directory is not configured".into()))?;
         if (checkpoint.chain_id, checkpoint.fault_bound) != (self.chain_id, self.genesis.fault_bound) {
-            return Err(ClientError::Invalid(ErrorCode::WrongChain.with("the checkpoint is of another chain")));
+            return Err(ClientError::Invalid(
+                ErrorCode::WrongChain.with("the checkpoint is of another chain"),
+            ));
         }
         let chain = EpochChain::from_checkpoint(checkpoint, trusted_hash).map_err(ClientError::Invalid)?;
-        store.store_checkpoint(chain.get_newest()).map_err(|cause| ClientError::Config(format!("cannot store {cause}")))
+        store
+            .store_checkpoint(chain.get_newest())
+            .map_err(|cause| ClientError::Config(format!("cannot store {cause}")))
     }
 
     /// Returns the epoch of the next link to fetch before the membership of `epoch` is known.
@@ -173,13 +188,18 @@ impl Verifier {
     /// A full disk must not hide a receipt, so a failure is only logged.
     fn store_links(&self, first_epoch: u64, links: &[EpochLink], newest: &Membership) {
         let Some(store) = self.store.as_ref().filter(|_| !links.is_empty()) else { return };
-        if let Err(cause) = store.store_links(first_epoch, links).and_then(|()| store.store_checkpoint(newest)) {
+        if let Err(cause) =
+            store.store_links(first_epoch, links).and_then(|()| store.store_checkpoint(newest))
+        {
             tracing::warn!("cannot store the verified epochs: {cause}");
         }
     }
 
     /// Returns a verified commit certificate on the same header, to be used instead of the argument.
-    pub(crate) async fn verify_commit(&self, certificate: &Arc<Certificate>) -> Result<Arc<Certificate>, Error> {
+    pub(crate) async fn verify_commit(
+        &self,
+        certificate: &Arc<Certificate>,
+    ) -> Result<Arc<Certificate>, Error> {
         self.certificates.verify(certificate, || self.get_membership(certificate.header.epoch)).await
     }
 }

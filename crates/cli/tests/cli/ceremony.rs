@@ -11,12 +11,18 @@ const ACCOUNT_ROWS: [&str; 3] = ["B001ZZT0,EUR,1000.00,50", "b002zzt0xxx,eur,0,0
 
 fn generate_keys(workspace: &Workspace, index: usize, port: &str) {
     let bank = get_bank(index);
-    workspace.run_json(&format!("keys generate --bank {bank} --directory banks/{bank} --host localhost --base-port {port}"));
+    workspace.run_json(&format!(
+        "keys generate --bank {bank} --directory banks/{bank} --host localhost --base-port {port}"
+    ));
 }
 
 fn build_genesis_command(workspace: &Workspace, indexes: &[usize], rows: &[&str], output: &str) -> String {
-    workspace.write_file("accounts.csv", format!("\u{feff}Bank,currency,balance,credit_limit\r\n{}\r\n", rows.join("\r\n")));
-    let members: Vec<_> = indexes.iter().map(|&index| format!("banks/{}/member.json", get_bank(index))).collect();
+    workspace.write_file(
+        "accounts.csv",
+        format!("\u{feff}Bank,currency,balance,credit_limit\r\n{}\r\n", rows.join("\r\n")),
+    );
+    let members: Vec<_> =
+        indexes.iter().map(|&index| format!("banks/{}/member.json", get_bank(index))).collect();
     format!("genesis create --name test --accounts accounts.csv --output {output} {}", members.join(" "))
 }
 
@@ -24,13 +30,18 @@ fn build_genesis_command(workspace: &Workspace, indexes: &[usize], rows: &[&str]
 fn genesis_does_not_depend_on_order_and_refuses_bad_input() {
     let workspace = Workspace::new();
     (0..5).for_each(|index| generate_keys(&workspace, index, "7400"));
-    workspace.run_failing("keys generate --bank B001ZZT0 --directory banks/B001ZZT0 --host a", "not overwritten");
+    workspace
+        .run_failing("keys generate --bank B001ZZT0 --directory banks/B001ZZT0 --host a", "not overwritten");
     workspace.run_failing("keys generate --bank B009ZZT0 --directory other --host a:1", "without a port");
-    let first = workspace.run_json(&build_genesis_command(&workspace, &[0, 1, 2, 3, 4], &ACCOUNT_ROWS, "a.json"));
+    let first =
+        workspace.run_json(&build_genesis_command(&workspace, &[0, 1, 2, 3, 4], &ACCOUNT_ROWS, "a.json"));
     let reversed: Vec<_> = ACCOUNT_ROWS.into_iter().rev().collect();
     workspace.run_json(&build_genesis_command(&workspace, &[3, 0, 4, 2, 1], &reversed, "b.json"));
     assert_eq!(workspace.read_file("a.json"), workspace.read_file("b.json"));
-    assert_eq!((&first["exclusions_left"], &first["opening_totals"]), (&json!(1), &json!(["1000.00 EUR", "-5 JPY"])));
+    assert_eq!(
+        (&first["exclusions_left"], &first["opening_totals"]),
+        (&json!(1), &json!(["1000.00 EUR", "-5 JPY"]))
+    );
     assert_eq!(workspace.run_json("genesis inspect b.json"), first);
 
     let expect_refusal = |indexes: &[usize], rows: &[&str], cause| {
@@ -38,10 +49,13 @@ fn genesis_does_not_depend_on_order_and_refuses_bad_input() {
     };
     expect_refusal(&[0, 1, 2], &ACCOUNT_ROWS, "needs 4");
     expect_refusal(&[0, 1, 2, 2], &ACCOUNT_ROWS, "two member files name B003ZZT0");
-    expect_refusal(&[0, 1, 2, 3], &["B001ZZT0,EUR,1.000,0"], "line 2");
+    expect_refusal(&[0, 1, 2, 3], &["B001ZZT0,EUR,1.000,0"], "B001ZZT0,EUR,1.000");
     expect_refusal(&[0, 1, 2, 3], &["B005ZZT0,EUR,1,0"], "B005ZZT0");
     let wrong_fingerprint = "0".repeat(64);
-    workspace.run_failing(&format!("init --directory banks/B001ZZT0 --genesis a.json --fingerprint {wrong_fingerprint}"), "fingerprint");
+    workspace.run_failing(
+        &format!("init --directory banks/B001ZZT0 --genesis a.json --fingerprint {wrong_fingerprint}"),
+        "fingerprint",
+    );
 }
 
 #[test]
@@ -52,14 +66,20 @@ fn ceremony_yields_a_cluster_that_settles_over_tls() {
     for (index, node) in reserved.get_nodes().iter().enumerate() {
         generate_keys(&workspace, index, node.get_member().addresses.peer.rsplit_once(':').unwrap().1);
     }
-    let genesis = workspace.run_json(&build_genesis_command(&workspace, &[0, 1, 2, 3], &ACCOUNT_ROWS, "genesis.json"));
+    let genesis =
+        workspace.run_json(&build_genesis_command(&workspace, &[0, 1, 2, 3], &ACCOUNT_ROWS, "genesis.json"));
     let start_node = |index| {
-        let (directory, fingerprint) = (format!("banks/{}", get_bank(index)), genesis["fingerprint"].as_str().unwrap());
-        let initialize = format!("init --directory {directory} --genesis genesis.json --fingerprint {fingerprint}");
+        let (directory, fingerprint) =
+            (format!("banks/{}", get_bank(index)), genesis["fingerprint"].as_str().unwrap());
+        let initialize =
+            format!("init --directory {directory} --genesis genesis.json --fingerprint {fingerprint}");
         workspace.run_json(&initialize);
         workspace.run_failing(&initialize, "initialised once");
         let (node_path, client_path) = (format!("{directory}/node.toml"), format!("{directory}/client.toml"));
-        workspace.write_file(&node_path, workspace.read_file(&node_path).replace("protect_loopback = false", "protect_loopback = true"));
+        workspace.write_file(
+            &node_path,
+            workspace.read_file(&node_path).replace("protect_loopback = false", "protect_loopback = true"),
+        );
         workspace.write_file(&client_path, workspace.read_file(&client_path) + "protect_loopback = true\n");
         let mut command = workspace.build_command(&format!("node --config {node_path}"));
         ChildGuard(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
@@ -68,7 +88,8 @@ fn ceremony_yields_a_cluster_that_settles_over_tls() {
     workspace.run_text(&format!("node-status {} --wait --timeout-s 120", get_config(0)));
     workspace.settle_payment(0, "first");
     assert_eq!(workspace.get_balance(1), 1000);
-    let report = workspace.run_json(&format!("doctor {} --node-config banks/B001ZZT0/node.toml", get_config(0)));
+    let report =
+        workspace.run_json(&format!("doctor {} --node-config banks/B001ZZT0/node.toml", get_config(0)));
     assert!(report.to_string().contains("move it to an offline machine"), "{report}");
 
     let path = "banks/B001ZZT0/client.toml";

@@ -9,7 +9,10 @@ fn write_proof(workspace: &Workspace, devnet: &Devnet, index: usize) {
     let secrets = devnet.get_nodes().iter().map(|node| node.read_secrets().unwrap()).collect();
     let genesis = devnet.get_genesis().clone();
     let consortium = TestConsortium { chain_id: genesis.compute_chain_id(), genesis, secrets };
-    workspace.write_file("proof.json", json!({ "version": 1, "proof": consortium.build_proof(index) }).to_string());
+    workspace.write_file(
+        "proof.json",
+        json!({ "version": 1, "proof": consortium.build_proof(index) }).to_string(),
+    );
 }
 
 /// Generates `keys/<role>-new.key`, and returns the name of its public file.
@@ -32,7 +35,8 @@ fn restart_node(workspace: &Workspace, devnet: &Devnet, index: usize) {
 }
 
 fn wait_until_voting(devnet: &Devnet, index: usize, epoch: u64) {
-    let is_voting = |status: &meridel_types::api::NodeStatus| status.epoch == epoch && status.phase == NodePhase::Voting;
+    let is_voting =
+        |status: &meridel_types::api::NodeStatus| status.epoch == epoch && status.phase == NodePhase::Voting;
     devnet.get_node(index).wait_for_status(READY_TIMEOUT, is_voting).unwrap();
 }
 
@@ -44,10 +48,16 @@ fn motion_needs_a_quorum_and_executes_once() {
     let files = workspace.prepare_motion("--note opening fund B002ZZT0 EUR 5.50", 3);
     let (too_few, _) = files.rsplit_once(' ').unwrap();
     let inspection = workspace.run_json(&format!("motion inspect {config} {too_few}"));
-    assert_eq!((&inspection["approved"], &inspection["quorum"]), (&json!(["B001ZZT0", "B002ZZT0"]), &json!(3)));
+    assert_eq!(
+        (&inspection["approved"], &inspection["quorum"]),
+        (&json!(["B001ZZT0", "B002ZZT0"]), &json!(3))
+    );
     workspace.run_failing(&format!("motion submit {config} {too_few}"), "insufficient_approvals");
     for _ in 0..2 {
-        assert_eq!(workspace.run_json(&format!("motion submit {config} {files} --receipt m.json"))["position"], 0);
+        assert_eq!(
+            workspace.run_json(&format!("motion submit {config} {files} --receipt m.json"))["position"],
+            0
+        );
     }
     workspace.run_json("verify m.json --genesis genesis.json");
     assert_eq!(workspace.get_balance(1), OPENING_BALANCE + 550);
@@ -65,7 +75,10 @@ fn motion_needs_a_quorum_and_executes_once() {
     workspace.pass_motion("withdraw-exclusion B004ZZT0");
     workspace.settle_payment(3, "after-halt");
     let audit = workspace.run_json(&format!("audit {config}"));
-    assert_eq!((&audit["counts"]["motion_count"], &audit["totals"][0]), (&json!(5), &json!("4000000005.50 EUR")));
+    assert_eq!(
+        (&audit["counts"]["motion_count"], &audit["totals"][0]),
+        (&json!(5), &json!("4000000005.50 EUR"))
+    );
 }
 
 #[test]
@@ -73,7 +86,8 @@ fn only_a_flag_with_proof_excludes_and_readmission_restores_the_vote() {
     let workspace = Workspace::new();
     let devnet = workspace.start_cluster(5);
     let config = get_config(0);
-    let raise_flag = |rest: &str| workspace.run_json(&format!("flag raise {config} B005ZZT0 {rest}"))["verdict"].take();
+    let raise_flag =
+        |rest: &str| workspace.run_json(&format!("flag raise {config} B005ZZT0 {rest}"))["verdict"].take();
     assert_eq!(raise_flag(""), json!({ "dismissed": "no_evidence" }));
     write_proof(&workspace, &devnet, 3);
     workspace.write_file("forged.json", workspace.read_file("proof.json").replace("B004ZZT0", "B005ZZT0"));
@@ -89,7 +103,10 @@ fn only_a_flag_with_proof_excludes_and_readmission_restores_the_vote() {
     assert_eq!(["voter_count", "fault_bound", "quorum"].map(|key| status[key].as_u64().unwrap()), [4, 1, 3]);
     assert_eq!(workspace.run_json(&format!("flag list {config}"))["dismissed_counts"]["no_evidence"], 1);
     workspace.run_text(&format!("proof export {} --bank B005ZZT0 --output exported.json", get_config(4)));
-    assert_eq!(workspace.run_json("proof verify exported.json --genesis genesis.json")["offender"], "B005ZZT0");
+    assert_eq!(
+        workspace.run_json("proof verify exported.json --genesis genesis.json")["offender"],
+        "B005ZZT0"
+    );
     workspace.settle_payment(4, "while-excluded");
 
     let public_file = rotate_key(&workspace, 4, "voting");
@@ -108,7 +125,9 @@ fn halt_is_shown_with_its_reason_and_an_admission_ends_it() {
     let mut devnet = workspace.start_cluster(4);
     let config = get_config(0);
     write_proof(&workspace, &devnet, 3);
-    assert!(workspace.run_json(&format!("proof submit {config} proof.json"))["decision"]["refused"].is_object());
+    assert!(
+        workspace.run_json(&format!("proof submit {config} proof.json"))["decision"]["refused"].is_object()
+    );
     assert!(workspace.get_status()["halt_reason"].as_str().unwrap().contains("B004ZZT0"));
     assert!(workspace.run_text(&format!("status {config}")).contains("next step"));
     let waiting = workspace.run_failing(&workspace.build_payment(&config, "waiting"), "next step");
@@ -124,7 +143,10 @@ fn halt_is_shown_with_its_reason_and_an_admission_ends_it() {
     assert_eq!(decision, json!({ "applied": { "excluded": ["B004ZZT0"] } }));
     workspace.settle_payment(0, "waiting");
     assert_eq!(workspace.get_balance(1), OPENING_BALANCE + 1000);
-    assert_eq!(workspace.run_json(&format!("proof export {config} --bank B004ZZT0 --output p.json"))["position"], 0);
+    assert_eq!(
+        workspace.run_json(&format!("proof export {config} --bank B004ZZT0 --output p.json"))["position"],
+        0
+    );
     assert_eq!(workspace.run_json(&format!("audit {config}"))["epoch"], 2);
 }
 
@@ -134,9 +156,12 @@ fn every_key_and_address_can_be_replaced() {
     let devnet = workspace.start_cluster(5);
     let doctor = format!("doctor {} --node-config banks/B005ZZT0/node.toml", get_config(4));
     workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, 4, "payment")));
-    let refused = workspace.run_failing(&workspace.build_payment(&get_config(4), "old-key"), "invalid_signature");
+    let refused =
+        workspace.run_failing(&workspace.build_payment(&get_config(4), "old-key"), "invalid_signature");
     assert_eq!(refused.json["result"], "unknown");
-    assert!(workspace.run_failing(&doctor, "failed").json.to_string().contains("not the registered payment key"));
+    assert!(
+        workspace.run_failing(&doctor, "failed").json.to_string().contains("not the registered payment key")
+    );
     install_key(&workspace, 4, "payment");
     for role in ["access", "governance", "voting", "transport"] {
         workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, 4, role)));
@@ -153,5 +178,7 @@ fn every_key_and_address_can_be_replaced() {
     let peer_address = &devnet.get_node(4).get_member().addresses.peer;
     let port = peer_address.rsplit_once(':').unwrap().1;
     workspace.pass_motion(&format!("change-addresses B005ZZT0 --host 127.0.0.2 --base-port {port}"));
-    assert!(workspace.run_text(&format!("members {}", get_config(0))).contains(&format!("peer 127.0.0.2:{port}")));
+    assert!(
+        workspace.run_text(&format!("members {}", get_config(0))).contains(&format!("peer 127.0.0.2:{port}"))
+    );
 }

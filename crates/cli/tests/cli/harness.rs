@@ -40,7 +40,10 @@ pub struct Workspace {
 
 impl Workspace {
     pub fn new() -> Self {
-        Self { directory: tempfile::tempdir().unwrap(), date: Date::from_unix_ms(meridel_client::get_unix_ms()) }
+        Self {
+            directory: tempfile::tempdir().unwrap(),
+            date: Date::from_unix_ms(meridel_client::get_unix_ms()),
+        }
     }
 
     /// Starts a cluster with fault bound 1. Dropping it kills its processes.
@@ -71,7 +74,10 @@ impl Workspace {
     /// `arguments` is split at white space.
     pub fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(PROGRAM);
-        command.args(arguments.split_whitespace()).current_dir(self.directory.path()).env_remove("MERIDEL_CLIENT_CONFIG");
+        command
+            .args(arguments.split_whitespace())
+            .current_dir(self.directory.path())
+            .env_remove("MERIDEL_CLIENT_CONFIG");
         command
     }
 
@@ -84,7 +90,11 @@ impl Workspace {
     pub fn run_text(&self, arguments: &str) -> String {
         let output = self.run_command(arguments);
         let stdout = String::from_utf8(output.stdout).unwrap();
-        assert!(output.status.success(), "meridel {arguments}: {stdout}{}", String::from_utf8_lossy(&output.stderr));
+        assert!(
+            output.status.success(),
+            "meridel {arguments}: {stdout}{}",
+            String::from_utf8_lossy(&output.stderr)
+        );
         stdout
     }
 
@@ -100,7 +110,11 @@ impl Workspace {
         let output = self.run_command(&format!("{arguments} --json"));
         let stderr = String::from_utf8(output.stderr).unwrap();
         assert!(!output.status.success() && stderr.contains(expected_cause), "meridel {arguments}: {stderr}");
-        Failure { exit_code: output.status.code().unwrap(), json: serde_json::from_slice(&output.stdout).unwrap(), stderr }
+        Failure {
+            exit_code: output.status.code().unwrap(),
+            json: serde_json::from_slice(&output.stdout).unwrap(),
+            stderr,
+        }
     }
 
     /// Writes a payment of 10.00 EUR to bank 1, and returns the arguments that submit it.
@@ -118,7 +132,8 @@ impl Workspace {
 
     #[track_caller]
     pub fn get_balance(&self, index: usize) -> i64 {
-        let balance = self.run_json(&format!("balance {} --bank {} --currency EUR", get_config(0), get_bank(index)));
+        let balance =
+            self.run_json(&format!("balance {} --bank {} --currency EUR", get_config(0), get_bank(index)));
         balance["balance"].as_i64().unwrap()
     }
 
@@ -129,10 +144,18 @@ impl Workspace {
 
     /// Runs `motion approve` or `recovery approve` for each bank, and returns the file arguments.
     #[track_caller]
-    pub fn approve_file(&self, command: &str, file: &str, indexes: impl IntoIterator<Item = usize>) -> String {
+    pub fn approve_file(
+        &self,
+        command: &str,
+        file: &str,
+        indexes: impl IntoIterator<Item = usize>,
+    ) -> String {
         let approve = |index| {
-            let (key, approval) = (format!("banks/{}/keys/governance.key", get_bank(index)), format!("{file}.{index}"));
-            self.run_text(&format!("{command} approve {file} --genesis genesis.json --key {key} --output {approval}"));
+            let (key, approval) =
+                (format!("banks/{}/keys/governance.key", get_bank(index)), format!("{file}.{index}"));
+            self.run_text(&format!(
+                "{command} approve {file} --genesis genesis.json --key {key} --output {approval}"
+            ));
             approval
         };
         indexes.into_iter().map(approve).fold(file.into(), |files, approval| files + " " + &approval)

@@ -31,7 +31,9 @@ fn start_devnet(workspace: &Workspace, options: &str) -> ChildGuard {
 fn devnet_stops_on_a_signal_and_reopens_with_its_history() {
     let workspace = Workspace::new();
     workspace.run_failing("devnet --directory . --voters 6 --fault-bound 2", "3f + 1");
-    for (run_count, options, signal) in [(1, "--voters 7 --fault-bound 2", Signal::INT), (2, "", Signal::TERM)] {
+    for (run_count, options, signal) in
+        [(1, "--voters 7 --fault-bound 2", Signal::INT), (2, "", Signal::TERM)]
+    {
         let mut devnet = start_devnet(&workspace, options);
         workspace.settle_payment(0, &format!("run-{run_count}"));
         assert_eq!(workspace.get_balance(1), OPENING_BALANCE + 1000 * run_count);
@@ -49,9 +51,13 @@ fn devnet_stops_on_a_signal_and_reopens_with_its_history() {
 fn demo_excludes_a_voter_and_leaves_receipts_that_verify() {
     let workspace = Workspace::new();
     let report = workspace.run_json("demo --voters 5 --output-directory out");
-    assert_eq!((report["status"]["epoch"].as_u64(), report["status"]["voter_count"].as_u64()), (Some(1), Some(4)));
+    assert_eq!(
+        (report["status"]["epoch"].as_u64(), report["status"]["voter_count"].as_u64()),
+        (Some(1), Some(4))
+    );
     for epoch in 0..2 {
-        let verification = workspace.run_json(&format!("verify out/receipt-epoch-{epoch}.json --genesis out/genesis.json"));
+        let verification =
+            workspace.run_json(&format!("verify out/receipt-epoch-{epoch}.json --genesis out/genesis.json"));
         assert_eq!(verification["epoch"], epoch);
     }
     assert_eq!(std::fs::read_dir(workspace.get_path("out")).unwrap().count(), 4);

@@ -5,10 +5,14 @@ use crate::harness::{Workspace, get_config};
 #[test]
 fn dry_run_needs_no_config_and_normalizes_codes() {
     let workspace = Workspace::new();
-    workspace.write_file("a.csv", "\u{feff}Creditor;Currency;Amount\r\nb002zzt0xxx;eur;1250,50\r\nB003ZZT0;JPY;7\r\n");
+    workspace.write_file(
+        "a.csv",
+        "\u{feff}Creditor;Currency;Amount\r\nb002zzt0xxx;eur;1250,50\r\nB003ZZT0;JPY;7\r\n",
+    );
     let parsed = workspace.run_json("submit a.csv --dry-run --batch-id b-1 --date 2001-02-03");
     assert_eq!((&parsed["batch_id"], &parsed["debtor"]), (&json!("b-1"), &json!(null)));
-    let fields = |index: usize| ["creditor", "currency", "amount"].map(|key| parsed["transfers"][index][key].clone());
+    let fields =
+        |index: usize| ["creditor", "currency", "amount"].map(|key| parsed["transfers"][index][key].clone());
     assert_eq!(fields(0), [json!("B002ZZT0"), json!("EUR"), json!(125_050)]);
     assert_eq!(fields(1), [json!("B003ZZT0"), json!("JPY"), json!(7)]);
 }
@@ -31,7 +35,10 @@ fn bad_input_is_refused_with_its_cause() {
 #[test]
 fn text_from_a_file_cannot_control_the_terminal() {
     let workspace = Workspace::new();
-    workspace.write_file("a.csv", "creditor,currency,amount,reference,\u{1b}[2J\nB002ZZT0,EUR,1.00,\u{9b}2J\u{202e},x\n");
+    workspace.write_file(
+        "a.csv",
+        "creditor,currency,amount,reference,\u{1b}[2J\nB002ZZT0,EUR,1.00,\u{9b}2J\u{202e},x\n",
+    );
     workspace.write_file("receipt.json", "{\"\\u001b[2J\": 1}");
     let submit = "submit a.csv --dry-run --batch-id b --date 2027-01-01";
     for arguments in [submit, &format!("{submit} --json"), "verify receipt.json --genesis g"] {
@@ -46,19 +53,25 @@ fn unreachable_cluster_gives_an_unknown_result() {
     let workspace = Workspace::new();
     let _devnet = workspace.create_cluster(4);
     let payment = workspace.build_payment(&get_config(0), "b");
-    let failure = workspace.run_failing(&format!("{payment} --timeout-s 1 --receipt r.json --pacs002 s.xml"), "unknown");
+    let failure = workspace
+        .run_failing(&format!("{payment} --timeout-s 1 --receipt r.json --pacs002 s.xml"), "unknown");
     assert_eq!((failure.exit_code, &failure.json["result"]), (5, &json!("unknown")));
     assert!(failure.stderr.contains("may still settle"));
     assert!(workspace.read_file("s.xml").contains("PDNG") && !workspace.get_path("r.json").exists());
-    assert_eq!(workspace.run_failing(&format!("{payment} --receipt missing/r.json"), "missing/r.json").exit_code, 1);
+    assert_eq!(
+        workspace.run_failing(&format!("{payment} --receipt missing/r.json"), "missing/r.json").exit_code,
+        1
+    );
 }
 
 #[test]
 fn approval_of_another_motion_or_chain_is_refused() {
     let (workspace, other) = (Workspace::new(), Workspace::new());
     let _devnets = [workspace.create_cluster(4), other.create_cluster(4)];
-    let [first, second] = ["exclude B004ZZT0", "fund B001ZZT0 eur -1.50"].map(|action| workspace.prepare_motion(action, 1));
-    let ((motion, _), (other_motion, approval)) = (first.split_once(' ').unwrap(), second.split_once(' ').unwrap());
+    let [first, second] =
+        ["exclude B004ZZT0", "fund B001ZZT0 eur -1.50"].map(|action| workspace.prepare_motion(action, 1));
+    let ((motion, _), (other_motion, approval)) =
+        (first.split_once(' ').unwrap(), second.split_once(' ').unwrap());
     workspace.run_failing(&format!("motion submit {} {motion} {approval}", get_config(0)), "approves digest");
     let text = workspace.run_text(&format!("motion inspect {other_motion} --genesis genesis.json"));
     assert!(text.contains("withdraw 1.50 EUR from B001ZZT0"), "{text}");

@@ -24,7 +24,10 @@ fn batch_settles_once_and_each_result_has_its_exit_code() {
     let workspace = Workspace::new();
     let devnet = workspace.start_cluster(4);
     let submit = |rest: &str| format!("submit {} --date {} {rest}", get_config(0), workspace.date);
-    workspace.write_file("a.csv", "creditor,currency,amount\nB002ZZT0,EUR,1250.00\nB002ZZT0,EUR,2000000000.00\nZZZZDEFF,EUR,1.00\n");
+    workspace.write_file(
+        "a.csv",
+        "creditor,currency,amount\nB002ZZT0,EUR,1250.00\nB002ZZT0,EUR,2000000000.00\nZZZZDEFF,EUR,1.00\n",
+    );
     for _ in 0..2 {
         let result = workspace.run_json(&submit("a.csv --batch-id a"));
         assert_eq!((&result["position"], &result["epoch"]), (&json!(0), &json!(0)));
@@ -38,13 +41,15 @@ fn batch_settles_once_and_each_result_has_its_exit_code() {
     workspace.run_failing(&format!("receipt {} --position 9", get_config(0)), "not_found");
     workspace.run_failing(&format!("balance {} --currency CHF", get_config(0)), "no CHF account");
 
-    let old = workspace.run_failing(&format!("submit {} a.csv --batch-id old --date 2020-01-01", get_config(0)), "date");
+    let old = workspace
+        .run_failing(&format!("submit {} a.csv --batch-id old --date 2020-01-01", get_config(0)), "date");
     assert_eq!((old.exit_code, &old.json["refusal"]), (5, &json!("outside_date_window")));
 
     // The batch is signed while every node is down, so it is ordered after its expiry.
     devnet.kill_all();
     workspace.write_file("late.csv", format!("creditor,currency,amount,uetr\nB002ZZT0,EUR,1.00,{UETR}\n"));
-    let mut late = workspace.build_command(&submit("late.csv --batch-id late --expires-in-s 0 --timeout-s 120"));
+    let mut late =
+        workspace.build_command(&submit("late.csv --batch-id late --expires-in-s 0 --timeout-s 120"));
     let child = late.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let chain_id = devnet.get_genesis().compute_chain_id();
     wait_until(|| workspace.get_path(&format!("banks/B001ZZT0/client-state/{chain_id}/uetrs")).exists());
@@ -81,7 +86,10 @@ fn pacs009_settles_once_and_the_creditor_reconciles_it() {
 
     let creditor = get_config(1);
     let first = workspace.run_json(&format!("feed {creditor} --limit 1"));
-    assert_eq!((&first["movements"][0]["amount"], &first["movements"][0]["uetr"]), (&json!(7525), &json!(UETR)));
+    assert_eq!(
+        (&first["movements"][0]["amount"], &first["movements"][0]["uetr"]),
+        (&json!(7525), &json!(UETR))
+    );
     assert_eq!((&first["cursor"], &first["complete"]), (&json!(1), &json!(false)));
     let rest = workspace.run_json(&format!("feed {creditor} --cursor 1"));
     assert_eq!((&rest["movements"][0]["amount"], &rest["complete"]), (&json!(1000), &json!(true)));
@@ -91,7 +99,8 @@ fn pacs009_settles_once_and_the_creditor_reconciles_it() {
     assert_eq!(found["transfers"][0]["outcome"], "settled");
     for format in ["camt053", "csv"] {
         let period = format!("--from {date} --to 2100-01-01");
-        let statement = workspace.run_json(&format!("statement {creditor} --currency EUR {period} --format {format} --output s"));
+        let statement = workspace
+            .run_json(&format!("statement {creditor} --currency EUR {period} --format {format} --output s"));
         assert_eq!(statement["opening_balance"], OPENING_BALANCE);
         assert_eq!(statement["closing_balance"], workspace.get_balance(1));
         assert!(workspace.read_file("s").contains(UETR));
@@ -115,13 +124,17 @@ fn list_mutations(value: &Value) -> Vec<Value> {
             mutations.push(json!([&elements[..], &[elements.first().cloned().unwrap_or(json!(0))]].concat()));
             for (index, element) in elements.iter().enumerate() {
                 mutations.push(json!([&elements[..index], &elements[index + 1..]].concat()));
-                mutations.extend(list_mutations(element).into_iter().map(|changed| replace_child(value, index, changed)));
+                mutations.extend(
+                    list_mutations(element).into_iter().map(|changed| replace_child(value, index, changed)),
+                );
             }
         }
         Value::Object(fields) => {
             mutations.push(replace_child(value, "unchecked", json!(1)));
             for (key, field) in fields {
-                mutations.extend(list_mutations(field).into_iter().map(|changed| replace_child(value, key, changed)));
+                mutations.extend(
+                    list_mutations(field).into_iter().map(|changed| replace_child(value, key, changed)),
+                );
             }
         }
     }
@@ -140,11 +153,15 @@ fn receipt_verifies_offline_and_no_field_can_change() {
     let devnet = workspace.start_cluster(5);
     workspace.settle_payment(0, "before");
     workspace.pass_motion("exclude B005ZZT0");
-    workspace.write_file("a.csv", format!("creditor,currency,amount,reference,uetr\nB002ZZT0,EUR,1.00,INV-1,{UETR}\n"));
+    workspace.write_file(
+        "a.csv",
+        format!("creditor,currency,amount,reference,uetr\nB002ZZT0,EUR,1.00,INV-1,{UETR}\n"),
+    );
     let submit = format!("submit {} a.csv --batch-id a --date {}", get_config(0), workspace.date);
     workspace.run_json(&format!("{submit} --receipt full.json"));
     workspace.run_json(&format!("{submit} --receipt short.json --omit-epoch-links"));
-    let checkpoint = workspace.run_json(&format!("checkpoint export {} --output checkpoint.json", get_config(0)));
+    let checkpoint =
+        workspace.run_json(&format!("checkpoint export {} --output checkpoint.json", get_config(0)));
     devnet.stop_all().unwrap();
 
     let verify_short = format!("verify short.json {}", get_config(2));

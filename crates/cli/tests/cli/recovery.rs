@@ -15,7 +15,10 @@ fn node_is_restored_from_an_online_backup() {
     workspace.run_failing(&restore, "not empty");
 
     devnet.get_node(2).wipe_disk().unwrap();
-    workspace.run_failing("restore --node-config banks/B003ZZT0/node.toml --backup-directory backup", "backup of B004ZZT0");
+    workspace.run_failing(
+        "restore --node-config banks/B003ZZT0/node.toml --backup-directory backup",
+        "backup of B004ZZT0",
+    );
     devnet.get_node(2).start().unwrap();
     devnet.get_node(2).wait_for_status(READY_TIMEOUT, |status| status.data_loss_id.is_none()).unwrap();
 
@@ -24,7 +27,10 @@ fn node_is_restored_from_an_online_backup() {
     devnet.get_node(3).start().unwrap();
     let status = workspace.run_json(&format!("node-status {} --wait --timeout-s 120", get_config(3)));
     assert_eq!(status["ledger_size"], 2);
-    assert_eq!(workspace.run_json(&format!("doctor {} {node_config} --verify-data", get_config(3)))["healthy"], true);
+    assert_eq!(
+        workspace.run_json(&format!("doctor {} {node_config} --verify-data", get_config(3)))["healthy"],
+        true
+    );
 }
 
 #[test]
