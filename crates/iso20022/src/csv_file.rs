@@ -88,6 +88,7 @@ impl Header {
         if self.names.len() > MAX_COLUMN_COUNT {
             return Err(Reason::TooLarge.with(format!("the header has more than {MAX_COLUMN_COUNT} columns")));
         }
+        self.check_quotes(&self.row)?;
         let missing_columns = self.list_missing_columns();
         if !missing_columns.is_empty() {
             return Err(Reason::Malformed.with(format!(
@@ -141,6 +142,25 @@ impl Header {
         Ok(())
     }
 
+    /// Refuses a cell with several lines that look like rows, which would otherwise go unpaid.
+    fn check_quotes(&self, row: &Row) -> Result<(), Rejection> {
+        let is_row_like = |line: &str| line.bytes().filter(|&byte| byte == self.delimiter).count() >= 2;
+        if row.cells.iter().any(|cell| cell.lines().skip(1).any(is_row_like)) {
+            return Err(Reason::Malformed
+                .with("a quotation mark is not closed, so a cell contains the following rows"));
+        }
+        Ok(())
+    }
+
+    /// Detects an unquoted `1,250.00` in a row that omits a later cell, and so has no extra one.
+    fn has_split_amount(&self, row: &Row) -> bool {
+        let mut cells = row.cells.iter().skip(self.find_index("amount").unwrap_or(0));
+        let (Some(amount), Some(next)) = (cells.next(), cells.next()) else { return false };
+        self.delimiter == b','
+            && next.contains('.')
+            && infer_decimal_mark(&format!("{},{}", amount.trim(), next.trim_end())) == Some('.')
+    }
+
     /// Refuses a row whose cells may not be the ones that its author meant.
     fn check_row_shape(&self, row: &Row) -> Result<(), Rejection> {
         let reject = |cause: &str| Err(Reason::Malformed.with(cause));
@@ -157,10 +177,13 @@ impl Header {
                  quote an amount or a reference that contains the delimiter",
             );
         }
-        let is_row_like = |line: &str| line.bytes().filter(|&byte| byte == self.delimiter).count() >= 2;
-        if row.cells.iter().any(|cell| cell.lines().skip(1).any(is_row_like)) {
-            return reject("a quotation mark is not closed, so a cell contains the following rows");
+        if self.has_split_amount(row) {
+            return Err(Reason::AmbiguousAmount.with(
+                "the amount and the next cell are ambiguous: they look like one number with a thousands \
+                 separator; remove the separator or write the amount with its decimals",
+            ));
         }
+        self.check_quotes(row)?;
         let ends_in_amount = self.find_index("amount") == Some(row.cells.len() - 1);
         if row.is_unterminated && ends_in_amount && row.cells.len() < self.names.len() {
             return reject("the file ends within the row, so its amount may be truncated");

@@ -85,7 +85,10 @@ impl<'a> Message<'a> {
         let name = get_message_name(document.0).unwrap_or_default();
         let (format, body) = match name.rsplit_once('.') {
             Some(("pacs.008.001", _)) => (FileFormat::Pacs008, "FIToFICstmrCdtTrf"),
-            Some(("pacs.009.001", "01" | "02" | "03")) => (FileFormat::Pacs009, "FinInstnCdtTrf"),
+            // The name of the body in early versions.
+            Some(("pacs.009.001", _)) if document.find_element("FinInstnCdtTrf")?.is_some() => {
+                (FileFormat::Pacs009, "FinInstnCdtTrf")
+            }
             Some(("pacs.009.001", _)) => (FileFormat::Pacs009, "FICdtTrf"),
             _ => {
                 let cause = format!("the message is {}, expected pacs.008 or pacs.009", quote_excerpt(name));
