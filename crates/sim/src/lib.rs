@@ -1,0 +1,40 @@
+//! Runs production replicas on a simulated clock, network and disk, and checks every promise after
+//! every step. See docs/simulation.md.
+//!
+//! [`Cluster`] is the simulated system, which scripted tests drive directly. [`run_schedule`]
+//! drives it with faults drawn from a seed, and [`run_campaign`] runs many seeds in parallel.
+
+mod campaign;
+mod checker;
+mod client;
+mod cluster;
+mod coverage;
+mod faults;
+mod items;
+mod keys;
+mod network;
+mod node;
+mod progress;
+mod schedule;
+mod store;
+mod trace;
+mod violation;
+
+pub use campaign::{CampaignOptions, CampaignReport, run_campaign};
+pub use checker::{Checker, Model, Trigger};
+pub use client::{OperationId, Retry};
+pub use cluster::{Cluster, ClusterConfig};
+pub use coverage::{Coverage, Mark};
+pub use faults::DiskFault;
+pub use keys::{get_bank, get_secrets};
+pub use network::{Envelope, LinkFaults, MessageKind, RuleAction, RuleId};
+pub use node::NodeIndex;
+pub use progress::PROGRESS_TIMEOUT_US;
+pub use schedule::{ScheduleOptions, ScheduleReport, run_schedule};
+pub use store::{Disk, MemoryStore};
+pub use violation::{Check, Violation};
+
+type Random = rand::rngs::Xoshiro256PlusPlus;
+
+pub const MILLISECOND_US: u64 = 1_000;
+pub const SECOND_US: u64 = 1_000_000;

@@ -1,0 +1,289 @@
+//! Connections with two ordered lanes each, and the faults that break their order and delivery.
+
+use std::rc::Rc;
+
+use meridel_replica::Message;
+use meridel_types::{BankId, Hash, StatementKind, decode, encode};
+use rand::RngExt;
+
+use crate::{
+    Cluster, MILLISECOND_US, NodeIndex, Violation,
+    node::Input,
+    trace::{describe_message, trace},
+    violation::require,
+};
+
+/// How many delivered messages are kept for replay.
+const RECORDING_LENGTH: usize = 256;
+
+#[derive(Clone, Debug)]
+pub struct Envelope {
+    pub sender: NodeIndex,
+    pub recipient: NodeIndex,
+    pub message: Message,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MessageKind {
+    Proposal,
+    PrepareVote,
+    CommitVote,
+    PrepareCertificate,
+    CommitCertificate,
+    Complaint,
+    Timeout,
+    Forward,
+    Sync,
+    Recovery,
+    Other,
+}
+
+impl Envelope {
+    pub fn get_kind(&self) -> MessageKind {
+        match &self.message {
+            Message::Proposal(_) => MessageKind::Proposal,
+            Message::Vote(vote) if vote.statement.kind == StatementKind::Commit => MessageKind::CommitVote,
+            Message::Vote(_) => MessageKind::PrepareVote,
+            Message::Certificate(certificate) if certificate.kind == StatementKind::Commit => {
+                MessageKind::CommitCertificate
+            }
+            Message::Certificate(_) => MessageKind::PrepareCertificate,
+            Message::Complaint { .. } | Message::HandoverRequest { .. } => MessageKind::Complaint,
+            Message::Timeout(_) => MessageKind::Timeout,
+            Message::Forward { .. } | Message::Flag(_) => MessageKind::Forward,
+            Message::SyncRequest(_) | Message::SyncResponse(_) => MessageKind::Sync,
+            Message::RecoveryRequest { .. } | Message::RecoveryAnswer(_) => MessageKind::Recovery,
+            _ => MessageKind::Other,
+        }
+    }
+}
+
+/// The probability of each random fault, for every message.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkFaults {
+    pub loss: f64,
+    /// An earlier message is delivered again.
+    pub replay: f64,
+    /// The message is delayed by up to `max_delay_us`, and later ones pass it.
+    pub reordering: f64,
+    pub max_delay_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RuleAction {
+    Drop,
+    /// Delivers the messages when the rule is removed.
+    Hold,
+}
+
+pub type RuleId = usize;
+
+struct Rule {
+    id: RuleId,
+    action: RuleAction,
+    predicate: Rc<dyn Fn(&Envelope) -> bool>,
+    held: Vec<Envelope>,
+}
+
+/// One direction of a connection.
+#[derive(Clone, Default)]
+struct Link {
+    latency_us: u64,
+    /// The number of faults that keep the connection closed.
+    cut_count: u32,
+    is_connected: bool,
+    /// When the last message of each lane, and the last change of `is_connected`, arrive.
+    lane_arrivals_us: [u64; 2],
+    report_arrival_us: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Network {
+    /// By sender, and then by recipient.
+    links: Vec<Vec<Link>>,
+    rules: Vec<Rule>,
+    rule_count: usize,
+    faults: Option<LinkFaults>,
+    recording: Vec<Envelope>,
+}
+
+impl Cluster {
+    /// Adds the links to and from the newest node.
+    pub(crate) fn add_links(&mut self) {
+        let max_latency_us = self.config.max_latency_us;
+        let mut new_links = vec![Link::default(); self.nodes.len()];
+        for (links, new_link) in std::iter::zip(&mut self.network.links, &mut new_links) {
+            new_link.latency_us = self.random.random_range(max_latency_us / 2..=max_latency_us);
+            links.push(new_link.clone());
+        }
+        self.network.links.push(new_links);
+    }
+
+    pub fn set_link_faults(&mut self, faults: Option<LinkFaults>) {
+        trace!(self, "link faults: {faults:?}");
+        self.network.faults = faults;
+    }
+
+    /// Applies `action` to every message sent from now on that satisfies `predicate`.
+    pub fn add_rule(
+        &mut self,
+        action: RuleAction,
+        predicate: impl Fn(&Envelope) -> bool + 'static,
+    ) -> RuleId {
+        self.network.rule_count += 1;
+        let id = self.network.rule_count;
+        self.network.rules.push(Rule { id, action, predicate: Rc::new(predicate), held: Vec::new() });
+        id
+    }
+
+    /// Removes a rule, and returns the messages that it holds without delivering them.
+    pub fn take_rule(&mut self, id: RuleId) -> Vec<Envelope> {
+        trace!(self, "remove rule {id}");
+        self.network.rules.extract_if(.., |rule| rule.id == id).flat_map(|rule| rule.held).collect()
+    }
+
+    pub fn remove_rule(&mut self, id: RuleId) {
+        self.take_rule(id).into_iter().for_each(|envelope| self.send_message(envelope));
+    }
+
+    /// Closes the connections between `side` and all other nodes, or undoes one such call.
+    pub fn set_partition(&mut self, side: &[NodeIndex], is_cut: bool) {
+        trace!(self, "connections of {side:?}: is_cut={is_cut}");
+        for &node in side {
+            for peer in (0..self.nodes.len()).filter(|peer| !side.contains(peer)) {
+                self.set_cut(node, peer, is_cut);
+            }
+        }
+    }
+
+    pub(crate) fn set_cut(&mut self, node: NodeIndex, peer: NodeIndex, is_cut: bool) {
+        let link = &mut self.network.links[node.min(peer)][node.max(peer)];
+        link.cut_count = if is_cut { link.cut_count + 1 } else { link.cut_count - 1 };
+        self.update_connection(node, peer, 0);
+    }
+
+    pub(crate) fn update_connections(&mut self, node: NodeIndex) {
+        (0..self.nodes.len()).for_each(|peer| self.update_connection(node, peer, 0));
+    }
+
+    /// Opens or closes a connection. Both ends learn of it after the latency and `delay_us`.
+    pub(crate) fn update_connection(&mut self, node: NodeIndex, peer: NodeIndex, delay_us: u64) {
+        let accepts = |own: NodeIndex, other: NodeIndex| {
+            self.nodes[own]
+                .process
+                .as_ref()
+                .is_some_and(|process| process.is_member[self.nodes[other].bank_index])
+        };
+        let is_connected = self.nodes[node].bank != self.nodes[peer].bank
+            && self.network.links[node.min(peer)][node.max(peer)].cut_count == 0
+            && accepts(node, peer)
+            && accepts(peer, node);
+        if self.network.links[node][peer].is_connected == is_connected {
+            return;
+        }
+        for (sender, recipient) in [(node, peer), (peer, node)] {
+            let link = &mut self.network.links[sender][recipient];
+            link.is_connected = is_connected;
+            link.report_arrival_us = link.report_arrival_us.max(self.now_us + link.latency_us + delay_us);
+            let arrival_us = link.report_arrival_us;
+            self.schedule_input(arrival_us, recipient, Input::Connection { peer: sender, is_connected });
+        }
+    }
+
+    pub(crate) fn check_encoding(&mut self, node: NodeIndex, message: &Message) -> Result<(), Violation> {
+        if self.config.is_encoding_checked {
+            let bytes = encode(message);
+            let limit = message.get_lane().get_max_message_bytes();
+            require!(
+                bytes.len() <= limit,
+                Bounds,
+                "node {node} sends {} bytes; the limit is {limit}",
+                bytes.len()
+            );
+            require!(decode(&bytes).as_ref() == Ok(message), Interface, "{message:?} does not decode");
+            let hash = Hash::digest_parts(&[&bytes]);
+            self.add_to_digest(u64::from_le_bytes(std::array::from_fn(|index| hash.0[index])));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn send_to_bank(&mut self, sender: NodeIndex, bank: BankId, message: Message) {
+        let Some(recipient) = self.checker.find_bank_index(bank) else { return };
+        if let Some(twin) = self.nodes[recipient].twin {
+            self.send_message(Envelope { sender, recipient: twin, message: message.clone() });
+        }
+        self.send_message(Envelope { sender, recipient, message });
+    }
+
+    fn send_message(&mut self, envelope: Envelope) {
+        let Envelope { sender, recipient, .. } = envelope;
+        if !self.network.links[sender][recipient].is_connected {
+            return;
+        }
+        if let Some(index) = self.network.rules.iter().position(|rule| (rule.predicate)(&envelope)) {
+            let action = self.network.rules[index].action;
+            trace!(self, "{recipient} x- {sender} ({action:?}) {}", describe_message(&envelope.message));
+            if action == RuleAction::Hold {
+                self.network.rules[index].held.push(envelope);
+            }
+            return;
+        }
+        match self.network.faults {
+            Some(faults) => self.transmit_with_faults(envelope, faults),
+            None => self.transmit(envelope),
+        }
+    }
+
+    fn transmit_with_faults(&mut self, envelope: Envelope, faults: LinkFaults) {
+        if faults.replay > 0.0 {
+            self.record_message(&envelope);
+        }
+        if self.random.random_bool(faults.replay) {
+            let index = self.random.random_range(0..self.network.recording.len());
+            self.inject_message(self.network.recording[index].clone());
+        }
+        if self.random.random_bool(faults.loss) {
+            trace!(
+                self,
+                "{} x- {} (lost) {}",
+                envelope.recipient,
+                envelope.sender,
+                describe_message(&envelope.message)
+            );
+        } else if self.random.random_bool(faults.reordering) {
+            let Envelope { sender, recipient, message } = envelope;
+            let delay_us =
+                self.network.links[sender][recipient].latency_us + self.draw_delay(faults.max_delay_us);
+            self.schedule_input(self.now_us + delay_us, recipient, Input::Message { sender, message });
+        } else {
+            self.transmit(envelope);
+        }
+    }
+
+    /// Replaces a random message, so that some stay for long enough to be of an old epoch.
+    fn record_message(&mut self, envelope: &Envelope) {
+        let recording = &mut self.network.recording;
+        if recording.len() < RECORDING_LENGTH {
+            recording.push(envelope.clone());
+        } else {
+            recording[self.random.random_range(0..RECORDING_LENGTH)] = envelope.clone();
+        }
+    }
+
+    fn transmit(&mut self, envelope: Envelope) {
+        let Envelope { sender, recipient, message } = envelope;
+        let link = &mut self.network.links[sender][recipient];
+        let jitter_us = self.random.random_range(0..=(link.latency_us / 4).min(MILLISECOND_US));
+        let arrival_us = &mut link.lane_arrivals_us[message.get_lane() as usize];
+        *arrival_us = (self.now_us + link.latency_us + jitter_us).max(*arrival_us);
+        let arrival_us = *arrival_us;
+        self.schedule_input(arrival_us, recipient, Input::Message { sender, message });
+    }
+
+    /// Delivers a message at once, whatever the connections and the rules.
+    pub fn inject_message(&mut self, envelope: Envelope) {
+        let Envelope { sender, recipient, message } = envelope;
+        self.checker.observe_blocks(&message);
+        self.schedule_input(self.now_us, recipient, Input::Message { sender, message });
+    }
+}

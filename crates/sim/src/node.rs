@@ -1,0 +1,372 @@
+//! The driver of one replica: what `meridel-node` does with sockets, timers and a disk.
+
+use std::sync::Arc;
+
+use meridel_replica::{
+    FatalError, Interceptor, Message, Now, Output, Replica, ReplicaConfig, RequestId, Routed, SyncId,
+};
+use meridel_types::{BankId, api::Request};
+use rand::RngExt;
+
+use crate::{
+    Check, Cluster, Mark, MemoryStore, Trigger, Violation, get_bank, get_secrets,
+    keys::KEY_GENERATION_COUNT,
+    store::{INJECTED_FAILURE, PendingWrite},
+    trace::{describe_message, trace},
+    violation::require,
+};
+
+/// Node `i` belongs to bank `i`, except for twins, which come last.
+pub type NodeIndex = usize;
+
+/// How many consecutive polls may return a deadline that has already passed.
+const MAX_BUSY_POLL_COUNT: u32 = 1_000;
+const BUSY_POLL_DELAY_US: u64 = 10;
+
+pub(crate) enum Input {
+    Message { sender: NodeIndex, message: Message },
+    Connection { peer: NodeIndex, is_connected: bool },
+    Synced { id: SyncId, record_count: usize },
+    CheckpointWritten,
+    Request { id: RequestId, request: Request },
+    Cancel { id: RequestId },
+    Timer,
+}
+
+/// What exists only while a node runs.
+pub(crate) struct Process {
+    pub replica: Replica<MemoryStore>,
+    /// By bank index: true if the replica has named the bank as a member.
+    pub is_member: Vec<bool>,
+    /// By bank index: the number of its nodes that are reported as connected.
+    connection_counts: Vec<u8>,
+    /// The inputs that wait for the end of a pause.
+    pub paused_inputs: Option<Vec<Input>>,
+    /// When the next poll is due, and when the earliest timer event fires.
+    poll_due_us: u64,
+    timer_us: u64,
+    last_sync_us: u64,
+    busy_poll_count: u32,
+}
+
+pub(crate) struct Node {
+    pub bank_index: usize,
+    pub bank: BankId,
+    pub twin: Option<NodeIndex>,
+    pub store: MemoryStore,
+    pub process: Option<Process>,
+    pub interceptor: Option<Box<dyn Interceptor>>,
+    /// Increases at each start and each stop.
+    pub run: u32,
+    pub clock_offset_ms: i64,
+    /// The number of entries and of links on the disk that the checker has seen.
+    checked_counts: (usize, usize),
+}
+
+impl Cluster {
+    pub(crate) fn add_node(&mut self, bank_index: usize) -> NodeIndex {
+        let store = MemoryStore::default();
+        store.0.borrow_mut().checkpoint_record_count = self.config.checkpoint_record_count;
+        store.0.borrow_mut().is_deleting_expired_records = self.random.random();
+        self.nodes.push(Node {
+            bank_index,
+            bank: get_bank(bank_index),
+            twin: None,
+            store,
+            process: None,
+            interceptor: None,
+            run: 0,
+            clock_offset_ms: 0,
+            checked_counts: (0, 0),
+        });
+        self.add_links();
+        self.nodes.len() - 1
+    }
+
+    pub fn is_running(&self, node: NodeIndex) -> bool {
+        self.nodes[node].process.is_some()
+    }
+
+    pub fn is_faulty(&self, node: NodeIndex) -> bool {
+        self.checker.model.faulty_banks.contains(&self.nodes[node].bank)
+    }
+
+    pub(crate) fn get_clock(&self, node: NodeIndex) -> Now {
+        let unix_ms = self.get_unix_ms().saturating_add_signed(self.nodes[node].clock_offset_ms);
+        Now { monotonic_us: self.now_us, unix_ms }
+    }
+
+    fn build_replica_config(&mut self, bank_index: usize) -> ReplicaConfig {
+        let scheme = self.config.signature_scheme;
+        let get_voting_key = |generation| get_secrets(bank_index, generation, scheme).voting_key.clone();
+        ReplicaConfig {
+            genesis: Arc::clone(&self.genesis),
+            bank: get_bank(bank_index),
+            voting_keys: (0..KEY_GENERATION_COUNT).map(get_voting_key).collect(),
+            transport_key: get_secrets(bank_index, 0, scheme).transport_key.clone(),
+            random_seed: self.random.random(),
+            settings: self.config.settings.clone(),
+        }
+    }
+
+    /// Starts a node from its disk, unless it is running.
+    pub fn start_node(&mut self, node: NodeIndex) -> Result<(), Violation> {
+        if self.is_running(node) {
+            return Ok(());
+        }
+        let (bank_index, store) = (self.nodes[node].bank_index, self.nodes[node].store.clone());
+        let recovered = store.0.borrow_mut().disk.open();
+        trace!(
+            self,
+            "start {node}: {} records, has_lost_data={}",
+            recovered.records.len(),
+            recovered.has_lost_data
+        );
+        self.checker.coverage.record_if(recovered.checkpoint.is_some(), Mark::RestartFromCheckpoint);
+        self.checker.coverage.record_if(self.checker.model.is_halted(), Mark::RestartInHalt);
+        self.checker.observe_restart(bank_index);
+        let checkpoint = recovered.checkpoint.as_ref();
+        self.nodes[node].checked_counts = checkpoint
+            .map_or((0, 0), |checkpoint| (checkpoint.ledger_size as usize, checkpoint.epoch as usize));
+        self.nodes[node].run += 1;
+        let config = self.build_replica_config(bank_index);
+        let replica = match Replica::new(config, store, recovered, self.get_clock(node)) {
+            Ok(replica) => replica,
+            Err(error) => return self.handle_fatal_error(node, &error),
+        };
+        let bank_count = self.config.get_bank_count();
+        self.nodes[node].process = Some(Process {
+            replica,
+            is_member: vec![false; bank_count],
+            connection_counts: vec![0; bank_count],
+            paused_inputs: None,
+            poll_due_us: self.now_us,
+            timer_us: u64::MAX,
+            last_sync_us: 0,
+            busy_poll_count: 0,
+        });
+        self.poll_node(node)
+    }
+
+    fn handle_fatal_error(&mut self, node: NodeIndex, error: &FatalError) -> Result<(), Violation> {
+        let is_injected = matches!(error, FatalError::Store(error) if error.0 == INJECTED_FAILURE);
+        require!(is_injected, Fatal, "node {node} stops: {error}");
+        self.checker.coverage.record(Mark::CrashAtWrite);
+        self.check_disk(node)?;
+        self.crash_node(node);
+        Ok(())
+    }
+
+    pub(crate) fn handle_input(&mut self, node: NodeIndex, input: Input) -> Result<(), Violation> {
+        let now_us = self.now_us;
+        let Some(process) = &mut self.nodes[node].process else { return Ok(()) };
+        if let Some(inputs) = &mut process.paused_inputs {
+            inputs.push(input);
+            return Ok(());
+        }
+        if let Input::Timer = input {
+            if process.timer_us <= now_us {
+                process.timer_us = u64::MAX;
+            }
+        } else {
+            self.apply_input(node, input)?;
+            let due_us = now_us + self.draw_delay(self.config.max_poll_delay_us);
+            self.request_poll(node, due_us);
+        }
+        if self.get_process(node).poll_due_us <= now_us {
+            return self.poll_node(node);
+        }
+        self.arm_timer(node);
+        Ok(())
+    }
+
+    fn get_process(&mut self, node: NodeIndex) -> &mut Process {
+        self.nodes[node].process.as_mut().expect("only a running node handles inputs")
+    }
+
+    fn request_poll(&mut self, node: NodeIndex, due_us: u64) {
+        let process = self.get_process(node);
+        process.poll_due_us = process.poll_due_us.min(due_us);
+    }
+
+    /// Polls happen only when due, so that a missing deadline stalls the replica as it would a node.
+    fn arm_timer(&mut self, node: NodeIndex) {
+        let process = self.get_process(node);
+        if process.poll_due_us < process.timer_us {
+            process.timer_us = process.poll_due_us;
+            let timer_us = process.timer_us;
+            self.schedule_input(timer_us, node, Input::Timer);
+        }
+    }
+
+    fn apply_input(&mut self, node: NodeIndex, input: Input) -> Result<(), Violation> {
+        let now = self.get_clock(node);
+        match input {
+            Input::Message { sender, message } => {
+                trace!(self, "{node} <- {sender} {}", describe_message(&message));
+                let sender = self.nodes[sender].bank;
+                return self.route_message(node, Routed::Incoming { sender, message });
+            }
+            Input::Connection { peer, is_connected } => {
+                trace!(self, "{node} is_connected({peer}) = {is_connected}");
+                let Node { bank_index, bank, .. } = self.nodes[peer];
+                let process = self.get_process(node);
+                let count = &mut process.connection_counts[bank_index];
+                *count = if is_connected { *count + 1 } else { *count - 1 };
+                if *count == u8::from(is_connected) {
+                    process.replica.handle_connection(now, bank, is_connected);
+                }
+            }
+            Input::Synced { id, record_count } => {
+                trace!(self, "{node} synced {record_count} records");
+                self.nodes[node].store.0.borrow_mut().disk.complete_sync(record_count);
+                self.get_process(node).replica.handle_synced(now, id);
+            }
+            Input::CheckpointWritten => self.nodes[node].store.0.borrow_mut().disk.complete_checkpoint(),
+            Input::Request { id, request } => self.get_process(node).replica.handle_request(now, id, request),
+            Input::Cancel { id } => self.get_process(node).replica.cancel_request(id),
+            Input::Timer => {}
+        }
+        Ok(())
+    }
+
+    /// Passes a message through the node's interceptor, if it has one.
+    fn route_message(&mut self, node: NodeIndex, message: Routed) -> Result<(), Violation> {
+        let now = self.get_clock(node);
+        let Some(interceptor) = &mut self.nodes[node].interceptor else {
+            return self.dispatch_message(node, message);
+        };
+        let mut routed = Vec::new();
+        interceptor.handle_message(now, message, &mut routed);
+        routed.into_iter().try_for_each(|message| self.dispatch_message(node, message))
+    }
+
+    fn dispatch_message(&mut self, node: NodeIndex, message: Routed) -> Result<(), Violation> {
+        match message {
+            Routed::Incoming { sender, message } => {
+                let now = self.get_clock(node);
+                self.get_process(node).replica.handle_message(now, sender, message);
+            }
+            Routed::Outgoing { recipient, message } => {
+                if self.nodes[node].interceptor.is_some() {
+                    self.checker.observe_blocks(&message);
+                }
+                self.send_to_bank(node, recipient, message);
+            }
+        }
+        Ok(())
+    }
+
+    fn poll_node(&mut self, node: NodeIndex) -> Result<(), Violation> {
+        let now = self.get_clock(node);
+        let process = self.get_process(node);
+        let deadline_us = match process.replica.poll(now) {
+            Ok(deadline_us) => deadline_us,
+            Err(error) => return self.handle_fatal_error(node, &error),
+        };
+        process.busy_poll_count =
+            if deadline_us <= now.monotonic_us { process.busy_poll_count + 1 } else { 0 };
+        require!(process.busy_poll_count <= MAX_BUSY_POLL_COUNT, Bounds, "node {node} polls in a busy loop");
+        process.poll_due_us = deadline_us.max(now.monotonic_us + BUSY_POLL_DELAY_US);
+        let outputs: Vec<_> = process.replica.drain_outputs().collect();
+        require!(!self.nodes[node].store.0.borrow().has_failed, Fatal, "node {node} ignores a failed write");
+        self.check_disk(node)?;
+        self.schedule_writes(node);
+        outputs.into_iter().try_for_each(|output| self.handle_output(node, output))?;
+        self.poll_interceptor(node)?;
+        self.arm_timer(node);
+        Ok(())
+    }
+
+    fn poll_interceptor(&mut self, node: NodeIndex) -> Result<(), Violation> {
+        let now = self.get_clock(node);
+        let Node { interceptor: Some(interceptor), process: Some(process), .. } = &mut self.nodes[node]
+        else {
+            return Ok(());
+        };
+        let mut routed = Vec::new();
+        let deadline_us = interceptor.poll(now, &|| process.replica.get_status(now), &mut routed);
+        self.request_poll(node, deadline_us.max(now.monotonic_us + BUSY_POLL_DELAY_US));
+        routed.into_iter().try_for_each(|message| self.dispatch_message(node, message))
+    }
+
+    /// Returns false while the node has appended something that the checker has not seen.
+    pub(crate) fn has_checked_disk(&self, node: NodeIndex) -> bool {
+        let disk = &self.nodes[node].store.0.borrow().disk;
+        self.nodes[node].checked_counts == (disk.entries.len(), disk.links.len())
+    }
+
+    /// Shows the checker what the node has appended, with each link after the entries of its epoch.
+    fn check_disk(&mut self, node: NodeIndex) -> Result<(), Violation> {
+        let store = self.nodes[node].store.clone();
+        let disk = &store.0.borrow().disk;
+        let (mut position, mut epoch) = self.nodes[node].checked_counts;
+        loop {
+            match (disk.entries.get(position), disk.links.get(epoch)) {
+                (entry, Some(link)) if entry.is_none_or(|executed| executed.entry.epoch > epoch as u64) => {
+                    trace!(self, "{node} closes epoch {epoch}");
+                    self.checker.observe_link(link)?;
+                    self.report_trigger(node, Trigger::NewEpoch);
+                    epoch += 1;
+                }
+                (Some(executed), _) => {
+                    trace!(self, "{node} commits position {position}");
+                    self.checker.observe_entry(position, executed)?;
+                    position += 1;
+                }
+                (None, _) => break,
+            }
+        }
+        self.nodes[node].checked_counts = (position, epoch);
+        Ok(())
+    }
+
+    fn schedule_writes(&mut self, node: NodeIndex) {
+        let writes = std::mem::take(&mut self.nodes[node].store.0.borrow_mut().pending_writes);
+        for write in writes {
+            let delay_us = self.draw_delay(self.config.max_sync_latency_us);
+            let (now_us, process) = (self.now_us, self.get_process(node));
+            let (time_us, input) = match write {
+                PendingWrite::Sync { id, record_count } => {
+                    process.last_sync_us = process.last_sync_us.max(now_us + delay_us);
+                    (process.last_sync_us, Input::Synced { id, record_count })
+                }
+                PendingWrite::Checkpoint => (now_us + 20 * delay_us, Input::CheckpointWritten),
+            };
+            self.schedule_input(time_us, node, input);
+        }
+    }
+
+    fn handle_output(&mut self, node: NodeIndex, output: Output) -> Result<(), Violation> {
+        match output {
+            Output::Send { recipients, message } => {
+                let Node { bank_index, bank, .. } = self.nodes[node];
+                require!(!recipients.contains(&bank), Interface, "node {node} sends to itself");
+                self.check_encoding(node, &message)?;
+                let trigger = self.checker.observe_message(bank_index, &message)?;
+                trigger.into_iter().for_each(|trigger| self.report_trigger(node, trigger));
+                for recipient in recipients {
+                    self.route_message(node, Routed::Outgoing { recipient, message: message.clone() })?;
+                }
+            }
+            Output::Respond { id, mut response } => {
+                let now = self.get_clock(node);
+                if let Some(interceptor) = &mut self.nodes[node].interceptor {
+                    interceptor.handle_response(now, &mut response);
+                }
+                self.handle_response(node, id, response)?;
+            }
+            Output::Members(members) => {
+                let mut is_member = vec![false; self.config.get_bank_count()];
+                for record in members.iter() {
+                    let index = self.checker.find_bank_index(record.member.bank);
+                    is_member[index.ok_or_else(|| Check::Interface.with("an unknown bank is a member"))?] =
+                        true;
+                }
+                self.get_process(node).is_member = is_member;
+                self.update_connections(node);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,202 @@
+//! One schedule: a seeded sequence of requests and faults, then healing and the checks on progress.
+
+mod faults;
+mod healing;
+mod plan;
+mod workload;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use rand::{RngExt, SeedableRng};
+
+use crate::{
+    Check, Cluster, Coverage, Disk, MILLISECOND_US, NodeIndex, Random, Trigger, Violation, trace::trace,
+};
+use faults::{FAULTS, Repair};
+use plan::Plan;
+use workload::REQUESTS;
+
+const TRIGGERS: [Trigger; 9] = [
+    Trigger::Proposal,
+    Trigger::ClosingProposal,
+    Trigger::CommitVote,
+    Trigger::ClosingCommitVote,
+    Trigger::Timeout,
+    Trigger::FirstProposalOfView,
+    Trigger::NewEpoch,
+    Trigger::RecoveryAnswer,
+    Trigger::SyncResponse,
+];
+
+/// With the seed, these options determine a schedule.
+#[derive(Clone, Debug)]
+pub struct ScheduleOptions {
+    /// Replaces the drawn voter count.
+    pub voter_count: Option<usize>,
+    pub max_voter_count: usize,
+    /// Real BLS signatures are too slow for more than a few schedules.
+    pub allows_bls: bool,
+    pub is_traced: bool,
+}
+
+impl Default for ScheduleOptions {
+    fn default() -> Self {
+        Self { voter_count: None, max_voter_count: 151, allows_bls: true, is_traced: false }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ScheduleReport {
+    pub violation: Option<Violation>,
+    pub coverage: Coverage,
+    /// Covers the time of every event and the final history.
+    pub digest: u64,
+    pub event_count: u64,
+    pub simulated_us: u64,
+    /// From healing until the last earlier request had its response.
+    pub recovery_us: u64,
+}
+
+type Action = fn(&mut Schedule) -> Result<(), Violation>;
+
+/// An action and its relative frequency.
+type WeightedAction = (Action, u32);
+
+struct Schedule {
+    cluster: Cluster,
+    plan: Plan,
+    /// The ends of the faults in effect, each with its time.
+    repairs: Vec<(u64, Repair)>,
+    backups: Vec<(NodeIndex, Box<Disk>)>,
+    /// The node whose protocol step ended the last wait.
+    triggering_node: Option<NodeIndex>,
+    submitted: Vec<meridel_types::Item>,
+    /// The nodes that have been started, in order.
+    started_nodes: Vec<NodeIndex>,
+    recovery_us: u64,
+}
+
+fn choose<T: Clone>(random: &mut Random, values: &[T]) -> T {
+    values[random.random_range(0..values.len())].clone()
+}
+
+/// Returns a list in which each action occurs by its weight, times a factor that may be 0. Omitting
+/// whole kinds of faults reaches states that a uniform mix would always interrupt.
+fn draw_mix(random: &mut Random, actions: &[WeightedAction]) -> Vec<Action> {
+    let repeat = |&(action, weight): &WeightedAction| {
+        std::iter::repeat_n(action, (weight * choose(random, &[0, 0, 1, 1, 4])) as usize)
+    };
+    actions.iter().flat_map(repeat).chain([actions[0].0]).collect()
+}
+
+impl Schedule {
+    fn new(seed: u64, options: &ScheduleOptions) -> Self {
+        let mut random = Random::seed_from_u64(seed);
+        let mut cluster = Cluster::new(plan::draw_config(&mut random, options), random.random());
+        trace!(cluster, "{:?}", cluster.config);
+        let plan = Plan::draw(&mut cluster);
+        trace!(cluster, "{:?}, dead nodes {:?}", plan.fault_model, plan.dead_nodes);
+        let is_in_genesis = |&node: &NodeIndex| cluster.nodes[node].bank_index < cluster.config.voter_count;
+        Self {
+            started_nodes: (0..cluster.nodes.len()).filter(is_in_genesis).collect(),
+            cluster,
+            plan,
+            repairs: Vec::new(),
+            backups: Vec::new(),
+            triggering_node: None,
+            submitted: Vec::new(),
+            recovery_us: 0,
+        }
+    }
+
+    fn run(&mut self) -> Result<(), Violation> {
+        let requests = draw_mix(&mut self.cluster.random, REQUESTS);
+        let faults = draw_mix(&mut self.cluster.random, FAULTS);
+        let fault_probability = self.choose(&[0.1, 0.3, 0.6]);
+        self.cluster.start()?;
+        if self.draw_bool(0.8) {
+            self.cluster.run_until_trigger(Trigger::CommitVote, 1_000 * MILLISECOND_US)?;
+        }
+        for _ in 0..self.plan.step_count {
+            self.choose(&requests)(self)?;
+            self.wait_for_next_step()?;
+            if self.triggering_node.is_some() || self.draw_bool(fault_probability) {
+                self.choose(&faults)(self)?;
+            }
+        }
+        self.heal_and_check()
+    }
+
+    fn wait_for_next_step(&mut self) -> Result<(), Violation> {
+        let delay_us = self.cluster.draw_delay(self.plan.max_step_delay_us);
+        self.triggering_node = None;
+        if self.draw_bool(self.plan.trigger_probability) {
+            let trigger = self.choose(&TRIGGERS);
+            let timeout_us = delay_us + 6 * self.cluster.config.max_latency_us;
+            self.triggering_node = self.cluster.run_until_trigger(trigger, timeout_us)?;
+        } else {
+            self.cluster.run_for(delay_us)?;
+        }
+        self.apply_repairs(self.cluster.now_us)
+    }
+
+    fn choose<T: Clone>(&mut self, values: &[T]) -> T {
+        choose(&mut self.cluster.random, values)
+    }
+
+    fn draw_bool(&mut self, probability: f64) -> bool {
+        self.cluster.random.random_bool(probability)
+    }
+
+    fn choose_voter(&mut self) -> usize {
+        self.cluster.random.random_range(0..self.cluster.config.voter_count)
+    }
+
+    /// Returns the bank index of the leader, as some running node sees it.
+    fn find_leader(&mut self) -> Option<usize> {
+        let node = self.choose_voter();
+        self.cluster.checker.find_bank_index(self.cluster.find_status(node)?.leader)
+    }
+
+    fn build_report(mut self, violation: Option<Violation>) -> ScheduleReport {
+        let cluster = &mut self.cluster;
+        for node in 0..cluster.nodes.len() {
+            cluster
+                .find_status(node)
+                .into_iter()
+                .for_each(|status| cluster.checker.coverage.add_counters(status.counters));
+        }
+        cluster.checker.record_abandoned_blocks();
+        let history =
+            meridel_types::Hash::digest_value("meridel/simulation/1", cluster.checker.get_entries());
+        history.0.into_iter().for_each(|byte| cluster.add_to_digest(byte.into()));
+        ScheduleReport {
+            violation,
+            coverage: std::mem::take(&mut cluster.checker.coverage),
+            digest: cluster.digest,
+            event_count: cluster.get_event_count(),
+            simulated_us: cluster.now_us,
+            recovery_us: self.recovery_us,
+        }
+    }
+}
+
+/// Runs the schedule of `seed`. A panic is reported as a violation.
+pub fn run_schedule(seed: u64, options: &ScheduleOptions) -> ScheduleReport {
+    let run = || {
+        let mut schedule = Schedule::new(seed, options);
+        let violation = schedule.run().err();
+        if violation.is_some() {
+            schedule.trace_statuses();
+        }
+        schedule.build_report(violation)
+    };
+    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {
+        let message =
+            payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
+        ScheduleReport {
+            violation: Some(Check::Panic.with(message.unwrap_or_default())),
+            ..ScheduleReport::default()
+        }
+    })
+}

@@ -1,0 +1,157 @@
+//! Draws the cluster, the faulty voters and the mix of faults for one schedule.
+
+use meridel_adversary::Behavior;
+use meridel_replica::{Settings, VoteRouting};
+use meridel_types::{SignatureScheme, compute_default_fault_bound};
+use rand::{RngExt, seq::SliceRandom};
+
+use super::{ScheduleOptions, choose};
+use crate::{Cluster, ClusterConfig, MILLISECOND_US, Mark, NodeIndex, Random, get_bank};
+
+/// The assumption that a schedule stays within.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultModel {
+    /// At most f voters are faulty, dead or without their disk. Every promise holds.
+    WithinFaultBound,
+    /// Up to n - 2f - 1 liars and lost disks. Only safety is promised.
+    ExcessLiars,
+    /// Up to n - 2f - 1 lost disks and no liar. Progress needs a recovery order.
+    ExcessDiskLoss,
+}
+
+pub struct Plan {
+    pub fault_model: FaultModel,
+    /// How many disks may be lost at the same time.
+    pub disk_loss_limit: usize,
+    /// Faulty nodes that stay down once they have crashed.
+    pub dead_nodes: Vec<NodeIndex>,
+    pub step_count: usize,
+    pub max_step_delay_us: u64,
+    pub max_fault_duration_us: u64,
+    /// The share of steps that wait for a protocol step instead of a duration.
+    pub trigger_probability: f64,
+}
+
+/// Most schedules are small, because they reach the same states at a fraction of the cost.
+fn draw_voter_count(random: &mut Random, max_voter_count: usize) -> usize {
+    let voter_count = match random.random_range(0..20_000) {
+        0 => 151,
+        1..20 => 31,
+        20..100 => random.random_range(14..=30),
+        100..1_200 => random.random_range(8..=13),
+        _ => choose(random, &[4, 4, 4, 4, 5, 5, 5, 6, 7, 7]),
+    };
+    voter_count.min(max_voter_count)
+}
+
+fn draw_settings(random: &mut Random, is_large: bool) -> Settings {
+    let defaults = Settings::default();
+    let routings = [None, Some(VoteRouting::Collector), Some(VoteRouting::All)];
+    Settings {
+        min_view_timeout_ms: choose(random, &[20, 50, defaults.min_view_timeout_ms]),
+        leader_term_ms: choose(random, &[100, 500, defaults.leader_term_ms, defaults.leader_term_ms]),
+        ping_interval_ms: choose(random, &[20, defaults.ping_interval_ms, defaults.ping_interval_ms]),
+        vote_routing: choose(random, &routings[..if is_large { 2 } else { 3 }]),
+        window: choose(random, &[None, None, Some(1), Some(2), Some(8)]),
+        block_interval_us: choose(random, &[None, None, Some(0), Some(5_000)]),
+        target_block_bytes: choose(random, &[1, 600, 2_000, defaults.target_block_bytes]),
+    }
+}
+
+pub fn draw_config(random: &mut Random, options: &ScheduleOptions) -> ClusterConfig {
+    let drawn_count = draw_voter_count(random, options.max_voter_count);
+    let voter_count = options.voter_count.unwrap_or(drawn_count);
+    let max_fault_bound = (voter_count as u16 - 1) / 3;
+    let fault_bounds = [max_fault_bound, compute_default_fault_bound(voter_count)];
+    let fault_bound = choose(random, &fault_bounds);
+    let uses_bls = random.random_bool(0.3) && options.allows_bls;
+    ClusterConfig {
+        voter_count,
+        fault_bound,
+        signature_scheme: if uses_bls { SignatureScheme::Bls12381 } else { SignatureScheme::Ed25519 },
+        spare_count: 2 + usize::from(fault_bound).min(6),
+        settings: draw_settings(random, voter_count > 31),
+        max_latency_us: choose(random, &[100, 1_000, 1_000, 5_000, 20_000]),
+        max_sync_latency_us: choose(random, &[0, 1_000, 3_000, 20_000]),
+        max_poll_delay_us: choose(random, &[0, 0, 1_000]),
+        checkpoint_record_count: choose(random, &[1, 5, 20, 10_000]),
+        is_encoding_checked: random.random_bool(0.1),
+        is_traced: options.is_traced,
+    }
+}
+
+fn draw_behavior(random: &mut Random, voter_count: usize) -> Behavior {
+    let behaviors = [
+        Behavior::EquivocatingLeader,
+        Behavior::ForkingLeader,
+        Behavior::DoubleVoter,
+        Behavior::FlagForger,
+        Behavior::VoteWithholder,
+        Behavior::SlowLeader { delay_ms: choose(random, &[10, 120, 1_000]) },
+        Behavior::CensorBank(get_bank(random.random_range(0..voter_count))),
+        Behavior::CensorProofs,
+        Behavior::LyingServer,
+        Behavior::SilentOnceFlagged,
+        Behavior::ExtremeValues,
+    ];
+    let layer_count = choose(random, &[1, 1, 2, 3]);
+    Behavior::Combined((0..layer_count).map(|_| choose(random, &behaviors)).collect())
+}
+
+/// Adds a twin, and lets each peer reach the original, the twin or both.
+fn add_twin(cluster: &mut Cluster, node: NodeIndex) {
+    let twin = cluster.add_twin(node);
+    for peer in (0..cluster.config.voter_count).filter(|&peer| peer != node) {
+        if let Some(unreachable) = choose(&mut cluster.random, &[Some(node), Some(twin), None]) {
+            cluster.set_cut(unreachable, peer, true);
+        }
+    }
+}
+
+impl Plan {
+    /// Also makes nodes of `cluster` faulty.
+    pub fn draw(cluster: &mut Cluster) -> Self {
+        let (voter_count, fault_bound) =
+            (cluster.config.voter_count, usize::from(cluster.config.fault_bound));
+        let safety_limit = voter_count - 2 * fault_bound - 1;
+        let random = &mut cluster.random;
+        let (fault_model, faulty_count, limit) = match random.random_range(0..10) {
+            0 if safety_limit > fault_bound => {
+                (FaultModel::ExcessLiars, random.random_range(fault_bound..=safety_limit), safety_limit)
+            }
+            1 if safety_limit > fault_bound => (FaultModel::ExcessDiskLoss, 0, safety_limit),
+            _ => (FaultModel::WithinFaultBound, random.random_range(0..=fault_bound), fault_bound),
+        };
+        let mut plan = Self {
+            fault_model,
+            disk_loss_limit: limit - faulty_count,
+            dead_nodes: Vec::new(),
+            step_count: if random.random_bool(0.02) { 200 } else { random.random_range(5..30) },
+            max_step_delay_us: choose(random, &[2, 10, 40, 150]) * MILLISECOND_US,
+            max_fault_duration_us: choose(random, &[30, 200, 200, 1_000]) * MILLISECOND_US,
+            trigger_probability: choose(random, &[0.0, 0.3, 0.7]),
+        };
+        let mut nodes: Vec<_> = (0..voter_count).collect();
+        nodes.shuffle(random);
+        nodes[..faulty_count].iter().for_each(|&node| plan.make_faulty(cluster, node));
+        let coverage = &mut cluster.checker.coverage;
+        coverage.record_if(faulty_count > fault_bound, Mark::MoreLiarsThanFaultBound);
+        coverage.record_if(voter_count >= 31, Mark::AtLeast31Voters);
+        coverage.record_if(voter_count >= 151, Mark::AtLeast151Voters);
+        plan
+    }
+
+    fn make_faulty(&mut self, cluster: &mut Cluster, node: NodeIndex) {
+        match cluster.random.random_range(0..8) {
+            0 => {
+                cluster.declare_faulty(node);
+                self.dead_nodes.push(node);
+            }
+            1 | 2 => add_twin(cluster, node),
+            _ => {
+                let behavior = draw_behavior(&mut cluster.random, cluster.config.voter_count);
+                cluster.set_behavior(node, behavior);
+            }
+        }
+    }
+}

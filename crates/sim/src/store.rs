@@ -1,0 +1,245 @@
+//! A [`Store`] in memory that keeps exactly what the contract promises across a crash, and no more.
+
+use std::{cell::RefCell, rc::Rc};
+
+use foldhash::HashMap;
+use meridel_replica::{Checkpoint, Recovered, Store, StoreError, SyncId};
+use meridel_types::{
+    BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash,
+    merkle::{ProofSource, Tree},
+};
+use rand::RngExt;
+
+use crate::{Coverage, Mark, Random};
+
+const MAX_RECORD_BYTES: usize = 16 << 20;
+
+/// The message of the error that ends a node at a planned write.
+pub(crate) const INJECTED_FAILURE: &str = "injected write failure";
+
+/// A node's data directory. A clone is a backup.
+#[derive(Clone, Debug, Default)]
+pub struct Disk {
+    pub(crate) entries: Vec<ExecutedEntry>,
+    pub(crate) links: Vec<EpochLink>,
+    tree: Tree,
+    batch_records: HashMap<BatchKey, BatchRecord>,
+    checkpoint: Option<Checkpoint>,
+    /// A checkpoint that is not yet durable, with the number of records before it.
+    pending_checkpoint: Option<(Checkpoint, usize)>,
+    /// The records after `checkpoint`.
+    records: Vec<Vec<u8>>,
+    /// The number of records before `checkpoint`. Other counts include them.
+    discarded_count: usize,
+    synced_count: usize,
+    has_lost_data: bool,
+}
+
+impl Disk {
+    /// Returns a disk without its initial record.
+    pub(crate) fn new_empty() -> Self {
+        Self { has_lost_data: true, ..Self::default() }
+    }
+
+    /// Returns true if a crash now would lose nothing.
+    pub(crate) fn is_durable(&self) -> bool {
+        !self.has_lost_data && self.synced_count == self.get_record_count()
+    }
+
+    fn get_record_count(&self) -> usize {
+        self.discarded_count + self.records.len()
+    }
+
+    pub(crate) fn complete_sync(&mut self, record_count: usize) {
+        self.synced_count = self.synced_count.max(record_count);
+    }
+
+    pub(crate) fn complete_checkpoint(&mut self) {
+        if let Some((checkpoint, record_count)) = self.pending_checkpoint.take() {
+            self.records.drain(..record_count - self.discarded_count);
+            (self.checkpoint, self.discarded_count, self.has_lost_data) =
+                (Some(checkpoint), record_count, false);
+            self.complete_sync(record_count);
+        }
+    }
+
+    /// Keeps or loses each write that is not durable.
+    pub(crate) fn lose_power(&mut self, random: &mut Random, coverage: &mut Coverage) {
+        if random.random_bool(0.3) {
+            self.complete_checkpoint();
+        }
+        coverage.record_if(self.pending_checkpoint.take().is_some(), Mark::CheckpointInterrupted);
+        let record_count = self.get_record_count();
+        let kept_count = if random.random() {
+            self.synced_count
+        } else {
+            random.random_range(self.synced_count..=record_count)
+        };
+        coverage.record_if(kept_count < record_count, Mark::UnsyncedRecordsLost);
+        self.truncate_records(kept_count);
+    }
+
+    /// Destroys synced records, as a checksum would detect at the next opening.
+    pub(crate) fn damage_records(&mut self, random: &mut Random) {
+        self.truncate_records(random.random_range(self.discarded_count..=self.get_record_count()));
+        self.has_lost_data = true;
+    }
+
+    fn truncate_records(&mut self, record_count: usize) {
+        self.records.truncate(record_count - self.discarded_count);
+        self.synced_count = record_count;
+    }
+
+    /// Resets the history to the checkpoint.
+    pub(crate) fn open(&mut self) -> Recovered {
+        let (ledger_size, epoch) =
+            self.checkpoint.as_ref().map_or((0, 0), |checkpoint| (checkpoint.ledger_size, checkpoint.epoch));
+        self.entries.truncate(ledger_size as usize);
+        self.links.truncate(epoch as usize);
+        self.tree = self.entries.iter().map(|executed| executed.leaf_hash).collect();
+        self.batch_records =
+            self.entries.iter().flat_map(|executed| executed.index_updates).flatten().collect();
+        Recovered {
+            checkpoint: self.checkpoint.clone(),
+            records: self.records.clone(),
+            has_lost_data: self.has_lost_data,
+        }
+    }
+}
+
+/// A write whose completion the driver must schedule.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum PendingWrite {
+    Sync { id: SyncId, record_count: usize },
+    Checkpoint,
+}
+
+/// The state of one opening of a disk, shared with the driver so that it outlives a failed start.
+#[derive(Debug, Default)]
+pub(crate) struct StoreState {
+    pub disk: Disk,
+    pub pending_writes: Vec<PendingWrite>,
+    /// The number of writes that succeed before all others fail.
+    pub write_budget: Option<u32>,
+    pub has_failed: bool,
+    pub checkpoint_record_count: usize,
+    pub is_deleting_expired_records: bool,
+    pub last_sync_id: SyncId,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct MemoryStore(pub(crate) Rc<RefCell<StoreState>>);
+
+fn check_contract(condition: bool, build_message: impl FnOnce() -> String) -> Result<(), StoreError> {
+    if condition { Ok(()) } else { Err(StoreError(format!("store contract broken: {}", build_message()))) }
+}
+
+impl MemoryStore {
+    fn begin_write(&self) -> Result<std::cell::RefMut<'_, StoreState>, StoreError> {
+        let mut state = self.0.borrow_mut();
+        if state.write_budget == Some(0) {
+            state.has_failed = true;
+            return Err(StoreError(INJECTED_FAILURE.into()));
+        }
+        state.write_budget = state.write_budget.map(|budget| budget - 1);
+        Ok(state)
+    }
+}
+
+impl ProofSource for MemoryStore {
+    type Error = StoreError;
+
+    fn get_subtree_hash(&self, level: u32, index: u64) -> Result<Hash, StoreError> {
+        let tree = &self.0.borrow().disk.tree;
+        check_contract(index < tree.get_size().unbounded_shr(level), || {
+            format!("subtree {index} of level {level} is outside the {} entries", tree.get_size())
+        })?;
+        let Ok(hash) = tree.get_subtree_hash(level, index);
+        Ok(hash)
+    }
+}
+
+impl Store for MemoryStore {
+    fn append_record(&mut self, record: Vec<u8>) -> Result<(), StoreError> {
+        check_contract(record.len() <= MAX_RECORD_BYTES, || format!("a record has {} bytes", record.len()))?;
+        self.begin_write()?.disk.records.push(record);
+        Ok(())
+    }
+
+    fn request_sync(&mut self) -> Result<SyncId, StoreError> {
+        let state = &mut *self.begin_write()?;
+        state.last_sync_id += 1;
+        let record_count = state.disk.get_record_count();
+        state.pending_writes.push(PendingWrite::Sync { id: state.last_sync_id, record_count });
+        Ok(state.last_sync_id)
+    }
+
+    fn is_checkpoint_due(&self) -> bool {
+        let state = self.0.borrow();
+        state.disk.pending_checkpoint.is_none() && state.disk.records.len() >= state.checkpoint_record_count
+    }
+
+    fn write_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), StoreError> {
+        let StoreState { disk, pending_writes, .. } = &mut *self.begin_write()?;
+        let expected = (disk.entries.len() as u64, disk.links.len() as u64);
+        check_contract((checkpoint.ledger_size, checkpoint.epoch) == expected, || {
+            format!(
+                "a checkpoint has size {} and epoch {}, expected {expected:?}",
+                checkpoint.ledger_size, checkpoint.epoch
+            )
+        })?;
+        if disk.pending_checkpoint.replace((checkpoint, disk.get_record_count())).is_none() {
+            pending_writes.push(PendingWrite::Checkpoint);
+        }
+        Ok(())
+    }
+
+    fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError> {
+        let disk = &mut self.begin_write()?.disk;
+        for executed in entries {
+            disk.tree.push(executed.leaf_hash);
+            disk.batch_records.extend(executed.index_updates.into_iter().flatten());
+            disk.entries.push(executed.clone());
+        }
+        Ok(())
+    }
+
+    fn read_entries(&self, start: u64, end: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError> {
+        let entries = &self.0.borrow().disk.entries;
+        check_contract(start < end && end <= entries.len() as u64, || {
+            format!("range {start}..{end} is not within the {} entries", entries.len())
+        })?;
+        let (mut page, mut page_bytes) = (Vec::new(), 0);
+        for executed in &entries[start as usize..end as usize] {
+            page.push(executed.entry.clone());
+            page_bytes += executed.encoded.len();
+            if page_bytes >= max_bytes {
+                break;
+            }
+        }
+        Ok(page)
+    }
+
+    fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError> {
+        let StoreState { disk, is_deleting_expired_records, .. } = &*self.0.borrow();
+        let time_ms = disk.entries.last().map_or(0, |executed| executed.entry.time_ms);
+        let is_kept = |record: &BatchRecord| !is_deleting_expired_records || record.is_live(time_ms);
+        Ok(disk.batch_records.get(key).copied().filter(is_kept))
+    }
+
+    fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError> {
+        let links = &mut self.begin_write()?.disk.links;
+        let epoch = link.certificate.header.epoch;
+        check_contract(epoch == links.len() as u64, || {
+            format!("link {epoch} follows {} links", links.len())
+        })?;
+        links.push(link.clone());
+        Ok(())
+    }
+
+    fn read_epoch_link(&self, epoch: u64) -> Result<EpochLink, StoreError> {
+        let links = &self.0.borrow().disk.links;
+        check_contract(epoch < links.len() as u64, || format!("link {epoch} is not among {}", links.len()))?;
+        Ok(links[epoch as usize].clone())
+    }
+}

@@ -1,0 +1,117 @@
+//! One readable line for each simulated event.
+
+use meridel_replica::{Message, Progress, Work};
+use meridel_types::{
+    Certificate, Hash, Header, Item,
+    api::{Request, Response},
+};
+
+/// Prints a line with the simulated time, if the cluster is traced.
+macro_rules! trace {
+    ($cluster:expr, $($message:tt)+) => {
+        if $cluster.config.is_traced {
+            println!("{:>10.3} ms  {}", $cluster.now_us as f64 / 1000.0, format_args!($($message)+));
+        }
+    };
+}
+
+pub(crate) use trace;
+
+fn abbreviate(hash: Hash) -> String {
+    hash.to_string()[..6].into()
+}
+
+fn describe_header(header: &Header) -> String {
+    let Header { epoch, view, height, ledger, read_count, .. } = header;
+    let (hash, parent) = (abbreviate(header.compute_hash()), abbreviate(header.parent_hash));
+    let closing = if ledger.is_closing() { " closing" } else { "" };
+    format!("e{epoch} v{view} h{height} {hash}<-{parent} size={} reads={read_count}{closing}", ledger.size)
+}
+
+fn describe_certificate(certificate: &Certificate) -> String {
+    format!("{:?} {}", certificate.kind, describe_header(&certificate.header))
+}
+
+fn describe_progress(progress: &Progress) -> String {
+    let Progress { epoch, view, highest_rank: highest, committed_rank: committed, ledger_size } = progress;
+    format!(
+        "e{epoch} v{view} highest={}.{} committed={}.{} size={ledger_size}",
+        highest.view, highest.height, committed.view, committed.height
+    )
+}
+
+fn describe_item(item: &Item) -> String {
+    match item {
+        Item::Batch(batch) => format!("batch {}/{}", batch.debtor, batch.batch_id),
+        Item::Proof(proof) => format!("proof {}", proof.offender),
+        Item::Motion(signed) => format!("motion {:.60}", format!("{:?}", signed.motion.action)),
+    }
+}
+
+fn describe_work(work: &Work) -> String {
+    match work {
+        Work::Item(item) => describe_item(item),
+        Work::ReadMarker(marker) => format!("marker {}", abbreviate(*marker)),
+    }
+}
+
+fn join<T>(values: impl IntoIterator<Item = T>, describe: impl Fn(T) -> String) -> String {
+    format!("[{}]", values.into_iter().map(describe).collect::<Vec<_>>().join(", "))
+}
+
+pub fn describe_message(message: &Message) -> String {
+    match message {
+        Message::Proposal(proposal) => {
+            let items = join(&proposal.payload.items, describe_item);
+            format!("Proposal {} {:?} {items}", describe_header(&proposal.header), proposal.routing)
+        }
+        Message::Vote(vote) => {
+            let meridel_types::Statement { epoch, view, height, kind, block_hash, .. } = vote.statement;
+            format!("Vote {kind:?} e{epoch} v{view} h{height} {}", abbreviate(block_hash))
+        }
+        Message::Certificate(certificate) => format!("Certificate {}", describe_certificate(certificate)),
+        Message::Timeout(timeout) => format!("{:?}", timeout.statement),
+        Message::Forward { work, is_overdue } => {
+            format!("Forward overdue={is_overdue} {}", join(work, describe_work))
+        }
+        Message::Flag(flag) => format!("Flag by {} against {}", flag.accuser, flag.accusation.accused),
+        Message::Ping { progress, .. } => format!("Ping {}", describe_progress(progress)),
+        Message::Pong { progress, .. } => format!("Pong {}", describe_progress(progress)),
+        Message::SyncRequest(request) => {
+            format!("SyncRequest {} {}", request.id, describe_progress(&request.progress))
+        }
+        Message::SyncResponse(response) => format!(
+            "SyncResponse {} pages={} blocks={} certificates={} opener={:?} {}",
+            response.id,
+            join(&response.pages, |page| format!("{}+{}", page.frontier.get_size(), page.entries.len())),
+            join(&response.proposals, |proposal| describe_header(&proposal.header)),
+            join(response.commit.iter().chain(&response.highest), |certificate| describe_certificate(
+                certificate
+            )),
+            response.view_opener.as_ref().map(|timeouts| timeouts.view),
+            describe_progress(&response.progress),
+        ),
+        Message::RecoveryRequest { progress, .. } => {
+            format!("RecoveryRequest {}", describe_progress(progress))
+        }
+        Message::RecoveryAnswer(answer) => format!("RecoveryAnswer {}", describe_progress(&answer.progress)),
+        message => format!("{:.200}", format!("{message:?}")),
+    }
+}
+
+pub fn describe_request(request: &Request) -> String {
+    match request {
+        Request::Submit(item) => format!("Submit {}", describe_item(item)),
+        request => format!("{:.100}", format!("{request:?}")),
+    }
+}
+
+pub fn describe_response(response: &Response) -> String {
+    match response {
+        Response::Receipt(receipt) => {
+            format!("Receipt {} {}", receipt.position, describe_item(&receipt.entry.to_item()))
+        }
+        Response::Read(proof) => format!("Read {}", describe_certificate(&proof.certificate)),
+        response => format!("{:.200}", format!("{response:?}")),
+    }
+}

@@ -1,0 +1,125 @@
+//! Each faulty voter against correct replicas.
+
+use meridel_adversary::Behavior;
+use meridel_sim::{
+    Cluster, LinkFaults, MILLISECOND_US, Mark, NodeIndex, Retry, SECOND_US, Violation, get_bank,
+};
+
+use crate::support::*;
+
+/// Starts five voters, of which the first leader is faulty. Equal seeds elect equal leaders.
+fn start_with_faulty_leader(
+    build_behavior: impl FnOnce(NodeIndex) -> Behavior,
+) -> Result<(Cluster, NodeIndex, NodeIndex), Violation> {
+    let leader = start_cluster(5, 1)?.get_leader();
+    let follower = (leader + 2) % 5;
+    let mut cluster = create_cluster(5, 1);
+    cluster.set_behavior(leader, build_behavior(follower));
+    cluster.start_and_settle()?;
+    Ok((cluster, leader, follower))
+}
+
+#[test]
+fn the_monitor_convicts_an_equivocating_leader_and_a_double_voter() -> TestResult {
+    for behavior in ["equivocating-leader", "double-voter", "double-voter+silent-once-flagged"] {
+        let (mut cluster, liar, follower) = start_with_faulty_leader(|_| behavior.parse().unwrap())?;
+        cluster.commit_batch(follower, "batch")?;
+        cluster.wait_until(&format!("the {behavior} is excluded"), |cluster| !cluster.is_voter(liar))?;
+        cluster.settle()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_censoring_leader_is_replaced() -> TestResult {
+    let (mut cluster, liar, victim) =
+        start_with_faulty_leader(|victim| Behavior::CensorBank(get_bank(victim)))?;
+    assert_eq!(cluster.get_leader(), liar);
+    cluster.commit_batch(victim, "censored")?;
+    assert_ne!(cluster.get_leader(), liar);
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_omits_proofs_cannot_prevent_an_exclusion() -> TestResult {
+    for is_self_accused in [false, true] {
+        let (mut cluster, liar, follower) = start_with_faulty_leader(|_| Behavior::CensorProofs)?;
+        assert_eq!(cluster.get_leader(), liar);
+        let offender = if is_self_accused { liar } else { (liar + 1) % 5 };
+        cluster.submit_proof(follower, offender);
+        cluster.settle()?;
+        assert!(!cluster.is_voter(offender));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_slow_leader_is_replaced() -> TestResult {
+    let (mut cluster, liar, follower) =
+        start_with_faulty_leader(|_| Behavior::SlowLeader { delay_ms: 2_000 })?;
+    let start_us = cluster.get_time_us();
+    cluster.commit_batch(follower, "batch")?;
+    assert!(cluster.get_time_us() - start_us < SECOND_US);
+    assert_ne!(cluster.get_leader(), liar);
+    Ok(())
+}
+
+#[test]
+fn a_lying_server_gets_no_false_read_accepted() -> TestResult {
+    let (mut cluster, liar, follower) = start_with_faulty_leader(|_| Behavior::LyingServer)?;
+    for index in 0..10 {
+        cluster.commit_batch(follower, &format!("b{index}"))?;
+        cluster.read_accounts(liar, follower, Retry::Failover);
+        cluster.wait_for_responses()?;
+    }
+    assert_eq!(cluster.checker.coverage.get_count(Mark::FalseAnswerRejected), 10);
+    Ok(())
+}
+
+#[test]
+fn replays_and_forged_flags_exclude_nobody() -> TestResult {
+    // With n = 3f + 1, one wrong exclusion would halt the ledger.
+    let mut cluster = create_cluster(4, 1);
+    cluster.set_behavior(3, Behavior::FlagForger);
+    cluster.start_and_settle()?;
+    let faults = LinkFaults { loss: 0.02, replay: 0.3, reordering: 0.2, max_delay_us: 10 * MILLISECOND_US };
+    cluster.set_link_faults(Some(faults));
+    for index in 0..50 {
+        cluster.submit_batch(index % 3, &format!("b{index}"));
+        cluster.run_for(50 * MILLISECOND_US)?;
+    }
+    cluster.set_link_faults(None);
+    let flags = cluster.send_request(0, meridel_types::api::Request::ListFlags, Retry::SameNode);
+    cluster.settle()?;
+
+    let Some(meridel_types::api::Response::Flags(flags)) = cluster.find_response(flags) else {
+        unreachable!()
+    };
+    assert!(flags.dismissed_counts.len() >= 4, "{:?}", flags.dismissed_counts);
+    assert_eq!((flags.proven_count, cluster.get_ledger_size()), (0, 50));
+    Ok(())
+}
+
+#[test]
+fn a_node_that_missed_many_epochs_catches_up_past_a_lying_server() -> TestResult {
+    let mut cluster = create_cluster(5, 1);
+    cluster.set_behavior(1, Behavior::LyingServer);
+    cluster.start_and_settle()?;
+    // With the lying server voting, the other four are a quorum.
+    cluster.crash_node(4);
+    for port in 1..=30 {
+        let mut addresses = cluster.build_member(2).addresses;
+        addresses.http = format!("bank.invalid:{port}");
+        cluster
+            .submit_motion(0, meridel_types::MotionAction::ChangeAddresses { bank: get_bank(2), addresses });
+        cluster.commit_batch(0, &format!("b{port}"))?;
+        cluster.wait_for_responses()?;
+    }
+    assert_eq!(cluster.get_epoch(), 30);
+
+    cluster.start_node(4)?;
+    cluster.settle()?;
+    cluster.crash_node(1);
+    assert!(cluster.commit_batch(4, "after")?.certificate.votes.signers.contains(4));
+    Ok(())
+}

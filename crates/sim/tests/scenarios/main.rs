@@ -1,0 +1,9 @@
+//! Scripted scenarios. The cluster runs every check of a random schedule after each step, so `?`
+//! already fails on a fork, a false exclusion or a stall. Set `MERIDEL_SIM_TRACE=1` for a trace.
+
+mod boundary;
+mod fault_cases;
+mod halt;
+mod liars;
+mod restart;
+mod support;

@@ -1,0 +1,129 @@
+//! Restarts from current, old and empty disks.
+
+use meridel_replica::Settings;
+use meridel_sim::{
+    Cluster, DiskFault, MILLISECOND_US, MessageKind, Retry, RuleAction, SECOND_US, Trigger, get_bank,
+};
+use meridel_types::{
+    MotionAction, RecoveryOrder, SignedRecoveryOrder,
+    api::{NodePhase, Request},
+};
+
+use crate::support::*;
+
+#[test]
+fn a_leader_restored_from_a_backup_does_not_propose_twice() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    let (leader, follower) = (cluster.get_leader(), cluster.list_followers()[0]);
+    let backup = cluster.copy_disk(leader);
+
+    // The proposal gets no certificate, so no peer's answer mentions it.
+    let vote_rule = cluster.block_kinds(RuleAction::Drop, &[MessageKind::PrepareVote], &[0, 1, 2, 3]);
+    cluster.submit_batch(follower, "first");
+    assert_eq!(cluster.run_until_trigger(Trigger::Proposal, SECOND_US)?, Some(leader));
+    cluster.run_for(5 * MILLISECOND_US)?;
+    cluster.break_disk(leader, DiskFault::Old(backup));
+    cluster.start_node(leader)?;
+    cluster.remove_rule(vote_rule);
+    cluster.submit_batch(leader, "second");
+    cluster.settle()?;
+    assert_eq!((cluster.get_ledger_size(), cluster.get_epoch()), (2, 0));
+    Ok(())
+}
+
+#[test]
+fn a_voter_is_fenced_again_when_its_adopted_certificate_closes_the_epoch() -> TestResult {
+    let mut config = build_config(4, 1);
+    config.settings = Settings { window: Some(1), ..config.settings };
+    let mut cluster = Cluster::new(config, 1);
+    cluster.start_and_settle()?;
+    let (a, others, [x, y]) = (cluster.get_leader(), cluster.list_followers(), [4, 5]);
+    let backup = cluster.copy_disk(a);
+
+    // One block turns the voters A B C D into A B X Y. A batch fills the window meanwhile.
+    let window_rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::PrepareVote], &[a]);
+    cluster.submit_batch(a, "filler");
+    cluster.run_for(10 * MILLISECOND_US)?;
+    for (new, old) in [(x, others[1]), (y, others[2])] {
+        cluster.start_node(new)?;
+        cluster.submit_motion(a, MotionAction::Admit { member: cluster.build_member(new) });
+        cluster.submit_motion(a, MotionAction::Exclude { bank: get_bank(old) });
+    }
+    cluster.run_for(10 * MILLISECOND_US)?;
+
+    // Only A learns of the commit. It votes with X and Y, while B, C and D stay in epoch 0.
+    let commit_rule = cluster.block_kinds(RuleAction::Drop, COMMIT_MESSAGES, &others);
+    cluster.remove_rule(window_rule);
+    assert_eq!(cluster.run_until_trigger(Trigger::NewEpoch, SECOND_US)?, Some(a));
+    let isolation = cluster.isolate_nodes(&others);
+    assert_eq!(cluster.commit_batch(a, "with X and Y")?.entry.epoch, 1);
+    assert_eq!((cluster.get_ledger_size(), cluster.get_status(others[0]).epoch), (6, 0));
+
+    // A forgets epoch 1, and reaches it again through B, C and D, who know of no vote in it.
+    cluster.break_disk(a, DiskFault::Old(backup));
+    cluster.remove_rule(isolation);
+    let isolation = cluster.isolate_nodes(&[x, y]);
+    cluster.start_node(a)?;
+    cluster.run_for(SECOND_US)?;
+    cluster.remove_rule(commit_rule);
+    cluster.wait_until("A is in epoch 1", |cluster| cluster.get_status(a).epoch == 1)?;
+    cluster.submit_batch(a, "after the restore");
+    cluster.run_for(SECOND_US)?;
+    assert_ne!(cluster.get_status(a).phase, NodePhase::Voting);
+
+    cluster.remove_rule(isolation);
+    cluster.settle()?;
+    assert_eq!(cluster.get_ledger_size(), 7);
+    Ok(())
+}
+
+#[test]
+fn a_receipt_survives_a_power_loss_of_every_node() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
+    let commit_rule = cluster.block_kinds(RuleAction::Drop, COMMIT_MESSAGES, &followers);
+    let saved = cluster.commit_batch(leader, "saved")?;
+    (0..4).for_each(|node| cluster.crash_node(node));
+    cluster.remove_rule(commit_rule);
+
+    // The only node that knew of the commit stays down.
+    followers.iter().try_for_each(|&node| cluster.start_node(node))?;
+    assert_eq!(cluster.commit_batch(followers[0], "next")?.position, saved.position + 1);
+    Ok(())
+}
+
+#[test]
+fn nothing_commits_without_a_quorum_until_one_voter_returns() -> TestResult {
+    let mut cluster = start_cluster(7, 2)?;
+    (4..7).for_each(|node| cluster.crash_node(node));
+    cluster.submit_batch(0, "waiting");
+    cluster.run_for(30 * SECOND_US)?;
+    assert_eq!(cluster.get_ledger_size(), 0);
+    cluster.start_node(4)?;
+    cluster.settle()?;
+    assert_eq!(cluster.get_ledger_size(), 1);
+    Ok(())
+}
+
+#[test]
+fn a_recovery_order_resumes_progress_after_more_than_f_disks_are_lost() -> TestResult {
+    let mut cluster = start_cluster(5, 1)?;
+    cluster.commit_batch(0, "saved")?;
+    for node in [3, 4] {
+        cluster.break_disk(node, DiskFault::Empty);
+        cluster.start_node(node)?;
+    }
+    let batch = cluster.submit_batch(0, "waiting");
+    cluster.run_for(5 * SECOND_US)?;
+    assert_eq!(cluster.get_ledger_size(), 1);
+
+    let marks = [3, 4].map(|node| (get_bank(node), cluster.get_status(node).data_loss_id.unwrap()));
+    let order = RecoveryOrder { chain_id: cluster.chain_id, epoch: 0, marks: marks.to_vec() };
+    let signed = SignedRecoveryOrder { approvals: cluster.approve_digest(&order.compute_digest()), order };
+    for node in [3, 4] {
+        cluster.send_request(node, Request::ApplyRecoveryOrder(Box::new(signed.clone())), Retry::Never);
+    }
+    cluster.settle()?;
+    assert_eq!(cluster.get_receipt(batch).position, 1);
+    Ok(())
+}

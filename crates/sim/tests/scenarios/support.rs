@@ -1,0 +1,154 @@
+//! The steps that scenarios share.
+
+use meridel_replica::{Settings, VoteRouting};
+use meridel_sim::{
+    Cluster, ClusterConfig, MessageKind, NodeIndex, OperationId, RuleAction, RuleId, Violation, get_bank,
+};
+use meridel_types::{
+    Item, MotionAction, Receipt,
+    api::{NodeStatus, Response},
+};
+
+pub type TestResult = Result<(), Violation>;
+
+pub const COMMIT_MESSAGES: &[MessageKind] =
+    &[MessageKind::CommitVote, MessageKind::CommitCertificate, MessageKind::Sync];
+
+/// Sends votes to every voter, so that a rule can decide which nodes complete a certificate.
+pub fn build_config(voter_count: usize, fault_bound: u16) -> ClusterConfig {
+    let settings = Settings { vote_routing: Some(VoteRouting::All), ..Settings::default() };
+    ClusterConfig { settings, ..ClusterConfig::new(voter_count, fault_bound) }
+}
+
+pub fn create_cluster(voter_count: usize, fault_bound: u16) -> Cluster {
+    Cluster::new(build_config(voter_count, fault_bound), 1)
+}
+
+pub fn start_cluster(voter_count: usize, fault_bound: u16) -> Result<Cluster, Violation> {
+    let mut cluster = create_cluster(voter_count, fault_bound);
+    cluster.start_and_settle()?;
+    Ok(cluster)
+}
+
+pub trait Script {
+    fn start_and_settle(&mut self) -> TestResult;
+    /// Waits for all responses, and until every correct node is current and can vote.
+    fn settle(&mut self) -> TestResult;
+    fn get_status(&self, node: NodeIndex) -> NodeStatus;
+    fn get_leader(&self) -> NodeIndex;
+    /// Returns the nodes of genesis that do not lead.
+    fn list_followers(&self) -> Vec<NodeIndex>;
+    fn get_epoch(&self) -> u64;
+    fn get_ledger_size(&self) -> usize;
+    fn is_voter(&self, node: NodeIndex) -> bool;
+    /// Submits a new batch of the node's own bank.
+    fn submit_batch(&mut self, node: NodeIndex, batch_id: &str) -> OperationId;
+    fn commit_batch(&mut self, node: NodeIndex, batch_id: &str) -> Result<Receipt, Violation>;
+    fn submit_proof(&mut self, node: NodeIndex, offender: NodeIndex) -> OperationId;
+    fn submit_motion(&mut self, node: NodeIndex, action: MotionAction) -> OperationId;
+    fn get_receipt(&self, operation: OperationId) -> Receipt;
+    /// Applies `action` to the messages of `kinds` that are sent to any of `recipients`.
+    fn block_kinds(
+        &mut self,
+        action: RuleAction,
+        kinds: &'static [MessageKind],
+        recipients: &[NodeIndex],
+    ) -> RuleId;
+    /// Drops all messages between `side` and the other nodes, and leaves the connections open.
+    fn isolate_nodes(&mut self, side: &[NodeIndex]) -> RuleId;
+    fn wait_until(&mut self, description: &str, condition: impl Fn(&Cluster) -> bool) -> TestResult;
+}
+
+impl Script for Cluster {
+    fn start_and_settle(&mut self) -> TestResult {
+        self.start()?;
+        self.settle()
+    }
+
+    fn settle(&mut self) -> TestResult {
+        self.wait_for_responses()?;
+        self.wait_for_convergence()?;
+        self.check_statuses()
+    }
+
+    fn get_status(&self, node: NodeIndex) -> NodeStatus {
+        self.find_status(node).expect("the node is running")
+    }
+
+    fn get_leader(&self) -> NodeIndex {
+        let statuses = (0..self.config.voter_count).filter_map(|node| self.find_status(node));
+        let leader =
+            statuses.max_by_key(|status| (status.epoch, status.view)).expect("a node is running").leader;
+        (0..).find(|&index| get_bank(index) == leader).expect("the leader is a simulated bank")
+    }
+
+    fn list_followers(&self) -> Vec<NodeIndex> {
+        let leader = self.get_leader();
+        (0..self.config.voter_count).filter(|&node| node != leader).collect()
+    }
+
+    fn get_epoch(&self) -> u64 {
+        self.checker.get_membership().get_epoch()
+    }
+
+    fn get_ledger_size(&self) -> usize {
+        self.checker.get_entries().len()
+    }
+
+    fn is_voter(&self, node: NodeIndex) -> bool {
+        self.checker.get_membership().find_index(get_bank(node)).is_some()
+    }
+
+    fn submit_batch(&mut self, node: NodeIndex, batch_id: &str) -> OperationId {
+        self.submit_item(node, self.sign_batch(self.build_batch(node, batch_id, 1)))
+    }
+
+    fn commit_batch(&mut self, node: NodeIndex, batch_id: &str) -> Result<Receipt, Violation> {
+        let operation = self.submit_batch(node, batch_id);
+        self.wait_until("the batch has a receipt", |cluster| cluster.find_response(operation).is_some())?;
+        Ok(self.get_receipt(operation))
+    }
+
+    fn submit_proof(&mut self, node: NodeIndex, offender: NodeIndex) -> OperationId {
+        let proof = self.build_proof(offender);
+        self.submit_item(node, Item::Proof(Box::new(proof)))
+    }
+
+    fn submit_motion(&mut self, node: NodeIndex, action: MotionAction) -> OperationId {
+        let motion = self.build_motion(action);
+        self.submit_item(node, Item::Motion(motion))
+    }
+
+    fn get_receipt(&self, operation: OperationId) -> Receipt {
+        match self.find_response(operation) {
+            Some(Response::Receipt(receipt)) => receipt.clone(),
+            other => panic!("operation {operation} has the response {other:?}, expected a receipt"),
+        }
+    }
+
+    fn block_kinds(
+        &mut self,
+        action: RuleAction,
+        kinds: &'static [MessageKind],
+        recipients: &[NodeIndex],
+    ) -> RuleId {
+        let recipients = recipients.to_vec();
+        self.add_rule(action, move |envelope| {
+            recipients.contains(&envelope.recipient) && kinds.contains(&envelope.get_kind())
+        })
+    }
+
+    fn isolate_nodes(&mut self, side: &[NodeIndex]) -> RuleId {
+        let side = side.to_vec();
+        self.add_rule(RuleAction::Drop, move |envelope| {
+            side.contains(&envelope.sender) != side.contains(&envelope.recipient)
+        })
+    }
+
+    fn wait_until(&mut self, description: &str, condition: impl Fn(&Cluster) -> bool) -> TestResult {
+        let describe = || format!("it is still false that {description}");
+        self.wait_until_clear(meridel_sim::PROGRESS_TIMEOUT_US, |cluster| {
+            (!condition(cluster)).then(describe)
+        })
+    }
+}
