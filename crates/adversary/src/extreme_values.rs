@@ -132,6 +132,7 @@ impl ExtremeValues {
                 id: 0,
                 progress,
                 held_blocks: Vec::new(),
+                awaited_markers: Vec::new(),
             }),
             _ => Message::Forward {
                 work: vec![Work::ReadMarker(self.context.generate_hash())],

@@ -79,6 +79,9 @@ impl LyingServer {
 
     fn falsify_sync_response(&mut self, response: &mut SyncResponse) {
         self.falsify_sequence(&mut response.pages, Self::falsify_page);
+        self.falsify_sequence(&mut response.marked_blocks, |server, block| {
+            block.read_markers.insert(0, server.context.generate_hash())
+        });
         self.falsify_sequence(&mut response.proposals, |server, proposal| {
             let proposal = Arc::make_mut(proposal);
             if proposal.payload.items.pop().is_none() {

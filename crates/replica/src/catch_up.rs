@@ -60,7 +60,11 @@ impl<S: Store> Replica<S> {
         peer.sync_request_id.get_or_insert(id);
         peer.sync_backoff.extend(now_us, MIN_BACKOFF_US, MAX_BACKOFF_US);
         let held_blocks = self.chain.get_blocks().map(|block| block.reference.get_hash()).collect();
-        self.send_to(bank, Message::SyncRequest(SyncRequest { id, progress: own, held_blocks }));
+        let awaited_markers = self.reads.collect_awaited_markers();
+        self.send_to(
+            bank,
+            Message::SyncRequest(SyncRequest { id, progress: own, held_blocks, awaited_markers }),
+        );
         self.count_event("sync_requests");
     }
 
@@ -101,6 +105,7 @@ impl<S: Store> Replica<S> {
         {
             self.handle_certificate(sender, commit)?;
         }
+        self.handle_marked_blocks(&response.marked_blocks);
         if let Some(highest) = &response.highest
             && is_of_epoch(self, highest.header.epoch)
             && self.is_new_certificate(StatementKind::Prepare, highest.header.get_rank())

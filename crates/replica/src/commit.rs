@@ -6,7 +6,7 @@ use meridel_consensus::BlockRef;
 use meridel_types::{Certificate, Decision, EntryBody, EpochLink, ExecutedEntry, Halt, Verified};
 
 use crate::{
-    Fallible, FatalError, Output, Replica, Store,
+    Fallible, FatalError, MarkedBlock, Output, Replica, Store,
     chain::Chain,
     log::Record,
     message::compute_marker_key,
@@ -33,7 +33,9 @@ impl<S: Store> Replica<S> {
             self.add_to_counter("commit_wait_us", self.now.monotonic_us - block.received_us);
             self.count_event("committed_blocks");
         }
-        self.answer_reads(&blocks, &certificate);
+        let marked_blocks: Vec<_> = blocks.iter().map(MarkedBlock::from).collect();
+        self.answer_reads(&marked_blocks, &certificate);
+        self.reads.keep_blocks(marked_blocks);
         self.finish_commit(&certificate)
     }
 

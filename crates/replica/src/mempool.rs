@@ -16,6 +16,8 @@ const TOTAL_BYTES: usize = 128 << 20;
 /// Approximates the memory of an element beyond its encoding.
 const OVERHEAD_BYTES: usize = 256;
 const QUANTUM_BYTES: usize = 4 << 10;
+/// How long a node that does not lead keeps forwarded work, in case its view is about to begin.
+const MAX_UNWATCHED_AGE_US: u64 = 2_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Class {
@@ -275,6 +277,18 @@ impl Mempool {
     pub fn rewind_read_markers(&mut self) {
         let source = Source { is_watched: true, bank: self.own_bank };
         self.rewind_queue(QueueId { source, kind: Kind::ReadMarker });
+    }
+
+    /// The sender of forwarded work still holds it, and forwards it to each new leader.
+    pub fn drop_stale_work(&mut self, now_us: u64) {
+        if self.is_leading {
+            return;
+        }
+        let is_stale = |key: &&Hash| now_us >= self.elements[*key].arrival_us + MAX_UNWATCHED_AGE_US;
+        let unwatched = self.queues.iter().take_while(|(id, _)| !id.source.is_watched);
+        let stale: Vec<Hash> =
+            unwatched.flat_map(|(_, queue)| queue.keys.values().take_while(is_stale)).copied().collect();
+        stale.iter().for_each(|key| _ = self.remove_work(key, None));
     }
 
     /// Returns the first work of each watched queue that has waited for `timeout_us`.

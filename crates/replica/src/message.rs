@@ -97,6 +97,15 @@ pub struct SyncRequest {
     pub progress: Progress,
     /// Uncommitted blocks that need not be sent.
     pub held_blocks: Vec<Hash>,
+    /// Markers of reads that wait at the requester.
+    pub awaited_markers: Vec<Hash>,
+}
+
+/// What a read needs from a committed block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MarkedBlock {
+    pub header: Header,
+    pub read_markers: Vec<Hash>,
 }
 
 /// What the sender holds beyond the requester's progress, up to a size limit.
@@ -105,6 +114,8 @@ pub struct SyncResponse {
     pub id: u64,
     /// Committed entries. Each page but the last ends with its epoch certificate's state.
     pub pages: Vec<HistoryPage>,
+    /// From the first committed block with an awaited marker to the newest. Pages hold no markers.
+    pub marked_blocks: Vec<MarkedBlock>,
     /// The uncommitted blocks up to that of `highest`, parents first.
     pub proposals: Vec<Arc<Proposal>>,
     pub commit: Option<Arc<Certificate>>,

@@ -1,13 +1,17 @@
 //! Fresh reads. A read is never answered from local state: its nonce must pass through a block.
 
-use foldhash::HashMap;
+use std::collections::{BTreeMap, VecDeque};
+
 use meridel_types::{
     Certificate, ErrorCode, Hash, LeafPath, ReadProof, ReadQuery, Verified, api::Response, merkle,
 };
 
-use crate::{Replica, RequestId, Store, Work, chain::Block};
+use crate::{MarkedBlock, Replica, RequestId, Store, Work, chain::Block, message::compute_marker_key};
 
 const MAX_WAITING_READ_COUNT: usize = 100_000;
+pub(crate) const MAX_AWAITED_MARKER_COUNT: usize = 16;
+const MAX_KEPT_BLOCK_COUNT: usize = 512;
+const MAX_KEPT_MARKER_COUNT: usize = 8_192;
 
 #[derive(Debug)]
 struct MarkedReads {
@@ -19,8 +23,47 @@ struct MarkedReads {
 pub(crate) struct Reads {
     /// Emptied by every poll.
     unmarked: Vec<(RequestId, ReadQuery)>,
-    by_marker: HashMap<Hash, MarkedReads>,
+    by_marker: BTreeMap<Hash, MarkedReads>,
     waiting_count: usize,
+    /// The newest committed blocks, for peers from which the leader withholds its proposals.
+    kept_blocks: VecDeque<MarkedBlock>,
+    kept_marker_count: usize,
+}
+
+impl From<&Block> for MarkedBlock {
+    fn from(block: &Block) -> Self {
+        Self { header: block.proposal.header, read_markers: block.proposal.payload.read_markers.clone() }
+    }
+}
+
+impl MarkedBlock {
+    fn build_read_tree(&self) -> merkle::Tree {
+        self.read_markers.iter().map(|marker| merkle::hash_leaf(&marker.0)).collect()
+    }
+}
+
+impl Reads {
+    pub fn keep_blocks(&mut self, blocks: Vec<MarkedBlock>) {
+        self.kept_marker_count += blocks.iter().map(|block| block.read_markers.len()).sum::<usize>();
+        self.kept_blocks.extend(blocks);
+        while (self.kept_blocks.len() > MAX_KEPT_BLOCK_COUNT
+            || self.kept_marker_count > MAX_KEPT_MARKER_COUNT)
+            && let Some(block) = self.kept_blocks.pop_front()
+        {
+            self.kept_marker_count -= block.read_markers.len();
+        }
+    }
+
+    pub fn collect_awaited_markers(&self) -> Vec<Hash> {
+        self.by_marker.keys().take(MAX_AWAITED_MARKER_COUNT).copied().collect()
+    }
+
+    /// Returns the kept blocks from the first one that holds any of `markers`.
+    pub fn collect_marked_blocks(&self, markers: &[Hash]) -> Vec<MarkedBlock> {
+        let is_unmarked =
+            |block: &&MarkedBlock| !markers.iter().any(|marker| block.read_markers.contains(marker));
+        self.kept_blocks.iter().skip_while(is_unmarked).cloned().collect()
+    }
 }
 
 impl<S: Store> Replica<S> {
@@ -52,15 +95,36 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// `blocks` have just been committed. The last is the certified one, and `chain.ledger` its state.
-    pub(crate) fn answer_reads(&mut self, blocks: &[Block], certificate: &Verified<Certificate>) {
+    /// Answers the reads whose markers were in blocks that catch-up has skipped. Only the hash chain
+    /// from the root vouches for `blocks`.
+    pub(crate) fn handle_marked_blocks(&mut self, blocks: &[MarkedBlock]) {
+        let Some(certificate) = self.chain.commit.clone().filter(|_| !self.chain.is_detached()) else {
+            return;
+        };
+        let mut expected_hash = self.chain.root.get_hash();
+        let is_authentic = |block: &&MarkedBlock| {
+            let header = &block.header;
+            header.compute_hash() == std::mem::replace(&mut expected_hash, header.parent_hash)
+                && block.read_markers.len() == header.read_count as usize
+                && block.build_read_tree().compute_root() == header.read_root
+        };
+        let blocks = &blocks[blocks.len() - blocks.iter().rev().take_while(is_authentic).count()..];
+        for marker in blocks.iter().flat_map(|block| &block.read_markers) {
+            self.mempool.remove_work(&compute_marker_key(marker), None);
+            self.count_event("synced_read_markers");
+        }
+        self.answer_reads(blocks, &certificate);
+    }
+
+    /// `blocks` are committed. The last is the certified one, and `chain.ledger` its state.
+    pub(crate) fn answer_reads(&mut self, blocks: &[MarkedBlock], certificate: &Verified<Certificate>) {
         for (block_index, block) in blocks.iter().enumerate() {
-            let (payload, mut read_tree) = (&block.proposal.payload, None);
-            for (marker_index, marker) in payload.read_markers.iter().enumerate() {
+            let mut read_tree = None;
+            for (marker_index, marker) in block.read_markers.iter().enumerate() {
                 let Some(MarkedReads { tree, reads }) = self.reads.by_marker.remove(marker) else { continue };
                 self.reads.waiting_count -= reads.len();
                 let marker_path =
-                    LeafPath::build(read_tree.get_or_insert_with(|| payload.build_read_tree()), marker_index);
+                    LeafPath::build(read_tree.get_or_insert_with(|| block.build_read_tree()), marker_index);
                 for (nonce_index, (id, query)) in reads.into_iter().enumerate() {
                     if !self.requests.is_open(id) {
                         continue;
@@ -72,7 +136,7 @@ impl<S: Store> Replica<S> {
                         marker_path: marker_path.clone(),
                         headers: blocks[block_index..blocks.len() - 1]
                             .iter()
-                            .map(|block| block.proposal.header)
+                            .map(|block| block.header)
                             .collect(),
                         certificate: certificate.to_arc(),
                         state: ledger.build_summary(),

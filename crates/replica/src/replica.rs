@@ -272,6 +272,7 @@ impl<S: Store> Replica<S> {
     fn run_timers(&mut self) -> Fallible {
         self.next_tick_us = self.ping_next_peer();
         self.deferred.drop_expired(self.now.monotonic_us);
+        self.mempool.drop_stale_work(self.now.monotonic_us);
         self.escalate_overdue_work()?;
         self.request_sync_if_behind();
         (self.due.view_review, self.due.prepare_votes) = (true, true);

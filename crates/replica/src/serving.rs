@@ -5,7 +5,8 @@ use std::{collections::VecDeque, sync::Arc};
 use meridel_types::{BankId, Verified};
 
 use crate::{
-    Fallible, Message, Replica, Store, SyncRequest, SyncResponse, chain::get_block_key, requests::PAGE_BYTES,
+    Fallible, Message, Replica, Store, SyncRequest, SyncResponse, chain::get_block_key,
+    reads::MAX_AWAITED_MARKER_COUNT, requests::PAGE_BYTES,
 };
 
 const PAUSE_PER_RESPONSE_US: u64 = 200;
@@ -22,7 +23,9 @@ pub(crate) struct Serving {
 impl Serving {
     pub fn enqueue_request(&mut self, sender: BankId, request: &SyncRequest) {
         let held_blocks = request.held_blocks.iter().take(MAX_HELD_BLOCK_COUNT).copied().collect();
-        let request = SyncRequest { held_blocks, ..*request };
+        let awaited_markers =
+            request.awaited_markers.iter().take(MAX_AWAITED_MARKER_COUNT).copied().collect();
+        let request = SyncRequest { held_blocks, awaited_markers, ..*request };
         match self.requests.iter_mut().find(|(bank, _)| *bank == sender) {
             Some((_, queued)) => *queued = request,
             None => self.requests.push_back((sender, request)),
@@ -40,6 +43,7 @@ impl<S: Store> Replica<S> {
             let mut response = SyncResponse {
                 id: request.id,
                 pages: Vec::new(),
+                marked_blocks: Vec::new(),
                 proposals: Vec::new(),
                 commit: None,
                 highest: None,
@@ -49,6 +53,8 @@ impl<S: Store> Replica<S> {
             let mut byte_count = 0;
             if self.add_committed_state(&request, &mut response, &mut byte_count)? {
                 self.add_uncommitted_state(&request, &mut response, &mut byte_count);
+                response.marked_blocks = self.reads.collect_marked_blocks(&request.awaited_markers);
+                byte_count += borsh::object_length(&response.marked_blocks).unwrap_or(PAGE_BYTES);
             }
             self.serving.next_response_us =
                 self.now.monotonic_us + PAUSE_PER_RESPONSE_US + byte_count as u64 / BYTES_PER_US;

@@ -172,9 +172,7 @@ impl Cluster {
         response: Response,
     ) -> Result<(), Violation> {
         let Some(id) = self.clients.requests.remove(&request_id) else {
-            return Err(
-                Check::Interface.with(format!("node {node} answers request {request_id} twice"))
-            );
+            return Err(Check::Interface.with(format!("node {node} answers request {request_id} twice")));
         };
         trace!(self, "{node} -> operation {id} {}", describe_response(&response));
         let Operation { request, size_floor, epoch, .. } = &self.clients.operations[id];

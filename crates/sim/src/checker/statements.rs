@@ -229,7 +229,12 @@ impl Checker {
             let (voter, view) = (&self.voters[bank_index], Some(&rank.view));
             let (earlier, timed_out) = (voter.earlier_views.get(&epoch), voter.timed_out_views.get(&epoch));
             require!(view > earlier, Fence, "{}; an earlier run voted in view {earlier:?}", describe());
-            require!(view > timed_out, VoteAfterTimeout, "{} after a timeout in view {timed_out:?}", describe());
+            require!(
+                view > timed_out,
+                VoteAfterTimeout,
+                "{} after a timeout in view {timed_out:?}",
+                describe()
+            );
         }
         Ok(())
     }

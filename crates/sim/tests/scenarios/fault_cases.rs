@@ -266,10 +266,11 @@ fn damage_is_not_treated_as_a_torn_tail_and_its_repair_can_be_repeated() -> Test
         cluster.start_node(3)?;
         cluster.run_for(50 * MILLISECOND_US)?;
         cluster.crash_node(3);
-        cluster.set_write_budget(3, Some(write_count + 3));
         cluster.start_node(3)?;
         assert!(cluster.get_status(3).data_loss_id.is_some());
 
+        // The repair itself is interrupted too.
+        cluster.set_write_budget(3, Some(write_count));
         cluster.remove_rule(rule);
         cluster.run_for(300 * MILLISECOND_US)?;
         cluster.set_write_budget(3, None);
@@ -374,9 +375,12 @@ fn a_certificate_binds_its_signers_and_its_time() -> TestResult {
     renamed.votes.signers = real.votes.signers.iter().map(|index| (index + 1) % 4).collect();
     let mut postdated = Certificate::clone(&real);
     postdated.header.ledger.time_ms = u64::MAX;
-    for (certificate, expected_size) in [(renamed, 0), (postdated, 0), (Certificate::clone(&real), 1)] {
+    let senders = (0..4).filter(|&node| node != late);
+    for (sender, (certificate, expected_size)) in
+        senders.zip([(renamed, 0), (postdated, 0), (Certificate::clone(&real), 1)])
+    {
         let message = Message::Certificate(Arc::new(certificate));
-        cluster.inject_message(Envelope { sender: leader, recipient: late, message });
+        cluster.inject_message(Envelope { sender, recipient: late, message });
         cluster.run_for(5 * MILLISECOND_US)?;
         assert_eq!(cluster.get_status(late).ledger_size, expected_size);
     }

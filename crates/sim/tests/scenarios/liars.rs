@@ -2,7 +2,8 @@
 
 use meridel_adversary::Behavior;
 use meridel_sim::{
-    Cluster, LinkFaults, MILLISECOND_US, Mark, NodeIndex, Retry, SECOND_US, Violation, get_bank,
+    Cluster, LinkFaults, MILLISECOND_US, Mark, MessageKind, NodeIndex, Retry, RuleAction, SECOND_US,
+    Violation, get_bank,
 };
 
 use crate::support::*;
@@ -51,6 +52,15 @@ fn a_leader_that_omits_proofs_cannot_prevent_an_exclusion() -> TestResult {
         assert!(!cluster.is_voter(offender));
     }
     Ok(())
+}
+
+#[test]
+fn a_node_that_gets_no_proposal_still_answers_reads() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    let victim = cluster.list_followers()[0];
+    cluster.block_kinds(RuleAction::Drop, &[MessageKind::Proposal], &[victim]);
+    cluster.read_accounts(victim, victim, Retry::SameNode);
+    cluster.wait_for_responses()
 }
 
 #[test]

@@ -41,7 +41,7 @@ fn a_voter_is_fenced_again_when_its_adopted_certificate_closes_the_epoch() -> Te
     let backup = cluster.copy_disk(a);
 
     // One block turns the voters A B C D into A B X Y. A batch fills the window meanwhile.
-    let window_rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::PrepareVote], &[a]);
+    let window_rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::PrepareVote], &[0, 1, 2, 3]);
     cluster.submit_batch(a, "filler");
     cluster.run_for(10 * MILLISECOND_US)?;
     for (new, old) in [(x, others[1]), (y, others[2])] {
