@@ -1,11 +1,24 @@
 //! Ed25519 by the ZIP-215 rules, under which batch and single verification always agree.
 
-use std::sync::Arc;
+mod cache;
+#[cfg(target_arch = "x86_64")]
+mod field;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::sync::{Arc, LazyLock, atomic::AtomicU32};
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 
+use self::{cache::TableCache, table::Portable};
 use crate::{Hash, SignatureCheck};
+
+/// The limit on the memory of all key tables in a process.
+const MAX_CACHE_BYTES: usize = 80 << 20;
 
 #[derive(Clone)]
 pub struct Signer(SigningKey);
@@ -35,34 +48,73 @@ pub fn is_strong_key(key: &[u8; 32]) -> bool {
         .is_some_and(|point| point.compress().0 == *key && !point.is_small_order() && point.is_torsion_free())
 }
 
+#[derive(Debug)]
+struct VerifierInner {
+    key: VerificationKey,
+    /// The signatures that were verified while the key had no table.
+    miss_count: AtomicU32,
+}
+
 #[derive(Clone, Debug)]
-pub struct Verifier(Arc<VerificationKey>);
+pub struct Verifier(Arc<VerifierInner>);
 
 impl Verifier {
     pub fn decode(key: &[u8; 32]) -> Option<Self> {
-        VerificationKey::try_from(*key).ok().map(|key| Self(Arc::new(key)))
+        let key = VerificationKey::try_from(*key).ok()?;
+        Some(Self(Arc::new(VerifierInner { key, miss_count: AtomicU32::new(0) })))
+    }
+
+    fn get_bytes(&self) -> [u8; 32] {
+        self.0.key.into()
     }
 
     pub fn verify_without_table(&self, digest: &Hash, signature: &[u8; 64]) -> bool {
-        self.0.verify(&(*signature).into(), &digest.0).is_ok()
+        self.0.key.verify(&(*signature).into(), &digest.0).is_ok()
     }
 }
 
-pub fn find_invalid(checks: &[SignatureCheck<'_>]) -> Vec<usize> {
-    if checks.len() > 1 {
-        let mut verifier = batch::Verifier::new();
-        for check in checks {
-            verifier.queue((
-                VerificationKeyBytes::from(*check.key.0.0),
-                check.signature.0.into(),
-                &check.digest.0,
-            ));
-        }
-        if verifier.verify(rand::rng()).is_ok() {
-            return Vec::new();
+/// What the tables show about one signature. They never refuse one: the library decides the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum TableResult {
+    Valid,
+    /// The signature is invalid, or no RFC 8032 signer made it.
+    Mismatch,
+    NoTable,
+}
+
+fn check_with_fastest_backend(checks: &[SignatureCheck<'_>]) -> Vec<TableResult> {
+    #[cfg(target_arch = "x86_64")]
+    {
+        static IFMA: LazyLock<Option<TableCache<ifma::Ifma>>> =
+            LazyLock::new(|| ifma::Ifma::detect().map(|backend| TableCache::new(backend, MAX_CACHE_BYTES)));
+        if let Some(cache) = &*IFMA {
+            return cache.check(checks);
         }
     }
-    let is_valid =
-        |check: &SignatureCheck<'_>| check.key.0.verify_without_table(&check.digest, &check.signature.0);
-    (0..checks.len()).filter(|&index| !is_valid(&checks[index])).collect()
+    static PORTABLE: LazyLock<TableCache<Portable>> =
+        LazyLock::new(|| TableCache::new(Portable, MAX_CACHE_BYTES));
+    PORTABLE.check(checks)
+}
+
+pub fn find_invalid(checks: &[SignatureCheck<'_>]) -> Vec<usize> {
+    resolve_results(checks, &check_with_fastest_backend(checks))
+}
+
+/// Verifies with the library what the tables left open, and returns the invalid indexes.
+fn resolve_results(checks: &[SignatureCheck<'_>], results: &[TableResult]) -> Vec<usize> {
+    let batch = std::iter::zip(checks, results).filter(|(_, result)| **result == TableResult::NoTable);
+    let is_batch_valid = batch.clone().count() > 1 && {
+        let mut verifier = batch::Verifier::new();
+        for (check, _) in batch {
+            let key = VerificationKeyBytes::from(check.key.0.get_bytes());
+            verifier.queue((key, check.signature.0.into(), &check.digest.0));
+        }
+        verifier.verify(rand::rng()).is_ok()
+    };
+    let is_valid = |index: usize| match (results[index], &checks[index]) {
+        (TableResult::Valid, _) => true,
+        (TableResult::NoTable, _) if is_batch_valid => true,
+        (_, check) => check.key.0.verify_without_table(&check.digest, &check.signature.0),
+    };
+    (0..checks.len()).filter(|&index| !is_valid(index)).collect()
 }

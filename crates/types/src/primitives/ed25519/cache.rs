@@ -1,0 +1,103 @@
+//! The tables of the keys in frequent use, within a memory limit.
+
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::{Arc, OnceLock, PoisonError, RwLock, atomic::Ordering},
+};
+
+use curve25519_dalek::{constants::ED25519_BASEPOINT_POINT, edwards::CompressedEdwardsY};
+
+use super::{
+    TableResult, Verifier,
+    table::{Backend, BaseTable, KeyTable, Table, select_terms},
+};
+use crate::SignatureCheck;
+
+/// A key gets its table at this many signatures, which cost about as much as building the table.
+pub const MISSES_PER_BUILD: u32 = 12;
+/// The signatures that share one field inversion.
+const CHUNK_LENGTH: usize = 64;
+
+struct KeyTables<E> {
+    by_key: HashMap<[u8; 32], Arc<KeyTable<E>>>,
+    /// Oldest first. Evicting the oldest discards the keys of past epochs.
+    build_order: VecDeque<[u8; 32]>,
+}
+
+pub struct TableCache<B: Backend> {
+    backend: B,
+    max_table_count: usize,
+    base_table: OnceLock<BaseTable<B::Entry>>,
+    key_tables: RwLock<KeyTables<B::Entry>>,
+}
+
+impl<B: Backend> TableCache<B> {
+    pub fn new(backend: B, max_bytes: usize) -> Self {
+        Self {
+            backend,
+            max_table_count: max_bytes / KeyTable::<B::Entry>::BYTE_COUNT,
+            base_table: OnceLock::new(),
+            key_tables: RwLock::new(KeyTables { by_key: HashMap::new(), build_order: VecDeque::new() }),
+        }
+    }
+
+    /// Returns one result for each of `checks`.
+    pub fn check(&self, checks: &[SignatureCheck<'_>]) -> Vec<TableResult> {
+        let mut results = vec![TableResult::NoTable; checks.len()];
+        for (checks, results) in std::iter::zip(checks.chunks(CHUNK_LENGTH), results.chunks_mut(CHUNK_LENGTH))
+        {
+            self.check_chunk(checks, results);
+        }
+        results
+    }
+
+    fn check_chunk(&self, checks: &[SignatureCheck<'_>], results: &mut [TableResult]) {
+        let key_tables: Vec<_> = checks.iter().map(|check| self.find_or_build_table(&check.key.0)).collect();
+        let (mut sums, mut indexes) = (Vec::with_capacity(checks.len()), Vec::with_capacity(checks.len()));
+        for (index, key_table) in key_tables.iter().enumerate() {
+            let Some(key_table) = key_table else { continue };
+            let base_table =
+                self.base_table.get_or_init(|| Table::build(&self.backend, ED25519_BASEPOINT_POINT));
+            results[index] = TableResult::Mismatch;
+            if let Some(terms) = select_terms(base_table, key_table, &checks[index]) {
+                sums.push(terms);
+                indexes.push(index);
+            }
+        }
+        if sums.is_empty() {
+            return;
+        }
+        for (index, encoding) in std::iter::zip(indexes, self.backend.compute_sums(&sums)) {
+            if encoding == checks[index].signature.0[..32] {
+                results[index] = TableResult::Valid;
+            }
+        }
+    }
+
+    fn find_or_build_table(&self, verifier: &Verifier) -> Option<Arc<KeyTable<B::Entry>>> {
+        let key = verifier.get_bytes();
+        if let Some(table) = self.key_tables.read().unwrap_or_else(PoisonError::into_inner).by_key.get(&key) {
+            return Some(Arc::clone(table));
+        }
+        let miss_count = verifier.0.miss_count.fetch_add(1, Ordering::Relaxed).wrapping_add(1);
+        if !miss_count.is_multiple_of(MISSES_PER_BUILD) {
+            return None;
+        }
+        let table = Arc::new(Table::build(&self.backend, -CompressedEdwardsY(key).decompress()?));
+        let mut tables = self.key_tables.write().unwrap_or_else(PoisonError::into_inner);
+        if tables.by_key.insert(key, Arc::clone(&table)).is_none() {
+            tables.build_order.push_back(key);
+        }
+        if tables.by_key.len() > self.max_table_count
+            && let Some(oldest) = tables.build_order.pop_front()
+        {
+            tables.by_key.remove(&oldest);
+        }
+        Some(table)
+    }
+
+    #[cfg(test)]
+    pub fn get_table_count(&self) -> usize {
+        self.key_tables.read().unwrap().by_key.len()
+    }
+}

@@ -1,0 +1,167 @@
+//! Differential tests of the tables against ed25519-zebra, and of the field against big integers.
+
+use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use sha2::{Digest, Sha512};
+
+use super::{
+    cache::MISSES_PER_BUILD,
+    table::{Backend, KeyTable},
+    *,
+};
+use crate::{PreparedKey, PublicKey, SecretKey, Signature};
+
+/// Signs with a chosen key and commitment R.
+fn craft_signature(
+    secret: Scalar,
+    key: &PreparedKey,
+    nonce: Scalar,
+    commitment: EdwardsPoint,
+    digest: Hash,
+) -> Signature {
+    let commitment = commitment.compress().0;
+    let hash = Sha512::digest([commitment, key.0.get_bytes(), digest.0].concat());
+    let response = nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;
+    Signature([commitment, response.to_bytes()].concat().try_into().unwrap())
+}
+
+fn compare_with_library(backend: impl Backend) {
+    let (cache, mut rng) = (TableCache::new(backend, MAX_CACHE_BYTES), StdRng::seed_from_u64(1));
+    let draw_scalar = |rng: &mut StdRng| Scalar::from_bytes_mod_order(rng.random());
+    // Keys 0 to 7 have prime order, 8 to 14 mixed order, and 15 small order.
+    let keys: Vec<_> = (0..16usize)
+        .map(|index| {
+            let secret = if index == 15 { Scalar::ZERO } else { draw_scalar(&mut rng) };
+            let point = EdwardsPoint::mul_base(&secret) + EIGHT_TORSION[index.saturating_sub(7).min(7)];
+            (secret, PreparedKey::new(&PublicKey(point.compress().0)).unwrap())
+        })
+        .collect();
+    let mut table_valid_count = 0;
+    for count in (0..150).chain([1000]) {
+        let draw_case = |_| {
+            let (key_index, digest, nonce) =
+                (rng.random_range(0..16), Hash(rng.random()), draw_scalar(&mut rng));
+            let (damage, (secret, key)) = (rng.random_range(0..12), &keys[key_index]);
+            let commitment = match damage {
+                0 => -EdwardsPoint::mul_base(&nonce),
+                1 => EdwardsPoint::mul_base(&nonce) + EIGHT_TORSION[rng.random_range(1..8)],
+                _ => EdwardsPoint::mul_base(&nonce),
+            };
+            let mut signature = craft_signature(*secret, key, nonce, commitment, digest);
+            if damage == 2 {
+                signature.0[rng.random_range(0..64)] ^= 1 << rng.random_range(0..8);
+            }
+            (key, digest, signature, key_index < 8 && damage > 2)
+        };
+        let cases: Vec<_> = (0..count).map(draw_case).collect();
+        let checks: Vec<_> = cases
+            .iter()
+            .map(|(key, digest, signature, _)| SignatureCheck { key, digest: *digest, signature })
+            .collect();
+        let results = cache.check(&checks);
+        let mut expected = Vec::new();
+        for (index, (key, digest, signature, is_ordinary)) in cases.iter().enumerate() {
+            expected.extend((!key.0.verify_without_table(digest, &signature.0)).then_some(index));
+            // Otherwise the library would hide a wrong sum.
+            assert!(!is_ordinary || results[index] != TableResult::Mismatch);
+        }
+        assert_eq!(resolve_results(&checks, &results), expected);
+        table_valid_count += results.iter().filter(|result| **result == TableResult::Valid).count();
+    }
+    assert!(table_valid_count > 4000, "{table_valid_count}");
+}
+
+#[test]
+fn portable_tables_agree_with_the_library() {
+    compare_with_library(Portable);
+}
+
+#[test]
+fn tables_are_built_after_repeated_use_and_within_the_memory_limit() {
+    let cache = TableCache::new(Portable, 3 * KeyTable::<EdwardsPoint>::BYTE_COUNT);
+    let secret_keys: Vec<_> = (0..5).map(|seed| SecretKey::from_seed([seed; 32])).collect();
+    let keys: Vec<_> =
+        secret_keys.iter().map(|key| PreparedKey::new(&key.get_public_key()).unwrap()).collect();
+    // Key 0 is evicted, and then gets a table again.
+    for (build_count, index) in std::iter::zip(1.., [0, 1, 2, 3, 4, 0]) {
+        let signature = &secret_keys[index].sign(&Hash::ZERO);
+        let checks = [SignatureCheck { key: &keys[index], digest: Hash::ZERO, signature }];
+        for _ in 1..MISSES_PER_BUILD {
+            assert_eq!(cache.check(&checks), [TableResult::NoTable]);
+        }
+        assert_eq!(cache.check(&checks), [TableResult::Valid]);
+        assert_eq!(cache.get_table_count(), build_count.min(3));
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+mod with_ifma {
+    use num_bigint::BigUint;
+
+    use super::{field::Field, ifma::Ifma, *};
+
+    fn detect_backend() -> Option<Ifma> {
+        Ifma::detect().or_else(|| {
+            eprintln!("skipped: the processor has no AVX-512 IFMA");
+            None
+        })
+    }
+
+    #[test]
+    fn ifma_tables_agree_with_the_library() {
+        if let Some(backend) = detect_backend() {
+            compare_with_library(backend);
+        }
+    }
+
+    #[test]
+    #[allow(unsafe_code)]
+    fn field_arithmetic_agrees_with_big_integers() {
+        if detect_backend().is_some() {
+            // SAFETY: the processor has the function's target features.
+            unsafe { compare_with_big_integers() }
+        }
+    }
+
+    /// Chains operations on values whose limbs are often 0 or maximal, where carries go wrong.
+    #[target_feature(enable = "avx512ifma")]
+    fn compare_with_big_integers() {
+        let prime = (BigUint::from(1u8) << 255u32) - 19u8;
+        let convert = |words: [u64; 4]| BigUint::from_bytes_le(bytemuck::bytes_of(&words));
+        let mut rng = StdRng::seed_from_u64(2);
+        let mut draw = || {
+            let lanes: [[u64; 4]; 8] = std::array::from_fn(|_| {
+                let (max, fill) = (u64::MAX, [0, u64::MAX][rng.random_range(0..2)]);
+                let mut words = std::array::from_fn(|_| {
+                    let small = rng.random_range(0..40);
+                    [fill, fill, fill, fill ^ small, max << small, rng.random()][rng.random_range(0..6)]
+                });
+                words[3] &= max >> 1;
+                words
+            });
+            (Field::load(lanes.each_ref()), lanes.map(|words| convert(words) % &prime))
+        };
+        for round in 0..20_000 {
+            let (mut value, mut expected) = draw();
+            for step in 0..4 {
+                assert_eq!(value.store().map(convert), expected);
+                let (other, numbers) = if step == 2 { (value, expected.clone()) } else { draw() };
+                let (result, operation): (_, fn(&BigUint, &BigUint, &BigUint) -> BigUint) =
+                    match (round >> (2 * step)) % 4 {
+                        0 => (value.add(other), |left, right, _| left + right),
+                        1 => (value.subtract(other), |left, right, prime| left + prime - right),
+                        2 => (other.subtract(value), |left, right, prime| right + prime - left),
+                        _ => (value.multiply(other), |left, right, _| left * right),
+                    };
+                value = result;
+                expected =
+                    std::array::from_fn(|lane| operation(&expected[lane], &numbers[lane], &prime) % &prime);
+            }
+            assert_eq!(value.store().map(convert), expected);
+            if round % 101 == 0 {
+                let inverses = expected.map(|number| number.modinv(&prime).unwrap_or_default());
+                assert_eq!(value.invert().store().map(convert), inverses);
+            }
+        }
+    }
+}
