@@ -1,7 +1,15 @@
 //! The channel from the API to the node's loop.
 
-use meridel_types::api::{Request, Response};
-use tokio::sync::oneshot;
+use std::{
+    sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
+};
+
+use meridel_types::{
+    Error, ErrorCode,
+    api::{Request, Response},
+};
+use tokio::sync::{mpsc, oneshot};
 
 /// The capacity that the node should give its command channel.
 pub const COMMAND_CAPACITY: usize = 1024;
@@ -16,17 +24,87 @@ pub enum Command {
 
 /// Delivers the response to one call.
 #[derive(Debug)]
-pub struct Reply(oneshot::Sender<Response>);
+pub struct Reply(Destination);
+
+#[derive(Debug)]
+enum Destination {
+    Single(oneshot::Sender<Response>),
+    /// All calls of a stream share one channel, which its calls in flight bound.
+    Stream {
+        call_id: u64,
+        sender: mpsc::UnboundedSender<(u64, Response)>,
+    },
+}
 
 impl Reply {
     /// Returns a reply, and the receiver of its response.
     pub fn create_channel() -> (Self, oneshot::Receiver<Response>) {
         let (sender, receiver) = oneshot::channel();
-        (Self(sender), receiver)
+        (Self(Destination::Single(sender)), receiver)
+    }
+
+    pub(crate) fn for_stream(call_id: u64, sender: mpsc::UnboundedSender<(u64, Response)>) -> Self {
+        Self(Destination::Stream { call_id, sender })
     }
 
     /// Never blocks. A response that nobody waits for is dropped.
     pub fn send(self, response: Response) {
-        let _ = self.0.send(response);
+        match self.0 {
+            Destination::Single(sender) => drop(sender.send(response)),
+            Destination::Stream { call_id, sender } => drop(sender.send((call_id, response))),
+        }
+    }
+}
+
+pub(crate) fn allocate_call_id() -> u64 {
+    static NEXT_CALL_ID: AtomicU64 = AtomicU64::new(0);
+    NEXT_CALL_ID.fetch_add(1, Ordering::Relaxed)
+}
+
+pub(crate) fn build_timeout_error(timeout: Duration) -> Error {
+    let timeout_ms = timeout.as_millis();
+    ErrorCode::Timeout
+        .with(format!("no result within {timeout_ms} ms; a submitted item may still be ordered"))
+}
+
+pub(crate) fn build_shutdown_error() -> Error {
+    ErrorCode::Unavailable.with("the node is stopping")
+}
+
+/// Makes one call. A timeout, or dropping the future, cancels it.
+pub(crate) async fn call_node(
+    commands: &mpsc::Sender<Command>,
+    request: Request,
+    timeout: Duration,
+) -> Result<Response, Error> {
+    let exchange = async {
+        let (id, (reply, receiver)) = (allocate_call_id(), Reply::create_channel());
+        commands.send(Command::Call { id, request, reply }).await.ok()?;
+        let mut guard = CancelOnDrop { id, commands: Some(commands) };
+        let response = receiver.await.ok();
+        guard.commands = None;
+        response
+    };
+    match tokio::time::timeout(timeout, exchange).await {
+        Ok(Some(Response::Error(error))) => Err(error),
+        Ok(Some(response)) => Ok(response),
+        Ok(None) => Err(build_shutdown_error()),
+        Err(_) => Err(build_timeout_error(timeout)),
+    }
+}
+
+struct CancelOnDrop<'a> {
+    id: u64,
+    commands: Option<&'a mpsc::Sender<Command>>,
+}
+
+impl Drop for CancelOnDrop<'_> {
+    fn drop(&mut self) {
+        if let Some(commands) = self.commands.cloned()
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            let id = self.id;
+            runtime.spawn(async move { commands.send(Command::Cancel { id }).await.is_ok() });
+        }
     }
 }

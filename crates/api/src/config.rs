@@ -3,8 +3,11 @@
 use std::{
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
+use anyhow::ensure;
+use meridel_types::DAY_MS;
 use serde::{Deserialize, Serialize};
 
 /// The listeners, credentials and limits of the API. See docs/api.md.
@@ -44,7 +47,9 @@ pub struct CertificateFiles {
 pub struct Limits {
     /// For each listener.
     pub max_connections: usize,
-    /// Unanswered requests of one stream, or of the whole HTTP listener.
+    /// For each remote IP address of a TLS listener.
+    pub max_connections_per_address: usize,
+    /// Unanswered requests of one stream. An HTTP connection has one at most.
     pub max_requests_in_flight: usize,
     /// Unanswered requests and unsent responses of one stream.
     pub max_connection_bytes: usize,
@@ -77,6 +82,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             max_connections: 1024,
+            max_connections_per_address: 96,
             max_requests_in_flight: 32_768,
             max_connection_bytes: 48 << 20,
             max_total_bytes: 192 << 20,
@@ -96,9 +102,43 @@ impl ApiConfig {
             *path = directory.join(&path);
         }
     }
+
+    /// Returns whether a listener on `address` uses TLS and requires credentials.
+    pub fn is_protected(&self, address: SocketAddr) -> bool {
+        self.protect_loopback || !address.ip().is_loopback()
+    }
 }
 
 impl Limits {
+    pub fn validate(&self) -> anyhow::Result<()> {
+        let ranges = [
+            ("max_connections", self.max_connections as u64, 1 << 20),
+            ("max_connections_per_address", self.max_connections_per_address as u64, 1 << 20),
+            ("max_requests_in_flight", self.max_requests_in_flight as u64, 1 << 30),
+            ("max_connection_bytes", self.max_connection_bytes as u64, 1 << 40),
+            ("max_total_bytes", self.max_total_bytes as u64, 1 << 40),
+            ("handshake_timeout_ms", self.handshake_timeout_ms, DAY_MS),
+            ("transfer_timeout_ms", self.transfer_timeout_ms, DAY_MS),
+            ("request_timeout_ms", self.request_timeout_ms, DAY_MS),
+        ];
+        for (name, value, maximum) in ranges {
+            ensure!((1..=maximum).contains(&value), "limits.{name} is {value}, expected 1 to {maximum}");
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_handshake_timeout(&self) -> Duration {
+        Duration::from_millis(self.handshake_timeout_ms)
+    }
+
+    pub(crate) fn get_transfer_timeout(&self) -> Duration {
+        Duration::from_millis(self.transfer_timeout_ms)
+    }
+
+    pub(crate) fn get_request_timeout(&self) -> Duration {
+        Duration::from_millis(self.request_timeout_ms)
+    }
+
     fn is_default(&self) -> bool {
         *self == Self::default()
     }

@@ -1,0 +1,262 @@
+//! The HTTP/JSON endpoints of a node. openapi.yaml describes them.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Json, Router,
+    extract::{Path, Query, Request as HttpRequest, State},
+    http::header::CONTENT_TYPE,
+    middleware::{self, Next},
+    response::{IntoResponse, Response as HttpResponse},
+    routing::{get, post},
+};
+use meridel_types::{
+    BankId, Error, ErrorCode, Halt, Item, ReadQuery,
+    api::{FlagList, MAX_REQUEST_BYTES, NodePhase, NodeStatus, Request, Response},
+};
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use crate::{
+    Shared,
+    access::Role,
+    command::call_node,
+    metrics::{self, Interface, RequestKind},
+    web::{ConnectionInfo, HttpError, LimitedBody, find_bearer_token, parse_json},
+};
+
+/// JSON is up to four times as large as the binary form.
+const MAX_BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
+const DEFAULT_HISTORY_LIMIT: u32 = 100;
+
+/// The path, content type and text of each file that holds no ledger data.
+const PUBLIC_FILES: [(&str, &str, &str); 5] = [
+    ("/", "text/html; charset=utf-8", include_str!("../console/index.html")),
+    ("/console.css", "text/css; charset=utf-8", include_str!("../console/console.css")),
+    ("/console.js", "text/javascript; charset=utf-8", include_str!("../console/console.js")),
+    ("/icon.svg", "image/svg+xml", include_str!("../console/icon.svg")),
+    ("/openapi.yaml", "application/yaml", include_str!("../openapi.yaml")),
+];
+
+type HttpResult<T = HttpResponse> = Result<T, HttpError>;
+type Body = LimitedBody<MAX_BODY_BYTES>;
+
+/// An authorized request's way to the node.
+#[derive(Clone)]
+struct Caller {
+    shared: Arc<Shared>,
+    connection: ConnectionInfo,
+}
+
+type Authorized = Extension<Caller>;
+
+pub(crate) fn build_router(shared: Arc<Shared>) -> Router {
+    let require_role = |role| middleware::from_fn_with_state((Arc::clone(&shared), role), authorize);
+    let client_routes = Router::new()
+        .route(
+            "/v1/batches",
+            post(|caller, body| post_json(caller, body, |batch| Request::Submit(Item::Batch(batch)))),
+        )
+        .route(
+            "/v1/proofs",
+            post(|caller, body| post_json(caller, body, |proof| Request::Submit(Item::Proof(proof)))),
+        )
+        .route(
+            "/v1/motions",
+            post(|caller, body| post_json(caller, body, |motion| Request::Submit(Item::Motion(motion)))),
+        )
+        .route("/v1/receipts", get(find_receipt))
+        .route("/v1/receipts/{position}", get(get_receipt))
+        .route("/v1/read", get(read_state))
+        .route("/v1/history", get(get_history))
+        .route("/v1/epoch-links", get(get_epoch_links))
+        .route("/v1/consistency-proof", get(get_consistency_proof))
+        .route("/v1/genesis", get(async |caller: Authorized| Json(Arc::clone(&caller.shared.genesis))))
+        .route(
+            "/v1/node-status",
+            get(async |caller: Authorized| caller.forward(Request::GetNodeStatus).await),
+        )
+        .route("/v1/overview", get(get_overview))
+        .route("/metrics", get(get_metrics))
+        .route_layer(require_role(Role::Client));
+    let operator_routes = Router::new()
+        .route("/v1/flags", get(async |caller: Authorized| caller.forward(Request::ListFlags).await))
+        .route("/v1/flags", post(|caller, body| post_json(caller, body, Request::RaiseFlag)))
+        .route(
+            "/v1/recovery-orders",
+            post(|caller, body| post_json(caller, body, Request::ApplyRecoveryOrder)),
+        )
+        .route_layer(require_role(Role::Operator));
+    let mut public_routes =
+        Router::new().route("/healthz", get(check_health)).route("/readyz", get(check_readiness));
+    for (path, content_type, text) in PUBLIC_FILES {
+        public_routes = public_routes.route(path, get(([(CONTENT_TYPE, content_type)], text)));
+    }
+    public_routes
+        .merge(client_routes)
+        .merge(operator_routes)
+        .layer(middleware::map_response_with_state(Arc::clone(&shared), count_error))
+        .with_state(shared)
+}
+
+/// Runs before the body is read. It checks the access key at each request, since an epoch can
+/// replace the key of an open connection.
+async fn authorize(
+    State((shared, required_role)): State<(Arc<Shared>, Role)>,
+    Extension(connection): Extension<ConnectionInfo>,
+    mut request: HttpRequest,
+    next: Next,
+) -> HttpResult {
+    let role = match find_bearer_token(request.headers()) {
+        Some(token) => shared.access.check_token(token)?,
+        None => shared.access.get_connection_role(connection.is_tls, connection.client_key),
+    };
+    role.require(required_role)?;
+    request.extensions_mut().insert(Caller { shared, connection });
+    Ok(next.run(request).await)
+}
+
+async fn count_error(State(shared): State<Arc<Shared>>, response: HttpResponse) -> HttpResponse {
+    if let Some(&code) = response.extensions().get() {
+        shared.metrics.count_error(Interface::Http, code);
+    }
+    response
+}
+
+impl Caller {
+    async fn forward(&self, request: Request) -> HttpResult {
+        let (kind, started_at) = (RequestKind::from(&request), Instant::now());
+        let mut reservation = self.connection.create_reservation();
+        if kind.is_storage_query() {
+            reservation.try_grow(RequestKind::STORAGE_RESPONSE_BYTES)?;
+        }
+        let response =
+            call_node(&self.shared.commands, request, self.shared.limits.get_request_timeout()).await?;
+        self.shared.metrics.observe_latency(Interface::Http, kind, started_at.elapsed());
+        Ok(match response {
+            Response::Error(error) => return Err(error.into()),
+            Response::Receipt(receipt) => Json(receipt).into_response(),
+            Response::Read(proof) => Json(proof).into_response(),
+            Response::History(page) => Json(page).into_response(),
+            Response::EpochLinks(links) => Json(links).into_response(),
+            Response::ConsistencyProof(proof) => Json(proof).into_response(),
+            Response::NodeStatus(status) => Json(status).into_response(),
+            Response::Flag(record) => Json(record).into_response(),
+            Response::Flags(flags) => Json(flags).into_response(),
+        })
+    }
+}
+
+async fn post_json<T: DeserializeOwned>(
+    caller: Authorized,
+    body: Body,
+    build_request: fn(T) -> Request,
+) -> HttpResult {
+    let request = build_request(parse_json(&body.0)?);
+    if !borsh::object_length(&request).is_ok_and(|length| length <= MAX_REQUEST_BYTES) {
+        let message = format!("the binary form of the request exceeds {MAX_REQUEST_BYTES} bytes");
+        return Err(ErrorCode::TooLarge.with(message).into());
+    }
+    caller.forward(request).await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ReceiptQuery {
+    debtor: BankId,
+    batch_id: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct HistoryQuery {
+    #[serde(default)]
+    position: u64,
+    limit: Option<u32>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EpochLinksQuery {
+    #[serde(default)]
+    first_epoch: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ConsistencyQuery {
+    old_size: u64,
+    new_size: u64,
+}
+
+async fn find_receipt(caller: Authorized, Query(query): Query<ReceiptQuery>) -> HttpResult {
+    caller.forward(Request::FindReceipt { debtor: query.debtor, batch_id: query.batch_id }).await
+}
+
+async fn get_receipt(caller: Authorized, Path(position): Path<u64>) -> HttpResult {
+    caller.forward(Request::GetReceipt { position }).await
+}
+
+async fn read_state(caller: Authorized, Query(query): Query<ReadQuery>) -> HttpResult {
+    caller.forward(Request::Read(query)).await
+}
+
+async fn get_history(caller: Authorized, Query(query): Query<HistoryQuery>) -> HttpResult {
+    let limit = query.limit.unwrap_or(DEFAULT_HISTORY_LIMIT);
+    caller.forward(Request::GetHistory { position: query.position, limit }).await
+}
+
+async fn get_epoch_links(caller: Authorized, Query(query): Query<EpochLinksQuery>) -> HttpResult {
+    caller.forward(Request::GetEpochLinks { first_epoch: query.first_epoch }).await
+}
+
+async fn get_consistency_proof(caller: Authorized, Query(query): Query<ConsistencyQuery>) -> HttpResult {
+    caller.forward(Request::GetConsistencyProof { old_size: query.old_size, new_size: query.new_size }).await
+}
+
+/// The status with the texts that the console shows beside it.
+async fn get_overview(caller: Authorized) -> HttpResult<Json<Value>> {
+    let (status, genesis) = (fetch_status(&caller.shared).await?, &caller.shared.genesis);
+    Ok(Json(json!({
+        "name": genesis.name,
+        "currencies": genesis.currencies,
+        "halt_reason": status.halt.as_ref().map(Halt::to_string),
+        "next_step": status.halt.as_ref().map(|_| Halt::NEXT_STEP),
+        "status": status,
+    })))
+}
+
+async fn get_metrics(caller: Authorized) -> HttpResult {
+    let (status, flags) = tokio::try_join!(fetch_status(&caller.shared), fetch_flags(&caller.shared))?;
+    Ok(([(CONTENT_TYPE, metrics::CONTENT_TYPE)], caller.shared.metrics.encode(&status, &flags))
+        .into_response())
+}
+
+/// Succeeds if the node's loop answers.
+async fn check_health(State(shared): State<Arc<Shared>>) -> HttpResult<Json<Value>> {
+    fetch_status(&shared).await?;
+    Ok(Json(json!({ "status": "ok" })))
+}
+
+/// Succeeds if the node has caught up and, as a voter, can vote. A halt does not make it fail.
+async fn check_readiness(State(shared): State<Arc<Shared>>) -> HttpResult<Json<Value>> {
+    match fetch_status(&shared).await?.phase {
+        NodePhase::Voting | NodePhase::Observing => Ok(Json(json!({ "status": "ok" }))),
+        phase => Err(ErrorCode::Unavailable.with(format!("the node's phase is {}", json!(phase))).into()),
+    }
+}
+
+async fn fetch_status(shared: &Shared) -> Result<Box<NodeStatus>, Error> {
+    match call_node(&shared.commands, Request::GetNodeStatus, shared.limits.get_handshake_timeout()).await? {
+        Response::NodeStatus(status) => Ok(status),
+        _ => Err(ErrorCode::Unavailable.with("the node did not answer with its status")),
+    }
+}
+
+async fn fetch_flags(shared: &Shared) -> Result<FlagList, Error> {
+    match call_node(&shared.commands, Request::ListFlags, shared.limits.get_handshake_timeout()).await? {
+        Response::Flags(flags) => Ok(flags),
+        _ => Err(ErrorCode::Unavailable.with("the node did not answer with its flags")),
+    }
+}

@@ -1,0 +1,235 @@
+//! Prometheus metrics. See docs/monitoring.md.
+
+use std::{
+    fmt::{self, Write},
+    time::Duration,
+};
+
+use meridel_types::{
+    ErrorCode,
+    api::{FlagList, NodePhase, NodeStatus, PeerStatus, Request},
+};
+use prometheus_client::{
+    encoding::{EncodeLabelValue, LabelValueEncoder, text},
+    metrics::{
+        counter::{ConstCounter, Counter},
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+        histogram::Histogram,
+    },
+    registry::Registry,
+};
+use serde::Serialize;
+
+pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+const LATENCY_BUCKETS: [f64; 22] = [
+    0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.02, 0.03, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3, 0.5, 0.75,
+    1.0, 2.0, 5.0, 10.0, 30.0,
+];
+const PHASES: [NodePhase; 5] = [
+    NodePhase::Recovering,
+    NodePhase::CatchingUp,
+    NodePhase::Fenced,
+    NodePhase::Voting,
+    NodePhase::Observing,
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Interface {
+    Stream,
+    Http,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum RequestKind {
+    Submit,
+    Read,
+    Receipt,
+    History,
+    EpochLinks,
+    ConsistencyProof,
+    Status,
+    Operator,
+}
+
+impl From<&Request> for RequestKind {
+    fn from(request: &Request) -> Self {
+        match request {
+            Request::Submit(_) => Self::Submit,
+            Request::Read(_) => Self::Read,
+            Request::GetReceipt { .. } | Request::FindReceipt { .. } => Self::Receipt,
+            Request::GetHistory { .. } => Self::History,
+            Request::GetEpochLinks { .. } => Self::EpochLinks,
+            Request::GetConsistencyProof { .. } => Self::ConsistencyProof,
+            Request::GetNodeStatus => Self::Status,
+            Request::RaiseFlag(_) | Request::ListFlags | Request::ApplyRecoveryOrder(_) => Self::Operator,
+        }
+    }
+}
+
+impl RequestKind {
+    /// Reserved for the response to a storage query before the node builds it.
+    pub(crate) const STORAGE_RESPONSE_BYTES: usize = 1 << 20;
+
+    /// Returns whether a small request of this kind can make the node read much from its disk.
+    pub(crate) fn is_storage_query(self) -> bool {
+        matches!(self, Self::Receipt | Self::History | Self::EpochLinks | Self::ConsistencyProof)
+    }
+}
+
+/// A label value that is written like the JSON form of `T`, which must be a string.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Label<T>(T);
+
+impl<T: Serialize> EncodeLabelValue for Label<T> {
+    fn encode(&self, encoder: &mut LabelValueEncoder) -> fmt::Result {
+        encoder.write_str(serde_json::to_value(&self.0).map_err(|_| fmt::Error)?.as_str().ok_or(fmt::Error)?)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, prometheus_client::encoding::EncodeLabelSet)]
+struct LatencyLabels {
+    interface: Label<Interface>,
+    request: Label<RequestKind>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, prometheus_client::encoding::EncodeLabelSet)]
+struct ErrorLabels {
+    interface: Label<Interface>,
+    code: Label<ErrorCode>,
+}
+
+/// What the API measures itself. The rest comes from the node's status at each scrape.
+pub(crate) struct Metrics {
+    latencies: Family<LatencyLabels, Histogram, fn() -> Histogram>,
+    errors: Family<ErrorLabels, Counter>,
+    stream_count: Gauge,
+}
+
+/// Counts an open stream until it is dropped.
+pub(crate) struct StreamCount(Gauge);
+
+impl Drop for StreamCount {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}
+
+impl Metrics {
+    pub(crate) fn new() -> Self {
+        Self {
+            latencies: Family::new_with_constructor(|| Histogram::new(LATENCY_BUCKETS)),
+            errors: Family::default(),
+            stream_count: Gauge::default(),
+        }
+    }
+
+    pub(crate) fn observe_latency(&self, interface: Interface, kind: RequestKind, latency: Duration) {
+        let labels = LatencyLabels { interface: Label(interface), request: Label(kind) };
+        self.latencies.get_or_create(&labels).observe(latency.as_secs_f64());
+    }
+
+    pub(crate) fn count_error(&self, interface: Interface, code: ErrorCode) {
+        self.errors.get_or_create(&ErrorLabels { interface: Label(interface), code: Label(code) }).inc();
+    }
+
+    pub(crate) fn count_stream(&self) -> StreamCount {
+        self.stream_count.inc();
+        StreamCount(self.stream_count.clone())
+    }
+
+    pub(crate) fn encode(&self, status: &NodeStatus, flags: &FlagList) -> String {
+        let mut registry = Registry::with_prefix("meridel");
+        register_status(&mut registry, status);
+        register_peers(&mut registry, &status.peers);
+        register_flags(&mut registry, flags);
+        let api = registry.sub_registry_with_prefix("api");
+        api.register("request_duration_seconds", "Time from a request to its result", self.latencies.clone());
+        api.register("errors", "Requests and streams that ended in an error", self.errors.clone());
+        api.register("streams", "Open binary streams", self.stream_count.clone());
+        let mut output = String::new();
+        text::encode(&mut output, &registry).expect("every label value is a string");
+        output
+    }
+}
+
+fn register_status(registry: &mut Registry, status: &NodeStatus) {
+    let integers = [
+        ("epoch", "The current epoch", status.epoch),
+        ("view", "The current view of the epoch", status.view),
+        ("voters", "The number of voters, n", status.voter_count.into()),
+        ("fault_bound", "The fault bound, f", status.fault_bound.into()),
+        ("quorum", "The votes that a certificate needs, n - f", status.quorum.into()),
+        ("exclusions_left", "Exclusions that fit before the ledger halts", status.exclusions_left.into()),
+        ("halted", "1 while a refused exclusion halts the ledger", status.halt.is_some().into()),
+        ("excluded_members", "Members that lost their vote", status.excluded.len() as u64),
+        ("excluded", "1 if this node's bank lost its vote", status.excluded.contains(&status.bank).into()),
+        ("leader", "1 if this node leads the current view", (status.leader == status.bank).into()),
+        ("data_loss", "1 while this node knows that it lost data", status.data_loss_id.is_some().into()),
+        ("ledger_entries", "Committed entries", status.ledger_size),
+        ("committed_height", "The height of the newest committed block", status.committed_rank.height),
+        ("uncommitted_batches", "Batches in proposed, uncommitted blocks", status.uncommitted_batch_count),
+        ("mempool_items", "Items that wait to be ordered", status.mempool_count),
+        ("mempool_bytes", "The size of the items that wait to be ordered", status.mempool_bytes),
+    ];
+    for (name, help, value) in integers {
+        registry.register(name, help, ConstGauge::new(value as f64));
+    }
+    let times = [
+        ("ledger_time_seconds", "The time of the newest committed block", status.ledger_time_ms as f64 / 1e3),
+        ("clock_seconds", "This node's wall clock", status.clock_ms as f64 / 1e3),
+        ("view_timeout_seconds", "The current view timeout", status.view_timeout_us as f64 / 1e6),
+    ];
+    for (name, help, value) in times {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    let phases =
+        PHASES.map(|phase| ([("phase", Label(serde_json::json!(phase)))], f64::from(phase == status.phase)));
+    registry.register("phase", "1 for this node's phase", build_gauges(phases));
+    let identity = [
+        ("bank", status.bank.to_string()),
+        ("chain_id", status.chain_id.to_string()),
+        ("version", env!("CARGO_PKG_VERSION").into()),
+    ];
+    registry.register("node_identity", "Always 1", build_gauges([(identity, 1.0)]));
+    let counters = registry.sub_registry_with_prefix("node");
+    for (name, &value) in &status.counters {
+        counters.register(name.trim_end_matches("_total"), "A counter of the node", ConstCounter::new(value));
+    }
+}
+
+fn register_peers(registry: &mut Registry, peers: &[PeerStatus]) {
+    let mut register = |name, help, get_value: fn(&PeerStatus) -> Option<f64>| {
+        let values = peers.iter().filter_map(|peer| Some(([("peer", Label(peer.bank))], get_value(peer)?)));
+        registry.register(name, help, build_gauges(values));
+    };
+    register("peer_connected", "1 if the peer is connected", |peer| Some(peer.is_connected.into()));
+    register("peer_voter", "1 if the peer is a voter", |peer| Some(peer.is_voter.into()));
+    register("peer_epoch", "The epoch that the peer claims", |peer| Some(peer.epoch as f64));
+    register("peer_ledger_entries", "The entries that the peer claims", |peer| Some(peer.ledger_size as f64));
+    register("peer_round_trip_seconds", "The round trip to the peer", |peer| {
+        Some(peer.round_trip_us? as f64 / 1e6)
+    });
+}
+
+fn register_flags(registry: &mut Registry, flags: &FlagList) {
+    registry.register("flags_proven", "Flags with a valid proof", ConstCounter::new(flags.proven_count));
+    let dismissed = Family::<_, Counter>::default();
+    for (&reason, &count) in &flags.dismissed_counts {
+        dismissed.get_or_create(&[("reason", Label(reason))]).inc_by(count);
+    }
+    registry.register("flags_dismissed", "Flags without a valid proof", dismissed);
+}
+
+fn build_gauges<L: Clone + Eq + std::hash::Hash>(
+    values: impl IntoIterator<Item = (L, f64)>,
+) -> Family<L, Gauge<f64, std::sync::atomic::AtomicU64>> {
+    let family = Family::<L, Gauge<f64, _>>::default();
+    for (labels, value) in values {
+        family.get_or_create(&labels).set(value);
+    }
+    family
+}

@@ -1,0 +1,189 @@
+//! The requests of one stream, from their frame to their response. No I/O.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use meridel_types::{
+    Error, ErrorCode,
+    api::{Request, Response},
+};
+use tokio::{sync::mpsc, time::Instant};
+
+use super::frames::FrameWriter;
+use crate::{
+    Command, Reply, Shared,
+    command::{allocate_call_id, build_timeout_error},
+    memory::Reservation,
+    metrics::{Interface, RequestKind},
+};
+
+/// Reserved for each call, for its table entries and its receipt's path.
+const CALL_OVERHEAD_BYTES: usize = 1024;
+/// Storage queries run on the replica's thread, so a stream's further ones wait their turn.
+const MAX_ACTIVE_STORAGE_QUERIES: usize = 4;
+
+struct Call {
+    client_id: u64,
+    kind: RequestKind,
+    started_at: Instant,
+    reserved_count: usize,
+    /// Set while a storage query waits for its turn.
+    deferred_request: Option<Box<Request>>,
+}
+
+pub(super) struct Calls {
+    shared: Arc<Shared>,
+    /// By call id, which is also the order of their deadlines.
+    calls: BTreeMap<u64, Call>,
+    call_ids: foldhash::HashMap<u64, u64>,
+    deferred_ids: BTreeSet<u64>,
+    active_query_count: usize,
+    response_sender: mpsc::UnboundedSender<(u64, Response)>,
+    /// Commands that the node's channel has not taken yet.
+    pub(super) commands: VecDeque<Command>,
+    pub(super) output: FrameWriter,
+    pub(super) memory: Reservation,
+}
+
+impl Calls {
+    pub(super) fn new(
+        shared: Arc<Shared>,
+        memory: Reservation,
+        response_sender: mpsc::UnboundedSender<(u64, Response)>,
+    ) -> Self {
+        Self {
+            shared,
+            calls: BTreeMap::new(),
+            call_ids: Default::default(),
+            deferred_ids: Default::default(),
+            active_query_count: 0,
+            response_sender,
+            commands: VecDeque::new(),
+            output: FrameWriter::default(),
+            memory,
+        }
+    }
+
+    /// Starts or refuses a request of `length` encoded bytes. An error ends the stream.
+    pub(super) fn start_call(
+        &mut self,
+        now: Instant,
+        client_id: u64,
+        request: Request,
+        length: usize,
+    ) -> Result<(), Error> {
+        if self.call_ids.contains_key(&client_id) {
+            return Err(ErrorCode::Malformed.with(format!("request id {client_id} is already in flight")));
+        }
+        let (limit, reserved_count) =
+            (self.shared.limits.max_requests_in_flight, length + CALL_OVERHEAD_BYTES);
+        let admission = if self.calls.len() < limit {
+            self.memory.try_grow(reserved_count)
+        } else {
+            Err(ErrorCode::Overloaded.with(format!("{limit} requests of this stream are already in flight")))
+        };
+        if let Err(error) = admission {
+            self.refuse_request(client_id, error);
+            return Ok(());
+        }
+        let (call_id, kind) = (allocate_call_id(), RequestKind::from(&request));
+        let mut call = Call { client_id, kind, started_at: now, reserved_count, deferred_request: None };
+        if kind.is_storage_query() {
+            call.deferred_request = Some(Box::new(request));
+            self.deferred_ids.insert(call_id);
+        } else {
+            self.push_call_command(call_id, request);
+        }
+        self.calls.insert(call_id, call);
+        self.call_ids.insert(client_id, call_id);
+        Ok(())
+    }
+
+    pub(super) fn refuse_request(&mut self, client_id: u64, error: Error) {
+        self.shared.metrics.count_error(Interface::Stream, error.code);
+        self.output.push_error(client_id, error, &mut self.memory);
+    }
+
+    /// Starts the storage queries whose turn has come. They wait while earlier responses are
+    /// unsent, so that a client that reads slowly gets its answers later instead of refusals.
+    pub(super) fn start_deferred_calls(&mut self) {
+        while self.active_query_count < MAX_ACTIVE_STORAGE_QUERIES
+            && self.output.get_unsent_count() < RequestKind::STORAGE_RESPONSE_BYTES
+            && let Some(call_id) = self.deferred_ids.first().copied()
+        {
+            if let Err(error) = self.memory.try_grow(RequestKind::STORAGE_RESPONSE_BYTES) {
+                if self.active_query_count > 0 {
+                    return;
+                }
+                let call = self.remove_call(call_id).expect("a deferred call is in flight");
+                self.refuse_request(call.client_id, error);
+                continue;
+            }
+            self.deferred_ids.remove(&call_id);
+            self.active_query_count += 1;
+            let call = self.calls.get_mut(&call_id).expect("a deferred call is in flight");
+            call.reserved_count += RequestKind::STORAGE_RESPONSE_BYTES;
+            let request = call.deferred_request.take().expect("a deferred call has its request");
+            self.push_call_command(call_id, *request);
+        }
+    }
+
+    pub(super) fn finish_call(&mut self, now: Instant, call_id: u64, response: Response) {
+        let Some(call) = self.remove_call(call_id) else { return };
+        if let Response::Error(error) = response {
+            return self.refuse_request(call.client_id, error);
+        }
+        self.shared.metrics.observe_latency(Interface::Stream, call.kind, now - call.started_at);
+        // A receipt is about as large as the submission whose reservation just ended.
+        let may_refuse = call.kind != RequestKind::Submit;
+        self.output.push_response(call.client_id, response, may_refuse, &mut self.memory);
+    }
+
+    pub(super) fn cancel_request(&mut self, client_id: u64) {
+        if let Some(&call_id) = self.call_ids.get(&client_id) {
+            self.cancel_call(call_id);
+        }
+    }
+
+    pub(super) fn cancel_all_calls(&mut self) {
+        while let Some(&call_id) = self.calls.keys().next() {
+            self.cancel_call(call_id);
+        }
+    }
+
+    pub(super) fn get_next_deadline(&self) -> Option<Instant> {
+        self.calls.values().next().map(|call| call.started_at + self.shared.limits.get_request_timeout())
+    }
+
+    pub(super) fn expire_calls(&mut self, now: Instant) {
+        while self.get_next_deadline().is_some_and(|deadline| deadline <= now)
+            && let Some((&call_id, &Call { client_id, .. })) = self.calls.first_key_value()
+        {
+            self.cancel_call(call_id);
+            self.refuse_request(client_id, build_timeout_error(self.shared.limits.get_request_timeout()));
+        }
+    }
+
+    fn push_call_command(&mut self, id: u64, request: Request) {
+        let reply = Reply::for_stream(id, self.response_sender.clone());
+        self.commands.push_back(Command::Call { id, request, reply });
+    }
+
+    fn cancel_call(&mut self, id: u64) {
+        if self.remove_call(id).is_some_and(|call| call.deferred_request.is_none()) {
+            self.commands.push_back(Command::Cancel { id });
+        }
+    }
+
+    fn remove_call(&mut self, call_id: u64) -> Option<Call> {
+        let call = self.calls.remove(&call_id)?;
+        self.call_ids.remove(&call.client_id);
+        self.memory.shrink(call.reserved_count);
+        if call.kind.is_storage_query() && !self.deferred_ids.remove(&call_id) {
+            self.active_query_count -= 1;
+        }
+        Some(call)
+    }
+}

@@ -1,0 +1,102 @@
+//! Request and response bodies, which count against the client's memory quota.
+
+use axum::{
+    Extension,
+    body::{Body, HttpBody},
+    extract::{FromRequest, Request},
+    http::{Method, StatusCode},
+    middleware::Next,
+    response::Response,
+};
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use meridel_types::{Error, ErrorCode};
+use serde::de::DeserializeOwned;
+
+use super::{ConnectionInfo, HttpError};
+use crate::memory::Reservation;
+
+/// A response up to this size fits the socket's buffer and is not counted.
+const SMALL_RESPONSE_BYTES: u64 = 64 << 10;
+
+/// A complete body of at most `MAX_BYTES`. It counts against the quota until it is dropped.
+pub struct LimitedBody<const MAX_BYTES: usize>(pub Bytes);
+
+struct ReservedBytes {
+    bytes: Bytes,
+    _reservation: Reservation,
+}
+
+impl AsRef<[u8]> for ReservedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl<S: Sync, const MAX_BYTES: usize> FromRequest<S> for LimitedBody<MAX_BYTES> {
+    type Rejection = HttpError;
+
+    async fn from_request(request: Request, _state: &S) -> Result<Self, HttpError> {
+        let connection = request.extensions().get::<ConnectionInfo>().expect("HttpServer adds the extension");
+        let (limits, mut reservation) = (connection.limits, connection.create_reservation());
+        let transfer = collect_body(request.into_body(), MAX_BYTES, &mut reservation);
+        let bytes = tokio::time::timeout(limits.get_transfer_timeout(), transfer).await.map_err(|_| {
+            let message = format!("the body was incomplete after {} ms", limits.transfer_timeout_ms);
+            HttpError { status: StatusCode::REQUEST_TIMEOUT, error: ErrorCode::Timeout.with(message) }
+        })??;
+        Ok(Self(Bytes::from_owner(ReservedBytes { bytes, _reservation: reservation })))
+    }
+}
+
+async fn collect_body(
+    mut body: Body,
+    max_bytes: usize,
+    reservation: &mut Reservation,
+) -> Result<Bytes, Error> {
+    let mut bytes = Vec::new();
+    loop {
+        if body.size_hint().lower().saturating_add(bytes.len() as u64) > max_bytes as u64 {
+            return Err(ErrorCode::TooLarge.with(format!("the body exceeds {max_bytes} bytes")));
+        }
+        let Some(frame) = body.frame().await else { return Ok(bytes.into()) };
+        let frame =
+            frame.map_err(|error| ErrorCode::Malformed.with(format!("cannot read the body: {error}")))?;
+        if let Some(chunk) = frame.data_ref() {
+            reservation.try_grow(chunk.len())?;
+            bytes.extend_from_slice(chunk);
+        }
+    }
+}
+
+/// Parses a JSON document, which may start with the byte-order mark that some editors write.
+pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    serde_json::from_slice(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes))
+        .map_err(|error| ErrorCode::Malformed.with(format!("invalid JSON body: {error}")))
+}
+
+/// Counts a large response until it is sent. Only the response to a `GET` can be refused.
+pub(super) async fn reserve_response(
+    Extension(connection): Extension<ConnectionInfo>,
+    request: Request,
+    next: Next,
+) -> Result<Response, HttpError> {
+    let may_refuse = request.method() == Method::GET;
+    let response = next.run(request).await;
+    let Some(length) = response.body().size_hint().exact().filter(|&length| length > SMALL_RESPONSE_BYTES)
+    else {
+        return Ok(response);
+    };
+    let mut reservation = connection.create_reservation();
+    if may_refuse {
+        reservation.try_grow(length as usize)?;
+    } else {
+        reservation.grow(length as usize);
+    }
+    let (parts, body) = response.into_parts();
+    let bytes =
+        body.collect().await.map_err(|error| ErrorCode::Unavailable.with(error.to_string()))?.to_bytes();
+    Ok(Response::from_parts(
+        parts,
+        Bytes::from_owner(ReservedBytes { bytes, _reservation: reservation }).into(),
+    ))
+}

@@ -1,0 +1,87 @@
+//! Errors as JSON with a stable code.
+
+use axum::{
+    Json,
+    extract::Request,
+    http::{HeaderValue, StatusCode, header},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use meridel_types::{Error, ErrorCode};
+
+/// Messages can quote input, so their length is bounded.
+const MAX_MESSAGE_BYTES: usize = 1024;
+
+/// An error response. Its body is `{"code", "message"}`, and its code is a response extension.
+#[derive(Debug)]
+pub struct HttpError {
+    pub status: StatusCode,
+    pub error: Error,
+}
+
+impl From<Error> for HttpError {
+    fn from(error: Error) -> Self {
+        let status = match error.code {
+            ErrorCode::Malformed | ErrorCode::UnsupportedVersion => StatusCode::BAD_REQUEST,
+            ErrorCode::Unauthorized => StatusCode::UNAUTHORIZED,
+            ErrorCode::NotFound => StatusCode::NOT_FOUND,
+            ErrorCode::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            ErrorCode::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            ErrorCode::Unavailable | ErrorCode::Halted => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorCode::Timeout => StatusCode::GATEWAY_TIMEOUT,
+            _ => StatusCode::UNPROCESSABLE_ENTITY,
+        };
+        Self { status, error }
+    }
+}
+
+impl IntoResponse for HttpError {
+    fn into_response(mut self) -> Response {
+        self.error.message.truncate(self.error.message.floor_char_boundary(MAX_MESSAGE_BYTES));
+        let mut response = (self.status, Json(&self.error)).into_response();
+        response.extensions_mut().insert(self.error.code);
+        let headers = response.headers_mut();
+        match self.status {
+            StatusCode::UNAUTHORIZED => {
+                headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+                // A client without credentials must not keep one of the limited connections.
+                headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+                headers.insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+            }
+            _ => {}
+        }
+        response
+    }
+}
+
+/// Gives the router's own refusals, which are plain text or empty, the form of every other error.
+pub(super) async fn convert_errors_to_json(request: Request, next: Next) -> Response {
+    let (method, uri) = (request.method().clone(), request.uri().clone());
+    let response = next.run(request).await;
+    let (status, content_type) = (response.status(), response.headers().get(header::CONTENT_TYPE));
+    if !status.is_client_error()
+        || content_type.is_some_and(|value| !value.as_bytes().starts_with(b"text/plain"))
+    {
+        return response;
+    }
+    let error = match status {
+        StatusCode::NOT_FOUND => ErrorCode::NotFound.with(format!("there is no endpoint {}", uri.path())),
+        StatusCode::METHOD_NOT_ALLOWED => {
+            ErrorCode::Malformed.with(format!("{} does not allow {method}", uri.path()))
+        }
+        _ => {
+            let text = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap_or_default();
+            ErrorCode::Malformed.with(String::from_utf8_lossy(&text))
+        }
+    };
+    HttpError { status, error }.into_response()
+}
+
+/// Encodes the response for a connection past the limit.
+pub(super) fn encode_refusal(error: Error) -> Vec<u8> {
+    let body = serde_json::to_string(&error).expect("an error has only string fields");
+    let head = "HTTP/1.1 429 Too Many Requests\r\nconnection: close\r\ncontent-type: application/json";
+    format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).into_bytes()
+}

@@ -1,0 +1,156 @@
+//! The HTTP server that the node and the gateway share: connection limits, timeouts, TLS, JSON
+//! errors and the guards against requests that a web page makes in a user's browser.
+
+mod body;
+mod browser;
+mod error;
+
+use std::{net::SocketAddr, sync::Arc};
+
+use anyhow::Context;
+use axum::{
+    Router,
+    http::{HeaderMap, header::AUTHORIZATION},
+    middleware,
+};
+use hyper::service::{Service, service_fn};
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use meridel_network::tls::{self, ClientAuthentication};
+use meridel_types::PublicKey;
+use rustls::{
+    ServerConfig,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    sign::{CertifiedKey, SingleCertAndKey},
+};
+use tokio::{net::TcpStream, task::JoinSet};
+use tokio_io_timeout::TimeoutStream;
+use tokio_rustls::TlsAcceptor;
+
+pub use self::{body::*, error::*};
+pub use crate::access::TokenDigest;
+use crate::{
+    CertificateFiles, Limits,
+    listener::{ConnectionPermit, Listener, Transport, accept_tls, wait_for_client_close},
+    memory::{Quota, Reservation},
+};
+
+/// Bounds the request line and the headers.
+const MAX_BUFFER_BYTES: usize = 64 << 10;
+
+/// The connection of a request, available as a request extension.
+#[derive(Clone, Debug)]
+pub struct ConnectionInfo {
+    pub is_tls: bool,
+    /// The key whose possession the client proved in the TLS handshake.
+    pub client_key: Option<PublicKey>,
+    limits: Limits,
+    quota: Arc<Quota>,
+}
+
+impl ConnectionInfo {
+    pub(crate) fn create_reservation(&self) -> Reservation {
+        Reservation::new(Arc::clone(&self.quota), self.limits.max_connection_bytes)
+    }
+}
+
+/// An HTTP/1.1 listener.
+pub struct HttpServer {
+    listener: Listener,
+    acceptor: Option<TlsAcceptor>,
+    limits: Limits,
+}
+
+impl HttpServer {
+    /// Binds `address` in the current runtime, and refuses plain HTTP off loopback.
+    pub fn bind(address: SocketAddr, tls: Option<ServerConfig>, limits: Limits) -> anyhow::Result<Self> {
+        limits.validate()?;
+        anyhow::ensure!(
+            tls.is_some() || address.ip().is_loopback(),
+            "{address} is not on loopback, so it needs TLS"
+        );
+        let listener = Listener::bind(address, tls.is_some(), limits)?;
+        Ok(Self { listener, acceptor: tls.map(|config| Arc::new(config).into()), limits })
+    }
+
+    pub fn get_address(&self) -> std::io::Result<SocketAddr> {
+        self.listener.get_address()
+    }
+
+    /// Serves `router` until the future is dropped, which closes every connection.
+    pub async fn serve(mut self, router: Router) {
+        let router = router
+            .layer(middleware::from_fn(body::reserve_response))
+            .layer(middleware::from_fn(browser::refuse_foreign_pages))
+            .layer(middleware::from_fn(error::convert_errors_to_json))
+            .layer(middleware::map_response(browser::add_security_headers))
+            // Builds each handler's service now instead of at every request.
+            .with_state(());
+        let mut connections = JoinSet::new();
+        loop {
+            let (socket, permit) = self.listener.accept(error::encode_refusal).await;
+            while connections.try_join_next().is_some() {}
+            connections.spawn(serve_connection(
+                socket,
+                permit,
+                self.acceptor.clone(),
+                self.limits,
+                router.clone(),
+            ));
+        }
+    }
+}
+
+async fn serve_connection(
+    socket: TcpStream,
+    permit: ConnectionPermit,
+    acceptor: Option<TlsAcceptor>,
+    limits: Limits,
+    router: Router,
+) -> Option<()> {
+    let is_tls = acceptor.is_some();
+    let (transport, client_key) = match acceptor {
+        Some(acceptor) => accept_tls(acceptor, socket, limits.get_handshake_timeout()).await?,
+        None => (Box::new(socket) as Box<dyn Transport>, None),
+    };
+    let mut transport = TimeoutStream::new(transport);
+    transport.set_write_timeout(Some(limits.get_transfer_timeout()));
+    let info = ConnectionInfo { is_tls, client_key, limits, quota: permit.get_quota() };
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
+        request.extensions_mut().insert(info.clone());
+        router.call(request)
+    });
+    let parts = hyper::server::conn::http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(limits.get_transfer_timeout())
+        .max_buf_size(MAX_BUFFER_BYTES)
+        .serve_connection(TokioIo::new(Box::pin(transport)), service)
+        .without_shutdown()
+        .await
+        .ok()?;
+    let close = wait_for_client_close(parts.io.into_inner());
+    tokio::time::timeout(limits.get_handshake_timeout(), close).await.ok()?.ok()
+}
+
+/// Builds a TLS server from PEM files. Only its owner may be able to read the key file.
+pub fn load_certificate(files: &CertificateFiles) -> anyhow::Result<ServerConfig> {
+    let (chain_path, key_path) = (files.chain.display(), files.key.display());
+    let chain = CertificateDer::pem_file_iter(&files.chain)
+        .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+        .with_context(|| format!("cannot read the PEM certificates in {chain_path}"))?;
+    let key = PrivateKeyDer::from_pem_slice(meridel_keystore::read_private_file(&files.key)?.as_bytes())
+        .with_context(|| format!("cannot read the PEM private key in {key_path}"))?;
+    let certified_key = CertifiedKey::from_der(chain, key, &tls::get_provider())
+        .with_context(|| format!("{chain_path} holds no certificate for the key in {key_path}"))?;
+    let resolver = Arc::new(SingleCertAndKey::from(certified_key));
+    Ok(tls::build_server_config_with_resolver(resolver, ClientAuthentication::Optional))
+}
+
+/// Returns the token of an `Authorization: Bearer` header.
+pub fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
