@@ -222,6 +222,18 @@ impl Directory {
         }
     }
 
+    /// Makes the directory's path durable, even if a process was killed while creating it.
+    pub fn sync_ancestors(&self) -> Result<()> {
+        use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+        self.path.ancestors().skip(1).try_for_each(|path| match self.file_system.sync_directory(path) {
+            // The store has created nothing in such a directory.
+            Err(error) if matches!(error.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem) => {
+                Ok(())
+            }
+            result => add_context(result, "sync", path),
+        })
+    }
+
     pub fn lock(&self) -> Result<Lock> {
         let result = allow_error(self.file_system.lock_directory(&self.path), io::ErrorKind::WouldBlock);
         add_context(result, "lock", &self.path)?.ok_or_else(|| {

@@ -1,6 +1,11 @@
 //! Settings that may change between two openings of a store.
 
-use std::path::PathBuf;
+use std::{ops::RangeInclusive, path::PathBuf};
+
+use meridel_replica::StoreError;
+
+/// A restart holds the log in memory.
+const CHECKPOINT_INTERVAL_RANGE: RangeInclusive<u64> = 4096..=1 << 30;
 
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -16,6 +21,20 @@ pub struct StoreOptions {
     pub archive_directory: Option<PathBuf>,
     /// The number of newest sealed segments that do not move to `archive_directory`.
     pub local_segment_count: u64,
+}
+
+impl StoreOptions {
+    pub fn validate(&self) -> Result<(), StoreError> {
+        let (interval, range) = (self.checkpoint_interval_bytes, CHECKPOINT_INTERVAL_RANGE);
+        if range.contains(&interval) {
+            return Ok(());
+        }
+        Err(StoreError(format!(
+            "checkpoint_interval_bytes is {interval}, expected {} to {}",
+            range.start(),
+            range.end()
+        )))
+    }
 }
 
 impl Default for StoreOptions {

@@ -62,6 +62,7 @@ fn move_aside(root: &Directory, names: &[&str]) -> Result<()> {
 /// Makes `root` an empty store. The manifest goes first and comes last.
 pub fn initialize_store(root: &Directory, identity: Identity, has_lost_data: bool) -> Result<Manifest> {
     move_aside(root, &[MANIFEST_NAME, LOG_DIRECTORY, HISTORY_DIRECTORY, TABLE_DIRECTORY])?;
+    root.sync_ancestors()?;
     let manifest = Manifest::new(identity, has_lost_data);
     let segments = Segments::new(root, &identity);
     let position = manifest.log_start.position;

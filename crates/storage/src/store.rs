@@ -79,6 +79,7 @@ impl DiskStore {
         options: StoreOptions,
         on_synced: impl Fn(Result<SyncId, StoreError>) + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), StoreError> {
+        options.validate()?;
         let root = Directory::from_os_path(directory.as_ref())?;
         Ok(Self::open_in(&root, Identity::new(chain_id, bank), &options, Box::new(on_synced))?)
     }

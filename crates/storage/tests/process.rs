@@ -227,3 +227,13 @@ fn a_record_of_the_largest_size_is_recovered() {
     open_store(directory.path()).unwrap().0.append_record(record.clone()).unwrap();
     assert!(open_store(directory.path()).unwrap().1.records == [record]);
 }
+
+#[test]
+fn a_checkpoint_interval_out_of_range_is_refused() {
+    let directory = create_store();
+    for checkpoint_interval_bytes in [0, u64::MAX] {
+        let options = StoreOptions { checkpoint_interval_bytes, ..StoreOptions::default() };
+        let error = DiskStore::open(directory.path(), CHAIN_ID, get_bank(), options, drop).err().unwrap();
+        assert!(error.0.ends_with("expected 4096 to 1073741824"), "{error}");
+    }
+}

@@ -70,6 +70,7 @@ fn move_segments(files: &StreamFiles, archive: &Directory, end: u64, is_stopping
     for segment in files.list_local_segments()?.into_iter().take_while(|&segment| segment < end) {
         let name = files.format_name(segment);
         archive.create()?;
+        archive.sync_ancestors()?;
         archive.replace_file(&name, |copy| {
             files.scan_segment(segment, end * files.segment_pages, |offset, pages| {
                 if is_stopping.load(Ordering::Relaxed) {

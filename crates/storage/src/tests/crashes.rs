@@ -1,14 +1,16 @@
 //! A fault at every operation of a workload, and at every operation of the recovery.
 
+use std::path::Path;
+
 use meridel_replica::Store;
 use meridel_types::BatchKey;
 use rand::RngExt;
 
 use super::{
-    harness::{Harness, ROOT, Step::*, build_identity, draw_steps},
+    harness::{Harness, ROOT, Step::*, build_identity, draw_steps, wait_until},
     simulated_disk::{Fault, SimulatedDisk},
 };
-use crate::DiskStore;
+use crate::{DiskStore, file_system::FileSystem};
 
 /// `MERIDEL_STORAGE_SEEDS` sets the length of a longer campaign.
 fn get_seed_count() -> u64 {
@@ -102,6 +104,19 @@ fn full_disk_and_failed_sync_stop_the_store_and_lose_nothing_confirmed() {
         });
         assert!(failure_count > 40, "{fault:?} stopped the store only {failure_count} times");
     }
+}
+
+#[test]
+fn an_archive_directory_that_a_killed_process_created_is_made_durable() {
+    let mut harness = Harness::start(0);
+    harness.disk.create_directory(Path::new("/archive")).unwrap();
+    harness.run(&[AppendEntries { count: 200 }, Checkpoint, WaitForCheckpoint]).unwrap();
+    wait_until(|| harness.disk.list_files("/archive").len() > 3);
+    harness.run(&[Checkpoint, WaitForCheckpoint]).unwrap();
+    harness.close();
+    harness.disk.get_directory("/data/history").sync().unwrap();
+    harness.disk.lose_power(&mut harness.random, 0.0);
+    harness.restart_intact();
 }
 
 #[test]

@@ -149,7 +149,8 @@ impl Harness {
 
     pub fn lose_power(&mut self) {
         self.close();
-        self.disk.lose_power(&mut self.random);
+        let keep_probability = [0.0, 0.5, 0.9, 1.0][self.random.random_range(0..4)];
+        self.disk.lose_power(&mut self.random, keep_probability);
     }
 
     pub fn open(&mut self) -> Result<Recovered, StoreError> {

@@ -161,8 +161,7 @@ impl SimulatedDisk {
         self.0.1.notify_all();
     }
 
-    pub fn lose_power(&self, random: &mut StdRng) {
-        let keep_probability = [0.0, 0.5, 0.9, 1.0][random.random_range(0..4)];
+    pub fn lose_power(&self, random: &mut StdRng, keep_probability: f64) {
         let state = &mut *self.lock();
         for change in state.name_changes.drain(..).filter(|_| random.random_bool(keep_probability)) {
             apply_name_change(&change, &mut state.durable_names);
