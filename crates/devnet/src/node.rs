@@ -169,6 +169,8 @@ impl Node {
         let log_file = File::options().create(true).append(true).open(self.get_log_path())?;
         let mut command = Command::new(program);
         command.args(["node", "--config"]).arg(self.get_config_path()).args(&state.extra_arguments);
+        // The backtrace of an ordinary error would push its cause out of the log tail.
+        command.env("RUST_LIB_BACKTRACE", "0");
         command.stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
         let process =
             Process::spawn(command).with_context(|| format!("cannot start {}", program.display()))?;

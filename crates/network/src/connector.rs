@@ -164,7 +164,8 @@ impl Shared {
 
     async fn maintain_lane(self: Arc<Self>, link: Arc<Link>, lane: Lane) {
         loop {
-            self.connect_lane(&link, lane).await;
+            // Boxed, so that a connected lane does not keep the memory of a handshake.
+            Box::pin(self.connect_lane(&link, lane)).await;
             link.wait_for_state(lane, false).await;
             // The arbiter goes first, which usually saves a duplicate handshake.
             sleep(if link.is_arbiter { MIN_RETRY_DELAY } else { 3 * MIN_RETRY_DELAY }).await;
