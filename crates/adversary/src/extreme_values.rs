@@ -1,5 +1,5 @@
 //! A voter that precedes some of its messages with a copy whose fields have extreme values. The
-//! copy decodes and carries valid signatures of the sender, so it reaches the receiver's arithmetic.
+//! copy decodes and usually carries valid signatures of the sender, so it reaches the receiver's arithmetic.
 
 use std::sync::Arc;
 
@@ -144,6 +144,12 @@ impl ExtremeValues {
     fn mutate_message(&mut self, message: &mut Message) {
         match message {
             Message::Proposal(proposal) => self.mutate_proposal(Arc::make_mut(proposal)),
+            Message::Vote(vote) if self.context.random.random_bool(0.1) => {
+                vote.signature = vote.leader_signature
+            }
+            Message::Timeout(timeout) if self.context.random.random_bool(0.1) => {
+                timeout.signature = self.context.voting_key.sign(&self.context.chain_id)
+            }
             Message::Vote(vote) => {
                 let statement = &mut vote.statement;
                 if self.context.random.random_bool(0.1) {

@@ -14,7 +14,7 @@ pub(crate) struct Recovery {
     nonce: Option<Nonce>,
     /// What the disk held at the start.
     disk_state: DurableState,
-    /// The first answer of each voter in the current epoch.
+    /// The lowest answer of each voter in the current epoch.
     answers: BTreeMap<BankId, Progress>,
     is_loss_witnessed: bool,
     next_request_us: u64,
@@ -84,7 +84,11 @@ impl<S: Store> Replica<S> {
                 Ok(is_loss_witnessed) => self.recovery.is_loss_witnessed |= is_loss_witnessed,
                 Err(error) => return self.mute_peer(sender, &error.message),
             }
-            self.recovery.answers.entry(sender).or_insert(answer.progress);
+            // The target must not move away under load, but a restart can take back an unsynced claim.
+            let claim = self.recovery.answers.entry(sender).or_insert(answer.progress);
+            if claim.is_ahead_of(&answer.progress) {
+                *claim = answer.progress;
+            }
             self.due.view_review = true;
         }
         self.request_sync_if_behind();
@@ -106,6 +110,8 @@ impl<S: Store> Replica<S> {
         if let Some(timeouts) = &answer.timeout_witness
             && timeouts.has_signer(own_index)
             && (timeouts.epoch, Some(timeouts.view)) > (disk.epoch, disk.timed_out_view)
+            // A repaired disk never regains its timeouts, but it holds a certificate of a later view.
+            && (timeouts.epoch, timeouts.view) >= (disk.epoch, disk.highest_rank.view)
         {
             return membership.verify_timeout_certificate(timeouts).map(|_| true);
         }

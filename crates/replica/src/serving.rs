@@ -84,16 +84,18 @@ impl<S: Store> Replica<S> {
             if is_current && has_certificate && position >= size {
                 break;
             }
+            // Even a detached node serves this: it may be the only correct node with the certificate.
+            if is_current && request.held_blocks.contains(&self.chain.root.get_hash()) {
+                response.commit = Some(certificate);
+                break;
+            }
             if position > size
                 || size > self.chain.ledger.get_size()
                 || *byte_count >= self.get_response_limit()
             {
                 return Ok(false);
             }
-            if is_current && request.held_blocks.contains(&self.chain.root.get_hash()) {
-                response.commit = Some(certificate);
-                break;
-            }
+
             let page =
                 self.build_page(position, u64::MAX, self.get_response_limit() - *byte_count, certificate)?;
             position += page.entries.len() as u64;

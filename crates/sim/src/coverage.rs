@@ -33,7 +33,25 @@ define_marks! {
 }
 
 /// The counters of `NodeStatus` that a campaign must see.
-const REQUIRED_COUNTERS: &[&str] = &[];
+const REQUIRED_COUNTERS: &[&str] = &[
+    "checkpoints",
+    "complaints",
+    "data_losses",
+    "epoch_changes",
+    "fences",
+    "fences_on_closing_state",
+    "flags_dismissed",
+    "flags_proven",
+    "handovers",
+    "invalid_blocks",
+    "overdue_broadcasts",
+    "peers_muted",
+    "proposed_closing_descendants",
+    "recoveries_across_boundary",
+    "synced_pages",
+    "synced_read_markers",
+    "views_entered_by_certificate",
+];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Coverage {

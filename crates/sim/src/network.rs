@@ -38,6 +38,22 @@ pub enum MessageKind {
     Other,
 }
 
+impl MessageKind {
+    pub const ALL: [Self; 11] = [
+        Self::Proposal,
+        Self::PrepareVote,
+        Self::CommitVote,
+        Self::PrepareCertificate,
+        Self::CommitCertificate,
+        Self::Complaint,
+        Self::Timeout,
+        Self::Forward,
+        Self::Sync,
+        Self::Recovery,
+        Self::Other,
+    ];
+}
+
 impl Envelope {
     pub fn get_kind(&self) -> MessageKind {
         match &self.message {

@@ -205,6 +205,12 @@ impl Checker {
             FaultBound,
             "{bank} has f = {fault_bound}, {voter_count} voters and quorum {quorum} in epoch {epoch}"
         );
+        let has_muted_peer = status.counters.contains_key("peers_muted");
+        require!(
+            !has_muted_peer || !self.model.faulty_banks.is_empty(),
+            Interface,
+            "{bank} ignores a correct peer"
+        );
         let root = self.compute_root(ledger_size);
         require!(root == Some(status.history_root), Fork, "{bank} has another root at size {ledger_size}");
         let is_halted = !self.states[ledger_size as usize].refused.is_empty();

@@ -47,6 +47,8 @@ pub(super) struct VoterRecord {
     voted_views: BTreeMap<u64, u64>,
     earlier_views: BTreeMap<u64, u64>,
     timed_out_views: BTreeMap<u64, u64>,
+    /// The lowest rank that a timeout reported, by epoch and view.
+    timeout_ranks: HashMap<(u64, u64), Rank>,
     /// What the disk must remember: the highest commit vote, and the newest timeout.
     commit_rank: (u64, Rank),
     timeout: Option<TimeoutStatement>,
@@ -286,6 +288,7 @@ impl Checker {
         while !block.is_justified {
             match self.blocks.get(&block.header.parent_hash) {
                 Some(parent) if parent.header.view == header.view => block = parent,
+                parent if self.has_timeouts_for(bank_index, &block.header, parent) => break,
                 _ => {
                     let first = block.header;
                     let message = format!(
@@ -299,6 +302,19 @@ impl Checker {
         Ok(())
     }
 
+    /// Returns true if the voter may hold timeouts of its own that allow `first` to open its view.
+    fn has_timeouts_for(&self, bank_index: usize, first: &Header, parent: Option<&BlockRecord>) -> bool {
+        let parent_rank = parent.map_or(Rank::default(), |parent| parent.header.get_rank());
+        let allows_parent = |&(index, voter): &(usize, &VoterRecord)| {
+            let rank = voter.timeout_ranks.get(&(first.epoch, first.view - 1));
+            voter.is_faulty || rank.map_or(index == bank_index, |rank| *rank <= parent_rank)
+        };
+        parent.map_or(first.height == 1, |parent| parent.is_certified)
+            && self
+                .check_quorum(first.epoch, self.voters.iter().enumerate().filter(allows_parent).count())
+                .is_ok()
+    }
+
     fn observe_timeout(&mut self, bank_index: usize, timeout: &Timeout) -> Result<(), Violation> {
         let TimeoutStatement { epoch, view, highest_rank } = timeout.statement;
         self.find_membership(epoch)?;
@@ -308,6 +324,11 @@ impl Checker {
         }
         raise_view(&mut voter.timed_out_views, epoch, view);
         voter.timeout = Some(timeout.statement);
+        voter
+            .timeout_ranks
+            .entry((epoch, view))
+            .and_modify(|rank| *rank = highest_rank.min(*rank))
+            .or_insert(highest_rank);
         let closing_hash = voter.statements.get(&(epoch, highest_rank, StatementKind::Prepare));
         let is_closing = |block: &BlockRecord| block.header.ledger.is_closing();
         let has_closing_block = closing_hash.and_then(|hash| self.blocks.get(hash)).is_some_and(is_closing);

@@ -6,7 +6,10 @@ use meridel_types::{SignatureScheme, compute_default_fault_bound};
 use rand::{RngExt, seq::SliceRandom};
 
 use super::{ScheduleOptions, choose};
-use crate::{Cluster, ClusterConfig, MILLISECOND_US, Mark, NodeIndex, Random, get_bank};
+use crate::{
+    Cluster, ClusterConfig, MILLISECOND_US, Mark, MessageKind, NodeIndex, Random, RuleAction, get_bank,
+    trace::trace,
+};
 
 /// The assumption that a schedule stays within.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,6 +111,20 @@ fn add_twin(cluster: &mut Cluster, node: NodeIndex) {
     }
 }
 
+/// Makes a faulty node withhold some kinds of messages from some peers, also after healing.
+fn add_omissions(cluster: &mut Cluster, node: NodeIndex) {
+    let (random, bank_count) = (&mut cluster.random, cluster.config.get_bank_count());
+    let (peer_probability, kind_probability) =
+        (choose(random, &[0.3, 0.6, 1.0]), choose(random, &[0.2, 0.5]));
+    let peers: Vec<_> = (0..bank_count).filter(|_| random.random_bool(peer_probability)).collect();
+    let kinds: Vec<_> =
+        MessageKind::ALL.into_iter().filter(|_| random.random_bool(kind_probability)).collect();
+    trace!(cluster, "node {node} withholds {kinds:?} from {peers:?}");
+    cluster.add_rule(RuleAction::Drop, move |envelope| {
+        envelope.sender == node && peers.contains(&envelope.recipient) && kinds.contains(&envelope.get_kind())
+    });
+}
+
 impl Plan {
     /// Also makes nodes of `cluster` faulty.
     pub fn draw(cluster: &mut Cluster) -> Self {
@@ -142,12 +159,19 @@ impl Plan {
     }
 
     fn make_faulty(&mut self, cluster: &mut Cluster, node: NodeIndex) {
-        match cluster.random.random_range(0..8) {
+        if cluster.random.random_bool(0.4) {
+            add_omissions(cluster, node);
+        }
+        match cluster.random.random_range(0..9) {
             0 => {
                 cluster.declare_faulty(node);
                 self.dead_nodes.push(node);
             }
             1 | 2 => add_twin(cluster, node),
+            3 => {
+                cluster.declare_faulty(node);
+                add_omissions(cluster, node);
+            }
             _ => {
                 let behavior = draw_behavior(&mut cluster.random, cluster.config.voter_count);
                 cluster.set_behavior(node, behavior);

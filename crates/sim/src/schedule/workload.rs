@@ -66,6 +66,9 @@ impl Schedule {
         let debtor = self.choose_voter();
         let mut batch = self.cluster.build_batch(debtor, &format!("b{}", self.submitted.len()), 1);
         batch.transfers = (0..self.choose(&[1, 1, 3])).map(|_| self.draw_transfer()).collect();
+        if self.draw_bool(0.0002) {
+            batch.transfers.resize(meridel_types::MAX_TRANSFER_COUNT, self.draw_transfer());
+        }
         batch.atomic = self.draw_bool(0.3);
         batch.date.0 = batch.date.0.saturating_add_signed(self.choose(&[0, 0, 0, 0, 0, 0, 1, -5]));
         if self.draw_bool(0.05) {
