@@ -16,6 +16,11 @@ const TOTAL_BYTES: usize = 128 << 20;
 /// Approximates the memory of an element beyond its encoding.
 const OVERHEAD_BYTES: usize = 256;
 const QUANTUM_BYTES: usize = 4 << 10;
+/// The batches of one queue that may be at the leader at first, if the debtor is this node's bank.
+/// The window grows with each commit, so that a backlog cannot swamp a new leader.
+const OWN_BANK_WINDOW_BYTES: usize = 256 << 10;
+const OTHER_WINDOW_BYTES: usize = 8 << 10;
+const MAX_WINDOW_GROWTH_BYTES: usize = 2 << 20;
 /// How long a node that does not lead keeps forwarded work, in case its view is about to begin.
 const MAX_UNWATCHED_AGE_US: u64 = 2_000_000;
 
@@ -79,6 +84,9 @@ struct Queue {
     byte_count: usize,
     /// Work before this sequence number has been forwarded or proposed in the current view.
     cursor: u64,
+    /// The bytes before the cursor.
+    sent_bytes: usize,
+    window_growth_bytes: usize,
     credit_bytes: usize,
     is_scheduled: bool,
     /// When a busy leader last served the queue.
@@ -226,7 +234,13 @@ impl Mempool {
         }
         queue.keys.remove(&sequence);
         queue.byte_count -= byte_count;
-        if queue.keys.is_empty() && self.queues.remove(&queue_id)?.is_scheduled {
+        if sequence < queue.cursor {
+            queue.sent_bytes -= byte_count;
+            queue.window_growth_bytes = MAX_WINDOW_GROWTH_BYTES.min(queue.window_growth_bytes + byte_count);
+        }
+        if queue.sent_bytes < queue.byte_count {
+            self.schedule_queue(queue_id);
+        } else if queue.keys.is_empty() && self.queues.remove(&queue_id)?.is_scheduled {
             self.schedules[queue_id.get_class() as usize].retain(|id| *id != queue_id);
         }
         Some(work)
@@ -236,8 +250,17 @@ impl Mempool {
     pub fn take_unsent_work(&mut self, class: Class) -> Option<Work> {
         let schedule = &mut self.schedules[class as usize];
         loop {
-            let queue = self.queues.get_mut(schedule.front()?)?;
-            let mut unsent = queue.keys.range(queue.cursor..);
+            let id = schedule.front()?;
+            let queue = self.queues.get_mut(id)?;
+            let has_window = match id.kind {
+                Kind::Batch { debtor } if !self.is_leading => {
+                    let initial =
+                        if debtor == self.own_bank { OWN_BANK_WINDOW_BYTES } else { OTHER_WINDOW_BYTES };
+                    queue.sent_bytes < initial + queue.window_growth_bytes
+                }
+                _ => true,
+            };
+            let mut unsent = queue.keys.range(queue.cursor..).take_while(|_| has_window);
             let (next, has_more) =
                 (unsent.next().map(|(_, key)| &self.elements[key]), unsent.next().is_some());
             if next.is_some_and(|element| element.byte_count > queue.credit_bytes) {
@@ -252,6 +275,7 @@ impl Mempool {
             }
             if let Some(element) = next {
                 queue.cursor = element.sequence + 1;
+                queue.sent_bytes += element.byte_count;
                 return Some(element.work.clone());
             }
         }
@@ -269,7 +293,7 @@ impl Mempool {
 
     pub fn rewind_queue(&mut self, id: QueueId) {
         if let Some(queue) = self.queues.get_mut(&id) {
-            queue.cursor = 0;
+            (queue.cursor, queue.sent_bytes, queue.window_growth_bytes) = (0, 0, 0);
             self.schedule_queue(id);
         }
     }
