@@ -1,0 +1,83 @@
+//! The gateway.toml file.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use meridel_api::CertificateFiles;
+use serde::Deserialize;
+
+/// A record must outlive the seven days in which the ledger can order its batch.
+const MIN_RETENTION_DAYS: u32 = 8;
+
+/// Paths in the file are relative to its directory. See docs/gateway.md.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct GatewayConfig {
+    /// The bank's client.toml, which names the payment key.
+    pub client: PathBuf,
+    pub journal_directory: PathBuf,
+    pub listen: SocketAddr,
+    /// Files with bearer tokens that may pay and read.
+    pub tokens: Vec<PathBuf>,
+    /// Files with bearer tokens that may only read.
+    pub read_tokens: Vec<PathBuf>,
+    pub certificate: Option<CertificateFiles>,
+    /// The time after acceptance from which the ledger records a batch as expired.
+    pub expires_in_s: u32,
+    /// How long the batch id and the UETRs of a finished payment are remembered.
+    pub retention_days: u32,
+    pub max_pending_payments: usize,
+    pub max_pending_transfers: usize,
+}
+
+impl Default for GatewayConfig {
+    fn default() -> Self {
+        Self {
+            client: "client.toml".into(),
+            journal_directory: "gateway".into(),
+            listen: (Ipv4Addr::LOCALHOST, 7403).into(),
+            tokens: Vec::new(),
+            read_tokens: Vec::new(),
+            certificate: None,
+            expires_in_s: 86_400,
+            retention_days: 90,
+            max_pending_payments: 10_000,
+            max_pending_transfers: 500_000,
+        }
+    }
+}
+
+impl GatewayConfig {
+    pub fn read(path: &Path) -> Result<Self> {
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let parse = || toml::from_str::<Self>(&text)?.validate();
+        let mut config = parse().with_context(|| format!("{} is invalid", path.display()))?;
+        let Self { client, journal_directory, tokens, read_tokens, certificate, .. } = &mut config;
+        let certificate_paths = certificate.iter_mut().flat_map(|files| [&mut files.chain, &mut files.key]);
+        for relative in [client, journal_directory].into_iter().chain(tokens).chain(read_tokens).chain(certificate_paths) {
+            *relative = path.parent().unwrap_or(Path::new("")).join(&relative);
+        }
+        Ok(config)
+    }
+
+    fn validate(self) -> Result<Self> {
+        let Self { listen, retention_days, .. } = self;
+        ensure!(!self.tokens.is_empty(), "tokens must list at least one file with a bearer token");
+        ensure!(
+            listen.ip().is_loopback() || self.certificate.is_some(),
+            "listen address {listen} is not on loopback, so [certificate] must name chain and key"
+        );
+        ensure!(
+            retention_days >= MIN_RETENTION_DAYS,
+            "retention_days is {retention_days}, expected at least {MIN_RETENTION_DAYS}"
+        );
+        ensure!(
+            self.expires_in_s > 0 && self.max_pending_payments > 0 && self.max_pending_transfers > 0,
+            "expires_in_s, max_pending_payments and max_pending_transfers must be positive"
+        );
+        Ok(self)
+    }
+}

@@ -1,0 +1,139 @@
+//! The answer about one payment, as JSON or as pacs.002.
+
+use axum::{
+    Json,
+    http::{StatusCode, header::CONTENT_TYPE},
+    response::{IntoResponse, Response},
+};
+use meridel_client::get_unix_ms;
+use meridel_iso20022::{OriginalMessage, PaymentStatus, Reason, Rejection, StatusReport};
+use meridel_types::Uetr;
+use serde::{Deserialize, Serialize};
+
+use crate::journal::{Duplicate, PaymentResult};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum ReportFormat {
+    #[default]
+    Json,
+    Pacs002,
+}
+
+pub(crate) struct Report {
+    http_status: StatusCode,
+    content: StatusReport,
+    /// The position and the epoch of the verified receipt.
+    receipt: Option<(u64, u64)>,
+    pub ignored_columns: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct JsonReport<'a> {
+    batch_id: &'a str,
+    status: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    code: Option<Reason>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    message: Option<&'a str>,
+    position: Option<u64>,
+    epoch: Option<u64>,
+    transfers: Vec<JsonTransferStatus<'a>>,
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    ignored_columns: &'a [String],
+}
+
+#[derive(Serialize)]
+struct JsonTransferStatus<'a> {
+    reference: Option<&'a str>,
+    uetr: Option<Uetr>,
+    #[serde(flatten)]
+    status: &'a PaymentStatus,
+}
+
+impl Report {
+    fn new(http_status: StatusCode, content: StatusReport) -> Self {
+        Self { http_status, content, receipt: None, ignored_columns: Vec::new() }
+    }
+
+    pub fn from_pending(original: OriginalMessage, reason: String) -> Self {
+        Self::new(StatusCode::ACCEPTED, StatusReport::pending(original, reason))
+    }
+
+    pub fn from_result(original: OriginalMessage, result: &PaymentResult) -> Self {
+        let PaymentResult::Ordered(receipt) = result else {
+            let report = Self::from_refusal(original, Reason::Expired, "the date window ended before the batch was ordered");
+            return Self { http_status: StatusCode::OK, ..report };
+        };
+        let content = StatusReport::from_entry(original, receipt.position, &receipt.entry);
+        Self { receipt: Some((receipt.position, receipt.entry.epoch)), ..Self::new(StatusCode::OK, content) }
+    }
+
+    /// For a message of which nothing was signed.
+    pub fn from_rejection(rejection: &Rejection) -> Self {
+        let http_status = match rejection.reason {
+            Reason::DuplicateMessage | Reason::DuplicateTransfer => StatusCode::CONFLICT,
+            _ => StatusCode::UNPROCESSABLE_ENTITY,
+        };
+        Self::new(http_status, StatusReport::from_rejection(rejection))
+    }
+
+    pub fn from_refusal(original: OriginalMessage, reason: Reason, message: impl Into<String>) -> Self {
+        Self::from_rejection(&Rejection { original: Some(Box::new(original)), ..reason.with(message) })
+    }
+
+    /// Marks only the repeated transfers as duplicates, so that nobody takes the others for paid.
+    pub fn from_duplicates(original: OriginalMessage, duplicates: &[Duplicate]) -> Self {
+        let message = format!(
+            "nothing was submitted: {} of {} transfers repeat the UETR of a settled or pending transfer",
+            duplicates.len(),
+            original.transactions.len()
+        );
+        let mut report = Self::from_refusal(original, Reason::DuplicateTransfer, message);
+        let detail = "not submitted, because another transfer is a duplicate".into();
+        report.content.statuses.fill(PaymentStatus::Rejected { reason: Reason::Other, detail });
+        for Duplicate { transfer_index, batch_id, is_pending } in duplicates {
+            let detail = format!("the UETR is {} in batch {batch_id:?}", if *is_pending { "pending" } else { "settled" });
+            report.content.statuses[*transfer_index] = PaymentStatus::Rejected { reason: Reason::DuplicateTransfer, detail };
+        }
+        report
+    }
+
+    pub fn to_response(&self, format: ReportFormat) -> Response {
+        match format {
+            ReportFormat::Json => (self.http_status, Json(self.to_json())).into_response(),
+            ReportFormat::Pacs002 => {
+                (self.http_status, [(CONTENT_TYPE, "application/xml")], self.content.to_xml(get_unix_ms())).into_response()
+            }
+        }
+    }
+
+    fn to_json(&self) -> JsonReport<'_> {
+        let StatusReport { original, group_status, statuses } = &self.content;
+        let (code, message) = match group_status {
+            Some(PaymentStatus::Rejected { reason, detail }) => (Some(*reason), Some(detail.as_str())),
+            Some(PaymentStatus::Pending { detail }) => (None, Some(detail.as_str())),
+            _ => (None, None),
+        };
+        let transfers = std::iter::zip(&original.transactions, statuses).map(|(transaction, status)| JsonTransferStatus {
+            reference: transaction.end_to_end_id.as_deref(),
+            uetr: transaction.uetr,
+            status,
+        });
+        JsonReport {
+            batch_id: &original.message_id,
+            status: match self.content.get_group_code() {
+                "ACSC" => "settled",
+                "PART" => "partially_settled",
+                "RJCT" => "rejected",
+                _ => "pending",
+            },
+            code,
+            message,
+            position: self.receipt.map(|(position, _)| position),
+            epoch: self.receipt.map(|(_, epoch)| epoch),
+            transfers: transfers.collect(),
+            ignored_columns: &self.ignored_columns,
+        }
+    }
+}
