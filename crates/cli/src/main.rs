@@ -58,6 +58,12 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Run a bank's payment gateway
+    Gateway {
+        /// The gateway.toml
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
     /// Sign and submit a CSV, pacs.008 or pacs.009 file, and verify its receipt
     Submit(submit::SubmitArguments),
     /// Read a balance, fresh and verified
@@ -126,8 +132,10 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command, output: &Output) -> Result<()> {
     // A server sets up its own logging and runtime.
-    if let Command::Node { config } = &command {
-        return meridel_node::run_node(config, None);
+    match &command {
+        Command::Node { config } => return meridel_node::run_node(config, None),
+        Command::Gateway { config } => return meridel_gateway::run_gateway(config),
+        _ => {}
     }
     let warnings = tracing_subscriber::filter::LevelFilter::WARN;
     tracing_subscriber::fmt().with_max_level(warnings).with_writer(std::io::stderr).without_time().init();
@@ -140,7 +148,7 @@ fn run_command(command: Command, output: &Output) -> Result<()> {
 
 async fn run_tool(command: Command, output: &Output) -> Result<()> {
     match command {
-        Command::Node { .. } => unreachable!("run_command runs servers"),
+        Command::Node { .. } | Command::Gateway { .. } => unreachable!("run_command runs servers"),
         Command::Demo(arguments) => demo::run_demo(arguments, output).await,
         Command::Devnet(arguments) => devnet::run_devnet(arguments, output).await,
         Command::Submit(arguments) => submit::submit_file(arguments, output).await,

@@ -52,12 +52,15 @@ impl Default for GatewayConfig {
 
 impl GatewayConfig {
     pub fn read(path: &Path) -> Result<Self> {
-        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let text =
+            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         let parse = || toml::from_str::<Self>(&text)?.validate();
         let mut config = parse().with_context(|| format!("{} is invalid", path.display()))?;
         let Self { client, journal_directory, tokens, read_tokens, certificate, .. } = &mut config;
         let certificate_paths = certificate.iter_mut().flat_map(|files| [&mut files.chain, &mut files.key]);
-        for relative in [client, journal_directory].into_iter().chain(tokens).chain(read_tokens).chain(certificate_paths) {
+        for relative in
+            [client, journal_directory].into_iter().chain(tokens).chain(read_tokens).chain(certificate_paths)
+        {
             *relative = path.parent().unwrap_or(Path::new("")).join(&relative);
         }
         Ok(config)

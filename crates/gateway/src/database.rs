@@ -23,13 +23,19 @@ pub type DatabaseExit = oneshot::Receiver<Result<()>>;
 
 impl Database {
     /// Opens the file for this process alone, and runs `initialize` in a transaction.
-    pub fn open(path: &Path, initialize: impl FnOnce(&Connection) -> Result<()>) -> Result<(Self, DatabaseExit)> {
+    pub fn open(
+        path: &Path,
+        initialize: impl FnOnce(&Connection) -> Result<()>,
+    ) -> Result<(Self, DatabaseExit)> {
         let mut connection = Connection::open(path)?;
         connection.busy_timeout(LOCK_TIMEOUT)?;
-        let settings = "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+        let settings =
+            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
             PRAGMA fullfsync = ON; PRAGMA cache_size = -65536; BEGIN EXCLUSIVE";
         connection.execute_batch(settings).map_err(|error| match error.sqlite_error_code() {
-            Some(rusqlite::ErrorCode::DatabaseBusy) => anyhow!("another process, such as a gateway, has it open"),
+            Some(rusqlite::ErrorCode::DatabaseBusy) => {
+                anyhow!("another process, such as a gateway, has it open")
+            }
             _ => error.into(),
         })?;
         initialize(&connection)?;
@@ -56,7 +62,9 @@ impl Database {
             let value = operation(connection)?;
             Ok(Box::new(move || drop(sender.send(value))))
         }));
-        receiver.await.map_err(|_| ErrorCode::Unavailable.with("the journal failed; send the same request again later"))
+        receiver
+            .await
+            .map_err(|_| ErrorCode::Unavailable.with("the journal failed; send the same request again later"))
     }
 }
 

@@ -5,7 +5,9 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_iso20022::{FileFormat, OriginalMessage};
-use meridel_types::{BankId, Batch, BatchResult, EntryBody, Error, Hash, Outcome, Receipt, Uetr, decode, encode};
+use meridel_types::{
+    BankId, Batch, BatchResult, EntryBody, Error, Hash, Outcome, Receipt, Uetr, decode, encode,
+};
 use rusqlite::{Connection, OptionalExtension, params};
 
 use crate::database::{Database, DatabaseExit};
@@ -73,13 +75,19 @@ impl Journal {
     pub fn open(directory: &Path, chain_id: Hash, bank: BankId) -> Result<(Self, DatabaseExit)> {
         meridel_keystore::create_private_directory(directory)?;
         let path = directory.join(FILE_NAME);
-        let (database, exit) = Database::open(&path, |connection| initialize_schema(connection, chain_id, bank))
-            .with_context(|| format!("cannot open the journal {}", path.display()))?;
+        let (database, exit) =
+            Database::open(&path, |connection| initialize_schema(connection, chain_id, bank))
+                .with_context(|| format!("cannot open the journal {}", path.display()))?;
         Ok((Self(database), exit))
     }
 
     /// Recognises a retry. Otherwise, if `allows_new`, stores the payment and reserves its UETRs.
-    pub async fn admit_payment(&self, payment: Payment, format: FileFormat, allows_new: bool) -> Result<Admission, Error> {
+    pub async fn admit_payment(
+        &self,
+        payment: Payment,
+        format: FileFormat,
+        allows_new: bool,
+    ) -> Result<Admission, Error> {
         let admit = move |connection: &Connection| {
             if let Some(stored) = select_payment(connection, &payment.batch.batch_id)? {
                 let is_retry = has_same_content(&stored.batch, &payment.batch);
@@ -105,7 +113,8 @@ impl Journal {
     /// Returns the batches without a result, in the order of their acceptance.
     pub async fn list_pending_batches(&self) -> Result<Vec<Batch>, Error> {
         let list = |connection: &Connection| {
-            let mut statement = connection.prepare("SELECT batch FROM payments WHERE finished_at_ms IS NULL ORDER BY id")?;
+            let mut statement =
+                connection.prepare("SELECT batch FROM payments WHERE finished_at_ms IS NULL ORDER BY id")?;
             statement.query_and_then([], |row| Ok(decode(row.get_ref(0)?.as_blob()?)?))?.collect()
         };
         self.0.run_operation(list).await
@@ -116,11 +125,15 @@ impl Journal {
         let record = move |connection: &Connection| {
             let update = "UPDATE payments SET finished_at_ms = ? WHERE batch_id = ? AND finished_at_ms IS NULL RETURNING id";
             let mut statement = connection.prepare_cached(update)?;
-            let id = statement.query_row(params![now_ms as i64, batch.batch_id], |row| row.get(0)).optional()?;
+            let id =
+                statement.query_row(params![now_ms as i64, batch.batch_id], |row| row.get(0)).optional()?;
             let Some(id): Option<i64> = id else { return Ok(()) };
-            connection.prepare_cached("INSERT INTO results VALUES (?, ?)")?.execute(params![id, encode(&result)])?;
+            connection
+                .prepare_cached("INSERT INTO results VALUES (?, ?)")?
+                .execute(params![id, encode(&result)])?;
             let outcomes = result.get_outcomes();
-            let unsettled = list_uetrs(&batch).filter(|&(index, _)| outcomes.get(index) != Some(&Outcome::Settled));
+            let unsettled =
+                list_uetrs(&batch).filter(|&(index, _)| outcomes.get(index) != Some(&Outcome::Settled));
             delete_uetrs(connection, id, unsettled)
         };
         self.0.run_operation(record).await
@@ -170,8 +183,14 @@ fn initialize_schema(connection: &Connection, chain_id: Hash, bank: BankId) -> R
         JOURNAL_VERSION => {}
         version => anyhow::bail!("its version is {version}, expected {JOURNAL_VERSION}"),
     }
-    let owner: (String, String) = connection.query_row("SELECT chain_id, bank FROM owner", [], |row| row.try_into())?;
-    ensure!(owner == expected_owner, "it belongs to {} on chain {}, expected {bank} on chain {chain_id}", owner.1, owner.0);
+    let owner: (String, String) =
+        connection.query_row("SELECT chain_id, bank FROM owner", [], |row| row.try_into())?;
+    ensure!(
+        owner == expected_owner,
+        "it belongs to {} on chain {}, expected {bank} on chain {chain_id}",
+        owner.1,
+        owner.0
+    );
     Ok(())
 }
 
@@ -194,7 +213,8 @@ fn list_uetrs(batch: &Batch) -> impl Iterator<Item = (usize, Uetr)> {
 }
 
 fn select_payment(connection: &Connection, batch_id: &str) -> Result<Option<Payment>> {
-    let query = "SELECT batch, original, result FROM payments LEFT JOIN results ON payment = id WHERE batch_id = ?";
+    let query =
+        "SELECT batch, original, result FROM payments LEFT JOIN results ON payment = id WHERE batch_id = ?";
     let mut statement = connection.prepare_cached(query)?;
     let mut rows = statement.query([batch_id])?;
     let Some(row) = rows.next()? else { return Ok(None) };
@@ -210,7 +230,9 @@ fn find_duplicates(connection: &Connection, batch: &Batch, format: FileFormat) -
         WHERE uetr = ? AND family & ?";
     let mut statement = connection.prepare_cached(query)?;
     let find_duplicate = |(transfer_index, uetr): (usize, Uetr)| {
-        let convert_row = |row: &rusqlite::Row| Ok(Duplicate { transfer_index, batch_id: row.get(0)?, is_pending: row.get(1)? });
+        let convert_row = |row: &rusqlite::Row| {
+            Ok(Duplicate { transfer_index, batch_id: row.get(0)?, is_pending: row.get(1)? })
+        };
         statement.query_row(params![uetr.0, get_family_mask(format)], convert_row).optional().transpose()
     };
     Ok(list_uetrs(batch).filter_map(find_duplicate).collect::<Result<_, _>>()?)
@@ -228,7 +250,11 @@ fn insert_payment(connection: &Connection, payment: &Payment, format: FileFormat
     Ok(())
 }
 
-fn delete_uetrs(connection: &Connection, payment_id: i64, uetrs: impl Iterator<Item = (usize, Uetr)>) -> Result<()> {
+fn delete_uetrs(
+    connection: &Connection,
+    payment_id: i64,
+    uetrs: impl Iterator<Item = (usize, Uetr)>,
+) -> Result<()> {
     let mut statement = connection.prepare_cached("DELETE FROM uetrs WHERE uetr = ? AND payment = ?")?;
     for (_, uetr) in uetrs {
         statement.execute(params![uetr.0, payment_id])?;

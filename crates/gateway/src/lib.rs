@@ -59,7 +59,10 @@ struct Gateway {
 pub fn run_gateway(config_path: &Path) -> Result<()> {
     let _ = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false).try_init();
     let config = GatewayConfig::read(config_path)?;
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(WORKER_THREAD_COUNT)
+        .enable_all()
+        .build()?;
     let result = runtime.block_on(serve_gateway(config));
     runtime.shutdown_timeout(Duration::from_secs(1));
     result
@@ -69,7 +72,8 @@ async fn serve_gateway(config: GatewayConfig) -> Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let (tokens, read_tokens) = (read_tokens(&config.tokens)?, read_tokens(&config.read_tokens)?);
     let client = open_client(&config.client)?;
-    let (journal, journal_exit) = Journal::open(&config.journal_directory, client.get_verifier().get_chain_id(), client.get_bank())?;
+    let (journal, journal_exit) =
+        Journal::open(&config.journal_directory, client.get_verifier().get_chain_id(), client.get_bank())?;
     let server = bind_server(&config)?;
     let submitter = Submitter::new(client.clone(), journal.clone());
     for batch in journal.list_pending_batches().await? {

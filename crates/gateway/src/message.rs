@@ -4,7 +4,9 @@ use std::collections::HashSet;
 
 use meridel_api::web::parse_json;
 use meridel_client::Client;
-use meridel_iso20022::{Directory, FileFormat, OriginalMessage, ParseOptions, Reason, Rejection, parse_payment_file};
+use meridel_iso20022::{
+    Directory, FileFormat, OriginalMessage, ParseOptions, Reason, Rejection, parse_payment_file,
+};
 use meridel_types::{BankId, Batch, Currency, Date, ErrorCode, Transfer, Uetr};
 use serde::{Deserialize, Deserializer};
 
@@ -42,7 +44,11 @@ fn deserialize_bic<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BankId,
     BankId::normalize(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
 }
 
-pub(crate) fn parse_json_message(client: &Client, bytes: &[u8], expires_at_ms: u64) -> Result<Message, Rejection> {
+pub(crate) fn parse_json_message(
+    client: &Client,
+    bytes: &[u8],
+    expires_at_ms: u64,
+) -> Result<Message, Rejection> {
     let JsonPayment { batch_id, date, atomic, transfers } = parse_json(bytes).map_err(convert_error)?;
     let mut uetrs = HashSet::new();
     let convert_transfer = |(index, JsonTransfer { creditor, currency, amount, reference, uetr })| {

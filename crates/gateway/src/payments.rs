@@ -130,14 +130,23 @@ fn select_body_type(headers: &HeaderMap, query: &SubmitQuery) -> HttpResult<(Bod
         "text/csv" => Ok((file, ReportFormat::Json)),
         "application/xml" | "text/xml" => Ok((file, ReportFormat::Pacs002)),
         _ => {
-            let message = format!("Content-Type is {content_type:?}, expected application/json, application/xml or text/csv");
-            Err(HttpError { status: StatusCode::UNSUPPORTED_MEDIA_TYPE, error: ErrorCode::Malformed.with(message) })
+            let message = format!(
+                "Content-Type is {content_type:?}, expected application/json, application/xml or text/csv"
+            );
+            Err(HttpError {
+                status: StatusCode::UNSUPPORTED_MEDIA_TYPE,
+                error: ErrorCode::Malformed.with(message),
+            })
         }
     }
 }
 
 /// Asks for the member list only if the message names a bank that genesis does not know.
-async fn parse_message(gateway: &Gateway, body: Bytes, body_type: BodyType) -> Result<Result<Message, Rejection>, Error> {
+async fn parse_message(
+    gateway: &Gateway,
+    body: Bytes,
+    body_type: BodyType,
+) -> Result<Result<Message, Rejection>, Error> {
     let client = &gateway.client;
     let expires_at_ms = get_unix_ms() + 1000 * u64::from(gateway.config.expires_in_s);
     let parse = |directory: Arc<Directory>| {
@@ -146,7 +155,9 @@ async fn parse_message(gateway: &Gateway, body: Bytes, body_type: BodyType) -> R
             let _permit = gateway.parser_permits.acquire().await;
             let task = tokio::task::spawn_blocking(move || match body_type {
                 BodyType::Json => parse_json_message(&client, &body, expires_at_ms),
-                BodyType::File(options) => parse_file_message(&client, &body, &options, &directory, expires_at_ms),
+                BodyType::File(options) => {
+                    parse_file_message(&client, &body, &options, &directory, expires_at_ms)
+                }
             });
             task.await.map_err(convert_join_error)
         }
@@ -161,19 +172,31 @@ async fn parse_message(gateway: &Gateway, body: Bytes, body_type: BodyType) -> R
 }
 
 /// Journals and submits the payment, or returns the report of its refusal.
-async fn admit_message(gateway: Arc<Gateway>, message: Message) -> Result<Result<TrackedPayment, Report>, Error> {
+async fn admit_message(
+    gateway: Arc<Gateway>,
+    message: Message,
+) -> Result<Result<TrackedPayment, Report>, Error> {
     let (batch, config, backlog) = (&message.payment.batch, &gateway.config, gateway.submitter.get_backlog());
     let is_in_window = batch.get_window_ms().contains(&get_unix_ms());
-    let has_room = backlog.payment_count < config.max_pending_payments && backlog.transfer_count < config.max_pending_transfers;
-    let refusal = match gateway.journal.admit_payment(message.payment, message.format, is_in_window && has_room).await? {
+    let has_room = backlog.payment_count < config.max_pending_payments
+        && backlog.transfer_count < config.max_pending_transfers;
+    let refusal = match gateway
+        .journal
+        .admit_payment(message.payment, message.format, is_in_window && has_room)
+        .await?
+    {
         Admission::Accepted(payment) => return Ok(Ok(TrackedPayment::new(&gateway, payment))),
         Admission::Duplicates(payment, duplicates) => Report::from_duplicates(payment.original, &duplicates),
         Admission::Conflict(Payment { batch, original, .. }) => {
-            let message = format!("batch id {:?} was already used with another date or other transfers", batch.batch_id);
+            let message = format!(
+                "batch id {:?} was already used with another date or other transfers",
+                batch.batch_id
+            );
             Report::from_refusal(original, Reason::DuplicateMessage, message)
         }
         Admission::Declined(Payment { batch, original, .. }) if !is_in_window => {
-            let message = format!("the date is {}, expected a date from five days ago to tomorrow (UTC)", batch.date);
+            let message =
+                format!("the date is {}, expected a date from five days ago to tomorrow (UTC)", batch.date);
             Report::from_refusal(original, Reason::Expired, message)
         }
         Admission::Declined(_) => {

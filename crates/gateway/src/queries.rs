@@ -65,7 +65,10 @@ pub(crate) async fn get_balances(State(gateway): State<Arc<Gateway>>) -> HttpRes
     Ok(Json(json!({ "bank": bank, "ledger_size": read.ledger.size, "accounts": read.accounts })))
 }
 
-pub(crate) async fn get_feed(State(gateway): State<Arc<Gateway>>, Query(query): Query<FeedQuery>) -> HttpResult<Json<FeedResponse>> {
+pub(crate) async fn get_feed(
+    State(gateway): State<Arc<Gateway>>,
+    Query(query): Query<FeedQuery>,
+) -> HttpResult<Json<FeedResponse>> {
     let (client, _permit) = (&gateway.client, acquire_scan_permit(&gateway)?);
     let mut feed = client.open_feed(client.get_bank(), query.cursor).await.map_err(convert_client_error)?;
     let (mut movements, deadline) = (Vec::new(), Instant::now() + FEED_TIME);
@@ -87,8 +90,13 @@ pub(crate) async fn find_transfers(
     let uetr: Uetr = uetr.to_ascii_lowercase().parse()?;
     let since = query.since.unwrap_or_else(|| Date::from_unix_ms(get_unix_ms().saturating_sub(DAY_MS)));
     let _permit = acquire_scan_permit(&gateway)?;
-    let matches = gateway.client.find_transfers_by_uetr(uetr, since.get_start_ms()).await.map_err(convert_client_error)?;
-    let transfers: Vec<_> = matches.iter().filter_map(|(receipt, index)| describe_transfer(receipt, *index)).collect();
+    let matches = gateway
+        .client
+        .find_transfers_by_uetr(uetr, since.get_start_ms())
+        .await
+        .map_err(convert_client_error)?;
+    let transfers: Vec<_> =
+        matches.iter().filter_map(|(receipt, index)| describe_transfer(receipt, *index)).collect();
     Ok(Json(json!({ "since": since, "transfers": transfers })))
 }
 
@@ -111,17 +119,23 @@ fn describe_transfer(receipt: &Receipt, index: usize) -> Option<Value> {
 
 /// Writes the statement to a temporary file first, so that a failure yields an error response
 /// instead of a truncated statement.
-pub(crate) async fn get_statement(State(gateway): State<Arc<Gateway>>, Query(query): Query<PeriodQuery>) -> HttpResult<Response> {
+pub(crate) async fn get_statement(
+    State(gateway): State<Arc<Gateway>>,
+    Query(query): Query<PeriodQuery>,
+) -> HttpResult<Response> {
     let PeriodQuery { currency, from, to, format } = query;
     let format = format.unwrap_or(StatementFormat::Camt053);
     let period_ms = from.get_start_ms()..to.unwrap_or(from).get_start_ms() + DAY_MS;
     let query = StatementQuery { bank: gateway.client.get_bank(), currency, period_ms, format };
     let _permit = acquire_scan_permit(&gateway)?;
-    let convert_io_error = |error| ErrorCode::Unavailable.with(format!("cannot buffer the statement: {error}"));
+    let convert_io_error =
+        |error| ErrorCode::Unavailable.with(format!("cannot buffer the statement: {error}"));
     let mut file = tempfile::tempfile().map_err(convert_io_error)?;
     let statement = gateway.client.write_statement(&query, &file).await.map_err(convert_client_error)?;
-    let length = file.stream_position().and_then(|length| file.rewind().map(|()| length)).map_err(convert_io_error)?;
-    let content_type = if format == StatementFormat::Csv { "text/csv; charset=utf-8" } else { "application/xml" };
+    let length =
+        file.stream_position().and_then(|length| file.rewind().map(|()| length)).map_err(convert_io_error)?;
+    let content_type =
+        if format == StatementFormat::Csv { "text/csv; charset=utf-8" } else { "application/xml" };
     let headers = [
         (CONTENT_TYPE, content_type.to_owned()),
         (CONTENT_LENGTH, length.to_string()),

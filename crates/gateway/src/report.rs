@@ -62,7 +62,11 @@ impl Report {
 
     pub fn from_result(original: OriginalMessage, result: &PaymentResult) -> Self {
         let PaymentResult::Ordered(receipt) = result else {
-            let report = Self::from_refusal(original, Reason::Expired, "the date window ended before the batch was ordered");
+            let report = Self::from_refusal(
+                original,
+                Reason::Expired,
+                "the date window ended before the batch was ordered",
+            );
             return Self { http_status: StatusCode::OK, ..report };
         };
         let content = StatusReport::from_entry(original, receipt.position, &receipt.entry);
@@ -93,8 +97,12 @@ impl Report {
         let detail = "not submitted, because another transfer is a duplicate".into();
         report.content.statuses.fill(PaymentStatus::Rejected { reason: Reason::Other, detail });
         for Duplicate { transfer_index, batch_id, is_pending } in duplicates {
-            let detail = format!("the UETR is {} in batch {batch_id:?}", if *is_pending { "pending" } else { "settled" });
-            report.content.statuses[*transfer_index] = PaymentStatus::Rejected { reason: Reason::DuplicateTransfer, detail };
+            let detail = format!(
+                "the UETR is {} in batch {batch_id:?}",
+                if *is_pending { "pending" } else { "settled" }
+            );
+            report.content.statuses[*transfer_index] =
+                PaymentStatus::Rejected { reason: Reason::DuplicateTransfer, detail };
         }
         report
     }
@@ -103,7 +111,8 @@ impl Report {
         match format {
             ReportFormat::Json => (self.http_status, Json(self.to_json())).into_response(),
             ReportFormat::Pacs002 => {
-                (self.http_status, [(CONTENT_TYPE, "application/xml")], self.content.to_xml(get_unix_ms())).into_response()
+                (self.http_status, [(CONTENT_TYPE, "application/xml")], self.content.to_xml(get_unix_ms()))
+                    .into_response()
             }
         }
     }
@@ -115,10 +124,12 @@ impl Report {
             Some(PaymentStatus::Pending { detail }) => (None, Some(detail.as_str())),
             _ => (None, None),
         };
-        let transfers = std::iter::zip(&original.transactions, statuses).map(|(transaction, status)| JsonTransferStatus {
-            reference: transaction.end_to_end_id.as_deref(),
-            uetr: transaction.uetr,
-            status,
+        let transfers = std::iter::zip(&original.transactions, statuses).map(|(transaction, status)| {
+            JsonTransferStatus {
+                reference: transaction.end_to_end_id.as_deref(),
+                uetr: transaction.uetr,
+                status,
+            }
         });
         JsonReport {
             batch_id: &original.message_id,

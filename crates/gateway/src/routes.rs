@@ -36,7 +36,11 @@ pub(crate) fn build_router(gateway: Arc<Gateway>) -> Router {
 }
 
 /// A token is needed on loopback too, since the gateway signs whatever it accepts.
-async fn authorize(State(gateway): State<Arc<Gateway>>, request: Request, next: Next) -> HttpResult<Response> {
+async fn authorize(
+    State(gateway): State<Arc<Gateway>>,
+    request: Request,
+    next: Next,
+) -> HttpResult<Response> {
     let token = find_bearer_token(request.headers()).map(TokenDigest::new);
     let is_listed = |tokens: &[TokenDigest]| token.is_some_and(|token| tokens.contains(&token));
     let is_read = request.method() == Method::GET;
@@ -44,7 +48,9 @@ async fn authorize(State(gateway): State<Arc<Gateway>>, request: Request, next: 
         return Ok(next.run(request).await);
     }
     let lists = if is_read { "tokens or read_tokens" } else { "tokens" };
-    Err(ErrorCode::Unauthorized.with(format!("this request needs a bearer token from the gateway's {lists}")).into())
+    Err(ErrorCode::Unauthorized
+        .with(format!("this request needs a bearer token from the gateway's {lists}"))
+        .into())
 }
 
 async fn get_backlog(State(gateway): State<Arc<Gateway>>) -> Json<Value> {

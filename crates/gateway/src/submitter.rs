@@ -112,7 +112,10 @@ impl Submitter {
 
 /// Searches the verified history for a batch that the duplicate table may have forgotten.
 /// Returns `None` if it is absent, but can still be ordered.
-pub async fn search_date_window(client: &Client, batch: &SignedBatch) -> Result<Option<PaymentResult>, ClientError> {
+pub async fn search_date_window(
+    client: &Client,
+    batch: &SignedBatch,
+) -> Result<Option<PaymentResult>, ClientError> {
     let (window_ms, ledger) = (batch.get_window_ms(), client.read_state(None, false).await?.ledger);
     let start = client.find_position_by_time(window_ms.start, ledger.size).await?;
     let end = client.find_position_by_time(window_ms.end, ledger.size).await?;
