@@ -61,7 +61,8 @@ impl PublicKey {
     }
 }
 
-/// A public key in the form that verifies fastest. Clones are cheap.
+/// A public key in the form that verifies fastest. Clones are cheap. It speeds up with repeated use,
+/// so keep it instead of preparing the key again.
 #[derive(Clone, Debug)]
 pub struct PreparedKey(pub(crate) ed25519::Verifier);
 

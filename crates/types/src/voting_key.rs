@@ -48,7 +48,7 @@ define_formats! {
     }
 }
 
-/// Returns the signature scheme whose certificates are cheaper for `voter_count` voters.
+/// Returns the signature scheme to use for `voter_count` voters, unless the consortium chooses one.
 pub fn select_default_scheme(voter_count: usize) -> SignatureScheme {
     if voter_count <= MAX_DEFAULT_ED25519_VOTER_COUNT {
         SignatureScheme::Ed25519

@@ -1,24 +1,14 @@
 //! Ed25519 by the ZIP-215 rules, under which batch and single verification always agree.
 
-mod cache;
 #[cfg(target_arch = "x86_64")]
-mod field;
-#[cfg(target_arch = "x86_64")]
-mod ifma;
-mod table;
-#[cfg(test)]
-mod tests;
+mod accelerated;
 
-use std::sync::{Arc, LazyLock, atomic::AtomicU32};
+use std::sync::{Arc, atomic::AtomicU32};
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 
-use self::{cache::TableCache, table::Portable};
 use crate::{Hash, SignatureCheck};
-
-/// The limit on the memory of all key tables in a process.
-const MAX_CACHE_BYTES: usize = 80 << 20;
 
 #[derive(Clone)]
 pub struct Signer(SigningKey);
@@ -49,6 +39,7 @@ pub fn is_strong_key(key: &[u8; 32]) -> bool {
 }
 
 #[derive(Debug)]
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
 struct VerifierInner {
     key: VerificationKey,
     /// The signatures that were verified while the key had no table.
@@ -75,6 +66,7 @@ impl Verifier {
 
 /// What the tables show about one signature. They never refuse one: the library decides the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
 enum TableResult {
     Valid,
     /// The signature is invalid, or no RFC 8032 signer made it.
@@ -82,22 +74,12 @@ enum TableResult {
     NoTable,
 }
 
-fn check_with_fastest_backend(checks: &[SignatureCheck<'_>]) -> Vec<TableResult> {
-    #[cfg(target_arch = "x86_64")]
-    {
-        static IFMA: LazyLock<Option<TableCache<ifma::Ifma>>> =
-            LazyLock::new(|| ifma::Ifma::detect().map(|backend| TableCache::new(backend, MAX_CACHE_BYTES)));
-        if let Some(cache) = &*IFMA {
-            return cache.check(checks);
-        }
-    }
-    static PORTABLE: LazyLock<TableCache<Portable>> =
-        LazyLock::new(|| TableCache::new(Portable, MAX_CACHE_BYTES));
-    PORTABLE.check(checks)
-}
-
 pub fn find_invalid(checks: &[SignatureCheck<'_>]) -> Vec<usize> {
-    resolve_results(checks, &check_with_fastest_backend(checks))
+    #[cfg(target_arch = "x86_64")]
+    if let Some(cache) = &*accelerated::TABLE_CACHE {
+        return resolve_results(checks, &cache.check(checks));
+    }
+    resolve_results(checks, &vec![TableResult::NoTable; checks.len()])
 }
 
 /// Verifies with the library what the tables left open, and returns the invalid indexes.

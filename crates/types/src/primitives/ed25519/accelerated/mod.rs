@@ -1,48 +1,61 @@
-//! The tables of the keys in frequent use, within a memory limit.
+//! Verification with AVX-512 IFMA, from tables of the keys in frequent use, within a memory limit.
+
+mod field;
+mod ifma;
+mod table;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{HashMap, VecDeque},
-    sync::{Arc, OnceLock, PoisonError, RwLock, atomic::Ordering},
+    sync::{Arc, LazyLock, OnceLock, PoisonError, RwLock, atomic::Ordering},
 };
 
 use curve25519_dalek::{constants::ED25519_BASEPOINT_POINT, edwards::CompressedEdwardsY};
 
-use super::{
-    TableResult, Verifier,
-    table::{Backend, BaseTable, KeyTable, Table, select_terms},
+use self::{
+    ifma::Ifma,
+    table::{BaseTable, KeyTable, Table, select_terms},
 };
+use super::{TableResult, Verifier};
 use crate::SignatureCheck;
 
 /// A key gets its table at this many signatures, which cost about as much as building the table.
-pub const MISSES_PER_BUILD: u32 = 12;
+const MISSES_PER_BUILD: u32 = 12;
 /// The signatures that share one field inversion.
 const CHUNK_LENGTH: usize = 64;
+/// The limit on the memory of all key tables in a process.
+const MAX_CACHE_BYTES: usize = 80 << 20;
 
-struct KeyTables<E> {
-    by_key: HashMap<[u8; 32], Arc<KeyTable<E>>>,
+/// `None` on a processor without AVX-512 IFMA.
+pub static TABLE_CACHE: LazyLock<Option<TableCache>> =
+    LazyLock::new(|| Ifma::detect().map(|backend| TableCache::new(backend, MAX_CACHE_BYTES)));
+
+struct KeyTables {
+    by_key: HashMap<[u8; 32], Arc<KeyTable>>,
     /// Oldest first. Evicting the oldest discards the keys of past epochs.
     build_order: VecDeque<[u8; 32]>,
 }
 
-pub struct TableCache<B: Backend> {
-    backend: B,
+pub struct TableCache {
+    backend: Ifma,
     max_table_count: usize,
-    base_table: OnceLock<BaseTable<B::Entry>>,
-    key_tables: RwLock<KeyTables<B::Entry>>,
+    base_table: OnceLock<BaseTable>,
+    key_tables: RwLock<KeyTables>,
 }
 
-impl<B: Backend> TableCache<B> {
-    pub fn new(backend: B, max_bytes: usize) -> Self {
+impl TableCache {
+    fn new(backend: Ifma, max_bytes: usize) -> Self {
         Self {
             backend,
-            max_table_count: max_bytes / KeyTable::<B::Entry>::BYTE_COUNT,
+            max_table_count: max_bytes / KeyTable::BYTE_COUNT,
             base_table: OnceLock::new(),
             key_tables: RwLock::new(KeyTables { by_key: HashMap::new(), build_order: VecDeque::new() }),
         }
     }
 
     /// Returns one result for each of `checks`.
-    pub fn check(&self, checks: &[SignatureCheck<'_>]) -> Vec<TableResult> {
+    pub(super) fn check(&self, checks: &[SignatureCheck<'_>]) -> Vec<TableResult> {
         let mut results = vec![TableResult::NoTable; checks.len()];
         for (checks, results) in std::iter::zip(checks.chunks(CHUNK_LENGTH), results.chunks_mut(CHUNK_LENGTH))
         {
@@ -74,7 +87,7 @@ impl<B: Backend> TableCache<B> {
         }
     }
 
-    fn find_or_build_table(&self, verifier: &Verifier) -> Option<Arc<KeyTable<B::Entry>>> {
+    fn find_or_build_table(&self, verifier: &Verifier) -> Option<Arc<KeyTable>> {
         let key = verifier.get_bytes();
         if let Some(table) = self.key_tables.read().unwrap_or_else(PoisonError::into_inner).by_key.get(&key) {
             return Some(Arc::clone(table));
@@ -94,10 +107,5 @@ impl<B: Backend> TableCache<B> {
             tables.by_key.remove(&oldest);
         }
         Some(table)
-    }
-
-    #[cfg(test)]
-    pub fn get_table_count(&self) -> usize {
-        self.key_tables.read().unwrap().by_key.len()
     }
 }

@@ -10,7 +10,7 @@ use curve25519_dalek::{EdwardsPoint, edwards::CompressedEdwardsY};
 
 use super::{
     field::{Field, Words},
-    table::{Backend, TERM_COUNT, Term},
+    table::{TERM_COUNT, Term},
 };
 
 const ZERO: Words = [0; 4];
@@ -32,18 +32,16 @@ impl Ifma {
     pub fn detect() -> Option<Self> {
         (is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma")).then_some(Self(()))
     }
-}
 
-#[allow(unsafe_code)]
-impl Backend for Ifma {
-    type Entry = Entry;
-
-    fn convert_points(&self, points: Vec<EdwardsPoint>) -> Vec<Entry> {
+    #[allow(unsafe_code)]
+    pub fn convert_points(&self, points: &[EdwardsPoint]) -> Vec<Entry> {
         // SAFETY: `self` proves that the processor has the function's target features.
-        unsafe { convert_points(&points) }
+        unsafe { convert_points(points) }
     }
 
-    fn compute_sums(&self, sums: &[[Term<'_, Entry>; TERM_COUNT]]) -> Vec<[u8; 32]> {
+    /// Returns the canonical encoding of each sum.
+    #[allow(unsafe_code)]
+    pub fn compute_sums(&self, sums: &[[Term<'_>; TERM_COUNT]]) -> Vec<[u8; 32]> {
         // SAFETY: `self` proves that the processor has the function's target features.
         unsafe { compute_sums(sums) }
     }
@@ -101,7 +99,7 @@ impl Points {
     /// Adds one term to each lane. Negation swaps y + x with y - x, and F with G.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    fn add_terms(&self, terms: &[Term<'_, Entry>; 8]) -> Self {
+    fn add_terms(&self, terms: &[Term<'_>; 8]) -> Self {
         let (mut columns, mut negative_mask) = ([[&ZERO; 8]; 3], 0);
         for (lane, &(Entry(entry), is_negative)) in terms.iter().enumerate() {
             columns[0][lane] = &entry[usize::from(is_negative)];
@@ -145,7 +143,7 @@ impl Points {
 /// The tables of a whole consortium do not fit the processor's caches.
 #[inline]
 #[target_feature(enable = "avx512ifma")]
-fn prefetch(terms: &[Term<'_, Entry>]) {
+fn prefetch(terms: &[Term<'_>]) {
     for (Entry(entry), _) in terms {
         _mm_prefetch::<_MM_HINT_T0>(entry[0].as_ptr().cast());
         _mm_prefetch::<_MM_HINT_T0>(entry[2].as_ptr().cast());
@@ -154,7 +152,7 @@ fn prefetch(terms: &[Term<'_, Entry>]) {
 
 /// Returns eight partial sums of `terms`, and meanwhile prefetches `next_terms`.
 #[target_feature(enable = "avx512ifma")]
-fn sum_by_lane(terms: &[Term<'_, Entry>; TERM_COUNT], next_terms: &[Term<'_, Entry>; TERM_COUNT]) -> Points {
+fn sum_by_lane(terms: &[Term<'_>; TERM_COUNT], next_terms: &[Term<'_>; TERM_COUNT]) -> Points {
     let mut sums =
         Points { x: broadcast(&ZERO), y: broadcast(&ONE), z: broadcast(&ONE), t: broadcast(&ZERO) };
     for (terms, next_terms) in std::iter::zip(terms.as_chunks().0, next_terms.chunks(8)) {
@@ -165,7 +163,7 @@ fn sum_by_lane(terms: &[Term<'_, Entry>; TERM_COUNT], next_terms: &[Term<'_, Ent
 }
 
 #[target_feature(enable = "avx512ifma")]
-fn compute_sums(sums: &[[Term<'_, Entry>; TERM_COUNT]]) -> Vec<[u8; 32]> {
+fn compute_sums(sums: &[[Term<'_>; TERM_COUNT]]) -> Vec<[u8; 32]> {
     const { assert!(TERM_COUNT.is_multiple_of(8)) };
     let Some(first_terms) = sums.first() else { return Vec::new() };
     prefetch(first_terms);

@@ -7,6 +7,7 @@
 use curve25519_dalek::{EdwardsPoint, Scalar, traits::Identity};
 use sha2::{Digest, Sha512};
 
+use super::ifma::{Entry, Ifma};
 use crate::SignatureCheck;
 
 /// All keys share the table of B, so it can have wider digits.
@@ -15,51 +16,21 @@ pub const KEY_DIGIT_BITS: usize = 4;
 pub const TERM_COUNT: usize = 256 / BASE_DIGIT_BITS + 256 / KEY_DIGIT_BITS;
 
 /// A table entry, and whether it is subtracted.
-pub type Term<'a, E> = (&'a E, bool);
-
-/// An implementation of point addition.
-pub trait Backend {
-    type Entry;
-
-    fn convert_points(&self, points: Vec<EdwardsPoint>) -> Vec<Self::Entry>;
-
-    /// Returns the canonical encoding of each sum.
-    fn compute_sums(&self, sums: &[[Term<'_, Self::Entry>; TERM_COUNT]]) -> Vec<[u8; 32]>;
-}
-
-/// Uses only the group operations of curve25519-dalek, and runs on every processor.
-pub struct Portable;
-
-impl Backend for Portable {
-    type Entry = EdwardsPoint;
-
-    fn convert_points(&self, points: Vec<EdwardsPoint>) -> Vec<EdwardsPoint> {
-        points
-    }
-
-    fn compute_sums(&self, sums: &[[Term<'_, EdwardsPoint>; TERM_COUNT]]) -> Vec<[u8; 32]> {
-        let add_term = |sum, &(entry, is_negative): &Term<'_, EdwardsPoint>| {
-            if is_negative { sum - entry } else { sum + entry }
-        };
-        let points: Vec<_> =
-            sums.iter().map(|terms| terms.iter().fold(EdwardsPoint::identity(), add_term)).collect();
-        EdwardsPoint::compress_batch_alloc(&points).into_iter().map(|encoding| encoding.0).collect()
-    }
-}
+pub type Term<'a> = (&'a Entry, bool);
 
 /// The identity, and then for each digit index i the points [d * 2^(i * BITS)]P, d = 1 to 2^(BITS - 1).
-pub struct Table<E, const BITS: usize>(Vec<E>);
+pub struct Table<const BITS: usize>(Vec<Entry>);
 
-pub type BaseTable<E> = Table<E, BASE_DIGIT_BITS>;
+pub type BaseTable = Table<BASE_DIGIT_BITS>;
 /// The multiples of -A.
-pub type KeyTable<E> = Table<E, KEY_DIGIT_BITS>;
+pub type KeyTable = Table<KEY_DIGIT_BITS>;
 
-impl<E, const BITS: usize> Table<E, BITS> {
+impl<const BITS: usize> Table<BITS> {
     const ROW_LENGTH: usize = 1 << (BITS - 1);
     const ENTRY_COUNT: usize = 1 + 256 / BITS * Self::ROW_LENGTH;
-    pub const BYTE_COUNT: usize = Self::ENTRY_COUNT * size_of::<E>();
+    pub const BYTE_COUNT: usize = Self::ENTRY_COUNT * size_of::<Entry>();
 
-    pub fn build(backend: &impl Backend<Entry = E>, point: EdwardsPoint) -> Self {
+    pub fn build(backend: &Ifma, point: EdwardsPoint) -> Self {
         let mut points = Vec::with_capacity(Self::ENTRY_COUNT);
         points.push(EdwardsPoint::identity());
         let mut row_base = point;
@@ -72,11 +43,11 @@ impl<E, const BITS: usize> Table<E, BITS> {
             }
             row_base = multiple + multiple;
         }
-        Self(backend.convert_points(points))
+        Self(backend.convert_points(&points))
     }
 
     /// Selects one term for each signed digit. A scalar is below 2^253, so the last carry is 0.
-    fn select_terms<'a>(&'a self, scalar: &Scalar, terms: &mut [Term<'a, E>]) {
+    fn select_terms<'a>(&'a self, scalar: &Scalar, terms: &mut [Term<'a>]) {
         let mut carry = 0;
         for (row, term) in terms.iter_mut().enumerate() {
             let digit =
@@ -91,11 +62,11 @@ impl<E, const BITS: usize> Table<E, BITS> {
 }
 
 /// Returns the terms of [S]B - [k]A, or `None` if S is not below the group order.
-pub fn select_terms<'a, E>(
-    base_table: &'a BaseTable<E>,
-    key_table: &'a KeyTable<E>,
+pub fn select_terms<'a>(
+    base_table: &'a BaseTable,
+    key_table: &'a KeyTable,
     check: &SignatureCheck<'_>,
-) -> Option<[Term<'a, E>; TERM_COUNT]> {
+) -> Option<[Term<'a>; TERM_COUNT]> {
     let (commitment, response) = check.signature.0.split_at(32);
     let response = Scalar::from_canonical_bytes(response.try_into().ok()?).into_option()?;
     let hasher = Sha512::new().chain_update(commitment).chain_update(check.key.0.get_bytes());

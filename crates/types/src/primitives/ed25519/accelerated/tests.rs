@@ -1,15 +1,13 @@
 //! Differential tests of the tables against ed25519-zebra, and of the field against big integers.
 
 use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
+use num_bigint::BigUint;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use sha2::{Digest, Sha512};
 
-use super::{
-    cache::MISSES_PER_BUILD,
-    table::{Backend, KeyTable},
-    *,
-};
-use crate::{PreparedKey, PublicKey, SecretKey, Signature};
+use super::{field::Field, *};
+use crate::primitives::ed25519::resolve_results;
+use crate::{Hash, PreparedKey, PublicKey, SecretKey, Signature};
 
 /// Signs with a chosen key and commitment R.
 fn craft_signature(
@@ -25,7 +23,16 @@ fn craft_signature(
     Signature([commitment, response.to_bytes()].concat().try_into().unwrap())
 }
 
-fn compare_with_library(backend: impl Backend) {
+fn detect_backend() -> Option<Ifma> {
+    Ifma::detect().or_else(|| {
+        eprintln!("skipped: the processor has no AVX-512 IFMA");
+        None
+    })
+}
+
+#[test]
+fn tables_agree_with_the_library() {
+    let Some(backend) = detect_backend() else { return };
     let (cache, mut rng) = (TableCache::new(backend, MAX_CACHE_BYTES), StdRng::seed_from_u64(1));
     let draw_scalar = |rng: &mut StdRng| Scalar::from_bytes_mod_order(rng.random());
     // Keys 0 to 7 have prime order, 8 to 14 mixed order, and 15 small order.
@@ -72,13 +79,9 @@ fn compare_with_library(backend: impl Backend) {
 }
 
 #[test]
-fn portable_tables_agree_with_the_library() {
-    compare_with_library(Portable);
-}
-
-#[test]
 fn tables_are_built_after_repeated_use_and_within_the_memory_limit() {
-    let cache = TableCache::new(Portable, 3 * KeyTable::<EdwardsPoint>::BYTE_COUNT);
+    let Some(backend) = detect_backend() else { return };
+    let cache = TableCache::new(backend, 3 * KeyTable::BYTE_COUNT);
     let secret_keys: Vec<_> = (0..5).map(|seed| SecretKey::from_seed([seed; 32])).collect();
     let keys: Vec<_> =
         secret_keys.iter().map(|key| PreparedKey::new(&key.get_public_key()).unwrap()).collect();
@@ -90,78 +93,57 @@ fn tables_are_built_after_repeated_use_and_within_the_memory_limit() {
             assert_eq!(cache.check(&checks), [TableResult::NoTable]);
         }
         assert_eq!(cache.check(&checks), [TableResult::Valid]);
-        assert_eq!(cache.get_table_count(), build_count.min(3));
+        assert_eq!(cache.key_tables.read().unwrap().by_key.len(), build_count.min(3));
     }
 }
 
-#[cfg(target_arch = "x86_64")]
-mod with_ifma {
-    use num_bigint::BigUint;
-
-    use super::{field::Field, ifma::Ifma, *};
-
-    fn detect_backend() -> Option<Ifma> {
-        Ifma::detect().or_else(|| {
-            eprintln!("skipped: the processor has no AVX-512 IFMA");
-            None
-        })
+#[test]
+#[allow(unsafe_code)]
+fn field_arithmetic_agrees_with_big_integers() {
+    if detect_backend().is_some() {
+        // SAFETY: the processor has the function's target features.
+        unsafe { compare_with_big_integers() }
     }
+}
 
-    #[test]
-    fn ifma_tables_agree_with_the_library() {
-        if let Some(backend) = detect_backend() {
-            compare_with_library(backend);
-        }
-    }
-
-    #[test]
-    #[allow(unsafe_code)]
-    fn field_arithmetic_agrees_with_big_integers() {
-        if detect_backend().is_some() {
-            // SAFETY: the processor has the function's target features.
-            unsafe { compare_with_big_integers() }
-        }
-    }
-
-    /// Chains operations on values whose limbs are often 0 or maximal, where carries go wrong.
-    #[target_feature(enable = "avx512ifma")]
-    fn compare_with_big_integers() {
-        let prime = (BigUint::from(1u8) << 255u32) - 19u8;
-        let convert = |words: [u64; 4]| BigUint::from_bytes_le(bytemuck::bytes_of(&words));
-        let mut rng = StdRng::seed_from_u64(2);
-        let mut draw = || {
-            let lanes: [[u64; 4]; 8] = std::array::from_fn(|_| {
-                let (max, fill) = (u64::MAX, [0, u64::MAX][rng.random_range(0..2)]);
-                let mut words = std::array::from_fn(|_| {
-                    let small = rng.random_range(0..40);
-                    [fill, fill, fill, fill ^ small, max << small, rng.random()][rng.random_range(0..6)]
-                });
-                words[3] &= max >> 1;
-                words
+/// Chains operations on values whose limbs are often 0 or maximal, where carries go wrong.
+#[target_feature(enable = "avx512ifma")]
+fn compare_with_big_integers() {
+    let prime = (BigUint::from(1u8) << 255u32) - 19u8;
+    let convert = |words: [u64; 4]| BigUint::from_bytes_le(bytemuck::bytes_of(&words));
+    let mut rng = StdRng::seed_from_u64(2);
+    let mut draw = || {
+        let lanes: [[u64; 4]; 8] = std::array::from_fn(|_| {
+            let (max, fill) = (u64::MAX, [0, u64::MAX][rng.random_range(0..2)]);
+            let mut words = std::array::from_fn(|_| {
+                let small = rng.random_range(0..40);
+                [fill, fill, fill, fill ^ small, max << small, rng.random()][rng.random_range(0..6)]
             });
-            (Field::load(lanes.each_ref()), lanes.map(|words| convert(words) % &prime))
-        };
-        for round in 0..20_000 {
-            let (mut value, mut expected) = draw();
-            for step in 0..4 {
-                assert_eq!(value.store().map(convert), expected);
-                let (other, numbers) = if step == 2 { (value, expected.clone()) } else { draw() };
-                let (result, operation): (_, fn(&BigUint, &BigUint, &BigUint) -> BigUint) =
-                    match (round >> (2 * step)) % 4 {
-                        0 => (value.add(other), |left, right, _| left + right),
-                        1 => (value.subtract(other), |left, right, prime| left + prime - right),
-                        2 => (other.subtract(value), |left, right, prime| right + prime - left),
-                        _ => (value.multiply(other), |left, right, _| left * right),
-                    };
-                value = result;
-                expected =
-                    std::array::from_fn(|lane| operation(&expected[lane], &numbers[lane], &prime) % &prime);
-            }
+            words[3] &= max >> 1;
+            words
+        });
+        (Field::load(lanes.each_ref()), lanes.map(|words| convert(words) % &prime))
+    };
+    for round in 0..20_000 {
+        let (mut value, mut expected) = draw();
+        for step in 0..4 {
             assert_eq!(value.store().map(convert), expected);
-            if round % 101 == 0 {
-                let inverses = expected.map(|number| number.modinv(&prime).unwrap_or_default());
-                assert_eq!(value.invert().store().map(convert), inverses);
-            }
+            let (other, numbers) = if step == 2 { (value, expected.clone()) } else { draw() };
+            let (result, operation): (_, fn(&BigUint, &BigUint, &BigUint) -> BigUint) =
+                match (round >> (2 * step)) % 4 {
+                    0 => (value.add(other), |left, right, _| left + right),
+                    1 => (value.subtract(other), |left, right, prime| left + prime - right),
+                    2 => (other.subtract(value), |left, right, prime| right + prime - left),
+                    _ => (value.multiply(other), |left, right, _| left * right),
+                };
+            value = result;
+            expected =
+                std::array::from_fn(|lane| operation(&expected[lane], &numbers[lane], &prime) % &prime);
+        }
+        assert_eq!(value.store().map(convert), expected);
+        if round % 101 == 0 {
+            let inverses = expected.map(|number| number.modinv(&prime).unwrap_or_default());
+            assert_eq!(value.invert().store().map(convert), inverses);
         }
     }
 }
