@@ -57,6 +57,7 @@ fn run_replays_the_example_scenario() {
     assert!(report["labels"]["first_leader"].is_u64() && report["halt_reason"].is_string());
     let history = read_history(directory.path());
     assert_eq!(history.len(), 11);
+    assert_eq!(history[9]["result"], "halted");
     assert_eq!(history[1]["outcomes"], json!(["settled", "insufficient_funds"]));
     assert_eq!(history[2]["outcomes"], json!(["atomic_batch_rejected", "unknown_account"]));
     assert_eq!(history[4]["position"], history[0]["position"]);

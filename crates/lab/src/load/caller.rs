@@ -9,7 +9,7 @@ use std::{
 use meridel_client::{Client, ClientError, VerifiedRead};
 use meridel_types::{BankId, BatchKey, Certificate, Currency, EntryBody, ErrorCode, SignedBatch};
 
-use super::{Answer, Call, Class, Completion, Operation};
+use super::{Answer, Call, Class, Completion, HaltFinding, HaltWatch, Operation};
 use crate::{
     check::{CertificateSummary, Claim, Interval, Observation},
     timeline::Clock,
@@ -20,24 +20,14 @@ use crate::{
 pub const GRACE_US: u64 = 10_000_000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum HaltPolicy {
-    /// A halt ends the operation.
-    Report,
-    /// The batch is submitted again when the halt has ended.
-    Wait,
-}
-
 pub struct Caller {
     pub clock: Clock,
     /// One client, with its own connections, for each bank that this process drives.
     pub clients: BTreeMap<usize, Client>,
     pub bank_ids: Vec<BankId>,
-    pub halt_policy: HaltPolicy,
+    pub halt_watch: HaltWatch,
     /// The time at which all operations are given up.
     pub deadline_us: AtomicU64,
-    /// The start of the newest read that showed no halt. Its holder polls for all waiting batches.
-    pub running_us: tokio::sync::Mutex<u64>,
 }
 
 type Result<T = (Answer, Option<Observation>)> = std::result::Result<T, ClientError>;
@@ -107,16 +97,22 @@ impl Caller {
     ) -> Result {
         let is_overload = operation.class == Class::Overload;
         let client = if is_overload { client.without_failover() } else { client };
-        let receipt = match client.submit_batch(batch).await {
-            Ok(receipt) => receipt,
+        let result = tokio::select! {
+            biased;
+            result = client.submit_batch(batch) => result,
+            finding = self.halt_watch.wait_for_halt(&client, batch, operation.node) => match finding {
+                HaltFinding::Ordered(receipt) => Ok(*receipt),
+                HaltFinding::Absent { ledger_size } => {
+                    let claim = Claim::Halted { id_key: batch.get_id_key(), content: BatchKey::from_content(batch) };
+                    return Ok((Answer::Halted, Some(Observation::from_state(ledger_size, claim))));
+                }
+            },
+        };
+        let receipt = match result {
             Err(error) if is_overload && error.get_code() == Some(ErrorCode::Overloaded) => {
                 return Ok((Answer::Refused, None));
             }
-            Err(error) if error.get_code() == Some(ErrorCode::Halted) => {
-                // Boxed, to keep the future of the usual call small.
-                return Box::pin(self.handle_halt(&client, batch)).await?.ok_or(error);
-            }
-            Err(error) => return Err(error),
+            result => result?,
         };
         let interval = Interval {
             start_us: operation.first_attempt_us.unwrap_or(start_us),
@@ -128,33 +124,5 @@ impl Caller {
             return Err(ClientError::Inconsistent("the receipt of a batch holds no batch".into()));
         };
         Ok((Answer::Receipt { position: receipt.position, certificate, result }, Some(observation)))
-    }
-
-    /// More than f voters have refused `batch` because of a halt, so an honest one has no entry for
-    /// it. Returns `None` if it is to be submitted again.
-    async fn handle_halt(
-        &self,
-        client: &Client,
-        batch: &SignedBatch,
-    ) -> Result<Option<(Answer, Option<Observation>)>> {
-        if self.halt_policy == HaltPolicy::Wait {
-            self.wait_for_halt_end(client).await;
-            return Ok(None);
-        }
-        let read = client.with_timeout(self.get_timeout()).read_state(None, false).await?;
-        let claim = Claim::Halted { id_key: batch.get_id_key(), content: BatchKey::from_content(batch) };
-        Ok(read.halt.map(|_| (Answer::Halted, Some(Observation::from_state(read.ledger.size, claim)))))
-    }
-
-    async fn wait_for_halt_end(&self, client: &Client) {
-        let refusal_us = self.clock.get_us();
-        let mut running_us = self.running_us.lock().await;
-        while *running_us < refusal_us && !self.get_timeout().is_zero() {
-            let read_start_us = self.clock.get_us();
-            match client.with_timeout(self.get_timeout()).read_state(None, false).await {
-                Ok(VerifiedRead { halt: None, .. }) => *running_us = read_start_us,
-                _ => tokio::time::sleep(RETRY_DELAY).await,
-            }
-        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod caller;
 mod driver;
+mod halt;
 mod latency;
 mod lookahead;
 mod operation;
@@ -11,6 +12,6 @@ mod statistics;
 mod workload;
 
 pub use self::{
-    caller::*, driver::*, latency::*, lookahead::*, operation::*, recorder::*, signer::*, statistics::*,
-    workload::*,
+    caller::*, driver::*, halt::*, latency::*, lookahead::*, operation::*, recorder::*, signer::*,
+    statistics::*, workload::*,
 };

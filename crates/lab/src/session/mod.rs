@@ -20,7 +20,7 @@ use self::{
 };
 use crate::{
     cluster::{Cluster, Labels},
-    load::{Caller, GRACE_US, HaltPolicy, Load, Recorder, Schedule, Statistics},
+    load::{Caller, GRACE_US, HaltPolicy, HaltWatch, Load, Recorder, Schedule, Statistics},
     report::{NodeReport, RECORD_VERSION, Record},
     timeline::{Clock, EventLog},
 };
@@ -82,9 +82,8 @@ impl Session {
             clock,
             clients,
             bank_ids: cluster.get_genesis().members.iter().map(|member| member.bank).collect(),
-            halt_policy,
+            halt_watch: HaltWatch::new(halt_policy),
             deadline_us: AtomicU64::new(duration_us + GRACE_US),
-            running_us: tokio::sync::Mutex::default(),
         };
         let load = Load::start(cluster.get_runtime().handle().clone(), caller, schedule, recorder);
         let sampler = Sampler::start(Arc::clone(&cluster), clock, duration_us);
