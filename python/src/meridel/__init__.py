@@ -1,0 +1,51 @@
+"""A client for the Meridel settlement ledger. The other ledger types are in `meridel.formats`."""
+
+from .client import Balance, BatchReceipt, Client, Status
+from .codec import format_json, parse_json
+from .errors import InvalidDataError, MeridelError, NoAnswerError, NodeError, UnknownResultError
+from .formats import (
+    Batch,
+    Conflict,
+    Executed,
+    Expired,
+    Genesis,
+    KeyRole,
+    Outcome,
+    Receipt,
+    ReceiptFile,
+    SignedBatch,
+    Transfer,
+)
+from .proofs import verify_receipt_file
+from .signatures import read_secret_key
+from .transport import Node
+from .validation import read_genesis
+
+__all__ = [
+    "Balance",
+    "Batch",
+    "BatchReceipt",
+    "Client",
+    "Conflict",
+    "Executed",
+    "Expired",
+    "Genesis",
+    "InvalidDataError",
+    "KeyRole",
+    "MeridelError",
+    "NoAnswerError",
+    "Node",
+    "NodeError",
+    "Outcome",
+    "Receipt",
+    "ReceiptFile",
+    "SignedBatch",
+    "Status",
+    "Transfer",
+    "UnknownResultError",
+    "format_json",
+    "parse_json",
+    "read_genesis",
+    "read_secret_key",
+    "verify_receipt_file",
+]

@@ -1,0 +1,310 @@
+"""One bank's client. It returns nothing that it has not verified."""
+
+import datetime
+import os
+import secrets
+import time
+import tomllib
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+from urllib.parse import urlencode
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from .codec import encode, format_json, parse_json, report_malformed
+from .errors import InvalidDataError, NoAnswerError, UnknownResultError, require
+from .failover import Call
+from .formats import (
+    Batch,
+    BatchEntry,
+    BatchResult,
+    Conflict,
+    Entry,
+    EpochLink,
+    Executed,
+    Genesis,
+    Halt,
+    HistoryPage,
+    KeyRole,
+    MemberRecord,
+    Outcome,
+    ReadProof,
+    ReadQuery,
+    Receipt,
+    ReceiptFile,
+    SignedBatch,
+    Transfer,
+    VoterStatus,
+)
+from .membership import EpochChain, Membership
+from .primitives import U64, BankId
+from .proofs import check_proof, verify_history_page, verify_read, verify_receipt
+from .signatures import read_secret_key
+from .transport import Node, Session, build_pinning_context
+from .validation import read_genesis, sign_batch
+
+T = TypeVar("T")
+
+DEFAULT_TIMEOUT_SECONDS = 30.0
+DEFAULT_VALIDITY_MS = 3_600_000
+_HISTORY_PAGE_LIMIT = 1000
+
+
+@dataclass(frozen=True)
+class BatchReceipt:
+    """The final, verified result of a batch."""
+
+    batch: Batch
+    result: BatchResult
+    receipt: Receipt
+
+    @property
+    def position(self) -> int:
+        return self.receipt.position
+
+    @property
+    def outcomes(self) -> tuple[Outcome, ...]:
+        """One for each transfer. Raises InvalidDataError after a conflict or an expiry, which have none."""
+        if isinstance(self.result, Executed):
+            return self.result.outcomes
+        raise InvalidDataError(
+            self.result.tag,
+            f"the result of {self.batch.batch_id!r} is {self.result.tag}; nothing in it settled",
+        )
+
+
+@dataclass(frozen=True)
+class Balance:
+    """Amounts are in minor units, after the first `ledger_size` entries."""
+
+    balance: int
+    credit_limit: int
+    ledger_size: int
+
+
+@dataclass(frozen=True)
+class Status:
+    epoch: int
+    voter_count: int
+    fault_bound: int
+    quorum: int
+    ledger_size: int
+    halt: Halt | None
+
+
+def _build_batch_receipt(receipt: Receipt) -> BatchReceipt:
+    body = receipt.entry.body
+    if not isinstance(body, BatchEntry):
+        raise InvalidDataError("invalid_proof", "the receipt is not for a batch")
+    return BatchReceipt(body.batch.batch, body.result, receipt)
+
+
+class Client:
+    """A blocking client that is safe to share between threads.
+
+    `nodes` defaults to the members of `genesis`, with the own bank first. `timeout` is the limit of each call,
+    in seconds. A call without a verified answer raises NoAnswerError.
+    """
+
+    def __init__(
+        self,
+        genesis: Genesis,
+        bank: str,
+        *,
+        payment_key: Ed25519PrivateKey | None = None,
+        access_key: Ed25519PrivateKey | None = None,
+        nodes: Sequence[Node] | None = None,
+        timeout: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> None:
+        encode(BankId, bank)
+        self.genesis, self.bank, self.timeout = genesis, bank, timeout
+        self.epoch_chain = EpochChain(genesis)
+        self.nodes = (
+            self._sort_nodes(map(Node.from_member, genesis.members)) if nodes is None else tuple(nodes)
+        )
+        require(self.nodes, "malformed", "nodes is empty")
+        self._payment_key = payment_key
+        self._context = build_pinning_context(access_key)
+
+    @classmethod
+    def from_config_file(
+        cls,
+        path: str | os.PathLike[str],
+        *,
+        nodes: Sequence[Node] | None = None,
+        timeout: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> "Client":
+        """Reads genesis, the bank and its keys from a client.toml, but not its stream `[[nodes]]`."""
+        directory = Path(path).parent
+        with Path(path).open("rb") as file, report_malformed(str(path)):
+            config = tomllib.load(file)
+            genesis_path, bank = directory / config["genesis"], config["bank"]
+            payment_key, access_key = (
+                read_secret_key(directory / config[f"{role}_key"], role) if f"{role}_key" in config else None
+                for role in (KeyRole.PAYMENT, KeyRole.ACCESS)
+            )
+        genesis = read_genesis(genesis_path)
+        return cls(
+            genesis, bank, payment_key=payment_key, access_key=access_key, nodes=nodes, timeout=timeout
+        )
+
+    def _sort_nodes(self, nodes: Iterable[Node]) -> tuple[Node, ...]:
+        return tuple(sorted(nodes, key=lambda node: node.bank != self.bank))
+
+    def _call_nodes(self, attempt: Callable[[Session], T]) -> T:
+        return Call(attempt, self.nodes, self._context, self.genesis.fault_bound, self.timeout).run()
+
+    def _fetch_membership(self, session: Session, epoch: int) -> Membership:
+        """Gets missing links from the node that named `epoch`, so that its lie delays no other attempt."""
+        while (first_epoch := self.epoch_chain.get_newest().epoch) < epoch:
+            body = session.send_request(f"/v1/epoch-links?first_epoch={first_epoch}")
+            self.epoch_chain.add_links(parse_json(tuple[EpochLink, ...], body))
+            has_progress = self.epoch_chain.get_newest().epoch > first_epoch
+            require(has_progress, "unknown_epoch", f"the node has no link that closes epoch {first_epoch}")
+        return self.epoch_chain.get_membership(epoch)
+
+    def _fetch_receipt(self, session: Session, path: str, body: str | None = None) -> Receipt:
+        receipt = parse_json(Receipt, session.send_request(path, body))
+        verify_receipt(receipt, self._fetch_membership(session, receipt.certificate.header.epoch))
+        return receipt
+
+    def sign_batch(
+        self,
+        batch_id: str,
+        date: datetime.date,
+        transfers: Iterable[Transfer],
+        *,
+        atomic: bool = False,
+        expires_at_ms: int | None = None,
+    ) -> SignedBatch:
+        """A retry must repeat every argument except `expires_at_ms`, whose default is in an hour."""
+        if self._payment_key is None:
+            raise InvalidDataError("invalid_key", "the client has no payment_key")
+        if expires_at_ms is None:
+            expires_at_ms = time.time_ns() // 1_000_000 + DEFAULT_VALIDITY_MS
+        chain_id = self.epoch_chain.get_newest().chain_id
+        batch = Batch(1, chain_id, self.bank, batch_id, date, atomic, tuple(transfers), expires_at_ms)
+        return sign_batch(batch, self._payment_key)
+
+    def submit_batch(self, signed: SignedBatch) -> BatchReceipt:
+        """Returns the receipt for this content, or raises UnknownResultError. It is safe to repeat."""
+        content_hash, body = signed.batch.compute_content_hash(), format_json(signed)
+
+        def submit_to_node(session: Session) -> BatchReceipt:
+            answer = _build_batch_receipt(self._fetch_receipt(session, "/v1/batches", body))
+            check_proof(
+                answer.batch.compute_content_hash() == content_hash, "the receipt is for other content"
+            )
+            return answer
+
+        try:
+            return self._call_nodes(submit_to_node)
+        except NoAnswerError as error:
+            message = f"the result of {signed.batch.batch_id!r} is unknown; submit it again: {error}"
+            raise UnknownResultError(error.code, message, error.failures) from None
+
+    def get_receipt(self, position: int) -> Receipt:
+        encode(U64, position)
+
+        def fetch_from_node(session: Session) -> Receipt:
+            receipt = self._fetch_receipt(session, f"/v1/receipts/{position}")
+            check_proof(receipt.position == position, f"the receipt is not for position {position}")
+            return receipt
+
+        return self._call_nodes(fetch_from_node)
+
+    def find_receipt(self, batch_id: str) -> BatchReceipt:
+        """Finds a recent batch of this bank. The code `not_found` does not prove that it never settles."""
+        path = "/v1/receipts?" + urlencode({"debtor": self.bank, "batch_id": batch_id})
+
+        def fetch_from_node(session: Session) -> BatchReceipt:
+            answer = _build_batch_receipt(self._fetch_receipt(session, path))
+            is_match = (answer.batch.debtor, answer.batch.batch_id) == (self.bank, batch_id)
+            # A conflict is never the first batch with its id, and would hide the one that settled.
+            check_proof(
+                is_match and not isinstance(answer.result, Conflict),
+                f"the receipt is not the first for {batch_id!r}",
+            )
+            return answer
+
+        return self._call_nodes(fetch_from_node)
+
+    def build_receipt_file(self, receipt: Receipt) -> ReceiptFile:
+        """Adds the epoch links that offline verification needs. Save the result with format_json."""
+        return ReceiptFile(1, receipt, self.epoch_chain.get_links(receipt.certificate.header.epoch))
+
+    def read_state(self, bank: str | None = None, *, include_members: bool = False) -> ReadProof:
+        """Returns a state that reflects every batch committed before this call."""
+        oldest_epoch = self.epoch_chain.get_newest().epoch
+        encode(BankId | None, bank)
+
+        def read_from_node(session: Session) -> ReadProof:
+            query = ReadQuery(secrets.token_bytes(16), bank, include_members)
+            path = f"/v1/read?nonce={query.nonce.hex()}&include_members={str(include_members).lower()}"
+            proof = parse_json(ReadProof, session.send_request(path + (f"&bank={bank}" if bank else "")))
+            header = proof.certificate.header
+            # The keys of a closed epoch may have leaked since.
+            check_proof(header.epoch >= oldest_epoch, f"the answer is from the closed epoch {header.epoch}")
+            verify_read(proof, query, self._fetch_membership(session, header.epoch))
+            self._fetch_membership(session, _get_current_epoch(proof))
+            return proof
+
+        return self._call_nodes(read_from_node)
+
+    def get_balance(self, currency: str, bank: str | None = None) -> Balance:
+        bank = bank or self.bank
+        proof = self.read_state(bank)
+        for account in proof.accounts[0].accounts if proof.accounts else ():
+            if account.currency == currency:
+                return Balance(account.balance, account.credit_limit, proof.certificate.header.ledger.size)
+        raise InvalidDataError("not_found", f"{bank} has no account in {currency!r}")
+
+    def get_status(self) -> Status:
+        proof = self.read_state()
+        membership = self.epoch_chain.get_membership(_get_current_epoch(proof))
+        return Status(
+            epoch=membership.epoch,
+            voter_count=len(membership.voters),
+            fault_bound=membership.fault_bound,
+            quorum=membership.quorum,
+            ledger_size=proof.certificate.header.ledger.size,
+            halt=proof.state.halt,
+        )
+
+    def get_members(self) -> tuple[MemberRecord, ...]:
+        return self.read_state(include_members=True).members or ()
+
+    def refresh_nodes(self) -> None:
+        """Replaces `nodes` with the current, verified addresses and transport keys of the voters."""
+        voters = [record.member for record in self.get_members() if isinstance(record.status, VoterStatus)]
+        self.nodes = self._sort_nodes(map(Node.from_member, voters))
+
+    def _fetch_entries(self, position: int) -> tuple[Entry, ...]:
+        def fetch_from_node(session: Session) -> tuple[Entry, ...]:
+            body = session.send_request(f"/v1/history?position={position}&limit={_HISTORY_PAGE_LIMIT}")
+            page = parse_json(HistoryPage, body)
+            check_proof(
+                page.frontier.size == position and page.entries,
+                f"the page has no entry at position {position}",
+            )
+            verify_history_page(page, self._fetch_membership(session, page.certificate.header.epoch))
+            return page.entries
+
+        return self._call_nodes(fetch_from_node)
+
+    def read_history(self, position: int = 0) -> Iterator[tuple[int, Entry]]:
+        """Yields each position and entry from `position` up to a fresh ledger size. No node can omit one."""
+        encode(U64, position)
+        ledger_size = self.read_state().certificate.header.ledger.size
+        while position < ledger_size:
+            entries = self._fetch_entries(position)[: ledger_size - position]
+            yield from enumerate(entries, position)
+            position += len(entries)
+
+
+def _get_current_epoch(proof: ReadProof) -> int:
+    """The state of a block that closes an epoch belongs to the next one."""
+    header = proof.certificate.header
+    return header.epoch + (header.ledger.next_membership is not None)

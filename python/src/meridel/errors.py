@@ -1,0 +1,40 @@
+"""The exceptions of this package."""
+
+from collections.abc import Mapping
+
+
+class MeridelError(Exception):
+    """The base class. `code` is a stable snake_case cause, such as `invalid_proof`."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+class InvalidDataError(MeridelError):
+    """A value is malformed, breaks a limit or fails verification."""
+
+
+class NodeError(MeridelError):
+    """One node refused a request or was unreachable. Nothing about it is verified."""
+
+
+class NoAnswerError(MeridelError):
+    """No node gave a verified answer. `failures` holds each bank's last error.
+
+    `code` is `timeout`, or the refusal on which the nodes agree, such as `halted` or `not_found`.
+    """
+
+    def __init__(self, code: str, message: str, failures: Mapping[str, MeridelError]) -> None:
+        super().__init__(code, message)
+        self.failures = dict(failures)
+
+
+class UnknownResultError(NoAnswerError):
+    """There is no receipt, so the batch may have settled or may still settle. Submit it again unchanged."""
+
+
+def require(condition: object, code: str, message: str) -> None:
+    """Raises InvalidDataError unless `condition` is true."""
+    if not condition:
+        raise InvalidDataError(code, message)

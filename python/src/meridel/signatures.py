@@ -1,0 +1,63 @@
+"""Voting keys of either scheme, and the bank's secret keys."""
+
+import json
+import os
+from collections.abc import Sequence
+from pathlib import Path
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from . import bls, ed25519
+from .codec import report_malformed
+from .errors import require
+from .formats import (
+    AggregateSignature,
+    BlsAggregate,
+    BlsKey,
+    Ed25519Aggregate,
+    Ed25519Key,
+    KeyRole,
+    VoteSignature,
+    VotingKey,
+)
+
+
+def is_curve_point(key: VotingKey) -> bool:
+    return (bls.is_curve_point if isinstance(key, BlsKey) else ed25519.is_curve_point)(key.value)
+
+
+def is_strong_key(key: VotingKey) -> bool:
+    return (bls.is_strong_key if isinstance(key, BlsKey) else ed25519.is_strong_key)(key.value)
+
+
+def verify_vote(key: VotingKey, digest: bytes, signature: VoteSignature) -> bool:
+    verify = bls.verify_signature if isinstance(key, BlsKey) else ed25519.verify_signature
+    return key.tag == signature.tag and verify(key.value, digest, signature.value)
+
+
+def verify_votes(keys: Sequence[VotingKey], digest: bytes, aggregate: AggregateSignature) -> bool:
+    if isinstance(aggregate, BlsAggregate) and all(isinstance(key, BlsKey) for key in keys):
+        return bls.verify_aggregate((key.value for key in keys), digest, aggregate.value)
+    if isinstance(aggregate, Ed25519Aggregate) and all(isinstance(key, Ed25519Key) for key in keys):
+        return len(keys) == len(aggregate.value) and all(
+            ed25519.verify_signature(key.value, digest, signature)
+            for key, signature in zip(keys, aggregate.value, strict=True)
+        )
+    return False
+
+
+def read_secret_key(path: str | os.PathLike[str], role: KeyRole) -> Ed25519PrivateKey:
+    """Reads a key file of any role except voting. Only its owner may have access to it."""
+    with Path(path).open("rb") as file:
+        is_private = os.name != "posix" or os.fstat(file.fileno()).st_mode & 0o077 == 0
+        require(is_private, "invalid_key", f"{path} is accessible to other users; run chmod 600 on it")
+        text = file.read().decode(errors="replace")
+    with report_malformed(f"the key file {path}"):
+        content = json.loads(text)
+        require(content["version"] == 1, "unsupported_version", f"{path} is not a key file of version 1")
+        has_role = content["role"] == role and content["scheme"] == "ed25519"
+        require(has_role, "invalid_key", f"{path} is not an Ed25519 {role} key")
+        key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(content["seed"]))
+        is_intact = key.public_key().public_bytes_raw().hex() == content["public_key"]
+    require(is_intact, "invalid_key", f"the seed in {path} does not match its public_key")
+    return key

@@ -1,0 +1,162 @@
+"""HTTP requests to one node: plain on loopback, and otherwise TLS with the node's pinned key."""
+
+import contextlib
+import datetime
+import http.client
+import ipaddress
+import json
+import secrets
+import socket
+import ssl
+import tempfile
+import threading
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from .codec import report_malformed
+from .errors import NodeError
+from .formats import Member
+
+# The JSON form of the largest page is a few times its binary limit of 16 MiB.
+MAX_RESPONSE_BYTES = 64 << 20
+
+
+@dataclass(frozen=True)
+class Node:
+    """The HTTP API of one bank's node."""
+
+    bank: str
+    address: str
+    """`host:port`."""
+    transport_key: bytes
+    bearer_token: str | None = field(default=None, repr=False)
+    """A credential for this node alone, instead of the access key."""
+    force_tls: bool = False
+    """Uses TLS on loopback too, as for a forwarded port."""
+    ssl_context: ssl.SSLContext | None = None
+    """For a node with an operator's certificate: this context verifies it instead of `transport_key`."""
+
+    @classmethod
+    def from_member(cls, member: Member) -> "Node":
+        return cls(member.bank, member.addresses.http, member.transport_key.key)
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def load_identity(context: ssl.SSLContext, key: Ed25519PrivateKey) -> None:
+    """Makes `context` present `key` in a self-signed certificate, of which only the key counts."""
+    name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "meridel")])
+    validity = datetime.datetime(2000, 1, 1), datetime.datetime(9999, 12, 31)
+    certificate = x509.CertificateBuilder(name, name, key.public_key(), 1, *validity).sign(key, None)
+    # The ssl module reads keys only from files, so it is encrypted with a password kept in memory.
+    password = secrets.token_hex().encode()
+    pem, encryption = serialization.Encoding.PEM, serialization.BestAvailableEncryption(password)
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory, "identity.pem")
+        path.write_bytes(
+            certificate.public_bytes(pem)
+            + key.private_bytes(pem, serialization.PrivateFormat.PKCS8, encryption)
+        )
+        context.load_cert_chain(path, password=password)
+
+
+def build_pinning_context(access_key: Ed25519PrivateKey | None) -> ssl.SSLContext:
+    """The handshake proves that the server holds its certificate's key, which Session then compares."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    if access_key is not None:
+        load_identity(context, access_key)
+    return context
+
+
+def _check_pinned_key(connection: ssl.SSLSocket, node: Node) -> None:
+    key = x509.load_der_x509_certificate(connection.getpeercert(binary_form=True) or b"").public_key()
+    if not isinstance(key, Ed25519PublicKey) or key.public_bytes_raw() != node.transport_key:
+        raise NodeError("invalid_key", f"{node.address} does not have the transport key of {node.bank}")
+
+
+def _parse_refusal(status: int, body: bytes) -> NodeError:
+    with report_malformed(f"the answer with HTTP status {status}"):
+        error = json.loads(body)
+        return NodeError(str(error["code"])[:40], repr(str(error["message"])[:300]))
+
+
+class Session:
+    """The requests of one call to one node. Another thread can cancel it."""
+
+    def __init__(self, node: Node, pinning_context: ssl.SSLContext, deadline: float) -> None:
+        self.node = node
+        self._pinning_context, self._deadline = pinning_context, deadline
+        self._lock = threading.Lock()
+        self._socket: socket.socket | None = None
+        self._is_cancelled = False
+
+    def cancel(self) -> None:
+        with self._lock, contextlib.suppress(OSError):
+            self._is_cancelled = True
+            if self._socket is not None:
+                self._socket.shutdown(socket.SHUT_RDWR)
+
+    def _connect(self, stack: contextlib.ExitStack) -> socket.socket:
+        host, _, port = self.node.address.rpartition(":")
+        host = host.strip("[]")
+        timeout = max(self._deadline - time.monotonic(), 0.001)
+        connection = stack.enter_context(socket.create_connection((host, int(port)), timeout))
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        with self._lock:
+            if self._is_cancelled:
+                raise ConnectionAbortedError("the call has ended")
+            # A duplicate stays valid when TLS takes over the original.
+            self._socket = connection.dup()
+        stack.callback(self._release_socket)
+        if self.node.ssl_context is not None:
+            return stack.enter_context(self.node.ssl_context.wrap_socket(connection, server_hostname=host))
+        if is_loopback(host) and not self.node.force_tls:
+            return connection
+        encrypted = stack.enter_context(self._pinning_context.wrap_socket(connection))
+        _check_pinned_key(encrypted, self.node)
+        return encrypted
+
+    def _release_socket(self) -> None:
+        with self._lock:
+            if self._socket is not None:
+                self._socket.close()
+            self._socket = None
+
+    def send_request(self, path: str, body: str | None = None) -> bytes:
+        """POSTs `body`, or GETs if it is None. It follows no redirect and uses no proxy."""
+        headers = {"Host": self.node.address, "Content-Type": "application/json", "Connection": "close"}
+        if self.node.bearer_token is not None:
+            headers["Authorization"] = f"Bearer {self.node.bearer_token.strip()}"
+        try:
+            with contextlib.ExitStack() as stack:
+                connection = http.client.HTTPConnection("")
+                connection.sock = self._connect(stack)
+                connection.request("GET" if body is None else "POST", path, body, headers)
+                response = stack.enter_context(connection.getresponse())
+                content = response.read(MAX_RESPONSE_BYTES + 1)
+        except (
+            OSError,
+            ValueError,
+            http.client.HTTPException,
+            UnsupportedAlgorithm,
+            x509.InvalidVersion,
+        ) as error:
+            raise NodeError("unavailable", f"{self.node.address}: {error!r:.200}") from error
+        if len(content) > MAX_RESPONSE_BYTES:
+            raise NodeError("unavailable", f"the answer exceeds {MAX_RESPONSE_BYTES} bytes")
+        if response.status != http.HTTPStatus.OK:
+            raise _parse_refusal(response.status, content)
+        return content

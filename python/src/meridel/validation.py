@@ -1,0 +1,149 @@
+"""The rules for genesis and for batches, which need no certificate."""
+
+import os
+import re
+import unicodedata
+from collections.abc import Hashable, Sequence
+from pathlib import Path
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from .codec import compute_digest, encode, parse_json
+from .errors import require
+from .formats import (
+    Batch,
+    Ed25519Key,
+    Ed25519Signature,
+    Genesis,
+    KeyRole,
+    Member,
+    ProvenVotingKey,
+    SignedBatch,
+)
+from .primitives import MAX_VOTER_COUNT, BankId, add_length
+from .signatures import is_strong_key, verify_vote
+
+MAX_AMOUNT = 10**18 - 1
+MAX_TRANSFER_COUNT = 10_000
+MAX_BATCH_ID_CHARACTERS = 35
+MAX_REFERENCE_BYTES = 140
+
+
+def is_distinct(values: Sequence[Hashable]) -> bool:
+    return len(set(values)) == len(values)
+
+
+def check_voters(banks: Sequence[str], fault_bound: int, code: str) -> None:
+    required_count = 3 * fault_bound + 1
+    message = (
+        f"fault_bound {fault_bound} needs {required_count} to {MAX_VOTER_COUNT} voters, found {len(banks)}"
+    )
+    require(required_count <= len(banks) <= MAX_VOTER_COUNT, code, message)
+    require(is_distinct(banks), code, "a bank is listed twice among the voters")
+
+
+def _list_keys(member: Member) -> list[tuple[KeyRole, ProvenVotingKey]]:
+    """Returns all five keys in the form of a voting key, so that one check serves them all."""
+    role_keys = {
+        KeyRole.TRANSPORT: member.transport_key,
+        KeyRole.PAYMENT: member.payment_key,
+        KeyRole.GOVERNANCE: member.governance_key,
+        KeyRole.ACCESS: member.access_key,
+    }
+    return [(KeyRole.VOTING, member.voting_key)] + [
+        (role, ProvenVotingKey(Ed25519Key(proven.key), Ed25519Signature(proven.possession_proof)))
+        for role, proven in role_keys.items()
+    ]
+
+
+def _verify_member(member: Member, scheme: str) -> None:
+    bank = member.bank
+    for address in (member.addresses.peer, member.addresses.stream, member.addresses.http):
+        match = len(address) <= 255 and re.fullmatch(r"[!-~]+:\+?([0-9]+)", address)
+        require(match and int(match[1]) < 1 << 16, "malformed", f"an address of {bank} is not host:port")
+    has_valid_aliases = len(member.aliases) <= 16 and all(
+        1 <= len(alias.encode()) <= 70 for alias in member.aliases
+    )
+    require(has_valid_aliases, "malformed", f"{bank} may have 16 aliases of 1 to 70 bytes")
+    require(member.voting_key.key.tag == scheme, "invalid_key", f"the voting key of {bank} is not {scheme}")
+    for role, proven in _list_keys(member):
+        parts = encode(BankId, bank), encode(KeyRole, role), add_length(proven.key.value)
+        digest = compute_digest("meridel/possession/1", *parts)
+        is_valid = is_strong_key(proven.key) and verify_vote(proven.key, digest, proven.possession_proof)
+        require(is_valid, "invalid_key", f"the {role} key of {bank} is weak or has no proof of possession")
+
+
+def _check_accounts(genesis: Genesis) -> None:
+    code = "invalid_genesis"
+    currencies = [currency.code for currency in genesis.currencies]
+    require(
+        1 <= len(currencies) <= 256 and is_distinct(currencies), code, "expected 1 to 256 distinct currencies"
+    )
+    require(all(currency.exponent <= 9 for currency in genesis.currencies), code, "an exponent exceeds 9")
+    banks = {member.bank for member in genesis.members}
+    for account in genesis.accounts:
+        name = f"account {account.bank} {account.currency}"
+        require(
+            account.bank in banks and account.currency in currencies,
+            code,
+            f"{name} has an unknown bank or currency",
+        )
+        is_in_range = -account.balance <= account.credit_limit <= MAX_AMOUNT
+        require(is_in_range, code, f"{name} has a balance or a credit_limit out of range")
+    names = [(account.bank, account.currency) for account in genesis.accounts]
+    require(is_distinct(names), code, "an account is listed twice")
+
+
+def verify_genesis(genesis: Genesis) -> None:
+    """Checks every rule, including the proofs of possession."""
+    require(genesis.version == 1, "unsupported_version", f"genesis version is {genesis.version}, expected 1")
+    check_voters([member.bank for member in genesis.members], genesis.fault_bound, "invalid_genesis")
+    for member in genesis.members:
+        _verify_member(member, genesis.signature_scheme)
+    keys = [proven.key.value for member in genesis.members for _, proven in _list_keys(member)]
+    require(is_distinct(keys), "invalid_key", "a key is used twice")
+    aliases = [alias for member in genesis.members for alias in member.aliases]
+    require(is_distinct(aliases), "invalid_genesis", "an alias is used twice")
+    _check_accounts(genesis)
+
+
+def read_genesis(path: str | os.PathLike[str]) -> Genesis:
+    """Reads and verifies genesis. Compare its chain id with the consortium's."""
+    genesis = parse_json(Genesis, Path(path).read_bytes())
+    verify_genesis(genesis)
+    return genesis
+
+
+def validate_batch(batch: Batch) -> None:
+    """Checks the types and the limits."""
+    encode(Batch, batch)
+    require(batch.version == 1, "unsupported_version", f"batch version is {batch.version}, expected 1")
+    has_control = any(unicodedata.category(character) == "Cc" for character in batch.batch_id)
+    message = f"batch_id must have 1 to {MAX_BATCH_ID_CHARACTERS} characters and no control character"
+    require(
+        1 <= len(batch.batch_id) <= MAX_BATCH_ID_CHARACTERS and not has_control, "invalid_batch_id", message
+    )
+    require(batch.transfers, "empty_batch", "the batch has no transfer")
+    message = f"the batch has {len(batch.transfers)} transfers; the limit is {MAX_TRANSFER_COUNT}"
+    require(len(batch.transfers) <= MAX_TRANSFER_COUNT, "too_many_transfers", message)
+    for index, transfer in enumerate(batch.transfers):
+        message = f"transfers[{index}].amount is {transfer.amount}, expected 1 to {MAX_AMOUNT} minor units"
+        require(1 <= transfer.amount <= MAX_AMOUNT, "invalid_amount", message)
+        message = f"transfers[{index}].reference exceeds {MAX_REFERENCE_BYTES} bytes"
+        require(len((transfer.reference or "").encode()) <= MAX_REFERENCE_BYTES, "invalid_reference", message)
+
+
+def sign_batch(batch: Batch, payment_key: Ed25519PrivateKey) -> SignedBatch:
+    validate_batch(batch)
+    return SignedBatch(batch, payment_key.sign(batch.compute_digest()))
+
+
+def verify_batch(signed: SignedBatch, chain_id: bytes, members: Sequence[Member]) -> None:
+    """Checks the limits, the chain id and the debtor's signature."""
+    batch = signed.batch
+    validate_batch(batch)
+    require(batch.chain_id == chain_id, "wrong_chain", f"the batch is for chain {batch.chain_id.hex()}")
+    keys = [Ed25519Key(member.payment_key.key) for member in members if member.bank == batch.debtor]
+    require(keys, "unknown_debtor", f"the debtor {batch.debtor} is not a member")
+    is_valid = verify_vote(keys[0], batch.compute_digest(), Ed25519Signature(signed.signature))
+    require(is_valid, "invalid_signature", f"the batch is not signed with the payment key of {batch.debtor}")

@@ -1,0 +1,176 @@
+"""The client against mock nodes on loopback, which replay the test vectors."""
+
+import datetime
+import http.server
+import json
+import ssl
+import threading
+from dataclasses import replace
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from test_vectors import LEDGERS, VECTORS, parse_value
+
+import meridel
+from meridel import formats, transport
+
+
+class Ledger:
+    def __init__(self, vectors):
+        self.genesis = parse_value(meridel.Genesis, vectors["genesis"])
+        self.links = vectors["epoch_links"]
+        values = {case["name"]: (case["type"], case["value"]) for case in vectors["valid"]}.values()
+        files = [
+            value
+            for kind, value in values
+            if kind == "receipt_file" and "batch" in value["receipt"]["entry"]["body"]
+        ]
+        self.file = max(files, key=lambda file: len(file["epoch_links"]))
+        self.receipt = self.file["receipt"]
+        self.batch = parse_value(meridel.SignedBatch, self.receipt["entry"]["body"]["batch"]["batch"])
+        self.other_receipt = next(file["receipt"] for file in files if file is not self.file)
+        self.old_read = next(value["proof"] for kind, value in values if kind == "read")
+
+    def answer_honestly(self, path):
+        if path.startswith("/v1/epoch-links"):
+            first_epoch = int(path.split("=")[1])
+            return 200, self.links[first_epoch : first_epoch + 1]
+        return 200, self.receipt
+
+    def answer_with(self, value):
+        return lambda path: self.answer_honestly(path) if "epoch-links" in path else (200, value)
+
+    def build_client(self, nodes, timeout=60):
+        return meridel.Client(self.genesis, self.batch.batch.debtor, nodes=nodes, timeout=timeout)
+
+
+@pytest.fixture(params=LEDGERS)
+def ledger(request):
+    return Ledger(VECTORS[request.param])
+
+
+@pytest.fixture
+def start_node():
+    servers = []
+
+    def start_server(answer, tls_key=None, seen_headers=None):
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def send_answer(self):
+                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                if seen_headers is not None:
+                    seen_headers.append(self.headers)
+                if answer is None:
+                    self.rfile.read(1)  # Returns when the client closes the connection.
+                    return
+                status, value = answer(self.path)
+                self.send_response(status)
+                self.end_headers()
+                self.wfile.write(json.dumps(value).encode())
+
+            do_GET = do_POST = send_answer  # noqa: N815
+
+        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        if tls_key is not None:
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            transport.load_identity(context, tls_key)
+            server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        servers.append(server)
+        return meridel.Node(f"B{len(servers):03}ZZT0", f"127.0.0.1:{server.server_port}", bytes(32))
+
+    yield start_server
+    for server in servers:
+        server.shutdown()
+        server.server_close()
+
+
+def refuse_with(code):
+    return lambda path: (400, {"code": code, "message": "refused"})
+
+
+def test_fails_over_past_silent_and_lying_nodes(ledger, start_node):
+    answers = [
+        None,
+        refuse_with("invalid_signature"),
+        lambda path: (200, [] if "epoch-links" in path else ledger.receipt),
+        ledger.answer_with("not a receipt"),
+        ledger.answer_with({**ledger.receipt, "position": ledger.receipt["position"] + 1}),
+        ledger.answer_with(ledger.other_receipt),
+        ledger.answer_honestly,
+    ]
+    client = ledger.build_client([start_node(answer) for answer in answers])
+    answer = client.submit_batch(ledger.batch)
+    assert answer.receipt.entry.epoch > 0
+    assert client.build_receipt_file(answer.receipt) == parse_value(meridel.ReceiptFile, ledger.file)
+
+
+def test_a_retry_with_another_expiry_gets_the_receipt(ledger, start_node):
+    retry = replace(ledger.batch, batch=replace(ledger.batch.batch, expires_at_ms=1))
+    assert (
+        ledger.build_client([start_node(ledger.answer_honestly)]).submit_batch(retry).batch
+        == ledger.batch.batch
+    )
+
+
+def test_no_receipt_means_unknown(ledger, start_node):
+    with pytest.raises(meridel.UnknownResultError, match="is unknown") as raised:
+        ledger.build_client([start_node(None)], timeout=0.2).submit_batch(ledger.batch)
+    assert raised.value.code == "timeout"
+    nodes = [
+        start_node(answer)
+        for answer in (refuse_with("halted"), refuse_with("overloaded"), refuse_with("halted"))
+    ]
+    with pytest.raises(meridel.UnknownResultError, match="is unknown") as raised:
+        ledger.build_client(nodes).submit_batch(ledger.batch)
+    assert raised.value.code == "halted"
+
+
+def test_refuses_a_replayed_read(ledger, start_node):
+    client = ledger.build_client([start_node(ledger.answer_with(ledger.old_read))], timeout=2)
+    with pytest.raises(meridel.NoAnswerError, match="does not cover nonce"):
+        client.get_status()
+
+
+def test_sends_nothing_to_a_server_with_another_key(ledger, start_node):
+    key, seen_headers = Ed25519PrivateKey.generate(), []
+    node = replace(
+        start_node(ledger.answer_honestly, key, seen_headers), force_tls=True, bearer_token="secret"
+    )
+    with pytest.raises(meridel.UnknownResultError, match="does not have the transport key"):
+        ledger.build_client([node]).submit_batch(ledger.batch)
+    assert seen_headers == []
+    ledger.build_client([replace(node, transport_key=key.public_key().public_bytes_raw())]).submit_batch(
+        ledger.batch
+    )
+    assert seen_headers[0]["Authorization"] == "Bearer secret"
+
+
+def test_only_loopback_is_plain():
+    assert all(map(transport.is_loopback, ["127.0.0.1", "::1", "localhost"]))
+    assert not any(
+        map(transport.is_loopback, ["0.0.0.0", "192.0.2.1", "localhost.invalid", "127.0.0.1.invalid"])
+    )
+
+
+@pytest.mark.parametrize("amount", [12.5, 1250.0, True, "1250", 0, -1, 10**18])
+def test_signs_only_exact_amounts(ledger, amount):
+    client = meridel.Client(ledger.genesis, "B001ZZT0", payment_key=Ed25519PrivateKey.generate())
+    with pytest.raises(meridel.InvalidDataError, match="amount"):
+        client.sign_batch("b-1", datetime.date(2027, 1, 8), [meridel.Transfer("B002ZZT0", "EUR", amount)])
+
+
+def test_reads_only_private_key_files_of_the_right_role(tmp_path):
+    key, path = Ed25519PrivateKey.generate(), tmp_path / "payment.key"
+    content = {"version": 1, "bank": "B001ZZT0", "role": "payment", "scheme": "ed25519"}
+    content |= {
+        "public_key": key.public_key().public_bytes_raw().hex(),
+        "seed": key.private_bytes_raw().hex(),
+    }
+    path.write_text(json.dumps(content))
+    path.chmod(0o640)
+    with pytest.raises(meridel.InvalidDataError, match="chmod 600"):
+        meridel.read_secret_key(path, formats.KeyRole.PAYMENT)
+    path.chmod(0o600)
+    assert meridel.read_secret_key(path, formats.KeyRole.PAYMENT).public_key() == key.public_key()
+    with pytest.raises(meridel.InvalidDataError, match="access key"):
+        meridel.read_secret_key(path, formats.KeyRole.ACCESS)
