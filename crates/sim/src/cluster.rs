@@ -250,16 +250,19 @@ impl Cluster {
     }
 
     /// Runs until `find_obstacle` returns `None`. After `timeout_us` its result is the violation.
-    /// Throughput is not promised, so each entry that commits meanwhile adds the time of one block.
+    /// Throughput is not promised, so each entry that a node gains meanwhile adds the time of one block.
     pub fn wait_until_clear(
         &mut self,
         timeout_us: u64,
         mut find_obstacle: impl FnMut(&Self) -> Option<String>,
     ) -> Result<(), Violation> {
-        let (start_us, start_size) = (self.now_us, self.checker.get_entries().len());
+        let (start_us, start_sizes) =
+            (self.now_us, self.nodes.iter().map(Node::get_ledger_size).collect::<Vec<_>>());
         let block_us = 4 * self.config.max_latency_us + self.config.settings.block_interval_us.unwrap_or(0);
         while let Some(obstacle) = find_obstacle(self) {
-            let timeout_us = timeout_us + block_us * (self.checker.get_entries().len() - start_size) as u64;
+            let growths = std::iter::zip(&self.nodes, &start_sizes)
+                .map(|(node, size)| node.get_ledger_size().saturating_sub(*size));
+            let timeout_us = timeout_us + block_us * growths.max().unwrap_or(0) as u64;
             let elapsed_us = self.now_us - start_us;
             if elapsed_us >= timeout_us {
                 return Err(

@@ -76,10 +76,10 @@ impl Cluster {
     /// Makes the node's disk fail after `write_count` more writes, or cancels that. The node must stop.
     pub fn set_write_budget(&mut self, node: NodeIndex, write_count: Option<u32>) {
         trace!(self, "write budget of {node}: {write_count:?}");
-        let state = &mut *self.nodes[node].store.0.borrow_mut();
-        if !state.has_failed {
-            state.write_budget = write_count;
+        if self.nodes[node].store.0.borrow().has_failed {
+            self.crash_node(node);
         }
+        self.nodes[node].store.0.borrow_mut().write_budget = write_count;
     }
 
     /// Returns a backup, which is as consistent as the disk after a crash.

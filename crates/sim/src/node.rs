@@ -63,6 +63,12 @@ pub(crate) struct Node {
     checked_counts: (usize, usize),
 }
 
+impl Node {
+    pub fn get_ledger_size(&self) -> usize {
+        self.checked_counts.0
+    }
+}
+
 impl Cluster {
     pub(crate) fn add_node(&mut self, bank_index: usize) -> NodeIndex {
         let store = MemoryStore::default();

@@ -62,9 +62,11 @@ impl Schedule {
             self.cluster.run_for(500 * MILLISECOND_US)?;
             let find_mark = |&node: &NodeIndex| Some((node, self.cluster.find_status(node)?.data_loss_id?));
             let marks: Vec<_> = self.started_nodes.iter().filter_map(find_mark).collect();
+            // Operators see the nodes' epoch. A later one may have been known only to a lost disk.
+            let epochs = marks.iter().filter_map(|&(node, _)| Some(self.cluster.find_status(node)?.epoch));
             let order = RecoveryOrder {
                 chain_id: self.cluster.chain_id,
-                epoch: self.cluster.checker.get_membership().get_epoch(),
+                epoch: epochs.max().unwrap_or_default(),
                 marks: marks.iter().map(|&(node, id)| (self.cluster.nodes[node].bank, id)).collect(),
             };
             let signed = SignedRecoveryOrder {
