@@ -54,6 +54,11 @@ fn assert_failure_is_sticky(harness: &mut Harness) {
 /// Checks that the store recovers, and that what it writes next survives a power loss too.
 fn recover_and_continue(harness: &mut Harness) {
     harness.restart_intact();
+    let list_segments =
+        |disk: &SimulatedDisk| disk.get_directory("/data/log").list_numbers("segment").unwrap();
+    let durable = harness.disk.fork();
+    durable.lose_power(&mut harness.random, 0.0);
+    assert_eq!(list_segments(&durable), list_segments(&harness.disk), "a usable segment is not durable");
     let steps = draw_steps(harness.random.random(), harness.random.random_range(0..15));
     let fault_index = harness.random.random_range(0..30);
     harness.disk.replace_fault(Some((Fault::Crash, fault_index)));

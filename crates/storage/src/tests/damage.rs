@@ -232,6 +232,9 @@ fn a_damaged_tree_page_that_a_read_finds_is_rebuilt() {
     assert!(!harness.restart().unwrap());
     assert!(harness.compare_reads().unwrap_err().0.contains("tree-000000000000 has a wrong checksum"));
     harness.restart_intact();
+    harness.close();
+    harness.disk.lose_power(&mut harness.random, 0.0);
+    assert_eq!(harness.verify().unwrap().problems, Vec::<String>::new());
     assert_eq!(harness.reference.entries.len(), 4200);
 }
 
