@@ -1,0 +1,65 @@
+# Ed25519 verification with tables
+
+## Problem
+
+Each of 31 nodes verifies every batch and two certificates of 24 signatures per block. With ed25519-zebra one
+check costs 36 us, and 20 us in a batch of 24, so a block costs each node about 1 ms before any payload. Nearly all
+of that is doublings and the decompression of R, although the same 62 keys sign everything.
+
+## Design
+
+A key that has verified 12 signatures gets a table of 513 multiples (48 kB), and the base point has one of 4,097
+(384 kB). [S]B - [k]A is then a sum of 96 entries. Eight AVX-512 IFMA lanes add 12 entries each, three rounds of
+additions fold the lanes of eight signatures into one vector, and 64 signatures share one inversion. The encoded
+sum is compared with the bytes of R.
+
+**The tables only accept.** Equal bytes imply the ZIP-215 equation. Every other signature goes to ed25519-zebra,
+whose verdict stands. So small-order and non-canonical points need no code, no random coefficient is involved,
+and an invalid signature costs one library check and does not affect its batch. A liar who gives each of its
+signatures a small-order component makes each cost one library check more, and no other.
+
+A process holds at most 80 MiB of tables, about 1,700 keys, and evicts the oldest. A program that verifies one
+receipt of an early epoch builds none.
+
+## Options
+
+`cargo run --release -p meridel-types --example unit_costs`, with one switch changed for each column. AMD EPYC
+(Zen 5), microseconds per signature, medians of one run each. **The machine was overloaded** (load average 70 on 32
+cores), so that single library checks took 40 to 60 us instead of 36. Only large differences mean anything.
+
+| Keys, batch size | Library | Library, its AVX-512 backend | Tables, library's point addition | IFMA tables, no prefetch | IFMA tables |
+|---|---|---|---|---|---|
+| 31, 1 | 41.7 | 25.0 | 53.5 | 13.6 | 10.9 |
+| 31, 10 | 28.6 | 22.0 | 47.3 | 7.1 | 4.3 |
+| 31, 24 | 26.5 | 22.0 | 41.3 | 7.0 | 3.9 |
+| 31, 256 | 12.1 | 10.9 | 51.9 | 6.9 | 3.9 |
+| 31, 2,048 | 12.2 | 9.4 | 30.5 | 6.8 | 3.9 |
+| 31, 24 with one invalid | 87.2 | 49.5 | 54.1 | 10.2 | 5.9 |
+| 1,000, 1 | 43.3 | 25.4 | 38.3 | 15.8 | 12.0 |
+| 1,000, 24 | 27.6 | 23.1 | 35.8 | 9.3 | 6.3 |
+| 1,000, 2,048 | 17.9 | 14.0 | 39.5 | 16.4 | 7.1 |
+
+- **Tables with the library's point addition** need no field arithmetic of our own. I expected 13 us. They were no
+  faster than the library, whose public addition is scalar code on 160-byte points. Commit e0541c2 has them; they were
+  removed. A processor without IFMA therefore runs the first column, where an invalid signature costs a failed batch
+  and then single checks.
+- **curve25519-dalek's AVX-512 backend** gains 1.1 to 1.7 times. It needs `--cfg curve25519_dalek_backend="avx512"`,
+  which an installation without the repository's cargo configuration lacks, and with which its build script panics on
+  ARM64. It runs on exactly the processors where the tables replace it. Not used.
+- **IFMA tables** gain 3 to 7 times over the library and at least 2 over its best backend, which justifies 150 lines of
+  field arithmetic. The library still builds the tables: it does not reveal x, but adding the point (i, 0) moves x into y.
+- **Prefetching** the next signature's entries gains 1.2 to 2.3 times.
+- **Signing** stays with the library, at 16 us. It handles secrets, and two implementations that disagreed on one R
+  would reveal the key.
+- **Decoding and hashing** a batch of 10 transfers takes 1.3 us, and its entry 0.6 us, because a `SignedBatch` keeps
+  its bytes and its content hash. Both were left as they were.
+
+A single check costs 7 us more than one in a batch, for the inversion and its unprefetched entries. A variable-time
+inversion could remove part of that; at 2,000 batches/s the whole difference is 1.4% of a core. Not tried.
+
+## Checks
+
+The field is compared with big integers on values with extreme limbs. The tables are compared with ed25519-zebra on
+12,000 seeded signatures, with mixed-order keys and commitments, and on the 14 x 14 small-order encodings. Because
+the fallback would hide a wrong sum, the test also requires the tables themselves to accept every ordinary signature.
+These tests skip on a processor without IFMA.
