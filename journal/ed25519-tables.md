@@ -46,7 +46,7 @@ cores), so that single library checks took 40 to 60 us instead of 36. Only large
 - **curve25519-dalek's AVX-512 backend** gains 1.1 to 1.7 times. It needs `--cfg curve25519_dalek_backend="avx512"`,
   which an installation without the repository's cargo configuration lacks, and with which its build script panics on
   ARM64. It runs on exactly the processors where the tables replace it. Not used.
-- **IFMA tables** gain 3 to 7 times over the library and at least 2 over its best backend, which justifies 150 lines of
+- **IFMA tables** gain 2.5 to 7 times over the library and 2 to 6 over its best backend, which justifies 180 lines of
   field arithmetic. The library still builds the tables: it does not reveal x, but adding the point (i, 0) moves x into y.
 - **Prefetching** the next signature's entries gains 1.2 to 2.3 times.
 - **Signing** stays with the library, at 16 us. It handles secrets, and two implementations that disagreed on one R

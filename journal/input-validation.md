@@ -10,6 +10,7 @@ A model-made review of crates/types, with the library behaviour that it relies o
 | `aggregate_votes` with a repeated voter returned more signatures than signers, which no node would accept. | Each voter counts once. |
 | With a second scheme, a membership or a delta could mix schemes. | Refused. |
 | With checkpoints, `epoch + 1` could overflow and abort the process. | Refused. |
+| The first BLS version verified a timeout certificate's groups in one batch and bisected on failure, so n forged groups cost n log n Miller loops. | Groups are verified one at a time, up to the first failure. A failed batch of commits falls back to single checks. |
 
 ## Tests
 

@@ -247,18 +247,16 @@ impl Membership {
             "the timeout certificate repeats a rank or a signer"
         );
         self.check_quorum(epoch, signers.count())?;
-        let checks: Vec<_> = groups
-            .iter()
-            .map(|(highest_rank, votes)| {
-                let statement = TimeoutStatement { epoch, view, highest_rank: *highest_rank };
-                MultiSignatureCheck {
-                    membership: self,
-                    digest: statement.compute_digest(self.get_chain_id()),
-                    votes,
-                }
-            })
-            .collect();
-        check_signature_verdict(!verify_multisignatures(&checks).contains(&false))?;
+        // One group at a time, so that a certificate with many forged groups fails at the first.
+        for (highest_rank, votes) in groups {
+            let statement = TimeoutStatement { epoch, view, highest_rank: *highest_rank };
+            let check = MultiSignatureCheck {
+                membership: self,
+                digest: statement.compute_digest(self.get_chain_id()),
+                votes,
+            };
+            check_signature_verdict(verify_multisignatures(&[check]) == [true])?;
+        }
         Ok(Verified(Arc::clone(certificate)))
     }
 }

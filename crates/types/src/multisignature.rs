@@ -163,8 +163,11 @@ pub(crate) fn verify_multisignatures(checks: &[MultiSignatureCheck<'_>]) -> Vec<
     for index in find_invalid_signatures(&ed25519_checks) {
         verdicts[ed25519_owners[index]] = false;
     }
-    for index in find_invalid_by_bisection(bls_checks.len(), |range| bls::verify_all(&bls_checks[range])) {
-        verdicts[bls_owners[index]] = false;
+    // The cost of this batch is linear in its length, so bisection would cost more than single checks.
+    if !bls::verify_all(&bls_checks) {
+        for (check, &owner) in std::iter::zip(&bls_checks, &bls_owners) {
+            verdicts[owner] = bls_checks.len() > 1 && bls::verify_all(&[*check]);
+        }
     }
     verdicts
 }
