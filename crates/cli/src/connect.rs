@@ -7,7 +7,7 @@ use clap::Args;
 use meridel_client::{Client, ClientConfig};
 use meridel_types::{BankId, Currency};
 
-/// Limits the read of the member list after a command, whose own result is already out.
+/// Limits a read of the member list that is not the command's own work.
 const MEMBER_REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub const CONFIG_VARIABLE: &str = "MERIDEL_CLIENT_CONFIG";
@@ -48,6 +48,22 @@ impl ClientArguments {
     pub fn open_client(&self) -> Result<Client> {
         self.call.open_client(&ClientConfig { payment_key: None, ..ClientConfig::read(&self.config)? })
     }
+
+    /// Opens a client for requests to one node: `--node`, else the bank's own and never another.
+    pub async fn open_node_client(&self) -> Result<Client> {
+        let client = self.open_client()?;
+        let node_client = client.with_entry_node(self.call.node.unwrap_or(client.get_bank()));
+        if node_client.with_timeout(MEMBER_REFRESH_TIMEOUT).get_node_status().await.is_err() {
+            locate_nodes(&client).await;
+        }
+        Ok(node_client)
+    }
+}
+
+/// Asks the other nodes for the member list, in case a node has joined, moved or changed its key.
+/// A failure is left for the request to that node to report.
+pub async fn locate_nodes(client: &Client) {
+    let _ = client.with_default_entry_node().with_timeout(MEMBER_REFRESH_TIMEOUT).get_members().await;
 }
 
 /// Stores the current addresses and transport keys for the next command, if they may have changed.

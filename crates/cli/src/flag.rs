@@ -39,7 +39,7 @@ pub async fn run_command(command: FlagCommand, output: &Output) -> Result<()> {
     match command {
         FlagCommand::Raise(arguments) => raise_flag(arguments, output).await,
         FlagCommand::List(arguments) => {
-            let list = arguments.open_client()?.list_flags().await?;
+            let list = arguments.open_node_client().await?.list_flags().await?;
             output.print_result(&list, || describe_list(&list))
         }
     }
@@ -52,7 +52,7 @@ async fn raise_flag(arguments: RaiseArguments, output: &Output) -> Result<()> {
         None => Accusation { accused, evidence: None },
     };
     ensure!(accusation.accused == accused, "the proof is against {}, not {accused}", accusation.accused);
-    let record = arguments.client.open_client()?.raise_flag(accusation).await?;
+    let record = arguments.client.open_node_client().await?.raise_flag(accusation).await?;
     output.print_result(&record, || describe_flag(&record))
 }
 

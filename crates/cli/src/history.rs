@@ -8,7 +8,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::{
-    connect::ClientArguments,
+    connect::{ClientArguments, refresh_members},
     describe::{describe_transfer, format_money, format_name, format_time, summarize_entry},
     output::Output,
 };
@@ -52,6 +52,7 @@ pub async fn show_history(arguments: HistoryArguments, output: &Output) -> Resul
         let positioned = std::iter::zip(page.frontier.get_size().., page.entries);
         entries.extend(positioned.map(|(position, entry)| PositionedEntry { position, entry }));
     }
+    refresh_members(&client).await;
     let report = HistoryReport { entries, next_position: reader.get_position(), ledger_size: ledger.size };
     output.print_result(&report, || {
         let summarize =
@@ -98,6 +99,7 @@ pub async fn show_feed(arguments: FeedArguments, output: &Output) -> Result<()> 
     let cursor = movements.get(limit - 1).map_or(feed.get_cursor(), |last| last.position + 1);
     movements.retain(|movement| movement.position < cursor);
     let ledger_size = feed.get_end_state().ledger.size;
+    refresh_members(&client).await;
     let report = FeedReport { movements, cursor, ledger_size, complete: cursor == ledger_size };
     output.print_result(&report, || {
         let describe = |movement| describe_movement(client.get_genesis(), movement) + "\n";
@@ -163,6 +165,7 @@ pub async fn find_transfers(arguments: LookupArguments, output: &Output) -> Resu
     let default_start_ms = get_unix_ms().saturating_sub(DEFAULT_LOOKUP_DAY_COUNT * DAY_MS);
     let (uetr, since) = (arguments.uetr, arguments.since.unwrap_or(Date::from_unix_ms(default_start_ms)));
     let found = client.find_transfers_by_uetr(uetr, since.get_start_ms()).await?;
+    refresh_members(&client).await;
     let matches: Vec<_> = found.iter().filter_map(|(receipt, index)| build_match(receipt, *index)).collect();
     output.print_result(&json!({ "uetr": uetr, "since": since, "transfers": matches }), || {
         let describe =

@@ -13,12 +13,12 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::{
-    connect::{ClientArguments, parse_currency, refresh_members},
+    connect::{ClientArguments, locate_nodes, parse_currency, refresh_members},
     describe::{describe_halt, describe_member, describe_status, format_banks, format_money, format_name},
     output::Output,
 };
 
-const READY_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const READY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Args)]
 pub struct BalanceArguments {
@@ -87,14 +87,17 @@ pub fn is_ready(status: &NodeStatus) -> bool {
 }
 
 pub async fn show_node_status(arguments: NodeStatusArguments, output: &Output) -> Result<()> {
-    let client = arguments.client.open_client()?;
+    let client = arguments.client.open_node_client().await?;
     let timeout_s = arguments.client.call.timeout_s;
     let deadline = Instant::now() + Duration::from_secs(timeout_s);
     let status = loop {
         let state = match client.get_node_status().await {
             Ok(status) if is_ready(&status) || !arguments.wait => break status,
             Ok(status) => format!("its phase is {}", format_name(status.phase)),
-            Err(error) if arguments.wait => error.to_string(),
+            Err(error) if arguments.wait => {
+                locate_nodes(&client).await;
+                error.to_string()
+            }
             Err(error) => return Err(error.into()),
         };
         if Instant::now() >= deadline {

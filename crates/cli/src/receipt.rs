@@ -13,7 +13,7 @@ use meridel_types::{
 use serde::Serialize;
 
 use crate::{
-    connect::ClientArguments,
+    connect::{ClientArguments, refresh_members},
     describe::describe_entry,
     files::{OutputFile, check_version, read_json},
     output::Output,
@@ -111,6 +111,7 @@ pub async fn fetch_receipt(arguments: ReceiptArguments, output: &Output) -> Resu
     };
     let receipt = receipt.context("no receipt was found, which does not prove that there is none")?;
     write_receipt(&client, receipt_file, &receipt, arguments.omit_epoch_links).await?;
+    refresh_members(&client).await;
     output.print_result(&ReceiptSummary::new(&receipt), || {
         describe_entry(client.get_genesis(), receipt.position, &receipt.entry, |_| true)
     })

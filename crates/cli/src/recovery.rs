@@ -210,7 +210,7 @@ async fn propose_order(arguments: ProposeArguments, output: &Output) -> Result<(
 }
 
 async fn apply_order(arguments: ApplyArguments, output: &Output) -> Result<()> {
-    let client = arguments.client.open_client()?;
+    let client = arguments.client.open_node_client().await?;
     let checked = CheckedOrder::read(&arguments.file, client.get_genesis())?;
     let approvals = read_approvals(&arguments.approvals, checked.order.compute_digest())?;
     let status =

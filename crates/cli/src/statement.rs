@@ -9,7 +9,7 @@ use meridel_iso20022::StatementFormat;
 use meridel_types::{BankId, Currency, DAY_MS, Date};
 
 use crate::{
-    connect::{ClientArguments, parse_currency},
+    connect::{ClientArguments, parse_currency, refresh_members},
     describe::format_money,
     files::OutputFile,
     output::Output,
@@ -48,6 +48,7 @@ pub async fn write_statement(arguments: StatementArguments, output: &Output) -> 
     let file = OutputFile::open(&arguments.output)?;
     let statement = client.write_statement(&query, file.get_file()).await?;
     file.finish()?;
+    refresh_members(&client).await;
     output.print_result(&statement, || {
         let Statement { summary, is_final, .. } = statement;
         let format = |amount: i128| format_money(client.get_genesis(), currency, amount);

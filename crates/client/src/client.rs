@@ -105,6 +105,11 @@ impl Client {
     }
 
     #[must_use]
+    pub fn with_default_entry_node(&self) -> Self {
+        Self { entry_node: None, ..self.clone() }
+    }
+
+    #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
     }

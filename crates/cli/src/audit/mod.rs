@@ -9,7 +9,7 @@ use serde_json::json;
 
 use self::replay::Replay;
 use crate::{
-    connect::ClientArguments,
+    connect::{ClientArguments, refresh_members},
     describe::format_money,
     output::{Output, create_progress_bar},
 };
@@ -17,6 +17,7 @@ use crate::{
 pub async fn run_audit(arguments: ClientArguments, output: &Output) -> Result<()> {
     let client = arguments.open_client()?;
     let read = client.read_state(None, false).await?;
+    refresh_members(&client).await;
     let links = client.fetch_links_before(read.certificate.header.epoch).await?;
     let mut replay = Replay::new(Arc::clone(client.get_genesis()), links)?;
     let mut reader = client.read_history(0, read.ledger);

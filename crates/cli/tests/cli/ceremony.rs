@@ -69,6 +69,10 @@ fn ceremony_yields_a_cluster_that_settles_over_tls() {
     let genesis =
         workspace.run_json(&build_genesis_command(&workspace, &[0, 1, 2, 3], &ACCOUNT_ROWS, "genesis.json"));
     let start_node = |index| {
+        let mut command = workspace.build_command(&format!("node --config banks/{}/node.toml", get_bank(index)));
+        ChildGuard(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+    };
+    let initialize_node = |index| {
         let (directory, fingerprint) =
             (format!("banks/{}", get_bank(index)), genesis["fingerprint"].as_str().unwrap());
         let initialize =
@@ -81,16 +85,25 @@ fn ceremony_yields_a_cluster_that_settles_over_tls() {
             workspace.read_file(&node_path).replace("protect_loopback = false", "protect_loopback = true"),
         );
         workspace.write_file(&client_path, workspace.read_file(&client_path) + "protect_loopback = true\n");
-        let mut command = workspace.build_command(&format!("node --config {node_path}"));
-        ChildGuard(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+        start_node(index)
     };
-    let _nodes = [0, 1, 2, 3].map(start_node);
+    let mut nodes = [0, 1, 2, 3].map(initialize_node);
     workspace.run_text(&format!("node-status {} --wait --timeout-s 120", get_config(0)));
     workspace.settle_payment(0, "first");
     assert_eq!(workspace.get_balance(1), 1000);
     let report =
         workspace.run_json(&format!("doctor {} --node-config banks/B001ZZT0/node.toml", get_config(0)));
     assert!(report.to_string().contains("move it to an offline machine"), "{report}");
+
+    // The client of bank 3 has seen no epoch since its node's transport key was replaced.
+    let outputs = "--key-output transport.key --public-output transport.json";
+    workspace.run_text(&format!("keys rotate --bank B004ZZT0 --role transport --genesis genesis.json {outputs}"));
+    workspace.pass_motion("replace-key transport.json");
+    nodes[3].0.kill().unwrap();
+    nodes[3].0.wait().unwrap();
+    std::fs::rename(workspace.get_path("transport.key"), workspace.get_path("banks/B004ZZT0/keys/transport.key")).unwrap();
+    nodes[3] = start_node(3);
+    assert_eq!(workspace.run_json(&format!("node-status {} --wait --timeout-s 120", get_config(3)))["bank"], "B004ZZT0");
 
     let path = "banks/B001ZZT0/client.toml";
     workspace.write_file(path, workspace.read_file(path).replace("protect_loopback = true", ""));

@@ -138,7 +138,8 @@ fn halt_is_shown_with_its_reason_and_an_admission_ends_it() {
     node.set_program(PROGRAM);
     node.start().unwrap();
     workspace.pass_motion("register banks/B005ZZT0/member.json");
-    workspace.run_text(&format!("node-status {} --wait --timeout-s 120", get_config(4)));
+    let status = workspace.run_json(&format!("node-status {} --wait --timeout-s 120", get_config(4)));
+    assert_eq!((&status["bank"], &status["phase"]), (&json!("B005ZZT0"), &json!("observing")));
     let decision = workspace.pass_motion("admit banks/B005ZZT0/member.json");
     assert_eq!(decision, json!({ "applied": { "excluded": ["B004ZZT0"] } }));
     workspace.settle_payment(0, "waiting");
