@@ -69,7 +69,8 @@ fn ceremony_yields_a_cluster_that_settles_over_tls() {
     let genesis =
         workspace.run_json(&build_genesis_command(&workspace, &[0, 1, 2, 3], &ACCOUNT_ROWS, "genesis.json"));
     let start_node = |index| {
-        let mut command = workspace.build_command(&format!("node --config banks/{}/node.toml", get_bank(index)));
+        let mut command =
+            workspace.build_command(&format!("node --config banks/{}/node.toml", get_bank(index)));
         ChildGuard(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
     };
     let initialize_node = |index| {
@@ -97,13 +98,21 @@ fn ceremony_yields_a_cluster_that_settles_over_tls() {
 
     // The client of bank 3 has seen no epoch since its node's transport key was replaced.
     let outputs = "--key-output transport.key --public-output transport.json";
-    workspace.run_text(&format!("keys rotate --bank B004ZZT0 --role transport --genesis genesis.json {outputs}"));
+    workspace
+        .run_text(&format!("keys rotate --bank B004ZZT0 --role transport --genesis genesis.json {outputs}"));
     workspace.pass_motion("replace-key transport.json");
     nodes[3].0.kill().unwrap();
     nodes[3].0.wait().unwrap();
-    std::fs::rename(workspace.get_path("transport.key"), workspace.get_path("banks/B004ZZT0/keys/transport.key")).unwrap();
+    std::fs::rename(
+        workspace.get_path("transport.key"),
+        workspace.get_path("banks/B004ZZT0/keys/transport.key"),
+    )
+    .unwrap();
     nodes[3] = start_node(3);
-    assert_eq!(workspace.run_json(&format!("node-status {} --wait --timeout-s 120", get_config(3)))["bank"], "B004ZZT0");
+    assert_eq!(
+        workspace.run_json(&format!("node-status {} --wait --timeout-s 120", get_config(3)))["bank"],
+        "B004ZZT0"
+    );
 
     let path = "banks/B001ZZT0/client.toml";
     workspace.write_file(path, workspace.read_file(path).replace("protect_loopback = true", ""));
