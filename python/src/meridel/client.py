@@ -104,7 +104,7 @@ def _build_batch_receipt(receipt: Receipt) -> BatchReceipt:
 class Client:
     """A blocking client that is safe to share between threads.
 
-    `nodes` defaults to the members of `genesis`, with the own bank first. `timeout` is the limit of each call,
+    `nodes` defaults to the members of `genesis`, with the own bank first. `timeout` limits each call,
     in seconds. A call without a verified answer raises NoAnswerError.
     """
 
