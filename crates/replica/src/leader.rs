@@ -17,7 +17,7 @@ use crate::{
 const WIDE_AREA_ROUND_TRIP_US: u64 = 8_000;
 const MAX_VOTERS_FOR_VOTES_TO_ALL: usize = 64;
 const WIDE_AREA_WINDOW: u64 = 12;
-const WIDE_AREA_BLOCKS_PER_ROUND_TRIP: u64 = 4;
+const WIDE_AREA_BLOCKS_PER_ROUND_TRIP: u64 = 3;
 const MAX_CONTROL_BYTES: usize = 256 << 10;
 
 struct Pacing {

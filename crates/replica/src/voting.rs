@@ -1,12 +1,14 @@
 //! Casts and collects votes, and adopts certificates.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use meridel_consensus::{Recorded, SignerRefusal, compute_leader};
-use meridel_types::{BankId, Certificate, Hash, Rank, SignedStatement, Statement, StatementKind, Verified};
+use meridel_types::{
+    BankId, Certificate, Hash, Item, Rank, SignedStatement, Statement, StatementKind, Verified,
+};
 
 use crate::{
-    Fallible, Message, Progress, Replica, Store, Vote, VoteRouting,
+    Fallible, Message, Progress, Proposal, Replica, Store, Vote, VoteRouting,
     chain::{BlockKey, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
     log::Record,
     replica::Disposition,
@@ -64,18 +66,44 @@ impl<S: Store> Replica<S> {
         let Some(block) = self.chain.find_block(key) else { return Ok(()) };
         let SignedStatement { statement, signature } = signed;
         let vote = Vote { statement, signature, leader_signature: block.proposal.signature };
-        match block.proposal.routing {
-            VoteRouting::All => self.send_to_voters(Message::Vote(Box::new(vote))),
-            VoteRouting::Collector if self.is_leader() => {}
-            VoteRouting::Collector => {
-                if statement.kind == StatementKind::Prepare {
-                    self.view.unpublished_vote = Some(vote);
-                }
-                self.send_to(self.view.leader, Message::Vote(Box::new(vote)));
-                return Ok(());
-            }
+        let is_collector = self.build_collector_filter(&block.proposal, statement.kind);
+        if statement.kind == StatementKind::Prepare
+            && block.proposal.routing == VoteRouting::Collector
+            && !self.is_leader()
+        {
+            self.view.unpublished_vote = Some(vote);
         }
-        self.handle_vote(self.config.bank, &vote).map(drop)
+        let recipients = self.epoch.other_voters.iter().copied().filter(&is_collector).collect();
+        self.send_message(recipients, Message::Vote(Box::new(vote)));
+        if is_collector(&self.config.bank) {
+            self.handle_vote(self.config.bank, &vote)?;
+        }
+        Ok(())
+    }
+
+    /// Selects the voters that get the votes of `kind`. The leader sends the others its certificate.
+    ///
+    /// Only a node with a waiting client gains from commit votes. For a batch that is normally the
+    /// debtor's node; the origin of other work is unknown.
+    fn build_collector_filter(
+        &self,
+        proposal: &Proposal,
+        kind: StatementKind,
+    ) -> impl Fn(&BankId) -> bool + use<S> {
+        let (payload, leader) = (&proposal.payload, self.epoch.find_leader(proposal.header.view));
+        let get_debtor = |item: &Item| if let Item::Batch(batch) = item { Some(batch.debtor) } else { None };
+        let selected: Option<BTreeSet<BankId>> = match proposal.routing {
+            VoteRouting::Collector => Some(BTreeSet::new()),
+            VoteRouting::All
+                if kind == StatementKind::Commit
+                    && payload.read_markers.is_empty()
+                    && !payload.items.is_empty() =>
+            {
+                payload.items.iter().map(get_debtor).collect()
+            }
+            VoteRouting::All => None,
+        };
+        move |bank| *bank == leader || selected.as_ref().is_none_or(|selected| selected.contains(bank))
     }
 
     /// Returns the lowest rank for which proposals and votes are kept.
@@ -154,10 +182,9 @@ impl<S: Store> Replica<S> {
             }
         };
         if self.epoch.find_leader(proposal.header.view) == self.config.bank {
-            let mut recipients = Vec::new();
-            if proposal.routing == VoteRouting::Collector {
-                recipients.extend(&self.epoch.other_voters);
-            }
+            let is_collector = self.build_collector_filter(&proposal, kind);
+            let mut recipients: Vec<_> =
+                self.epoch.other_voters.iter().copied().filter(|bank| !is_collector(bank)).collect();
             if kind == StatementKind::Commit {
                 recipients.extend(&self.epoch.other_observers);
             }
