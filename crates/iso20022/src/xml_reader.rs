@@ -12,6 +12,8 @@ const MAX_NODE_COUNT: u32 = 5_000_000;
 /// Over an element and its ancestors, because the work for an element is quadratic in the
 /// namespace declarations in scope.
 const MAX_ATTRIBUTE_COUNT: usize = 64;
+/// For the values that are read, because one in the group header is copied into every transfer.
+const MAX_VALUE_BYTES: usize = 512;
 
 fn reject_syntax(cause: impl std::fmt::Display) -> Rejection {
     // The cause may repeat a name of any length from the file.
@@ -116,6 +118,11 @@ impl<'a> Element<'a> {
             );
         }
         let text: String = self.0.children().filter(Node::is_text).filter_map(|child| child.text()).collect();
+        if text.trim().len() > MAX_VALUE_BYTES {
+            return Err(
+                Reason::TooLarge.with(format!("{} has more than {MAX_VALUE_BYTES} bytes", self.get_name()))
+            );
+        }
         Ok(text.trim().to_owned())
     }
 

@@ -166,6 +166,7 @@ fn enforces_the_limits() {
         (format!("<a{attributes}><b{attributes}/></a>"), "64 attributes"),
         (format!("<a>{}</a>", "<b/>".repeat(2_000_000)), "2000000 elements"),
         (replace_first(PACS009, "</FICdtTrf>", &transactions), "10000 transfers"),
+        (replace_first(PACS009, "INV-1", &"x".repeat(513)), "EndToEndId has more than 512 bytes"),
     ] {
         assert_rejected(parse_xml(text), Reason::TooLarge, cause);
     }
