@@ -157,10 +157,13 @@ impl Metrics {
 }
 
 fn register_status(registry: &mut Registry, status: &NodeStatus) {
+    let disconnected_count = status.peers.iter().filter(|peer| peer.is_voter && !peer.is_connected).count();
+    let connected_count = u64::from(status.voter_count).saturating_sub(disconnected_count as u64);
     let integers = [
         ("epoch", "The current epoch", status.epoch),
         ("view", "The current view of the epoch", status.view),
         ("voters", "The number of voters, n", status.voter_count.into()),
+        ("connected_voters", "Voters that this node reaches, itself included", connected_count),
         ("fault_bound", "The fault bound, f", status.fault_bound.into()),
         ("quorum", "The votes that a certificate needs, n - f", status.quorum.into()),
         ("exclusions_left", "Exclusions that fit before the ledger halts", status.exclusions_left.into()),

@@ -1,0 +1,107 @@
+use meridel_types::{
+    ErrorCode, Item, Receipt,
+    api::{Request, Response},
+};
+
+use crate::fixture::*;
+
+#[tokio::test]
+async fn submission_returns_its_receipt() {
+    let mut api = TestApi::start(|_| {}).await;
+    let (mut socket, batch) = (api.open_http().await, api.build_submission(10_000));
+    let body = ["\u{feff}".as_bytes(), &serde_json::to_vec(&batch).unwrap()].concat();
+    send_http(&mut socket, "POST /v1/batches", &[], &body).await;
+    let (_, request, reply) = api.receive_call().await;
+    assert_eq!(request, Request::Submit(Item::Batch(batch.clone())));
+    let receipt = build_receipt(&batch, 3, &api.build_certificate(1));
+    reply.send(Response::Receipt(receipt.clone()));
+    assert_eq!(serde_json::from_slice::<Receipt>(&receive_http(&mut socket).await.body).unwrap(), receipt);
+}
+
+#[tokio::test]
+async fn every_error_is_json_with_a_stable_code() {
+    let api = TestApi::start(|_| {}).await;
+    let oversized = vec![b' '; (16 << 20) + 1];
+    let cases: [(&str, &[u8], _); 10] = [
+        ("GET /v2/nothing", b"", (404, ErrorCode::NotFound)),
+        ("DELETE /v1/batches", b"", (405, ErrorCode::Malformed)),
+        ("POST /v1/batches", b"{", (400, ErrorCode::Malformed)),
+        ("POST /v1/batches", b"\xff", (400, ErrorCode::Malformed)),
+        ("POST /v1/motions", b"", (400, ErrorCode::Malformed)),
+        ("POST /v1/batches", &oversized, (413, ErrorCode::TooLarge)),
+        ("GET /v1/receipts/-1", b"", (400, ErrorCode::Malformed)),
+        ("GET /v1/receipts?debtor=B001ZZT0", b"", (400, ErrorCode::Malformed)),
+        ("GET /v1/read?nonce=00", b"", (400, ErrorCode::Malformed)),
+        ("GET /v1/history?cursor=5", b"", (400, ErrorCode::Malformed)),
+    ];
+    for (line, body, expected) in cases {
+        assert_eq!(
+            exchange_http(&mut api.open_http().await, line, &[], body).await.to_error(),
+            expected,
+            "{line}"
+        );
+    }
+    assert!(api.commands.is_empty());
+}
+
+#[tokio::test]
+async fn timeout_and_disconnect_each_cancel_the_call() {
+    let mut api = TestApi::start(|config| config.limits.request_timeout_ms = 200).await;
+    let response = exchange_http(&mut api.open_http().await, "GET /v1/receipts/1", &[], b"").await;
+    assert_eq!(response.to_error(), (504, ErrorCode::Timeout));
+    let (id, _, _reply) = api.receive_call().await;
+    assert_eq!(api.receive_cancel().await, id);
+
+    let mut api = TestApi::start(|config| config.limits.request_timeout_ms = 3_600_000).await;
+    let mut socket = api.open_http().await;
+    send_http(&mut socket, "GET /v1/receipts/1", &[], b"").await;
+    let (id, _, _reply) = api.receive_call().await;
+    drop(socket);
+    assert_eq!(api.receive_cancel().await, id);
+}
+
+#[tokio::test]
+async fn slow_clients_are_disconnected() {
+    let api = TestApi::start(|config| config.limits.transfer_timeout_ms = 1_000).await;
+    let (mut silent, mut partial) = (api.open_http().await, api.open_http().await);
+    let response = exchange_http(&mut partial, "POST /v1/batches", &["content-length: 10"], b"{").await;
+    assert_eq!(response.to_error(), (408, ErrorCode::Timeout));
+    assert_eq!(read_remainder(&mut silent).await, b"");
+}
+
+#[tokio::test]
+async fn connections_and_bodies_past_a_limit_are_overloaded() {
+    let api = TestApi::start(|config| {
+        config.limits.max_connections = 1;
+        config.limits.max_total_bytes = 100_000;
+    })
+    .await;
+    let mut first = api.open_http().await;
+    assert_eq!(receive_http(&mut api.open_http().await).await.to_error(), (429, ErrorCode::Overloaded));
+    let response = exchange_http(&mut first, "POST /v1/batches", &[], &[b' '; 200_000]).await;
+    assert_eq!(response.to_error(), (429, ErrorCode::Overloaded));
+}
+
+#[tokio::test]
+async fn foreign_hosts_and_origins_are_refused_on_loopback() {
+    let api = TestApi::start(|_| {}).await;
+    let cases: [(&str, &[&str], _); 11] = [
+        ("GET /v1/genesis", &["host: 127.0.0.1:7402"], 200),
+        ("GET /v1/genesis", &["host: [::1]:7402"], 200),
+        ("GET /v1/genesis", &["origin: http://localhost", "sec-fetch-site: same-origin"], 200),
+        ("GET /", &["sec-fetch-site: cross-site"], 200),
+        ("GET /", &["host: rebound.example"], 403),
+        ("GET /v1/genesis", &["host: localhost.example"], 403),
+        ("GET /v1/genesis", &["host: 127.0.0.1.example"], 403),
+        ("GET /v1/genesis", &["sec-fetch-site: cross-site"], 403),
+        ("GET /v1/genesis", &["sec-fetch-site: same-site"], 403),
+        ("POST /v1/batches", &["origin: http://localhost:8080"], 403),
+        ("POST /v1/batches", &["origin: null"], 403),
+    ];
+    for (line, headers, expected) in cases {
+        let response = exchange_http(&mut api.open_http().await, line, headers, b"").await;
+        assert_eq!(response.status, expected, "{line} {headers:?}");
+        assert!(response.head.contains("content-security-policy: default-src 'none'"));
+        assert!(!response.head.contains("access-control-allow"));
+    }
+}

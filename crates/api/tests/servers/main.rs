@@ -1,0 +1,6 @@
+//! Both servers over real sockets. Each test plays the node's loop itself.
+
+mod access;
+mod fixture;
+mod http;
+mod stream;

@@ -1,0 +1,185 @@
+# Each rule fires on its failure, and stays silent in the healthy state next to it.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="meridel"}', values: 1x9 0x9 }
+    alert_rule_test:
+      - { alertname: MeridelNodeDown, eval_time: 9m }
+      - alertname: MeridelNodeDown
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: critical, job: meridel }
+            exp_annotations:
+              summary: "The node does not answer scrapes. It counts among the f faulty voters."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_halted', values: 0x9 1x9 }
+    alert_rule_test:
+      - { alertname: MeridelHalted, eval_time: 9m }
+      - alertname: MeridelHalted
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "An exclusion was refused, and no batch is ordered. Run `meridel status` for the reason and the next step."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_exclusions_left', values: 1x9 0x19 }
+      - { series: 'meridel_halted', values: 0x19 1x9 }
+    alert_rule_test:
+      - { alertname: MeridelNoExclusionsLeft, eval_time: 9m }
+      - { alertname: MeridelNoExclusionsLeft, eval_time: 22m }
+      - alertname: MeridelNoExclusionsLeft
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "The next exclusion halts the ledger. Admit or readmit a voter."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_exclusions_left', values: 3x9 2x9 0x9 }
+    alert_rule_test:
+      - { alertname: MeridelFewExclusionsLeft, eval_time: 9m }
+      - { alertname: MeridelFewExclusionsLeft, eval_time: 22m }
+      - alertname: MeridelFewExclusionsLeft
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "2 more exclusions fit before the ledger halts."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_excluded', values: 0x9 1x9 }
+    alert_rule_test:
+      - { alertname: MeridelBankExcluded, eval_time: 9m }
+      - alertname: MeridelBankExcluded
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "This bank has lost its vote. It can still pay and read."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_excluded_members', values: 2x9 3x19 2x9 }
+    alert_rule_test:
+      - { alertname: MeridelMemberExcluded, eval_time: 9m }
+      - { alertname: MeridelMemberExcluded, eval_time: 28m }
+      - { alertname: MeridelMemberExcluded, eval_time: 33m }
+      - alertname: MeridelMemberExcluded
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "A member lost its vote in the last 15 minutes."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_connected_voters', values: 24x9 23x9 }
+      - { series: 'meridel_quorum', values: 24x19 }
+    alert_rule_test:
+      - { alertname: MeridelQuorumUnreachable, eval_time: 9m }
+      - alertname: MeridelQuorumUnreachable
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "The node reaches 23 voters, fewer than a quorum."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_connected_voters', values: 25x9 24x9 }
+      - { series: 'meridel_quorum', values: 24x19 }
+    alert_rule_test:
+      - { alertname: MeridelQuorumAtRisk, eval_time: 9m }
+      - alertname: MeridelQuorumAtRisk
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "One more voter failure stops progress."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_phase{phase="observing"}', values: 1x9 0x9 }
+      - { series: 'meridel_phase{phase="catching_up"}', values: 0x9 1x9 }
+    alert_rule_test:
+      - { alertname: MeridelNodeNotReady, eval_time: 9m }
+      - { alertname: MeridelNodeNotReady, eval_time: 12m }
+      - alertname: MeridelNodeNotReady
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: warning, phase: catching_up }
+            exp_annotations:
+              summary: "The node has been in phase catching_up for 5 minutes."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_data_loss', values: 0x9 1x9 }
+    alert_rule_test:
+      - { alertname: MeridelDataLoss, eval_time: 12m }
+      - alertname: MeridelDataLoss
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "The node lost data and has not recovered. It counts among the f faulty voters."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_mempool_items', values: 5x19 0x9 5x9 }
+      - { series: 'meridel_ledger_time_seconds', values: 0+60x9 540x29 }
+      - { series: 'meridel_halted', values: 0x29 1x9 }
+    alert_rule_test:
+      - { alertname: MeridelLedgerStalled, eval_time: 9m }
+      - { alertname: MeridelLedgerStalled, eval_time: 25m }
+      - { alertname: MeridelLedgerStalled, eval_time: 35m }
+      - alertname: MeridelLedgerStalled
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "Work is waiting, but no block is committed."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_view', values: 0+2x14 58+30x14 }
+    alert_rule_test:
+      - { alertname: MeridelFrequentViewChanges, eval_time: 14m }
+      - alertname: MeridelFrequentViewChanges
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "Leaders keep timing out. Check the network and the disks."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_api_request_duration_seconds_bucket{request="submit",interface="stream",le="0.5"}', values: 0+100x14 1450+50x14 }
+      - { series: 'meridel_api_request_duration_seconds_bucket{request="submit",interface="stream",le="1.0"}', values: 0+100x29 }
+      - { series: 'meridel_api_request_duration_seconds_bucket{request="submit",interface="stream",le="+Inf"}', values: 0+100x29 }
+    alert_rule_test:
+      - { alertname: MeridelSubmitLatencyHigh, eval_time: 14m }
+      - alertname: MeridelSubmitLatencyHigh
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: { severity: warning, request: submit }
+            exp_annotations:
+              summary: "The p99 from submission to receipt exceeds 500 ms."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_api_errors_total{code="not_found"}', values: 0+600x29 }
+      - { series: 'meridel_api_errors_total{code="overloaded"}', values: 0+6x14 684+600x14 }
+    alert_rule_test:
+      - { alertname: MeridelRequestsRefused, eval_time: 14m }
+      - alertname: MeridelRequestsRefused
+        eval_time: 26m
+        exp_alerts:
+          - exp_labels: { severity: warning, code: overloaded }
+            exp_annotations:
+              summary: "More than one request a second ends with overloaded."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_clock_seconds', values: 1+60x9 595+60x9 }
+    alert_rule_test:
+      - { alertname: MeridelClockSkew, eval_time: 9m }
+      - alertname: MeridelClockSkew
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "The clocks of the node and of Prometheus differ by more than 2 s."

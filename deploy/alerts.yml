@@ -1,0 +1,95 @@
+# Prometheus alert rules for nodes that are scraped as job "meridel". See docs/monitoring.md.
+# Test: promtool test rules deploy/alerts-test.yml
+groups:
+  - name: meridel
+    rules:
+      - alert: MeridelNodeDown
+        expr: up{job="meridel"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The node does not answer scrapes. It counts among the f faulty voters."
+      - alert: MeridelHalted
+        expr: meridel_halted == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "An exclusion was refused, and no batch is ordered. Run `meridel status` for the reason and the next step."
+      - alert: MeridelNoExclusionsLeft
+        expr: meridel_exclusions_left == 0 and meridel_halted == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The next exclusion halts the ledger. Admit or readmit a voter."
+      - alert: MeridelFewExclusionsLeft
+        expr: meridel_exclusions_left > 0 and meridel_exclusions_left <= 2
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} more exclusions fit before the ledger halts."
+      - alert: MeridelBankExcluded
+        expr: meridel_excluded == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "This bank has lost its vote. It can still pay and read."
+      - alert: MeridelMemberExcluded
+        expr: delta(meridel_excluded_members[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A member lost its vote in the last 15 minutes."
+      - alert: MeridelQuorumUnreachable
+        expr: meridel_connected_voters < meridel_quorum
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The node reaches {{ $value }} voters, fewer than a quorum."
+      - alert: MeridelQuorumAtRisk
+        expr: meridel_connected_voters == meridel_quorum
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "One more voter failure stops progress."
+      - alert: MeridelNodeNotReady
+        expr: meridel_phase{phase=~"recovering|catching_up|fenced"} == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The node has been in phase {{ $labels.phase }} for 5 minutes."
+      - alert: MeridelDataLoss
+        expr: meridel_data_loss == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The node lost data and has not recovered. It counts among the f faulty voters."
+      - alert: MeridelLedgerStalled
+        expr: >-
+          meridel_mempool_items > 0 and changes(meridel_ledger_time_seconds[2m]) == 0 and meridel_halted == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Work is waiting, but no block is committed."
+      - alert: MeridelFrequentViewChanges
+        expr: delta(meridel_view[5m]) > 60
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Leaders keep timing out. Check the network and the disks."
+      - alert: MeridelSubmitLatencyHigh
+        expr: >-
+          histogram_quantile(0.99, sum without (interface)
+          (rate(meridel_api_request_duration_seconds_bucket{request="submit"}[5m]))) > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 from submission to receipt exceeds 500 ms."
+      - alert: MeridelRequestsRefused
+        expr: rate(meridel_api_errors_total{code=~"overloaded|timeout"}[5m]) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "More than one request a second ends with {{ $labels.code }}."
+      - alert: MeridelClockSkew
+        expr: abs(meridel_clock_seconds - timestamp(meridel_clock_seconds)) > 2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clocks of the node and of Prometheus differ by more than 2 s."
