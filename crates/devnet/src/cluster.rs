@@ -16,7 +16,7 @@ use meridel_types::{Addresses, BankId, Genesis, Hash};
 
 use crate::{
     DevnetOptions, Node,
-    node::STOP_TIMEOUT,
+    node::{STOP_TIMEOUT, is_ready},
     ports::{Allocation, PortReservation, allocate_addresses, find_free_addresses},
     setup::{GENESIS_FROM_BANK_DIRECTORY, NewBank},
 };
@@ -155,7 +155,9 @@ impl Devnet {
             node.check_process()?;
             let is_expected = index < self.genesis.members.len() || later_voters.contains(&node.get_bank());
             if is_expected && node.is_running() && !node.is_paused() {
-                let status = node.wait_until_ready(deadline.saturating_duration_since(Instant::now()))?;
+                // This node may be waiting for another one that has failed.
+                let remaining = deadline.saturating_duration_since(Instant::now());
+                let status = node.poll_status(remaining, &mut is_ready, &|| self.check_processes())?;
                 later_voters =
                     status.peers.iter().filter(|peer| peer.is_voter).map(|peer| peer.bank).collect();
             }

@@ -232,9 +232,18 @@ impl Node {
         timeout: Duration,
         mut condition: impl FnMut(&NodeStatus) -> bool,
     ) -> Result<NodeStatus> {
+        self.poll_status(timeout, &mut condition, &|| self.check_process())
+    }
+
+    /// `check_health` runs after each attempt that does not satisfy `condition`.
+    pub(crate) fn poll_status(
+        &self,
+        timeout: Duration,
+        condition: &mut dyn FnMut(&NodeStatus) -> bool,
+        check_health: &dyn Fn() -> Result<()>,
+    ) -> Result<NodeStatus> {
         let (deadline, address) = (Instant::now() + timeout, self.read_config()?.api.stream_listen);
         loop {
-            self.check_process()?;
             let last_state = match status::fetch_status(address) {
                 Ok(status) if condition(&status) => return Ok(status),
                 Ok(NodeStatus { phase, epoch, view, ledger_size, .. }) => {
@@ -242,6 +251,7 @@ impl Node {
                 }
                 Err(error) => format!("{error:#}"),
             };
+            check_health()?;
             ensure!(
                 Instant::now() < deadline,
                 "timeout while waiting for the node of {} ({last_state}); see {}",
@@ -254,9 +264,7 @@ impl Node {
 
     /// Waits until the node can vote, or observes because it is no voter.
     pub fn wait_until_ready(&self, timeout: Duration) -> Result<NodeStatus> {
-        self.wait_for_status(timeout, |status| {
-            matches!(status.phase, NodePhase::Voting | NodePhase::Observing)
-        })
+        self.wait_for_status(timeout, is_ready)
     }
 
     pub(crate) fn check_ports(&self) -> Result<()> {
@@ -320,6 +328,10 @@ impl Node {
     fn get_snapshot_directory(&self) -> PathBuf {
         self.directory.join("data-snapshot")
     }
+}
+
+pub(crate) fn is_ready(status: &NodeStatus) -> bool {
+    matches!(status.phase, NodePhase::Voting | NodePhase::Observing)
 }
 
 fn remove_directory(path: &Path) -> Result<()> {

@@ -157,7 +157,10 @@ fn interceptor_decides_what_is_delivered() {
 
 fn failed_start_reports_its_cause() {
     let (_directory, devnet) = create_devnet();
-    fs::remove_file(devnet.get_node(0).get_key_directory().join("transport.key")).unwrap();
+    // Without a quorum, node 0 never becomes ready.
+    for node in &devnet.get_nodes()[2..] {
+        fs::remove_file(node.get_key_directory().join("transport.key")).unwrap();
+    }
     start_nodes(&devnet);
     let message = devnet.wait_until_ready(TIMEOUT).unwrap_err().to_string();
     assert!(message.contains("exit status: 1") && message.contains("transport.key"), "{message}");

@@ -1,9 +1,9 @@
 //! The thread that accepts, dials and runs handshakes.
 
 use std::{
-    collections::VecDeque,
+    cmp::Reverse,
     io,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     sync::Arc,
     thread::{self, JoinHandle},
     time::Duration,
@@ -126,9 +126,28 @@ fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
+/// The incoming handshakes in progress, oldest first, with their source addresses.
+#[derive(Default)]
+struct PendingHandshakes(Vec<(IpAddr, AbortHandle)>);
+
+impl PendingHandshakes {
+    /// Aborts the oldest handshake of the source with the most, so that a flood evicts only itself.
+    fn make_room(&mut self, max_count: usize) {
+        self.0.retain(|(_, handshake)| !handshake.is_finished());
+        if self.0.len() < max_count {
+            return;
+        }
+        let mut counts = HashMap::<IpAddr, usize>::default();
+        self.0.iter().for_each(|(source, _)| *counts.entry(*source).or_default() += 1);
+        if let Some(index) = (0..self.0.len()).min_by_key(|&index| Reverse(counts[&self.0[index].0])) {
+            self.0.remove(index).1.abort();
+        }
+    }
+}
+
 impl Shared {
     async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
-        let mut handshakes = VecDeque::<AbortHandle>::new();
+        let mut handshakes = PendingHandshakes::default();
         loop {
             let (socket, address) = match listener.accept().await {
                 Ok(accepted) => accepted,
@@ -138,18 +157,14 @@ impl Shared {
                     continue;
                 }
             };
-            // Evicting the oldest handshake means that idle sockets cannot lock peers out.
-            handshakes.retain(|handshake| !handshake.is_finished());
-            let max_count = LANES.len() * self.links.read().len() + SPARE_HANDSHAKE_COUNT;
-            let excess_count = (handshakes.len() + 1).saturating_sub(max_count);
-            handshakes.drain(..excess_count).for_each(|handshake| handshake.abort());
+            handshakes.make_room(LANES.len() * self.links.read().len() + SPARE_HANDSHAKE_COUNT);
             let shared = Arc::clone(&self);
             let handshake = tokio::spawn(async move {
                 if let Err(error) = shared.run_handshake(shared.answer_peer(socket)).await {
                     debug!(%address, %error, "refused a peer connection");
                 }
             });
-            handshakes.push_back(handshake.abort_handle());
+            handshakes.0.push((address.ip(), handshake.abort_handle()));
         }
     }
 

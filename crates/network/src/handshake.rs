@@ -22,7 +22,7 @@ use crate::{
 
 /// The last byte is the version of the preamble and the framing.
 const MAGIC: [u8; 8] = *b"MRDPEER\x01";
-const VERDICT_DUPLICATE: u8 = 0;
+const VERDICT_REFUSED: u8 = 0;
 const VERDICT_ACCEPTED: u8 = 1;
 pub(crate) const MAX_HEARTBEAT_INTERVAL_S: u8 = 30;
 
@@ -81,8 +81,8 @@ pub(crate) struct Established {
 #[derive(Debug)]
 pub(crate) enum Outcome {
     Established(Box<Established>),
-    /// The arbiter already has a connection for the lane.
-    Duplicate(Arc<Link>, Lane),
+    /// The arbiter already has a connection for the lane, or a side is beyond its rate limit.
+    Refused(Arc<Link>, Lane),
 }
 
 /// `dialed_lane` is `None` on the accepting side.
@@ -108,7 +108,7 @@ pub(crate) async fn exchange_preambles(
     }
     let lane = theirs.check_match(&own)?;
     let Some(lease) = exchange_verdict(&mut stream, link, lane).await? else {
-        return Ok(Outcome::Duplicate(Arc::clone(link), lane));
+        return Ok(Outcome::Refused(Arc::clone(link), lane));
     };
     let (socket, tls) = split_stream(stream);
     let heartbeat_interval_s =
@@ -131,7 +131,7 @@ async fn exchange_verdict(
         return Ok(if is_accepted { link.acquire_lease(lane) } else { None });
     }
     let lease = link.acquire_lease(lane);
-    send_bytes(stream, &[if lease.is_some() { VERDICT_ACCEPTED } else { VERDICT_DUPLICATE }]).await?;
+    send_bytes(stream, &[if lease.is_some() { VERDICT_ACCEPTED } else { VERDICT_REFUSED }]).await?;
     Ok(lease)
 }
 

@@ -1,6 +1,9 @@
 //! The state of one peer that the node's thread and the connector thread share.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use meridel_replica::Lane;
 use meridel_types::{BankId, PublicKey};
@@ -9,6 +12,11 @@ use tokio::sync::watch;
 
 /// In order of priority. A lane's index here is `lane as usize`.
 pub(crate) const LANES: [Lane; 2] = [Lane::Control, Lane::Payload];
+
+/// A peer gets this many new connections at once, and then one per interval. That bounds the log
+/// lines and the replica's work that a faulty peer can cause by reconnecting.
+pub(crate) const CONNECTION_BURST_COUNT: u32 = 16;
+pub(crate) const CONNECTION_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A peer under one transport key. A new key makes a new link.
 #[derive(Debug)]
@@ -19,6 +27,8 @@ pub(crate) struct Link {
     pub is_arbiter: bool,
     pub address: Mutex<String>,
     lease_counts: [watch::Sender<usize>; 2],
+    /// When the rate limit allows a full burst again.
+    burst_refill_time: Mutex<Instant>,
 }
 
 /// Marks a lane as connected for as long as its connection exists, on whichever thread.
@@ -36,18 +46,30 @@ impl Link {
             is_arbiter: own_bank < bank,
             address: Mutex::new(address.into()),
             lease_counts: Default::default(),
+            burst_refill_time: Mutex::new(Instant::now()),
         })
     }
 
-    /// Returns `None` if this side is the arbiter and the lane has a connection. The other side
-    /// follows the arbiter, so a second lease means that its first connection is dead.
+    /// Returns `None` beyond the rate limit, or if this side is the arbiter and the lane has a
+    /// connection. The other side follows the arbiter, so its second lease means that its first
+    /// connection is dead.
     pub(crate) fn acquire_lease(self: &Arc<Self>, lane: Lane) -> Option<Lease> {
         let is_granted = self.lease_counts[lane as usize].send_if_modified(|lease_count| {
-            let is_granted = *lease_count == 0 || !self.is_arbiter;
+            let is_granted = (*lease_count == 0 || !self.is_arbiter) && self.consume_rate_limit();
             *lease_count += usize::from(is_granted);
             is_granted
         });
         is_granted.then(|| Lease { link: Arc::clone(self), lane })
+    }
+
+    fn consume_rate_limit(&self) -> bool {
+        let (now, mut refill_time) = (Instant::now(), self.burst_refill_time.lock());
+        let next_refill_time = now.max(*refill_time) + CONNECTION_INTERVAL;
+        let is_allowed = next_refill_time <= now + CONNECTION_BURST_COUNT * CONNECTION_INTERVAL;
+        if is_allowed {
+            *refill_time = next_refill_time;
+        }
+        is_allowed
     }
 
     pub(crate) fn is_connected(&self, lane: Lane) -> bool {

@@ -191,7 +191,7 @@ impl Network {
             match outcome {
                 Outcome::Established(established) => self.adopt_connection(*established, events),
                 // The peer may have lost the existing connection. A write makes its host reset it.
-                Outcome::Duplicate(link, lane) => _ = self.queue_frame(link.bank, lane, &HEARTBEAT_FRAME),
+                Outcome::Refused(link, lane) => _ = self.queue_frame(link.bank, lane, &HEARTBEAT_FRAME),
             }
         }
         for lane in LANES {

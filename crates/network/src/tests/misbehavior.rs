@@ -1,10 +1,22 @@
-use std::time::Duration;
+use std::{
+    net::Ipv4Addr,
+    time::{Duration, Instant},
+};
 
 use meridel_replica::Lane;
-use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
+use tokio::{
+    io::AsyncWriteExt,
+    net::{TcpSocket, TcpStream},
+    time::timeout,
+};
 
 use super::harness::*;
-use crate::{connector::SPARE_HANDSHAKE_COUNT, frame::encode_frame, network::RECEIVE_BUDGET_BYTES};
+use crate::{
+    connector::SPARE_HANDSHAKE_COUNT,
+    frame::encode_frame,
+    link::{CONNECTION_BURST_COUNT, CONNECTION_INTERVAL, Link},
+    network::RECEIVE_BUDGET_BYTES,
+};
 
 /// Banks 0 and 1 are real nodes. The test plays the later banks through raw streams.
 async fn start_nodes(raw_peer_count: usize) -> (Vec<TestNode>, ClosedPort) {
@@ -113,15 +125,29 @@ async fn oldest_incomplete_frame_is_evicted_beyond_the_receive_budget() {
 }
 
 #[tokio::test]
-async fn idle_sockets_do_not_lock_out_a_peer() {
+async fn idle_sockets_evict_only_handshakes_of_their_own_source() {
     let (mut nodes, _closed_port) = start_nodes(1).await;
+    let address = nodes[0].network.get_local_address();
+    let other_source = TcpSocket::new_v4().unwrap();
+    other_source.bind((Ipv4Addr::new(127, 0, 0, 2), 0).into()).unwrap();
+    let mut oldest_socket = other_source.connect(address).await.unwrap();
     let mut sockets = Vec::new();
     for _ in 0..SPARE_HANDSHAKE_COUNT + 20 {
-        sockets.push(TcpStream::connect(nodes[0].network.get_local_address()).await.unwrap());
+        sockets.push(TcpStream::connect(address).await.unwrap());
     }
     open_lane(&mut nodes, 2, Lane::Control).await;
     timeout(TIMEOUT, wait_for_close(&mut sockets[0])).await.unwrap();
-    // The newest socket is still open, so the oldest was evicted and did not time out.
-    let newest_socket = sockets.last_mut().unwrap();
-    timeout(Duration::from_millis(200), wait_for_close(newest_socket)).await.unwrap_err();
+    // An older socket is still open, so the closed one was evicted and did not time out.
+    timeout(Duration::from_millis(100), wait_for_close(&mut oldest_socket)).await.unwrap_err();
+}
+
+#[test]
+fn reconnections_are_rate_limited() {
+    let start = Instant::now();
+    let link = Link::new(get_bank(1), get_bank(0), get_secrets(0, 0).transport_key.get_public_key(), "");
+    let granted_count = (0..1000).filter_map(|_| link.acquire_lease(Lane::Control)).count() as u32;
+    let refilled_count = start.elapsed().div_duration_f64(CONNECTION_INTERVAL) as u32;
+    assert!((CONNECTION_BURST_COUNT..=CONNECTION_BURST_COUNT + refilled_count).contains(&granted_count));
+    std::thread::sleep(CONNECTION_INTERVAL);
+    assert!(link.acquire_lease(Lane::Control).is_some());
 }
