@@ -31,6 +31,8 @@ pub(crate) enum Record {
     Page(Box<HistoryPage>),
     /// Sets the data loss mark to this id, or clears it.
     DataLoss(Option<Nonce>),
+    /// Starts or ends the effect of a recovery order.
+    LossAccepted(bool),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -104,7 +106,10 @@ impl<S: Store> Replica<S> {
             .chain(self.epoch.highest.as_ref().map(|certificate| Record::Highest(certificate.to_arc())))
             .chain(self.epoch.opener.as_ref().map(|certificate| Record::Opener(certificate.to_arc())))
             .chain(self.epoch.signer.get_state().timed_out_view.map(|view| Record::Timeout { view }))
-            .chain([Record::DataLoss(self.recovery.data_loss_id)]);
+            .chain([
+                Record::DataLoss(self.recovery.data_loss_id),
+                Record::LossAccepted(self.recovery.is_loss_accepted),
+            ]);
         let snapshot = Snapshot {
             ledger: self.chain.ledger.to_snapshot(),
             epoch_start: *self.epoch.signer.get_genesis().get_ledger(),
@@ -173,6 +178,7 @@ impl<S: Store> Replica<S> {
                 self.apply_page(&page, Verified::assume_verified(Arc::clone(&page.certificate)))?
             }
             Record::DataLoss(id) => self.set_data_loss(id)?,
+            Record::LossAccepted(is_accepted) => self.set_loss_accepted(is_accepted)?,
         }
         Ok(())
     }

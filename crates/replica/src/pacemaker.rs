@@ -51,11 +51,10 @@ impl<S: Store> Replica<S> {
     /// Runs after a commit in the current view.
     pub(crate) fn restart_view_timer(&mut self) {
         let now_us = self.now.monotonic_us;
-        if self
-            .view
-            .waiting_since_us
-            .is_some_and(|since_us| now_us - since_us < self.compute_base_timeout_us() / 2)
-        {
+        let is_quick = |since_us: u64| now_us - since_us < self.compute_base_timeout_us() / 2;
+        // The first blocks of a view are quick even under overload, so they prove nothing.
+        let is_established = now_us - self.view.started_us >= 2 * self.compute_view_timeout_us();
+        if is_established && !self.view.has_overdue_work && self.view.waiting_since_us.is_some_and(is_quick) {
             self.pacemaker.expired_view_count = 0;
         }
         let has_uncommitted =

@@ -1,6 +1,8 @@
 //! Fresh reads. A read is never answered from local state: its nonce must pass through a block.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
 
 use meridel_types::{
     Certificate, ErrorCode, Hash, LeafPath, ReadProof, ReadQuery, Verified, api::Response, merkle,
@@ -15,6 +17,7 @@ const MAX_KEPT_MARKER_COUNT: usize = 8_192;
 
 #[derive(Debug)]
 struct MarkedReads {
+    start_us: u64,
     tree: merkle::Tree,
     reads: Vec<(RequestId, ReadQuery)>,
 }
@@ -23,7 +26,7 @@ struct MarkedReads {
 pub(crate) struct Reads {
     /// Emptied by every poll.
     unmarked: Vec<(RequestId, ReadQuery)>,
-    by_marker: BTreeMap<Hash, MarkedReads>,
+    by_marker: HashMap<Hash, MarkedReads>,
     waiting_count: usize,
     /// The newest committed blocks, for peers from which the leader withholds its proposals.
     kept_blocks: VecDeque<MarkedBlock>,
@@ -54,8 +57,12 @@ impl Reads {
         }
     }
 
+    /// Returns the oldest markers, because only the oldest is forced on a censoring leader.
     pub fn collect_awaited_markers(&self) -> Vec<Hash> {
-        self.by_marker.keys().take(MAX_AWAITED_MARKER_COUNT).copied().collect()
+        let mut markers: Vec<_> =
+            self.by_marker.iter().map(|(marker, reads)| (reads.start_us, *marker)).collect();
+        markers.sort_unstable();
+        markers.into_iter().take(MAX_AWAITED_MARKER_COUNT).map(|(_, marker)| marker).collect()
     }
 
     /// Returns the kept blocks from the first one that holds any of `markers`.
@@ -89,7 +96,7 @@ impl<S: Store> Replica<S> {
         let work = Work::ReadMarker(marker);
         if self.mempool.insert_work(work.compute_key(), self.get_own_source(), work, self.now.monotonic_us) {
             self.reads.waiting_count += reads.len();
-            self.reads.by_marker.insert(marker, MarkedReads { tree, reads });
+            self.reads.by_marker.insert(marker, MarkedReads { start_us: self.now.monotonic_us, tree, reads });
         } else {
             reads.into_iter().for_each(|(id, _)| self.refuse_overload(id));
         }
@@ -121,7 +128,9 @@ impl<S: Store> Replica<S> {
         for (block_index, block) in blocks.iter().enumerate() {
             let mut read_tree = None;
             for (marker_index, marker) in block.read_markers.iter().enumerate() {
-                let Some(MarkedReads { tree, reads }) = self.reads.by_marker.remove(marker) else { continue };
+                let Some(MarkedReads { tree, reads, .. }) = self.reads.by_marker.remove(marker) else {
+                    continue;
+                };
                 self.reads.waiting_count -= reads.len();
                 let marker_path =
                     LeafPath::build(read_tree.get_or_insert_with(|| block.build_read_tree()), marker_index);

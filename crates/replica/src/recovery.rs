@@ -11,6 +11,9 @@ use crate::{Fallible, Message, Progress, RecoveryAnswer, Replica, Store, log::Re
 #[derive(Debug, Default)]
 pub(crate) struct Recovery {
     pub data_loss_id: Option<Nonce>,
+    /// Set from a recovery order until the repair is complete. Meanwhile, peers still hold
+    /// signatures that the disk lacks, and these must not set a new mark.
+    pub is_loss_accepted: bool,
     nonce: Option<Nonce>,
     /// What the disk held at the start.
     disk_state: DurableState,
@@ -124,7 +127,10 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn advance_recovery(&mut self) -> Fallible {
-        if std::mem::take(&mut self.recovery.is_loss_witnessed) && !self.epoch.signer.has_lost_data() {
+        if std::mem::take(&mut self.recovery.is_loss_witnessed)
+            && !self.epoch.signer.has_lost_data()
+            && !self.recovery.is_loss_accepted
+        {
             self.mark_data_loss("a certificate holds a signature of this node that is newer than its disk")?;
         }
         if !self.is_recovering() {
@@ -164,11 +170,26 @@ impl<S: Store> Replica<S> {
         self.append_record(&Record::DataLoss(id))
     }
 
+    pub(crate) fn set_loss_accepted(&mut self, is_accepted: bool) -> Fallible {
+        self.recovery.is_loss_accepted = is_accepted;
+        self.append_record(&Record::LossAccepted(is_accepted))
+    }
+
     /// The signer clears its mark on a commit above its fence.
     pub(crate) fn record_cleared_data_loss(&mut self) -> Fallible {
         if self.recovery.data_loss_id.is_some() && !self.epoch.signer.has_lost_data() {
             tracing::info!("the repair is complete");
             self.set_data_loss(None)?;
+        }
+        let is_past_fence = match self.epoch.signer.get_fence() {
+            Fence::Unknown => false,
+            Fence::Set { view, is_needed_again } => {
+                !is_needed_again && self.chain.root.get_rank().view > view
+            }
+            Fence::Absent => true,
+        };
+        if self.recovery.is_loss_accepted && is_past_fence {
+            self.set_loss_accepted(false)?;
         }
         Ok(())
     }
@@ -182,6 +203,7 @@ impl<S: Store> Replica<S> {
         }
         tracing::warn!("a recovery order clears the data loss mark");
         self.due.view_review = true;
+        self.set_loss_accepted(true)?;
         self.set_data_loss(None).map(Ok)
     }
 

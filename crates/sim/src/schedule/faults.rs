@@ -21,6 +21,7 @@ pub(super) const FAULTS: &[WeightedAction] = &[
     (Schedule::skew_clock, 1),
     (Schedule::skip_days, 1),
     (Schedule::break_disk, 4),
+    (Schedule::break_several_disks, 1),
     (Schedule::raise_storm, 1),
 ];
 
@@ -218,6 +219,11 @@ impl Schedule {
             self.add_repair(Repair::Restart(node));
         }
         Ok(())
+    }
+
+    fn break_several_disks(&mut self) -> Result<(), Violation> {
+        self.triggering_node = None;
+        (0..2 * self.plan.disk_loss_limit.min(8)).try_for_each(|_| self.break_disk())
     }
 
     fn has_room_for_disk_loss(&mut self, node: NodeIndex) -> bool {

@@ -55,6 +55,7 @@ impl Schedule {
 
     /// Clears the data loss marks for as long as more than f voters have one.
     fn issue_recovery_orders(&mut self) -> Result<(), Violation> {
+        let mut cleared_nodes = Vec::new();
         for _ in 0..4 {
             if self.cluster.list_lost_disks().len() <= usize::from(self.cluster.config.fault_bound) {
                 break;
@@ -74,12 +75,18 @@ impl Schedule {
                 order,
             };
             for (node, _) in marks {
+                require!(
+                    !cleared_nodes.contains(&node),
+                    Progress,
+                    "node {node} has a new mark after its recovery order"
+                );
                 self.cluster.checker.forget_commit_votes(node);
                 let request = Request::ApplyRecoveryOrder(Box::new(signed.clone()));
                 let id = self.cluster.send_request(node, request, Retry::Never);
                 self.cluster.run_for(30 * MILLISECOND_US)?;
                 let is_applied = matches!(self.cluster.find_response(id), Some(Response::NodeStatus(_)));
                 self.cluster.checker.coverage.record_if(is_applied, Mark::RecoveryOrderApplied);
+                cleared_nodes.extend(is_applied.then_some(node));
             }
         }
         Ok(())

@@ -136,7 +136,7 @@ impl Plan {
             0 if safety_limit > fault_bound => {
                 (FaultModel::ExcessLiars, random.random_range(fault_bound..=safety_limit), safety_limit)
             }
-            1 if safety_limit > fault_bound => (FaultModel::ExcessDiskLoss, 0, safety_limit),
+            1 | 2 if safety_limit > fault_bound => (FaultModel::ExcessDiskLoss, 0, safety_limit),
             _ => (FaultModel::WithinFaultBound, random.random_range(0..=fault_bound), fault_bound),
         };
         let mut plan = Self {

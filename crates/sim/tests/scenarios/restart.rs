@@ -122,6 +122,12 @@ fn a_recovery_order_resumes_progress_after_more_than_f_disks_are_lost() -> TestR
     let signed = SignedRecoveryOrder { approvals: cluster.approve_digest(&order.compute_digest()), order };
     for node in [3, 4] {
         cluster.send_request(node, Request::ApplyRecoveryOrder(Box::new(signed.clone())), Retry::Never);
+        cluster.run_for(20 * MILLISECOND_US)?;
+        // Peers still show the node's lost signatures, which must not mark it again.
+        cluster.crash_node(node);
+        cluster.start_node(node)?;
+        cluster.run_for(20 * MILLISECOND_US)?;
+        assert_eq!(cluster.get_status(node).data_loss_id, None);
     }
     cluster.settle()?;
     assert_eq!(cluster.get_receipt(batch).position, 1);
