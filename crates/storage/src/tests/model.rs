@@ -141,3 +141,20 @@ fn invalid_requests_are_refused_and_the_store_stays_usable() {
     harness.run(&[Checkpoint, WaitForCheckpoint]).unwrap();
     harness.restart_intact();
 }
+
+#[test]
+fn sealed_segments_do_not_depend_on_when_checkpoints_were_written() {
+    let (mut first, mut second) = (Harness::start(2), Harness::start(3));
+    first.run(&[AppendEntries { count: 200 }, AppendLink, Checkpoint].repeat(16)).unwrap();
+    second.get_store().append_entries(&first.reference.entries).unwrap();
+    second.reference.entries = first.reference.entries.clone();
+    second.run(&[Checkpoint]).unwrap();
+    first.close();
+    second.close();
+    let files = second.disk.list_files("/data/history");
+    assert!(files.len() > 100);
+    for (path, _) in files {
+        let read_file = |harness: &Harness| harness.disk.edit_file(&path, |content| content.clone());
+        assert!(read_file(&first) == read_file(&second), "{path} differs");
+    }
+}
