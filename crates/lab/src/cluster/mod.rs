@@ -1,5 +1,5 @@
 //! A cluster as the lab sees it: its directory, its clients and, if it is local, its processes.
-//! The methods block; only the load runs as tasks of the runtime.
+//! The methods block; only the load runs as tasks.
 
 mod churn;
 mod faults;
@@ -15,7 +15,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, future::join_all, stream};
 use meridel_client::{Client, ClientOptions, NodeEndpoint, VerifiedRead, Verifier};
 use meridel_devnet::{Devnet, Node};
 use meridel_types::{
@@ -34,10 +34,12 @@ use crate::{
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_CALLS: usize = 64;
-const MAX_RUNTIME_THREADS: usize = 4;
+const MAX_LOAD_THREADS: usize = 8;
 
 pub struct Cluster {
     runtime: Runtime,
+    /// Separate, so that a backlog of load does not delay faults and status calls.
+    load_runtime: Runtime,
     devnet: Devnet,
     /// True if this process starts and ends the nodes.
     pub is_local: bool,
@@ -80,13 +82,10 @@ impl Cluster {
             options.nodes.push(NodeEndpoint { bank, stream });
         }
         options.nodes.rotate_left(banks[0]);
-        let thread_count =
-            std::thread::available_parallelism().map_or(1, usize::from).min(MAX_RUNTIME_THREADS);
+        let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_LOAD_THREADS);
         let cluster = Arc::new(Self {
-            runtime: tokio::runtime::Builder::new_multi_thread()
-                .worker_threads(thread_count)
-                .enable_all()
-                .build()?,
+            runtime: build_runtime(1)?,
+            load_runtime: build_runtime(thread_count)?,
             operator: Client::new(options)?,
             secrets: devnet.get_nodes().iter().map(|_| OnceLock::new()).collect(),
             liars: Mutex::default(),
@@ -119,6 +118,10 @@ impl Cluster {
 
     pub fn get_runtime(&self) -> &Runtime {
         &self.runtime
+    }
+
+    pub fn get_load_runtime(&self) -> &Runtime {
+        &self.load_runtime
     }
 
     pub fn get_genesis(&self) -> &Arc<Genesis> {
@@ -176,9 +179,8 @@ impl Cluster {
             Ok((bank, Client::new(options)?))
         };
         let clients: BTreeMap<_, _> = self.banks.iter().map(build_client).collect::<Result<_>>()?;
-        self.run_calls(clients.values(), async |client| {
-            client.with_timeout(STATUS_TIMEOUT).get_node_status().await
-        });
+        let connect = async |client: &Client| client.with_timeout(STATUS_TIMEOUT).get_node_status().await;
+        self.load_runtime.block_on(join_all(clients.values().map(connect)));
         Ok(clients)
     }
 
@@ -305,6 +307,10 @@ impl Cluster {
     pub fn read_ledger(&self, timeout: Duration) -> Result<VerifiedRead> {
         Ok(self.runtime.block_on(self.get_live_client(timeout).read_state(None, true))?)
     }
+}
+
+fn build_runtime(thread_count: usize) -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
 }
 
 pub fn is_ready(status: &NodeStatus) -> bool {

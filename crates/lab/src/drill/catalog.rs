@@ -88,6 +88,10 @@ impl DrillName {
             FlakyLinks => (voter_count.saturating_sub(1) / 3) as u16,
             _ => compute_default_fault_bound(voter_count),
         });
+        if matches!(self, StormProofs | StormMixed | StormSilent) && cluster.sites.is_none() {
+            cluster.sites = Some(voter_count.clamp(1, u16::MAX.into()) as u16);
+            cluster.site_round_trip_ms = Some(2 * options.link_delay_ms);
+        }
         if self == Churn {
             cluster.spare_keys.get_or_insert(options.epochs.div_ceil(2 * (voter_count.max(2) - 1)) + 1);
         }

@@ -52,7 +52,7 @@ pub struct DrillOptions {
     /// Creates the cluster here and keeps it, with the logs of its nodes.
     #[arg(long, value_name = "DIRECTORY")]
     keep: Option<PathBuf>,
-    /// Storm: the one-way delay that keeps batches in flight.
+    /// Storm: the one-way delay of every link, which keeps batches in flight. --sites replaces it.
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(..=10_000))]
     link_delay_ms: u64,
     /// Storm: the batches in proposed, uncommitted blocks at each wave [default: 0.15 s of --rate].

@@ -53,21 +53,10 @@ fn select_evidence(variant: Variant, index: usize, flag_count: usize) -> Evidenc
     }
 }
 
-fn delay_links(drill: &Drill<'_>) -> Result<()> {
-    let delay_us = drill.options.link_delay_ms * 1000;
-    let text = format!("every link delayed by {} ms each way", drill.options.link_delay_ms);
-    drill.update_links(&text, &drill.cluster.banks, |faults| {
-        (faults.delay_us, faults.site) = (delay_us, BTreeSet::new())
-    })?;
-    drill.wait_for_receipt()
-}
-
 pub fn run_storm(drill: &Drill<'_>, variant: Variant) -> Result<()> {
     let flag_count = drill.cluster.get_fault_bound() + 1;
     let evidence: Vec<_> = (0..flag_count).map(|index| select_evidence(variant, index, flag_count)).collect();
     drill.ensure_exclusions_fit(evidence.iter().filter(|evidence| **evidence == Evidence::Proof).count())?;
-    delay_links(drill)?;
-    let delayed_us = drill.hold_state();
     let mut storm = Storm::new(drill, variant, &evidence)?;
     for wave in evidence.chunks(flag_count.div_ceil(MAX_WAVE_COUNT)) {
         storm.run_wave(wave)?;
@@ -81,7 +70,7 @@ pub fn run_storm(drill: &Drill<'_>, variant: Variant) -> Result<()> {
         Some(3.0),
         move |statistics| {
             let commit_ms =
-                statistics.collect_latencies(select_seconds(delayed_us)).compute_percentiles().p50;
+                statistics.collect_latencies(select_seconds(0..start_us)).compute_percentiles().p50;
             (boundary_us - start_us) as f64 / 1000.0 / commit_ms
         },
     );

@@ -78,10 +78,11 @@ impl Inspector<'_> {
         Some(read)
     }
 
-    /// Gives the live nodes time to reach `read`, and returns their statuses even if they do not.
+    /// Gives the honest nodes time to reach `read`, and returns their statuses even if they do not.
     fn wait_for_nodes(&self, read: Option<&VerifiedRead>) -> BTreeMap<usize, NodeStatus> {
         let cluster = self.cluster;
         let (size, epoch) = read.map_or((0, 0), |read| (read.ledger.size, read.membership.get_epoch()));
+        let honest_nodes = cluster.list_honest_nodes();
         let (mut statuses, mut lagging) = (BTreeMap::new(), cluster.banks.clone());
         let result = wait_until("the nodes to catch up", CATCH_UP_TIMEOUT, || {
             statuses.extend(cluster.fetch_statuses(&lagging, STATUS_TIMEOUT));
@@ -89,6 +90,7 @@ impl Inspector<'_> {
                 Some(status) => status.ledger_size < size || status.epoch < epoch,
                 None => cluster.is_local && cluster.is_live(*bank),
             });
+            lagging.retain(|bank| honest_nodes.contains(bank));
             lagging.is_empty().then_some(())
         });
         if let Err(error) = result {

@@ -85,7 +85,7 @@ impl Session {
             halt_watch: HaltWatch::new(halt_policy),
             deadline_us: AtomicU64::new(duration_us + GRACE_US),
         };
-        let load = Load::start(cluster.get_runtime().handle().clone(), caller, schedule, recorder);
+        let load = Load::start(cluster.get_load_runtime().handle().clone(), caller, schedule, recorder);
         let sampler = Sampler::start(Arc::clone(&cluster), clock, duration_us);
         Ok(Self { cluster, events: Arc::new(EventLog::new(clock)), load, sampler, baseline, duration_us })
     }
