@@ -206,3 +206,31 @@ async fn dropping_the_handle_closes_connections() {
     assert_eq!(read_remainder(&mut stream.0).await, b"");
     assert_eq!(read_remainder(&mut http).await, b"");
 }
+
+/// Prints the time per submission with the client, the stream and an instant node on one thread.
+#[tokio::test]
+#[ignore = "a measurement; run it with --release --nocapture"]
+async fn time_submissions() {
+    const REQUEST_COUNT: u64 = 200_000;
+    let mut api = TestApi::start(|_| {}).await;
+    let (batch, certificate) = (api.build_submission(10), api.build_certificate(1));
+    let receipt =
+        meridel_types::Receipt { path: vec![Hash::ZERO; 20], ..build_receipt(&batch, 0, &certificate) };
+    let mut stream = Stream(Box::new(tokio::io::BufReader::new(api.open_stream().await.0)));
+    for depth in [1, 100] {
+        let requests = encode_requests(0..depth, &Request::Submit(Item::Batch(batch.clone())));
+        let start = std::time::Instant::now();
+        for _ in 0..REQUEST_COUNT / depth {
+            stream.send_bytes(&requests).await;
+            let mut replies = Vec::new();
+            for _ in 0..depth {
+                replies.push(api.receive_call().await.2);
+            }
+            replies.into_iter().for_each(|reply| reply.send(Response::Receipt(receipt.clone())));
+            for _ in 0..depth {
+                while matches!(stream.receive_frame().await, ServerFrame::Certificate(_)) {}
+            }
+        }
+        println!("{depth} in flight: {:?} per request", start.elapsed() / REQUEST_COUNT as u32);
+    }
+}

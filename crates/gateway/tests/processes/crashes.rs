@@ -1,0 +1,159 @@
+//! SIGKILL and long outages.
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    thread,
+};
+
+use meridel_client::Client;
+use meridel_gateway::{
+    journal::{Admission, Journal, Payment, PaymentResult},
+    search_date_window,
+};
+use meridel_iso20022::{FileFormat, OriginalMessage};
+use meridel_types::{BankId, Date, Transfer, testing::get_euro};
+use tokio::runtime::Runtime;
+
+use crate::{fixture::*, requests::read_feed};
+
+pub fn payment_accepted_during_an_outage_survives_a_kill() {
+    let cluster = Cluster::create();
+    let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}max_pending_payments = 1")).unwrap();
+    for _ in 0..2 {
+        let answer = gateway.post_xml("wait_ms=50", &build_pacs("pacs.009", "first", &[(1, 100)]));
+        assert_eq!((answer.status, answer.list_elements("TxSts")), (202, vec!["PDNG"]));
+    }
+    assert_eq!(
+        gateway.post_json("", &build_json("declined", &[(2, 1)])).to_error(),
+        (429, "overloaded".into())
+    );
+    drop(gateway);
+
+    let gateway = cluster.start_gateway(0);
+    let answer = gateway.post_xml("", &build_pacs("pacs.009", "second", &[(1, 100)]));
+    assert!(answer.status == 409 && answer.text.contains("is pending in batch"), "{answer:?}");
+    cluster.start_nodes();
+    gateway.wait_for_empty_backlog();
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 10_000);
+    assert_eq!(gateway.get_path("/v1/payments/first").to_json()["status"], "settled");
+}
+
+/// Each round kills the gateway among concurrent requests. A payment whose answer was lost is then
+/// sent again under a new id, which is the most dangerous thing that a core banking system can do.
+pub fn kills_under_load_neither_lose_nor_repeat_a_payment() {
+    const ROUND_COUNT: u64 = 20;
+    let cluster = Cluster::start();
+    let (next_number, unanswered) = (AtomicU64::new(0), Mutex::new(Vec::new()));
+    let send_until_failure = |caller: Caller| {
+        loop {
+            let number = next_number.fetch_add(1, Relaxed);
+            let payment = build_json(&format!("first-{number}"), &[(number, 1)]).to_string();
+            // Without a wait, the journal alone stands behind the answer.
+            let target = if number % 2 == 0 { "/v1/payments?wait_ms=0" } else { "/v1/payments" };
+            match caller.try_call(target, Some(("application/json", &payment))) {
+                Some(answer) => assert!(matches!(answer.status, 200 | 202), "{answer:?}"),
+                None => return unanswered.lock().unwrap().push(number),
+            }
+        }
+    };
+    for round in 0..ROUND_COUNT {
+        let (gateway, last_number) = (cluster.start_gateway(0), next_number.load(Relaxed) + 10 + 3 * round);
+        thread::scope(|scope| {
+            for _ in 0..8 {
+                let caller = Caller::clone(&gateway);
+                scope.spawn(|| send_until_failure(caller));
+            }
+            wait_until(|| next_number.load(Relaxed) > last_number);
+            drop(gateway);
+        });
+    }
+
+    let gateway = cluster.start_gateway(0);
+    let resend = |number| {
+        gateway.post_json("wait_ms=0", &build_json(&format!("second-{number}"), &[(number, 1)])).status
+    };
+    let statuses: Vec<_> = unanswered.into_inner().unwrap().into_iter().map(resend).collect();
+    assert!(statuses.contains(&409), "no kill fell between the journal and the answer");
+    gateway.wait_for_empty_backlog();
+    let (movements, payment_count) = (read_feed(&gateway), next_number.into_inner());
+    let uetrs: BTreeSet<_> =
+        movements.iter().map(|movement| movement["uetr"].as_str().unwrap().parse().unwrap()).collect();
+    assert_eq!(uetrs, (0..payment_count).map(build_uetr).collect(), "a payment was lost");
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - payment_count as i64, "a payment was repeated");
+}
+
+fn build_payment(client: &Client, batch_id: &str, date: Date, uetr_number: u64) -> Payment {
+    let (creditor, uetr) = (BankId::from_devnet_index(1), Some(build_uetr(uetr_number)));
+    let transfer = Transfer { creditor, currency: get_euro(), amount: 1, reference: None, uetr };
+    let batch = client.build_batch(batch_id, date, false, vec![transfer]);
+    Payment { original: OriginalMessage::from_batch(&batch), batch, result: None }
+}
+
+pub fn payment_past_its_date_window_is_resolved_from_the_history() {
+    let (cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
+    let client = cluster.open_client(0);
+    runtime.block_on(async {
+        let (journal, exit) = Journal::open(
+            &cluster.get_journal_directory(0),
+            client.get_verifier().get_chain_id(),
+            client.get_bank(),
+        )
+        .unwrap();
+        journal
+            .admit_payment(build_payment(&client, "old", Date(get_date().0 - 10), 1), FileFormat::Csv, true)
+            .await
+            .unwrap();
+        drop(journal);
+        exit.await.unwrap().unwrap();
+
+        let batch = client.sign_batch(build_payment(&client, "current", get_date(), 2).batch).unwrap();
+        assert!(search_date_window(&client, &batch).await.unwrap().is_none(), "its window is still open");
+        let position = client.submit_batch(&batch).await.unwrap().position;
+        let result = search_date_window(&client, &batch).await.unwrap();
+        assert!(matches!(result, Some(PaymentResult::Ordered(receipt)) if receipt.position == position));
+    });
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.get_path("/v1/payments/old?wait_ms=90000").to_error(), (200, "expired".into()));
+    assert_eq!(gateway.post_json("", &build_json("new", &[(1, 1)])).to_json()["status"], "settled");
+}
+
+pub fn pruning_forgets_only_finished_payments() {
+    let cluster = Cluster::start();
+    let client = cluster.open_client(0);
+    Runtime::new().unwrap().block_on(async {
+        let (journal, _exit) = Journal::open(
+            &cluster.get_journal_directory(0),
+            client.get_verifier().get_chain_id(),
+            client.get_bank(),
+        )
+        .unwrap();
+        for (number, batch_id, finished_at_ms) in
+            [(0, "old", Some(1)), (1, "recent", Some(3)), (2, "pending", None)]
+        {
+            let payment = build_payment(&client, batch_id, get_date(), number);
+            journal.admit_payment(payment.clone(), FileFormat::Csv, true).await.unwrap();
+            if let Some(finished_at_ms) = finished_at_ms {
+                let receipt =
+                    client.submit_batch(&client.sign_batch(payment.batch.clone()).unwrap()).await.unwrap();
+                journal
+                    .record_result(payment.batch, PaymentResult::Ordered(receipt), finished_at_ms)
+                    .await
+                    .unwrap();
+            }
+        }
+        journal.prune_payments(2).await.unwrap();
+        for (number, batch_id, is_kept) in [(0, "old", false), (1, "recent", true), (2, "pending", true)] {
+            assert_eq!(journal.find_payment(batch_id.into()).await.unwrap().is_some(), is_kept);
+            let admission = journal.admit_payment(
+                build_payment(&client, "other", get_date(), number),
+                FileFormat::Csv,
+                false,
+            );
+            assert_eq!(matches!(admission.await.unwrap(), Admission::Duplicates(..)), is_kept);
+        }
+    });
+}

@@ -1,0 +1,183 @@
+//! What a core banking system sends and gets back.
+
+use std::thread;
+
+use meridel_types::{Date, ReceiptFile};
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+pub fn creditor_reconciles_payments_in_every_format() {
+    let cluster = Cluster::start();
+    let (debtor, creditor) = (cluster.start_gateway(0), cluster.start_gateway(1));
+    let answer = debtor.post_xml("", &build_pacs("pacs.009", "M/1", &[(1, 100), (2, 9_000_000_000)]));
+    assert_eq!((answer.status, answer.list_elements("TxSts")), (200, vec!["ACSC", "RJCT"]), "{answer:?}");
+    assert_eq!(
+        (answer.list_elements("Cd"), answer.list_elements("OrgnlEndToEndId")[0]),
+        (vec!["AM04"], "E&amp;1")
+    );
+    let report = debtor.get_path("/v1/payments/M%2F1").to_json();
+    assert_eq!((&report["status"], &report["position"]), (&json!("partially_settled"), &json!(0)));
+    let receipt: ReceiptFile =
+        serde_json::from_str(&debtor.get_path("/v1/payments/M%2F1/receipt").text).unwrap();
+    receipt.verify(cluster.devnet.get_genesis()).unwrap();
+
+    let csv = "\u{feff}creditor;currency;amount;memo\r\nB002ZZT0;EUR;12,50;x\r\n";
+    let report = debtor
+        .post_payment(&format!("batch_id=C&date={}", get_date()), "text/csv; charset=utf-8", csv)
+        .to_json();
+    assert_eq!((&report["status"], &report["ignored_columns"]), (&json!("settled"), &json!(["memo"])));
+    let transfers: Vec<_> = (10..10_010).map(|number| (number, 1)).collect();
+    assert_eq!(debtor.post_json("", &build_json("J", &transfers)).to_json()["status"], "settled");
+    assert_eq!(
+        debtor.post_json("format=pacs002", &build_json("K", &[(3, 7)])).list_elements("GrpSts"),
+        ["ACSC"]
+    );
+
+    let total = 10_000 + 1_250 + 10_000 + 7;
+    assert_eq!(
+        (debtor.get_euro_balance(), creditor.get_euro_balance()),
+        (OPENING_BALANCE - total, OPENING_BALANCE + total)
+    );
+    let movements = read_feed(&creditor);
+    assert_eq!(movements.iter().map(|movement| movement["amount"].as_i64().unwrap()).sum::<i64>(), total);
+    let statement = creditor.get_path(&format!(
+        "/v1/statement?currency=EUR&from={}&to={}",
+        get_date(),
+        Date(get_date().0 + 1)
+    ));
+    assert_eq!(statement.list_elements("Ntry").len(), movements.len());
+    assert!(statement.text.contains(">1000000212.57<"), "the closing balance is missing");
+    let lookup = creditor.get_path(&format!("/v1/transfers/{}", build_uetr(2))).to_json();
+    assert_eq!(lookup["transfers"][0]["outcome"], "insufficient_funds");
+    assert_eq!(
+        creditor.get_path(&format!("/v1/transfers/{}", build_uetr(4))).to_json()["transfers"],
+        json!([])
+    );
+    assert_eq!(creditor.get_path("/v1/status").to_json()["ledger_size"], 4);
+    assert_eq!(creditor.get_path("/v1/feed?cursor=5").to_error(), (404, "not_found".into()));
+}
+
+pub fn read_feed(caller: &Caller) -> Vec<Value> {
+    let (mut movements, mut cursor) = (Vec::new(), json!(0));
+    loop {
+        let mut page = caller.get_path(&format!("/v1/feed?cursor={cursor}")).to_json();
+        movements.append(page["movements"].as_array_mut().unwrap());
+        cursor = page["cursor"].take();
+        if page["has_more"] == false {
+            return movements;
+        }
+    }
+}
+
+pub fn repeated_payment_settles_once_under_any_message_id() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway(0);
+    let message = build_pacs("pacs.009", "first", &[(1, 100), (2, 9_000_000_000)]);
+    let first = gateway.post_xml("format=json", &message).to_json();
+    drop(gateway);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_xml("format=json", &message).to_json(), first);
+
+    let answer = gateway.post_xml("", &build_pacs("pacs.009", "second", &[(3, 5), (1, 100)]));
+    assert_eq!((answer.status, answer.list_elements("Cd")), (409, vec!["AM05", "NARR", "AM05"]));
+    assert_eq!(
+        gateway.post_json("", &build_json("second", &[(1, 10_000)])).to_error(),
+        (409, "duplicate_transfer".into())
+    );
+    let answer = gateway.post_xml("", &build_pacs("pacs.009", "first", &[(4, 1)]));
+    assert_eq!((answer.status, answer.list_elements("Cd")[0]), (409, "DU01"));
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 10_000);
+
+    // A rejected transfer frees its UETR, and the other message family has UETRs of its own.
+    for message in
+        [build_pacs("pacs.009", "second", &[(2, 9), (3, 5)]), build_pacs("pacs.008", "third", &[(1, 100)])]
+    {
+        assert_eq!(gateway.post_xml("", &message).list_elements("GrpSts"), ["ACSC"]);
+    }
+}
+
+pub fn concurrent_messages_with_one_uetr_settle_once() {
+    let cluster = Cluster::start();
+    let gateway = &cluster.start_gateway(0);
+    let statuses = thread::scope(|scope| {
+        let send = |index: usize| {
+            move || gateway.post_json("", &build_json(&format!("id-{}", index / 2), &[(1, 5)])).status
+        };
+        let senders: Vec<_> = (0..16).map(|index| scope.spawn(send(index))).collect();
+        senders.into_iter().map(|sender| sender.join().unwrap()).collect::<Vec<_>>()
+    });
+    let count_status = |expected| statuses.iter().filter(|&&status| status == expected).count();
+    assert_eq!((count_status(200), count_status(409)), (2, 14));
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 5);
+}
+
+pub fn refused_requests_name_their_cause_and_sign_nothing() {
+    let cluster = Cluster::create();
+    let gateway = cluster.start_gateway(0);
+    let payment = build_json("id", &[(1, 5)]);
+    let mut caller = Caller::clone(&gateway);
+    for token in ["", "wrong", READ_TOKEN] {
+        caller.token = token;
+        assert_eq!(caller.post_json("", &payment).to_error(), (401, "unauthorized".into()));
+        assert_eq!(caller.get_path("/v1/backlog").status, if token == READ_TOKEN { 200 } else { 401 });
+    }
+    caller.token = "";
+    for path in
+        ["payments/id", "payments/id/receipt", "status", "balances", "feed", "transfers/1", "statement"]
+    {
+        assert_eq!(caller.get_path(&format!("/v1/{path}")).status, 401, "{path}");
+    }
+
+    let post_changed = |pointer: &str, value: Value| {
+        let mut changed = payment.clone();
+        *changed.pointer_mut(pointer).unwrap() = value;
+        gateway.post_json("", &changed)
+    };
+    let cases = [
+        (post_changed("/transfers/0/amount", json!(12.5)), 422, "malformed", "12.5"),
+        (post_changed("/transfers/0/amount", json!(0)), 422, "malformed", "transfers[0].amount is 0"),
+        (post_changed("/date", json!("2020-01-01")), 422, "expired", "2020-01-01"),
+        (
+            gateway.post_json("", &build_json("id", &[(1, 5), (1, 5)])),
+            409,
+            "duplicate_transfer",
+            "transfers[1]",
+        ),
+        (gateway.post_json("batch_id=other", &payment), 400, "malformed", "belong in the body"),
+        (gateway.post_payment("", "text/plain", "x"), 415, "malformed", "text/plain"),
+        (
+            gateway.post_payment("", "text/csv", "creditor,currency,amount\nB002ZZT0,EUR,1\n"),
+            422,
+            "malformed",
+            "batch",
+        ),
+        (gateway.get_path("/v1/payments/id"), 404, "not_found", "no batch"),
+    ];
+    for (answer, status, code, cause) in cases {
+        assert_eq!(answer.to_error(), (status, code.into()), "{answer:?}");
+        assert!(answer.to_json()["message"].as_str().unwrap().contains(cause), "{answer:?}");
+    }
+    let answer = gateway.post_xml("", "<Document");
+    assert_eq!((answer.status, answer.list_elements("Cd")), (422, vec!["FF01"]));
+    assert_eq!(gateway.get_path("/v1/backlog").to_json()["pending_payments"], 0);
+}
+
+pub fn unsafe_configurations_do_not_start() {
+    let cluster = Cluster::create();
+    let assert_refusal = |index, config: &str, expected| {
+        let output = cluster.try_start_gateway(index, config).err().unwrap();
+        assert!(output.contains(expected), "{output}");
+    };
+    assert_refusal(0, "", "tokens must list at least one file");
+    assert_refusal(0, &CONFIG.replace("127.0.0.1", "0.0.0.0"), "[certificate] must name chain and key");
+    assert_refusal(0, &format!("{CONFIG}retention_days = 1"), "retention_days is 1");
+    let gateway = cluster.start_gateway(0);
+    assert_refusal(0, CONFIG, "another process");
+    drop(gateway);
+    assert_refusal(
+        1,
+        &format!("{CONFIG}journal_directory = '../B001ZZT0/gateway'"),
+        "it belongs to B001ZZT0",
+    );
+}

@@ -1,0 +1,101 @@
+//! Times each interface on a small and a large batch, with four voters. It asserts no speed.
+//!
+//!     cargo test --release -p meridel-gateway --test processes -- --ignored
+
+use std::time::Instant;
+
+use meridel_types::{BankId, Nonce, Transfer, testing::get_euro};
+use tokio::runtime::Runtime;
+
+use crate::{fixture::*, requests::read_feed};
+
+const RUN_COUNT: usize = 9;
+
+/// Prints the median and the range of `run`, each time on a new result of `prepare`.
+fn print_time<T>(name: &str, mut prepare: impl FnMut() -> T, mut run: impl FnMut(&T)) {
+    let time_run = |_| {
+        let (input, start) = (prepare(), Instant::now());
+        run(&input);
+        start.elapsed().as_secs_f64() * 1e3
+    };
+    let mut times_ms: [f64; RUN_COUNT] = std::array::from_fn(time_run);
+    times_ms.sort_by(f64::total_cmp);
+    println!(
+        "  {name:<28} {:8.1} ms  ({:.1} to {:.1})",
+        times_ms[RUN_COUNT / 2],
+        times_ms[0],
+        times_ms[RUN_COUNT - 1]
+    );
+}
+
+fn generate_id() -> String {
+    Nonce::generate().to_string()
+}
+
+pub fn time_interfaces() {
+    for transfer_count in [10, 10_000] {
+        println!("\n{transfer_count} transfers in each batch:");
+        let cluster = Cluster::start();
+        // Random UETRs, since ascending ones would flatter the journal's index.
+        let generate_transfers = || {
+            let generate_number = || (u128::from_le_bytes(Nonce::generate().0) >> 80) as u64;
+            (0..transfer_count).map(|_| (generate_number(), 1)).collect::<Vec<_>>()
+        };
+        time_node(&cluster, generate_transfers);
+        time_gateway(&cluster, generate_transfers);
+    }
+}
+
+fn time_node(cluster: &Cluster, generate_transfers: impl Fn() -> Vec<(u64, u64)>) {
+    let (client, runtime) = (cluster.open_client(0), Runtime::new().unwrap());
+    let sign_batch = || {
+        let build_transfer = |(number, amount)| Transfer {
+            creditor: BankId::from_devnet_index(1),
+            currency: get_euro(),
+            amount,
+            reference: None,
+            uetr: Some(build_uetr(number)),
+        };
+        let transfers = generate_transfers().into_iter().map(build_transfer).collect();
+        client.sign_batch(client.build_batch(&generate_id(), get_date(), false, transfers)).unwrap()
+    };
+    print_time("stream: submit and verify", sign_batch, |batch| {
+        drop(runtime.block_on(client.submit_batch(batch)).unwrap())
+    });
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let url = format!("http://{}/v1", cluster.devnet.get_node(0).get_member().addresses.http);
+    let read_body = |response: Result<ureq::http::Response<ureq::Body>, _>| {
+        drop(response.unwrap().body_mut().read_to_vec().unwrap())
+    };
+    let encode_batch = || serde_json::to_string(&sign_batch()).unwrap();
+    print_time("HTTP: submit", encode_batch, |body| {
+        read_body(agent.post(format!("{url}/batches")).send(body))
+    });
+    print_time("HTTP: receipt", || (), |()| read_body(agent.get(format!("{url}/receipts/0")).call()));
+}
+
+fn time_gateway(cluster: &Cluster, generate_transfers: impl Fn() -> Vec<(u64, u64)>) {
+    let gateway = cluster.start_gateway(0);
+    let post = |query: &str, content_type, body: &str| {
+        assert_eq!(gateway.post_payment(query, content_type, body).status, 200)
+    };
+    let build_json_body = || build_json(&generate_id(), &generate_transfers()).to_string();
+    print_time("gateway: JSON", build_json_body, |body| post("", "application/json", body));
+    let build_csv = || {
+        let rows = generate_transfers()
+            .into_iter()
+            .map(|(number, _)| format!("B002ZZT0,EUR,0.01,{}\n", build_uetr(number)));
+        format!("creditor,currency,amount,uetr\n{}", String::from_iter(rows))
+    };
+    print_time("gateway: CSV", build_csv, |body| {
+        post(&format!("batch_id={}&date={}", generate_id(), get_date()), "text/csv", body)
+    });
+    let build_message = || build_pacs("pacs.009", &generate_id(), &generate_transfers());
+    print_time("gateway: pacs.009", build_message, |body| post("", "application/xml", body));
+
+    println!("  over those {} batches:", 5 * RUN_COUNT);
+    let get = |target: &String| assert_eq!(gateway.get_path(target).status, 200);
+    print_time("gateway: whole feed", || (), |()| drop(read_feed(&gateway)));
+    print_time("gateway: UETR lookup", || format!("/v1/transfers/{}", build_uetr(0)), get);
+    print_time("gateway: camt.053", || format!("/v1/statement?currency=EUR&from={}", get_date()), get);
+}
