@@ -47,6 +47,10 @@ impl<S: Store> Replica<S> {
                 if let Work::Item(item) = &first
                     && !self.recheck_item(item)?
                 {
+                    // Its successors are often invalid too, as when a date window has closed.
+                    for item in self.mempool.collect_queue_items(queue_id) {
+                        self.recheck_item(&item)?;
+                    }
                     continue;
                 }
                 // The forward may have been lost.

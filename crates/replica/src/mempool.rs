@@ -331,17 +331,21 @@ impl Mempool {
         watched.filter_map(check_queue).collect()
     }
 
-    fn collect_items(&self, is_selected: impl Fn(Kind) -> bool) -> Vec<Item> {
-        let queues = self.queues.iter().filter(|(id, _)| is_selected(id.kind));
+    fn collect_items(&self, is_selected: impl Fn(&QueueId) -> bool) -> Vec<Item> {
+        let queues = self.queues.iter().filter(|(id, _)| is_selected(id));
         let work = queues.flat_map(|(_, queue)| queue.keys.values()).map(|key| &self.elements[key].work);
         work.filter_map(|work| if let Work::Item(item) = work { Some(item.clone()) } else { None }).collect()
     }
 
+    pub fn collect_queue_items(&self, queue_id: QueueId) -> Vec<Item> {
+        self.collect_items(|id| *id == queue_id)
+    }
+
     pub fn collect_governance_items(&self) -> Vec<Item> {
-        self.collect_items(|kind| matches!(kind, Kind::Proof | Kind::Motion))
+        self.collect_items(|id| matches!(id.kind, Kind::Proof | Kind::Motion))
     }
 
     pub fn collect_batches(&self, debtor: BankId) -> Vec<Item> {
-        self.collect_items(|kind| kind == Kind::Batch { debtor })
+        self.collect_items(|id| id.kind == Kind::Batch { debtor })
     }
 }
