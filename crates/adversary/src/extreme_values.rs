@@ -143,6 +143,7 @@ impl ExtremeValues {
 
     fn mutate_message(&mut self, message: &mut Message) {
         match message {
+            Message::Relay(_) => {}
             Message::Proposal(proposal) => self.mutate_proposal(Arc::make_mut(proposal)),
             Message::Vote(vote) if self.context.random.random_bool(0.1) => {
                 vote.signature = vote.leader_signature

@@ -66,6 +66,8 @@ pub struct Settings {
     pub window: Option<u64>,
     /// The least time between two blocks. `None` follows the round trip.
     pub block_interval_us: Option<u64>,
+    /// The number of relays through which a leader sends, or 0. `None` follows the voter count.
+    pub relay_count: Option<usize>,
     /// The size at which a leader stops adding work to a block, and catch-up to a response.
     pub target_block_bytes: usize,
 }
@@ -79,6 +81,7 @@ impl Default for Settings {
             vote_routing: None,
             window: None,
             block_interval_us: None,
+            relay_count: None,
             target_block_bytes: 1 << 20,
         }
     }

@@ -7,7 +7,7 @@ use meridel_ledger::{ExecutedBlock, Execution, Unorderable};
 use meridel_types::{Header, Payload};
 
 use crate::{
-    Fallible, Justification, Message, Proposal, Replica, Store, VoteRouting, Work,
+    Fallible, Justification, Message, Proposal, Relayed, Replica, Store, VoteRouting, Work,
     chain::{BlockKey, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key},
     mempool::Class,
     proposals::MAX_BLOCK_BYTES,
@@ -113,7 +113,12 @@ impl<S: Store> Replica<S> {
         });
         let proposal =
             Arc::new(Proposal { header, signature: signed.signature, routing, justification, payload });
-        self.send_message(self.epoch.collect_other_members(), Message::Proposal(Arc::clone(&proposal)));
+        let recipients = self.epoch.collect_other_members();
+        if is_first {
+            self.send_message(recipients, Message::Proposal(Arc::clone(&proposal)));
+        } else {
+            self.disseminate_message(recipients, Relayed::Proposal(Arc::clone(&proposal)));
+        }
         self.view.last_proposal = Some((compute_block_key(&header), self.now.monotonic_us));
         self.count_event(if parent.get_ledger().is_closing() {
             "proposed_closing_descendants"
@@ -131,7 +136,9 @@ impl<S: Store> Replica<S> {
             return Ok(Some((parent, payload, execution.finish())));
         }
         execution.advance_time(self.now.unix_ms);
-        let has_room = self.has_room_for_work(parent_key);
+        // Relays drop a justification, so a view's first block goes to everyone and must be small.
+        let is_sent_directly = self.view.last_proposal.is_none() && self.choose_relay_count() > 0;
+        let has_room = self.has_room_for_work(parent_key) && !is_sent_directly;
         let batch_bytes = if ledger.is_halted() {
             0
         } else {

@@ -18,6 +18,7 @@ mod proposals;
 mod rate_limit;
 mod reads;
 mod recovery;
+mod relay;
 mod replica;
 mod requests;
 mod serving;

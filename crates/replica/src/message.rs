@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{
-    Certificate, Flag, Hash, Header, HistoryPage, Item, Nonce, Payload, Rank, Statement, TimeoutCertificate,
-    TimeoutStatement, VoteSignature,
+    BankId, Certificate, Flag, Hash, Header, HistoryPage, Item, Nonce, Payload, Rank, Statement,
+    TimeoutCertificate, TimeoutStatement, VoteSignature,
 };
 
 /// The version of this encoding. Peers exchange it when they connect.
@@ -56,6 +56,19 @@ pub struct Proposal {
     pub routing: VoteRouting,
     pub justification: Option<Justification>,
     pub payload: Payload,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Relayed {
+    Proposal(Arc<Proposal>),
+    Certificate(Arc<Certificate>),
+}
+
+/// A leader's message, which the receiver also passes on to `recipients`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Relay {
+    pub message: Relayed,
+    pub recipients: Vec<BankId>,
 }
 
 /// A prepare vote or a commit vote of the sender.
@@ -171,6 +184,7 @@ pub enum Message {
         progress: Progress,
     },
     RecoveryAnswer(Box<RecoveryAnswer>),
+    Relay(Box<Relay>),
 }
 
 impl Message {
@@ -182,6 +196,7 @@ impl Message {
             Self::Certificate(certificate) => Some(certificate.header.epoch),
             Self::Timeout(timeout) => Some(timeout.statement.epoch),
             Self::Complaint { epoch, .. } | Self::HandoverRequest { epoch, .. } => Some(*epoch),
+            Self::Relay(relay) => relay.message.to_message().get_epoch(),
             _ => None,
         }
     }
@@ -189,6 +204,7 @@ impl Message {
     pub fn get_lane(&self) -> Lane {
         match self {
             Self::Proposal(_) | Self::Forward { .. } | Self::SyncResponse(_) => Lane::Payload,
+            Self::Relay(relay) => relay.message.to_message().get_lane(),
             _ => Lane::Control,
         }
     }

@@ -110,8 +110,9 @@ impl<S: Store> Replica<S> {
             |earlier: Option<u64>| Some(earlier.map_or(sample_us, |earlier| earlier.min(sample_us)));
         peer.last_pong_id = id;
         peer.round_trip_us = select_lower(peer.last_sample_us.replace(sample_us));
-        // The minimum drifts upwards, so that it follows a longer route.
-        peer.min_round_trip_us = select_lower(peer.min_round_trip_us.map(|min_us| min_us + min_us / 8 + 1));
+        // The minimum drifts upwards, so that it follows a longer route within a few samples.
+        peer.min_round_trip_us =
+            select_lower(peer.min_round_trip_us.map(|min_us| min_us + sample_us / 8 + 1));
         let voters = &self.epoch.other_voters;
         self.peers.round_trip_us = self.peers.compute_median(voters, |peer| peer.round_trip_us);
         self.peers.distance_us = self.peers.compute_median(voters, |peer| peer.min_round_trip_us);

@@ -203,6 +203,7 @@ impl<S: Store> Replica<S> {
         }
         match message {
             Message::Proposal(proposal) => return self.handle_proposal(sender, proposal),
+            Message::Relay(relay) => return self.handle_relay(sender, relay),
             Message::Vote(vote) => return self.handle_vote(sender, vote),
             Message::Certificate(certificate) => return self.handle_certificate(sender, certificate),
             Message::Complaint { through_view, .. } => self.handle_complaint(sender, *through_view),
@@ -246,7 +247,8 @@ impl<S: Store> Replica<S> {
         if self.view.waiting_since_us.is_some() || self.mempool.has_watched_work() {
             self.schedule_tick();
         }
-        let deadlines = [monitor_deadline_us, proposal_deadline_us, serving_deadline_us];
+        let deadlines =
+            [monitor_deadline_us, proposal_deadline_us, serving_deadline_us, self.repair_deliveries()];
         Ok(deadlines.into_iter().flatten().fold(self.next_tick_us, u64::min))
     }
 

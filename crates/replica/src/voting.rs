@@ -8,7 +8,7 @@ use meridel_types::{
 };
 
 use crate::{
-    Fallible, Message, Progress, Proposal, Replica, Store, Vote, VoteRouting,
+    Fallible, Message, Progress, Proposal, Relayed, Replica, Store, Vote, VoteRouting,
     chain::{BlockKey, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
     log::Record,
     replica::Disposition,
@@ -188,7 +188,7 @@ impl<S: Store> Replica<S> {
             if kind == StatementKind::Commit {
                 recipients.extend(&self.epoch.other_observers);
             }
-            self.send_message(recipients, Message::Certificate(certificate.to_arc()));
+            self.disseminate_message(recipients, Relayed::Certificate(certificate.to_arc()));
         }
         self.adopt_certificate(certificate)
     }
@@ -204,6 +204,16 @@ impl<S: Store> Replica<S> {
         sender: BankId,
         certificate: &Arc<Certificate>,
     ) -> Fallible<Disposition> {
+        self.relay_certificate(sender, certificate, Vec::new())
+    }
+
+    /// Adopts a new and valid certificate, and passes it on to `recipients`.
+    pub(crate) fn relay_certificate(
+        &mut self,
+        sender: BankId,
+        certificate: &Arc<Certificate>,
+        recipients: Vec<BankId>,
+    ) -> Fallible<Disposition> {
         if !self.is_new_certificate(certificate.kind, certificate.header.get_rank()) {
             return Ok(Disposition::Done);
         }
@@ -211,7 +221,10 @@ impl<S: Store> Replica<S> {
             return Ok(Disposition::Deferred);
         }
         match self.epoch.membership.verify_certificate(certificate) {
-            Ok(certificate) => self.adopt_certificate(certificate)?,
+            Ok(certificate) => {
+                self.send_message(recipients, Message::Certificate(certificate.to_arc()));
+                self.adopt_certificate(certificate)?;
+            }
             Err(error) => self.mute_peer(sender, &error.message),
         }
         Ok(Disposition::Done)

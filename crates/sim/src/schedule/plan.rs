@@ -57,6 +57,7 @@ fn draw_settings(random: &mut Random, is_large: bool) -> Settings {
         vote_routing: choose(random, &routings[..if is_large { 2 } else { 3 }]),
         window: choose(random, &[None, None, Some(1), Some(2), Some(8)]),
         block_interval_us: choose(random, &[None, None, Some(0), Some(5_000)]),
+        relay_count: defaults.relay_count,
         target_block_bytes: choose(random, &[1, 600, 2_000, defaults.target_block_bytes]),
     }
 }

@@ -1,0 +1,187 @@
+//! Sends a leader's blocks and certificates through relays, so that no link carries n copies.
+//!
+//! Votes acknowledge delivery. The leader repeats what has not been acknowledged through other relays,
+//! and stops using a relay whose group stays silent. A faulty relay costs time, never safety.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use meridel_types::{BankId, Rank, StatementKind};
+
+use crate::{
+    Fallible, Message, Relay, Relayed, Replica, Store, chain::compute_block_key, replica::Disposition,
+};
+
+const MAX_VOTERS_WITHOUT_RELAYS: usize = 64;
+/// Bounds the leader's traffic to 20 times the payload.
+const MAX_RELAY_COUNT: usize = 20;
+/// Each group's traffic is spread over this many of its members, in turn.
+const ROTATION_LENGTH: usize = 4;
+/// After this many attempts through relays, the leader sends directly.
+const MAX_RELAYED_ATTEMPTS: u32 = 2;
+const MAX_TRACKED_DELIVERIES: usize = 64;
+
+/// A relayed message whose votes the leader has yet to look at.
+#[derive(Debug)]
+struct Delivery {
+    message: Relayed,
+    /// Each relay, with its recipients.
+    groups: Vec<(BankId, Vec<BankId>)>,
+    attempt_count: u32,
+    deadline_us: u64,
+}
+
+/// The state of one view.
+#[derive(Debug, Default)]
+pub(crate) struct Relaying {
+    deliveries: VecDeque<Delivery>,
+    failed_relays: BTreeSet<BankId>,
+    /// The highest block that this node has passed on, so that a leader cannot have one repeated.
+    relayed_rank: Rank,
+}
+
+impl Relayed {
+    pub fn to_message(&self) -> Message {
+        match self {
+            Self::Proposal(proposal) => Message::Proposal(Arc::clone(proposal)),
+            Self::Certificate(certificate) => Message::Certificate(Arc::clone(certificate)),
+        }
+    }
+
+    fn get_rank(&self) -> Rank {
+        match self {
+            Self::Proposal(proposal) => proposal.header.get_rank(),
+            Self::Certificate(certificate) => certificate.header.get_rank(),
+        }
+    }
+
+    /// Nothing answers a commit certificate. The next one, or catch-up, makes up for its loss.
+    fn get_expected_vote(&self) -> Option<StatementKind> {
+        match self {
+            Self::Proposal(_) => Some(StatementKind::Prepare),
+            Self::Certificate(certificate) => {
+                (certificate.kind == StatementKind::Prepare).then_some(StatementKind::Commit)
+            }
+        }
+    }
+}
+
+impl<S: Store> Replica<S> {
+    /// Returns 0 if the leader sends directly.
+    pub(crate) fn choose_relay_count(&self) -> usize {
+        let voter_count = self.epoch.membership.get_voter_count();
+        let default = if voter_count > MAX_VOTERS_WITHOUT_RELAYS {
+            voter_count.isqrt().min(MAX_RELAY_COUNT)
+        } else {
+            0
+        };
+        self.config.settings.relay_count.unwrap_or(default)
+    }
+
+    /// Sends a message of this node as the leader.
+    pub(crate) fn disseminate_message(&mut self, recipients: Vec<BankId>, message: Relayed) {
+        self.attempt_delivery(recipients, message, 0);
+    }
+
+    fn attempt_delivery(&mut self, mut recipients: Vec<BankId>, message: Relayed, attempt_count: u32) {
+        let relay_count = self.choose_relay_count();
+        if relay_count == 0
+            || recipients.len() <= relay_count
+            || attempt_count >= MAX_RELAYED_ATTEMPTS
+            || !self.is_leader()
+        {
+            return self.send_message(recipients, message.to_message());
+        }
+        recipients.retain(|bank| self.peers.is_connected(*bank));
+        let mut groups = Vec::new();
+        for group in recipients.chunks(recipients.len().div_ceil(relay_count).max(1)) {
+            let Some(relay) = self.choose_relay(group, message.get_rank()) else {
+                self.send_message(group.to_vec(), message.to_message());
+                continue;
+            };
+            let recipients: Vec<_> = group.iter().copied().filter(|bank| *bank != relay).collect();
+            self.send_to(
+                relay,
+                Message::Relay(Box::new(Relay { message: message.clone(), recipients: recipients.clone() })),
+            );
+            groups.push((relay, recipients));
+        }
+        let deadline_us = self.now.monotonic_us + self.compute_base_timeout_us() / 4;
+        let deliveries = &mut self.view.relaying.deliveries;
+        if message.get_expected_vote().is_some() && deliveries.len() < MAX_TRACKED_DELIVERIES {
+            deliveries.push_back(Delivery { message, groups, attempt_count: attempt_count + 1, deadline_us });
+        }
+    }
+
+    fn choose_relay(&mut self, group: &[BankId], rank: Rank) -> Option<BankId> {
+        let is_eligible = |bank: &BankId| {
+            self.epoch.membership.find_index(*bank).is_some()
+                && !self.view.relaying.failed_relays.contains(bank)
+        };
+        let candidates: Vec<_> = group.iter().copied().filter(is_eligible).take(ROTATION_LENGTH).collect();
+        if candidates.is_empty() {
+            // A slow network makes correct relays fail too.
+            self.view.relaying.failed_relays.retain(|bank| !group.contains(bank));
+        }
+        candidates.get(rank.height as usize % candidates.len().max(1)).copied()
+    }
+
+    /// Checks the deliveries that are due, and returns when the next one is.
+    pub(crate) fn repair_deliveries(&mut self) -> Option<u64> {
+        let now_us = self.now.monotonic_us;
+        while let Some(delivery) =
+            self.view.relaying.deliveries.pop_front_if(|delivery| now_us >= delivery.deadline_us)
+        {
+            let rank = delivery.message.get_rank();
+            let Some(kind) =
+                delivery.message.get_expected_vote().filter(|_| rank >= self.compute_tally_floor())
+            else {
+                continue;
+            };
+            let mut missing = Vec::new();
+            for (relay, recipients) in delivery.groups {
+                let is_silent = |bank: &BankId| {
+                    let voter = self.epoch.membership.find_index(*bank);
+                    voter.is_some_and(|voter| self.epoch.tally.find_statement(rank, kind, voter).is_none())
+                };
+                let silent: Vec<_> = recipients.iter().copied().chain([relay]).filter(is_silent).collect();
+                if 2 * silent.len() > recipients.len() {
+                    self.view.relaying.failed_relays.insert(relay);
+                    self.count_event("failed_relays");
+                }
+                missing.extend(silent);
+            }
+            if self.is_new_certificate(kind, rank) {
+                self.count_event("repaired_deliveries");
+                self.attempt_delivery(missing, delivery.message, delivery.attempt_count);
+            }
+        }
+        self.view.relaying.deliveries.front().map(|delivery| delivery.deadline_us)
+    }
+
+    /// Passes on only what this node has verified, because its recipients blame their sender.
+    pub(crate) fn handle_relay(&mut self, sender: BankId, relay: &Relay) -> Fallible<Disposition> {
+        let is_from_leader = sender == self.epoch.find_leader(relay.message.get_rank().view);
+        let is_peer = |bank: &BankId| is_from_leader && self.peers.by_bank.contains_key(bank);
+        let recipients =
+            Vec::from_iter(relay.recipients.iter().copied().filter(is_peer).collect::<BTreeSet<_>>());
+        let proposal = match &relay.message {
+            Relayed::Certificate(certificate) => {
+                return self.relay_certificate(sender, certificate, recipients);
+            }
+            Relayed::Proposal(proposal) => proposal,
+        };
+        let (disposition, rank) = (self.handle_proposal(sender, proposal)?, proposal.header.get_rank());
+        if is_from_leader
+            && rank > self.view.relaying.relayed_rank
+            && let Some(block) = self.chain.find_block(compute_block_key(&proposal.header))
+        {
+            self.view.relaying.relayed_rank = rank;
+            self.send_message(recipients, Message::Proposal(Arc::clone(&block.proposal)));
+            self.count_event("relayed_blocks");
+        }
+        Ok(disposition)
+    }
+}
