@@ -25,6 +25,8 @@ pub enum Behavior {
     CensorBank(BankId),
     /// Orders no equivocation proof.
     CensorProofs,
+    /// Passes on none of the blocks and certificates that a leader asks it to relay.
+    RelayDropper,
     /// Falsifies reads, receipts, history, epoch links, catch-up and its claimed progress.
     LyingServer,
     /// Follows the protocol until a flag or a proof names it, and then sends nothing.
@@ -35,7 +37,7 @@ pub enum Behavior {
     Combined(Vec<Behavior>),
 }
 
-const NAMED_BEHAVIORS: [(&str, Behavior); 10] = [
+const NAMED_BEHAVIORS: [(&str, Behavior); 11] = [
     ("equivocating-leader", Behavior::EquivocatingLeader),
     ("forking-leader", Behavior::ForkingLeader),
     ("double-voter", Behavior::DoubleVoter),
@@ -43,6 +45,7 @@ const NAMED_BEHAVIORS: [(&str, Behavior); 10] = [
     ("vote-withholder", Behavior::VoteWithholder),
     ("slow-leader", Behavior::SlowLeader { delay_ms: DEFAULT_DELAY_MS }),
     ("censor-proofs", Behavior::CensorProofs),
+    ("relay-dropper", Behavior::RelayDropper),
     ("lying-server", Behavior::LyingServer),
     ("silent-once-flagged", Behavior::SilentOnceFlagged),
     ("extreme-values", Behavior::ExtremeValues),

@@ -3,7 +3,7 @@
 use meridel_replica::{Interceptor, Message, Now, Routed, Work};
 use meridel_types::{BankId, Item, api::NodeStatus};
 
-use crate::context::NO_DEADLINE;
+use crate::context::{NO_DEADLINE, find_proposal};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum CensoredWork {
@@ -38,9 +38,8 @@ impl Interceptor for CensoringLeader {
             }
             Routed::Incoming { message: Message::Flag(_), .. } => self.censored == CensoredWork::Proofs,
             // The replica also gets work from its own clients and its own monitor.
-            Routed::Outgoing { message: Message::Proposal(proposal), .. } => {
-                proposal.payload.items.iter().any(|item| self.is_censored(item))
-            }
+            Routed::Outgoing { message, .. } => find_proposal(message)
+                .is_some_and(|proposal| proposal.payload.items.iter().any(|item| self.is_censored(item))),
             _ => false,
         };
         if !is_dropped {

@@ -1,8 +1,8 @@
 //! The identity, keys and random numbers that the behaviors share.
 
-use std::collections::VecDeque;
+use std::{borrow::Cow, collections::VecDeque, sync::Arc};
 
-use meridel_replica::{Message, Routed, Vote};
+use meridel_replica::{Message, Proposal, Relayed, Routed, Vote};
 use meridel_types::{
     BankId, Genesis, Hash, Header, SecretKey, SignedStatement, Statement, StatementKind, VoteSignature,
     VotingSecretKey,
@@ -70,6 +70,26 @@ impl Context {
     pub fn broadcast(&self, message: &Message, routed: &mut Vec<Routed>) {
         let route = |&recipient: &BankId| Routed::Outgoing { recipient, message: message.clone() };
         routed.extend(self.peers.iter().map(route));
+    }
+}
+
+/// Returns the proposal in `message`, whether it is sent directly or through a relay.
+pub fn find_proposal(message: &mut Message) -> Option<&mut Arc<Proposal>> {
+    match message {
+        Message::Proposal(proposal) => Some(proposal),
+        Message::Relay(relay) => match &mut relay.message {
+            Relayed::Proposal(proposal) => Some(proposal),
+            Relayed::Certificate(_) => None,
+        },
+        _ => None,
+    }
+}
+
+/// Returns the message without its request to relay it.
+pub fn unwrap_relay(message: &Message) -> Cow<'_, Message> {
+    match message {
+        Message::Relay(relay) => Cow::Owned(relay.message.to_message()),
+        _ => Cow::Borrowed(message),
     }
 }
 

@@ -6,7 +6,7 @@ use meridel_replica::{Interceptor, Message, Now, Proposal, Routed};
 use meridel_types::{BankId, Hash, Payload, Statement, api::NodeStatus};
 use rand::RngExt;
 
-use crate::context::{Context, NO_DEADLINE, push_bounded};
+use crate::context::{Context, NO_DEADLINE, find_proposal, push_bounded};
 
 pub struct EquivocatingLeader {
     context: Context,
@@ -46,27 +46,27 @@ impl EquivocatingLeader {
         proposal
     }
 
-    fn replace_message(&mut self, message: Message) -> Message {
-        match message {
-            Message::Proposal(real) => {
-                let real_hash = real.header.compute_hash();
-                if let Some(replacement) = self.find_replacement(real_hash) {
-                    return Message::Proposal(Arc::clone(replacement));
-                }
-                let replacement = Arc::new(self.build_replacement(&real));
-                push_bounded(&mut self.replacements, (real_hash, Arc::clone(&replacement)));
-                Message::Proposal(replacement)
-            }
-            Message::Vote(vote) => match self.find_replacement(vote.statement.block_hash) {
-                Some(replacement) => {
-                    let statement =
-                        Statement { block_hash: replacement.header.compute_hash(), ..vote.statement };
-                    self.context.build_vote(statement, replacement.signature)
-                }
-                None => Message::Vote(vote),
-            },
-            message => message,
+    fn replace_message(&mut self, mut message: Message) -> Message {
+        if let Message::Vote(vote) = &message
+            && let Some(replacement) = self.find_replacement(vote.statement.block_hash)
+        {
+            let statement = Statement { block_hash: replacement.header.compute_hash(), ..vote.statement };
+            return self.context.build_vote(statement, replacement.signature);
         }
+        // A block that this node only relays has the signature of another leader.
+        if let Some(proposal) = find_proposal(&mut message)
+            && proposal.signature == self.context.sign_header(&proposal.header)
+        {
+            let real_hash = proposal.header.compute_hash();
+            if self.find_replacement(real_hash).is_none() {
+                let replacement = Arc::new(self.build_replacement(proposal));
+                push_bounded(&mut self.replacements, (real_hash, replacement));
+            }
+            self.find_replacement(real_hash)
+                .into_iter()
+                .for_each(|replacement| proposal.clone_from(replacement));
+        }
+        message
     }
 }
 

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use meridel_replica::{Interceptor, Message, Now, Progress, Proposal, Routed, SyncResponse, Work};
+use meridel_replica::{Interceptor, Message, Now, Progress, Proposal, Relayed, Routed, SyncResponse, Work};
 use meridel_types::{
     Certificate, Date, Header, Item, SignedBatch, StatementKind, TimeoutCertificate, api::NodeStatus,
 };
@@ -143,7 +143,14 @@ impl ExtremeValues {
 
     fn mutate_message(&mut self, message: &mut Message) {
         match message {
-            Message::Relay(_) => {}
+            Message::Relay(relay) => match (self.context.random.random_bool(0.3), &mut relay.message) {
+                (true, _) => {
+                    relay.recipients =
+                        [&self.context.peers[..], &self.context.peers, &[self.context.bank]].concat()
+                }
+                (false, Relayed::Proposal(proposal)) => self.mutate_proposal(Arc::make_mut(proposal)),
+                (false, Relayed::Certificate(certificate)) => self.mutate_certificate(certificate),
+            },
             Message::Proposal(proposal) => self.mutate_proposal(Arc::make_mut(proposal)),
             Message::Vote(vote) if self.context.random.random_bool(0.1) => {
                 vote.signature = vote.leader_signature

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use meridel_replica::{Interceptor, Justification, Message, Now, Proposal, Routed, VoteRouting};
 use meridel_types::{Certificate, Header, Payload, api::NodeStatus};
 
-use crate::context::{Context, NO_DEADLINE, push_bounded};
+use crate::context::{Context, NO_DEADLINE, find_proposal, push_bounded, unwrap_relay};
 
 pub struct ForkingLeader {
     context: Context,
@@ -63,8 +63,9 @@ impl ForkingLeader {
 impl Interceptor for ForkingLeader {
     fn handle_message(&mut self, _now: Now, mut message: Routed, routed: &mut Vec<Routed>) {
         let (Routed::Incoming { message: inner, .. } | Routed::Outgoing { message: inner, .. }) = &message;
-        self.record_certificates(inner);
-        if let Routed::Outgoing { message: Message::Proposal(proposal), .. } = &mut message
+        self.record_certificates(&unwrap_relay(inner));
+        if let Routed::Outgoing { message, .. } = &mut message
+            && let Some(proposal) = find_proposal(message)
             && let Some(fork) = self.build_fork(proposal)
         {
             *proposal = Arc::new(fork);

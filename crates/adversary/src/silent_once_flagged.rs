@@ -3,7 +3,7 @@
 use meridel_replica::{Interceptor, Message, Now, Routed, Work};
 use meridel_types::{BankId, Item, api::NodeStatus};
 
-use crate::context::NO_DEADLINE;
+use crate::context::{NO_DEADLINE, unwrap_relay};
 
 pub struct SilentOnceFlagged {
     bank: BankId,
@@ -31,7 +31,7 @@ impl SilentOnceFlagged {
 impl Interceptor for SilentOnceFlagged {
     fn handle_message(&mut self, _now: Now, message: Routed, routed: &mut Vec<Routed>) {
         let (Routed::Incoming { message: inner, .. } | Routed::Outgoing { message: inner, .. }) = &message;
-        self.is_flagged = self.is_flagged || self.is_accused_in(inner);
+        self.is_flagged = self.is_flagged || self.is_accused_in(&unwrap_relay(inner));
         if !self.is_flagged {
             routed.push(message);
         }

@@ -21,8 +21,13 @@ impl SlowLeader {
 
 impl Interceptor for SlowLeader {
     fn handle_message(&mut self, now: Now, message: Routed, routed: &mut Vec<Routed>) {
-        if matches!(message, Routed::Outgoing { message: Message::Proposal(_) | Message::Certificate(_), .. })
-        {
+        if matches!(
+            message,
+            Routed::Outgoing {
+                message: Message::Proposal(_) | Message::Certificate(_) | Message::Relay(_),
+                ..
+            }
+        ) {
             self.delayed.push_back((now.monotonic_us.saturating_add(self.delay_us), message));
         } else {
             routed.push(message);

@@ -3,8 +3,8 @@
 use foldhash::HashMap;
 use meridel_replica::RequestId;
 use meridel_types::{
-    Item, Nonce, ReadQuery,
-    api::{Request, Response},
+    Decision, Entry, EntryBody, Item, MotionAction, Nonce, ReadQuery,
+    api::{Request, Response, Verdict},
 };
 use rand::RngExt;
 
@@ -40,7 +40,7 @@ struct Operation {
     epoch: u64,
     attempt: u32,
     node: NodeIndex,
-    /// The unanswered request of the newest attempt, and the run of the node that has it.
+    /// The newest request unless it was refused, and the run of the node that got it.
     pending: Option<(RequestId, u32)>,
     is_finished: bool,
     response: Option<Response>,
@@ -52,6 +52,13 @@ pub(crate) struct Clients {
     /// The requests that a replica may still answer.
     requests: HashMap<RequestId, OperationId>,
     request_count: u64,
+    load_interval_us: Option<u64>,
+}
+
+impl Clients {
+    pub fn get_operation_count(&self) -> usize {
+        self.operations.len()
+    }
 }
 
 impl Cluster {
@@ -84,6 +91,22 @@ impl Cluster {
         self.send_request(node, Request::Read(query), retry)
     }
 
+    /// Starts or stops a steady stream of batches that need no response. A node that catches up or
+    /// recovers then has a moving target.
+    pub fn set_load(&mut self, interval_us: Option<u64>) {
+        if std::mem::replace(&mut self.clients.load_interval_us, interval_us).is_none() {
+            self.handle_load_timer();
+        }
+    }
+
+    pub(crate) fn handle_load_timer(&mut self) {
+        let Some(interval_us) = self.clients.load_interval_us else { return };
+        let node = self.choose_next_node(0, Retry::Failover);
+        let batch = self.build_batch(node, &format!("load{}", self.clients.operations.len()), 1);
+        self.send_request(node, Request::Submit(self.sign_batch(batch)), Retry::Never);
+        self.schedule_event(self.now_us + interval_us, Event::LoadTimer);
+    }
+
     /// Returns the verified response, or the refusal that ended the operation.
     pub fn find_response(&self, id: OperationId) -> Option<&Response> {
         self.clients.operations[id].response.as_ref()
@@ -94,6 +117,7 @@ impl Cluster {
         let is_halted = self.checker.model.is_halted();
         let is_required = |operation: &Operation| match operation.request {
             Request::Submit(Item::Batch(_)) if is_halted => false,
+            Request::RaiseFlag(_) => self.is_exclusion_due(operation),
             _ => !operation.is_finished && operation.retry != Retry::Never,
         };
         let id = self.clients.operations.iter().position(is_required)?;
@@ -102,6 +126,23 @@ impl Cluster {
         Some(format!(
             "operation {id} ({request}, {retry:?}) is unanswered in attempt {attempt} at node {node}"
         ))
+    }
+
+    /// A correct node that has proven a flag must get it decided, for as long as it runs.
+    fn is_exclusion_due(&self, operation: &Operation) -> bool {
+        let Some(Response::Flag(record)) = &operation.response else { return false };
+        // A proof does nothing while a refusal stands, and the refusal of a motion can be withdrawn.
+        let withdrawal = MotionAction::WithdrawExclusion { bank: record.accusation.accused };
+        let is_withdrawal = |entry: &Entry| matches!(&entry.body, EntryBody::Motion { motion, decision: Decision::Applied { .. } } if motion.motion.action == withdrawal);
+        record.verdict == Verdict::Proven
+            && !self.checker.get_entries()[operation.size_floor as usize..].iter().any(is_withdrawal)
+            && !self.is_faulty(operation.node)
+            && operation.pending.is_some_and(|(_, run)| run == self.nodes[operation.node].run)
+            && !self.checker.model.state.refused.contains(&record.accusation.accused)
+            && record
+                .accusation
+                .to_proof()
+                .is_ok_and(|proof| proof.verify(self.checker.get_membership()).is_ok())
     }
 
     fn start_attempt(&mut self, id: OperationId, node: NodeIndex) {

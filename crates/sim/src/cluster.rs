@@ -72,6 +72,7 @@ pub(crate) enum Event {
         operation: OperationId,
         attempt: u32,
     },
+    LoadTimer,
 }
 
 /// Orders events by time, and then by insertion.
@@ -209,6 +210,7 @@ impl Cluster {
                 self.handle_input(node, input)?
             }
             Event::Input { .. } => {}
+            Event::LoadTimer => self.handle_load_timer(),
             Event::ClientTimer { operation, attempt } => self.handle_client_timer(operation, attempt),
         }
         Ok(true)
@@ -250,7 +252,7 @@ impl Cluster {
     }
 
     /// Runs until `find_obstacle` returns `None`. After `timeout_us` its result is the violation.
-    /// Throughput is not promised, so each entry that a node gains meanwhile adds the time of one block.
+    /// Throughput is not promised, so each earlier entry that a node gains meanwhile adds a block time.
     pub fn wait_until_clear(
         &mut self,
         timeout_us: u64,
@@ -258,11 +260,12 @@ impl Cluster {
     ) -> Result<(), Violation> {
         let (start_us, start_sizes) =
             (self.now_us, self.nodes.iter().map(Node::get_ledger_size).collect::<Vec<_>>());
+        let backlog_limit = self.checker.get_entries().len() + self.clients.get_operation_count();
         let block_us = 4 * self.config.max_latency_us + self.config.settings.block_interval_us.unwrap_or(0);
         while let Some(obstacle) = find_obstacle(self) {
             let growths = std::iter::zip(&self.nodes, &start_sizes)
                 .map(|(node, size)| node.get_ledger_size().saturating_sub(*size));
-            let timeout_us = timeout_us + block_us * growths.max().unwrap_or(0) as u64;
+            let timeout_us = timeout_us + block_us * growths.max().unwrap_or(0).min(backlog_limit) as u64;
             let elapsed_us = self.now_us - start_us;
             if elapsed_us >= timeout_us {
                 return Err(

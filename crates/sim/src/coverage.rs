@@ -29,7 +29,7 @@ define_marks! {
     RetryAnswered, ReceiptAcrossBoundary, ReadVerified, ReadInHalt, ReadAcrossBlocks, HistoryVerified,
     EpochLinksVerified, FalseAnswerRejected, FlagProven, FlagDismissed, InvalidItemRefused,
     // Configurations
-    Twins, MoreLiarsThanFaultBound, AtLeast31Voters, AtLeast151Voters,
+    HealingUnderLoad, Twins, MoreLiarsThanFaultBound, AtLeast31Voters, AtLeast151Voters,
 }
 
 /// The counters of `NodeStatus` that a campaign must see.
@@ -48,6 +48,9 @@ const REQUIRED_COUNTERS: &[&str] = &[
     "peers_muted",
     "proposed_closing_descendants",
     "recoveries_across_boundary",
+    "failed_relays",
+    "relayed_blocks",
+    "repaired_deliveries",
     "synced_pages",
     "synced_read_markers",
     "views_entered_by_certificate",

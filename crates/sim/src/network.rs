@@ -57,6 +57,7 @@ impl MessageKind {
 impl Envelope {
     pub fn get_kind(&self) -> MessageKind {
         match &self.message {
+            Message::Relay(relay) => Self { message: relay.message.to_message(), ..*self }.get_kind(),
             Message::Proposal(_) => MessageKind::Proposal,
             Message::Vote(vote) if vote.statement.kind == StatementKind::Commit => MessageKind::CommitVote,
             Message::Vote(_) => MessageKind::PrepareVote,

@@ -2,7 +2,7 @@
 
 use meridel_types::api::{NodePhase, NodeStatus};
 
-use crate::{Cluster, NodeIndex, SECOND_US, Violation};
+use crate::{Checker, Cluster, NodeIndex, SECOND_US, Violation};
 
 /// The "few seconds" within which progress must resume.
 pub const PROGRESS_TIMEOUT_US: u64 = 5 * SECOND_US;
@@ -16,25 +16,41 @@ impl Cluster {
     /// Waits until every correct, running member holds the whole history, has emptied its queues,
     /// and votes if it is a voter.
     pub fn wait_for_convergence(&mut self) -> Result<(), Violation> {
+        self.wait_for_statuses(|checker, status| {
+            let must_be_empty = checker.model.faulty_banks.is_empty() && !checker.model.is_halted();
+            status.ledger_size == checker.get_entries().len() as u64
+                && (status.mempool_count == 0 || !must_be_empty)
+        })
+    }
+
+    /// Waits until every correct, running member holds the history as of now, and can vote if it is a
+    /// voter. It suits a cluster under load.
+    pub fn wait_for_catch_up(&mut self) -> Result<(), Violation> {
+        let size = self.checker.get_entries().len() as u64;
+        self.wait_for_statuses(|_, status| status.ledger_size >= size)
+    }
+
+    fn wait_for_statuses(
+        &mut self,
+        is_current: impl Fn(&Checker, &NodeStatus) -> bool,
+    ) -> Result<(), Violation> {
         self.wait_until_clear(PROGRESS_TIMEOUT_US, |cluster| {
-            let node = (0..cluster.nodes.len()).find(|&node| !cluster.has_converged(node))?;
+            let node = (0..cluster.nodes.len()).find(|&node| !cluster.has_converged(node, &is_current))?;
             Some(format!("node {node} has not converged: {}", cluster.describe_status(node)))
         })
     }
 
-    fn has_converged(&self, node: NodeIndex) -> bool {
+    fn has_converged(&self, node: NodeIndex, is_current: impl Fn(&Checker, &NodeStatus) -> bool) -> bool {
         let (checker, bank) = (&self.checker, self.nodes[node].bank);
         if self.is_faulty(node) || !checker.model.members.contains_key(&bank) {
             return true;
         }
         let is_voter = checker.get_membership().find_index(bank).is_some();
-        let must_be_empty = checker.model.faulty_banks.is_empty() && !checker.model.is_halted();
         self.find_status(node).is_none_or(|status| {
             status.phase == if is_voter { NodePhase::Voting } else { NodePhase::Observing }
                 && (status.data_loss_id.is_none() || !is_voter)
                 && status.epoch == checker.get_membership().get_epoch()
-                && status.ledger_size == checker.get_entries().len() as u64
-                && (status.mempool_count == 0 || !must_be_empty)
+                && is_current(checker, &status)
         })
     }
 

@@ -70,6 +70,9 @@ pub fn describe_message(message: &Message) -> String {
             format!("Vote {kind:?} e{epoch} v{view} h{height} {}", abbreviate(block_hash))
         }
         Message::Certificate(certificate) => format!("Certificate {}", describe_certificate(certificate)),
+        Message::Relay(relay) => {
+            format!("Relay to {:?} {}", relay.recipients, describe_message(&relay.message.to_message()))
+        }
         Message::Timeout(timeout) => format!("{:?}", timeout.statement),
         Message::Forward { work, is_overdue } => {
             format!("Forward overdue={is_overdue} {}", join(work, describe_work))

@@ -211,6 +211,13 @@ impl Checker {
             Interface,
             "{bank} ignores a correct peer"
         );
+        let is_intact =
+            !self.is_disk_lost(self.bank_indexes[&bank]) && !self.model.faulty_banks.contains(&bank);
+        require!(
+            status.data_loss_id.is_none() || !is_intact,
+            Progress,
+            "{bank} reports the loss of an intact disk"
+        );
         let root = self.compute_root(ledger_size);
         require!(root == Some(status.history_root), Fork, "{bank} has another root at size {ledger_size}");
         let is_halted = !self.states[ledger_size as usize].refused.is_empty();

@@ -4,6 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
+use meridel_consensus::compute_leader;
 use meridel_replica::{Message, Progress, Proposal, Timeout};
 use meridel_types::{Hash, Header, Rank, Statement, StatementKind, TimeoutCertificate, TimeoutStatement};
 
@@ -111,6 +112,7 @@ impl Checker {
     pub(crate) fn observe_blocks(&mut self, message: &Message) {
         match message {
             Message::Proposal(proposal) => _ = self.record_proposal(proposal),
+            Message::Relay(relay) => self.observe_blocks(&relay.message.to_message()),
             Message::SyncResponse(response) => {
                 response.proposals.iter().for_each(|proposal| _ = self.record_proposal(proposal));
             }
@@ -140,6 +142,7 @@ impl Checker {
     ) -> Result<Option<Trigger>, Violation> {
         match message {
             Message::Proposal(proposal) => return self.observe_proposal(bank_index, proposal).map(Some),
+            Message::Relay(relay) => return self.observe_message(bank_index, &relay.message.to_message()),
             Message::Vote(vote) => return self.observe_vote(bank_index, &vote.statement),
             Message::Timeout(timeout) => {
                 return self.observe_timeout(bank_index, timeout).map(|()| Some(Trigger::Timeout));
@@ -152,6 +155,8 @@ impl Checker {
                 self.observe_progress(bank_index, progress)?
             }
             Message::RecoveryAnswer(answer) => {
+                // A node that knows of a lost disk must not answer until it holds all this again.
+                self.check_memory(bank_index, &answer.progress)?;
                 self.observe_progress(bank_index, &answer.progress)?;
                 return Ok(Some(Trigger::RecoveryAnswer));
             }
@@ -186,6 +191,12 @@ impl Checker {
 
     fn observe_proposal(&mut self, bank_index: usize, proposal: &Proposal) -> Result<Trigger, Violation> {
         let (header, hash) = (&proposal.header, self.record_proposal(proposal));
+        let membership = self.find_membership(header.epoch)?;
+        if membership.find_index(crate::get_bank(bank_index)) != Some(compute_leader(membership, header.view))
+        {
+            // A relay passes on the leader's statement.
+            return Ok(Trigger::Proposal);
+        }
         self.observe_own_statement(
             bank_index,
             header.epoch,
@@ -336,7 +347,6 @@ impl Checker {
         check_timeout_rank(bank_index, voter)
     }
 
-    /// A claim must cover everything that the voter has vouched for, also after a restart.
     fn observe_progress(&mut self, bank_index: usize, progress: &Progress) -> Result<(), Violation> {
         let voter = &mut self.voters[bank_index];
         if voter.is_faulty {
@@ -349,9 +359,12 @@ impl Checker {
             HighestCertificate,
             "the highest certificate of node {bank_index} falls from {previous:?} to {progress:?}"
         );
-        if voter.is_disk_lost {
-            return Ok(());
-        }
+        if voter.is_disk_lost { Ok(()) } else { self.check_memory(bank_index, progress) }
+    }
+
+    /// A claim must cover everything that the voter has vouched for, also after a restart.
+    fn check_memory(&self, bank_index: usize, progress: &Progress) -> Result<(), Violation> {
+        let (voter, rank) = (&self.voters[bank_index], (progress.epoch, progress.highest_rank));
         require!(
             rank >= voter.commit_rank,
             HighestCertificate,

@@ -22,9 +22,16 @@ impl Schedule {
             }
             FaultModel::ExcessDiskLoss => self.issue_recovery_orders()?,
         }
+        let load_interval_us = self.draw_load_interval();
+        self.cluster.set_load(load_interval_us);
         let healed_us = self.cluster.now_us;
         self.cluster.wait_for_responses()?;
         self.recovery_us = self.cluster.now_us - healed_us;
+        if load_interval_us.is_some() {
+            self.cluster.checker.coverage.record(Mark::HealingUnderLoad);
+            self.cluster.wait_for_catch_up()?;
+            self.cluster.set_load(None);
+        }
         self.end_halts()?;
         let node = self.choose_voter();
         let batch = self.cluster.build_batch(node, "after-healing", 1);
@@ -33,6 +40,13 @@ impl Schedule {
         self.check_final_reads()?;
         self.cluster.wait_for_convergence()?;
         self.cluster.check_statuses()
+    }
+
+    /// Returns a load that the drawn settings can sustain, in one schedule of ten that allow it.
+    fn draw_load_interval(&mut self) -> Option<u64> {
+        let config = &self.cluster.config;
+        let interval_us = config.max_latency_us.max(config.max_sync_latency_us).max(3 * MILLISECOND_US);
+        (config.settings.target_block_bytes >= 2_000 && self.draw_bool(0.1)).then_some(interval_us)
     }
 
     fn heal(&mut self) -> Result<(), Violation> {

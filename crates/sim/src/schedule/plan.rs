@@ -57,7 +57,7 @@ fn draw_settings(random: &mut Random, is_large: bool) -> Settings {
         vote_routing: choose(random, &routings[..if is_large { 2 } else { 3 }]),
         window: choose(random, &[None, None, Some(1), Some(2), Some(8)]),
         block_interval_us: choose(random, &[None, None, Some(0), Some(5_000)]),
-        relay_count: defaults.relay_count,
+        relay_count: choose(random, &[None, None, None, Some(1), Some(2), Some(3)]),
         target_block_bytes: choose(random, &[1, 600, 2_000, defaults.target_block_bytes]),
     }
 }
@@ -94,6 +94,7 @@ fn draw_behavior(random: &mut Random, voter_count: usize) -> Behavior {
         Behavior::SlowLeader { delay_ms: choose(random, &[10, 120, 1_000]) },
         Behavior::CensorBank(get_bank(random.random_range(0..voter_count))),
         Behavior::CensorProofs,
+        Behavior::RelayDropper,
         Behavior::LyingServer,
         Behavior::SilentOnceFlagged,
         Behavior::ExtremeValues,

@@ -4,7 +4,7 @@ use meridel_replica::Settings;
 use meridel_sim::{
     Cluster, ClusterConfig, MILLISECOND_US, Mark, MessageKind, RuleAction, SECOND_US, Trigger, get_bank,
 };
-use meridel_types::{MotionAction, api::NodePhase};
+use meridel_types::{MotionAction, SignatureScheme, api::NodePhase};
 
 use crate::support::*;
 
@@ -52,7 +52,12 @@ fn a_closing_block_without_a_certificate_changes_nothing() -> TestResult {
 
 #[test]
 fn the_next_leader_completes_a_prepared_boundary() -> TestResult {
-    let mut cluster = start_cluster(5, 1)?;
+    [SignatureScheme::Ed25519, SignatureScheme::Bls12381].into_iter().try_for_each(complete_prepared_boundary)
+}
+
+fn complete_prepared_boundary(signature_scheme: SignatureScheme) -> TestResult {
+    let mut cluster = Cluster::new(ClusterConfig { signature_scheme, ..build_config(5, 1) }, 1);
+    cluster.start_and_settle()?;
     let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
     let commit_rule = cluster.block_kinds(RuleAction::Drop, COMMIT_MESSAGES, &[0, 1, 2, 3, 4]);
     cluster.submit_proof(followers[1], followers[0]);

@@ -1,10 +1,15 @@
 //! Each faulty voter against correct replicas.
 
+use std::sync::Arc;
+
 use meridel_adversary::Behavior;
+use meridel_ledger::{BatchRecords, Execution, Ledger};
+use meridel_replica::{Message, Proposal};
 use meridel_sim::{
-    Cluster, LinkFaults, MILLISECOND_US, Mark, MessageKind, NodeIndex, Retry, RuleAction, SECOND_US,
-    Violation, get_bank,
+    Cluster, Envelope, LinkFaults, MILLISECOND_US, Mark, MessageKind, NodeIndex, Retry, RuleAction,
+    SECOND_US, Trigger, Violation, get_bank,
 };
+use meridel_types::{Batch, Item, SignedBatch, StatementKind};
 
 use crate::support::*;
 
@@ -61,6 +66,55 @@ fn a_node_that_gets_no_proposal_still_answers_reads() -> TestResult {
     cluster.block_kinds(RuleAction::Drop, &[MessageKind::Proposal], &[victim]);
     cluster.read_accounts(victim, victim, Retry::SameNode);
     cluster.wait_for_responses()
+}
+
+#[test]
+fn a_correctly_executed_batch_with_a_forged_signature_gets_no_vote() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
+    cluster.declare_faulty(leader);
+    let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::Proposal], &followers);
+    cluster.submit_batch(followers[0], "real");
+    assert_eq!(cluster.run_until_trigger(Trigger::Proposal, SECOND_US)?, Some(leader));
+    cluster.isolate_nodes(&[leader]);
+
+    // The leader extends the batch's expiry. One follower has verified the real batch before.
+    let Message::Proposal(mut proposal) = cluster.take_rule(rule).remove(0).message else { unreachable!() };
+    let Proposal { header, signature, payload, .. } = Arc::make_mut(&mut proposal);
+    let Item::Batch(real) = &payload.items[0] else { unreachable!() };
+    let forged = Batch { expires_at_ms: u64::MAX, ..(**real).clone() };
+    payload.items[0] = Item::Batch(SignedBatch::new(forged, *real.get_signature()));
+    let mut execution = Execution::new(&Ledger::new(Arc::clone(&cluster.genesis)).unwrap());
+    execution.advance_time(header.ledger.time_ms);
+    assert_eq!(execution.apply_item(&payload.items[0], &BatchRecords::default()), Ok(Ok(())));
+    (header.ledger, header.payload_hash) =
+        (execution.finish().ledger.compute_commitment(), payload.compute_hash());
+    *signature = cluster
+        .sign_statement(leader, header.build_statement(cluster.chain_id, StatementKind::Proposal))
+        .signature;
+
+    for &recipient in &followers {
+        cluster.inject_message(Envelope {
+            sender: leader,
+            recipient,
+            message: Message::Proposal(Arc::clone(&proposal)),
+        });
+    }
+    cluster.settle()?;
+    assert!(followers.iter().all(|&node| cluster.get_status(node).counters["invalid_blocks"] == 1));
+    Ok(())
+}
+
+#[test]
+fn blocks_reach_a_quorum_past_relays_that_drop_them() -> TestResult {
+    let mut config = meridel_sim::ClusterConfig::new(13, 4);
+    config.settings.relay_count = Some(2);
+    let mut cluster = Cluster::new(config, 1);
+    [0, 1, 7, 8].into_iter().for_each(|node| cluster.set_behavior(node, Behavior::RelayDropper));
+    cluster.start_and_settle()?;
+    (0..10).try_for_each(|index| cluster.commit_batch(12, &format!("b{index}")).map(drop))?;
+    assert!(cluster.get_status(cluster.get_leader()).counters.contains_key("failed_relays"));
+    Ok(())
 }
 
 #[test]
