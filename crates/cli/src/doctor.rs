@@ -254,6 +254,7 @@ fn check_node_config(config: &NodeConfig, client: &Client, member: Option<&Membe
         "it is for {} on chain {chain_id}, unlike client.toml",
         config.bank
     );
+    config.storage.validate()?;
     for path in config.api.operator_token.iter().chain(&config.api.client_tokens) {
         read_token(path)?;
     }

@@ -16,7 +16,8 @@ use meridel_types::{
 };
 
 use crate::{
-    ClientConfig, ClientError, NodeEndpoint, NodeFailure, Verifier, node::Node, node_table::NodeTable,
+    ClientConfig, ClientError, NodeEndpoint, NodeFailure, Verifier, hedging::Hedging, node::Node,
+    node_table::NodeTable,
 };
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -64,7 +65,7 @@ impl ClientOptions {
 pub(crate) struct ClientInner {
     pub verifier: Arc<Verifier>,
     pub nodes: NodeTable,
-    pub hedge_delay: Duration,
+    pub hedging: Hedging,
     bank: BankId,
     payment_key: Option<SecretKey>,
     is_refreshing_members: AtomicBool,
@@ -85,7 +86,7 @@ impl Client {
         let inner = ClientInner {
             nodes: NodeTable::new(&options)?,
             verifier: options.verifier,
-            hedge_delay: options.hedge_delay,
+            hedging: Hedging::new(options.hedge_delay),
             bank: options.bank,
             payment_key: options.payment_key,
             is_refreshing_members: AtomicBool::new(false),

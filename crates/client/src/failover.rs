@@ -6,7 +6,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use meridel_types::{BankId, Error, ErrorCode};
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Client, ClientError, NodeFailure, node::Node};
+use crate::{Client, ClientError, NodeFailure, hedging::HedgeTimer, node::Node};
 
 /// The time from a failure to the next attempt once every node has been tried. It keeps the
 /// calls that wait through an outage from flooding the nodes that return.
@@ -38,21 +38,34 @@ impl<'a> Schedule<'a> {
         self.attempts.len() < self.nodes.len()
     }
 
-    /// Picks an untried node, else the one that failed longest ago.
-    fn start_attempt(&mut self, now: Instant) -> Option<(usize, &'a Arc<Node>)> {
-        let slot = if self.has_untried_node() {
-            let index = (self.first_index + self.attempts.len()) % self.nodes.len();
-            self.attempts.push(NodeAttempts {
-                index,
-                is_waiting: false,
-                failure: NodeFailure::Timeout,
-                failure_time: now,
-            });
-            self.attempts.len() - 1
-        } else {
-            let idle = self.attempts.iter().enumerate().filter(|(_, attempts)| !attempts.is_waiting);
-            idle.min_by_key(|(_, attempts)| attempts.failure_time)?.0
-        };
+    fn is_untried(&self, index: usize) -> bool {
+        self.attempts.iter().all(|attempts| attempts.index != index)
+    }
+
+    fn find_untried_index(&self, bank: BankId) -> Option<usize> {
+        self.nodes.iter().position(|node| node.get_bank() == bank).filter(|&index| self.is_untried(index))
+    }
+
+    /// Picks `untried_index`, else the next untried node, else the one that failed longest ago.
+    fn start_attempt(
+        &mut self,
+        untried_index: Option<usize>,
+        now: Instant,
+    ) -> Option<(usize, &'a Arc<Node>)> {
+        let mut indexes = (self.first_index..self.nodes.len()).chain(0..self.first_index);
+        let slot =
+            if let Some(index) = untried_index.or_else(|| indexes.find(|&index| self.is_untried(index))) {
+                self.attempts.push(NodeAttempts {
+                    index,
+                    is_waiting: false,
+                    failure: NodeFailure::Timeout,
+                    failure_time: now,
+                });
+                self.attempts.len() - 1
+            } else {
+                let idle = self.attempts.iter().enumerate().filter(|(_, attempts)| !attempts.is_waiting);
+                idle.min_by_key(|(_, attempts)| attempts.failure_time)?.0
+            };
         self.attempts[slot].is_waiting = true;
         Some((slot, &self.nodes[self.attempts[slot].index]))
     }
@@ -81,7 +94,7 @@ impl<'a> Schedule<'a> {
 
 impl Client {
     /// Runs `attempt` on the entry node. It adds the next node at once when an attempt fails, and
-    /// after each `hedge_delay` without a result. `attempt` includes the verification, so a node
+    /// when [`HedgeTimer`] says so. `attempt` includes the verification, so a node
     /// that stalls it delays no other node's answer.
     pub(crate) async fn call_with_failover<T, F>(
         &self,
@@ -97,29 +110,42 @@ impl Client {
             return call_once(node.get_bank(), self.timeout, attempt(Arc::clone(node))).await;
         }
         let mut schedule = Schedule { nodes: &nodes, first_index, attempts: Vec::with_capacity(1) };
-        let mut running = FuturesUnordered::new();
+        let (hedging, attempt) = (&self.inner.hedging, &attempt);
+        let (mut running, mut timer) = (FuturesUnordered::new(), HedgeTimer::default());
         let mut now = Instant::now();
-        let (deadline, mut next_start) = (now + self.timeout, now);
+        let (deadline, mut tick_time, mut retry_time) = (now + self.timeout, now + hedging.delay, Some(now));
         loop {
-            if now >= next_start {
-                next_start = now + self.inner.hedge_delay;
-                if let Some((slot, node)) = schedule.start_attempt(now) {
-                    let attempt = &attempt;
-                    running.push(async move { (slot, attempt(Arc::clone(node)).await) });
+            let mut started = None;
+            if retry_time.take_if(|time| now >= *time).is_some() {
+                tick_time = now + hedging.delay;
+                started = schedule.start_attempt(None, now);
+            } else if now >= tick_time {
+                tick_time = now + hedging.delay;
+                let helper_index = hedging.get_helper().and_then(|bank| schedule.find_untried_index(bank));
+                if timer.handle_tick(hedging, helper_index.is_some()) {
+                    started = schedule.start_attempt(helper_index, now);
                 }
             }
+            running.extend(
+                started.map(|(slot, node)| async move { (slot, node, attempt(Arc::clone(node)).await) }),
+            );
             tokio::select! {
                 biased;
-                Some((slot, result)) = running.next() => {
-                    let failure = match result {
-                        Ok(answer) => return Ok(answer),
-                        Err(failure) => failure,
-                    };
-                    now = Instant::now();
-                    schedule.record_failure(slot, failure, now);
-                    next_start = next_start.min(now + self.judge_failure(&schedule, slot)?);
-                }
-                () = sleep_until(next_start.min(deadline)) => now = Instant::now(),
+                Some((slot, node, result)) = running.next() => match result {
+                    Ok(answer) => {
+                        if slot > 0 && timer.has_ticked() {
+                            hedging.set_helper(node.get_bank());
+                        }
+                        return Ok(answer);
+                    }
+                    Err(failure) => {
+                        now = Instant::now();
+                        schedule.record_failure(slot, failure, now);
+                        let delay = self.judge_failure(&schedule, slot)?;
+                        retry_time = retry_time.or(delay.map(|delay| now + delay));
+                    }
+                },
+                () = sleep_until(retry_time.unwrap_or(deadline).min(tick_time).min(deadline)) => now = Instant::now(),
             }
             if now >= deadline || schedule.has_every_node_refused() {
                 return Err(schedule.into_error());
@@ -127,9 +153,10 @@ impl Client {
         }
     }
 
-    /// Returns the delay before the next attempt, or the refusal that more than f voters share.
-    fn judge_failure(&self, schedule: &Schedule<'_>, slot: usize) -> Result<Duration, ClientError> {
-        let delay = if schedule.has_untried_node() { Duration::ZERO } else { RETRY_DELAY };
+    /// Returns the delay before the next attempt, `None` to leave that to the hedge timer, or the
+    /// refusal that more than f voters share.
+    fn judge_failure(&self, schedule: &Schedule<'_>, slot: usize) -> Result<Option<Duration>, ClientError> {
+        let delay = Some(if schedule.has_untried_node() { Duration::ZERO } else { RETRY_DELAY });
         let NodeFailure::Refusal(error) = &schedule.attempts[slot].failure else {
             return Ok(delay);
         };
@@ -144,7 +171,7 @@ impl Client {
             return Err(ClientError::Refused { error: error.clone(), banks });
         }
         // Asking every node at once would multiply the load of an overloaded cluster.
-        Ok(if is_confirmed && error.code == ErrorCode::Overloaded { self.inner.hedge_delay } else { delay })
+        Ok(if is_confirmed && error.code == ErrorCode::Overloaded { None } else { delay })
     }
 }
 

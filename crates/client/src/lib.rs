@@ -18,6 +18,7 @@ mod epoch_store;
 mod error;
 mod failover;
 mod feed;
+mod hedging;
 mod history;
 mod node;
 mod node_table;

@@ -64,3 +64,30 @@ fn recovery_order_resumes_a_cluster_that_lost_more_than_f_disks() {
     workspace.settle_payment(3, "after");
     assert_eq!(workspace.get_balance(1), OPENING_BALANCE + 2000);
 }
+
+#[test]
+fn recovery_order_for_two_voters_is_applied_one_after_the_other() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(6);
+    // With bank 0 down, every certificate holds the votes of the banks that lose their disks.
+    devnet.get_node(0).kill();
+    workspace.settle_payment(0, "before");
+    for index in 3..6 {
+        devnet.get_node(index).wipe_disk().unwrap();
+    }
+    devnet.start_all(PROGRAM.as_ref()).unwrap();
+    for node in devnet.get_nodes() {
+        node.wait_for_status(READY_TIMEOUT, |status| status.ledger_size == 1).unwrap();
+    }
+    let order = workspace.run_json(&format!("recovery propose {} --output order.json", get_config(1)));
+    assert_eq!(
+        (&order["banks"], &order["tolerated_liar_count"]),
+        (&json!(["B004ZZT0", "B005ZZT0"]), &json!(1))
+    );
+    let files = workspace.approve_file("recovery", "order.json", 0..5);
+    for index in [3, 4] {
+        workspace.run_text(&format!("recovery apply {} {files}", get_config(index)));
+    }
+    devnet.wait_until_ready(READY_TIMEOUT).unwrap();
+    assert_eq!(workspace.settle_payment(5, "after")["position"], 1);
+}

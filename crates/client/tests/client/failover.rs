@@ -164,3 +164,16 @@ async fn invalid_batch_is_not_sent() {
     assert!(client.sign_batch(cluster.consortium.build_batch(1, "b", &[(0, 1)])).is_err());
     assert!(cluster.list_asked_nodes().is_empty());
 }
+
+#[tokio::test]
+async fn hedge_goes_to_the_node_that_answered_the_last_one() {
+    let cluster = MockCluster::start(4).await;
+    for index in 0..3 {
+        cluster.set_behavior(index, |_, _| Reply::Ignore);
+    }
+    let client = build_hedging_client(&cluster);
+    client.submit_batch(&cluster.sign_batch("first")).await.unwrap();
+    wait_until(|| cluster.list_asked_nodes().len() == 4).await;
+    client.submit_batch(&cluster.sign_batch("second")).await.unwrap();
+    assert_eq!(cluster.list_asked_nodes().into_iter().skip(4).find(|&index| index != 0), Some(3));
+}
