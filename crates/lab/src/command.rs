@@ -186,6 +186,9 @@ pub struct BenchArguments {
     /// How long operations are scheduled.
     #[arg(long, default_value = "10", value_parser = parse_seconds)]
     duration_s: Duration,
+    /// Writes one JSON line for each operation, about 250 bytes each.
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
     #[command(flatten)]
     workload: WorkloadOptions,
     #[command(flatten)]
@@ -197,13 +200,17 @@ pub struct BenchArguments {
 }
 
 pub fn run_bench(arguments: BenchArguments) -> Result<Record> {
-    let BenchArguments { duration_s, workload, faults, new_cluster, target } = arguments;
+    let BenchArguments { duration_s, history, workload, faults, new_cluster, target } = arguments;
     let duration_us = duration_s.as_micros() as u64;
     let cluster = target.open_cluster(&ClusterPlan::new(new_cluster))?;
-    Run { target: &target, duration_us, faults, history_path: None }.execute(cluster, |cluster| {
-        let workload = Workload::new(workload, cluster.get_genesis(), cluster.build_signer(duration_us)?)?;
-        Ok(workload.into_schedule(duration_us, target.get_lookahead_bytes()))
-    })
+    Run { target: &target, duration_us, faults, history_path: history.as_deref() }.execute(
+        cluster,
+        |cluster| {
+            let workload =
+                Workload::new(workload, cluster.get_genesis(), cluster.build_signer(duration_us)?)?;
+            Ok(workload.into_schedule(duration_us, target.get_lookahead_bytes()))
+        },
+    )
 }
 
 #[derive(Debug, clap::Args)]
