@@ -299,6 +299,8 @@ impl Checker {
         while !block.is_justified {
             match self.blocks.get(&block.header.parent_hash) {
                 Some(parent) if parent.header.view == header.view => block = parent,
+                // A leader without connections builds blocks that appear in no message.
+                None if block.header.height > 1 => return Ok(()),
                 parent if self.has_timeouts_for(bank_index, &block.header, parent) => break,
                 _ => {
                     let first = block.header;
