@@ -5,7 +5,8 @@ mod common;
 fn run_drill(name: &str, options: &str) {
     let directory = tempfile::tempdir().unwrap();
     let name = name.replace('_', "-");
-    let arguments = format!("drill {name} --rate 100 --warmup-s 0 --duration-s 0.5 {options}");
+    let duration_s = if name == "flaky-links" { 6.0 } else { 0.5 };
+    let arguments = format!("drill {name} --rate 100 --warmup-s 0 --duration-s {duration_s} {options}");
     let report = common::parse_report(&common::run_lab(directory.path(), &arguments));
     assert_eq!(report["passed"], true);
     assert!(report["check"]["entry_count"].as_u64().unwrap() > 0);
@@ -36,12 +37,14 @@ define_tests! {
     storm_proofs: STORM,
     storm_mixed: STORM,
     storm_silent: STORM,
+    flaky_links: "--voters 4 --setting vote_routing=all",
     floor_admit: "--voters 5",
     floor_readmit: "--voters 4",
     churn: "--voters 6 --epochs 6 --signature-scheme bls12381",
     accused_leader: "--voters 5",
     censored_proof: "--voters 5",
     censoring_leader: "--voters 4",
+    slow_leader: "--voters 4",
     equivocating_leader: "--voters 5",
     forking_leader: "--voters 5",
     double_voter: "--voters 5",

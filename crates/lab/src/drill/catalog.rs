@@ -95,7 +95,7 @@ impl DrillName {
         if self == Churn {
             cluster.spare_keys.get_or_insert(options.epochs.div_ceil(2 * (voter_count.max(2) - 1)) + 1);
         }
-        if matches!(self, AccusedLeader | CensoredProof | CensoringLeader | SlowLeader) {
+        if matches!(self, AccusedLeader | CensoredProof | CensoringLeader | SlowLeader | ForkingLeader) {
             // The end of its term must not be what replaces the leader.
             cluster.settings.insert(0, ("leader_term_ms".into(), 3_600_000.into()));
         }

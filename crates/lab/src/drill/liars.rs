@@ -92,6 +92,8 @@ pub fn fork_chain(drill: &Drill<'_>) -> Result<()> {
     let fault_us =
         drill.update_links("proposals dropped", &leaders[..1], |faults| faults.drops_proposals = true)?;
     wait_for_new_leader(drill, leaders[0])?;
+    // A liar whose first block were accepted, or were no fork, would go on leading.
+    wait_for_new_leader(drill, leaders[1])?;
     drill.wait_for_receipt()?;
     drill.update_links("proposals pass", &leaders[..1], |faults| faults.drops_proposals = false)?;
     measure_lies(drill, fault_us, None)
