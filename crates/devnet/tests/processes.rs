@@ -42,6 +42,7 @@ fn list_tests() -> Vec<Trial> {
         node_rejoins_after_pause_kill_old_disk_and_empty_disk,
         interceptor_decides_what_is_delivered,
         failed_start_reports_its_cause,
+        disk_error_stops_the_node_with_its_cause,
         nodes_end_with_their_parent
     ]
 }
@@ -164,6 +165,23 @@ fn failed_start_reports_its_cause() {
     start_nodes(&devnet);
     let message = devnet.wait_until_ready(TIMEOUT).unwrap_err().to_string();
     assert!(message.contains("exit status: 1") && message.contains("transport.key"), "{message}");
+}
+
+fn disk_error_stops_the_node_with_its_cause() {
+    let (directory, devnet) = create_devnet();
+    let node = devnet.get_node(3);
+    node.update_config(|config| config.storage.checkpoint_interval_bytes = 4096).unwrap();
+    start_nodes(&devnet);
+    devnet.wait_until_ready(TIMEOUT).unwrap();
+    // The next checkpoint cannot create its files.
+    fs::rename(node.get_data_directory(), directory.path().join("moved")).unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    for index in (0..).take_while(|_| node.is_running()) {
+        assert!(Instant::now() < deadline, "the node still runs");
+        submit_batch(&devnet, &format!("batch-{index}"));
+    }
+    let message = node.check_process().unwrap_err().to_string();
+    assert!(message.contains("exit status: 1") && message.contains("storage failure"), "{message}");
 }
 
 /// Starts the nodes from a thread that ends, pauses one, prints their pids, and waits to be killed.

@@ -161,6 +161,7 @@ pub async fn dial_raw(
     let identity = tls::Identity::new(&secrets.transport_key);
     let config = tls::build_client_config(Some(&identity), target.member.transport_key.key);
     let socket = TcpStream::connect(&target.member.addresses.peer).await?;
+    socket.set_nodelay(true)?;
     let mut stream = TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), socket).await?;
     let mut bytes = meridel_types::encode(&preamble);
     stream.write_all(&bytes).await?;

@@ -96,6 +96,11 @@ async fn backlog_of_one_peer_does_not_delay_another() {
     let mut busy_stream = open_lane(&mut nodes, 2, Lane::Control).await;
     let mut quiet_stream = open_lane(&mut nodes, 3, Lane::Control).await;
     let frame = encode_frame(&build_ping(1)).unwrap();
+    // A first message shows that the node's thread has adopted the connection.
+    for stream in [&mut busy_stream, &mut quiet_stream] {
+        send_bytes(&mut nodes, stream, &frame).await;
+        run_until(&mut nodes, |nodes| nodes[0].messages.pop().is_some()).await;
+    }
     // Four read quanta, which still fit the socket buffers.
     let backlog_count = (64 << 10) / frame.len();
     for (stream, frame_count) in [(&mut busy_stream, backlog_count), (&mut quiet_stream, 1)] {
