@@ -1,6 +1,6 @@
 //! The HTTP/JSON endpoints of a node. openapi.yaml describes them.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json, Router,
@@ -16,7 +16,7 @@ use meridel_types::{
 };
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
-use tokio::time::Instant;
+use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
     Shared,
@@ -29,6 +29,7 @@ use crate::{
 /// JSON is up to four times as large as the binary form.
 const MAX_BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 const DEFAULT_HISTORY_LIMIT: u32 = 100;
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The path, content type and text of each file that holds no ledger data.
 const PUBLIC_FILES: [(&str, &str, &str); 5] = [
@@ -39,6 +40,7 @@ const PUBLIC_FILES: [(&str, &str, &str); 5] = [
     ("/openapi.yaml", "application/yaml", include_str!("../openapi.yaml")),
 ];
 
+pub(crate) type LastProbe = Mutex<Option<(Instant, Result<NodePhase, Error>)>>;
 type HttpResult<T = HttpResponse> = Result<T, HttpError>;
 type Body = LimitedBody<MAX_BODY_BYTES>;
 
@@ -235,16 +237,27 @@ async fn get_metrics(caller: Authorized) -> HttpResult {
 
 /// Succeeds if the node's loop answers.
 async fn check_health(State(shared): State<Arc<Shared>>) -> HttpResult<Json<Value>> {
-    fetch_status(&shared).await?;
+    probe_phase(&shared).await?;
     Ok(Json(json!({ "status": "ok" })))
 }
 
 /// Succeeds if the node has caught up and, as a voter, can vote. A halt does not make it fail.
 async fn check_readiness(State(shared): State<Arc<Shared>>) -> HttpResult<Json<Value>> {
-    match fetch_status(&shared).await?.phase {
+    match probe_phase(&shared).await? {
         NodePhase::Voting | NodePhase::Observing => Ok(Json(json!({ "status": "ok" }))),
         phase => Err(ErrorCode::Unavailable.with(format!("the node's phase is {}", json!(phase))).into()),
     }
+}
+
+/// Probes need no credentials, so they share one call of the node for each `PROBE_INTERVAL`.
+async fn probe_phase(shared: &Shared) -> Result<NodePhase, Error> {
+    let mut last_probe = shared.last_probe.lock().await;
+    if let Some((_, result)) = last_probe.as_ref().filter(|(time, _)| time.elapsed() < PROBE_INTERVAL) {
+        return result.clone();
+    }
+    let result = fetch_status(shared).await.map(|status| status.phase);
+    *last_probe = Some((Instant::now(), result.clone()));
+    result
 }
 
 async fn fetch_status(shared: &Shared) -> Result<Box<NodeStatus>, Error> {

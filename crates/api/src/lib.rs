@@ -1,7 +1,7 @@
 //! The client API of a node. See docs/api.md.
 //!
 //! The binary stream runs on the caller's runtime, beside the replica. HTTP and TLS handshakes
-//! run on a thread of their own, so that JSON and strangers never delay a vote.
+//! run on a thread of their own, so that JSON and clients without credentials do not delay votes.
 
 mod access;
 mod command;
@@ -44,6 +44,7 @@ struct Shared {
     access: AccessPolicy,
     limits: Limits,
     metrics: Metrics,
+    last_probe: http::LastProbe,
 }
 
 /// A running API. Dropping it closes the listeners and every connection.
@@ -71,7 +72,14 @@ pub async fn start_api(config: ApiConfig, context: ApiContext) -> anyhow::Result
     let (access_keys, access_key_receiver) = watch::channel(BTreeSet::new());
     let access = AccessPolicy::load(&config, access_key_receiver)?;
     let ApiContext { genesis, bank, transport_key, commands } = context;
-    let shared = Arc::new(Shared { genesis, commands, access, limits, metrics: Metrics::new() });
+    let shared = Arc::new(Shared {
+        genesis,
+        commands,
+        access,
+        limits,
+        metrics: Metrics::new(),
+        last_probe: Default::default(),
+    });
     let build_tls = |address| {
         let build_config =
             || build_server_config(&Identity::new(&transport_key), ClientAuthentication::Optional);

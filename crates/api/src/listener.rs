@@ -134,12 +134,13 @@ impl Listener {
     }
 }
 
-/// Runs the TLS handshake, and returns the key whose possession the client proved, if any.
-pub(crate) async fn accept_tls(
-    acceptor: TlsAcceptor,
+/// Runs the TLS handshake if there is an `acceptor`. Also returns the key that the client proved, if any.
+pub(crate) async fn open_transport(
     socket: TcpStream,
+    acceptor: Option<TlsAcceptor>,
     timeout: Duration,
 ) -> Option<(Box<dyn Transport>, Option<PublicKey>)> {
+    let Some(acceptor) = acceptor else { return Some((Box::new(socket), None)) };
     let result = tokio::time::timeout(timeout, acceptor.accept(socket)).await.ok()?;
     let stream = result.inspect_err(|error| tracing::debug!(%error, "an API TLS handshake failed")).ok()?;
     let key = tls::get_peer_key(stream.get_ref().1);

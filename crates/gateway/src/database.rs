@@ -29,9 +29,11 @@ impl Database {
     ) -> Result<(Self, DatabaseExit)> {
         let mut connection = Connection::open(path)?;
         connection.busy_timeout(LOCK_TIMEOUT)?;
+        // Rare checkpoints copy an index page once for several commits. See journal/gateway-journal.md.
         let settings =
             "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
-            PRAGMA fullfsync = ON; PRAGMA cache_size = -65536; BEGIN EXCLUSIVE";
+            PRAGMA fullfsync = ON; PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 32768;
+            BEGIN EXCLUSIVE";
         connection.execute_batch(settings).map_err(|error| match error.sqlite_error_code() {
             Some(rusqlite::ErrorCode::DatabaseBusy) => {
                 anyhow!("another process, such as a gateway, has it open")

@@ -208,8 +208,12 @@ fn get_family_mask(format: FileFormat) -> u8 {
     }
 }
 
-fn list_uetrs(batch: &Batch) -> impl Iterator<Item = (usize, Uetr)> {
-    batch.transfers.iter().enumerate().filter_map(|(index, transfer)| Some((index, transfer.uetr?)))
+/// Returns each UETR with its transfer index, in the order of the index on disk.
+fn list_uetrs(batch: &Batch) -> impl Iterator<Item = (usize, Uetr)> + use<> {
+    let transfers = batch.transfers.iter().enumerate();
+    let mut uetrs: Vec<_> = transfers.filter_map(|(index, transfer)| Some((index, transfer.uetr?))).collect();
+    uetrs.sort_unstable_by_key(|&(_, uetr)| uetr);
+    uetrs.into_iter()
 }
 
 fn select_payment(connection: &Connection, batch_id: &str) -> Result<Option<Payment>> {

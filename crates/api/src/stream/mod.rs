@@ -7,7 +7,7 @@ mod frames;
 use std::{io, sync::Arc};
 
 use meridel_types::{
-    Error, ErrorCode,
+    Error, ErrorCode, PublicKey,
     api::{ClientFrame, STREAM_PREAMBLE},
     decode,
 };
@@ -24,7 +24,7 @@ use self::{connection::Connection, frames::encode_refusal};
 use crate::{
     Shared,
     access::Role,
-    listener::{ConnectionPermit, Listener, Transport, accept_tls, wait_for_client_close},
+    listener::{ConnectionPermit, Listener, Transport, open_transport, wait_for_client_close},
     memory::Reservation,
     metrics::Interface,
 };
@@ -35,7 +35,7 @@ const MAX_AUTHENTICATE_BYTES: usize = 512;
 #[derive(Clone)]
 pub(crate) struct StreamTls {
     pub(crate) acceptor: TlsAcceptor,
-    /// Handshakes run here, so that clients without credentials cost the replica's thread nothing.
+    /// Handshakes run here, so that a client without credentials costs the replica's thread only an accept.
     pub(crate) handshake_runtime: Handle,
 }
 
@@ -54,25 +54,31 @@ async fn serve_stream(
     tls: Option<StreamTls>,
     shared: Arc<Shared>,
 ) -> Option<()> {
-    let handshake_timeout = shared.limits.get_handshake_timeout();
-    let deadline = Instant::now() + handshake_timeout;
-    let is_protected = tls.is_some();
-    let (mut transport, key) = match tls {
-        Some(tls) => {
-            tls.handshake_runtime.spawn(accept_tls(tls.acceptor, socket, handshake_timeout)).await.ok()??
-        }
-        None => (Box::new(socket) as Box<dyn Transport>, None),
+    let handshake = run_handshake(socket, tls.as_ref().map(|tls| tls.acceptor.clone()), Arc::clone(&shared));
+    let (transport, role, access_key) = match tls {
+        Some(tls) => tls.handshake_runtime.spawn(handshake).await.ok()??,
+        None => handshake.await?,
     };
-    let connection_role = shared.access.get_connection_role(is_protected, key);
+    let _stream_count = shared.metrics.count_stream();
+    let memory = Reservation::new(permit.get_quota(), shared.limits.max_connection_bytes);
+    Connection::new(Arc::clone(&shared), transport, role, memory).run(access_key).await;
+    Some(())
+}
+
+/// Returns an authenticated stream, its role, and the access key on which the role rests, if any.
+async fn run_handshake(
+    socket: TcpStream,
+    acceptor: Option<TlsAcceptor>,
+    shared: Arc<Shared>,
+) -> Option<(Box<dyn Transport>, Role, Option<PublicKey>)> {
+    let handshake_timeout = shared.limits.get_handshake_timeout();
+    let (deadline, is_tls) = (Instant::now() + handshake_timeout, acceptor.is_some());
+    let (mut transport, key) = open_transport(socket, acceptor, handshake_timeout).await?;
+    let connection_role = shared.access.get_connection_role(is_tls, key);
     transport.write_all(&STREAM_PREAMBLE).await.ok()?;
     transport.flush().await.ok()?;
     match timeout_at(deadline, read_handshake(&mut transport, connection_role, &shared)).await.ok()?.ok()? {
-        Ok(role) => {
-            let _gauge = shared.metrics.count_stream();
-            let memory = Reservation::new(permit.get_quota(), shared.limits.max_connection_bytes);
-            let access_key = key.filter(|_| connection_role == Role::Client);
-            Connection::new(Arc::clone(&shared), transport, role, memory).run(access_key).await;
-        }
+        Ok(role) => Some((transport, role, key.filter(|_| connection_role == Role::Client))),
         Err(error) => {
             shared.metrics.count_error(Interface::Stream, error.code);
             let close = async {
@@ -80,9 +86,9 @@ async fn serve_stream(
                 wait_for_client_close(transport).await
             };
             let _ = timeout(handshake_timeout, close).await;
+            None
         }
     }
-    Some(())
 }
 
 /// Reads the preamble and, from a client that has no role yet, its token.

@@ -33,7 +33,7 @@ pub use self::{body::*, error::*};
 pub use crate::access::TokenDigest;
 use crate::{
     CertificateFiles, Limits,
-    listener::{ConnectionPermit, Listener, Transport, accept_tls, wait_for_client_close},
+    listener::{ConnectionPermit, Listener, open_transport, wait_for_client_close},
     memory::{Quota, Reservation},
 };
 
@@ -111,10 +111,7 @@ async fn serve_connection(
     router: Router,
 ) -> Option<()> {
     let is_tls = acceptor.is_some();
-    let (transport, client_key) = match acceptor {
-        Some(acceptor) => accept_tls(acceptor, socket, limits.get_handshake_timeout()).await?,
-        None => (Box::new(socket) as Box<dyn Transport>, None),
-    };
+    let (transport, client_key) = open_transport(socket, acceptor, limits.get_handshake_timeout()).await?;
     let mut transport = TimeoutStream::new(transport);
     transport.set_write_timeout(Some(limits.get_transfer_timeout()));
     let info = ConnectionInfo { is_tls, client_key, limits, quota: permit.get_quota() };

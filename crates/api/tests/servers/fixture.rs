@@ -162,7 +162,9 @@ pub fn build_receipt(batch: &SignedBatch, position: u64, certificate: &Arc<Certi
 
 /// Connects over loopback, also to a listener on every address.
 pub async fn connect_plain(address: SocketAddr) -> Socket {
-    Box::new(TcpStream::connect(("127.0.0.1", address.port())).await.unwrap())
+    let socket = TcpStream::connect(("127.0.0.1", address.port())).await.unwrap();
+    socket.set_nodelay(true).unwrap();
+    Box::new(socket)
 }
 
 pub struct Stream(pub Socket);

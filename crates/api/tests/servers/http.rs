@@ -105,3 +105,12 @@ async fn foreign_hosts_and_origins_are_refused_on_loopback() {
         assert!(!response.head.contains("access-control-allow"));
     }
 }
+
+#[tokio::test]
+async fn probes_fail_while_the_node_does_not_answer() {
+    let api = TestApi::start(|config| config.limits.handshake_timeout_ms = 50).await;
+    for line in ["GET /healthz", "GET /readyz"] {
+        let response = exchange_http(&mut api.open_http().await, line, &[], b"").await;
+        assert_eq!(response.to_error(), (504, ErrorCode::Timeout));
+    }
+}

@@ -1,0 +1,51 @@
+# The gateway's journal
+
+## Problem
+
+The ledger recognises a repeated batch id, but not a repeated UETR. The gateway must remember both across crashes,
+for months, without holding them in memory.
+
+## Choices
+
+- **SQLite** with a write-ahead log, full syncs and group commit. One transaction covers the payment and its UETRs,
+  and its lock keeps a second gateway out. An own log with an index in memory would grow with the retention, and a file
+  for each batch makes every check linear in the history.
+- **The batch is stored unsigned**, with its expiry. A stored signature would leave a payment pending forever after a
+  key change.
+- **A duplicate refuses the whole message.** Signing the remainder would make the content depend on the journal, so
+  that after a lost journal the same message would be a conflict instead of a retry. Only the repeated transfers get
+  AM05, because a sender takes AM05 for "already paid".
+- **Admission runs in its own task.** The HTTP server drops a handler when its caller disconnects. Between the commit and
+  the submission, that would leave the payment waiting for the next start.
+- **Past the date window** nodes refuse the batch, which proves nothing about an earlier copy. The gateway reads the
+  verified history of the window.
+
+The test kills the gateway 20 times under eight senders, sends each unanswered payment again under a new id, and
+compares the verified feed with what was sent.
+
+## Measurements
+
+On a shared machine with a load average of 45 to 85, with four voters. Medians in ms, before the changes below:
+
+| Transfers in a batch | JSON | CSV | pacs.009 | Feed, 45 batches | UETR lookup | camt.053 |
+|---|---|---|---|---|---|---|
+| 10 | 8.2 | 8.3 | 7.8 | 7.4 | 5.8 | 9.5 |
+| 10,000 | 113 | 128 | 289 | 3,100 | 250 | 3,361 |
+
+The feed's time includes the test's own JSON parsing. A statement of 1.1 million entries took 6.4 s as camt.053
+(840 MiB) and 1.7 s as CSV, and did not raise the gateway's peak memory of 160 MiB. The journal takes about 220 bytes
+for each transfer.
+
+The worst gap was the large payment: 113 ms, against 14 ms on the node's stream. `perf` put 89% of the gateway's
+time in the journal thread, because each random UETR dirties its own B-tree page. One run each of 100 batches of 10,000:
+
+| Variant | First ten batches | Last ten |
+|---|---|---|
+| UETRs in file order | 120 (252 in an earlier run, under `perf`) | 297 (267) |
+| Sorted | 90 | 240 |
+| Sorted, a checkpoint every 32,768 pages (**chosen**) | 87 | 199 |
+| Sorted, 16 KiB pages | 90 | 153 |
+
+Large pages win only while a batch touches every page of the index. Past that they quadruple the bytes written for each
+UETR, so they were not taken. The cost still grows with the index, up to one page for each UETR. A log-structured index
+with Bloom filters would remove that.
