@@ -29,7 +29,7 @@ pub struct ClientArguments {
 pub struct CallArguments {
     /// The node to ask first [default: the bank's own]
     #[arg(long, value_name = "BIC", value_parser = BankId::normalize)]
-    node: Option<BankId>,
+    pub node: Option<BankId>,
     /// How long to wait for each verified answer
     #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     pub timeout_s: u64,

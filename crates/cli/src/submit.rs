@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use meridel_client::{Client, ClientConfig, ClientError, get_unix_ms};
 use meridel_iso20022::{
@@ -71,6 +71,10 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
         return print_dry_run(&arguments.file, &bytes, &options, output);
     };
     let client = arguments.call.open_client(&ClientConfig::read(config_path)?)?;
+    if let Some(bank) = arguments.call.node {
+        let is_known = client.list_nodes().iter().any(|endpoint| endpoint.bank == bank);
+        ensure!(is_known, "--node is {bank}, but the client knows no such node; nothing was submitted");
+    }
     let receipt_file = arguments.receipt.as_deref().map(OutputFile::open).transpose()?;
     let report_file = arguments.pacs002.as_deref().map(OutputFile::open).transpose()?;
     let write_report = |report: StatusReport| {

@@ -74,10 +74,11 @@ impl Client {
         while let Some(page) = reader.read_page().await? {
             for (position, entry) in std::iter::zip(page.frontier.get_size().., &page.entries) {
                 let EntryBody::Batch { batch, .. } = &entry.body else { continue };
-                for (index, transfer) in batch.transfers.iter().enumerate() {
-                    if transfer.uetr == Some(uetr) {
-                        matches.push((self.get_receipt(position).await?, index));
-                    }
+                let has_uetr = |index: &usize| batch.transfers[*index].uetr == Some(uetr);
+                let indexes: Vec<_> = (0..batch.transfers.len()).filter(has_uetr).collect();
+                if !indexes.is_empty() {
+                    let receipt = self.get_receipt(position).await?;
+                    matches.extend(indexes.into_iter().map(|index| (receipt.clone(), index)));
                 }
             }
         }

@@ -57,6 +57,7 @@ fn unreachable_cluster_gives_an_unknown_result() {
         .run_failing(&format!("{payment} --timeout-s 1 --receipt r.json --pacs002 s.xml"), "unknown");
     assert_eq!((failure.exit_code, &failure.json["result"]), (5, &json!("unknown")));
     assert!(failure.stderr.contains("may still settle"));
+    assert_eq!(workspace.run_failing(&format!("{payment} --node ZZZZDEFF"), "no such node").exit_code, 1);
     assert!(workspace.read_file("s.xml").contains("PDNG") && !workspace.get_path("r.json").exists());
     assert_eq!(
         workspace.run_failing(&format!("{payment} --receipt missing/r.json"), "missing/r.json").exit_code,
