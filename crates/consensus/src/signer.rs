@@ -132,6 +132,24 @@ impl Signer {
         Some(signer)
     }
 
+    /// Returns a value that is equal for two signers only if they behave alike, for model checking.
+    pub fn build_fingerprint(&self) -> impl Eq + std::hash::Hash + use<> {
+        let Self {
+            membership,
+            key: _,
+            genesis,
+            view,
+            highest,
+            timed_out_view,
+            durable,
+            signed,
+            fence,
+            has_lost_data,
+        } = self;
+        let identity = (membership.get_hash(), self.get_index(), *genesis);
+        (identity, *view, *highest, *timed_out_view, *durable, *signed, *fence, *has_lost_data)
+    }
+
     pub fn get_epoch(&self) -> u64 {
         self.membership.get_epoch()
     }
