@@ -74,8 +74,9 @@ pub struct NetworkCounters {
 pub struct Network {
     config: NetworkConfig,
     bank: BankId,
-    peers: HashMap<BankId, Peer>,
+    /// Dropped before `peers`, so that a stopping node accepts no replacement for a closed connection.
     connector: Connector,
+    peers: HashMap<BankId, Peer>,
     outcomes: mpsc::Receiver<Outcome>,
     ready_queue: Arc<ReadyQueue>,
     /// For each lane, the peers with something to write.

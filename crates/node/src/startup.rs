@@ -31,8 +31,8 @@ const FILES_PER_MEMBER: u64 = 4;
 pub fn run_node(config_path: &Path, interceptor: Option<Box<dyn Interceptor>>) -> Result<()> {
     let config = NodeConfig::read(config_path)?;
     install_subscriber(config.log);
-    // The fault of one huge page stalls the loop for as long as a block takes, and huge pages more
-    // than double the resident memory. See journal/peer-network.md.
+    // Each huge page fault zeroes 2 MiB on the voting thread, and huge pages more than double the
+    // resident memory. See journal/peer-network.md.
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         warn!(%error, "cannot disable transparent huge pages");
     }

@@ -68,7 +68,14 @@ async fn restarted_peer_reconnects_in_either_role() {
         let mut restarted = TestNode::start(restarted_index);
         restarted.set_members(&[nodes[0].record.clone()], 0);
         nodes.push(restarted);
-        run_until(&mut nodes, |nodes| nodes[0].is_connected(restarted_index)).await;
+        // A handshake that the old peer left in flight can make the survivor report a connection
+        // briefly, so only a message shows that it has reached the new one.
+        run_until(&mut nodes, |nodes| nodes[1].is_connected(survivor_index)).await;
+        nodes[1].network.send_message(&[get_bank(survivor_index)], &build_ping(0));
+        run_until(&mut nodes, |nodes| {
+            nodes[0].is_connected(restarted_index) && !nodes[0].messages.is_empty()
+        })
+        .await;
         nodes[0].network.send_message(&[get_bank(restarted_index)], &build_ping(1));
         run_until(&mut nodes, |nodes| !nodes[1].messages.is_empty()).await;
         assert_eq!(nodes[1].messages, [(get_bank(survivor_index), build_ping(1))]);

@@ -127,7 +127,10 @@ pub async fn run_until(nodes: &mut [TestNode], mut condition: impl FnMut(&mut [T
         nodes.iter_mut().for_each(|node| node.network.flush_queues());
         if is_done { Poll::Ready(()) } else { Poll::Pending }
     });
-    timeout(TIMEOUT, rounds).await.expect("the condition holds before the timeout");
+    if timeout(TIMEOUT, rounds).await.is_err() {
+        let describe = |node: &TestNode| (node.connection_events.clone(), node.network.get_counters());
+        panic!("timeout; events and counters: {:?}", nodes.iter().map(describe).collect::<Vec<_>>());
+    }
 }
 
 /// Drives `nodes` until `future` completes.
