@@ -43,8 +43,10 @@ const CLOSING: &[Content] = &[Content::MembershipChange];
 const BATCH_OR_CLOSING: &[Content] = &[Content::Batch, Content::MembershipChange];
 
 const COMMIT: &[&str] = &["commit"];
+const LATER_COMMIT: &[&str] = &["commit after a view change"];
 const VIEW_CHANGE: &[&str] = &["commit after a view change", "commit of an earlier view's block"];
-const BOUNDARY: &[&str] =
+const BOUNDARY: &[&str] = &["commit after a view change", "commit in the next epoch"];
+const EPOCH_CERTIFICATES: &[&str] =
     &["commit after a view change", "two epoch certificates", "commit in the next epoch"];
 const RESTART: &[&str] = &["commit after a view change", "vote after a restart"];
 const REPAIR: &[&str] = &["commit after a view change", "vote after a restart", "repair"];
@@ -105,24 +107,26 @@ pub fn list_checks() -> Vec<Check> {
         ("voting", Quick, COMMIT, build_protocol(1, &[monitored, honest(3), liars(1)], &[(1, 2, TWINS)], 2)),
         ("view-change", Quick, VIEW_CHANGE, build_protocol(1, &four, &[(2, 2, SINGLE)], 2)),
         ("boundary", Quick, BOUNDARY, build_protocol(1, &exclusion, &[(2, 1, BATCH_OR_CLOSING), (1, 1, SINGLE)], 1)),
-        ("closing-descendants", Quick, BOUNDARY, build_protocol(1, &exclusion, &[(2, 2, CLOSING), (1, 1, SINGLE)], 1)),
+        ("closing-descendants", Quick, EPOCH_CERTIFICATES, build_protocol(1, &exclusion, &[(2, 2, CLOSING), (1, 1, SINGLE)], 1)),
         ("current-disk", Quick, RESTART, build_protocol(1, &current_disk(1), &[(3, 1, TWINS)], 1)),
         ("old-disk", Quick, RESTART, build_protocol(1, &old_disk, &[(3, 1, TWINS)], 1)),
         ("empty-disk", Quick, REPAIR, build_protocol(1, &empty_disks(1), &[(3, 1, SINGLE)], 1)),
         ("second-fence", Quick, SECOND_FENCE, build_protocol(1, &replacement(Disk::Old), &[(1, 1, CLOSING), (2, 1, TWINS)], 1)),
         ("halt", Quick, HALT, build_governance(5, 1, 2, 1)),
         ("view-change-twins", Large, VIEW_CHANGE, build_protocol(1, &four, &[(2, 2, TWINS)], 2)),
-        ("view-change-3-views", Large, VIEW_CHANGE, build_protocol(1, &four, &[(3, 2, SINGLE)], 2)),
-        ("view-change-3-blocks", Large, VIEW_CHANGE, build_protocol(1, &four, &[(3, 3, SINGLE)], 1)),
-        ("view-change-4-views", Large, VIEW_CHANGE, build_protocol(1, &four, &[(4, 2, SINGLE)], 1)),
-        ("view-change-7-voters", Large, VIEW_CHANGE, build_protocol(2, &[honest(5), liars(2)], &[(3, 2, SINGLE)], 1)),
-        ("view-change-extra-liar", Large, VIEW_CHANGE, build_protocol(1, &[honest(3), liars(2)], &[(3, 2, TWINS)], 1)),
-        ("boundary-2-blocks", Large, BOUNDARY, build_protocol(1, &exclusion, &[(2, 2, BATCH_OR_CLOSING), (1, 1, TWINS)], 1)),
+        ("view-change-3-views", Large, VIEW_CHANGE, build_protocol(1, &four, &[(3, 2, SINGLE)], 1)),
+        ("view-change-3-blocks", Large, VIEW_CHANGE, build_protocol(1, &four, &[(2, 3, TWINS)], 1)),
+        ("view-change-4-views", Large, LATER_COMMIT, build_protocol(1, &four, &[(4, 1, SINGLE)], 1)),
+        ("view-change-7-voters", Large, VIEW_CHANGE, build_protocol(2, &[honest(5), liars(2)], &[(2, 2, TWINS)], 1)),
+        ("view-change-extra-liar", Large, VIEW_CHANGE, build_protocol(1, &[honest(3), liars(2)], &[(2, 2, TWINS)], 1)),
+        ("boundary-2-blocks", Large, EPOCH_CERTIFICATES, build_protocol(1, &exclusion, &[(2, 2, BATCH_OR_CLOSING), (1, 1, TWINS)], 1)),
         ("current-disk-twice", Large, RESTART, build_protocol(1, &current_disk(2), &[(3, 1, TWINS)], 1)),
-        ("old-disk-4-views", Large, RESTART, build_protocol(1, &old_disk, &[(4, 1, TWINS)], 1)),
+        ("old-disk-4-views", Large, RESTART, build_protocol(1, &old_disk, &[(4, 1, SINGLE)], 1)),
         ("old-disk-and-liar", Large, RESTART, build_protocol(1, &[old_disk[0], honest(3), liars(1)], &[(3, 1, TWINS)], 1)),
         ("two-empty-disks", Large, REPAIR, build_protocol(1, &empty_disks(2), &[(3, 1, SINGLE)], 1)),
         ("second-fence-empty-disk", Large, SECOND_FENCE, build_protocol(1, &replacement(Disk::Empty), &[(1, 1, CLOSING), (3, 1, TWINS)], 1)),
+        ("second-fence-2-views", Large, SECOND_FENCE, build_protocol(1, &replacement(Disk::Old), &[(2, 1, CLOSING), (2, 1, SINGLE)], 1)),
+        ("second-fence-current-disk", Large, SECOND_FENCE, build_protocol(1, &replacement(Disk::Current), &[(1, 1, CLOSING), (3, 1, TWINS)], 1)),
         ("halt-9-voters", Large, HALT, build_governance(9, 2, 4, 2)),
     ];
     checks

@@ -63,7 +63,7 @@ impl Protocol {
             let fence = voter.signer.get_fence();
             let reached = [
                 ("vote after a restart", voter.signer.get_prepared().is_some()),
-                ("fence on a closing state", matches!(fence, Fence::Set { is_needed_again: true, .. })),
+                ("fence on a closing state", options.can_fence_on_closing_state),
                 ("fence in the next epoch", voter.epoch_index > 0 && matches!(fence, Fence::Set { .. })),
                 ("repair", options.can_repair),
             ];

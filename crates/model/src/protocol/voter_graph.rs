@@ -7,6 +7,7 @@
 use std::{collections::BTreeMap, rc::Rc};
 
 use foldhash::{HashMap, HashSet};
+use meridel_consensus::Fence;
 
 use super::{
     id_set::IdSet,
@@ -30,6 +31,7 @@ pub struct Options {
     pub signable: IdSet,
     pub moves: Vec<(Goal, VoterId)>,
     pub can_repair: bool,
+    pub can_fence_on_closing_state: bool,
 }
 
 #[derive(Default)]
@@ -94,6 +96,8 @@ impl VoterGraph {
             }
             options.can_repair |=
                 self.get_voter(start).signer.has_lost_data() && !voter.signer.has_lost_data();
+            options.can_fence_on_closing_state |=
+                matches!(voter.signer.get_fence(), Fence::Set { is_needed_again: true, .. });
             for step in self.list_enabled_steps(id, &formed) {
                 reachable.insert(step.target);
                 let Some(subject_id) = step.output else { continue };
