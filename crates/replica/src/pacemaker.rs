@@ -13,9 +13,10 @@ use crate::{
 };
 
 const MAX_MEASURED_ALLOWANCE_US: u64 = 2_000_000;
-/// The timeout doubles after this many views in which it expired.
+/// The timeout doubles after this many views in which it expired. See `extend_backoff`.
 const VIEWS_PER_DOUBLING: u32 = 4;
 const MAX_DOUBLING_COUNT: u32 = 4;
+const BACKOFF_PER_DOUBLING: u32 = 1 << 16;
 const MIN_HANDOVER_INTERVAL_US: u64 = 100_000;
 const MAX_HANDOVER_INTERVAL_US: u64 = 2_000_000;
 
@@ -23,7 +24,9 @@ const MAX_HANDOVER_INTERVAL_US: u64 = 2_000_000;
 pub(crate) struct Pacemaker {
     /// The last complaint that this node sent.
     pub own_complaint: Option<Complaint>,
-    expired_view_count: u32,
+    backoff: u32,
+    /// When the timer of the current view expired.
+    expiry_us: u64,
 }
 
 impl<S: Store> Replica<S> {
@@ -40,7 +43,7 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn compute_view_timeout_us(&self) -> u64 {
         self.compute_base_timeout_us()
-            << (self.pacemaker.expired_view_count / VIEWS_PER_DOUBLING).min(MAX_DOUBLING_COUNT)
+            << (self.pacemaker.backoff / BACKOFF_PER_DOUBLING).min(MAX_DOUBLING_COUNT)
     }
 
     /// Returns the interval at which a message to all voters is repeated.
@@ -55,7 +58,7 @@ impl<S: Store> Replica<S> {
         // The first blocks of a view are quick even under overload, so they prove nothing.
         let is_established = now_us - self.view.started_us >= 2 * self.compute_view_timeout_us();
         if is_established && !self.view.has_overdue_work && self.view.waiting_since_us.is_some_and(is_quick) {
-            self.pacemaker.expired_view_count = 0;
+            self.pacemaker.backoff = 0;
         }
         let has_uncommitted =
             self.chain.get_blocks().any(|block| block.proposal.header.view == self.view.number);
@@ -204,6 +207,7 @@ impl<S: Store> Replica<S> {
         let has_expired = self.view.has_overdue_work
             || self.view.waiting_since_us.is_some_and(|since_us| now_us >= since_us + timeout_us);
         if has_expired && !std::mem::replace(&mut self.view.has_timer_expired, true) {
+            self.pacemaker.expiry_us = now_us;
             // If the next leaders are silent too, one more timeout reveals all of them.
             for offset in 1..=u64::from(self.epoch.membership.get_fault_bound()).min(16) {
                 self.send_ping(self.epoch.find_leader(self.view.number + offset));
@@ -262,13 +266,24 @@ impl<S: Store> Replica<S> {
             && certificate.get_highest_rank() <= self.epoch.signer.get_highest().get_rank()
     }
 
+    /// A quick view change shows that the leader was slow and the network was not. Up to f faulty
+    /// leaders can follow each other, so such views must not double the timeout more than twice.
+    fn extend_backoff(&mut self) {
+        let is_quick = self.now.monotonic_us - self.pacemaker.expiry_us < self.compute_base_timeout_us() / 2;
+        let faulty_view_count =
+            if is_quick { u32::from(self.epoch.membership.get_fault_bound()) / 2 } else { 0 };
+        let step = BACKOFF_PER_DOUBLING.div_ceil(VIEWS_PER_DOUBLING.max(faulty_view_count));
+        self.pacemaker.backoff = self.pacemaker.backoff.saturating_add(step);
+    }
+
     /// Resets the view's state if the signer has entered a new view.
     pub(crate) fn follow_view(&mut self, opener: Option<&Verified<TimeoutCertificate>>) {
         if self.epoch.signer.get_view() == self.view.number {
             return;
         }
-        self.pacemaker.expired_view_count =
-            self.pacemaker.expired_view_count.saturating_add(self.view.has_timer_expired.into());
+        if self.view.has_timer_expired {
+            self.extend_backoff();
+        }
         self.count_event(if opener.is_some() { "view_changes" } else { "views_entered_by_certificate" });
         self.epoch.opener = opener.cloned();
         self.view = ViewState::new(&self.epoch, self.now.monotonic_us);

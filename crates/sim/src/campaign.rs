@@ -42,10 +42,10 @@ impl CampaignReport {
     }
 }
 
-/// Calls `report_progress` after each schedule.
+/// Calls `report_progress` after each schedule, with its failure if it has one.
 pub fn run_campaign(
     options: &CampaignOptions,
-    report_progress: impl Fn(&CampaignReport) + Sync,
+    report_progress: impl Fn(&CampaignReport, Option<&(u64, Violation)>) + Sync,
 ) -> CampaignReport {
     const LOCK_ERROR: &str = "no thread panics while it holds the report";
     let (next_seed, report) = (AtomicU64::new(options.seeds.start), Mutex::new(CampaignReport::default()));
@@ -54,8 +54,9 @@ pub fn run_campaign(
         for seed in seeds.take_while(|&seed| seed < options.seeds.end) {
             let schedule = run_schedule(seed, &options.schedule);
             let mut report = report.lock().expect(LOCK_ERROR);
+            let has_failed = schedule.violation.is_some();
             report.add_schedule(seed, schedule);
-            report_progress(&report);
+            report_progress(&report, report.failures.last().filter(|_| has_failed));
             if report.failures.len() >= options.max_failure_count {
                 break;
             }

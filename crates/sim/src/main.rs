@@ -85,7 +85,10 @@ fn run_campaign_command(arguments: &CampaignArguments) -> bool {
         schedule: arguments.schedule.build_options(false),
     };
     let start = Instant::now();
-    let report = run_campaign(&options, |report| {
+    let report = run_campaign(&options, |report, failure| {
+        if let Some((seed, violation)) = failure {
+            eprintln!("seed {seed} fails the check {:?}", violation.check);
+        }
         if report.schedule_count % PROGRESS_INTERVAL == 0 {
             eprintln!("{} schedules, {} failed", report.schedule_count, report.failures.len());
         }

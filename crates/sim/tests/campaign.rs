@@ -10,7 +10,7 @@ fn build_options() -> ScheduleOptions {
 fn random_schedules_keep_every_promise() {
     let options =
         CampaignOptions { seeds: 0..200, thread_count: 2, max_failure_count: 1, schedule: build_options() };
-    let report = run_campaign(&options, |_| {});
+    let report = run_campaign(&options, |_, _| {});
     assert_eq!(report.failures, []);
     for mark in [
         Mark::ExclusionByProof,

@@ -118,6 +118,20 @@ fn blocks_reach_a_quorum_past_relays_that_drop_them() -> TestResult {
 }
 
 #[test]
+fn ten_consecutive_censoring_leaders_delay_a_batch_by_seconds_only() -> TestResult {
+    let config =
+        meridel_sim::ClusterConfig { is_encoding_checked: false, ..meridel_sim::ClusterConfig::new(31, 10) };
+    let mut cluster = Cluster::new(config, 1);
+    let liars = 2..12;
+    liars.clone().for_each(|node| cluster.set_behavior(node, Behavior::CensorBank(get_bank(0))));
+    cluster.start_and_settle()?;
+    assert_eq!(cluster.get_leader(), liars.start);
+    cluster.commit_batch(0, "censored")?;
+    assert_eq!(cluster.get_leader(), liars.end);
+    Ok(())
+}
+
+#[test]
 fn a_slow_leader_is_replaced() -> TestResult {
     let (mut cluster, liar, follower) =
         start_with_faulty_leader(|_| Behavior::SlowLeader { delay_ms: 2_000 })?;
