@@ -43,6 +43,9 @@ cores), so that single library checks took 40 to 60 us instead of 36. Only large
   faster than the library, whose public addition is scalar code on 160-byte points. Commit e0541c2 has them; they were
   removed. A processor without IFMA therefore runs the first column, where an invalid signature costs a failed batch
   and then single checks.
+- **Tables with our own mixed addition on fiat-crypto's scalar field** were the second try for such processors: 96 additions
+  of 7 multiplications. I expected 11 us. They passed the differential test and cost 37.5, 30.8 and 30.3 us in batches of 1, 10
+  and 24 on the same overloaded machine, against the library's 41.7, 28.6 and 26.5. Not committed.
 - **curve25519-dalek's AVX-512 backend** gains 1.1 to 1.7 times. It needs `--cfg curve25519_dalek_backend="avx512"`,
   which an installation without the repository's cargo configuration lacks, and with which its build script panics on
   ARM64. It runs on exactly the processors where the tables replace it. Not used.
