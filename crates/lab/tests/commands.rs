@@ -126,6 +126,7 @@ fn refuses_invalid_options_by_name() {
     for (arguments, expected) in [
         ("bench --voters 4 --fault-bound 2", "fault bound 2 needs 7"),
         ("bench --voters 4 --transfers-per-batch 10001", "--transfers-per-batch is 10001"),
+        ("bench --voters 1 --fault-bound 0", "at least 2 banks"),
         ("bench --voters 4 --rate NaN", "--rate is NaN"),
         ("bench --voters 4 --setting windo=1", "unknown field `windo`"),
         ("bench --voters 4 --fault 1:kill:4", "target is 4"),

@@ -50,6 +50,7 @@ define_tests! {
     double_voter: "--voters 5",
     flag_forger: "--voters 4",
     vote_withholder: "--voters 4",
+    relay_dropper: "--voters 7",
     lying_server: "--voters 4",
     extreme_values: "--voters 5",
 }

@@ -69,6 +69,8 @@ pub enum DrillName {
     FlagForger,
     /// f voters answer pings but never vote.
     VoteWithholder,
+    /// f voters vote, but relay no block.
+    RelayDropper,
     /// Nodes falsify reads, receipts and catch-up.
     LyingServer,
     /// f voters send signed messages with extreme values.
@@ -98,6 +100,10 @@ impl DrillName {
         if matches!(self, AccusedLeader | CensoredProof | CensoringLeader | SlowLeader | ForkingLeader) {
             // The end of its term must not be what replaces the leader.
             cluster.settings.insert(0, ("leader_term_ms".into(), 3_600_000.into()));
+        }
+        if self == RelayDropper {
+            // Small clusters use no relays by default.
+            cluster.settings.insert(0, ("relay_count".into(), (voter_count.isqrt() as i64).into()));
         }
         plan.has_candidate = self == FloorAdmit;
         // In the churn, only the nodes that get faults are restarted behind a proxy.
@@ -149,6 +155,7 @@ impl DrillName {
             DoubleVoter => liars::vote_twice(drill),
             FlagForger => liars::forge_flags(drill),
             VoteWithholder => liars::withhold_votes(drill),
+            RelayDropper => liars::drop_relayed_blocks(drill),
             LyingServer => liars::serve_lies(drill),
             ExtremeValues => liars::send_extreme_values(drill),
         }

@@ -42,6 +42,11 @@ pub fn withhold_votes(drill: &Drill<'_>) -> Result<()> {
     Ok(())
 }
 
+/// The liars are drawn from all followers, so some of them are relays in some view.
+pub fn drop_relayed_blocks(drill: &Drill<'_>) -> Result<()> {
+    measure_lies(drill, drill.start_lying("relay-dropper", &select_liars(drill)?)?, None)
+}
+
 pub fn send_extreme_values(drill: &Drill<'_>) -> Result<()> {
     let liars = select_liars(drill)?;
     drill.ensure_exclusions_fit(liars.len())?;

@@ -66,6 +66,7 @@ impl WorkloadOptions {
                 "{name} is {count}, expected 1 to {MAX_TRANSFER_COUNT}"
             );
         }
+        ensure!(bank_count >= 2, "transfers need at least 2 banks, found {bank_count}");
         ensure!((0.0..=4.0).contains(&self.skew), "--skew is {}, expected 0 to 4", self.skew);
         ensure!(self.overload_bank < bank_count, "--overload-bank must be below {bank_count}");
         Ok(())
