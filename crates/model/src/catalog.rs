@@ -52,6 +52,7 @@ const RESTART: &[&str] = &["commit after a view change", "vote after a restart"]
 const REPAIR: &[&str] = &["commit after a view change", "vote after a restart", "repair"];
 const SECOND_FENCE: &[&str] =
     &["commit in the next epoch", "fence on a closing state", "fence in the next epoch"];
+const REPAIR_OR_CLOSING: &[&str] = &["fence on a closing state", "repair"];
 const HALT: &[&str] = &["batch after an exclusion", "halt", "end of a halt"];
 
 fn build_group(bank_count: usize, behavior: Behavior) -> Group {
@@ -127,10 +128,50 @@ pub fn list_checks() -> Vec<Check> {
         ("second-fence-empty-disk", Large, SECOND_FENCE, build_protocol(1, &replacement(Disk::Empty), &[(1, 1, CLOSING), (3, 1, TWINS)], 1)),
         ("second-fence-2-views", Large, SECOND_FENCE, build_protocol(1, &replacement(Disk::Old), &[(2, 1, CLOSING), (2, 1, SINGLE)], 1)),
         ("second-fence-current-disk", Large, SECOND_FENCE, build_protocol(1, &replacement(Disk::Current), &[(1, 1, CLOSING), (3, 1, TWINS)], 1)),
+        ("abandoned-closing-block", Large, REPAIR_OR_CLOSING, build_protocol(1, &[empty_disks(1)[0], honest(3), leaving(honest(1))], &[(3, 1, BATCH_OR_CLOSING)], 1)),
         ("halt-9-voters", Large, HALT, build_governance(9, 2, 4, 2)),
     ];
     checks
         .into_iter()
         .map(|(name, size, milestones, bounds)| Check { name, size, bounds, milestones })
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn find_violation(groups: &[Group], view_count: u64) -> String {
+        let bounds = build_protocol(1, groups, &[(view_count, 1, TWINS)], 1);
+        match (Check { name: "", size: Size::Quick, bounds, milestones: &[] }).run() {
+            Err(Failure::Violation { violation, .. }) => violation,
+            other => panic!("expected a violation, found {other:?}"),
+        }
+    }
+
+    #[test]
+    fn two_liars_among_four_voters_cause_a_fork() {
+        let violation =
+            find_violation(&[build_group(2, Behavior::Honest), build_group(2, Behavior::Liar)], 1);
+        assert!(violation.starts_with("fork"), "{violation}");
+    }
+
+    #[test]
+    fn a_liar_and_a_lost_disk_among_four_voters_cause_a_proof_against_an_honest_voter() {
+        for disk in [Disk::Old, Disk::Empty] {
+            let restarting = build_group(1, Behavior::Restarting { disk, restart_count: 1 });
+            let violation = find_violation(
+                &[restarting, build_group(2, Behavior::Honest), build_group(1, Behavior::Liar)],
+                3,
+            );
+            assert!(violation.starts_with("proof against an honest voter"), "{violation}");
+        }
+    }
+
+    #[test]
+    fn a_model_fails_if_it_misses_a_milestone() {
+        let bounds = build_protocol(1, &[build_group(4, Behavior::Honest)], &[(1, 1, SINGLE)], 1);
+        let result = Check { name: "", size: Size::Quick, bounds, milestones: LATER_COMMIT }.run();
+        assert!(matches!(result, Err(Failure::Unreached(names)) if names == LATER_COMMIT));
+    }
 }
