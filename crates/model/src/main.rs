@@ -12,7 +12,7 @@ struct Arguments {
     /// The models to check [default: all]
     #[arg(value_parser = PossibleValuesParser::new(list_checks().iter().map(|check| check.name)))]
     models: Vec<String>,
-    /// How many models run at once. The largest take about 3 GB each.
+    /// How many models run at once.
     #[arg(long, default_value = "4")]
     threads: NonZero<usize>,
 }
