@@ -1,0 +1,71 @@
+# Bugs found by the simulator
+
+The simulator was written against the replica's interface before the replica existed. In its first 2,000
+schedules it found no fork, lost receipt or false exclusion, and it has found none since. Every replica bug below
+cost progress. Seeds apply to the commit of their time: any change to the code or to the draws renumbers them.
+
+## Replica
+
+| # | Symptom | Found by | Cause | Fix |
+|---|---|---|---|---|
+| 1 | A read at one node was never answered, while its marker committed again and again | `Progress`, twins, 2 of 2,000 | The leader sent that node no proposals. It learned of commits from history pages, which hold no read markers | Peers keep the headers and markers of the last 512 committed blocks, and serve them in catch-up |
+| 2 | `mempool_count` stayed above 0 for good | `Progress`, 33 of 2,000 | Work forwarded to a node that had stopped leading was never dropped | Dropped after 2 s; its sender still holds it |
+| 3 | No block got a vote after all clocks were corrected | `Progress`, shared clock error, about 120 of 40,000 | Ledger time was ahead and cannot decrease, so every block was too far from every clock | A block may keep its parent's time if that is ahead of the clock |
+| 4 | A repaired node marked a data loss again at a plain restart; with a second mark the cluster stopped | `Progress`, 2 of 40,000 | Peers still held its timeout from before the loss, and a repaired disk never regains timeouts | Such a timeout counts only if the disk has no certificate of a later view |
+| 5 | A restarting node waited for ever although a quorum answered | `Progress`, 1 of 40,000 | It kept each peer's first answer. That peer had claimed an unsynced certificate and lost it in a crash | Keep the lowest answer |
+| 6 | One liar stopped the cluster | `Progress`, lying server that withholds votes, 1 of 40,000 | The liar alone had a commit certificate, and gave one node the certificate without the entries. That node could not vote, and would not pass the certificate on until it had them | Serve the certificate to any peer that holds the block |
+| 7 | Bug 1 again, with more than 16 reads waiting | `Progress`, 1 of 250,000 | My fix asked for 16 arbitrary markers, and only the oldest is forced on a censoring leader | Ask for the oldest |
+| 8 | A node complained about a correct leader for many seconds | `Progress`, 1 of 250,000 | A queue of batches whose date window had closed lost one batch per view timeout | Recheck the whole queue |
+| 9 | A recovery order was undone 60 ms later | A runbook on real processes, **not** the simulator | Peers' witnesses set a new mark | The order is logged, and suppresses witnesses until the repair is complete |
+| 10 | 37 consecutive slow leaders of 151 stalled the ledger for 123 s | A script, after reading the backoff | The timeout doubled every 4 views, whatever the cause | A quick view change counts less: 17 s. At 7 of 31 it stays 1.8 s |
+| 11 | A leader that ignored one node ordered one of its batches per timeout, and was never replaced | `Progress`, healing under load, 3 of 300,000 | Only the first item of an overdue queue goes to all voters | One random voter also gets the next 64 KB |
+
+Bug 9 escaped because the simulated operator issued up to four orders. A second mark is now a violation.
+Bug 3 appeared only after I added an error shared by all clocks, and bug 11 only after I kept the load running
+through the healing. Random placement never makes many faulty leaders consecutive, so it cannot find bug 10.
+
+The first version of fix 1 counted an empty list's 4 bytes against the response limit. With one-byte blocks no
+catch-up response then held a block, and 2.5% of schedules failed. Absurdly small settings pay for themselves.
+
+## Checks that asserted more than is promised
+
+| Check | Wrong assumption | Now |
+|---|---|---|
+| `Fence` | A voter never signs below the highest (epoch, view) of an earlier run | Per epoch. With an old disk it may help to close an earlier epoch again, above that epoch's fence |
+| `Interface` | No response follows a cancellation | The response may already be in the outputs. At most one response |
+| `Justification` | The timeouts in the proposal must allow the block | Any quorum of timeouts may, because a voter can use its own |
+| `Progress` | Everything finishes within 5 s | Plus one block time per entry of the backlog. With one batch per block and 20 ms links, 200 batches took 8 s while blocks committed throughout |
+| `Progress` | A proven flag always leads to an exclusion or a refusal | Not if a motion's refusal stood at the time and was then withdrawn. The proof must be submitted again |
+
+## Why the checks watch the rules and not only their consequences
+
+A fork needs a broken rule and a rare schedule. So the checker also verifies each rule on all traffic. I patched
+wrong variants into a copy of the code, and counted the schedules until 20 had failed (at most 20,000):
+
+| Variant | Schedules | Check |
+|---|---|---|
+| Quorum of 2f + 1 | 27 | `Quorum` |
+| f derived from the remaining voters | 54 | `Panic`: the membership type refuses fewer than 3f + 1 |
+| Epoch closed by a prepare certificate | 32 | `Boundary` |
+| Batches after a closing block | 120 | `Boundary` |
+| First block ignores the timeouts' rank | 4,245 | `Justification` |
+| Vote after a timeout | 29 | `VoteAfterTimeout`, `HighestCertificate` |
+| A lower certificate replaces the highest | 39 | `HighestCertificate` |
+| No fence | 119 | `Fence`, `Equivocation` |
+| Fence one view too low | 8,674 | `Equivocation`, `Fence` |
+| The view's opening certificate is not logged | 161 | `TimeoutView` |
+| No second fence after a closing block | 16,317 | `Equivocation`, `Fence` |
+| A replayed vote is proof | 63 | `Exclusion` |
+| Commit vote before the sync | 238 | `HighestCertificate` |
+| Timeouts despite a lost disk | 2 failed of 20,000 | `HighestCertificate` |
+| One recovery answer too few | 1 failed of 20,000 | `Fork` |
+| Recovery answers despite a lost disk | survived | since then, answers are checked against the voter's commit votes |
+| Voters skip the batches' signatures | survived | since then, a scripted leader proposes a correctly executed forgery |
+
+No interceptor can execute a block, so random schedules hold no forged batch with a correct state root. Twins
+supply the conflicting valid histories instead.
+
+## Cost
+
+A schedule has about 4,000 events and 1.2 simulated seconds. On a loaded machine it took 11 to 13 ms of one
+thread with simulated signatures. One of 31 voters took 0.2 s and one of 151 voters 9 s, hence their small shares.
