@@ -17,7 +17,7 @@ use super::{Answer, Caller, Completion, GRACE_US, Operation, Recorder, Schedule}
 use crate::{check::Interval, timeline::lock};
 
 /// The pacer wakes at most this often, which bounds both its CPU use and its error.
-const MIN_WAKE_INTERVAL_US: u64 = 100;
+const MIN_WAKE_INTERVAL_US: u64 = 200;
 const RECORD_INTERVAL: Duration = Duration::from_millis(10);
 /// Bounds the memory of an outage. An operation beyond it counts as unanswered.
 const MAX_PENDING_COUNT: u64 = 1_000_000;

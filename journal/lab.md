@@ -1,0 +1,55 @@
+# The lab: load generator, history checker and drills
+
+All timings here come from one 32-core machine that other work kept at a load average of 35 to 150. They show
+bottlenecks and failures, and are not results.
+
+## A checker for 30 minutes of load on many hosts
+
+Thirty minutes at peak are 3.6 million batches, about 2 GB of entries, and only a few megabytes per host can be fetched.
+
+| Option | Cost | Verdict |
+|---|---|---|
+| A general linearizability search | Exponential in concurrent operations; an outage leaves 28,000 | Not built. Receipts and reads name their order, so it only needs verifying. |
+| All observations in memory, checked centrally | About 70 bytes each: 250 MB to fetch, 2.5 GB for an hour at 10,000/s | Not built |
+| Sort on disk by position, replay once, check on the host that sent the load | Runs of 262,144 values; a record holds no operations | Chosen. 1.2 million entries took under 15 s. |
+
+In position order, real-time order needs one number: the latest start among lower positions. A retry gets the position
+of its first attempt, so a position counts with its earliest start. Between hosts only a per-second envelope is compared,
+which is weaker: it misses an inversion of less than about two seconds between two processes. Exactly-once uses a second
+external sort, by batch id.
+
+Two wrong guesses were corrected by reading the ledger: that an atomic batch stops at its first failure (every failed
+transfer keeps its own reason), and that nodes refuse batches during a halt (they keep them and stay silent, so the example
+scenario reported `unanswered` until the lab learned to read the status itself).
+
+## The generator
+
+One thread sleeps until each scheduled time and spawns a task; batches are signed ahead. At 18,000 batches/s it used
+0.96 cores, half of that in the kernel waking threads, and about 25 us a batch in user space, of which Merkle hashing is the
+largest part. The pacer now wakes at most every 200 us instead of 100. Its median lag was 0.11 ms at 15,000/s.
+It started 55,000 batches/s with a median lag of 0.6 ms, but no cluster on that machine answered more than 26,000/s.
+
+Control calls first shared the load's runtime. Behind a backlog, a motion and its read took 60 s, so they got their own.
+
+## Link faults inside the node
+
+A TCP proxy cannot replay a message: TLS would close the connection and the monitor would see nothing. The proxy is an
+interceptor on decoded messages, controlled by a file. A file survives restarts and works on other hosts, and it lets a drill
+turn the present leader into a liar under load; a liar that is active from its first message is excluded before time zero.
+The price is that a proxied node encodes a broadcast once per recipient, and that a partition leaves connections open.
+
+## The storm
+
+A new epoch changes the leader by itself, and no batch follows a closing block, so eight evenly spaced flags would mostly
+meet an empty pipeline. Each wave therefore waits for a new leader with 300 batches in flight. Killing that leader would
+make an eighth fault beside seven silent liars, so its proposals are dropped instead. Adding the link delay at run time
+failed: the replica picks its vote routing by the lowest round trip, which rises by an eighth per ping, so commits took
+460 ms at 60 ms one way. The delay now holds from the start.
+
+## What the drills found
+
+| Finding | Found by | Cause |
+|---|---|---|
+| After a 14 s halt the backlog did not drain in three runs of four: 13,000 to 18,000 operations unanswered, no violation | `floor-admit`, `floor-readmit` | Each waiting call asked one more node every 500 ms for ever, so 28,000 calls made 56,000 submissions a second. The client now backs off. |
+| With flag forgers, p99 is about 550 ms | `flaky-links`, `flag-forger` | Probably the forgers' own banks: a node that forwards a forged proof has its forwards ignored, so its clients wait for the 500 ms failover. Not confirmed per bank. |
+| `bench` on one voter never started | A capacity experiment | The search for a creditor other than the debtor never ended. It is now refused. |
