@@ -128,7 +128,7 @@ pub fn list_checks() -> Vec<Check> {
         ("second-fence-empty-disk", Large, SECOND_FENCE, build_protocol(1, &replacement(Disk::Empty), &[(1, 1, CLOSING), (3, 1, TWINS)], 1)),
         ("second-fence-2-views", Large, SECOND_FENCE, build_protocol(1, &replacement(Disk::Old), &[(2, 1, CLOSING), (2, 1, SINGLE)], 1)),
         ("second-fence-current-disk", Large, SECOND_FENCE, build_protocol(1, &replacement(Disk::Current), &[(1, 1, CLOSING), (3, 1, TWINS)], 1)),
-        ("abandoned-closing-block", Large, REPAIR_OR_CLOSING, build_protocol(1, &[empty_disks(1)[0], honest(3), leaving(honest(1))], &[(3, 1, BATCH_OR_CLOSING)], 1)),
+        ("abandoned-closing-block", Large, REPAIR_OR_CLOSING, build_protocol(1, &[empty_disks(1)[0], honest(3), leaving(honest(1))], &[(3, 1, BATCH_OR_CLOSING), (1, 1, SINGLE)], 1)),
         ("halt-9-voters", Large, HALT, build_governance(9, 2, 4, 2)),
     ];
     checks
