@@ -224,9 +224,13 @@ impl Signer {
         if header.get_rank() > self.highest.get_rank() {
             self.highest = BlockRef::from_header(header);
         }
-        let is_above_fence =
-            matches!(self.fence, Fence::Set { view, is_needed_again: false } if header.view > view);
-        if certificate.kind == StatementKind::Commit && is_above_fence {
+        if let Fence::Set { view, is_needed_again } = self.fence
+            && certificate.kind == StatementKind::Commit
+            && header.view > view
+            && !(is_needed_again && header.ledger.is_closing())
+        {
+            // A later commit that does not close the epoch shows that no epoch certificate existed.
+            self.fence = Fence::Set { view, is_needed_again: false };
             self.has_lost_data = false;
         }
     }

@@ -18,6 +18,8 @@ const WIDE_AREA_ROUND_TRIP_US: u64 = 8_000;
 const MAX_VOTERS_FOR_VOTES_TO_ALL: usize = 64;
 const WIDE_AREA_WINDOW: u64 = 12;
 const WIDE_AREA_BLOCKS_PER_ROUND_TRIP: u64 = 3;
+const BACKLOG_BYTES: usize = 192 << 10;
+const BACKLOG_WINDOW: u64 = 3;
 const MAX_CONTROL_BYTES: usize = 256 << 10;
 
 struct Pacing {
@@ -27,14 +29,24 @@ struct Pacing {
 }
 
 impl<S: Store> Replica<S> {
+    pub(crate) fn is_wide_area(&self) -> bool {
+        self.peers.distance_us >= WIDE_AREA_ROUND_TRIP_US
+    }
+
     fn choose_pacing(&self) -> Pacing {
         let (settings, distance_us) = (&self.config.settings, self.peers.distance_us);
         let is_small = self.epoch.membership.get_voter_count() <= MAX_VOTERS_FOR_VOTES_TO_ALL;
-        let default = if is_small && distance_us >= WIDE_AREA_ROUND_TRIP_US {
+        let default = if is_small && self.is_wide_area() {
             let interval_us = distance_us / WIDE_AREA_BLOCKS_PER_ROUND_TRIP;
             Pacing { routing: VoteRouting::All, window: WIDE_AREA_WINDOW, interval_us }
         } else {
-            Pacing { routing: VoteRouting::Collector, window: 1, interval_us: 0 }
+            // Small blocks cost more than they gain. Large ones overlap building, sending and executing.
+            let has_backlog = is_small && self.mempool.compute_unsent_batch_bytes() >= BACKLOG_BYTES;
+            Pacing {
+                routing: VoteRouting::Collector,
+                window: if has_backlog { BACKLOG_WINDOW } else { 1 },
+                interval_us: 0,
+            }
         };
         Pacing {
             routing: settings.vote_routing.unwrap_or(default.routing),
@@ -137,7 +149,7 @@ impl<S: Store> Replica<S> {
         }
         execution.advance_time(self.now.unix_ms);
         // Relays drop a justification, so a view's first block goes to everyone and must be small.
-        let is_sent_directly = self.view.last_proposal.is_none() && self.choose_relay_count() > 0;
+        let is_sent_directly = self.view.last_proposal.is_none() && self.choose_relay_count(0) > 0;
         let has_room = self.has_room_for_work(parent_key) && !is_sent_directly;
         let batch_bytes = if ledger.is_halted() {
             0

@@ -15,6 +15,7 @@ mod monitor;
 mod pacemaker;
 mod peers;
 mod proposals;
+mod publishing;
 mod rate_limit;
 mod reads;
 mod recovery;

@@ -153,6 +153,15 @@ impl Mempool {
         matches!(work, Some(Work::Item(Item::Batch(held))) if held == batch)
     }
 
+    pub fn find_source(&self, key: &Hash) -> Option<BankId> {
+        self.elements.get(key).map(|element| element.queue_id.source.bank)
+    }
+
+    pub fn compute_unsent_batch_bytes(&self) -> usize {
+        let queues = self.schedules[Class::Batch as usize].iter().filter_map(|id| self.queues.get(id));
+        queues.map(|queue| queue.byte_count - queue.sent_bytes).sum()
+    }
+
     pub fn has_watched_work(&self) -> bool {
         self.queues.last_key_value().is_some_and(|(id, _)| id.source.is_watched)
     }

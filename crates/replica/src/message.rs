@@ -10,8 +10,9 @@ use meridel_types::{
 
 /// The version of this encoding. Peers exchange it when they connect.
 pub const PEER_PROTOCOL_VERSION: u8 = 1;
+const SMALL_PAYLOAD_BYTES: usize = 12 << 10;
 
-/// Messages of different lanes travel on different connections, so votes never wait for payload.
+/// Messages of different lanes travel on different connections, so votes never wait for bulk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
     Control,
@@ -203,6 +204,10 @@ impl Message {
 
     pub fn get_lane(&self) -> Lane {
         match self {
+            // It then shares a write with the certificate on its parent.
+            Self::Proposal(proposal) if proposal.payload.compute_encoded_length() <= SMALL_PAYLOAD_BYTES => {
+                Lane::Control
+            }
             Self::Proposal(_) | Self::Forward { .. } | Self::SyncResponse(_) => Lane::Payload,
             Self::Relay(relay) => relay.message.to_message().get_lane(),
             _ => Lane::Control,

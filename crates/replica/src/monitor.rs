@@ -60,6 +60,11 @@ impl Monitor {
             }
         };
         *count += 1;
+        // One offender's proof, raised again and again, must not evict those against others.
+        records.retain(|kept| {
+            kept.verdict != Verdict::Proven
+                || (kept.accusation.accused, kept.source) != (record.accusation.accused, record.source)
+        });
         records.push_back(record);
         if records.len() > KEPT_RECORD_COUNT {
             records.pop_front();
@@ -194,6 +199,8 @@ impl<S: Store> Replica<S> {
         request_id: Option<RequestId>,
     ) {
         match outcome {
+            Ok(()) if self.monitor.proven.back().is_some_and(|last| last.accusation == accusation) => {}
+            Ok(()) if self.mempool.contains_key(&compute_proof_key(accusation.accused)) => {}
             Ok(()) => tracing::warn!(accused = %accusation.accused, ?source, "a flag is proven"),
             Err(reason) => {
                 tracing::debug!(accused = %accusation.accused, ?source, %reason, "a flag is dismissed")

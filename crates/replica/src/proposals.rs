@@ -28,9 +28,16 @@ impl<S: Store> Replica<S> {
         {
             return Ok(Disposition::Done);
         }
-        if !self.can_attach_block(proposal)
-            || (header.view > self.view.number && proposal.justification.is_none())
-        {
+        if !self.can_attach_block(proposal) {
+            return Ok(Disposition::Deferred);
+        }
+        let parent_view =
+            self.chain.find_state(get_parent_key(header)).map(|(parent, _)| parent.get_rank().view);
+        // Nothing signs a justification, and a copy without it must not shut out the leader's.
+        if proposal.justification.is_none() && parent_view != Some(header.view) {
+            return Ok(Disposition::Done);
+        }
+        if proposal.justification.is_none() && header.view > self.view.number {
             return Ok(Disposition::Deferred);
         }
         let mut basis = None;

@@ -15,6 +15,8 @@ use crate::{
 };
 
 const MAX_VOTERS_WITHOUT_RELAYS: usize = 64;
+/// From this size on, the copies of a block cost a leader more time than a further hop on a LAN.
+const MIN_RELAYED_PAYLOAD_BYTES: usize = 64 << 10;
 /// Bounds the leader's traffic to 20 times the payload.
 const MAX_RELAY_COUNT: usize = 20;
 /// Each group's traffic is spread over this many of its members, in turn.
@@ -50,6 +52,13 @@ impl Relayed {
         }
     }
 
+    fn compute_payload_bytes(&self) -> usize {
+        match self {
+            Self::Proposal(proposal) => proposal.payload.compute_encoded_length(),
+            Self::Certificate(_) => 0,
+        }
+    }
+
     fn get_rank(&self) -> Rank {
         match self {
             Self::Proposal(proposal) => proposal.header.get_rank(),
@@ -70,9 +79,11 @@ impl Relayed {
 
 impl<S: Store> Replica<S> {
     /// Returns 0 if the leader sends directly.
-    pub(crate) fn choose_relay_count(&self) -> usize {
+    pub(crate) fn choose_relay_count(&self, payload_bytes: usize) -> usize {
         let voter_count = self.epoch.membership.get_voter_count();
-        let default = if voter_count > MAX_VOTERS_WITHOUT_RELAYS {
+        let default = if voter_count > MAX_VOTERS_WITHOUT_RELAYS
+            || (payload_bytes >= MIN_RELAYED_PAYLOAD_BYTES && !self.is_wide_area())
+        {
             voter_count.isqrt().min(MAX_RELAY_COUNT)
         } else {
             0
@@ -86,7 +97,7 @@ impl<S: Store> Replica<S> {
     }
 
     fn attempt_delivery(&mut self, mut recipients: Vec<BankId>, message: Relayed, attempt_count: u32) {
-        let relay_count = self.choose_relay_count();
+        let relay_count = self.choose_relay_count(message.compute_payload_bytes());
         if relay_count == 0
             || recipients.len() <= relay_count
             || attempt_count >= MAX_RELAYED_ATTEMPTS
@@ -164,6 +175,9 @@ impl<S: Store> Replica<S> {
     /// Passes on only what this node has verified, because its recipients blame their sender.
     pub(crate) fn handle_relay(&mut self, sender: BankId, relay: &Relay) -> Fallible<Disposition> {
         let is_from_leader = sender == self.epoch.find_leader(relay.message.get_rank().view);
+        if relay.recipients.len() > self.peers.by_bank.len() {
+            return Ok(Disposition::Done);
+        }
         let is_peer = |bank: &BankId| is_from_leader && self.peers.by_bank.contains_key(bank);
         let recipients =
             Vec::from_iter(relay.recipients.iter().copied().filter(is_peer).collect::<BTreeSet<_>>());

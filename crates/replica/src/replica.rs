@@ -247,8 +247,13 @@ impl<S: Store> Replica<S> {
         if self.view.waiting_since_us.is_some() || self.mempool.has_watched_work() {
             self.schedule_tick();
         }
-        let deadlines =
-            [monitor_deadline_us, proposal_deadline_us, serving_deadline_us, self.repair_deliveries()];
+        let deadlines = [
+            monitor_deadline_us,
+            proposal_deadline_us,
+            serving_deadline_us,
+            self.publish_remaining_certificates(),
+            self.repair_deliveries(),
+        ];
         Ok(deadlines.into_iter().flatten().fold(self.next_tick_us, u64::min))
     }
 

@@ -11,7 +11,7 @@ use meridel_types::{
     BankId, Certificate, MemberRecord, Membership, TimeoutCertificate, Verified, VoterIndex,
 };
 
-use crate::{Vote, chain::BlockKey, relay::Relaying};
+use crate::{Vote, chain::BlockKey, publishing::Publishing, relay::Relaying};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Complaint {
@@ -98,6 +98,7 @@ pub(crate) struct ViewState {
     pub unpublished_vote: Option<Vote>,
     /// Prepare certificates whose commit vote waits for a sync.
     pub commit_queue: VecDeque<Verified<Certificate>>,
+    pub publishing: Publishing,
     pub relaying: Relaying,
     pub next_timeout_us: u64,
     pub next_handover_request_us: u64,
@@ -118,6 +119,7 @@ impl ViewState {
             last_proposal: None,
             unpublished_vote: None,
             commit_queue: VecDeque::new(),
+            publishing: Publishing::default(),
             relaying: Relaying::default(),
             next_timeout_us: 0,
             next_handover_request_us: 0,

@@ -8,7 +8,7 @@ use meridel_types::{
 };
 
 use crate::{
-    Fallible, Message, Progress, Proposal, Relayed, Replica, Store, Vote, VoteRouting,
+    Fallible, Message, Progress, Proposal, Replica, Store, Vote, VoteRouting,
     chain::{BlockKey, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
     log::Record,
     replica::Disposition,
@@ -85,7 +85,7 @@ impl<S: Store> Replica<S> {
     ///
     /// Only a node with a waiting client gains from commit votes. For a batch that is normally the
     /// debtor's node; the origin of other work is unknown.
-    fn build_collector_filter(
+    pub(crate) fn build_collector_filter(
         &self,
         proposal: &Proposal,
         kind: StatementKind,
@@ -182,13 +182,7 @@ impl<S: Store> Replica<S> {
             }
         };
         if self.epoch.find_leader(proposal.header.view) == self.config.bank {
-            let is_collector = self.build_collector_filter(&proposal, kind);
-            let mut recipients: Vec<_> =
-                self.epoch.other_voters.iter().copied().filter(|bank| !is_collector(bank)).collect();
-            if kind == StatementKind::Commit {
-                recipients.extend(&self.epoch.other_observers);
-            }
-            self.disseminate_message(recipients, Relayed::Certificate(certificate.to_arc()));
+            self.publish_certificate(&proposal, &certificate);
         }
         self.adopt_certificate(certificate)
     }
@@ -217,7 +211,8 @@ impl<S: Store> Replica<S> {
         if !self.is_new_certificate(certificate.kind, certificate.header.get_rank()) {
             return Ok(Disposition::Done);
         }
-        if self.chain.find_block(compute_block_key(&certificate.header)).is_none() {
+        // Comparing headers spares a hash at each retry.
+        if !self.chain.get_blocks().any(|block| block.proposal.header == certificate.header) {
             return Ok(Disposition::Deferred);
         }
         match self.epoch.membership.verify_certificate(certificate) {
@@ -242,7 +237,9 @@ impl<S: Store> Replica<S> {
         self.raise_highest(&certificate)?;
         if certificate.header.view == self.view.number && self.epoch.signer.check_can_vote().is_ok() {
             self.view.commit_queue.push_back(certificate);
+            // The sync overlaps with whatever else has arrived, such as the next block.
             self.log.is_sync_needed = true;
+            self.flush_log()?;
         }
         Ok(())
     }
