@@ -2,10 +2,11 @@
 
 use crate::{
     Fallible, Message, Replica, Store, Work,
-    mempool::{Class, Overdue},
+    mempool::{Class, Overdue, QueueId},
 };
 
 const TARGET_FORWARD_BYTES: usize = 256 << 10;
+const MAX_DETOUR_BYTES: usize = 64 << 10;
 
 impl<S: Store> Replica<S> {
     pub(crate) fn forward_work(&mut self) {
@@ -28,6 +29,21 @@ impl<S: Store> Replica<S> {
         }
         if !work.is_empty() {
             self.send_to(self.view.leader, Message::Forward { work, is_overdue: false });
+        }
+    }
+
+    /// Only the first of a queue goes to every voter, so a leader that ignores this node would order
+    /// one item per timeout and never be replaced. One random voter watches the following ones.
+    fn forward_through_peer(&mut self, queue_id: QueueId) {
+        let work = self.mempool.collect_successors(queue_id, MAX_DETOUR_BYTES);
+        let nonce = self.generate_nonce().0;
+        let voters = &self.epoch.other_voters;
+        let offset = usize::from(u16::from_le_bytes([nonce[0], nonce[1]]));
+        let mut candidates = voters.iter().copied().cycle().skip(offset % voters.len()).take(voters.len());
+        if let Some(peer) = candidates.find(|&bank| bank != self.view.leader && self.peers.is_connected(bank))
+            && !work.is_empty()
+        {
+            self.send_to(peer, Message::Forward { work, is_overdue: true });
         }
     }
 
@@ -60,6 +76,7 @@ impl<S: Store> Replica<S> {
                 if queue_id.source.bank == self.config.bank {
                     self.send_to_voters(Message::Forward { work: vec![first], is_overdue: true });
                     self.count_event("overdue_broadcasts");
+                    self.forward_through_peer(queue_id);
                 }
             }
             self.view.has_overdue_work = true;

@@ -346,6 +346,17 @@ impl Mempool {
         work.filter_map(|work| if let Work::Item(item) = work { Some(item.clone()) } else { None }).collect()
     }
 
+    /// Returns the work after the first of a queue, up to `max_bytes` and one element.
+    pub fn collect_successors(&self, queue_id: QueueId, max_bytes: usize) -> Vec<Work> {
+        let keys = self.queues.get(&queue_id).into_iter().flat_map(|queue| queue.keys.values().skip(1));
+        let mut byte_count = 0;
+        let has_room = |element: &&Element| {
+            byte_count += element.byte_count;
+            byte_count - element.byte_count < max_bytes
+        };
+        keys.map(|key| &self.elements[key]).take_while(has_room).map(|element| element.work.clone()).collect()
+    }
+
     pub fn collect_queue_items(&self, queue_id: QueueId) -> Vec<Item> {
         self.collect_items(|id| *id == queue_id)
     }

@@ -132,6 +132,17 @@ fn ten_consecutive_censoring_leaders_delay_a_batch_by_seconds_only() -> TestResu
 }
 
 #[test]
+fn a_leader_that_ignores_one_node_cannot_throttle_it() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    let (leader, victim) = (cluster.get_leader(), cluster.list_followers()[0]);
+    cluster.add_rule(RuleAction::Drop, move |envelope| {
+        (envelope.sender, envelope.recipient) == (victim, leader)
+    });
+    (0..200).for_each(|index| _ = cluster.submit_batch(victim, &format!("b{index}")));
+    cluster.wait_for_responses()
+}
+
+#[test]
 fn a_slow_leader_is_replaced() -> TestResult {
     let (mut cluster, liar, follower) =
         start_with_faulty_leader(|_| Behavior::SlowLeader { delay_ms: 2_000 })?;
