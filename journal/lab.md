@@ -27,7 +27,8 @@ scenario reported `unanswered` until the lab learned to read the status itself).
 One thread sleeps until each scheduled time and spawns a task; batches are signed ahead. At 18,000 batches/s it used
 0.96 cores, half of that in the kernel waking threads, and about 25 us a batch in user space, of which Merkle hashing is the
 largest part. The pacer now wakes at most every 200 us instead of 100. Its median lag was 0.11 ms at 15,000/s.
-It started 55,000 batches/s with a median lag of 0.6 ms, but no cluster on that machine answered more than 26,000/s.
+With `--overload-rate 60000` it sent 60,000 batches/s on 1.9 cores with a median lag of 0.23 ms, and verified 25,600
+receipts a second; the others were refused. No cluster on that machine answered more than 26,000/s.
 
 Control calls first shared the load's runtime. Behind a backlog, a motion and its read took 60 s, so they got their own.
 
@@ -50,6 +51,7 @@ failed: the replica picks its vote routing by the lowest round trip, which rises
 
 | Finding | Found by | Cause |
 |---|---|---|
-| After a 14 s halt the backlog did not drain in three runs of four: 13,000 to 18,000 operations unanswered, no violation | `floor-admit`, `floor-readmit` | Each waiting call asked one more node every 500 ms for ever, so 28,000 calls made 56,000 submissions a second. The client now backs off. |
+| After a 14 s halt the backlog did not drain in three runs of four: 13,000 to 18,000 operations unanswered, no violation | `floor-admit`, `floor-readmit` | Each waiting call asked one more node every 500 ms for ever, so 28,000 calls made 56,000 submissions a second. The client now backs off. Two runs have been made since; one still failed, at a load average of 100, when restarted nodes needed over 30 s to vote behind the backlog. |
 | With flag forgers, p99 is about 550 ms | `flaky-links`, `flag-forger` | Probably the forgers' own banks: a node that forwards a forged proof has its forwards ignored, so its clients wait for the 500 ms failover. Not confirmed per bank. |
+| A liar was never excluded | The `equivocating-leader` test | The view changed between choosing the leader and making it lie, so it never proposed. The proxy now counts a liar's proposals, and the drill takes the next leader only if there was none. |
 | `bench` on one voter never started | A capacity experiment | The search for a creditor other than the debtor never ended. It is now refused. |

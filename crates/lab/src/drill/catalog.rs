@@ -148,9 +148,7 @@ impl DrillName {
             CensoredProof => liars::censor_proof(drill, false),
             CensoringLeader => liars::censor_bank(drill),
             SlowLeader => liars::replace_bad_leader(drill, "slow-leader"),
-            EquivocatingLeader => {
-                liars::catch_liars(drill, "equivocating-leader", &[drill.cluster.find_leader()?])
-            }
+            EquivocatingLeader => liars::propose_twice(drill),
             ForkingLeader => liars::fork_chain(drill),
             DoubleVoter => liars::vote_twice(drill),
             FlagForger => liars::forge_flags(drill),

@@ -1,12 +1,10 @@
 //! Voters begin to lie while the load runs.
 
-use std::time::Duration;
-
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use meridel_types::api::NodeStatus;
 
 use super::Drill;
-use crate::{cluster::Evidence, scenario::Action, timeline::wait_until};
+use crate::{cluster::Evidence, link::LIAR_PROPOSAL_COUNTER, scenario::Action, timeline::wait_until};
 
 fn select_liars(drill: &Drill<'_>) -> Result<Vec<usize>> {
     drill.select_followers(drill.cluster.get_fault_bound(), &[])
@@ -19,16 +17,42 @@ fn measure_lies(drill: &Drill<'_>, fault_us: u64, wait_limit_ms: Option<f64>) ->
     drill.wait_for_receipt()
 }
 
+/// Returns the leader, and when it began to lie. If the view changes before that node has proposed
+/// anything as a liar, the next leader takes its role.
+fn corrupt_leader(drill: &Drill<'_>, behavior: &str) -> Result<(usize, u64)> {
+    let is_cancelled = drill.start_timer();
+    loop {
+        let leader = drill.cluster.find_leader()?;
+        let fault_us = drill.start_lying(behavior, &[leader])?;
+        let has_proposed = wait_until("a proposal of the liar", drill.get_timeout(), || {
+            let status = drill.cluster.fetch_status(leader)?;
+            let has_proposed = status.counters.get(LIAR_PROPOSAL_COUNTER).is_some_and(|count| *count > 0);
+            (has_proposed || status.leader != status.bank).then_some(has_proposed)
+        })?;
+        if has_proposed {
+            return Ok((leader, fault_us));
+        }
+        drill.update_links("no longer leads, and is honest again", &[leader], |faults| {
+            faults.behavior = None
+        })?;
+        ensure!(!is_cancelled(), "no leader stayed long enough to lie");
+    }
+}
+
 /// Nobody raises a flag: the fraud monitors must find the proof in the traffic.
-pub fn catch_liars(drill: &Drill<'_>, behavior: &str, liars: &[usize]) -> Result<()> {
-    drill.ensure_exclusions_fit(liars.len())?;
-    let fault_us = drill.start_lying(behavior, liars)?;
-    drill.wait_for_exclusion(liars)?;
+pub fn propose_twice(drill: &Drill<'_>) -> Result<()> {
+    drill.ensure_exclusions_fit(1)?;
+    let (leader, fault_us) = corrupt_leader(drill, "equivocating-leader")?;
+    drill.wait_for_exclusion(&[leader])?;
     measure_lies(drill, fault_us, None)
 }
 
 pub fn vote_twice(drill: &Drill<'_>) -> Result<()> {
-    catch_liars(drill, "double-voter", &select_liars(drill)?)
+    let liars = select_liars(drill)?;
+    drill.ensure_exclusions_fit(liars.len())?;
+    let fault_us = drill.start_lying("double-voter", &liars)?;
+    drill.wait_for_exclusion(&liars)?;
+    measure_lies(drill, fault_us, None)
 }
 
 pub fn withhold_votes(drill: &Drill<'_>) -> Result<()> {
@@ -105,8 +129,7 @@ pub fn fork_chain(drill: &Drill<'_>) -> Result<()> {
 }
 
 pub fn replace_bad_leader(drill: &Drill<'_>, behavior: &str) -> Result<()> {
-    let leader = drill.cluster.find_leader()?;
-    let fault_us = drill.start_lying(behavior, &[leader])?;
+    let (leader, fault_us) = corrupt_leader(drill, behavior)?;
     wait_for_new_leader(drill, leader)?;
     drill.measure_elapsed_time("until the leader is replaced, ms", fault_us, Some(1000.0));
     measure_lies(drill, fault_us, Some(5000.0))
@@ -122,10 +145,8 @@ pub fn censor_bank(drill: &Drill<'_>) -> Result<()> {
 pub fn censor_proof(drill: &Drill<'_>, is_leader_accused: bool) -> Result<()> {
     drill.ensure_exclusions_fit(1)?;
     let (cluster, is_cancelled) = (drill.cluster, &drill.start_timer());
-    let leader = cluster.find_leader()?;
+    let (leader, _) = corrupt_leader(drill, "censor-proofs")?;
     let accused = if is_leader_accused { leader } else { drill.select_followers(1, &[])?[0] };
-    drill.start_lying("censor-proofs", &[leader])?;
-    std::thread::sleep(Duration::from_millis(200));
     let verdict = cluster
         .raise_flag(&cluster.build_accusation(accused, Evidence::Proof, is_cancelled)?, is_cancelled)?;
     let flag_us = drill.events.add_event(format!("flag with proof against bank {accused}: {verdict:?}"));

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
 use anyhow::Result;
-use meridel_replica::{Interceptor, Message, Now, Routed};
+use meridel_replica::{Interceptor, Message, Now, Relayed, Routed};
 use meridel_types::{
     HistoryPage,
     api::{NodeStatus, Response},
@@ -20,6 +20,7 @@ const MAX_REPLAY_US: u64 = 2_000_000;
 const MAX_HELD_COUNT: usize = 1 << 18;
 
 pub const REPLAY_COUNTER: &str = "link_replayed_messages";
+pub const LIAR_PROPOSAL_COUNTER: &str = "link_liar_proposals";
 pub const DAMAGE_COUNTER: &str = "link_damaged_chains";
 
 pub type LiarFactory = Box<dyn Fn(&str) -> Result<Box<dyn Interceptor>> + Send>;
@@ -37,6 +38,15 @@ pub struct LinkProxy {
     /// A lying voter's interceptor, between the proxy and the replica.
     liar: Option<Box<dyn Interceptor>>,
     build_liar: LiarFactory,
+}
+
+fn is_outgoing_proposal(routed: &Routed) -> bool {
+    match routed {
+        Routed::Outgoing { message: Message::Relay(relay), .. } => {
+            matches!(relay.message, Relayed::Proposal(_))
+        }
+        _ => matches!(routed, Routed::Outgoing { message: Message::Proposal(_), .. }),
+    }
 }
 
 impl LinkProxy {
@@ -81,7 +91,11 @@ impl LinkProxy {
 
     fn deliver_message(&mut self, now: Now, message: Routed, routed: &mut Vec<Routed>) {
         match &mut self.liar {
-            Some(liar) => liar.handle_message(now, message, routed),
+            Some(liar) => {
+                *self.counters.entry(LIAR_PROPOSAL_COUNTER).or_default() +=
+                    u64::from(is_outgoing_proposal(&message));
+                liar.handle_message(now, message, routed);
+            }
             None => routed.push(message),
         }
     }
@@ -140,9 +154,7 @@ impl LinkProxy {
     /// Applies to the messages from `first_index` on, the liar's included.
     fn drop_proposals(&self, routed: &mut Vec<Routed>, first_index: usize) {
         if self.faults.drops_proposals {
-            let is_proposal =
-                |routed: &mut _| matches!(routed, Routed::Outgoing { message: Message::Proposal(_), .. });
-            routed.extract_if(first_index.., is_proposal).for_each(drop);
+            routed.extract_if(first_index.., |routed| is_outgoing_proposal(routed)).for_each(drop);
         }
     }
 }
