@@ -25,7 +25,9 @@ pub enum Behavior {
     CensorBank(BankId),
     /// Orders no equivocation proof.
     CensorProofs,
-    /// Passes on none of the blocks and certificates that a leader asks it to relay.
+    /// Passes on each block without its justification, and with the other vote routing.
+ProposalTamperer,
+/// Passes on none of the blocks and certificates that a leader asks it to relay.
     RelayDropper,
     /// Falsifies reads, receipts, history, epoch links, catch-up and its claimed progress.
     LyingServer,
@@ -37,7 +39,7 @@ pub enum Behavior {
     Combined(Vec<Behavior>),
 }
 
-const NAMED_BEHAVIORS: [(&str, Behavior); 11] = [
+const NAMED_BEHAVIORS: [(&str, Behavior); 12] = [
     ("equivocating-leader", Behavior::EquivocatingLeader),
     ("forking-leader", Behavior::ForkingLeader),
     ("double-voter", Behavior::DoubleVoter),
@@ -45,7 +47,8 @@ const NAMED_BEHAVIORS: [(&str, Behavior); 11] = [
     ("vote-withholder", Behavior::VoteWithholder),
     ("slow-leader", Behavior::SlowLeader { delay_ms: DEFAULT_DELAY_MS }),
     ("censor-proofs", Behavior::CensorProofs),
-    ("relay-dropper", Behavior::RelayDropper),
+    ("proposal-tamperer", Behavior::ProposalTamperer),
+("relay-dropper", Behavior::RelayDropper),
     ("lying-server", Behavior::LyingServer),
     ("silent-once-flagged", Behavior::SilentOnceFlagged),
     ("extreme-values", Behavior::ExtremeValues),

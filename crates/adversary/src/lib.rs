@@ -11,6 +11,7 @@ mod extreme_values;
 mod flag_forger;
 mod forking_leader;
 mod lying_server;
+mod proposal_tamperer;
 mod relay_dropper;
 mod silent_once_flagged;
 mod slow_leader;
@@ -47,7 +48,8 @@ fn build_with_context(behavior: Behavior, mut context: Context) -> Box<dyn Inter
         Behavior::SlowLeader { delay_ms } => Box::new(slow_leader::SlowLeader::new(delay_ms)),
         Behavior::CensorBank(bank) => Box::new(CensoringLeader::new(CensoredWork::Batches(bank))),
         Behavior::CensorProofs => Box::new(CensoringLeader::new(CensoredWork::Proofs)),
-        Behavior::RelayDropper => Box::new(relay_dropper::RelayDropper),
+        Behavior::ProposalTamperer => Box::new(proposal_tamperer::ProposalTamperer::new(context)),
+Behavior::RelayDropper => Box::new(relay_dropper::RelayDropper),
         Behavior::LyingServer => Box::new(lying_server::LyingServer::new(context)),
         Behavior::SilentOnceFlagged => Box::new(silent_once_flagged::SilentOnceFlagged::new(context.bank)),
         Behavior::ExtremeValues => Box::new(extreme_values::ExtremeValues::new(context)),

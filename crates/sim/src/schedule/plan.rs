@@ -94,7 +94,7 @@ fn draw_behavior(random: &mut Random, voter_count: usize) -> Behavior {
         Behavior::SlowLeader { delay_ms: choose(random, &[10, 120, 1_000]) },
         Behavior::CensorBank(get_bank(random.random_range(0..voter_count))),
         Behavior::CensorProofs,
-        Behavior::RelayDropper,
+        Behavior::ProposalTamperer, Behavior::RelayDropper,
         Behavior::LyingServer,
         Behavior::SilentOnceFlagged,
         Behavior::ExtremeValues,

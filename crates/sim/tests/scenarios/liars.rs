@@ -154,6 +154,28 @@ fn a_slow_leader_is_replaced() -> TestResult {
 }
 
 #[test]
+fn altered_copies_that_overtake_the_leaders_blocks_cost_no_view() -> TestResult {
+    let mut cluster = create_cluster(4, 1);
+    cluster.set_behavior(0, Behavior::ProposalTamperer);
+    cluster.start()?;
+    // The first block of the view, and then an ordinary one, reach the liar before the others.
+    for trigger in [Trigger::FirstProposalOfView, Trigger::Proposal] {
+        let is_delayed = |envelope: &Envelope| envelope.sender != 0 && envelope.recipient != 0 && envelope.get_kind() == MessageKind::Proposal;
+        let rule = cluster.add_rule(RuleAction::Hold, is_delayed);
+        if trigger == Trigger::Proposal {
+            cluster.submit_batch(1, "batch");
+        }
+        let leader = cluster.run_until_trigger(trigger, SECOND_US)?.unwrap();
+        let before = cluster.get_status(leader);
+        cluster.run_for(5 * MILLISECOND_US)?;
+        cluster.remove_rule(rule);
+        cluster.wait_until("the block commits", |cluster| cluster.get_status(leader).committed_rank > before.committed_rank)?;
+        assert_eq!(cluster.get_status(leader).view, before.view);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_lying_server_gets_no_false_read_accepted() -> TestResult {
     let (mut cluster, liar, follower) = start_with_faulty_leader(|_| Behavior::LyingServer)?;
     for index in 0..10 {
