@@ -19,10 +19,12 @@ cost progress. Seeds apply to the commit of their time: any change to the code o
 | 9 | A recovery order was undone 60 ms later | A runbook on real processes, **not** the simulator | Peers' witnesses set a new mark | The order is logged, and suppresses witnesses until the repair is complete |
 | 10 | 37 consecutive slow leaders of 151 stalled the ledger for 123 s | A script, after reading the backoff | The timeout doubled every 4 views, whatever the cause | A quick view change counts less: 17 s. At 7 of 31 it stays 1.8 s |
 | 11 | A leader that ignored one node ordered one of its batches per timeout, and was never replaced | `Progress`, healing under load, 3 of 300,000 | Only the first item of an overdue queue goes to all voters | One random voter also gets the next 64 KB |
+| 12 | Any peer could make a view fail by passing on its first block without the justification, or a block with the other vote routing | A model-made review, **not** the simulator | No signature covers those fields, and the first copy of a block won | A first block without a justification is ignored, and the leader sends its prepare certificate under either routing |
 
 Bug 9 escaped because the simulated operator issued up to four orders. A second mark is now a violation.
 Bug 3 appeared only after I added an error shared by all clocks, and bug 11 only after I kept the load running
 through the healing. Random placement never makes many faulty leaders consecutive, so it cannot find bug 10.
+No faulty voter passed on another leader's blocks, so bug 12 was out of reach; `proposal-tamperer` now does.
 
 The first version of fix 1 counted an empty list's 4 bytes against the response limit. With one-byte blocks no
 catch-up response then held a block, and 2.5% of schedules failed. Absurdly small settings pay for themselves.

@@ -26,8 +26,8 @@ pub enum Behavior {
     /// Orders no equivocation proof.
     CensorProofs,
     /// Passes on each block without its justification, and with the other vote routing.
-ProposalTamperer,
-/// Passes on none of the blocks and certificates that a leader asks it to relay.
+    ProposalTamperer,
+    /// Passes on none of the blocks and certificates that a leader asks it to relay.
     RelayDropper,
     /// Falsifies reads, receipts, history, epoch links, catch-up and its claimed progress.
     LyingServer,
@@ -48,7 +48,7 @@ const NAMED_BEHAVIORS: [(&str, Behavior); 12] = [
     ("slow-leader", Behavior::SlowLeader { delay_ms: DEFAULT_DELAY_MS }),
     ("censor-proofs", Behavior::CensorProofs),
     ("proposal-tamperer", Behavior::ProposalTamperer),
-("relay-dropper", Behavior::RelayDropper),
+    ("relay-dropper", Behavior::RelayDropper),
     ("lying-server", Behavior::LyingServer),
     ("silent-once-flagged", Behavior::SilentOnceFlagged),
     ("extreme-values", Behavior::ExtremeValues),

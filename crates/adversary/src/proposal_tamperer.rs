@@ -27,7 +27,8 @@ impl Interceptor for ProposalTamperer {
             && position > self.newest
         {
             self.newest = position;
-            let routing = if real.routing == VoteRouting::All { VoteRouting::Collector } else { VoteRouting::All };
+            let routing =
+                if real.routing == VoteRouting::All { VoteRouting::Collector } else { VoteRouting::All };
             let copy = Proposal { routing, justification: None, ..Proposal::clone(real) };
             self.context.broadcast(&Message::Proposal(Arc::new(copy)), routed);
         }

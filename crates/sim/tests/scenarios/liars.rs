@@ -160,7 +160,9 @@ fn altered_copies_that_overtake_the_leaders_blocks_cost_no_view() -> TestResult 
     cluster.start()?;
     // The first block of the view, and then an ordinary one, reach the liar before the others.
     for trigger in [Trigger::FirstProposalOfView, Trigger::Proposal] {
-        let is_delayed = |envelope: &Envelope| envelope.sender != 0 && envelope.recipient != 0 && envelope.get_kind() == MessageKind::Proposal;
+        let is_delayed = |envelope: &Envelope| {
+            envelope.sender != 0 && envelope.recipient != 0 && envelope.get_kind() == MessageKind::Proposal
+        };
         let rule = cluster.add_rule(RuleAction::Hold, is_delayed);
         if trigger == Trigger::Proposal {
             cluster.submit_batch(1, "batch");
@@ -169,7 +171,9 @@ fn altered_copies_that_overtake_the_leaders_blocks_cost_no_view() -> TestResult 
         let before = cluster.get_status(leader);
         cluster.run_for(5 * MILLISECOND_US)?;
         cluster.remove_rule(rule);
-        cluster.wait_until("the block commits", |cluster| cluster.get_status(leader).committed_rank > before.committed_rank)?;
+        cluster.wait_until("the block commits", |cluster| {
+            cluster.get_status(leader).committed_rank > before.committed_rank
+        })?;
         assert_eq!(cluster.get_status(leader).view, before.view);
     }
     Ok(())
