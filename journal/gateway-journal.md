@@ -49,3 +49,22 @@ time in the journal thread, because each random UETR dirties its own B-tree page
 Large pages win only while a batch touches every page of the index. Past that they quadruple the bytes written for each
 UETR, so they were not taken. The cost still grows with the index, up to one page for each UETR. A log-structured index
 with Bloom filters would remove that.
+
+## One record of UETRs, backed by the history
+
+`meridel submit` first had its own record: a JSON file for each batch, 31 days, and CSV as a family of its own. A payment
+sent through it and through the gateway under different ids settled twice, and so did one sent after either record was lost.
+`deploy/rehearse-ceremony` reproduced the second case.
+
+| Option | Verdict |
+|---|---|
+| The ledger rejects a repeated UETR | Closes every gap, but puts an index write for each transfer on the commit path, and a batch names no message family. Not built. |
+| A shared registry beside the gateway's journal | A crash between the two files leaves a reservation without a payment, which blocks a payment that was never sent. Not built. |
+| One SQLite file for both programs, filled from the verified history (**chosen**) | Admission stays one transaction. It costs a fresh read for each payment with UETRs, which concurrent payments share. |
+
+The gateway accepts payments during an outage, so it checks twice: against the journal at admission, and against the
+history before it signs. A batch that may have left the process is never refused afterwards, because it may still settle.
+Ledger time frees the UETRs of an expired batch, so no caller has to cancel a reservation.
+
+What remains is a batch that is pending in another journal. Only the first option would cover that. The measurements above
+predate this change.

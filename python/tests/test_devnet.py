@@ -114,9 +114,9 @@ def test_pays_across_an_exclusion_and_into_a_halt(tmp_path, scheme):
         exclude_bank(directory, BANKS[3])
         assert [refusal.bank for refusal in client.get_status().halt.refusals] == [BANKS[3]]
         # A halted node keeps the batch, which settles if the halt ends.
-        client.timeout = 1
-        with pytest.raises(meridel.UnknownResultError):
+        with pytest.raises(meridel.UnknownResultError, match=f"halted: excluding {BANKS[3]}") as raised:
             client.submit_batch(client.sign_batch("b-3", DATE, [Transfer(BANKS[1], "EUR", 1)]))
+        assert raised.value.code == "halted"
 
     python_receipt = tmp_path / "python.json"
     python_receipt.write_text(meridel.format_json(client.build_receipt_file(answer.receipt)))

@@ -24,7 +24,6 @@ mod receipt;
 mod recovery;
 mod statement;
 mod submit;
-mod uetr_journal;
 
 use std::{path::PathBuf, process::ExitCode};
 

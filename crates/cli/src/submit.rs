@@ -8,9 +8,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use meridel_client::{Client, ClientConfig, ClientError, get_unix_ms};
+use meridel_gateway::journal::{Journal, reject_duplicates};
 use meridel_iso20022::{
-    Directory, MAX_FILE_BYTES, OriginalMessage, ParseOptions, PaymentFile, Reason, Rejection, StatusReport,
-    format_amount, parse_payment_file,
+    Directory, MAX_FILE_BYTES, ParseOptions, PaymentFile, Reason, Rejection, StatusReport, format_amount,
+    parse_payment_file,
 };
 use meridel_types::{BatchResult, Date, EntryBody, ErrorCode, Halt, Outcome, Receipt, SignedBatch};
 use serde_json::json;
@@ -22,7 +23,6 @@ use crate::{
     files::{OutputFile, read_bounded},
     output::{Output, print_note},
     receipt::{ReceiptSummary, write_receipt},
-    uetr_journal::Reservation,
 };
 
 /// How often a submission without an answer checks whether the ledger is halted.
@@ -81,28 +81,41 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
         report_file.map_or(Ok(()), |file| file.write_bytes(report.to_xml(get_unix_ms()).as_bytes()))
     };
 
-    let Payment { original, batch, reservation } =
-        match prepare_payment(&client, &bytes, &options, arguments.expires_in_s).await {
-            Ok(payment) => payment,
-            Err(error) => {
-                error.downcast_ref().map(StatusReport::from_rejection).map_or(Ok(()), write_report)?;
-                return Err(error.context(format!("nothing from {} was submitted", arguments.file.display())));
-            }
-        };
-    let receipt = match wait_for_receipt(&client, &batch).await {
+    let refusal_context = || format!("nothing from {} was submitted", arguments.file.display());
+    let (file, batch) = match prepare_payment(&client, &bytes, &options, arguments.expires_in_s).await {
+        Ok(payment) => payment,
+        Err(error) => {
+            error.downcast_ref().map(StatusReport::from_rejection).map_or(Ok(()), write_report)?;
+            return Err(error.context(refusal_context()));
+        }
+    };
+    let PaymentFile { original, format, .. } = file;
+    let has_uetrs = batch.transfers.iter().any(|transfer| transfer.uetr.is_some());
+    let journal = has_uetrs.then(|| Journal::open(&client)).transpose().with_context(refusal_context)?;
+    let journal = journal.map(|(journal, _exit)| journal);
+    let duplicates = match &journal {
+        Some(journal) => journal.reserve_uetrs(&batch, Some(format)).await,
+        None => Ok(Vec::new()),
+    };
+    let result = match duplicates {
+        Ok(duplicates) if duplicates.is_empty() => wait_for_receipt(&client, &batch).await,
+        Ok(duplicates) => {
+            let (rejection, report) = reject_duplicates(original, &duplicates);
+            write_report(report)?;
+            return Err(rejection).with_context(refusal_context);
+        }
+        // This run sent nothing, but an earlier one may have.
+        Err(error) => Err(MissingReceipt { cause: format!("{error:#}"), refusal: None, halt: None }),
+    };
+    let receipt = match result {
         Ok(receipt) => receipt,
         Err(missing) => {
-            if missing.refusal == Some(ErrorCode::OutsideDateWindow) && !can_enter_window(&batch) {
-                warn_on_error(reservation.map(Reservation::cancel));
-            }
-            warn_on_error(Some(write_report(StatusReport::pending(original, &missing.cause))));
+            warn_on_error(write_report(StatusReport::pending(original, &missing.cause)));
             return missing.report(&batch, output);
         }
     };
-    if let EntryBody::Batch { result, .. } = &receipt.entry.body {
-        warn_on_error(
-            reservation.map(|reservation| reservation.record_result(&batch, receipt.position, result)),
-        );
+    if let Some(journal) = journal {
+        warn_on_error(journal.record_receipt(&receipt).await.map_err(Into::into));
     }
     let outcome = report_receipt(&client, &receipt, output);
     write_report(StatusReport::from_entry(original, receipt.position, &receipt.entry))
@@ -113,16 +126,10 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
 }
 
 /// For a side effect whose failure must not hide the result of the batch.
-fn warn_on_error(result: Option<Result<()>>) {
-    if let Some(Err(error)) = result {
+fn warn_on_error(result: Result<()>) {
+    if let Err(error) = result {
         print_note(&format!("warning: {error:#}"));
     }
-}
-
-/// Returns true if the batch's date window is open at any time from now to its expiry.
-fn can_enter_window(batch: &SignedBatch) -> bool {
-    let window_ms = batch.get_window_ms();
-    window_ms.start <= batch.expires_at_ms && get_unix_ms() < window_ms.end
 }
 
 fn warn_about_ignored_columns(file: &PaymentFile) {
@@ -163,44 +170,17 @@ async fn parse_for_ledger(client: &Client, bytes: &[u8], options: &ParseOptions)
     }
 }
 
-/// A signed batch that has not left the process.
-struct Payment {
-    original: OriginalMessage,
-    batch: SignedBatch,
-    reservation: Option<Reservation>,
-}
-
 async fn prepare_payment(
     client: &Client,
     bytes: &[u8],
     options: &ParseOptions,
     expires_in_s: u32,
-) -> Result<Payment> {
+) -> Result<(PaymentFile, SignedBatch)> {
     let file = parse_for_ledger(client, bytes, options).await?;
     warn_about_ignored_columns(&file);
     let expires_at_ms = get_unix_ms() + 1000 * u64::from(expires_in_s);
     let batch = file.build_batch(client.get_verifier().get_chain_id(), client.get_bank(), expires_at_ms)?;
-    let batch = client.sign_batch(batch)?;
-    let reservation = reserve_uetrs(client, &file, &batch).map_err(|mut error| {
-        if let Some(rejection) = error.downcast_mut::<Rejection>() {
-            rejection.original = Some(Box::new(file.original.clone()));
-        }
-        error
-    })?;
-    Ok(Payment { original: file.original, batch, reservation })
-}
-
-fn reserve_uetrs(client: &Client, file: &PaymentFile, batch: &SignedBatch) -> Result<Option<Reservation>> {
-    if file.transfers.iter().all(|transfer| transfer.uetr.is_none()) {
-        return Ok(None);
-    }
-    let Some(directory) = client.get_verifier().get_directory() else {
-        print_note(
-            "warning: without state_directory, a UETR that was paid under another batch id is paid again",
-        );
-        return Ok(None);
-    };
-    Reservation::create(&directory.join("uetrs"), file.format, batch).map(Some)
+    Ok((file, client.sign_batch(batch)?))
 }
 
 /// Why a signed batch has no receipt.

@@ -18,7 +18,6 @@ const MIN_RETENTION_DAYS: u32 = 8;
 pub(crate) struct GatewayConfig {
     /// The bank's client.toml, which names the payment key.
     pub client: PathBuf,
-    pub journal_directory: PathBuf,
     pub listen: SocketAddr,
     /// Files with bearer tokens that may pay and read.
     pub tokens: Vec<PathBuf>,
@@ -27,7 +26,7 @@ pub(crate) struct GatewayConfig {
     pub certificate: Option<CertificateFiles>,
     /// The time after acceptance from which the ledger records a batch as expired.
     pub expires_in_s: u32,
-    /// How long the batch id and the UETRs of a finished payment are remembered.
+    /// How long the batch id and the report of a finished payment are remembered.
     pub retention_days: u32,
     pub max_pending_payments: usize,
     pub max_pending_transfers: usize,
@@ -37,7 +36,6 @@ impl Default for GatewayConfig {
     fn default() -> Self {
         Self {
             client: "client.toml".into(),
-            journal_directory: "gateway".into(),
             listen: (Ipv4Addr::LOCALHOST, 7403).into(),
             tokens: Vec::new(),
             read_tokens: Vec::new(),
@@ -56,11 +54,9 @@ impl GatewayConfig {
             std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         let parse = || toml::from_str::<Self>(&text)?.validate();
         let mut config = parse().with_context(|| format!("{} is invalid", path.display()))?;
-        let Self { client, journal_directory, tokens, read_tokens, certificate, .. } = &mut config;
+        let Self { client, tokens, read_tokens, certificate, .. } = &mut config;
         let certificate_paths = certificate.iter_mut().flat_map(|files| [&mut files.chain, &mut files.key]);
-        for relative in
-            [client, journal_directory].into_iter().chain(tokens).chain(read_tokens).chain(certificate_paths)
-        {
+        for relative in [client].into_iter().chain(tokens).chain(read_tokens).chain(certificate_paths) {
             *relative = path.parent().unwrap_or(Path::new("")).join(&relative);
         }
         Ok(config)

@@ -1,15 +1,15 @@
 //! SQLite on a thread of its own, with group commit.
 
-use std::{path::Path, sync::mpsc, time::Duration};
+use std::{fs::File, path::Path, sync::mpsc, time::Duration};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use meridel_types::{Error, ErrorCode};
-use rusqlite::Connection;
+use rusqlite::{Connection, TransactionBehavior};
 use tokio::sync::oneshot;
 
 const MAX_OPERATIONS_PER_COMMIT: usize = 256;
-/// The time that a killed predecessor gets to release the file.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// The wait for the transaction of another process.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Runs in a transaction, and returns what to do once that is durable.
 type Operation = Box<dyn FnOnce(&Connection) -> Result<Box<dyn FnOnce()>> + Send>;
@@ -22,24 +22,21 @@ pub(crate) struct Database(mpsc::Sender<Operation>);
 pub type DatabaseExit = oneshot::Receiver<Result<()>>;
 
 impl Database {
-    /// Opens the file for this process alone, and runs `initialize` in a transaction.
+    /// Opens the file, which other processes may share, and runs `initialize` in a transaction.
     pub fn open(
         path: &Path,
         initialize: impl FnOnce(&Connection) -> Result<()>,
     ) -> Result<(Self, DatabaseExit)> {
+        // SQLite does not wait for its locks while it switches a new file to WAL mode.
+        let directory = File::open(path.parent().context("the path has no directory")?)?;
+        directory.lock()?;
         let mut connection = Connection::open(path)?;
         connection.busy_timeout(LOCK_TIMEOUT)?;
         // Rare checkpoints copy an index page once for several commits. See journal/gateway-journal.md.
-        let settings =
-            "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+        let settings = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
             PRAGMA fullfsync = ON; PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 32768;
-            BEGIN EXCLUSIVE";
-        connection.execute_batch(settings).map_err(|error| match error.sqlite_error_code() {
-            Some(rusqlite::ErrorCode::DatabaseBusy) => {
-                anyhow!("another process, such as a gateway, has it open")
-            }
-            _ => error.into(),
-        })?;
+            BEGIN IMMEDIATE";
+        connection.execute_batch(settings)?;
         initialize(&connection)?;
         connection.execute_batch("COMMIT")?;
         let (operation_sender, operations) = mpsc::channel();
@@ -72,7 +69,7 @@ impl Database {
 
 fn run_operations(connection: &mut Connection, operations: mpsc::Receiver<Operation>) -> Result<()> {
     while let Ok(first) = operations.recv() {
-        let transaction = connection.transaction()?;
+        let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         let group = std::iter::once(first).chain(operations.try_iter()).take(MAX_OPERATIONS_PER_COMMIT);
         let completions = group.map(|operation| operation(&transaction)).collect::<Result<Vec<_>>>()?;
         transaction.commit()?;

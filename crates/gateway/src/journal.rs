@@ -1,19 +1,26 @@
-//! The durable record of every accepted payment and of the UETRs that it reserves.
+//! A bank's durable record of the payments that its gateway accepted, and of the UETRs that the
+//! gateway and `meridel submit` have reserved. Both open the same file.
 
-use std::path::Path;
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use meridel_client::Client;
 use meridel_iso20022::{FileFormat, OriginalMessage};
-use meridel_types::{
-    BankId, Batch, BatchResult, EntryBody, Error, Hash, Outcome, Receipt, Uetr, decode, encode,
-};
+use meridel_types::{BankId, Batch, Entry, EntryBody, Error, Hash, Receipt, decode, encode};
 use rusqlite::{Connection, OptionalExtension, params};
+use tokio::{sync::Mutex, time::Instant};
 
-use crate::database::{Database, DatabaseExit};
+pub use crate::uetrs::{Duplicate, reject_duplicates};
+use crate::{
+    database::{Database, DatabaseExit},
+    uetrs::{self, Stage, UETR_RETENTION_MS},
+};
 
 const JOURNAL_VERSION: u32 = 1;
-const FILE_NAME: &str = "journal.sqlite";
 /// Bounds the time for which pruning delays new payments.
 const PRUNED_PER_OPERATION: u32 = 16;
 
@@ -27,9 +34,7 @@ const SCHEMA: &str = "
         original TEXT NOT NULL
     ) STRICT;
     CREATE INDEX payments_by_finish ON payments (finished_at_ms);
-    CREATE TABLE results (payment INTEGER PRIMARY KEY, result BLOB NOT NULL) STRICT;
-    CREATE TABLE uetrs (uetr BLOB, payment INTEGER, family INTEGER NOT NULL, PRIMARY KEY (uetr, payment))
-        STRICT, WITHOUT ROWID;";
+    CREATE TABLE results (payment INTEGER PRIMARY KEY, result BLOB NOT NULL) STRICT;";
 
 /// One message of the core banking system. The batch is stored unsigned, so that a pending payment
 /// survives a change of the payment key.
@@ -46,14 +51,8 @@ pub enum PaymentResult {
     Ordered(Receipt),
     /// The verified history of the whole date window lacks the batch.
     NeverOrdered,
-}
-
-/// A transfer whose UETR a settled or pending transfer of another batch holds.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Duplicate {
-    pub transfer_index: usize,
-    pub batch_id: String,
-    pub is_pending: bool,
+    /// The verified history showed, before the batch was signed, that these transfers are paid.
+    Duplicates(Vec<Duplicate>),
 }
 
 #[derive(Debug)]
@@ -68,17 +67,90 @@ pub enum Admission {
 }
 
 #[derive(Clone)]
-pub struct Journal(Database);
+pub struct Journal {
+    database: Database,
+    client: Client,
+    /// The start of the newest scan of the history that reached its end.
+    last_scan_start: Arc<Mutex<Option<Instant>>>,
+}
 
 impl Journal {
-    /// Opens or creates the journal, and refuses one of another ledger or bank.
-    pub fn open(directory: &Path, chain_id: Hash, bank: BankId) -> Result<(Self, DatabaseExit)> {
-        meridel_keystore::create_private_directory(directory)?;
-        let path = directory.join(FILE_NAME);
+    pub fn get_path(client: &Client) -> Result<PathBuf> {
+        let directory = client
+            .get_verifier()
+            .get_directory()
+            .context("client.toml names no state_directory, which is needed to detect a repeated payment")?;
+        Ok(directory.join(format!("journal-{}.sqlite", client.get_bank())))
+    }
+
+    /// Opens or creates the journal of the client's bank, and refuses one of another ledger or bank.
+    pub fn open(client: &Client) -> Result<(Self, DatabaseExit)> {
+        let (path, chain_id) = (Self::get_path(client)?, client.get_verifier().get_chain_id());
+        meridel_keystore::create_private_directory(path.parent().unwrap_or(Path::new(".")))?;
         let (database, exit) =
-            Database::open(&path, |connection| initialize_schema(connection, chain_id, bank))
+            Database::open(&path, |connection| initialize_schema(connection, chain_id, client.get_bank()))
                 .with_context(|| format!("cannot open the journal {}", path.display()))?;
-        Ok((Self(database), exit))
+        Ok((Self { database, client: client.clone(), last_scan_start: Arc::default() }, exit))
+    }
+
+    /// Must precede each submission. Reserves the UETRs of `batch`, unless it returns transfers that
+    /// a pending batch of this journal or an entry committed before this call already pays.
+    /// `format` is `None` for a batch from `admit_payment`.
+    pub async fn reserve_uetrs(&self, batch: &Batch, format: Option<FileFormat>) -> Result<Vec<Duplicate>> {
+        if !uetrs::has_uetrs(batch) {
+            return Ok(Vec::new());
+        }
+        self.scan_history().await.context("cannot check the UETRs against the history")?;
+        let batch = batch.clone();
+        let reserve =
+            move |connection: &Connection| uetrs::reserve_uetrs(connection, &batch, format, Stage::Sign);
+        Ok(self.database.run_operation(reserve).await?)
+    }
+
+    /// Frees the UETRs of the transfers that did not settle, without waiting for the next scan.
+    pub async fn record_receipt(&self, receipt: &Receipt) -> Result<(), Error> {
+        let (position, entry) = (receipt.position, receipt.entry.clone());
+        self.database.run_operation(move |connection| uetrs::record_entry(connection, position, &entry)).await
+    }
+
+    /// Records the bank's batches up to a fresh ledger size. Concurrent callers share one scan.
+    pub async fn scan_history(&self) -> Result<()> {
+        let (client, call_time) = (&self.client, Instant::now());
+        let mut last_scan_start = self.last_scan_start.lock().await;
+        if last_scan_start.is_some_and(|start| start > call_time) {
+            return Ok(());
+        }
+        let scan_start = Instant::now();
+        let cursor = self.database.run_operation(uetrs::get_cursor).await?;
+        let ledger = client.read_state(None, false).await?.ledger;
+        let cursor = match cursor {
+            Some(cursor) => cursor,
+            None => {
+                client
+                    .find_position_by_time(ledger.time_ms.saturating_sub(UETR_RETENTION_MS), ledger.size)
+                    .await?
+            }
+        };
+        let is_own = |(_, entry): &(u64, Entry)| matches!(&entry.body, EntryBody::Batch { batch, .. } if batch.debtor == client.get_bank());
+        let mut reader = client.read_history(cursor, ledger);
+        while let Some(page) = reader.read_page().await? {
+            let entries: Vec<_> =
+                std::iter::zip(page.frontier.get_size().., page.entries).filter(is_own).collect();
+            let cursor = reader.get_position();
+            let record = move |connection: &Connection| {
+                entries
+                    .iter()
+                    .try_for_each(|(position, entry)| uetrs::record_entry(connection, *position, entry))?;
+                uetrs::advance_cursor(connection, cursor)
+            };
+            self.database.run_operation(record).await?;
+        }
+        let release = move |connection: &Connection| {
+            uetrs::release_holders(connection, ledger.time_ms, PRUNED_PER_OPERATION)
+        };
+        while self.database.run_operation(release).await? {}
+        *last_scan_start = Some(scan_start);
+        Ok(())
     }
 
     /// Recognises a retry. Otherwise, if `allows_new`, stores the payment and reserves its UETRs.
@@ -93,21 +165,22 @@ impl Journal {
                 let is_retry = has_same_content(&stored.batch, &payment.batch);
                 return Ok(if is_retry { Admission::Accepted(stored) } else { Admission::Conflict(payment) });
             }
-            let duplicates = find_duplicates(connection, &payment.batch, format)?;
+            let stage = if allows_new { Stage::Accept } else { Stage::Check };
+            let duplicates = uetrs::reserve_uetrs(connection, &payment.batch, Some(format), stage)?;
             if !duplicates.is_empty() {
                 return Ok(Admission::Duplicates(payment, duplicates));
             }
             if !allows_new {
                 return Ok(Admission::Declined(payment));
             }
-            insert_payment(connection, &payment, format)?;
+            insert_payment(connection, &payment)?;
             Ok(Admission::Accepted(payment))
         };
-        self.0.run_operation(admit).await
+        self.database.run_operation(admit).await
     }
 
     pub async fn find_payment(&self, batch_id: String) -> Result<Option<Payment>, Error> {
-        self.0.run_operation(move |connection| select_payment(connection, &batch_id)).await
+        self.database.run_operation(move |connection| select_payment(connection, &batch_id)).await
     }
 
     /// Returns the batches without a result, in the order of their acceptance.
@@ -117,7 +190,7 @@ impl Journal {
                 connection.prepare("SELECT batch FROM payments WHERE finished_at_ms IS NULL ORDER BY id")?;
             statement.query_and_then([], |row| Ok(decode(row.get_ref(0)?.as_blob()?)?))?.collect()
         };
-        self.0.run_operation(list).await
+        self.database.run_operation(list).await
     }
 
     /// Stores the result, and frees the UETRs of the transfers that did not settle.
@@ -131,44 +204,27 @@ impl Journal {
             connection
                 .prepare_cached("INSERT INTO results VALUES (?, ?)")?
                 .execute(params![id, encode(&result)])?;
-            let outcomes = result.get_outcomes();
-            let unsettled =
-                list_uetrs(&batch).filter(|&(index, _)| outcomes.get(index) != Some(&Outcome::Settled));
-            delete_uetrs(connection, id, unsettled)
+            let PaymentResult::Ordered(receipt) = result else { return Ok(()) };
+            uetrs::record_entry(connection, receipt.position, &receipt.entry)
         };
-        self.0.run_operation(record).await
+        self.database.run_operation(record).await
     }
 
     /// Forgets the payments that finished before `cutoff_ms`. A pending payment is never forgotten.
     pub async fn prune_payments(&self, cutoff_ms: u64) -> Result<(), Error> {
         let prune_some = move |connection: &Connection| {
-            let query = "SELECT id, batch FROM payments WHERE finished_at_ms < ? LIMIT ?";
-            let rows: Vec<(i64, Vec<u8>)> = connection
-                .prepare_cached(query)?
-                .query_map(params![cutoff_ms as i64, PRUNED_PER_OPERATION], |row| row.try_into())?
+            let ids: Vec<i64> = connection
+                .prepare_cached("SELECT id FROM payments WHERE finished_at_ms < ? LIMIT ?")?
+                .query_map(params![cutoff_ms as i64, PRUNED_PER_OPERATION], |row| row.get(0))?
                 .collect::<Result<_, _>>()?;
-            for (id, batch) in &rows {
-                delete_uetrs(connection, *id, list_uetrs(&decode(batch)?))?;
+            for id in &ids {
                 connection.execute("DELETE FROM results WHERE payment = ?", [id])?;
                 connection.execute("DELETE FROM payments WHERE id = ?", [id])?;
             }
-            Ok(!rows.is_empty())
+            Ok(!ids.is_empty())
         };
-        while self.0.run_operation(prune_some).await? {}
+        while self.database.run_operation(prune_some).await? {}
         Ok(())
-    }
-}
-
-impl PaymentResult {
-    /// Returns nothing if the batch was not executed.
-    fn get_outcomes(&self) -> &[Outcome] {
-        match self {
-            Self::Ordered(receipt) => match &receipt.entry.body {
-                EntryBody::Batch { result: BatchResult::Executed(outcomes), .. } => outcomes,
-                _ => &[],
-            },
-            Self::NeverOrdered => &[],
-        }
     }
 }
 
@@ -177,6 +233,7 @@ fn initialize_schema(connection: &Connection, chain_id: Hash, bank: BankId) -> R
     match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
         0 => {
             connection.execute_batch(SCHEMA)?;
+            connection.execute_batch(uetrs::SCHEMA)?;
             connection.execute("INSERT INTO owner VALUES (?, ?)", expected_owner.clone())?;
             connection.pragma_update(None, "user_version", JOURNAL_VERSION)?;
         }
@@ -198,24 +255,6 @@ fn has_same_content(left: &Batch, right: &Batch) -> bool {
     (left.date, left.atomic, &left.transfers) == (right.date, right.atomic, &right.transfers)
 }
 
-/// Returns a bit for each message family in which `format` reserves a UETR. A pacs.009 may cover
-/// a pacs.008 with the same UETR. CSV and JSON name no family, so they reserve it in both.
-fn get_family_mask(format: FileFormat) -> u8 {
-    match format {
-        FileFormat::Pacs008 => 0b01,
-        FileFormat::Pacs009 => 0b10,
-        FileFormat::Csv => 0b11,
-    }
-}
-
-/// Returns each UETR with its transfer index, in the order of the index on disk.
-fn list_uetrs(batch: &Batch) -> impl Iterator<Item = (usize, Uetr)> + use<> {
-    let transfers = batch.transfers.iter().enumerate();
-    let mut uetrs: Vec<_> = transfers.filter_map(|(index, transfer)| Some((index, transfer.uetr?))).collect();
-    uetrs.sort_unstable_by_key(|&(_, uetr)| uetr);
-    uetrs.into_iter()
-}
-
 fn select_payment(connection: &Connection, batch_id: &str) -> Result<Option<Payment>> {
     let query =
         "SELECT batch, original, result FROM payments LEFT JOIN results ON payment = id WHERE batch_id = ?";
@@ -229,39 +268,10 @@ fn select_payment(connection: &Connection, batch_id: &str) -> Result<Option<Paym
     }))
 }
 
-fn find_duplicates(connection: &Connection, batch: &Batch, format: FileFormat) -> Result<Vec<Duplicate>> {
-    let query = "SELECT batch_id, finished_at_ms IS NULL FROM uetrs JOIN payments ON id = payment
-        WHERE uetr = ? AND family & ?";
-    let mut statement = connection.prepare_cached(query)?;
-    let find_duplicate = |(transfer_index, uetr): (usize, Uetr)| {
-        let convert_row = |row: &rusqlite::Row| {
-            Ok(Duplicate { transfer_index, batch_id: row.get(0)?, is_pending: row.get(1)? })
-        };
-        statement.query_row(params![uetr.0, get_family_mask(format)], convert_row).optional().transpose()
-    };
-    Ok(list_uetrs(batch).filter_map(find_duplicate).collect::<Result<_, _>>()?)
-}
-
-fn insert_payment(connection: &Connection, payment: &Payment, format: FileFormat) -> Result<()> {
+fn insert_payment(connection: &Connection, payment: &Payment) -> Result<()> {
     let Payment { batch, original, .. } = payment;
-    let id = connection
+    connection
         .prepare_cached("INSERT INTO payments (batch_id, batch, original) VALUES (?, ?, ?)")?
-        .insert(params![batch.batch_id, encode(batch), serde_json::to_string(original)?])?;
-    let mut statement = connection.prepare_cached("INSERT OR IGNORE INTO uetrs VALUES (?, ?, ?)")?;
-    for (_, uetr) in list_uetrs(batch) {
-        statement.execute(params![uetr.0, id, get_family_mask(format)])?;
-    }
-    Ok(())
-}
-
-fn delete_uetrs(
-    connection: &Connection,
-    payment_id: i64,
-    uetrs: impl Iterator<Item = (usize, Uetr)>,
-) -> Result<()> {
-    let mut statement = connection.prepare_cached("DELETE FROM uetrs WHERE uetr = ? AND payment = ?")?;
-    for (_, uetr) in uetrs {
-        statement.execute(params![uetr.0, payment_id])?;
-    }
+        .execute(params![batch.batch_id, encode(batch), serde_json::to_string(original)?])?;
     Ok(())
 }

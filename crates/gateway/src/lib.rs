@@ -13,14 +13,16 @@ mod queries;
 mod report;
 mod routes;
 mod submitter;
+mod uetrs;
 
 use std::{
+    fs::{File, TryLockError},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use meridel_api::{
     Limits,
     web::{HttpServer, TokenDigest, load_certificate},
@@ -31,6 +33,7 @@ use meridel_types::DAY_MS;
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::Semaphore,
+    time::{Instant, sleep},
 };
 
 pub use crate::submitter::search_date_window;
@@ -42,6 +45,10 @@ const MAX_PARSER_COUNT: usize = 4;
 /// Requests that read the history at the same time.
 const MAX_SCAN_COUNT: usize = 8;
 const PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
+/// Bounds the history that a payment must scan before it is signed.
+const SCAN_INTERVAL: Duration = Duration::from_secs(10);
+/// The time that a killed predecessor gets to release the journal.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Gateway {
     config: GatewayConfig,
@@ -72,8 +79,8 @@ async fn serve_gateway(config: GatewayConfig) -> Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let (tokens, read_tokens) = (read_tokens(&config.tokens)?, read_tokens(&config.read_tokens)?);
     let client = open_client(&config.client)?;
-    let (journal, journal_exit) =
-        Journal::open(&config.journal_directory, client.get_verifier().get_chain_id(), client.get_bank())?;
+    let (journal, journal_exit) = Journal::open(&client)?;
+    let _lock = lock_journal(&client).await?;
     let server = bind_server(&config)?;
     let submitter = Submitter::new(client.clone(), journal.clone());
     for batch in journal.list_pending_batches().await? {
@@ -81,6 +88,7 @@ async fn serve_gateway(config: GatewayConfig) -> Result<()> {
     }
     tracing::info!(pending_payments = submitter.get_backlog().payment_count, "opened the journal");
     tokio::spawn(prune_periodically(journal.clone(), config.retention_days));
+    tokio::spawn(scan_periodically(journal.clone()));
     let scheme = if config.certificate.is_some() { "https" } else { "http" };
     println!("ready {scheme}://{}", server.get_address()?);
     let gateway = Gateway {
@@ -99,6 +107,21 @@ async fn serve_gateway(config: GatewayConfig) -> Result<()> {
         result = journal_exit => result?.context("the journal failed"),
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
+    }
+}
+
+/// Keeps a second gateway from submitting the same journal. `meridel submit` needs no lock.
+async fn lock_journal(client: &Client) -> Result<File> {
+    let path = Journal::get_path(client)?.with_extension("lock");
+    let file = File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => sleep(LOCK_TIMEOUT / 100).await,
+            Err(TryLockError::WouldBlock) => bail!("another process runs a gateway with {}", path.display()),
+            Err(TryLockError::Error(error)) => bail!("cannot lock {}: {error}", path.display()),
+        }
     }
 }
 
@@ -127,6 +150,15 @@ fn bind_server(config: &GatewayConfig) -> Result<HttpServer> {
 async fn prune_periodically(journal: Journal, retention_days: u32) {
     let retention_ms = u64::from(retention_days) * DAY_MS;
     while journal.prune_payments(get_unix_ms().saturating_sub(retention_ms)).await.is_ok() {
-        tokio::time::sleep(PRUNE_INTERVAL).await;
+        sleep(PRUNE_INTERVAL).await;
+    }
+}
+
+async fn scan_periodically(journal: Journal) {
+    loop {
+        if let Err(error) = journal.scan_history().await {
+            tracing::warn!(reason = ?error.to_string(), "cannot scan the history");
+        }
+        sleep(SCAN_INTERVAL).await;
     }
 }

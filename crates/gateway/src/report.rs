@@ -10,7 +10,7 @@ use meridel_iso20022::{OriginalMessage, PaymentStatus, Reason, Rejection, Status
 use meridel_types::Uetr;
 use serde::{Deserialize, Serialize};
 
-use crate::journal::{Duplicate, PaymentResult};
+use crate::journal::{Duplicate, PaymentResult, reject_duplicates};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -61,13 +61,16 @@ impl Report {
     }
 
     pub fn from_result(original: OriginalMessage, result: &PaymentResult) -> Self {
-        let PaymentResult::Ordered(receipt) = result else {
-            let report = Self::from_refusal(
-                original,
-                Reason::Expired,
-                "the date window ended before the batch was ordered",
-            );
-            return Self { http_status: StatusCode::OK, ..report };
+        let receipt = match result {
+            PaymentResult::Ordered(receipt) => receipt,
+            PaymentResult::Duplicates(duplicates) => return Self::from_duplicates(original, duplicates),
+            PaymentResult::NeverOrdered => {
+                let message = "the date window ended before the batch was ordered";
+                return Self {
+                    http_status: StatusCode::OK,
+                    ..Self::from_refusal(original, Reason::Expired, message)
+                };
+            }
         };
         let content = StatusReport::from_entry(original, receipt.position, &receipt.entry);
         Self { receipt: Some((receipt.position, receipt.entry.epoch)), ..Self::new(StatusCode::OK, content) }
@@ -86,25 +89,8 @@ impl Report {
         Self::from_rejection(&Rejection { original: Some(Box::new(original)), ..reason.with(message) })
     }
 
-    /// Marks only the repeated transfers as duplicates, so that nobody takes the others for paid.
     pub fn from_duplicates(original: OriginalMessage, duplicates: &[Duplicate]) -> Self {
-        let message = format!(
-            "nothing was submitted: {} of {} transfers repeat the UETR of a settled or pending transfer",
-            duplicates.len(),
-            original.transactions.len()
-        );
-        let mut report = Self::from_refusal(original, Reason::DuplicateTransfer, message);
-        let detail = "not submitted, because another transfer is a duplicate".into();
-        report.content.statuses.fill(PaymentStatus::Rejected { reason: Reason::Other, detail });
-        for Duplicate { transfer_index, batch_id, is_pending } in duplicates {
-            let detail = format!(
-                "the UETR is {} in batch {batch_id:?}",
-                if *is_pending { "pending" } else { "settled" }
-            );
-            report.content.statuses[*transfer_index] =
-                PaymentStatus::Rejected { reason: Reason::DuplicateTransfer, detail };
-        }
-        report
+        Self::new(StatusCode::CONFLICT, reject_duplicates(original, duplicates).1)
     }
 
     pub fn to_response(&self, format: ReportFormat) -> Response {

@@ -54,7 +54,7 @@ impl Submitter {
     }
 
     /// Starts to submit a batch of the journal, unless that is under way. Starting again just after
-    /// a submission has finished is harmless, because the ledger returns the same receipt.
+    /// a submission has finished is harmless, because it gets the same result.
     pub fn track_batch(&self, batch: &Batch) -> watch::Receiver<Progress> {
         let mut submissions = self.lock_submissions();
         if let Some(progress) = submissions.by_batch_id.get(&batch.batch_id) {
@@ -74,7 +74,7 @@ impl Submitter {
             match self.submit_batch(&batch).await {
                 Ok(result) => break result,
                 Err(error) => {
-                    let reason = error.to_string();
+                    let reason = format!("{error:#}");
                     tracing::warn!(?batch_id, ?reason, "the payment is still pending");
                     progress.send_replace(Progress::Pending(reason));
                 }
@@ -91,7 +91,11 @@ impl Submitter {
         }
     }
 
-    async fn submit_batch(&self, batch: &Batch) -> Result<PaymentResult, ClientError> {
+    async fn submit_batch(&self, batch: &Batch) -> anyhow::Result<PaymentResult> {
+        let duplicates = self.journal.reserve_uetrs(batch, None).await?;
+        if !duplicates.is_empty() {
+            return Ok(PaymentResult::Duplicates(duplicates));
+        }
         let batch = self.client.sign_batch(batch.clone())?;
         match self.client.submit_batch(&batch).await {
             Ok(receipt) => Ok(PaymentResult::Ordered(receipt)),
@@ -99,9 +103,9 @@ impl Submitter {
                 if error.get_code() == Some(ErrorCode::OutsideDateWindow)
                     && get_unix_ms() >= batch.get_window_ms().end =>
             {
-                search_date_window(&self.client, &batch).await?.ok_or(error)
+                Ok(search_date_window(&self.client, &batch).await?.ok_or(error)?)
             }
-            Err(error) => Err(error),
+            Err(error) => Err(error.into()),
         }
     }
 

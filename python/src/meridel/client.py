@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .codec import encode, format_json, parse_json, report_malformed
 from .errors import InvalidDataError, NoAnswerError, UnknownResultError, require
-from .failover import Call
+from .failover import Call, Watcher
 from .formats import (
     Batch,
     BatchEntry,
@@ -153,8 +153,20 @@ class Client:
     def _sort_nodes(self, nodes: Iterable[Node]) -> tuple[Node, ...]:
         return tuple(sorted(nodes, key=lambda node: node.bank != self.bank))
 
-    def _call_nodes(self, attempt: Callable[[Session], T]) -> T:
-        return Call(attempt, self.nodes, self._context, self.genesis.fault_bound, self.timeout).run()
+    def _call_nodes(self, attempt: Callable[[Session], T], watcher: Watcher | None = None) -> T:
+        return Call(attempt, self.nodes, self._context, self.genesis.fault_bound, self.timeout).run(watcher)
+
+    def _watch_for_halt(self) -> NoAnswerError | None:
+        """A halted node keeps a batch without an answer, so only a read reveals the halt."""
+        try:
+            halt = self.read_state().state.halt
+        except NoAnswerError:
+            return None
+        if halt is None:
+            return None
+        banks = ", ".join(refusal.bank for refusal in halt.refusals)
+        cause = f"the ledger is halted: excluding {banks} would leave fewer than 3f + 1 voters"
+        return NoAnswerError("halted", cause, {})
 
     def _fetch_membership(self, session: Session, epoch: int) -> Membership:
         """Gets missing links from the node that named `epoch`, so that its lie delays no other attempt."""
@@ -189,7 +201,10 @@ class Client:
         return sign_batch(batch, self._payment_key)
 
     def submit_batch(self, signed: SignedBatch) -> BatchReceipt:
-        """Returns the receipt for this content, or raises UnknownResultError. It is safe to repeat."""
+        """Returns the receipt for this content, or raises UnknownResultError. It is safe to repeat.
+
+        The error's code is `halted` if a verified read shows a halt.
+        """
         content_hash, body = signed.batch.compute_content_hash(), format_json(signed)
 
         def submit_to_node(session: Session) -> BatchReceipt:
@@ -200,7 +215,7 @@ class Client:
             return answer
 
         try:
-            return self._call_nodes(submit_to_node)
+            return self._call_nodes(submit_to_node, self._watch_for_halt)
         except NoAnswerError as error:
             message = f"the result of {signed.batch.batch_id!r} is unknown; submit it again: {error}"
             raise UnknownResultError(error.code, message, error.failures) from None

@@ -22,7 +22,7 @@ class NodeError(MeridelError):
 class NoAnswerError(MeridelError):
     """No node gave a verified answer. `failures` holds each bank's last error.
 
-    `code` is `timeout`, or the refusal on which the nodes agree, such as `not_found`.
+    `code` is `timeout`, `halted`, or the refusal on which the nodes agree, such as `not_found`.
     """
 
     def __init__(self, code: str, message: str, failures: Mapping[str, MeridelError]) -> None:

@@ -12,9 +12,12 @@ from .errors import MeridelError, NoAnswerError, NodeError
 from .transport import Node, Session
 
 T = TypeVar("T")
+#: Returns the error that ends a call early, or None to go on.
+Watcher = Callable[[], NoAnswerError | None]
 
 HEDGE_DELAY_SECONDS = 0.5
 RETRY_DELAY_SECONDS = 0.25
+WATCH_INTERVAL_SECONDS = 2.0
 _TRANSIENT_CODES = ("overloaded", "unavailable", "timeout")
 
 
@@ -39,7 +42,9 @@ class Call(Generic[T]):
         # Each idle node, with the time from which it may be asked.
         self._idle = collections.deque((0.0, node) for node in nodes)
         self._active: set[Session] = set()
-        self._results: queue.SimpleQueue[tuple[Session, tuple[T] | Exception]] = queue.SimpleQueue()
+        self._results: queue.SimpleQueue[tuple[Session, tuple[T] | Exception] | NoAnswerError]
+        self._results = queue.SimpleQueue()
+        self._finished = threading.Event()
         self._failures: dict[str, MeridelError] = {}
 
     def _run_attempt(self, session: Session) -> None:
@@ -47,6 +52,12 @@ class Call(Generic[T]):
             self._results.put((session, (self._attempt(session),)))
         except Exception as error:  # Whatever one node's answer causes, another node may still answer.
             self._results.put((session, error))
+
+    def _run_watcher(self, watcher: Watcher) -> None:
+        while not self._finished.wait(min(WATCH_INTERVAL_SECONDS, self._timeout / 4)):
+            if error := watcher():
+                self._results.put(error)
+                return
 
     def _start_attempt(self) -> None:
         session = Session(self._idle.popleft()[1], self._context, self._deadline)
@@ -66,7 +77,10 @@ class Call(Generic[T]):
         if failure.code not in _TRANSIENT_CODES and codes.count(failure.code) >= self._refusal_threshold:
             raise self._build_error(failure.code, f"the nodes refuse with {failure.code!r}")
 
-    def run(self) -> T:
+    def run(self, watcher: Watcher | None = None) -> T:
+        """Calls `watcher` periodically, in a thread of its own, while there is no answer."""
+        if watcher:
+            threading.Thread(target=self._run_watcher, args=(watcher,), daemon=True).start()
         hedge_time = 0.0
         try:
             while (now := time.monotonic()) < self._deadline:
@@ -76,14 +90,18 @@ class Call(Generic[T]):
                     hedge_time = now + HEDGE_DELAY_SECONDS
                     continue
                 try:
-                    session, result = self._results.get(timeout=min(start_time, self._deadline) - now)
+                    item = self._results.get(timeout=min(start_time, self._deadline) - now)
                 except queue.Empty:
                     continue
+                if isinstance(item, NoAnswerError):
+                    raise item
+                session, result = item
                 if isinstance(result, tuple):
                     return result[0]
                 self._record_failure(session, result)
                 hedge_time = 0.0
             raise self._build_error("timeout", f"no verified answer within {self._timeout} s")
         finally:
+            self._finished.set()
             for session in self._active:
                 session.cancel()

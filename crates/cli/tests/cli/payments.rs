@@ -52,7 +52,11 @@ fn batch_settles_once_and_each_result_has_its_exit_code() {
         workspace.build_command(&submit("late.csv --batch-id late --expires-in-s 0 --timeout-s 120"));
     let child = late.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let chain_id = devnet.get_genesis().compute_chain_id();
-    wait_until(|| workspace.get_path(&format!("banks/B001ZZT0/client-state/{chain_id}/uetrs")).exists());
+    wait_until(|| {
+        workspace
+            .get_path(&format!("banks/B001ZZT0/client-state/{chain_id}/journal-B001ZZT0.sqlite"))
+            .exists()
+    });
     devnet.start_all(PROGRAM.as_ref()).unwrap();
     let output = child.wait_with_output().unwrap();
     assert_eq!(output.status.code(), Some(4), "{output:?}");
@@ -82,6 +86,12 @@ fn pacs009_settles_once_and_the_creditor_reconciles_it() {
     workspace.run_failing(&submit, "settled at position 0");
     let answer = workspace.read_file("answer.xml");
     assert!(answer.contains("AM05") && answer.contains("M-2"), "{answer}");
+    // Neither a lost journal nor another format lets it settle again.
+    std::fs::remove_dir_all(workspace.get_path("banks/B001ZZT0/client-state")).unwrap();
+    workspace.run_failing(&submit, "settled at position 0");
+    workspace.write_file("m.csv", format!("creditor,currency,amount,uetr\nB002ZZT0,EUR,75.25,{UETR}\n"));
+    let submit_csv = format!("submit {} m.csv --batch-id M-3 --date {date}", get_config(0));
+    assert_eq!(workspace.run_failing(&submit_csv, "position 0").json["error"]["code"], "duplicate_transfer");
     workspace.settle_payment(2, "second");
 
     let creditor = get_config(1);

@@ -86,6 +86,48 @@ pub fn kills_under_load_neither_lose_nor_repeat_a_payment() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - payment_count as i64, "a payment was repeated");
 }
 
+pub fn payment_settles_once_after_the_journal_is_lost() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway(0);
+    let message = build_pacs("pacs.009", "first", &[(1, 100), (2, 9_000_000_000)]);
+    let first = gateway.post_xml("format=json", &message).to_json();
+    drop(gateway);
+    std::fs::remove_dir_all(cluster.get_journal_path(0).parent().unwrap()).unwrap();
+
+    // With the nodes down, the gateway must accept the repetition before it can see the history.
+    cluster.devnet.stop_all().unwrap();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(
+        gateway.post_xml("wait_ms=0", &build_pacs("pacs.009", "second", &[(3, 5), (1, 100)])).status,
+        202
+    );
+    cluster.start_nodes();
+    let answer = gateway.get_path("/v1/payments/second?format=pacs002&wait_ms=90000");
+    assert_eq!((answer.status, answer.list_elements("Cd")), (409, vec!["AM05", "NARR", "AM05"]));
+    assert_eq!(gateway.post_xml("format=json", &message).to_json(), first);
+    assert_eq!(gateway.post_json("", &build_json("third", &[(2, 1), (3, 1)])).to_json()["status"], "settled");
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 10_002);
+}
+
+pub fn gateway_sees_the_payments_of_other_processes() {
+    let (cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
+    let (gateway, client) = (cluster.start_gateway(0), cluster.open_client(0));
+    let (journal, _exit) = Journal::open(&client).unwrap();
+    let build_batch = |batch_id, number| build_payment(&client, batch_id, get_date(), number).batch;
+    let reserve = |batch| runtime.block_on(journal.reserve_uetrs(&batch, Some(FileFormat::Csv))).unwrap();
+    assert_eq!(reserve(build_batch("reserved", 1)), []);
+    runtime
+        .block_on(client.submit_batch(&client.sign_batch(build_batch("without-journal", 2)).unwrap()))
+        .unwrap();
+    for (number, cause) in [(1, "is pending in batch"), (2, "settled at position 0")] {
+        let answer = gateway.post_json("", &build_json(&format!("again-{number}"), &[(number, 1)]));
+        assert!(answer.status == 409 && answer.text.contains(cause), "{answer:?}");
+    }
+    assert_eq!(gateway.post_json("", &build_json("gateway", &[(3, 1)])).status, 200);
+    assert_eq!(reserve(build_batch("again-3", 3))[0].batch_id, "gateway");
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 2);
+}
+
 fn build_payment(client: &Client, batch_id: &str, date: Date, uetr_number: u64) -> Payment {
     let (creditor, uetr) = (BankId::from_devnet_index(1), Some(build_uetr(uetr_number)));
     let transfer = Transfer { creditor, currency: get_euro(), amount: 1, reference: None, uetr };
@@ -97,12 +139,7 @@ pub fn payment_past_its_date_window_is_resolved_from_the_history() {
     let (cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
     let client = cluster.open_client(0);
     runtime.block_on(async {
-        let (journal, exit) = Journal::open(
-            &cluster.get_journal_directory(0),
-            client.get_verifier().get_chain_id(),
-            client.get_bank(),
-        )
-        .unwrap();
+        let (journal, exit) = Journal::open(&client).unwrap();
         journal
             .admit_payment(build_payment(&client, "old", Date(get_date().0 - 10), 1), FileFormat::Csv, true)
             .await
@@ -125,12 +162,7 @@ pub fn pruning_forgets_only_finished_payments() {
     let cluster = Cluster::start();
     let client = cluster.open_client(0);
     Runtime::new().unwrap().block_on(async {
-        let (journal, _exit) = Journal::open(
-            &cluster.get_journal_directory(0),
-            client.get_verifier().get_chain_id(),
-            client.get_bank(),
-        )
-        .unwrap();
+        let (journal, _exit) = Journal::open(&client).unwrap();
         for (number, batch_id, finished_at_ms) in
             [(0, "old", Some(1)), (1, "recent", Some(3)), (2, "pending", None)]
         {
@@ -153,7 +185,10 @@ pub fn pruning_forgets_only_finished_payments() {
                 FileFormat::Csv,
                 false,
             );
-            assert_eq!(matches!(admission.await.unwrap(), Admission::Duplicates(..)), is_kept);
+            assert!(
+                matches!(admission.await.unwrap(), Admission::Duplicates(..)),
+                "a UETR outlives its report"
+            );
         }
     });
 }

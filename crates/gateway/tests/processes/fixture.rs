@@ -11,6 +11,7 @@ use std::{
 
 use meridel_client::{Client, get_unix_ms};
 use meridel_devnet::{Devnet, DevnetOptions};
+use meridel_gateway::journal::Journal;
 use meridel_types::{Date, Uetr};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -52,8 +53,8 @@ impl Cluster {
         self.devnet.wait_until_ready(TIMEOUT).unwrap();
     }
 
-    pub fn get_journal_directory(&self, index: usize) -> PathBuf {
-        self.devnet.get_node(index).get_directory().join("gateway")
+    pub fn get_journal_path(&self, index: usize) -> PathBuf {
+        Journal::get_path(&self.open_client(index)).unwrap()
     }
 
     pub fn open_client(&self, index: usize) -> Client {
@@ -109,8 +110,8 @@ impl Drop for Gateway {
 
 #[derive(Clone)]
 pub struct Caller {
-    agent: ureq::Agent,
-    url: String,
+    pub agent: ureq::Agent,
+    pub url: String,
     pub token: &'static str,
 }
 

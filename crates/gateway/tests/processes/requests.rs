@@ -4,6 +4,7 @@ use std::thread;
 
 use meridel_types::{Date, ReceiptFile};
 use serde_json::{Value, json};
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 use crate::fixture::*;
 
@@ -175,9 +176,44 @@ pub fn unsafe_configurations_do_not_start() {
     let gateway = cluster.start_gateway(0);
     assert_refusal(0, CONFIG, "another process");
     drop(gateway);
-    assert_refusal(
-        1,
-        &format!("{CONFIG}journal_directory = '../B001ZZT0/gateway'"),
-        "it belongs to B001ZZT0",
-    );
+    for extension in ["sqlite", "sqlite-wal"] {
+        let [source, target] = [0, 1].map(|index| cluster.get_journal_path(index).with_extension(extension));
+        std::fs::create_dir_all(target.parent().unwrap()).unwrap();
+        std::fs::copy(source, target).unwrap();
+    }
+    assert_refusal(1, CONFIG, "it belongs to B001ZZT0");
+}
+
+pub fn tls_listener_needs_a_trusted_certificate_and_a_token() {
+    let cluster = Cluster::start();
+    let directory = cluster.devnet.get_node(0).get_directory();
+    let [certified, other] =
+        [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap());
+    std::fs::write(directory.join("chain.pem"), certified.cert.pem()).unwrap();
+    meridel_keystore::create_private_file(
+        &directory.join("key.pem"),
+        certified.signing_key.serialize_pem().as_bytes(),
+    )
+    .unwrap();
+    let config = format!("{CONFIG}certificate = {{ chain = 'chain.pem', key = 'key.pem' }}");
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    let build_caller = |root: &rcgen::Certificate| {
+        let roots = RootCerts::new_with_certs(&[Certificate::from_der(root.der()).to_owned()]);
+        let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+        let mut caller = Caller::clone(&gateway);
+        caller.agent = config.tls_config(TlsConfig::builder().root_certs(roots).build()).build().into();
+        caller
+    };
+    let mut caller = build_caller(&certified.cert);
+    assert_eq!(caller.post_json("", &build_json("first", &[(1, 5)])).to_json()["status"], "settled");
+    assert!(build_caller(&other.cert).try_call("/v1/balances", None).is_none());
+
+    let mut plain = caller.clone();
+    plain.url = format!("http{}", caller.url.strip_prefix("https").unwrap());
+    assert!(plain.try_call("/v1/balances", None).is_none());
+    caller.token = "";
+    assert_eq!(caller.post_json("", &build_json("second", &[(2, 5)])).status, 401);
+    assert_eq!(caller.get_path("/v1/balances").status, 401);
+    caller.token = READ_TOKEN;
+    assert_eq!(caller.get_euro_balance(), OPENING_BALANCE - 5);
 }
