@@ -23,6 +23,8 @@ use crate::{
 const JOURNAL_VERSION: u32 = 1;
 /// Bounds the time for which pruning delays new payments.
 const PRUNED_PER_OPERATION: u32 = 16;
+/// A scan of more entries takes seconds, so it is announced.
+const LONG_SCAN_ENTRY_COUNT: u64 = 100_000;
 
 const SCHEMA: &str = "
     CREATE TABLE owner (chain_id TEXT NOT NULL, bank TEXT NOT NULL) STRICT;
@@ -131,6 +133,10 @@ impl Journal {
                     .await?
             }
         };
+        let entry_count = ledger.size.saturating_sub(cursor);
+        if entry_count > LONG_SCAN_ENTRY_COUNT {
+            tracing::warn!(entry_count, "payments with UETRs wait until the journal has read the history");
+        }
         let is_own = |(_, entry): &(u64, Entry)| matches!(&entry.body, EntryBody::Batch { batch, .. } if batch.debtor == client.get_bank());
         let mut reader = client.read_history(cursor, ledger);
         while let Some(page) = reader.read_page().await? {
