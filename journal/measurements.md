@@ -1,0 +1,117 @@
+# Measurements
+
+Every result of the first round, the bad ones too. [benchmarks/README.md](../benchmarks/README.md) defines the rows, and
+[baseline.md](baseline.md) has the baseline. No drill was repeated or loosened.
+
+Hardware: a quiet 32-core machine (a virtual machine on AMD EPYC, 125 GiB, Linux 6.18, ext4 on one virtual disk), a fresh one
+for each section. The two whose flags were read have no AVX-512 IFMA, so the Ed25519 tables were off. The host has other tenants:
+each section gives the time that the virtual CPUs waited for it, as a share of CPU time. Latencies are in ms.
+
+## b294cf3: peak load, settings and rates (CPU wait 4%)
+
+`commit_path` is a reference program with only the fault-free two-phase path: sockets, signatures and syncs, without TLS or a
+ledger. Three alternating runs of 6 s:
+
+| | p50 | p99 |
+|---|---|---|
+| `commit_path` | 15.3, 15.8, 15.0 | 23.3, 23.4, 21.8 |
+| Meridel | 20.9, 21.0, 19.7 | 31.3, 29.9, 29.5 |
+
+The p99 ratio is 1.28 to 1.35, against a target of 0.55. The nodes use 17 cores. In the last run, of 1,153 blocks, the leader
+used 0.94 cores, and sent 90 and received 69 messages a block. The median follower used 0.54 cores, or 2.8 ms a block. The
+leader's mean waits were 4.0 ms for the prepare certificate, 10.9 ms for the commit and 2.7 ms for a sync.
+
+One run of 5 s each, as p50 / p99 (cores). A wider window costs CPU and latency on one machine.
+
+| `window` | `vote_routing=collector` | `vote_routing=all` |
+|---|---|---|
+| 1 | 19.4 / 26.9 (17.0) | 13.4 / 22.5 (20.8) |
+| 2 | 25.8 / 38.8 (18.6) | 17.9 / 42.4 (21.9) |
+| 4 | 27.6 / 49.1 (19.4) | 19.1 / 107 (22.8) |
+
+| Batches/s offered, 5 s | Transfers/s | p50 / p99 | View changes | Unanswered |
+|---|---|---|---|---|
+| 10,000 | 99,393 | 31 / 48 | 0 | 0 |
+| 20,000 | 183,691 | 227 / 1,096 | 0 | 0 |
+| 40,000 | 89,063 | 9,216 / 14,197 | 21 | **63,744** |
+| 60,000 | 81,811 | 11,215 / 15,032 | 23 | **171,314** |
+
+Overload from all banks halves the throughput and changes leaders, while the nodes use only 13 cores. Those runs fail
+because of the unanswered batches; they had no violation.
+
+## 00a9153: drills (CPU wait 0.1%)
+
+`benchmarks/drills --skip flaky-links`: one run each at full size, 2,000 batches/s and 200 reads/s. All 29 passed. The
+fault-free p99 was 24 to 29 ms. Missed speed targets are bold.
+
+| Drill | Figures |
+|---|---|
+| `kill-leader` | longest wait 47 |
+| `freeze-leader` | **longest wait 528**, target 300 |
+| `kill-voters` | p99 0.90 times fault-free |
+| `kill-leaders` | longest wait 114 |
+| `kill-all`, `lose-quorum`, `partition` | a receipt 921, 482 and 627 after the outage |
+| `old-disk`, `empty-disk` | votes after 530 and 637; p99 2.75 and 1.69 times fault-free |
+| `rolling-restart` | longest wait 73 |
+| `storm-proofs` | 8 flags in 822 ms across 3 leader changes, 322 to 816 batches in flight; new epoch in 1.45 commit latencies; **longest wait 1,466**, target 1,000 |
+| `storm-mixed` | 8 flags in 919 ms across 3 leader changes, 311 to 1,019 in flight; 1.4 latencies; **longest wait 1,491** |
+| `storm-silent` | 1.4 latencies; **longest wait 2,736** |
+| `floor-admit`, `floor-readmit`, f = 7 | exclusion 10 refused; 21,853 and 21,744 operations waited for the motion |
+| the same, f = 10 | exclusion 1 refused; 21,482 and 21,421 waited |
+| `churn` | 151 voters at the full load, 100 epochs missed; catch-up 8,582; a client checks the chain in 129; p99 285 before the fault and 5,485 over the whole run |
+| `accused-leader`, `censored-proof` | excluded 31 and 178 after the flag |
+| `slow-leader`, `censoring-leader` | replaced after 182 and 380; longest wait 228 and 358 |
+| `equivocating-leader`, `forking-leader` | longest wait 270 and 1,712 |
+| `double-voter`, `vote-withholder`, `lying-server` | p99 0.75, 1.06 and 0.95 times fault-free |
+| `flag-forger`, `extreme-values` | p99 520 during the fault, 18 and 20 times fault-free |
+
+The storms delay every link by 60 ms each way, so their p50 is 280. The three figures near 520 match the 500 ms after which a
+client asks a second node; that cause is a guess, not traced.
+
+## 78fa438: targets (CPU wait 0.4%)
+
+`benchmarks/targets --duration-s 8 --rates 10000,15000,20000,30000,40000,50000 2 3 4 10 11`, three passes. Rows 12 (10 s) and 18
+ran once. Rows 5 to 9 are the drills above.
+
+| Row | Result | Verdict |
+|---|---|---|
+| 2 | p50 18.3, 17.3, 20.0; p99 25.7, 24.1, 27.8; 17 to 18 cores | **missed** (15) |
+| 3 | 100,000 transfers/s with p99 55, 43, 51; at 150,000 p99 is 167, 114, 150 | **missed** (500,000) |
+| 4 | one-transfer p99 69, 78, 72 | met |
+| 4 | p99 beside large batches 1.97, 2.23, 1.83 times | **missed** in one run of three |
+| 10 | read p99 0.99 times write p99 in each run; write p99 1.02, 1.19, 0.95 times | met |
+| 11 | at 20,000 batches/s offered: 196,210, 169,335, 196,747 transfers/s; 0, 19,508, 0 refusals (p99 13); other banks' p99 262, 297, 229; at most 83 MB | rate held, but two runs never reached a refusal |
+| 12 | BLS12-381: p50 192, p99 371, 3 epochs, 26 cores | **missed** (150) |
+| 12 | Ed25519: p50 3,308, p99 9,970, 13,792 transfers/s, 22 view changes | **missed** |
+| 14 | 10,000 links of 151 voters on 2 cores, BLS12-381: 3.70, 3.52, 4.20 s | met (5 s) |
+| 14 | Ed25519: 6.85, 6.11 s | **missed** |
+| 18 | by third of the run: the median second's p99 40, 42, 43; memory 38, 44, 45 MB; 2 view changes; 65.1 bytes of disk a transfer | flat, but for 60 s only |
+
+`unit_costs`, in microseconds. A batch of 10 transfers is decoded and hashed in 1.4. One Ed25519 signature of 31 keys costs 42
+alone, and 24, 23, 11 and 8.6 in batches of 10, 24, 256 and 2,048. Signing takes 20 to 31, and 181 with BLS12-381.
+
+| Voters | Ed25519 certificate: bytes, verify, aggregate | BLS12-381 |
+|---|---|---|
+| 31 | 1,754; 596; 777 | 310; 1,133; 1,206 |
+| 151 | 7,526; 2,648; 2,718 | 322; 1,178; 1,469 |
+| 300 | 14,708; 4,809; 4,991 | 336; 1,285; 1,881 |
+| 500 | 24,326; 7,680; 7,884 | 354; 1,409; 2,344 |
+
+## 5bc0410 against 1da1d84: relays for large blocks (CPU wait 26%)
+
+1da1d84 sends commit certificates at once only to origins, and relays large blocks. The host was busy, so compare only within a
+row. Alternating runs of 5 s, as p50 / p99.
+
+| Load | 5bc0410 | 1da1d84 |
+|---|---|---|
+| Peak | 26 / 37, 29 / 53 | 25 / 46, 25 / 38 |
+| Peak, `vote_routing=all` | 30 / 59, 50 / 104 | 26 / 48, 29 / 63 |
+| 10,000 batches/s | 89 / 157; the leader sent 800 MB | 57 / 102; 296 MB |
+| 20,000: transfers/s, view changes, unanswered | 30,140; 16; **51,996** | 66,584; 11; **157** |
+| 30,000 | 74,358; 27; **37,032** | 99,184; 16; **1,548** |
+| 40,000 | | 95,502; 23; **54,402** |
+| 50,000 | | 95,906; 21; **100,409** |
+
+The difference at peak is within the noise. `vote_routing=all`, which won on an idle host, loses when CPU is scarce. At 30,000
+batches/s the busiest node's top symbols were `pow2k` (14%), the AVX2 field multiplication (12%) and `memmove` (7%). The
+generator's were wake-ups and timers, and from 20,000 batches/s its start lag had a p99 of 0.5 to 1.1 s.
