@@ -48,11 +48,18 @@ pub(crate) struct LogState {
     pub is_replaying: bool,
     pub is_sync_needed: bool,
     /// A moving average.
-    pub sync_time_us: u64,
+    sync_time_us: u64,
     /// The number of entries in the store.
     pub stored_size: u64,
     /// Each sync in progress, with the state that it covers and its start time.
     pending_syncs: VecDeque<(SyncId, DurableState, u64)>,
+}
+
+impl LogState {
+    /// Includes a sync in progress, so that a stalled disk counts before it answers.
+    pub fn estimate_sync_time_us(&self, now_us: u64) -> u64 {
+        self.sync_time_us.max(self.pending_syncs.front().map_or(0, |(.., start_us)| now_us - start_us))
+    }
 }
 
 fn decode_versioned<T: BorshDeserialize>(bytes: &[u8]) -> Fallible<T> {

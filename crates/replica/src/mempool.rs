@@ -15,6 +15,7 @@ const OVERDUE_SOURCE_BYTES: usize = 256 << 10;
 const TOTAL_BYTES: usize = 128 << 20;
 /// Approximates the memory of an element beyond its encoding.
 const OVERHEAD_BYTES: usize = 256;
+const BUSY_TIMEOUT_FACTOR: u64 = 16;
 const QUANTUM_BYTES: usize = 4 << 10;
 /// The batches of one queue that may be at the leader at first, if the debtor is this node's bank.
 /// The window grows with each commit, so that a backlog cannot swamp a new leader.
@@ -114,6 +115,8 @@ pub(crate) struct Mempool {
     proof_count: usize,
     next_sequence: u64,
     is_leading: bool,
+    /// When a busy block last committed.
+    busy_us: Option<u64>,
 }
 
 impl Mempool {
@@ -128,6 +131,7 @@ impl Mempool {
             proof_count: 0,
             next_sequence: 0,
             is_leading: false,
+            busy_us: None,
         }
     }
 
@@ -137,6 +141,10 @@ impl Mempool {
 
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
+    }
+
+    pub fn get_own_byte_count(&self) -> usize {
+        self.source_bytes.get(&Source { is_watched: true, bank: self.own_bank }).copied().unwrap_or(0)
     }
 
     pub fn get_proof_count(&self) -> usize {
@@ -233,6 +241,7 @@ impl Mempool {
 
     /// `served_us` restarts the queue's timer, if the work was its first.
     pub fn remove_work(&mut self, key: &Hash, served_us: Option<u64>) -> Option<Work> {
+        self.busy_us = served_us.or(self.busy_us);
         let Element { work, queue_id, sequence, byte_count, .. } = self.elements.remove(key)?;
         self.byte_count -= byte_count;
         self.proof_count -= usize::from(queue_id.kind == Kind::Proof);
@@ -329,7 +338,13 @@ impl Mempool {
         let watched = self.queues.iter_mut().rev().take_while(|(id, _)| id.source.is_watched);
         let check_queue = |(&queue_id, queue): (&QueueId, &mut Queue)| {
             let first = &self.elements[queue.keys.first_key_value()?.1];
-            (now_us >= first.arrival_us.max(queue.served_us) + timeout_us).then(|| {
+            // A client's second copy waits at the leader in the long queue of the debtor's own node.
+            let may_be_copy =
+                matches!(queue_id.kind, Kind::Batch { debtor } if debtor != queue_id.source.bank);
+            let is_busy = self.busy_us.is_some_and(|busy_us| now_us < busy_us + timeout_us);
+            let allowance_us =
+                if may_be_copy && is_busy { BUSY_TIMEOUT_FACTOR * timeout_us } else { timeout_us };
+            (now_us >= first.arrival_us.max(queue.served_us) + allowance_us).then(|| {
                 let is_escalation_due = now_us >= queue.escalated_us + timeout_us;
                 if is_escalation_due {
                     queue.escalated_us = now_us;

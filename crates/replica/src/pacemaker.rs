@@ -17,11 +17,15 @@ const MAX_MEASURED_ALLOWANCE_US: u64 = 2_000_000;
 const VIEWS_PER_DOUBLING: u32 = 4;
 const MAX_DOUBLING_COUNT: u32 = 4;
 const BACKOFF_PER_DOUBLING: u32 = 1 << 16;
+const BYTES_PER_ALLOWED_US: u64 = 4;
+const LOAD_MEMORY_US: u64 = 2_000_000;
 const MIN_HANDOVER_INTERVAL_US: u64 = 100_000;
 const MAX_HANDOVER_INTERVAL_US: u64 = 2_000_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pacemaker {
+    /// The bytes in flight at the last peak, and its time.
+    peak_load: (u64, u64),
     /// The last complaint that this node sent.
     pub own_complaint: Option<Complaint>,
     backoff: u32,
@@ -33,12 +37,24 @@ impl<S: Store> Replica<S> {
     /// A leader cannot stretch it, except by the payload that it really sends.
     pub(crate) fn compute_base_timeout_us(&self) -> u64 {
         let measured_us = 4 * self.peers.round_trip_us
-            + 4 * self.log.sync_time_us
-            + self.chain.compute_byte_count() as u64 / 10;
+            + 4 * self.log.estimate_sync_time_us(self.now.monotonic_us)
+            + self.estimate_load_bytes() / BYTES_PER_ALLOWED_US;
         let size_allowance_us = 1000 * self.epoch.membership.get_voter_count().saturating_sub(32) as u64;
         1000 * self.config.settings.min_view_timeout_ms
             + measured_us.min(MAX_MEASURED_ALLOWANCE_US)
             + size_allowance_us
+    }
+
+    /// Returns the payload in flight, or what is left of a recent peak. A busy cluster is slow in the
+    /// next view too, before any block shows it.
+    fn estimate_load_bytes(&self) -> u64 {
+        let chain_bytes = self.compute_remaining_peak_bytes().max(self.chain.compute_byte_count() as u64);
+        chain_bytes + self.mempool.get_own_byte_count() as u64 / 4
+    }
+
+    fn compute_remaining_peak_bytes(&self) -> u64 {
+        let (peak_bytes, peak_us) = self.pacemaker.peak_load;
+        peak_bytes * LOAD_MEMORY_US.saturating_sub(self.now.monotonic_us - peak_us) / LOAD_MEMORY_US
     }
 
     pub(crate) fn compute_view_timeout_us(&self) -> u64 {
@@ -108,6 +124,10 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn review_view(&mut self) -> Fallible {
+        let chain_bytes = self.chain.compute_byte_count() as u64;
+        if chain_bytes >= self.compute_remaining_peak_bytes() {
+            self.pacemaker.peak_load = (chain_bytes, self.now.monotonic_us);
+        }
         let highest_rank = self.epoch.signer.get_highest().get_rank();
         match self.epoch.timeouts.build_certificate(&self.epoch.membership, highest_rank) {
             Ok(Some(certificate)) => self.adopt_opener(&certificate)?,
@@ -168,9 +188,9 @@ impl<S: Store> Replica<S> {
     fn send_complaint(&mut self) {
         let (view, now_us) = (self.view.number, self.now.monotonic_us);
         let handover_view = self.epoch.handover_view.filter(|handover_view| *handover_view >= view);
-        if handover_view.is_none() && !self.should_leave_view() {
+        let Some(cause) = handover_view.map(|_| "handover").or_else(|| self.find_cause_to_leave()) else {
             return;
-        }
+        };
         let first_view = handover_view.unwrap_or(view);
         let fault_bound = self.epoch.membership.get_fault_bound().into();
         let next_leaders = (first_view + 1..).map(|view| self.epoch.find_leader(view)).take(fault_bound);
@@ -183,6 +203,9 @@ impl<S: Store> Replica<S> {
             .own_complaint
             .is_none_or(|sent| through_view > sent.through_view || now_us >= sent.time_us + resend_us)
         {
+            if self.pacemaker.own_complaint.is_none_or(|sent| sent.through_view < view) {
+                tracing::info!(view, leader = %self.view.leader, cause, timeout_us, "asking for a new leader");
+            }
             self.pacemaker.own_complaint = Some(Complaint { through_view, time_us: now_us });
             self.send_to_voters(Message::Complaint {
                 epoch: self.epoch.membership.get_epoch(),
@@ -193,15 +216,15 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    fn should_leave_view(&mut self) -> bool {
+    fn find_cause_to_leave(&mut self) -> Option<&'static str> {
         let now_us = self.now.monotonic_us;
         let term_us = 1000 * self.config.settings.leader_term_ms;
         let leading_us = self.view.first_entry_us.map_or(0, |since_us| now_us - since_us);
         if self.is_leader() {
-            return !self.can_lead() || leading_us > term_us;
+            return (!self.can_lead() || leading_us > term_us).then_some("this node gives up the lead");
         }
         if self.is_recovering() || self.chain.is_detached() {
-            return false;
+            return None;
         }
         let timeout_us = self.compute_view_timeout_us();
         let has_expired = self.view.has_overdue_work
@@ -213,10 +236,14 @@ impl<S: Store> Replica<S> {
                 self.send_ping(self.epoch.find_leader(self.view.number + offset));
             }
         }
-        has_expired
-            || self.view.has_invalid_proposal
-            || leading_us > term_us + timeout_us
-            || self.is_suspected(self.view.leader, timeout_us)
+        let causes = [
+            (self.view.has_overdue_work, "overdue work"),
+            (has_expired, "no commit"),
+            (self.view.has_invalid_proposal, "invalid block"),
+            (leading_us > term_us + timeout_us, "the term is over"),
+            (self.is_suspected(self.view.leader, timeout_us), "the leader is unreachable or guilty"),
+        ];
+        causes.into_iter().find_map(|(applies, cause)| applies.then_some(cause))
     }
 
     fn is_suspected(&self, bank: BankId, timeout_us: u64) -> bool {
