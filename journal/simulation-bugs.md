@@ -37,7 +37,8 @@ catch-up response then held a block, and 2.5% of schedules failed. Absurdly smal
 | `Interface` | No response follows a cancellation | The response may already be in the outputs. At most one response |
 | `Justification` | The timeouts in the proposal must allow the block | Any quorum of timeouts may, because a voter can use its own |
 | `Progress` | Everything finishes within 5 s | Plus one block time per entry of the backlog. With one batch per block and 20 ms links, 200 batches took 8 s while blocks committed throughout |
-| `Progress` | A proven flag always leads to an exclusion or a refusal | Not if a motion's refusal stood at the time and was then withdrawn. The proof must be submitted again |
+| `Progress` | A proven flag always leads to an exclusion or a refusal | Not if a motion's refusal stood at the time and was then withdrawn. The proof must be submitted again. The node may lag behind the withdrawal, so any withdrawal for that bank exempts the flag |
+| `Fork` | A node's status shows only entries that some disk holds | Not between an injected failure of that append and the node's stop |
 
 ## Why the checks watch the rules and not only their consequences
 

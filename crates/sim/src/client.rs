@@ -135,7 +135,7 @@ impl Cluster {
         let withdrawal = MotionAction::WithdrawExclusion { bank: record.accusation.accused };
         let is_withdrawal = |entry: &Entry| matches!(&entry.body, EntryBody::Motion { motion, decision: Decision::Applied { .. } } if motion.motion.action == withdrawal);
         record.verdict == Verdict::Proven
-            && !self.checker.get_entries()[operation.size_floor as usize..].iter().any(is_withdrawal)
+            && !self.checker.get_entries().iter().any(is_withdrawal)
             && !self.is_faulty(operation.node)
             && operation.pending.is_some_and(|(_, run)| run == self.nodes[operation.node].run)
             && !self.checker.model.state.refused.contains(&record.accusation.accused)

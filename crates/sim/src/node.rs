@@ -11,7 +11,7 @@ use rand::RngExt;
 use crate::{
     Check, Cluster, Mark, MemoryStore, Trigger, Violation, get_bank, get_secrets,
     keys::KEY_GENERATION_COUNT,
-    store::{INJECTED_FAILURE, PendingWrite},
+    store::{INJECTED_FAILURE, PendingWrite, StoreState},
     trace::{describe_message, trace},
     violation::require,
 };
@@ -296,10 +296,10 @@ impl Cluster {
         routed.into_iter().try_for_each(|message| self.dispatch_message(node, message))
     }
 
-    /// Returns false while the node has appended something that the checker has not seen.
+    /// Returns false while the node has appended, or failed to append, something that the checker has not seen.
     pub(crate) fn has_checked_disk(&self, node: NodeIndex) -> bool {
-        let disk = &self.nodes[node].store.0.borrow().disk;
-        self.nodes[node].checked_counts == (disk.entries.len(), disk.links.len())
+        let StoreState { disk, has_failed, .. } = &*self.nodes[node].store.0.borrow();
+        !has_failed && self.nodes[node].checked_counts == (disk.entries.len(), disk.links.len())
     }
 
     /// Shows the checker what the node has appended, with each link after the entries of its epoch.
