@@ -843,7 +843,7 @@ components:
     NodeStatus:
       type: object
       additionalProperties: false
-      required: [chain_id, bank, phase, data_loss_id, epoch, view, leader, voter_count, fault_bound, quorum, exclusions_left, halt, excluded, ledger_size, ledger_time_ms, history_root, committed_rank, uncommitted_batch_count, mempool_count, mempool_bytes, view_timeout_us, clock_ms, peers, counters]
+      required: [chain_id, bank, phase, data_loss_id, epoch, view, leader, voter_count, fault_bound, quorum, exclusions_left, halt, excluded, ledger_size, missing_entry_count, ledger_time_ms, history_root, committed_rank, uncommitted_batch_count, mempool_count, mempool_bytes, view_timeout_us, clock_ms, peers, counters]
       properties:
         chain_id: { $ref: "#/components/schemas/Hex32" }
         bank: { $ref: "#/components/schemas/BankId" }
@@ -863,6 +863,7 @@ components:
         history_root: { $ref: "#/components/schemas/Hex32" }
         committed_rank: { $ref: "#/components/schemas/Rank" }
         uncommitted_batch_count: { type: integer, minimum: 0 }
+        missing_entry_count: { type: integer, minimum: 0, description: Entries below ledger_size that the node has yet to fetch after a state sync. }
         mempool_count: { type: integer, minimum: 0 }
         mempool_bytes: { type: integer, minimum: 0 }
         view_timeout_us: { type: integer, minimum: 0 }

@@ -133,6 +133,7 @@ impl ExtremeValues {
                 progress,
                 held_blocks: Vec::new(),
                 awaited_markers: Vec::new(),
+                first_link_epoch: Some(epoch),
             }),
             _ => Message::Forward {
                 work: vec![Work::ReadMarker(self.context.generate_hash())],
@@ -199,7 +200,14 @@ impl ExtremeValues {
                 self.mutate_fields(&mut [id]);
                 self.mutate_progress(progress);
             }
-            Message::SyncRequest(request) => self.mutate_progress(&mut request.progress),
+            Message::SyncRequest(request) => {
+                self.mutate_progress(&mut request.progress);
+                request.first_link_epoch.iter_mut().for_each(|epoch| self.mutate_fields(&mut [epoch]));
+            }
+            Message::EntryRequest(request) => {
+                self.mutate_fields(&mut [&mut request.start, &mut request.end, &mut request.size])
+            }
+            Message::EntryResponse(range) => self.mutate_fields(&mut [&mut Arc::make_mut(range).size]),
             Message::SyncResponse(response) => self.mutate_sync_response(Arc::make_mut(response)),
             Message::RecoveryRequest { progress, .. } => self.mutate_progress(progress),
             Message::RecoveryAnswer(answer) => {

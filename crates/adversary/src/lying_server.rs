@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use meridel_replica::{Interceptor, Message, Now, Progress, Routed, SyncResponse};
+use meridel_replica::{CertifiedSnapshot, Interceptor, Message, Now, Progress, Routed, SyncResponse};
 use meridel_types::{
-    BatchResult, Certificate, Decision, Entry, EntryBody, HistoryPage, MotionRejection, Rank, ReadProof,
-    StatementKind,
+    BatchResult, Certificate, Decision, Entry, EntryBody, EpochLink, HistoryPage, MotionRejection, Rank,
+    ReadProof, StatementKind,
     api::{NodeStatus, Response},
+    decode, encode,
 };
 use rand::RngExt;
 
@@ -77,7 +78,33 @@ impl LyingServer {
         }
     }
 
+    fn falsify_link(&mut self, link: &mut EpochLink) {
+        if link.delta.removed.pop().is_none() {
+            self.forge_certificate(&mut link.certificate);
+        }
+    }
+
+    /// Leaves some snapshots intact, so that this node also becomes the source of their entries.
+    fn falsify_snapshot(&mut self, snapshot: &mut CertifiedSnapshot) {
+        match self.context.random.random_range(0..5) {
+            0 => self.forge_certificate(&mut snapshot.certificate),
+            1 => snapshot.window_start = snapshot.window_end.clone(),
+            2 => self.falsify_sequence(&mut snapshot.window_start.entries, |_, entry| entry.time_ms = 0),
+            3 => {
+                let mut bytes = encode(&snapshot.ledger);
+                let index = self.context.random.random_range(0..bytes.len());
+                bytes[index] ^= 1;
+                if let Ok(ledger) = decode(&bytes) {
+                    snapshot.ledger = ledger;
+                }
+            }
+            _ => {}
+        }
+    }
+
     fn falsify_sync_response(&mut self, response: &mut SyncResponse) {
+        self.falsify_sequence(&mut response.links, Self::falsify_link);
+        response.snapshot.iter_mut().for_each(|snapshot| self.falsify_snapshot(snapshot));
         self.falsify_sequence(&mut response.pages, Self::falsify_page);
         self.falsify_sequence(&mut response.marked_blocks, |server, block| {
             block.read_markers.insert(0, server.context.generate_hash())
@@ -125,8 +152,15 @@ impl Interceptor for LyingServer {
                 }
                 Message::RecoveryAnswer(answer) => self.falsify_progress(&mut answer.progress),
                 // A response that never arrives stalls the requester.
-                Message::SyncResponse(_) if self.context.random.random_bool(0.2) => return,
+                Message::SyncResponse(_) | Message::EntryResponse(_)
+                    if self.context.random.random_bool(0.2) =>
+                {
+                    return;
+                }
                 Message::SyncResponse(response) => self.falsify_sync_response(Arc::make_mut(response)),
+                Message::EntryResponse(range) => {
+                    self.falsify_sequence(&mut Arc::make_mut(range).entries, |_, entry| alter_entry(entry))
+                }
                 _ => {}
             }
         }
@@ -142,11 +176,7 @@ impl Interceptor for LyingServer {
             },
             Response::Read(proof) => self.falsify_read(proof),
             Response::History(page) => self.falsify_page(page),
-            Response::EpochLinks(links) => self.falsify_sequence(links, |server, link| {
-                if link.delta.removed.pop().is_none() {
-                    server.forge_certificate(&mut link.certificate);
-                }
-            }),
+            Response::EpochLinks(links) => self.falsify_sequence(links, Self::falsify_link),
             Response::ConsistencyProof(proof) => proof.push(self.context.generate_hash()),
             _ => {}
         }

@@ -175,6 +175,11 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         ("ledger_entries", "Committed entries", status.ledger_size),
         ("committed_height", "The height of the newest committed block", status.committed_rank.height),
         ("uncommitted_batches", "Batches in proposed, uncommitted blocks", status.uncommitted_batch_count),
+        (
+            "missing_entries",
+            "Entries that the node has yet to fetch after a state sync",
+            status.missing_entry_count,
+        ),
         ("mempool_items", "Items that wait to be ordered", status.mempool_count),
         ("mempool_bytes", "The size of the items that wait to be ordered", status.mempool_bytes),
     ];

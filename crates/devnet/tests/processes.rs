@@ -1,5 +1,7 @@
 //! Real node processes. This program is also the node that its tests start.
 
+mod history;
+
 use std::{
     env, fs,
     io::{BufRead, BufReader},
@@ -14,7 +16,11 @@ use meridel_client::{Client, get_unix_ms};
 use meridel_devnet::{Devnet, DevnetOptions};
 use meridel_node::{LogFormat, run_node};
 use meridel_replica::{Interceptor, Now, Routed};
-use meridel_types::{BankId, Date, Transfer, api::NodeStatus, testing::get_euro};
+use meridel_types::{
+    BankId, DAY_MS, Date, Transfer,
+    api::{NodePhase, NodeStatus},
+    testing::get_euro,
+};
 use tempfile::TempDir;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -40,6 +46,7 @@ fn list_tests() -> Vec<Trial> {
     build_trials![
         cluster_stops_cleanly_and_reopens_with_its_ledger,
         node_rejoins_after_pause_kill_old_disk_and_empty_disk,
+        empty_disk_votes_from_a_snapshot_and_fills_in_old_history,
         interceptor_decides_what_is_delivered,
         failed_start_reports_its_cause,
         disk_error_stops_the_node_with_its_cause,
@@ -142,6 +149,46 @@ fn node_rejoins_after_pause_kill_old_disk_and_empty_disk() {
         node.wait_for_status(TIMEOUT, |status| status.ledger_size == position + 1).unwrap();
         devnet.wait_until_ready(TIMEOUT).unwrap();
     }
+}
+
+/// `MERIDEL_OLD_BATCHES` and `MERIDEL_WINDOW_BATCHES` set the sizes for a measurement.
+fn empty_disk_votes_from_a_snapshot_and_fills_in_old_history() {
+    let read_count = |name| env::var(name).map_or(12_000, |count| count.parse::<u64>().unwrap());
+    let (old_count, window_count) = (read_count("MERIDEL_OLD_BATCHES"), read_count("MERIDEL_WINDOW_BATCHES"));
+    let (size, (_directory, devnet)) = (old_count + window_count, create_devnet());
+    let periods = [(old_count, get_unix_ms() - 30 * DAY_MS), (window_count, get_unix_ms() - 1000)];
+    thread::scope(|scope| {
+        for node in &devnet.get_nodes()[..3] {
+            scope.spawn(|| history::write_history(&devnet, node, periods));
+        }
+    });
+    let node = devnet.get_node(3);
+    start_nodes(&devnet);
+    node.wipe_disk().unwrap();
+    assert_eq!(submit_batch(&devnet, "before"), size);
+
+    let start = Instant::now();
+    node.start().unwrap();
+    let status = node.wait_for_status(10 * TIMEOUT, |status| status.phase == NodePhase::Voting).unwrap();
+    println!("voting after {:.1?}, with {} entries missing", start.elapsed(), status.missing_entry_count);
+    assert_eq!((status.counters["snapshots"], status.counters["fetched_entries"]), (1, window_count + 2));
+    node.kill();
+    node.start().unwrap();
+    node.wait_for_status(10 * TIMEOUT, |status| {
+        status.phase == NodePhase::Voting && status.missing_entry_count == 0
+    })
+    .unwrap();
+    println!("restarted and complete after {:.1?}", start.elapsed());
+
+    // The quorum now needs this node.
+    devnet.get_node(2).kill();
+    assert_eq!(submit_batch(&devnet, "after"), size + 1);
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let client = Client::from_config_file(&node.get_client_config_path()).unwrap().without_failover();
+        for position in [0, old_count - 1, old_count, size] {
+            assert_eq!(client.get_receipt(position).await.unwrap().position, position);
+        }
+    });
 }
 
 fn interceptor_decides_what_is_delivered() {

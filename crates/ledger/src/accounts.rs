@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{Account, BankAccounts, BankId, Currency, MotionRejection, Outcome, merkle};
 
 /// The accounts of every member, by member index. Blocks share the members that they do not touch.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Accounts(Vec<Arc<BankAccounts>>);
 
 impl Accounts {

@@ -66,6 +66,22 @@ impl Execution {
         item: &Item,
         index: &I,
     ) -> Result<Result<(), Unorderable>, I::Error> {
+        let ledger = &self.0.ledger;
+        let verdict = match item {
+            Item::Batch(_) => Ok(()),
+            Item::Proof(proof) => ledger.check_proof(proof),
+            Item::Motion(signed) => ledger.check_motion(signed, ledger.time_ms),
+        };
+        if verdict.is_ok() { self.apply_certified_item(item, index) } else { Ok(verdict) }
+    }
+
+    /// Like [`Self::apply_item`], but does not check a proof or a motion. The caller must have
+    /// verified that a commit certificate covers `item` at this position.
+    pub fn apply_certified_item<I: BatchIndex>(
+        &mut self,
+        item: &Item,
+        index: &I,
+    ) -> Result<Result<(), Unorderable>, I::Error> {
         let ExecutedBlock { ledger, records, .. } = &mut self.0;
         let outcome = match item {
             Item::Batch(batch) => {
@@ -74,22 +90,17 @@ impl Execution {
                     (EntryBody::Batch { batch: batch.clone(), result }, new.conflicting)
                 })
             }
-            Item::Proof(proof) => ledger.check_proof(proof).map(|()| {
+            Item::Proof(proof) => {
                 let position = ledger.get_size();
                 let decision = ledger.update_governance(|governance, _| {
                     governance.exclude_voter(proof.offender, ExclusionCause::Proof, position)
                 });
-                (EntryBody::Proof { proof: proof.clone(), decision }, None)
-            }),
-            Item::Motion(signed) => ledger.check_motion(signed, ledger.time_ms).map(|()| {
-                (
-                    EntryBody::Motion {
-                        motion: signed.clone(),
-                        decision: ledger.execute_motion(&signed.motion),
-                    },
-                    None,
-                )
-            }),
+                Ok((EntryBody::Proof { proof: proof.clone(), decision }, None))
+            }
+            Item::Motion(signed) => {
+                let decision = ledger.execute_motion(&signed.motion);
+                Ok((EntryBody::Motion { motion: signed.clone(), decision }, None))
+            }
         };
         Ok(outcome.map(|(body, previous)| self.append_entry(body, previous)))
     }

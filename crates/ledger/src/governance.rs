@@ -8,14 +8,14 @@ use meridel_types::{
     MembershipDelta, Refusal, Voter, compute_required_voter_count,
 };
 
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ExecutedMotion {
     pub position: u64,
     pub expires_at_ms: u64,
 }
 
 /// Everything that proofs and motions change, apart from the accounts.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Governance {
     /// Copied from genesis. Nothing writes it.
     fault_bound: u16,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use meridel_types::{
-    BankAccounts, BankId, Error, Genesis, Halt, Hash, LeafPath, LedgerCommitment, MemberRecord, Membership,
-    MembershipDelta, PreparedKey, PublicKey, StateSummary, Voter, compute_members_hash,
+    BankAccounts, BankId, Error, ErrorCode, Genesis, Halt, Hash, LeafPath, LedgerCommitment, MemberRecord,
+    Membership, MembershipDelta, PreparedKey, PublicKey, StateSummary, Voter, compute_members_hash,
     merkle::{self, Frontier},
 };
 
@@ -65,8 +65,8 @@ pub struct Ledger {
     pub(crate) time_ms: u64,
 }
 
-/// A ledger as a node stores it. It is not checked against a certificate.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+/// A ledger as a node stores or sends it. One from a peer must pass [`LedgerSnapshot::verify`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LedgerSnapshot {
     epoch: u64,
     voters: Vec<Voter>,
@@ -74,6 +74,34 @@ pub struct LedgerSnapshot {
     accounts: Accounts,
     frontier: Frontier,
     time_ms: u64,
+}
+
+impl LedgerSnapshot {
+    /// Checks every field against `certified`, the state under a commit certificate of `membership`.
+    /// A closing state is refused. Nothing is derived from a field before its hash has matched.
+    pub fn verify(&self, membership: &Membership, certified: &LedgerCommitment) -> Result<(), Error> {
+        let Self { epoch, voters, governance, accounts, frontier, time_ms } = self;
+        frontier.validate()?;
+        let summary = StateSummary {
+            accounts_root: accounts.build_tree().compute_root(),
+            member_count: governance.members.len() as u32,
+            members_hash: compute_members_hash(&governance.members),
+            governance_hash: governance.compute_hash(),
+            halt: governance.get_halt(),
+        };
+        let commitment = LedgerCommitment {
+            size: frontier.get_size(),
+            history_root: frontier.compute_root(),
+            state_root: summary.compute_root(),
+            time_ms: *time_ms,
+            next_membership: None,
+        };
+        if *epoch == membership.get_epoch() && membership.get_voters().eq(voters) && commitment == *certified
+        {
+            return Ok(());
+        }
+        Err(ErrorCode::InvalidProof.with("the snapshot differs from the certified state"))
+    }
 }
 
 impl Ledger {

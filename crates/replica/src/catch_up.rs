@@ -2,7 +2,7 @@
 //! that lies or stalls costs a bounded time.
 
 use meridel_ledger::Execution;
-use meridel_types::{BankId, Certificate, HistoryPage, StatementKind, Verified};
+use meridel_types::{BankId, Certificate, Entry, HistoryPage, StatementKind, Verified};
 
 use crate::{
     Fallible, FatalError, Message, Replica, Store, SyncRequest, SyncResponse,
@@ -25,6 +25,11 @@ pub(crate) struct CatchUp {
 
 impl<S: Store> Replica<S> {
     pub(crate) fn request_sync_if_behind(&mut self) {
+        let first_link_epoch = self.prepare_state_sync();
+        // Nothing can be executed before the duplicate table is complete.
+        if self.chain.is_restoring {
+            return;
+        }
         let (now_us, own, timeout_us) =
             (self.now.monotonic_us, self.get_progress(), self.compute_base_timeout_us());
         // What a peer has is usually on its way to this node as well.
@@ -63,7 +68,13 @@ impl<S: Store> Replica<S> {
         let awaited_markers = self.reads.collect_awaited_markers();
         self.send_to(
             bank,
-            Message::SyncRequest(SyncRequest { id, progress: own, held_blocks, awaited_markers }),
+            Message::SyncRequest(SyncRequest {
+                id,
+                progress: own,
+                held_blocks,
+                awaited_markers,
+                first_link_epoch,
+            }),
         );
         self.count_event("sync_requests");
     }
@@ -74,7 +85,16 @@ impl<S: Store> Replica<S> {
             return Ok(());
         }
         peer.claim = None;
-        let get_position = |replica: &Self| (replica.get_progress(), replica.chain.get_blocks().count());
+        let get_position = |replica: &Self| {
+            (
+                replica.get_progress(),
+                replica.chain.get_blocks().count(),
+                replica
+                    .state_sync
+                    .get_verified_epoch()
+                    .filter(|epoch| *epoch > replica.epoch.membership.get_epoch()),
+            )
+        };
         let before = get_position(self);
         self.apply_sync_response(sender, response)?;
         let (has_advanced, is_behind) =
@@ -94,6 +114,9 @@ impl<S: Store> Replica<S> {
     }
 
     fn apply_sync_response(&mut self, sender: BankId, response: &SyncResponse) -> Fallible {
+        if self.chain.is_restoring || response.snapshot.is_some() || !response.links.is_empty() {
+            return self.apply_state_sync(sender, response);
+        }
         for page in &response.pages {
             if let Err(error) = self.handle_page(page)? {
                 self.mute_peer(sender, &error.message);
@@ -188,15 +211,20 @@ impl<S: Store> Replica<S> {
     pub(crate) fn apply_page(&mut self, page: &HistoryPage, certificate: Verified<Certificate>) -> Fallible {
         if self.is_new_certificate(StatementKind::Commit, certificate.header.get_rank()) {
             self.inform_signer(&certificate);
-            self.chain.move_root(certificate.clone());
+            self.chain.move_root(certificate);
         }
         let known_count = self.chain.ledger.get_size().saturating_sub(page.frontier.get_size());
         let entries = page.entries.get(known_count as usize..).unwrap_or_default();
+        self.execute_certified_entries(entries)
+    }
+
+    /// Executes the next entries up to the root, which must be verified to be in its history.
+    pub(crate) fn execute_certified_entries(&mut self, entries: &[Entry]) -> Fallible {
         let mut execution = Execution::new(&self.chain.ledger);
         for entry in entries {
             execution.advance_time(entry.time_ms);
             // A refusal shows in the comparison below.
-            _ = execution.apply_item(&entry.to_item(), &BranchIndex::from_store(&self.store))?;
+            _ = execution.apply_certified_item(&entry.to_item(), &BranchIndex::from_store(&self.store))?;
         }
         let certified = self.chain.root.get_ledger();
         if self.chain.ledger.get_size() + entries.len() as u64 == certified.size {
@@ -217,7 +245,7 @@ impl<S: Store> Replica<S> {
             self.mempool.rewind_read_markers();
         }
         self.due.view_review = true;
-        self.finish_commit(&self.chain.commit.clone().unwrap_or(certificate))
+        self.chain.commit.clone().map_or(Ok(()), |certificate| self.finish_commit(&certificate))
     }
 
     pub(crate) fn check_attached_state(&self) -> Fallible {

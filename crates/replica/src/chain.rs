@@ -43,8 +43,10 @@ pub(crate) struct Block {
 
 #[derive(Debug)]
 pub(crate) struct Chain {
-    /// The state after the last stored entry. It is that of `root`, unless the chain is detached.
+    /// The state after the last stored entry, or a snapshot. It is that of `root`, unless the chain is detached.
     pub ledger: Ledger,
+    /// True while `ledger` is a snapshot whose entries are not all stored.
+    pub is_restoring: bool,
     /// The newest committed block, or the epoch's genesis.
     pub root: BlockRef,
     /// The certificate on `root`.
@@ -54,12 +56,12 @@ pub(crate) struct Chain {
 
 impl Chain {
     pub fn new(ledger: Ledger, genesis: BlockRef) -> Self {
-        Self { ledger, root: genesis, commit: None, blocks: BTreeMap::new() }
+        Self { ledger, is_restoring: false, root: genesis, commit: None, blocks: BTreeMap::new() }
     }
 
     /// Returns true while committed entries are missing. There are no uncommitted blocks then.
     pub fn is_detached(&self) -> bool {
-        self.ledger.get_size() < self.root.get_ledger().size
+        self.is_restoring || self.ledger.get_size() < self.root.get_ledger().size
     }
 
     /// Returns the uncommitted blocks, parents first.

@@ -70,6 +70,8 @@ pub struct Settings {
     pub relay_count: Option<usize>,
     /// The size at which a leader stops adding work to a block, and catch-up to a response.
     pub target_block_bytes: usize,
+    /// A starting peer that lacks at least this many entries gets a snapshot. An epoch counts as 100 more.
+    pub snapshot_distance: u64,
 }
 
 impl Default for Settings {
@@ -83,6 +85,7 @@ impl Default for Settings {
             block_interval_us: None,
             relay_count: None,
             target_block_bytes: 1 << 20,
+            snapshot_distance: 20_000,
         }
     }
 }

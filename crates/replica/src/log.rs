@@ -6,13 +6,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_consensus::{BlockRef, DurableState, Signer};
 use meridel_ledger::{Ledger, LedgerSnapshot};
 use meridel_types::{
-    Certificate, Header, HistoryPage, LedgerCommitment, Nonce, TimeoutCertificate, Verified, decode, encode,
+    Certificate, Entry, EpochLink, Header, HistoryPage, LedgerCommitment, Nonce, TimeoutCertificate,
+    Verified, decode, encode,
 };
 
 use crate::{
     Checkpoint, Fallible, FatalError, Proposal, Recovered, Replica, Store, SyncId,
     chain::{Chain, compute_block_key},
     state::{EpochState, ViewState},
+    state_sync::SnapshotRecord,
 };
 
 /// The first byte of every record and of a checkpoint's state.
@@ -33,6 +35,11 @@ pub(crate) enum Record {
     DataLoss(Option<Nonce>),
     /// Starts or ends the effect of a recovery order.
     LossAccepted(bool),
+    /// Links that lead to the next snapshot. They have no effect without it.
+    Links(Vec<EpochLink>),
+    Snapshot(Box<SnapshotRecord>),
+    /// The next entries that a detached chain lacks.
+    Entries(Vec<Entry>),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -125,7 +132,7 @@ impl<S: Store> Replica<S> {
         };
         self.count_event("checkpoints");
         Ok(self.store.write_checkpoint(Checkpoint {
-            ledger_size: self.chain.ledger.get_size(),
+            ledger_size: self.log.stored_size,
             epoch: self.epoch.membership.get_epoch(),
             state: encode(&(FORMAT_VERSION, snapshot)),
         })?)
@@ -134,6 +141,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn replay_log(&mut self, recovered: Recovered) -> Fallible {
         self.log.is_replaying = true;
         if let Some(checkpoint) = recovered.checkpoint {
+            self.log.stored_size = checkpoint.ledger_size;
             self.restore_snapshot(decode_versioned(&checkpoint.state)?)?;
         }
         for record in recovered.records {
@@ -150,10 +158,10 @@ impl<S: Store> Replica<S> {
         let ledger = Ledger::from_snapshot(Arc::clone(&self.config.genesis), snapshot.ledger)?;
         let genesis = BlockRef::from_epoch_start(ledger.get_membership(), snapshot.epoch_start);
         let signer = Signer::new(Arc::clone(ledger.get_membership()), genesis, &self.config.voting_keys);
-        self.log.stored_size = ledger.get_size();
         self.epoch = EpochState::new(&ledger, signer, self.config.bank);
         self.view = ViewState::new(&self.epoch, self.now.monotonic_us);
         self.chain = Chain::new(ledger, genesis);
+        self.chain.is_restoring = self.log.stored_size < self.chain.ledger.get_size();
         if let Some(certificate) = snapshot.commit.map(Verified::assume_verified) {
             self.inform_signer(&certificate);
             self.chain.move_root(certificate.clone());
@@ -163,7 +171,7 @@ impl<S: Store> Replica<S> {
         snapshot.records.into_iter().try_for_each(|record| self.replay_record(record))
     }
 
-    fn replay_record(&mut self, record: Record) -> Fallible {
+    pub(crate) fn replay_record(&mut self, record: Record) -> Fallible {
         let build_error = |name: &str| {
             FatalError::Inconsistent(format!("a logged {name} does not fit the records before it"))
         };
@@ -186,6 +194,10 @@ impl<S: Store> Replica<S> {
             }
             Record::DataLoss(id) => self.set_data_loss(id)?,
             Record::LossAccepted(is_accepted) => self.set_loss_accepted(is_accepted)?,
+            Record::Links(links) => self.state_sync.keep_logged_links(links),
+            Record::Snapshot(snapshot) => self.install_snapshot(*snapshot)?,
+            Record::Entries(entries) if self.chain.is_restoring => self.restore_entries(entries)?,
+            Record::Entries(entries) => self.execute_certified_entries(&entries)?,
         }
         Ok(())
     }

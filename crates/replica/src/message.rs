@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meridel_ledger::LedgerSnapshot;
 use meridel_types::{
-    BankId, Certificate, Flag, Hash, Header, HistoryPage, Item, Nonce, Payload, Rank, Statement,
-    TimeoutCertificate, TimeoutStatement, VoteSignature,
+    BankId, Certificate, Entry, EpochLink, Flag, Hash, Header, HistoryPage, Item, Nonce, Payload, Rank,
+    Statement, TimeoutCertificate, TimeoutStatement, VoteSignature, merkle::Frontier,
 };
 
 /// The version of this encoding. Peers exchange it when they connect.
@@ -113,6 +114,39 @@ pub struct SyncRequest {
     pub held_blocks: Vec<Hash>,
     /// Markers of reads that wait at the requester.
     pub awaited_markers: Vec<Hash>,
+    /// Set if the requester accepts a snapshot: the first epoch whose link it lacks.
+    pub first_link_epoch: Option<u64>,
+}
+
+/// Asks for the entries of `start..end`, proven against the history of `size` entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EntryRequest {
+    pub start: u64,
+    pub end: u64,
+    pub size: u64,
+}
+
+/// Consecutive entries of any epochs, proven against a root that the receiver has verified.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EntryRange {
+    /// The history before the first entry.
+    pub frontier: Frontier,
+    /// Empty if the sender cannot serve the request.
+    pub entries: Vec<Entry>,
+    /// Links the history up to the last entry to the history of `size` entries.
+    pub consistency_proof: Vec<Hash>,
+    pub size: u64,
+}
+
+/// A ledger, with the proof of where its duplicate window starts.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedSnapshot {
+    pub certificate: Arc<Certificate>,
+    pub ledger: LedgerSnapshot,
+    /// The last entry before the window, if there is one, and the first in it.
+    pub window_start: EntryRange,
+    /// The newest entry, at whose time the window ends.
+    pub window_end: EntryRange,
 }
 
 /// What a read needs from a committed block.
@@ -126,6 +160,10 @@ pub struct MarkedBlock {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SyncResponse {
     pub id: u64,
+    /// Consecutive links from `first_link_epoch` on. With these or a snapshot, nothing else is sent.
+    pub links: Vec<EpochLink>,
+    /// A state of the epoch that follows `links`.
+    pub snapshot: Option<Box<CertifiedSnapshot>>,
     /// Committed entries. Each page but the last ends with its epoch certificate's state.
     pub pages: Vec<HistoryPage>,
     /// From the first committed block with an awaited marker to the newest. Pages hold no markers.
@@ -186,6 +224,8 @@ pub enum Message {
     },
     RecoveryAnswer(Box<RecoveryAnswer>),
     Relay(Box<Relay>),
+    EntryRequest(EntryRequest),
+    EntryResponse(Arc<EntryRange>),
 }
 
 impl Message {
@@ -208,7 +248,9 @@ impl Message {
             Self::Proposal(proposal) if proposal.payload.compute_encoded_length() <= SMALL_PAYLOAD_BYTES => {
                 Lane::Control
             }
-            Self::Proposal(_) | Self::Forward { .. } | Self::SyncResponse(_) => Lane::Payload,
+            Self::Proposal(_) | Self::Forward { .. } | Self::SyncResponse(_) | Self::EntryResponse(_) => {
+                Lane::Payload
+            }
             Self::Relay(relay) => relay.message.to_message().get_lane(),
             _ => Lane::Control,
         }

@@ -12,6 +12,7 @@ use crate::{
     catch_up::CatchUp,
     chain::Chain,
     deferred::{Deferred, DeferredMessage},
+    fetcher::Fetcher,
     log::LogState,
     mempool::Mempool,
     monitor::Monitor,
@@ -22,6 +23,7 @@ use crate::{
     requests::Requests,
     serving::Serving,
     state::{EpochState, ViewState},
+    state_sync::StateSync,
 };
 
 /// The resolution of the timers while anything is outstanding. An idle replica wakes only to ping.
@@ -57,6 +59,8 @@ pub struct Replica<S> {
     pub(crate) peers: Peers,
     pub(crate) deferred: Deferred,
     pub(crate) catch_up: CatchUp,
+    pub(crate) state_sync: StateSync,
+    pub(crate) fetcher: Fetcher,
     pub(crate) serving: Serving,
     pub(crate) admission: Admission,
     pub(crate) mempool: Mempool,
@@ -91,6 +95,8 @@ impl<S: Store> Replica<S> {
             peers: Peers::default(),
             deferred: Deferred::default(),
             catch_up: CatchUp::default(),
+            state_sync: StateSync::default(),
+            fetcher: Fetcher::default(),
             serving: Serving::default(),
             admission: Admission::default(),
             requests: Requests::default(),
@@ -145,6 +151,7 @@ impl<S: Store> Replica<S> {
             replica.due.view_review = true;
             if is_connected {
                 peer.sync_backoff = Default::default();
+                replica.fetcher.forget_source(bank);
                 replica.send_ping(bank);
                 replica.request_recovery_answers(&[bank]);
                 if bank == replica.view.leader {
@@ -221,6 +228,8 @@ impl<S: Store> Replica<S> {
             }
             Message::SyncRequest(request) => self.serving.enqueue_request(sender, request),
             Message::SyncResponse(response) => self.handle_sync_response(sender, response)?,
+            &Message::EntryRequest(request) => self.serving.enqueue_entry_request(sender, request),
+            Message::EntryResponse(range) => self.handle_entry_response(sender, range)?,
             &Message::RecoveryRequest { nonce, progress } => {
                 self.handle_recovery_request(sender, nonce, progress)
             }
@@ -241,6 +250,7 @@ impl<S: Store> Replica<S> {
         let proposal_deadline_us = self.propose_blocks()?;
         self.advance_consensus()?;
         self.forward_work();
+        let fetch_deadline_us = self.request_missing_entries()?;
         self.flush_log()?;
         self.send_ready_receipts()?;
         let serving_deadline_us = self.serve_next_sync_request()?;
@@ -251,6 +261,7 @@ impl<S: Store> Replica<S> {
             monitor_deadline_us,
             proposal_deadline_us,
             serving_deadline_us,
+            fetch_deadline_us,
             self.publish_remaining_certificates(),
             self.repair_deliveries(),
         ];
@@ -299,7 +310,7 @@ impl<S: Store> Replica<S> {
             view: self.view.number,
             highest_rank: self.epoch.signer.get_highest().get_rank(),
             committed_rank: self.chain.root.get_rank(),
-            ledger_size: self.chain.ledger.get_size(),
+            ledger_size: self.log.stored_size,
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use meridel_types::{
-    BankId, BatchKey, Certificate, Entry, Error, ErrorCode, Hash, HistoryPage, Receipt,
+    BankId, BatchKey, Certificate, Entry, EpochLink, Error, ErrorCode, Hash, HistoryPage, Receipt,
     api::{Request, Response},
 };
 
@@ -77,7 +77,9 @@ impl<S: Store> Replica<S> {
             match request {
                 Request::GetNodeStatus => Ok(Response::NodeStatus(Box::new(self.get_status(self.now)))),
                 Request::ListFlags => Ok(Response::Flags(self.monitor.build_list())),
-                Request::GetEpochLinks { first_epoch } => Ok(self.read_epoch_links(first_epoch)?),
+                Request::GetEpochLinks { first_epoch } => {
+                    Ok(Response::EpochLinks(self.read_epoch_links(first_epoch, PAGE_BYTES)?))
+                }
                 Request::ApplyRecoveryOrder(order) => self
                     .apply_recovery_order(&order)?
                     .map(|()| Response::NodeStatus(Box::new(self.get_status(self.now)))),
@@ -95,8 +97,12 @@ impl<S: Store> Replica<S> {
                     self.raise_operator_flag(id, *accusation);
                     return Ok(());
                 }
-                Request::GetReceipt { position } if position < size => {
-                    Ok(Response::Receipt(self.build_receipt(position, None)?))
+                Request::GetReceipt { position } if position < size => self.build_receipt(position, None)?,
+                Request::GetHistory { position, .. }
+                | Request::GetConsistencyProof { old_size: position, .. }
+                    if position < self.get_first_served_position() =>
+                {
+                    Err(self.build_gap_error())
                 }
                 Request::FindReceipt { debtor, batch_id } => self.find_receipt(debtor, &batch_id)?,
                 Request::GetHistory { position, limit } if position <= size => {
@@ -126,7 +132,7 @@ impl<S: Store> Replica<S> {
                 self.requests.queue_receipt(id, position, entry);
             } else {
                 let receipt = self.build_receipt(position, entry)?;
-                self.respond(id, Response::Receipt(receipt));
+                self.respond(id, receipt.unwrap_or_else(Response::Error));
             }
         }
         Ok(())
@@ -140,23 +146,33 @@ impl<S: Store> Replica<S> {
         Ok(self.chain.commit.as_ref().map(|certificate| certificate.to_arc()))
     }
 
-    fn read_entry(&self, position: u64) -> Fallible<Entry> {
+    fn build_gap_error(&self) -> Error {
+        ErrorCode::Unavailable.with(format!(
+            "the node is still fetching the history before position {}; another node can answer",
+            self.get_first_served_position()
+        ))
+    }
+
+    pub(crate) fn read_entry(&self, position: u64) -> Fallible<Entry> {
         let entry = self.store.read_entries(position, position + 1, 1)?.pop();
         Ok(entry.ok_or_else(|| StoreError(format!("entry {position} is missing")))?)
     }
 
-    fn build_receipt(&self, position: u64, entry: Option<Entry>) -> Fallible<Receipt> {
+    fn build_receipt(&self, position: u64, entry: Option<Entry>) -> Fallible<Result<Response, Error>> {
+        if position < self.get_first_served_position() {
+            return Ok(Err(self.build_gap_error()));
+        }
         let entry = entry.map_or_else(|| self.read_entry(position), Ok)?;
         let certificate = self.find_commit_certificate(entry.epoch)?;
         let certificate =
             certificate.ok_or_else(|| StoreError(format!("entry {position} has no certificate")))?;
         let path = self.store.build_inclusion_path(position, certificate.header.ledger.size)?;
-        Ok(Receipt { position, entry, path, certificate })
+        Ok(Ok(Response::Receipt(Receipt { position, entry, path, certificate })))
     }
 
     fn find_receipt(&self, debtor: BankId, batch_id: &str) -> Fallible<Result<Response, Error>> {
         Ok(match self.store.find_batch_record(&BatchKey::from_batch_id(debtor, batch_id))? {
-            Some(record) => Ok(Response::Receipt(self.build_receipt(record.position, None)?)),
+            Some(record) => self.build_receipt(record.position, None)?,
             None => Err(ErrorCode::NotFound
                 .with(format!("this node's duplicate table has no such batch_id of {debtor}"))),
         })
@@ -196,16 +212,17 @@ impl<S: Store> Replica<S> {
         })
     }
 
-    fn read_epoch_links(&self, first_epoch: u64) -> Fallible<Response> {
+    /// Stops after at least one link, once they reach `max_bytes`.
+    pub(crate) fn read_epoch_links(&self, first_epoch: u64, max_bytes: usize) -> Fallible<Vec<EpochLink>> {
         let (mut links, mut byte_count) = (Vec::new(), 0);
         for epoch in first_epoch..self.epoch.membership.get_epoch() {
             let link = self.store.read_epoch_link(epoch)?;
             byte_count += borsh::object_length(&link).unwrap_or(PAGE_BYTES);
             links.push(link);
-            if byte_count >= PAGE_BYTES {
+            if byte_count >= max_bytes {
                 break;
             }
         }
-        Ok(Response::EpochLinks(links))
+        Ok(links)
     }
 }

@@ -1,11 +1,11 @@
 //! Serves peers that catch up, in turn and at a pace that leaves most of the time for voting.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, mem::discriminant, sync::Arc};
 
 use meridel_types::{BankId, Verified};
 
 use crate::{
-    Fallible, Message, Replica, Store, SyncRequest, SyncResponse, chain::get_block_key,
+    EntryRequest, Fallible, Message, Replica, Store, SyncRequest, SyncResponse, chain::get_block_key,
     reads::MAX_AWAITED_MARKER_COUNT, requests::PAGE_BYTES,
 };
 
@@ -13,10 +13,16 @@ const PAUSE_PER_RESPONSE_US: u64 = 200;
 const BYTES_PER_US: u64 = 40;
 const MAX_HELD_BLOCK_COUNT: usize = 1024;
 
+#[derive(Debug)]
+enum PeerRequest {
+    Sync(SyncRequest),
+    Entries(EntryRequest),
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Serving {
-    /// The newest request of each peer.
-    requests: VecDeque<(BankId, SyncRequest)>,
+    /// The newest request of each peer and kind.
+    requests: VecDeque<(BankId, PeerRequest)>,
     next_response_us: u64,
 }
 
@@ -25,8 +31,20 @@ impl Serving {
         let held_blocks = request.held_blocks.iter().take(MAX_HELD_BLOCK_COUNT).copied().collect();
         let awaited_markers =
             request.awaited_markers.iter().take(MAX_AWAITED_MARKER_COUNT).copied().collect();
-        let request = SyncRequest { held_blocks, awaited_markers, ..*request };
-        match self.requests.iter_mut().find(|(bank, _)| *bank == sender) {
+        self.replace_request(
+            sender,
+            PeerRequest::Sync(SyncRequest { held_blocks, awaited_markers, ..*request }),
+        );
+    }
+
+    pub fn enqueue_entry_request(&mut self, sender: BankId, request: EntryRequest) {
+        self.replace_request(sender, PeerRequest::Entries(request));
+    }
+
+    fn replace_request(&mut self, sender: BankId, request: PeerRequest) {
+        let kind = discriminant(&request);
+        match self.requests.iter_mut().find(|(bank, queued)| *bank == sender && discriminant(queued) == kind)
+        {
             Some((_, queued)) => *queued = request,
             None => self.requests.push_back((sender, request)),
         }
@@ -39,31 +57,47 @@ impl<S: Store> Replica<S> {
         if self.now.monotonic_us >= self.serving.next_response_us
             && let Some((bank, request)) = self.serving.requests.pop_front()
         {
-            self.record_progress(bank, request.progress);
-            let mut response = SyncResponse {
-                id: request.id,
-                pages: Vec::new(),
-                marked_blocks: Vec::new(),
-                proposals: Vec::new(),
-                commit: None,
-                highest: None,
-                view_opener: None,
-                progress: self.get_progress(),
+            let message = match request {
+                PeerRequest::Sync(request) => {
+                    self.record_progress(bank, request.progress);
+                    Message::SyncResponse(Arc::new(self.build_sync_response(&request)?))
+                }
+                PeerRequest::Entries(request) => Message::EntryResponse(Arc::new(
+                    self.build_entry_range(request, self.get_response_limit())?,
+                )),
             };
-            let mut byte_count = 0;
-            if self.add_committed_state(&request, &mut response, &mut byte_count)? {
-                self.add_uncommitted_state(&request, &mut response, &mut byte_count);
-                response.marked_blocks = self.reads.collect_marked_blocks(&request.awaited_markers);
-                byte_count += borsh::object_length(&response.marked_blocks).unwrap_or(PAGE_BYTES);
-            }
+            let byte_count = borsh::object_length(&message).unwrap_or(PAGE_BYTES);
             self.serving.next_response_us =
                 self.now.monotonic_us + PAUSE_PER_RESPONSE_US + byte_count as u64 / BYTES_PER_US;
-            self.send_to(bank, Message::SyncResponse(Arc::new(response)));
+            self.send_to(bank, message);
         }
         Ok((!self.serving.requests.is_empty()).then_some(self.serving.next_response_us))
     }
 
-    fn get_response_limit(&self) -> usize {
+    fn build_sync_response(&self, request: &SyncRequest) -> Fallible<SyncResponse> {
+        let mut response = SyncResponse {
+            id: request.id,
+            links: Vec::new(),
+            snapshot: None,
+            pages: Vec::new(),
+            marked_blocks: Vec::new(),
+            proposals: Vec::new(),
+            commit: None,
+            highest: None,
+            view_opener: None,
+            progress: self.get_progress(),
+        };
+        let mut byte_count = 0;
+        if !self.add_snapshot(request, &mut response)?
+            && self.add_committed_state(request, &mut response, &mut byte_count)?
+        {
+            self.add_uncommitted_state(request, &mut response, &mut byte_count);
+            response.marked_blocks = self.reads.collect_marked_blocks(&request.awaited_markers);
+        }
+        Ok(response)
+    }
+
+    pub(crate) fn get_response_limit(&self) -> usize {
         self.config.settings.target_block_bytes.clamp(1, PAGE_BYTES)
     }
 
@@ -90,7 +124,8 @@ impl<S: Store> Replica<S> {
                 break;
             }
             if position > size
-                || size > self.chain.ledger.get_size()
+                || position < self.get_first_served_position()
+                || size > self.log.stored_size
                 || *byte_count >= self.get_response_limit()
             {
                 return Ok(false);

@@ -37,6 +37,7 @@ impl<S: Store> Replica<S> {
             .iter()
             .filter(|record| matches!(record.status, MemberStatus::Excluded { .. }));
         let uncommitted_items = self.chain.get_blocks().flat_map(|block| &block.proposal.payload.items);
+        let gap = self.store.get_history_gap().unwrap_or_default();
         NodeStatus {
             chain_id: membership.get_chain_id(),
             bank: self.config.bank,
@@ -52,6 +53,7 @@ impl<S: Store> Replica<S> {
             halt: ledger.get_halt(),
             excluded: excluded.map(|record| record.member.bank).collect(),
             ledger_size: ledger.get_size(),
+            missing_entry_count: gap.end - gap.start + ledger.get_size().saturating_sub(self.log.stored_size),
             ledger_time_ms: ledger.get_time_ms(),
             history_root: ledger.get_frontier().compute_root(),
             committed_rank: self.chain.root.get_rank(),

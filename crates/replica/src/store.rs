@@ -1,6 +1,11 @@
 //! What the replica needs from a disk.
 
-use meridel_types::{BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, merkle::ProofSource};
+use std::ops::Range;
+
+use meridel_types::{
+    BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry,
+    merkle::{Frontier, ProofSource},
+};
 
 /// A failed or damaged disk. It stops the node.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -13,7 +18,7 @@ pub type SyncId = u64;
 /// The replica's whole state at one point of the log.
 #[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Checkpoint {
-    /// The number of entries appended before the checkpoint.
+    /// The number of entries appended or skipped before the checkpoint.
     pub ledger_size: u64,
     /// The number of epoch links appended before the checkpoint.
     pub epoch: u64,
@@ -35,6 +40,8 @@ pub struct Recovered {
 
 /// A write-ahead log, the committed history and its indexes. Reads see all earlier writes at once.
 /// No method waits for a sync. `ProofSource` covers the leaves of all appended entries.
+///
+/// The history can have one gap. While it does, entries and proofs are readable only from its end on.
 pub trait Store: ProofSource<Error = StoreError> {
     /// Appends an opaque record of at most 16 MiB to the log.
     fn append_record(&mut self, record: Vec<u8>) -> Result<(), StoreError>;
@@ -52,6 +59,20 @@ pub trait Store: ProofSource<Error = StoreError> {
 
     /// Appends committed entries and applies their `index_updates`, in order.
     fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError>;
+
+    /// Returns true if the history has had no gap since the store was opened.
+    fn can_skip_history(&self) -> bool;
+
+    /// Opens a gap from the end of the history to the greater size of `frontier`, where the next
+    /// appended entry goes. [`Self::can_skip_history`] must be true.
+    fn skip_history(&mut self, frontier: &Frontier) -> Result<(), StoreError>;
+
+    /// Returns the positions of the gap, or `None`.
+    fn get_history_gap(&self) -> Option<Range<u64>>;
+
+    /// Stores the first entries of the gap, without changing the duplicate table. They are durable
+    /// with the next checkpoint.
+    fn fill_history_gap(&mut self, entries: &[Entry]) -> Result<(), StoreError>;
 
     /// Returns the entries of `start..end`, which must be a non-empty range of appended entries.
     /// It stops early, after at least one, once their encodings reach `max_bytes`.

@@ -122,7 +122,9 @@ impl Cluster {
         lost.retain(|&node| {
             let has_recovered = self.checker.has_commit_vote_in_this_run(node)
                 && self.nodes[node].store.0.borrow().disk.is_durable()
-                && self.find_status(node).is_some_and(|status| status.data_loss_id.is_none());
+                && self
+                    .find_status(node)
+                    .is_some_and(|status| status.data_loss_id.is_none() && status.missing_entry_count == 0);
             self.checker.set_disk_lost(node, !has_recovered);
             self.checker.coverage.record_if(has_recovered, Mark::VoteAfterDiskLoss);
             !has_recovered

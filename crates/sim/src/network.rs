@@ -68,7 +68,10 @@ impl Envelope {
             Message::Complaint { .. } | Message::HandoverRequest { .. } => MessageKind::Complaint,
             Message::Timeout(_) => MessageKind::Timeout,
             Message::Forward { .. } | Message::Flag(_) => MessageKind::Forward,
-            Message::SyncRequest(_) | Message::SyncResponse(_) => MessageKind::Sync,
+            Message::SyncRequest(_)
+            | Message::SyncResponse(_)
+            | Message::EntryRequest(_)
+            | Message::EntryResponse(_) => MessageKind::Sync,
             Message::RecoveryRequest { .. } | Message::RecoveryAnswer(_) => MessageKind::Recovery,
             _ => MessageKind::Other,
         }

@@ -130,6 +130,7 @@ impl Cluster {
         );
         self.checker.coverage.record_if(recovered.checkpoint.is_some(), Mark::RestartFromCheckpoint);
         self.checker.coverage.record_if(self.checker.model.is_halted(), Mark::RestartInHalt);
+        self.checker.coverage.record_if(store.0.borrow().disk.has_gap(), Mark::RestartWithGap);
         self.checker.observe_restart(bank_index);
         let checkpoint = recovered.checkpoint.as_ref();
         self.nodes[node].checked_counts = checkpoint
@@ -308,7 +309,10 @@ impl Cluster {
         let disk = &store.0.borrow().disk;
         let (mut position, mut epoch) = self.nodes[node].checked_counts;
         loop {
-            match (disk.entries.get(position), disk.links.get(epoch)) {
+            while disk.entries.get(position).is_some_and(Option::is_none) {
+                position += 1;
+            }
+            match (disk.entries.get(position).and_then(Option::as_ref), disk.links.get(epoch)) {
                 (entry, Some(link)) if entry.is_none_or(|executed| executed.entry.epoch > epoch as u64) => {
                     trace!(self, "{node} closes epoch {epoch}");
                     self.checker.observe_link(link)?;

@@ -19,6 +19,7 @@ impl Cluster {
         self.wait_for_statuses(|checker, status| {
             let must_be_empty = checker.model.faulty_banks.is_empty() && !checker.model.is_halted();
             status.ledger_size == checker.get_entries().len() as u64
+                && status.missing_entry_count == 0
                 && (status.mempool_count == 0 || !must_be_empty)
         })
     }

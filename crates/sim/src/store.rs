@@ -1,12 +1,12 @@
 //! A [`Store`] in memory that keeps exactly what the contract promises across a crash, and no more.
 
-use std::{cell::RefCell, rc::Rc};
+use std::{cell::RefCell, ops::Range, rc::Rc};
 
 use foldhash::HashMap;
 use meridel_replica::{Checkpoint, Recovered, Store, StoreError, SyncId};
 use meridel_types::{
     BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash,
-    merkle::{ProofSource, Tree},
+    merkle::{self, Frontier, ProofSource, Tree},
 };
 use rand::RngExt;
 
@@ -17,22 +17,40 @@ const MAX_RECORD_BYTES: usize = 16 << 20;
 /// The message of the error that ends a node at a planned write.
 pub(crate) const INJECTED_FAILURE: &str = "injected write failure";
 
+#[derive(Clone, Debug, Default)]
+struct Gap {
+    start: u64,
+    end: Frontier,
+}
+
+impl Gap {
+    fn get_range(&self) -> Option<Range<u64>> {
+        Some(self.start..self.end.get_size()).filter(|range| !range.is_empty())
+    }
+}
+
 /// A node's data directory. A clone is a backup.
 #[derive(Clone, Debug, Default)]
 pub struct Disk {
-    pub(crate) entries: Vec<ExecutedEntry>,
+    /// `None` in the gap. An entry that filled a gap has no index updates.
+    pub(crate) entries: Vec<Option<ExecutedEntry>>,
+    gap: Gap,
     pub(crate) links: Vec<EpochLink>,
+    /// The tree of the entries before the gap.
     tree: Tree,
     batch_records: HashMap<BatchKey, BatchRecord>,
     checkpoint: Option<Checkpoint>,
+    checkpoint_gap: Gap,
     /// A checkpoint that is not yet durable, with the number of records before it.
-    pending_checkpoint: Option<(Checkpoint, usize)>,
+    pending_checkpoint: Option<(Checkpoint, Gap, usize)>,
     /// The records after `checkpoint`.
     records: Vec<Vec<u8>>,
     /// The number of records before `checkpoint`. Other counts include them.
     discarded_count: usize,
     synced_count: usize,
     has_lost_data: bool,
+    /// Since the last opening.
+    has_had_gap: bool,
 }
 
 impl Disk {
@@ -43,7 +61,34 @@ impl Disk {
 
     /// Returns true if a crash now would lose nothing.
     pub(crate) fn is_durable(&self) -> bool {
-        !self.has_lost_data && self.synced_count == self.get_record_count()
+        !self.has_lost_data
+            && self.synced_count == self.get_record_count()
+            && self.gap.get_range().is_none()
+            && self.checkpoint_gap.get_range().is_none()
+            && self.pending_checkpoint.as_ref().is_none_or(|(_, gap, _)| gap.get_range().is_none())
+    }
+
+    pub(crate) fn has_gap(&self) -> bool {
+        self.gap.get_range().is_some()
+    }
+
+    fn extend_tree(&mut self) {
+        let next_entries = self.entries[self.tree.get_size() as usize..].iter().map_while(Option::as_ref);
+        next_entries.for_each(|executed| self.tree.push(executed.leaf_hash));
+    }
+
+    /// Returns `None` for a subtree that needs an entry of the gap.
+    fn find_subtree_hash(&self, level: u32, index: u64) -> Option<Hash> {
+        if index < self.tree.get_size().unbounded_shr(level) {
+            return self.tree.get_subtree_hash(level, index).ok();
+        }
+        self.gap.end.find_peak(level, index).or_else(|| match level.checked_sub(1) {
+            None => Some(self.entries.get(index as usize)?.as_ref()?.leaf_hash),
+            Some(level) => Some(merkle::hash_children(
+                &self.find_subtree_hash(level, 2 * index)?,
+                &self.find_subtree_hash(level, 2 * index + 1)?,
+            )),
+        })
     }
 
     fn get_record_count(&self) -> usize {
@@ -55,7 +100,8 @@ impl Disk {
     }
 
     pub(crate) fn complete_checkpoint(&mut self) {
-        if let Some((checkpoint, record_count)) = self.pending_checkpoint.take() {
+        if let Some((checkpoint, gap, record_count)) = self.pending_checkpoint.take() {
+            self.checkpoint_gap = gap;
             self.records.drain(..record_count - self.discarded_count);
             (self.checkpoint, self.discarded_count, self.has_lost_data) =
                 (Some(checkpoint), record_count, false);
@@ -96,9 +142,16 @@ impl Disk {
             self.checkpoint.as_ref().map_or((0, 0), |checkpoint| (checkpoint.ledger_size, checkpoint.epoch));
         self.entries.truncate(ledger_size as usize);
         self.links.truncate(epoch as usize);
-        self.tree = self.entries.iter().map(|executed| executed.leaf_hash).collect();
+        (self.gap, self.tree) = (self.checkpoint_gap.clone(), Tree::default());
+        self.gap
+            .get_range()
+            .into_iter()
+            .flatten()
+            .for_each(|position| self.entries[position as usize] = None);
+        self.extend_tree();
+        self.has_had_gap = self.has_gap();
         self.batch_records =
-            self.entries.iter().flat_map(|executed| executed.index_updates).flatten().collect();
+            self.entries.iter().flatten().flat_map(|executed| executed.index_updates).flatten().collect();
         Recovered {
             checkpoint: self.checkpoint.clone(),
             records: self.records.clone(),
@@ -130,8 +183,12 @@ pub(crate) struct StoreState {
 #[derive(Clone, Debug, Default)]
 pub struct MemoryStore(pub(crate) Rc<RefCell<StoreState>>);
 
+fn build_contract_error(message: String) -> StoreError {
+    StoreError(format!("store contract broken: {message}"))
+}
+
 fn check_contract(condition: bool, build_message: impl FnOnce() -> String) -> Result<(), StoreError> {
-    if condition { Ok(()) } else { Err(StoreError(format!("store contract broken: {}", build_message()))) }
+    if condition { Ok(()) } else { Err(build_contract_error(build_message())) }
 }
 
 impl MemoryStore {
@@ -150,12 +207,8 @@ impl ProofSource for MemoryStore {
     type Error = StoreError;
 
     fn get_subtree_hash(&self, level: u32, index: u64) -> Result<Hash, StoreError> {
-        let tree = &self.0.borrow().disk.tree;
-        check_contract(index < tree.get_size().unbounded_shr(level), || {
-            format!("subtree {index} of level {level} is outside the {} entries", tree.get_size())
-        })?;
-        let Ok(hash) = tree.get_subtree_hash(level, index);
-        Ok(hash)
+        let hash = self.0.borrow().disk.find_subtree_hash(level, index);
+        hash.ok_or_else(|| build_contract_error(format!("subtree {index} of level {level} is not stored")))
     }
 }
 
@@ -188,7 +241,8 @@ impl Store for MemoryStore {
                 checkpoint.ledger_size, checkpoint.epoch
             )
         })?;
-        if disk.pending_checkpoint.replace((checkpoint, disk.get_record_count())).is_none() {
+        if disk.pending_checkpoint.replace((checkpoint, disk.gap.clone(), disk.get_record_count())).is_none()
+        {
             pending_writes.push(PendingWrite::Checkpoint);
         }
         Ok(())
@@ -197,11 +251,46 @@ impl Store for MemoryStore {
     fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError> {
         let disk = &mut self.begin_write()?.disk;
         for executed in entries {
-            disk.tree.push(executed.leaf_hash);
             disk.batch_records.extend(executed.index_updates.into_iter().flatten());
-            disk.entries.push(executed.clone());
+            disk.entries.push(Some(executed.clone()));
         }
+        disk.extend_tree();
         Ok(())
+    }
+
+    fn can_skip_history(&self) -> bool {
+        !self.0.borrow().disk.has_had_gap
+    }
+
+    fn skip_history(&mut self, frontier: &Frontier) -> Result<(), StoreError> {
+        let disk = &mut self.begin_write()?.disk;
+        let gap = Gap { start: disk.entries.len() as u64, end: frontier.clone() };
+        check_contract(!disk.has_had_gap && gap.get_range().is_some(), || {
+            format!("{gap:?} cannot be opened")
+        })?;
+        disk.entries.resize(frontier.get_size() as usize, None);
+        (disk.gap, disk.has_had_gap) = (gap, true);
+        Ok(())
+    }
+
+    fn get_history_gap(&self) -> Option<Range<u64>> {
+        self.0.borrow().disk.gap.get_range()
+    }
+
+    fn fill_history_gap(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
+        let disk = &mut self.begin_write()?.disk;
+        for entry in entries {
+            check_contract(disk.has_gap(), || "an entry follows the end of the gap".into())?;
+            let executed = ExecutedEntry::new(entry.clone(), disk.gap.start, None);
+            disk.entries[disk.gap.start as usize] =
+                Some(ExecutedEntry { index_updates: [None; 2], ..executed });
+            disk.gap.start += 1;
+        }
+        disk.extend_tree();
+        check_contract(
+            disk.has_gap() || disk.tree.build_frontier(disk.gap.start).as_ref() == Ok(&disk.gap.end),
+            || "the entries of the gap do not yield its frontier".into(),
+        )
     }
 
     fn read_entries(&self, start: u64, end: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError> {
@@ -211,6 +300,9 @@ impl Store for MemoryStore {
         })?;
         let (mut page, mut page_bytes) = (Vec::new(), 0);
         for executed in &entries[start as usize..end as usize] {
+            let executed = executed
+                .as_ref()
+                .ok_or_else(|| build_contract_error(format!("range {start}..{end} meets the gap")))?;
             page.push(executed.entry.clone());
             page_bytes += executed.encoded.len();
             if page_bytes >= max_bytes {
@@ -222,7 +314,8 @@ impl Store for MemoryStore {
 
     fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError> {
         let StoreState { disk, is_deleting_expired_records, .. } = &*self.0.borrow();
-        let time_ms = disk.entries.last().map_or(0, |executed| executed.entry.time_ms);
+        let time_ms =
+            disk.entries.last().and_then(Option::as_ref).map_or(0, |executed| executed.entry.time_ms);
         let is_kept = |record: &BatchRecord| !is_deleting_expired_records || record.is_live(time_ms);
         Ok(disk.batch_records.get(key).copied().filter(is_kept))
     }

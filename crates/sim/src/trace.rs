@@ -84,8 +84,10 @@ pub fn describe_message(message: &Message) -> String {
             format!("SyncRequest {} {}", request.id, describe_progress(&request.progress))
         }
         Message::SyncResponse(response) => format!(
-            "SyncResponse {} pages={} blocks={} certificates={} opener={:?} {}",
+            "SyncResponse {} links={} snapshot={:?} pages={} blocks={} certificates={} opener={:?} {}",
             response.id,
+            response.links.len(),
+            response.snapshot.as_ref().map(|snapshot| describe_certificate(&snapshot.certificate)),
             join(&response.pages, |page| format!("{}+{}", page.frontier.get_size(), page.entries.len())),
             join(&response.proposals, |proposal| describe_header(&proposal.header)),
             join(response.commit.iter().chain(&response.highest), |certificate| describe_certificate(
@@ -94,6 +96,9 @@ pub fn describe_message(message: &Message) -> String {
             response.view_opener.as_ref().map(|timeouts| timeouts.view),
             describe_progress(&response.progress),
         ),
+        Message::EntryResponse(range) => {
+            format!("EntryResponse {}+{} of {}", range.frontier.get_size(), range.entries.len(), range.size)
+        }
         Message::RecoveryRequest { progress, .. } => {
             format!("RecoveryRequest {}", describe_progress(progress))
         }

@@ -11,7 +11,7 @@ use crate::{
     error::{Error, Result},
     file_system::{Directory, File},
     health::Health,
-    history::{Archiver, Chunk, HistoryState, StreamKind, StreamWriter},
+    history::{Archiver, Chunk, HistoryState, STREAM_COUNT, StreamKind, StreamWriter},
     log::{LogStart, Releaser},
     manifest::{Identity, Manifest},
     table::{Frozen, TableWriter},
@@ -20,6 +20,8 @@ use crate::{
 pub struct CheckpointJob {
     pub checkpoint: Checkpoint,
     pub history: HistoryState,
+    /// True if the prefix has absorbed the suffix, whose files can go after this checkpoint.
+    pub is_suffix_obsolete: bool,
     pub records: Frozen,
     pub log_start: mpsc::Receiver<LogStart>,
     /// The reader's segments. Closing an archived one frees its blocks, which takes time.
@@ -38,7 +40,7 @@ pub struct Maintenance {
     pub identity: Identity,
     pub health: Arc<Health>,
     pub jobs: mpsc::Receiver<Job>,
-    pub streams: [StreamWriter; 5],
+    pub streams: [StreamWriter; STREAM_COUNT],
     pub table: TableWriter,
     pub releaser: Releaser,
     pub archiver: Archiver,
@@ -84,6 +86,9 @@ impl Maintenance {
         manifest.write(&self.root)?;
         self.releaser.release_before(manifest.log_start);
         self.table.collect_garbage()?;
+        if job.is_suffix_obsolete {
+            StreamKind::SUFFIX.iter().try_for_each(|kind| self.streams[*kind as usize].files.truncate(0))?;
+        }
         self.archiver.start(manifest.history.streams[StreamKind::Entries as usize].page_count)
     }
 }

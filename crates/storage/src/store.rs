@@ -1,13 +1,15 @@
 //! The store as the replica sees it.
 
 use std::{
+    ops::Range,
     path::Path,
     sync::{Arc, mpsc},
 };
 
 use meridel_replica::{Checkpoint, Recovered, Store, StoreError, SyncId};
 use meridel_types::{
-    BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash, merkle::ProofSource,
+    BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash,
+    merkle::{Frontier, ProofSource},
 };
 
 use crate::{
@@ -15,7 +17,7 @@ use crate::{
     error::{Error, Result},
     file_system::{Directory, Lock},
     health::{Health, SyncCallback, Worker},
-    history::{Archiver, History, HistoryState, Stream, StreamKind, StreamWriter, decode_entry},
+    history::{Archiver, History, StreamKind, StreamWriter, decode_entry},
     log::{Log, Segments},
     maintenance::{CheckpointJob, Job, Maintenance},
     manifest::{Identity, MANIFEST_NAME},
@@ -25,6 +27,8 @@ use crate::{
 
 /// The history goes to its files in parts of about this size.
 const CHUNK_BYTES: usize = if cfg!(test) { 16 << 10 } else { 256 << 10 };
+/// Each append copies this much of the suffix to the prefix, plus twice its own size.
+const ABSORB_BYTES: usize = if cfg!(test) { 1 << 10 } else { 32 << 10 };
 
 /// A store in a directory. Its writes run on three threads of its own. Dropping it waits for them.
 pub struct DiskStore {
@@ -157,10 +161,14 @@ impl DiskStore {
     /// Runs a read. Damage fails the store for good.
     fn run_read<T>(&self, read: impl FnOnce() -> Result<T>) -> Result<T, StoreError> {
         self.health.check()?;
-        read().map_err(|error| match error {
+        read().map_err(|error| self.report_read_error(error))
+    }
+
+    fn report_read_error(&self, error: Error) -> StoreError {
+        match error {
             Error::Damaged(..) => self.health.fail(error),
             Error::Failed(_) => error.into(),
-        })
+        }
     }
 }
 
@@ -185,7 +193,7 @@ impl Store for DiskStore {
 
     /// The growth of the history counts too, because catch-up can append entries without records.
     fn is_checkpoint_due(&self) -> bool {
-        let history_bytes = self.history.get_byte_count() - self.checkpoint_history_bytes;
+        let history_bytes = self.history.get_byte_count().abs_diff(self.checkpoint_history_bytes);
         let growth = self.log.get_bytes_since_cut().max(history_bytes);
         growth > self.checkpoint_threshold && !self.is_checkpoint_in_progress()
     }
@@ -202,9 +210,11 @@ impl Store for DiskStore {
         self.submit_chunks(0)?;
         self.checkpoint_history_bytes = self.history.get_byte_count();
         self.checkpoint_threshold = apply_jitter(self.checkpoint_interval_bytes);
+        let history = self.history.get_state();
         let job = CheckpointJob {
             checkpoint,
-            history: HistoryState { streams: self.history.get_streams().map(Stream::get_state) },
+            is_suffix_obsolete: self.history.has_used_suffix() && history.suffix_base.get_size() == 0,
+            history,
             records: self.table.freeze(),
             log_start: self.log.cut()?,
             _closed_files: self.history.get_streams_mut()[StreamKind::Entries as usize].close_files(),
@@ -219,6 +229,28 @@ impl Store for DiskStore {
             self.history.append_entry(entry);
             self.table.apply(entry.entry.time_ms, &entry.index_updates);
         }
+        let byte_count: usize = entries.iter().map(|entry| entry.encoded.len()).sum();
+        let result = self.history.absorb_suffix((ABSORB_BYTES + 2 * byte_count) as u64);
+        result.map_err(|error| self.report_read_error(error))?;
+        self.submit_chunks(self.chunk_threshold)
+    }
+
+    fn can_skip_history(&self) -> bool {
+        !self.history.has_used_suffix()
+    }
+
+    fn skip_history(&mut self, frontier: &Frontier) -> Result<(), StoreError> {
+        self.health.check()?;
+        Ok(self.history.open_gap(frontier)?)
+    }
+
+    fn get_history_gap(&self) -> Option<Range<u64>> {
+        self.history.get_gap()
+    }
+
+    fn fill_history_gap(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
+        self.health.check()?;
+        self.history.fill_gap(entries)?;
         self.submit_chunks(self.chunk_threshold)
     }
 

@@ -9,7 +9,7 @@ use crate::{
     StoreOptions, StoreSummary,
     error::{Error, Result},
     file_system::Directory,
-    history::{RecentNodes, StreamKind, decode_entry},
+    history::{Part, RecentNodes, decode_entry},
     snapshot::Snapshot,
     table::Table,
 };
@@ -84,26 +84,47 @@ fn verify_checksums(snapshot: &Snapshot, add_progress: &mut impl FnMut(u64)) -> 
 fn verify_indexes(snapshot: &Snapshot, add_progress: &mut impl FnMut(u64)) -> Result<()> {
     let history = &snapshot.history;
     (0..history.get_link_count()).try_for_each(|epoch| history.read_link(epoch).map(drop))?;
-    let Some(last_position) = history.get_size().checked_sub(1) else { return Ok(()) };
-    let day = history.read_entry(last_position)?.time_ms / DAY_MS;
+    let Some(last_part) = history.get_parts().into_iter().rfind(|part| part.get_start() < part.get_end())
+    else {
+        return Ok(());
+    };
+    let day = last_part.read_entry(last_part.get_end() - 1)?.time_ms / DAY_MS;
     let table = Table::new(&snapshot.manifest.table, snapshot.runs.iter().cloned().collect::<Result<_>>()?);
-    let tree = history.get_streams()[StreamKind::Tree as usize];
-    let (mut nodes, mut tree_offset, mut expected) = (RecentNodes::default(), 0, Vec::new());
-    let mut unreported_bytes = 0;
-    history.scan_entries(0, |position, encoded| {
-        verify_records(&table, &decode_entry(encoded)?, position, day)?;
-        nodes.push(merkle::hash_leaf(encoded), |node| expected.extend(node.0));
-        unreported_bytes += encoded.len() as u64;
-        if expected.len() >= 4096 || position == last_position {
-            let range = tree_offset..tree_offset + expected.len() as u64;
-            tree_offset = range.end;
-            if tree.read(range)? != std::mem::take(&mut expected) {
-                return Err(Error::Failed(format!("the Merkle tree does not match entries 0 to {position}")));
-            }
-            add_progress(std::mem::take(&mut unreported_bytes));
-        }
-        Ok(())
+    // Entries before the end of a gap are older than the duplicate window, and need no record.
+    let first_indexed = history.get_complete_start();
+    history.get_parts().into_iter().try_for_each(|part| {
+        verify_part(part, add_progress, |position, entry| {
+            if position < first_indexed { Ok(()) } else { verify_records(&table, entry, position, day) }
+        })
     })
+}
+
+/// Checks the part's nodes of the Merkle tree, and passes each entry to `verify_entry`.
+fn verify_part(
+    part: &Part,
+    add_progress: &mut impl FnMut(u64),
+    verify_entry: impl Fn(u64, &Entry) -> Result<()>,
+) -> Result<()> {
+    let (start, end) = (part.get_start(), part.get_end());
+    let mut nodes = RecentNodes::from_peaks(start, part.base.get_peaks().to_vec());
+    let (mut position, mut tree_offset) = (start, 0);
+    while position < end {
+        let mut expected = Vec::new();
+        add_progress(part.visit_entries(position..end, 1 << 20, |encoded| {
+            nodes.push(merkle::hash_leaf(encoded), |node| expected.extend(node.0));
+            position += 1;
+            verify_entry(position - 1, &decode_entry(encoded)?)
+        })?);
+        let range = tree_offset..tree_offset + expected.len() as u64;
+        tree_offset = range.end;
+        if part.tree.read(range)? != expected {
+            return Err(Error::Failed(format!(
+                "the Merkle tree does not match entries {start} to {}",
+                position - 1
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Checks that each key of the entry is reserved for as long as the entry requires.

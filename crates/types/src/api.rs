@@ -104,6 +104,8 @@ define_formats! {
         pub halt: Option<Halt>,
         pub excluded: Vec<BankId>,
         pub ledger_size: u64,
+        /// The entries below `ledger_size` that the node has yet to fetch after a state sync.
+        pub missing_entry_count: u64,
         pub ledger_time_ms: u64,
         pub history_root: Hash,
         pub committed_rank: Rank,

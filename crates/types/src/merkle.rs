@@ -32,6 +32,17 @@ impl Frontier {
         self.size
     }
 
+    /// Returns the roots of the complete subtrees, the largest first.
+    pub fn get_peaks(&self) -> &[Hash] {
+        &self.peaks
+    }
+
+    /// Returns the root of a subtree as in [`ProofSource::get_subtree_hash`], if it is a peak.
+    pub fn find_peak(&self, level: u32, index: u64) -> Option<Hash> {
+        let is_peak = index.is_multiple_of(2) && self.size.checked_shr(level)?.checked_sub(1) == Some(index);
+        self.peaks.get(index.count_ones() as usize).copied().filter(|_| is_peak)
+    }
+
     /// Must pass before a decoded frontier is used.
     pub fn validate(&self) -> Result<(), Error> {
         ensure!(

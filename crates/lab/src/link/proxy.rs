@@ -127,6 +127,15 @@ impl LinkProxy {
             pages.append(&mut links);
             *self.counters.entry(DAMAGE_COUNTER).or_default() += 1;
         }
+        if let Some(damage) = self.faults.chain_damage
+            && let Routed::Incoming { message: Message::SyncResponse(response), .. } = message
+            && !response.links.is_empty()
+        {
+            let links = &mut Arc::make_mut(response).links;
+            let damage = if links.len() > 1 { damage } else { ChainDamage::Skipped };
+            damage.apply(links, |link| &mut link.certificate);
+            *self.counters.entry(DAMAGE_COUNTER).or_default() += 1;
+        }
     }
 
     fn receive_message(

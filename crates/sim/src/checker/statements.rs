@@ -163,7 +163,12 @@ impl Checker {
             Message::SyncResponse(response) => {
                 self.observe_blocks(message);
                 let page_certificates = response.pages.iter().map(|page| &page.certificate);
-                for certificate in page_certificates.chain(&response.commit).chain(&response.highest) {
+                let snapshot_certificate = response.snapshot.iter().map(|snapshot| &snapshot.certificate);
+                for certificate in page_certificates
+                    .chain(snapshot_certificate)
+                    .chain(&response.commit)
+                    .chain(&response.highest)
+                {
                     self.observe_certificate(certificate)?;
                 }
                 response
@@ -172,6 +177,7 @@ impl Checker {
                     .try_for_each(|timeouts| self.observe_timeout_certificate(timeouts))?;
                 return Ok(Some(Trigger::SyncResponse));
             }
+            Message::EntryResponse(_) => return Ok(Some(Trigger::SyncResponse)),
             _ => {}
         }
         Ok(None)

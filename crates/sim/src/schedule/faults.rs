@@ -195,7 +195,7 @@ impl Schedule {
     }
 
     fn skip_days(&mut self) -> Result<(), Violation> {
-        let duration_ms = self.choose(&[DAY_MS / 12, DAY_MS, 3 * DAY_MS, 7 * DAY_MS]);
+        let duration_ms = self.choose(&[DAY_MS / 12, DAY_MS, 3 * DAY_MS, 7 * DAY_MS, 8 * DAY_MS]);
         self.cluster.skip_time(duration_ms);
         Ok(())
     }
@@ -216,7 +216,29 @@ impl Schedule {
         };
         if self.cluster.is_faulty(node) || self.has_room_for_disk_loss(node) {
             self.cluster.break_disk(node, fault);
+            // The next batch moves the history out of the duplicate window, so a sync leaves a gap.
+            if self.draw_bool(0.5) {
+                self.cluster.skip_time(8 * DAY_MS);
+                self.submit_batch()?;
+                let duration_us = self.cluster.random.random_range(0..200_000);
+                self.cluster.run_for(duration_us)?;
+                self.interrupt_state_sync(node)?;
+            }
             self.add_repair(Repair::Restart(node));
+        }
+        Ok(())
+    }
+
+    /// Starts `node`, and crashes it shortly after its disk has a gap.
+    fn interrupt_state_sync(&mut self, node: NodeIndex) -> Result<(), Violation> {
+        self.cluster.start_node(node)?;
+        let step_us = self.cluster.config.max_latency_us.max(1_000);
+        for _ in 0..30 {
+            self.cluster.run_for(step_us)?;
+            if self.cluster.nodes[node].store.0.borrow().disk.has_gap() && self.draw_bool(0.4) {
+                self.cluster.crash_node(node);
+                break;
+            }
         }
         Ok(())
     }

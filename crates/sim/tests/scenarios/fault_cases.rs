@@ -17,7 +17,7 @@ use meridel_types::{
 use crate::support::*;
 
 /// Edits every message that a faulty node sends.
-struct Editor<F>(F);
+pub struct Editor<F>(pub F);
 
 impl<F: FnMut(&mut Message) + Send> Interceptor for Editor<F> {
     fn handle_message(&mut self, _now: Now, mut message: Routed, routed: &mut Vec<Routed>) {

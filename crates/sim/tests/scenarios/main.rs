@@ -6,4 +6,5 @@ mod fault_cases;
 mod halt;
 mod liars;
 mod restart;
+mod state_sync;
 mod support;

@@ -1,6 +1,11 @@
 //! The committed entries, their Merkle tree and the epoch links.
+//!
+//! Entries are in the prefix, which starts at position 0. After a state sync, new ones go to the
+//! suffix. The prefix grows through the gap between them, then absorbs the suffix, so that its
+//! files end up the same as on any other node.
 
 mod archive;
+mod part;
 mod records;
 mod stream;
 mod tree;
@@ -11,42 +16,37 @@ pub use archive::Archiver;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{
     Entry, EpochLink, ExecutedEntry, Hash, encode,
-    merkle::{self, ProofSource},
+    merkle::{self, Frontier, ProofSource},
 };
+pub use part::Part;
 use records::Records;
 pub use stream::{Chunk, Stream, StreamFiles, StreamKind, StreamState, StreamWriter};
 pub use tree::RecentNodes;
-use tree::{STORED_LEVEL, read_stored_node};
 
 use crate::{
     StoreOptions,
-    checksum::get_array,
     error::{Error, Result, decode_checked},
     file_system::Directory,
     manifest::Manifest,
 };
 
 pub const HISTORY_DIRECTORY: &str = "history";
-/// A longer entry is followed by its leaf hash, so that the path of a neighbour need not hash it.
-const MAX_UNHASHED_BYTES: u64 = 4096;
-/// The most offsets in one read.
-const MAX_RANGE_COUNT: u64 = 1024;
+pub const STREAM_COUNT: usize = StreamKind::ALL.len();
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HistoryState {
     /// In the order of [`StreamKind::ALL`].
-    pub streams: [StreamState; 5],
+    pub streams: [StreamState; STREAM_COUNT],
+    /// The history before the suffix. Its size is 0 if there is no suffix.
+    pub suffix_base: Frontier,
 }
 
 pub struct History {
-    entries: Records,
+    prefix: Part,
+    suffix: Part,
     links: Records,
-    tree: Stream,
-    recent_nodes: RecentNodes,
-}
-
-fn get_encoded_length(record_length: u64) -> u64 {
-    if record_length > MAX_UNHASHED_BYTES { record_length - 32 } else { record_length }
+    /// True if there has been a suffix since the opening. The durable manifest may name its files.
+    has_used_suffix: bool,
 }
 
 pub fn decode_entry(encoded: &[u8]) -> Result<Entry> {
@@ -60,17 +60,21 @@ impl History {
             let files = StreamFiles::new(kind, root, &manifest.identity, options)?;
             Ok(Stream::new(files, &manifest.history.streams[kind as usize]))
         };
+        let build_part = |base, [data, offsets, tree]: [StreamKind; 3]| -> Result<Part> {
+            Ok(Part::new(base, [build_stream(data)?, build_stream(offsets)?, build_stream(tree)?]))
+        };
+        let suffix_base = &manifest.history.suffix_base;
         Ok(Self {
-            entries: Records {
-                data: build_stream(StreamKind::Entries)?,
-                offsets: build_stream(StreamKind::EntryOffsets)?,
-            },
+            prefix: build_part(
+                Frontier::default(),
+                [StreamKind::Entries, StreamKind::EntryOffsets, StreamKind::Tree],
+            )?,
+            suffix: build_part(suffix_base.clone(), StreamKind::SUFFIX)?,
             links: Records {
                 data: build_stream(StreamKind::Links)?,
                 offsets: build_stream(StreamKind::LinkOffsets)?,
             },
-            tree: build_stream(StreamKind::Tree)?,
-            recent_nodes: RecentNodes::default(),
+            has_used_suffix: suffix_base.get_size() > 0,
         })
     }
 
@@ -80,23 +84,71 @@ impl History {
         for (stream, state) in history.get_streams().into_iter().zip(&manifest.history.streams) {
             stream.files.truncate(state.page_count)?;
         }
-        let size = history.get_size();
-        history.recent_nodes = RecentNodes::from_peaks(size, history.get_peaks(0, size)?);
+        history.prefix.load_peaks()?;
+        history.suffix.load_peaks()?;
         Ok(history)
     }
 
     /// Returns the streams in the order of [`StreamKind::ALL`].
-    pub fn get_streams(&self) -> [&Stream; 5] {
-        [&self.entries.data, &self.entries.offsets, &self.tree, &self.links.data, &self.links.offsets]
+    pub fn get_streams(&self) -> [&Stream; STREAM_COUNT] {
+        let Self { prefix, suffix, links, .. } = self;
+        [
+            &prefix.entries.data,
+            &prefix.entries.offsets,
+            &prefix.tree,
+            &links.data,
+            &links.offsets,
+            &suffix.entries.data,
+            &suffix.entries.offsets,
+            &suffix.tree,
+        ]
     }
 
-    pub fn get_streams_mut(&mut self) -> [&mut Stream; 5] {
-        let Self { entries, links, tree, .. } = self;
-        [&mut entries.data, &mut entries.offsets, tree, &mut links.data, &mut links.offsets]
+    pub fn get_streams_mut(&mut self) -> [&mut Stream; STREAM_COUNT] {
+        let Self { prefix, suffix, links, .. } = self;
+        [
+            &mut prefix.entries.data,
+            &mut prefix.entries.offsets,
+            &mut prefix.tree,
+            &mut links.data,
+            &mut links.offsets,
+            &mut suffix.entries.data,
+            &mut suffix.entries.offsets,
+            &mut suffix.tree,
+        ]
+    }
+
+    /// Valid after `take_chunk(0)` on every stream.
+    pub fn get_state(&self) -> HistoryState {
+        HistoryState {
+            streams: self.get_streams().map(Stream::get_state),
+            suffix_base: self.suffix.base.clone(),
+        }
+    }
+
+    pub fn get_parts(&self) -> [&Part; 2] {
+        [&self.prefix, &self.suffix]
+    }
+
+    fn has_suffix(&self) -> bool {
+        self.suffix.get_start() > 0
+    }
+
+    pub fn has_used_suffix(&self) -> bool {
+        self.has_used_suffix
     }
 
     pub fn get_size(&self) -> u64 {
-        self.entries.get_count()
+        self.prefix.get_end().max(self.suffix.get_end())
+    }
+
+    pub fn get_gap(&self) -> Option<Range<u64>> {
+        Some(self.prefix.get_end()..self.suffix.get_start()).filter(|gap| !gap.is_empty())
+    }
+
+    /// Returns the position from which no entry is missing.
+    pub fn get_complete_start(&self) -> u64 {
+        self.get_gap().map_or(0, |gap| gap.end)
     }
 
     pub fn get_link_count(&self) -> u64 {
@@ -108,9 +160,50 @@ impl History {
     }
 
     pub fn append_entry(&mut self, entry: &ExecutedEntry) {
-        let has_hash = entry.encoded.len() as u64 > MAX_UNHASHED_BYTES;
-        self.entries.append(&[&entry.encoded, if has_hash { &entry.leaf_hash.0 } else { &[] }]);
-        self.recent_nodes.push(entry.leaf_hash, |node| self.tree.append(&node.0));
+        let part = if self.has_suffix() { &mut self.suffix } else { &mut self.prefix };
+        part.append_entry(&entry.encoded, entry.leaf_hash);
+    }
+
+    pub fn open_gap(&mut self, frontier: &Frontier) -> Result<()> {
+        let (size, end) = (self.get_size(), frontier.get_size());
+        if self.has_used_suffix || end <= size {
+            return Err(Error::Failed(format!(
+                "gap {size}..{end} is empty, or is not the first since the opening"
+            )));
+        }
+        self.suffix.reset(frontier.clone());
+        self.has_used_suffix = true;
+        Ok(())
+    }
+
+    pub fn fill_gap(&mut self, entries: &[Entry]) -> Result<()> {
+        let gap = self.get_gap().unwrap_or_default();
+        if entries.len() as u64 > gap.end - gap.start {
+            return Err(Error::Failed(format!("{} entries exceed the gap {gap:?}", entries.len())));
+        }
+        for encoded in entries.iter().map(encode) {
+            self.prefix.append_entry(&encoded, merkle::hash_leaf(&encoded));
+        }
+        Ok(())
+    }
+
+    /// If the gap is closed, copies about `max_bytes` of the suffix to the prefix. It drops the
+    /// suffix once the prefix holds all of it.
+    pub fn absorb_suffix(&mut self, max_bytes: u64) -> Result<()> {
+        if !self.has_suffix() || self.get_gap().is_some() {
+            return Ok(());
+        }
+        let Self { prefix, suffix, .. } = self;
+        if prefix.get_end() < suffix.get_end() {
+            suffix.visit_entries(prefix.get_end()..suffix.get_end(), max_bytes, |encoded| {
+                prefix.append_entry(encoded, merkle::hash_leaf(encoded));
+                Ok(())
+            })?;
+        }
+        if prefix.get_end() == suffix.get_end() {
+            suffix.reset(Frontier::default());
+        }
+        Ok(())
     }
 
     pub fn append_link(&mut self, link: &EpochLink) {
@@ -122,37 +215,37 @@ impl History {
         decode_checked(&self.links.data.read(ranges[0].clone())?, "an epoch link")
     }
 
+    fn select_part(&self, position: u64) -> &Part {
+        if self.has_suffix() && position >= self.suffix.get_start() { &self.suffix } else { &self.prefix }
+    }
+
     /// Passes encoded entries to `visit`, and stops after at least one once they reach `max_bytes`.
     pub fn visit_entries(
         &self,
-        mut positions: Range<u64>,
+        positions: Range<u64>,
         max_bytes: u64,
         mut visit: impl FnMut(&[u8]) -> Result<()>,
     ) -> Result<()> {
-        let mut byte_count = 0;
-        loop {
-            let end = positions.end.min(positions.start.saturating_add(MAX_RANGE_COUNT));
-            let mut ranges = self.entries.read_ranges(positions.start..end)?;
-            let last_index = ranges.iter().position(|range| {
-                byte_count += get_encoded_length(range.end - range.start);
-                byte_count >= max_bytes
-            });
-            ranges.truncate(last_index.map_or(usize::MAX, |index| index + 1));
-            let visit_record =
-                |record: &[u8]| visit(&record[..get_encoded_length(record.len() as u64) as usize]);
-            self.entries.visit_ranges(&ranges, visit_record)?;
-            positions.start = end;
-            if last_index.is_some() || positions.is_empty() {
-                return Ok(());
-            }
+        let split = self.suffix.get_start();
+        if positions.start >= split || positions.end <= split {
+            return self.select_part(positions.start).visit_entries(positions, max_bytes, visit).map(drop);
         }
+        let byte_count = self.prefix.visit_entries(positions.start..split, max_bytes, &mut visit)?;
+        if byte_count < max_bytes {
+            self.suffix.visit_entries(split..positions.end, max_bytes - byte_count, visit)?;
+        }
+        Ok(())
     }
 
-    /// Passes every position from `start` on, and its encoded entry, to `visit`, in bounded memory.
-    pub fn scan_entries(&self, start: u64, mut visit: impl FnMut(u64, &[u8]) -> Result<()>) -> Result<()> {
-        let mut position = start;
-        while position < self.get_size() {
-            self.visit_entries(position..self.get_size(), 1 << 20, |encoded| {
+    /// Passes each of `positions`, and its encoded entry, to `visit`, in bounded memory.
+    pub fn scan_entries(
+        &self,
+        positions: Range<u64>,
+        mut visit: impl FnMut(u64, &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let mut position = positions.start;
+        while position < positions.end {
+            self.visit_entries(position..positions.end, 1 << 20, |encoded| {
                 position += 1;
                 visit(position - 1, encoded)
             })?;
@@ -161,40 +254,12 @@ impl History {
     }
 
     pub fn read_entry(&self, position: u64) -> Result<Entry> {
-        let Range { start, end } = self.entries.read_ranges(position..position + 1)?.remove(0);
-        decode_entry(&self.entries.data.read(start..start + get_encoded_length(end - start))?)
+        self.select_part(position).read_entry(position)
     }
 
-    fn compute_subtree_hash(&self, positions: Range<u64>) -> Result<Hash> {
-        let is_short = |range: &Range<u64>| range.end - range.start <= MAX_UNHASHED_BYTES;
-        let mut frontier = merkle::Frontier::default();
-        for ranges in
-            self.entries.read_ranges(positions)?.chunk_by(|left, right| is_short(left) && is_short(right))
-        {
-            if is_short(&ranges[0]) {
-                self.entries.visit_ranges(ranges, |encoded| {
-                    frontier.push(merkle::hash_leaf(encoded));
-                    Ok(())
-                })?;
-            } else {
-                let end = ranges[0].end;
-                frontier.push(Hash(get_array(&self.entries.data.read(end - 32..end)?, 0)));
-            }
-        }
-        Ok(frontier.compute_root())
-    }
-
-    /// Rewrites the stored tree from the entries. The result is the same byte for byte.
+    /// Rewrites the stored tree of the prefix from its entries.
     pub fn rebuild_tree(&self) -> Result<()> {
-        let files = &self.tree.files;
-        files.truncate(0)?;
-        let mut stream = Stream::new(files.clone(), &StreamState::default());
-        let (mut writer, mut nodes) = (StreamWriter::new(files.clone()), RecentNodes::default());
-        self.scan_entries(0, |_, encoded| {
-            nodes.push(merkle::hash_leaf(encoded), |node| stream.append(&node.0));
-            stream.take_chunk(0).map_or(Ok(()), |chunk| writer.write(&chunk))
-        })?;
-        writer.sync()
+        self.prefix.rebuild_tree()
     }
 }
 
@@ -202,16 +267,8 @@ impl ProofSource for History {
     type Error = Error;
 
     fn get_subtree_hash(&self, level: u32, index: u64) -> Result<Hash> {
-        let size = self.get_size();
-        if index >= size.checked_shr(level).unwrap_or(0) {
-            return Err(Error::Failed(format!(
-                "subtree {index} of level {level} exceeds the {size} entries"
-            )));
-        }
-        match self.recent_nodes.get(level, index) {
-            Some(hash) => Ok(hash),
-            None if level >= STORED_LEVEL => read_stored_node(&self.tree, level, index),
-            None => self.compute_subtree_hash(index << level..(index + 1) << level),
-        }
+        let is_in_prefix = index < self.prefix.get_end().checked_shr(level).unwrap_or(0);
+        let part = if is_in_prefix || !self.has_suffix() { &self.prefix } else { &self.suffix };
+        part.get_subtree_hash(level, index)
     }
 }

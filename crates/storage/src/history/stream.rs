@@ -31,14 +31,35 @@ pub enum StreamKind {
     Tree,
     Links,
     LinkOffsets,
+    SuffixEntries,
+    SuffixOffsets,
+    SuffixTree,
 }
 
 impl StreamKind {
-    pub const ALL: [Self; 5] =
-        [Self::Entries, Self::EntryOffsets, Self::Tree, Self::Links, Self::LinkOffsets];
+    pub const ALL: [Self; 8] = [
+        Self::Entries,
+        Self::EntryOffsets,
+        Self::Tree,
+        Self::Links,
+        Self::LinkOffsets,
+        Self::SuffixEntries,
+        Self::SuffixOffsets,
+        Self::SuffixTree,
+    ];
+    pub const SUFFIX: [Self; 3] = [Self::SuffixEntries, Self::SuffixOffsets, Self::SuffixTree];
 
     pub fn get_prefix(self) -> &'static str {
-        ["entries", "entry-offsets", "tree", "links", "link-offsets"][self as usize]
+        [
+            "entries",
+            "entry-offsets",
+            "tree",
+            "links",
+            "link-offsets",
+            "suffix-entries",
+            "suffix-offsets",
+            "suffix-tree",
+        ][self as usize]
     }
 }
 
@@ -292,7 +313,7 @@ impl Stream {
 }
 
 pub struct StreamWriter {
-    files: StreamFiles,
+    pub files: StreamFiles,
     /// The segment that was written since the last sync.
     unsynced: Option<(u64, File)>,
     has_new_file: bool,

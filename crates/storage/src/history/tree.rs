@@ -55,11 +55,16 @@ impl RecentNodes {
     }
 }
 
-/// Reads a complete node of at least [`STORED_LEVEL`].
-pub fn read_stored_node(stream: &Stream, level: u32, index: u64) -> Result<Hash> {
-    let height = level - STORED_LEVEL;
+/// Returns the bytes of the stored nodes of a tree with `size` leaves.
+fn count_stored_bytes(size: u64) -> u64 {
+    let group_count = size >> STORED_LEVEL;
+    (2 * group_count - u64::from(group_count.count_ones())) * HASH_BYTES
+}
+
+/// Reads a complete node of at least [`STORED_LEVEL`] that ends after leaf `start`, where `stream` begins.
+pub fn read_stored_node(stream: &Stream, start: u64, level: u32, index: u64) -> Result<Hash> {
     // The node follows the nodes over all earlier groups of leaves, and its own right edge.
-    let last_group = ((index + 1) << height) - 1;
-    let offset = (2 * last_group - u64::from(last_group.count_ones()) + u64::from(height)) * HASH_BYTES;
+    let earlier_bytes = count_stored_bytes(((index + 1) << level) - 1) - count_stored_bytes(start);
+    let offset = earlier_bytes + u64::from(level - STORED_LEVEL) * HASH_BYTES;
     Ok(Hash(get_array(&stream.read(offset..offset + HASH_BYTES)?, 0)))
 }

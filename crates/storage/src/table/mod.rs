@@ -125,7 +125,7 @@ impl Table {
 
     /// Fills an empty table from the entries of the duplicate window.
     pub fn rebuild(&mut self, writer: &mut TableWriter, history: &History) -> Result<TableState> {
-        history.scan_entries(find_window_start(history)?, |position, encoded| {
+        history.scan_entries(find_window_start(history)?..history.get_size(), |position, encoded| {
             let entry = decode_entry(encoded)?;
             let mut updates = derive_index_updates(&entry, position, None);
             // Only a conflict has two updates, and only it depends on the previous record.
@@ -145,9 +145,11 @@ impl Table {
 
 /// Returns the first position whose records can be live at the time of the newest entry.
 pub fn find_window_start(history: &History) -> Result<u64> {
-    let Some(mut high) = history.get_size().checked_sub(1) else { return Ok(0) };
+    let mut low = history.get_complete_start();
+    let Some(mut high) = history.get_size().checked_sub(1).filter(|last| *last >= low) else {
+        return Ok(low);
+    };
     let start_ms = history.read_entry(high)?.time_ms.saturating_sub(DUPLICATE_WINDOW_MS);
-    let mut low = 0;
     while low < high {
         let middle = low.midpoint(high);
         if history.read_entry(middle)?.time_ms < start_ms { low = middle + 1 } else { high = middle }

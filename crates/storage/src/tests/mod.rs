@@ -3,6 +3,7 @@
 mod backup;
 mod crashes;
 mod damage;
+mod gaps;
 mod harness;
 mod model;
 mod simulated_disk;

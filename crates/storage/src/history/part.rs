@@ -1,0 +1,166 @@
+//! Consecutive entries, with the nodes of the Merkle tree that they complete.
+
+use std::ops::Range;
+
+use meridel_types::{
+    Entry, Hash,
+    merkle::{self, Frontier, ProofSource},
+};
+
+use super::{
+    RecentNodes, Stream, StreamState, StreamWriter, decode_entry,
+    records::Records,
+    tree::{STORED_LEVEL, read_stored_node},
+};
+use crate::{
+    checksum::get_array,
+    error::{Error, Result},
+};
+
+/// A longer entry is followed by its leaf hash, so that the path of a neighbour need not hash it.
+const MAX_UNHASHED_BYTES: u64 = 4096;
+/// The most offsets in one read.
+const MAX_RANGE_COUNT: u64 = 1024;
+
+fn get_encoded_length(record_length: u64) -> u64 {
+    if record_length > MAX_UNHASHED_BYTES { record_length - 32 } else { record_length }
+}
+
+pub struct Part {
+    /// The history before the first entry.
+    pub base: Frontier,
+    pub entries: Records,
+    pub tree: Stream,
+    recent_nodes: RecentNodes,
+}
+
+impl Part {
+    pub fn new(base: Frontier, [data, offsets, tree]: [Stream; 3]) -> Self {
+        Self { base, entries: Records { data, offsets }, tree, recent_nodes: RecentNodes::default() }
+    }
+
+    /// Must run before the first append.
+    pub fn load_peaks(&mut self) -> Result<()> {
+        self.recent_nodes = RecentNodes::from_peaks(self.get_end(), self.get_peaks(0, self.get_end())?);
+        Ok(())
+    }
+
+    /// Forgets all entries, and continues from `base`. The files stay.
+    pub fn reset(&mut self, base: Frontier) {
+        for stream in [&mut self.entries.data, &mut self.entries.offsets, &mut self.tree] {
+            *stream = Stream::new(stream.files.clone(), &StreamState::default());
+        }
+        self.recent_nodes = RecentNodes::from_peaks(base.get_size(), base.get_peaks().to_vec());
+        self.base = base;
+    }
+
+    pub fn get_start(&self) -> u64 {
+        self.base.get_size()
+    }
+
+    pub fn get_end(&self) -> u64 {
+        self.get_start() + self.entries.get_count()
+    }
+
+    pub fn append_entry(&mut self, encoded: &[u8], leaf_hash: Hash) {
+        let has_hash = encoded.len() as u64 > MAX_UNHASHED_BYTES;
+        self.entries.append(&[encoded, if has_hash { &leaf_hash.0 } else { &[] }]);
+        self.recent_nodes.push(leaf_hash, |node| self.tree.append(&node.0));
+    }
+
+    /// `positions` must not start before the part.
+    fn read_ranges(&self, positions: Range<u64>) -> Result<Vec<Range<u64>>> {
+        let start = self.get_start();
+        self.entries.read_ranges(positions.start - start..positions.end.saturating_sub(start))
+    }
+
+    /// Passes encoded entries to `visit`, and stops after at least one once they reach `max_bytes`.
+    /// Returns their bytes.
+    pub fn visit_entries(
+        &self,
+        mut positions: Range<u64>,
+        max_bytes: u64,
+        mut visit: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<u64> {
+        let mut byte_count = 0;
+        loop {
+            let end = positions.end.min(positions.start.saturating_add(MAX_RANGE_COUNT));
+            let mut ranges = self.read_ranges(positions.start..end)?;
+            let last_index = ranges.iter().position(|range| {
+                byte_count += get_encoded_length(range.end - range.start);
+                byte_count >= max_bytes
+            });
+            ranges.truncate(last_index.map_or(usize::MAX, |index| index + 1));
+            let visit_record =
+                |record: &[u8]| visit(&record[..get_encoded_length(record.len() as u64) as usize]);
+            self.entries.visit_ranges(&ranges, visit_record)?;
+            positions.start = end;
+            if last_index.is_some() || positions.is_empty() {
+                return Ok(byte_count);
+            }
+        }
+    }
+
+    pub fn read_entry(&self, position: u64) -> Result<Entry> {
+        let Range { start, end } = self.read_ranges(position..position + 1)?.remove(0);
+        decode_entry(&self.entries.data.read(start..start + get_encoded_length(end - start))?)
+    }
+
+    fn compute_subtree_hash(&self, positions: Range<u64>) -> Result<Hash> {
+        let is_short = |range: &Range<u64>| range.end - range.start <= MAX_UNHASHED_BYTES;
+        let mut frontier = merkle::Frontier::default();
+        for ranges in self.read_ranges(positions)?.chunk_by(|left, right| is_short(left) && is_short(right)) {
+            if is_short(&ranges[0]) {
+                self.entries.visit_ranges(ranges, |encoded| {
+                    frontier.push(merkle::hash_leaf(encoded));
+                    Ok(())
+                })?;
+            } else {
+                let end = ranges[0].end;
+                frontier.push(Hash(get_array(&self.entries.data.read(end - 32..end)?, 0)));
+            }
+        }
+        Ok(frontier.compute_root())
+    }
+
+    /// Rewrites the stored tree of a part that starts at position 0. The result is the same byte for byte.
+    pub fn rebuild_tree(&self) -> Result<()> {
+        let files = &self.tree.files;
+        files.truncate(0)?;
+        let mut stream = Stream::new(files.clone(), &StreamState::default());
+        let (mut writer, mut nodes) = (StreamWriter::new(files.clone()), RecentNodes::default());
+        let mut position = 0;
+        while position < self.get_end() {
+            self.visit_entries(position..self.get_end(), 1 << 20, |encoded| {
+                position += 1;
+                nodes.push(merkle::hash_leaf(encoded), |node| stream.append(&node.0));
+                stream.take_chunk(0).map_or(Ok(()), |chunk| writer.write(&chunk))
+            })?;
+        }
+        writer.sync()
+    }
+}
+
+impl ProofSource for Part {
+    type Error = Error;
+
+    fn get_subtree_hash(&self, level: u32, index: u64) -> Result<Hash> {
+        let (start, end) = (self.get_start(), self.get_end());
+        let build_error =
+            || Error::Failed(format!("subtree {index} of level {level} is outside entries {start}..{end}"));
+        if index >= end.checked_shr(level).unwrap_or(0) {
+            return Err(build_error());
+        }
+        let positions = index << level..(index + 1) << level;
+        match self.recent_nodes.get(level, index) {
+            Some(hash) => Ok(hash),
+            None if positions.end <= start => self.base.find_peak(level, index).ok_or_else(build_error),
+            None if level >= STORED_LEVEL => read_stored_node(&self.tree, start, level, index),
+            None if positions.start >= start => self.compute_subtree_hash(positions),
+            None => Ok(merkle::hash_children(
+                &self.get_subtree_hash(level - 1, 2 * index)?,
+                &self.get_subtree_hash(level - 1, 2 * index + 1)?,
+            )),
+        }
+    }
+}
