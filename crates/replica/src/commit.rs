@@ -64,7 +64,8 @@ impl<S: Store> Replica<S> {
     }
 
     fn report_decision(&self, position: u64, decision: &Decision) {
-        if self.log.is_replaying {
+        // A halt in the history may have ended long ago.
+        if self.log.is_replaying || self.is_recovering() || self.chain.is_detached() {
             return;
         }
         match decision {
@@ -122,6 +123,13 @@ impl<S: Store> Replica<S> {
         self.outputs.push(Output::Members(Arc::clone(&self.epoch.members)));
         self.pacemaker.own_complaint = None;
         self.start_view();
+        if !self.is_recovering() {
+            self.report_epoch();
+        }
+    }
+
+    /// A starting node reports only the epoch in which its recovery ends.
+    pub(crate) fn report_epoch(&self) {
         let (membership, is_voter) = (&self.epoch.membership, self.epoch.signer.get_index().is_some());
         let (epoch, voter_count) = (membership.get_epoch(), membership.get_voter_count());
         tracing::info!(epoch, voter_count, quorum = membership.get_quorum(), is_voter, "entered an epoch");

@@ -97,15 +97,18 @@ impl<S: Store> Replica<S> {
         Ok(Some(now_us + RETRY_INTERVAL_US))
     }
 
-    /// Returns the next peer in turn that claims at least `size` entries.
+    /// Returns the next peer in turn that claims at least `size` entries. The leader is the busiest
+    /// node, so it is not asked while another peer is expected to respond.
     fn select_entry_source(&self, size: u64) -> Option<BankId> {
         let now_us = self.now.monotonic_us;
+        let spares_leader = self.fetcher.has_open_request(now_us);
         let mut peers = self.peers.iterate_after(self.fetcher.last_peer);
         let found = peers.find(|(bank, peer)| {
             peer.is_connected
                 && peer.progress.ledger_size >= size
                 && now_us >= peer.muted_until_us
                 && self.fetcher.is_available(*bank, now_us)
+                && !(spares_leader && *bank == self.epoch.find_leader(peer.progress.view))
         });
         found.map(|(bank, _)| bank)
     }

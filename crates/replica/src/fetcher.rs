@@ -57,6 +57,10 @@ impl Fetcher {
         sources.filter_map(|source| source.request.clone())
     }
 
+    pub fn has_open_request(&self, now_us: u64) -> bool {
+        self.get_reserved_ranges(now_us).next().is_some()
+    }
+
     fn is_buffer_full(&self) -> bool {
         self.buffered.values().map(|(_, byte_count)| byte_count).sum::<usize>() >= MAX_BUFFERED_BYTES
     }

@@ -144,6 +144,7 @@ impl<S: Store> Replica<S> {
         if answer_count >= required_count && !self.chain.is_detached() {
             self.epoch.signer.set_fence();
             tracing::info!(epoch = membership.get_epoch(), fence = ?self.epoch.signer.get_fence(), "recovery is complete");
+            self.report_epoch();
             self.count_event(if self.epoch.signer.get_highest().get_ledger().is_closing() {
                 "fences_on_closing_state"
             } else {
