@@ -28,12 +28,14 @@ On one shared 32-core machine with a load average of 25 to 60, all nodes on one 
 |---|---|
 | 4 idle nodes, 2.5 million batches in the window and 0.3 million before it | Voting after 26.5 s (94,000 entries/s). Killed, restarted and complete after 33.3 s. |
 | 7 nodes at 15,000 batches/s, 425,000 entries | The window in 2.1 s (200,000 entries/s), recovered after 2.4 s. The p99 of all banks, the restarted one included, was 113 to 358 ms during the sync, and 13 to 72 ms before it. |
+| 31 nodes at 4,000 batches/s, 89,000 entries | Recovered after 0.75 s. The p99 was 24 ms during the sync and 18 to 26 ms in calm seconds. The 6 s before the fault had up to 428 ms, of unknown cause. |
 
     MERIDEL_OLD_BATCHES=300000 MERIDEL_WINDOW_BATCHES=2500000 \
         cargo test --release -p meridel-devnet --test processes -- votes_from --nocapture
     meridel-lab bench --voters 7 --rate 15000 --duration-s 40 --fault 28:restart_empty_disk:3
+    meridel-lab bench --voters 31 --rate 4000 --duration-s 30 --fault 22:restart_empty_disk:3
 
-Ten million batches would take 106 s at the first rate. That is an extrapolation. In both runs the leader served entries like any
+Ten million batches would take 106 s at the first rate. That is an extrapolation. In the first two runs the leader served entries like any
 other peer; it is now asked last.
 
 ## Bugs found
