@@ -13,9 +13,11 @@ use crate::{
     proposals::MAX_BLOCK_BYTES,
 };
 
-/// From this round trip on, message delays outweigh the processor time of more messages.
+/// From this round trip on, waiting for each certificate costs more than overlapping blocks does.
 const WIDE_AREA_ROUND_TRIP_US: u64 = 8_000;
 const MAX_VOTERS_FOR_VOTES_TO_ALL: usize = 64;
+/// With votes to all, a block costs each node time in proportion to the voters. See journal/routing.md.
+const INTERVAL_PER_VOTER_US: u64 = 150;
 const WIDE_AREA_WINDOW: u64 = 12;
 const WIDE_AREA_BLOCKS_PER_ROUND_TRIP: u64 = 3;
 const BACKLOG_BYTES: usize = 192 << 10;
@@ -35,18 +37,18 @@ impl<S: Store> Replica<S> {
 
     fn choose_pacing(&self) -> Pacing {
         let (settings, distance_us) = (&self.config.settings, self.peers.distance_us);
-        let is_small = self.epoch.membership.get_voter_count() <= MAX_VOTERS_FOR_VOTES_TO_ALL;
-        let default = if is_small && self.is_wide_area() {
-            let interval_us = distance_us / WIDE_AREA_BLOCKS_PER_ROUND_TRIP;
+        let voter_count = self.epoch.membership.get_voter_count();
+        let min_interval_us = INTERVAL_PER_VOTER_US * voter_count as u64;
+        let default = if voter_count > MAX_VOTERS_FOR_VOTES_TO_ALL {
+            Pacing { routing: VoteRouting::Collector, window: 1, interval_us: 0 }
+        } else if self.is_wide_area() {
+            let interval_us = min_interval_us.max(distance_us / WIDE_AREA_BLOCKS_PER_ROUND_TRIP);
             Pacing { routing: VoteRouting::All, window: WIDE_AREA_WINDOW, interval_us }
         } else {
-            // Small blocks cost more than they gain. Large ones overlap building, sending and executing.
-            let has_backlog = is_small && self.mempool.compute_unsent_batch_bytes() >= BACKLOG_BYTES;
-            Pacing {
-                routing: VoteRouting::Collector,
-                window: if has_backlog { BACKLOG_WINDOW } else { 1 },
-                interval_us: 0,
-            }
+            // Overlapping small blocks costs more than it gains. Large ones overlap sending and executing.
+            let has_backlog = self.mempool.compute_unsent_batch_bytes() >= BACKLOG_BYTES;
+            let window = if has_backlog { BACKLOG_WINDOW } else { 1 };
+            Pacing { routing: VoteRouting::All, window, interval_us: min_interval_us }
         };
         Pacing {
             routing: settings.vote_routing.unwrap_or(default.routing),
