@@ -115,3 +115,27 @@ row. Alternating runs of 5 s, as p50 / p99.
 The difference at peak is within the noise. `vote_routing=all`, which won on an idle host, loses when CPU is scarce. At 30,000
 batches/s the busiest node's top symbols were `pow2k` (14%), the AVX2 field multiplication (12%) and `memmove` (7%). The
 generator's were wake-ups and timers, and from 20,000 batches/s its start lag had a p99 of 0.5 to 1.1 s.
+
+## e53420e: flaky links and relays (CPU wait 0.4%)
+
+`benchmarks/drills flaky-links relay-dropper`, one run each. Both passed.
+
+`flaky-links` ran for ten minutes at f = 10: 1,211,202 batches, 1,274,280 replayed messages and 20 view changes. Nobody was
+excluded, no flag was proven, and the largest node's memory went from 37 to 49 MB. Replays alone raised 68,781 flags in the
+first two minutes. With the three forgers, each later period raised 140,355 to 149,482.
+
+| Dismissed as | Flags, summed over the honest nodes |
+|---|---|
+| `identical_statement` | 370,276 |
+| `invalid_signature` | 93,891 |
+| `no_evidence` | 60,951 |
+| `invalid_accuser` | 52,616 |
+| `different_height` | 40,893 |
+| `different_view` | 29,898 |
+| `different_kind` | 123 |
+
+**p99 rose from 23 to 393, 17 times.** The cost begins when the forgers join: the median second's p99 was 28 to 29 in the two
+minutes of replays alone, and 387 to 440 in each later minute. The `flag-forger` drill shows a similar cost without replays.
+The cause is not traced.
+
+`relay-dropper`: longest wait 148, and p99 3.15 times fault-free.
