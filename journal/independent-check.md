@@ -118,3 +118,19 @@ Its source was read for this review, and no wrong rule was found. It leaves out 
   except while a node caught up. A liar signs with its first key file, so some of their later lies had invalid signatures.
 - The first script timed only outages that began before their heal, and so hid the 4.3 s one. Every heal is now timed.
 - Each replaced machine took up to 130 s of its own logs with it.
+
+## Review of the corrections to the simulator's checks
+
+A second model, which also wrote none of the code, read each [correction](simulation-bugs.md#checks-that-asserted-more-than-is-promised)
+at f9abc1a. It ran nothing for this. The first three predate the simulator's first commit, so it read their result only.
+No safety promise lost its check. Two progress checks became weaker than the promises.
+
+| Correction | Strict enough | Reason |
+|---|---|---|
+| `Fence` per epoch | yes | A proof needs two statements of one epoch, and `Equivocation` still compares all runs. |
+| `Interface`: a response after a cancellation | yes | It is verified like any other, and a second one fails. |
+| `Justification` by any quorum of timeouts | yes | Every quorum holds an honest commit voter of each committed block. The voter's own unsent timeout counts without its rank, which only `Fork` would expose. |
+| `Justification` skips a block whose parent is in no message (6c47574) | yes, but broad | It is meant for a disconnected leader and exempts every voter. `Fork` still covers the consequence. |
+| `Progress` allows one block time per entry (feff213, dd82e88) | **no** | Entries of the steady load, and those that a node replays, earn time too. The cap is the history plus all operations: with 200 requests and 20 ms links, a starved request may wait about 37 s. If no node gains an entry, it still fails after 5 s. |
+| `Progress` exempts a flag after a withdrawal (e29f3a0) | **no** | Any earlier withdrawal for the bank exempts every later flag, so a proof that is submitted again need not exclude. Promise 10 now names the real exception. |
+| `Fork` skips the status after a failed append (e29f3a0) | yes | `Fatal` requires that node to stop before it sends anything. |
