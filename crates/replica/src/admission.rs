@@ -6,7 +6,7 @@ use meridel_types::{
 };
 
 use crate::{
-    Fallible, Replica, RequestId, Store, Work, chain::BranchIndex, mempool::Source, rate_limit::RateLimit,
+    Fallible, Replica, RequestId, Store, Work, chain::BranchIndex, mempool::{Class, Source}, rate_limit::RateLimit,
 };
 
 /// Signatures are verified together, in chunks that bound the work that a forged forward wastes.
@@ -22,6 +22,12 @@ struct Submission {
     item: Item,
     source: Source,
     request_id: Option<RequestId>,
+}
+
+impl Submission {
+    fn get_class(&self) -> Class {
+        if matches!(self.item, Item::Batch(_)) { Class::Batch } else { Class::Control }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -115,7 +121,7 @@ impl<S: Store> Replica<S> {
             self.peers
                 .by_bank
                 .get(bank)
-                .is_some_and(|peer| self.now.monotonic_us < peer.forwards_muted_until_us)
+                .is_some_and(|peer| self.now.monotonic_us < peer.forwards_muted_until_us[submission.get_class() as usize])
         };
         request_id.is_some()
             || (!is_muted(&source.bank)
@@ -163,7 +169,7 @@ impl<S: Store> Replica<S> {
         } else if !matches!(error.code, ErrorCode::OutsideDateWindow | ErrorCode::MotionExpired)
             && let Some(peer) = self.peers.by_bank.get_mut(&submission.source.bank)
         {
-            peer.forwards_muted_until_us = self.now.monotonic_us + FORWARD_MUTE_US;
+            peer.forwards_muted_until_us[submission.get_class() as usize] = self.now.monotonic_us + FORWARD_MUTE_US;
         }
     }
 
