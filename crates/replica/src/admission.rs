@@ -6,7 +6,10 @@ use meridel_types::{
 };
 
 use crate::{
-    Fallible, Replica, RequestId, Store, Work, chain::BranchIndex, mempool::{Class, Source}, rate_limit::RateLimit,
+    Fallible, Replica, RequestId, Store, Work,
+    chain::BranchIndex,
+    mempool::{Class, Source},
+    rate_limit::RateLimit,
 };
 
 /// Signatures are verified together, in chunks that bound the work that a forged forward wastes.
@@ -118,10 +121,9 @@ impl<S: Store> Replica<S> {
     fn is_worth_verifying(&self, submission: &Submission) -> bool {
         let Submission { key, item, source, request_id } = submission;
         let is_muted = |bank| {
-            self.peers
-                .by_bank
-                .get(bank)
-                .is_some_and(|peer| self.now.monotonic_us < peer.forwards_muted_until_us[submission.get_class() as usize])
+            self.peers.by_bank.get(bank).is_some_and(|peer| {
+                self.now.monotonic_us < peer.forwards_muted_until_us[submission.get_class() as usize]
+            })
         };
         request_id.is_some()
             || (!is_muted(&source.bank)
@@ -169,7 +171,8 @@ impl<S: Store> Replica<S> {
         } else if !matches!(error.code, ErrorCode::OutsideDateWindow | ErrorCode::MotionExpired)
             && let Some(peer) = self.peers.by_bank.get_mut(&submission.source.bank)
         {
-            peer.forwards_muted_until_us[submission.get_class() as usize] = self.now.monotonic_us + FORWARD_MUTE_US;
+            peer.forwards_muted_until_us[submission.get_class() as usize] =
+                self.now.monotonic_us + FORWARD_MUTE_US;
         }
     }
 
