@@ -58,9 +58,11 @@ pub fn vote_twice(drill: &Drill<'_>) -> Result<()> {
 pub fn withhold_votes(drill: &Drill<'_>) -> Result<()> {
     let liars = select_liars(drill)?;
     measure_lies(drill, drill.start_lying("vote-withholder", &liars)?, None)?;
-    let certificate = drill.read_ledger()?.certificate;
-    let leader = drill.cluster.find_leader()?;
-    // A liar that leads collects its own vote without sending it.
+    let reader = drill.select_followers(1, &liars)?[0];
+    let certificate = drill.cluster.read_ledger_through(reader, drill.get_timeout())?.certificate;
+    let voter_count = drill.cluster.get_voter_count() as u64;
+    let leader = ((certificate.header.view + certificate.header.epoch) % voter_count) as usize;
+    // A liar counts its own vote without sending it, and as the leader it publishes that certificate.
     let has_voted = |bank: &usize| *bank != leader && certificate.votes.signers.contains(*bank as u16);
     drill.require(!liars.iter().any(has_voted), "certificates form without the liars");
     Ok(())

@@ -167,10 +167,8 @@ fn list_final_conditions(cluster: &Cluster, record: &Record, findings: &Findings
     let is_exclusion_exact = guilty.iter().all(|bank| ledger.excluded.contains(bank))
         && ledger.excluded.iter().all(|bank| guilty.contains(bank) || suspects.contains(bank));
     let conditions = [
-        (
-            check.violations.count() == 0 && check.is_conservation_checked,
-            "the history check finds no violation".into(),
-        ),
+        (check.violations.count() == 0, "the history check finds no violation".into()),
+        (check.is_conservation_checked, "the final balances are read and checked".into()),
         (statistics.sum_classes(|totals| totals.unanswered_count) == 0, "every operation is answered".into()),
         (
             receipt_count == check.batch_count,
