@@ -16,7 +16,9 @@ use meridel_types::{
 };
 
 use crate::{
-    ClientConfig, ClientError, NodeEndpoint, NodeFailure, Verifier, hedging::Hedging, node::Node,
+    ClientConfig, ClientError, NodeEndpoint, NodeFailure, Verifier,
+    hedging::{CallKind, Hedging},
+    node::Node,
     node_table::NodeTable,
 };
 
@@ -42,7 +44,8 @@ pub struct ClientOptions {
     pub protect_loopback: bool,
     /// The time after which a call ends without a result.
     pub timeout: Duration,
-    /// The time without an answer after which one more node is asked.
+    /// The least time without an answer after which one more node is asked. It grows up to eightfold
+    /// with the observed latency. A node that does not even answer a ping gets three eighths of it.
     pub hedge_delay: Duration,
 }
 
@@ -65,7 +68,8 @@ impl ClientOptions {
 pub(crate) struct ClientInner {
     pub verifier: Arc<Verifier>,
     pub nodes: NodeTable,
-    pub hedging: Hedging,
+    /// By `CallKind`.
+    pub hedging: [Hedging; 3],
     bank: BankId,
     payment_key: Option<SecretKey>,
     is_refreshing_members: AtomicBool,
@@ -83,10 +87,11 @@ pub struct Client {
 impl Client {
     /// Opens no connection: each node is connected when it is first asked.
     pub fn new(options: ClientOptions) -> Result<Self, ClientError> {
+        let voter_count = options.verifier.get_newest_membership().get_voter_count();
         let inner = ClientInner {
             nodes: NodeTable::new(&options)?,
             verifier: options.verifier,
-            hedging: Hedging::new(options.hedge_delay),
+            hedging: std::array::from_fn(|_| Hedging::new(options.hedge_delay, voter_count)),
             bank: options.bank,
             payment_key: options.payment_key,
             is_refreshing_members: AtomicBool::new(false),
@@ -205,7 +210,10 @@ impl Client {
 
     /// Extends the verified chain to `epoch`. Unlike a read, it works while no quorum can vote.
     pub async fn fetch_membership(&self, epoch: u64) -> Result<Arc<Membership>, ClientError> {
-        self.call_with_failover(|node| async move { self.fetch_epoch_links(&node, epoch).await }).await?;
+        self.call_with_failover(CallKind::Lookup, |node| async move {
+            self.fetch_epoch_links(&node, epoch).await
+        })
+        .await?;
         self.inner.verifier.get_membership(epoch).map_err(ClientError::Invalid)
     }
 

@@ -3,6 +3,7 @@
 use std::{
     io,
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 
 use bytes::{Buf, BytesMut};
@@ -15,6 +16,7 @@ use meridel_types::{
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::{Notify, oneshot},
+    time::Instant,
 };
 
 use crate::NodeFailure;
@@ -23,15 +25,37 @@ use crate::NodeFailure;
 const MAX_UNSENT_BYTES: usize = 32 << 20;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
+/// The cheapest request that passes through the replica's thread. Its response is an empty list.
+pub const PING_REQUEST: Request = Request::GetEpochLinks { first_epoch: u64::MAX };
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Liveness {
+    Responsive,
+    /// A ping is in flight.
+    Unknown,
+    /// A ping has timed out, or the connection has failed.
+    Silent,
+}
+
 #[derive(Default)]
 struct State {
     unsent: Vec<u8>,
     waiters: HashMap<u64, oneshot::Sender<Response>>,
     next_id: u64,
     close_reason: Option<String>,
+    receive_time: Option<Instant>,
+    /// Cleared by any received bytes.
+    ping_time: Option<Instant>,
 }
 
 impl State {
+    fn push_request(&mut self, request: Request) -> u64 {
+        let id = self.next_id;
+        self.next_id += 1;
+        self.push_frame(&ClientFrame::Request { id, request });
+        id
+    }
+
     fn push_frame(&mut self, frame: &ClientFrame) {
         let start = self.unsent.len();
         self.unsent.extend([0; 4]);
@@ -98,15 +122,29 @@ impl Connection {
         if state.unsent.len() > MAX_UNSENT_BYTES {
             return Err(NodeFailure::Connection(format!("more than {MAX_UNSENT_BYTES} bytes are unsent")));
         }
-        let (id, was_idle) = (state.next_id, state.unsent.is_empty());
-        state.next_id += 1;
-        state.push_frame(&ClientFrame::Request { id, request: request.clone() });
+        let was_idle = state.unsent.is_empty();
+        let id = state.push_request(request.clone());
         state.waiters.insert(id, sender);
         drop(state);
         if was_idle {
             self.has_unsent.notify_one();
         }
         Ok(id)
+    }
+
+    /// Sends a ping if nothing has arrived for `interval`. The ping times out after twice that.
+    pub fn check_liveness(&self, now: Instant, interval: Duration) -> Liveness {
+        let mut state = self.lock_state();
+        if state.close_reason.is_some() || state.ping_time.is_some_and(|time| now >= time + 2 * interval) {
+            return Liveness::Silent;
+        }
+        let idle_duration = state.receive_time.map_or(Duration::MAX, |time| now - time);
+        if idle_duration >= interval && state.ping_time.is_none() {
+            state.ping_time = Some(now);
+            state.push_request(PING_REQUEST);
+            self.has_unsent.notify_one();
+        }
+        if idle_duration < 2 * interval { Liveness::Responsive } else { Liveness::Unknown }
     }
 
     /// Moves frames in both directions, and returns the error that ended the stream.
@@ -138,20 +176,20 @@ impl Connection {
 
     async fn read_frames(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<std::convert::Infallible> {
         let mut buffer = BytesMut::new();
-        fill_buffer(&mut reader, &mut buffer, STREAM_PREAMBLE.len()).await?;
+        self.fill_buffer(&mut reader, &mut buffer, STREAM_PREAMBLE.len()).await?;
         if buffer.split_to(STREAM_PREAMBLE.len()) != STREAM_PREAMBLE[..] {
             return Err(io::Error::other("the server does not speak this version of the stream protocol"));
         }
         let mut certificate = None;
         loop {
-            fill_buffer(&mut reader, &mut buffer, 4).await?;
+            self.fill_buffer(&mut reader, &mut buffer, 4).await?;
             let length = buffer.get_u32_le() as usize;
             if length > MAX_RESPONSE_BYTES {
                 return Err(io::Error::other(format!(
                     "a frame of {length} bytes exceeds {MAX_RESPONSE_BYTES}"
                 )));
             }
-            fill_buffer(&mut reader, &mut buffer, length).await?;
+            self.fill_buffer(&mut reader, &mut buffer, length).await?;
             self.handle_frame(decode(&buffer[..length]).map_err(io::Error::other)?, &mut certificate)?;
             buffer.advance(length);
         }
@@ -180,18 +218,21 @@ impl Connection {
         }
         Ok(())
     }
-}
 
-async fn fill_buffer(
-    reader: &mut (impl AsyncRead + Unpin),
-    buffer: &mut BytesMut,
-    length: usize,
-) -> io::Result<()> {
-    while buffer.len() < length {
-        buffer.reserve(READ_BUFFER_BYTES);
-        if reader.read_buf(buffer).await? == 0 {
-            return Err(io::Error::other("the node closed the connection"));
+    async fn fill_buffer(
+        &self,
+        reader: &mut (impl AsyncRead + Unpin),
+        buffer: &mut BytesMut,
+        length: usize,
+    ) -> io::Result<()> {
+        while buffer.len() < length {
+            buffer.reserve(READ_BUFFER_BYTES);
+            if reader.read_buf(buffer).await? == 0 {
+                return Err(io::Error::other("the node closed the connection"));
+            }
+            let mut state = self.lock_state();
+            (state.receive_time, state.ping_time) = (Some(Instant::now()), None);
         }
+        Ok(())
     }
-    Ok(())
 }

@@ -6,11 +6,19 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use meridel_types::{BankId, Error, ErrorCode};
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Client, ClientError, NodeFailure, hedging::HedgeTimer, node::Node};
+use crate::{
+    Client, ClientError, NodeFailure,
+    connection::Liveness,
+    hedging::{CallKind, HedgeTimer},
+    node::Node,
+};
 
 /// The time from a failure to the next attempt once every node has been tried. It keeps the
 /// calls that wait through an outage from flooding the nodes that return.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// How often a waiting call checks the liveness of its nodes within one hedge delay, at first.
+const TICKS_PER_DELAY: u32 = 8;
 
 /// What one call knows about one node.
 struct NodeAttempts {
@@ -46,26 +54,56 @@ impl<'a> Schedule<'a> {
         self.nodes.iter().position(|node| node.get_bank() == bank).filter(|&index| self.is_untried(index))
     }
 
+    fn list_untried_indexes(&self) -> impl Iterator<Item = usize> {
+        (self.first_index..self.nodes.len())
+            .chain(0..self.first_index)
+            .filter(|&index| self.is_untried(index))
+    }
+
+    /// Returns an untried node that answers pings, if no awaited node does. The comparison keeps a
+    /// client whose own network or processor has stalled from hedging.
+    fn find_substitute_index(
+        &self,
+        helper_index: Option<usize>,
+        now: Instant,
+        tick: Duration,
+    ) -> Option<usize> {
+        let check_node = |index: usize| self.nodes[index].check_liveness(now, tick);
+        let awaited = self.attempts.iter().rev().filter(|attempts| attempts.is_waiting);
+        let mut is_silent = None;
+        for attempts in awaited {
+            match check_node(attempts.index) {
+                Liveness::Responsive => return None,
+                liveness => *is_silent.get_or_insert(true) &= liveness == Liveness::Silent,
+            }
+        }
+        let is_silent = is_silent?;
+        // The candidate is pinged while the awaited nodes' pings are still in flight.
+        let candidates = helper_index.into_iter().chain(self.list_untried_indexes());
+        let (index, liveness) = candidates
+            .map(|index| (index, check_node(index)))
+            .find(|(_, liveness)| *liveness != Liveness::Silent)?;
+        (is_silent && liveness == Liveness::Responsive).then_some(index)
+    }
+
     /// Picks `untried_index`, else the next untried node, else the one that failed longest ago.
     fn start_attempt(
         &mut self,
         untried_index: Option<usize>,
         now: Instant,
     ) -> Option<(usize, &'a Arc<Node>)> {
-        let mut indexes = (self.first_index..self.nodes.len()).chain(0..self.first_index);
-        let slot =
-            if let Some(index) = untried_index.or_else(|| indexes.find(|&index| self.is_untried(index))) {
-                self.attempts.push(NodeAttempts {
-                    index,
-                    is_waiting: false,
-                    failure: NodeFailure::Timeout,
-                    failure_time: now,
-                });
-                self.attempts.len() - 1
-            } else {
-                let idle = self.attempts.iter().enumerate().filter(|(_, attempts)| !attempts.is_waiting);
-                idle.min_by_key(|(_, attempts)| attempts.failure_time)?.0
-            };
+        let slot = if let Some(index) = untried_index.or_else(|| self.list_untried_indexes().next()) {
+            self.attempts.push(NodeAttempts {
+                index,
+                is_waiting: false,
+                failure: NodeFailure::Timeout,
+                failure_time: now,
+            });
+            self.attempts.len() - 1
+        } else {
+            let idle = self.attempts.iter().enumerate().filter(|(_, attempts)| !attempts.is_waiting);
+            idle.min_by_key(|(_, attempts)| attempts.failure_time)?.0
+        };
         self.attempts[slot].is_waiting = true;
         Some((slot, &self.nodes[self.attempts[slot].index]))
     }
@@ -93,11 +131,12 @@ impl<'a> Schedule<'a> {
 }
 
 impl Client {
-    /// Runs `attempt` on the entry node. It adds the next node at once when an attempt fails, and
-    /// when [`HedgeTimer`] says so. `attempt` includes the verification, so a node
-    /// that stalls it delays no other node's answer.
+    /// Runs `attempt` on the entry node. It adds the next node at once when an attempt fails, when
+    /// the awaited nodes are silent, and when [`HedgeTimer`] says so. `attempt` includes the
+    /// verification, so a node that stalls it delays no other node's answer.
     pub(crate) async fn call_with_failover<T, F>(
         &self,
+        kind: CallKind,
         attempt: impl Fn(Arc<Node>) -> F,
     ) -> Result<T, ClientError>
     where
@@ -110,31 +149,40 @@ impl Client {
             return call_once(node.get_bank(), self.timeout, attempt(Arc::clone(node))).await;
         }
         let mut schedule = Schedule { nodes: &nodes, first_index, attempts: Vec::with_capacity(1) };
-        let (hedging, attempt) = (&self.inner.hedging, &attempt);
-        let (mut running, mut timer) = (FuturesUnordered::new(), HedgeTimer::default());
+        let (hedging, attempt) = (&self.inner.hedging[kind as usize], &attempt);
         let mut now = Instant::now();
-        let (deadline, mut tick_time, mut retry_time) = (now + self.timeout, now + hedging.delay, Some(now));
+        let (mut running, mut timer) = (FuturesUnordered::new(), HedgeTimer::new(hedging, now));
+        let (start_time, deadline, mut tick_time, mut retry_time) = (now, now + self.timeout, now, Some(now));
         loop {
+            let delay = hedging.compute_delay();
+            let tick = delay / TICKS_PER_DELAY;
             let mut started = None;
             if retry_time.take_if(|time| now >= *time).is_some() {
-                tick_time = now + hedging.delay;
                 started = schedule.start_attempt(None, now);
             } else if now >= tick_time {
-                tick_time = now + hedging.delay;
                 let helper_index = hedging.get_helper().and_then(|bank| schedule.find_untried_index(bank));
-                if timer.handle_tick(hedging, helper_index.is_some()) {
+                if let Some(index) = schedule.find_substitute_index(helper_index, now, tick) {
+                    started = schedule.start_attempt(Some(index), now);
+                } else if timer.try_hedge(now, delay, helper_index.is_some() || running.is_empty()) {
                     started = schedule.start_attempt(helper_index, now);
                 }
+                // Old calls tick less often, so that a long backlog costs little processor time.
+                tick_time = now + ((now - start_time) / TICKS_PER_DELAY).clamp(tick, delay);
             }
-            running.extend(
-                started.map(|(slot, node)| async move { (slot, node, attempt(Arc::clone(node)).await) }),
-            );
+            if let Some((slot, node)) = started {
+                timer.record_attempt(now);
+                tick_time = if node.was_silent() { now } else { now + tick };
+                running.push(async move { (slot, node, now, attempt(Arc::clone(node)).await) });
+            }
             tokio::select! {
                 biased;
-                Some((slot, node, result)) = running.next() => match result {
+                Some((slot, node, attempt_time, result)) = running.next() => match result {
                     Ok(answer) => {
-                        if slot > 0 && timer.has_ticked() {
-                            hedging.set_helper(node.get_bank());
+                        if slot == 0 {
+                            hedging.record_entry_answer(attempt_time, Instant::now());
+                        } else {
+                            let helper = schedule.attempts[0].is_waiting.then(|| node.get_bank());
+                            hedging.record_other_answer(attempt_time.elapsed(), helper);
                         }
                         return Ok(answer);
                     }

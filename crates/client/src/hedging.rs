@@ -1,63 +1,147 @@
-//! When a call without an answer asks one more node.
+//! When a call whose nodes are responsive, but have not answered it, asks one more node.
 //!
-//! One call asks one more node after each `delay`. If thousands of calls did so through an outage,
-//! their copies would overload the cluster when it returns (journal/client.md). So only a few
-//! probing calls keep that pace. The others back off, and follow the probes to a node that answers.
+//! A copy helps against a node that withholds the call, and only adds load if the whole cluster is
+//! slow or has stopped. So the delay follows the observed latency, and only a few probing calls hedge
+//! without evidence against their node. See journal/client.md.
 
-use std::{sync::Mutex, time::Duration};
+use std::{
+    sync::{Mutex, MutexGuard},
+    time::Duration,
+};
 
 use meridel_types::BankId;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::Instant,
+};
 
-const PROBING_CALL_COUNT: usize = 16;
-/// The longest interval between two hedges of a call, in units of `delay`.
+const PROBING_CALL_COUNT: usize = 2;
+/// Bounds how far a node can raise the delay by answering ever more slowly.
+const MAX_DELAY_FACTOR: u32 = 8;
+/// The interval between two hedges of a call doubles after this many, up to `MAX_INTERVAL`.
+const HEDGES_PER_DOUBLING: u32 = 4;
+/// In units of the delay. After it, a call hedges without any evidence.
 const MAX_INTERVAL: u32 = 8;
+/// The latency that a client assumes until it has measured one.
+const INITIAL_LATENCY_PER_VOTER: Duration = Duration::from_millis(1);
+const SMOOTHING_DIVISOR: u32 = 8;
 
-/// What the calls of one client share.
+/// Calls of different kinds wait in different queues, so one says nothing about another.
+#[derive(Clone, Copy)]
+pub(crate) enum CallKind {
+    Batch,
+    /// Reads, proofs and motions.
+    Control,
+    /// Answered from the node's storage.
+    Lookup,
+}
+
+struct Observations {
+    mean_latency: Duration,
+    mean_deviation: Duration,
+    /// The start of the newest call that its entry node answered.
+    newest_answered_start: Option<Instant>,
+    /// The node that answered a hedge, if no entry node has answered since.
+    helper: Option<BankId>,
+}
+
+impl Observations {
+    fn record_latency(&mut self, latency: Duration) {
+        let smooth = |mean: Duration, sample| (mean * (SMOOTHING_DIVISOR - 1) + sample) / SMOOTHING_DIVISOR;
+        self.mean_deviation = smooth(self.mean_deviation, self.mean_latency.abs_diff(latency));
+        self.mean_latency = smooth(self.mean_latency, latency);
+    }
+}
+
+/// What one client's calls of one kind share.
 pub(crate) struct Hedging {
-    pub delay: Duration,
+    min_delay: Duration,
     probes: Semaphore,
-    /// The node that last answered a hedged call before its entry node did.
-    helper: Mutex<Option<BankId>>,
+    observations: Mutex<Observations>,
 }
 
 impl Hedging {
-    pub fn new(delay: Duration) -> Self {
-        Self { delay, probes: Semaphore::new(PROBING_CALL_COUNT), helper: Mutex::default() }
+    pub fn new(min_delay: Duration, voter_count: usize) -> Self {
+        let observations = Observations {
+            mean_latency: INITIAL_LATENCY_PER_VOTER * voter_count as u32,
+            mean_deviation: Duration::ZERO,
+            newest_answered_start: None,
+            helper: None,
+        };
+        Self { min_delay, probes: Semaphore::new(PROBING_CALL_COUNT), observations: Mutex::new(observations) }
+    }
+
+    fn lock_observations(&self) -> MutexGuard<'_, Observations> {
+        self.observations.lock().expect("no holder panics")
+    }
+
+    pub fn compute_delay(&self) -> Duration {
+        let observations = self.lock_observations();
+        let delay = 2 * (observations.mean_latency + observations.mean_deviation);
+        delay.clamp(self.min_delay, self.min_delay.saturating_mul(MAX_DELAY_FACTOR))
     }
 
     pub fn get_helper(&self) -> Option<BankId> {
-        *self.helper.lock().expect("no holder panics")
+        self.lock_observations().helper
     }
 
-    pub fn set_helper(&self, bank: BankId) {
-        *self.helper.lock().expect("no holder panics") = Some(bank);
+    pub fn record_entry_answer(&self, start_time: Instant, now: Instant) {
+        let mut observations = self.lock_observations();
+        observations.record_latency(now - start_time);
+        observations.newest_answered_start = observations.newest_answered_start.max(Some(start_time));
+        observations.helper = None;
+    }
+
+    /// `latency` leaves out the wait for earlier nodes. `helper` is set if the entry node is still awaited.
+    pub fn record_other_answer(&self, latency: Duration, helper: Option<BankId>) {
+        let mut observations = self.lock_observations();
+        observations.record_latency(latency);
+        observations.helper = helper.or(observations.helper);
+    }
+
+    /// Returns true if a call that started after `time` has been answered.
+    fn has_answer_after(&self, time: Instant) -> bool {
+        self.lock_observations().newest_answered_start > Some(time)
     }
 }
 
-/// The hedges of one call, counted in ticks of `delay`.
-#[derive(Default)]
+/// The hedges of one call.
 pub(crate) struct HedgeTimer<'a> {
-    tick_count: u32,
-    next_hedge_tick: u32,
+    hedging: &'a Hedging,
+    attempt_time: Instant,
+    hedge_count: u32,
     probe: Option<SemaphorePermit<'a>>,
-    has_followed_helper: bool,
 }
 
 impl<'a> HedgeTimer<'a> {
-    pub fn has_ticked(&self) -> bool {
-        self.tick_count > 0
+    pub fn new(hedging: &'a Hedging, now: Instant) -> Self {
+        Self { hedging, attempt_time: now, hedge_count: 0, probe: None }
     }
 
-    /// Returns true if the call asks one more node at this tick.
-    pub fn handle_tick(&mut self, hedging: &'a Hedging, is_helper_untried: bool) -> bool {
-        self.tick_count += 1;
-        if self.tick_count >= self.next_hedge_tick {
-            self.next_hedge_tick = self.tick_count + (self.tick_count + 1).min(MAX_INTERVAL);
-            return true;
-        }
-        self.probe = self.probe.take().or_else(|| hedging.probes.try_acquire().ok());
-        self.probe.is_some() || (is_helper_untried && !std::mem::replace(&mut self.has_followed_helper, true))
+    pub fn record_attempt(&mut self, now: Instant) {
+        self.attempt_time = now;
+    }
+
+    fn compute_due_time(&self, delay: Duration) -> Instant {
+        let interval = 2u32.saturating_pow(self.hedge_count / HEDGES_PER_DOUBLING).min(MAX_INTERVAL);
+        self.attempt_time + delay * interval
+    }
+
+    /// Returns true if the call asks one more node now. The caller sets `has_cause` if the helper
+    /// is untried, or if no attempt is running.
+    pub fn try_hedge(&mut self, now: Instant, delay: Duration, has_cause: bool) -> bool {
+        let is_due = now >= self.compute_due_time(delay)
+            && (has_cause
+                || now >= self.attempt_time + delay * MAX_INTERVAL
+                || self.hedging.has_answer_after(self.attempt_time + delay / 2)
+                || self.try_become_probe());
+        self.hedge_count += u32::from(is_due);
+        is_due
+    }
+
+    fn try_become_probe(&mut self) -> bool {
+        self.probe = self.probe.take().or_else(|| self.hedging.probes.try_acquire().ok());
+        self.probe.is_some()
     }
 }
 
@@ -65,20 +149,62 @@ impl<'a> HedgeTimer<'a> {
 mod tests {
     use super::*;
 
-    fn list_hedge_ticks<'a>(timer: &mut HedgeTimer<'a>, hedging: &'a Hedging, helper_tick: u32) -> Vec<u32> {
-        (1..=24).filter(|&tick| timer.handle_tick(hedging, tick >= helper_tick)).collect()
+    const DELAY: Duration = Duration::from_millis(500);
+
+    /// Returns the times of the hedges in the first 20 delays, in units of `DELAY`.
+    fn list_hedge_times(timer: &mut HedgeTimer<'_>) -> Vec<u32> {
+        let start_time = timer.attempt_time;
+        let is_hedge = |&count: &u32| {
+            let now = start_time + DELAY * count;
+            timer.try_hedge(now, DELAY, false).then(|| timer.record_attempt(now)).is_some()
+        };
+        (1..=20).filter(is_hedge).collect()
+    }
+
+    fn start_probes(hedging: &Hedging, now: Instant) -> Vec<HedgeTimer<'_>> {
+        let mut probes: Vec<_> = (0..PROBING_CALL_COUNT).map(|_| HedgeTimer::new(hedging, now)).collect();
+        for probe in &mut probes {
+            assert_eq!(list_hedge_times(probe), [1, 2, 3, 4, 6, 8, 10, 12, 16, 20]);
+        }
+        probes
     }
 
     #[test]
-    fn probes_keep_the_pace_and_other_calls_back_off() {
-        let hedging = Hedging::new(Duration::from_millis(500));
-        let mut probes: Vec<_> = (0..PROBING_CALL_COUNT).map(|_| HedgeTimer::default()).collect();
-        for probe in &mut probes {
-            assert_eq!(list_hedge_ticks(probe, &hedging, u32::MAX).len(), 24);
-        }
-        assert_eq!(list_hedge_ticks(&mut HedgeTimer::default(), &hedging, u32::MAX), [1, 3, 7, 15, 23]);
-        assert_eq!(list_hedge_ticks(&mut HedgeTimer::default(), &hedging, 9), [1, 3, 7, 9, 15, 23]);
+    fn only_probes_hedge_early_during_a_stall() {
+        let (hedging, now) = (Hedging::new(DELAY, 31), Instant::now());
+        let mut probes = start_probes(&hedging, now);
+        assert_eq!(list_hedge_times(&mut HedgeTimer::new(&hedging, now)), [8, 16]);
         probes.pop();
-        assert_eq!(list_hedge_ticks(&mut HedgeTimer::default(), &hedging, u32::MAX).len(), 24);
+        assert_eq!(list_hedge_times(&mut HedgeTimer::new(&hedging, now))[0], 1);
+    }
+
+    #[test]
+    fn call_hedges_once_a_later_call_is_answered() {
+        let (hedging, now) = (Hedging::new(DELAY, 31), Instant::now());
+        let _probes = start_probes(&hedging, now);
+        hedging.record_entry_answer(now, now + DELAY);
+        assert_eq!(list_hedge_times(&mut HedgeTimer::new(&hedging, now))[0], 8);
+        hedging.record_entry_answer(now + DELAY, now + DELAY);
+        assert_eq!(list_hedge_times(&mut HedgeTimer::new(&hedging, now)), [1, 9, 17]);
+    }
+
+    #[test]
+    fn delay_follows_the_latency_within_its_bounds() {
+        assert_eq!(Hedging::new(DELAY, 1000).compute_delay(), Duration::from_secs(2));
+        let (hedging, now) = (Hedging::new(DELAY, 31), Instant::now());
+        for (latency_ms, expected_ms) in [(10, 500), (800, 1600), (60_000, 4000), (10, 500)] {
+            (0..200).for_each(|_| hedging.record_entry_answer(now, now + Duration::from_millis(latency_ms)));
+            assert!(hedging.compute_delay().as_millis().abs_diff(expected_ms) <= 1);
+        }
+    }
+
+    #[test]
+    fn answer_of_the_entry_node_clears_the_helper() {
+        let (hedging, now, bank) = (Hedging::new(DELAY, 31), Instant::now(), BankId::from_devnet_index(1));
+        hedging.record_other_answer(DELAY, Some(bank));
+        hedging.record_other_answer(DELAY, None);
+        assert_eq!(hedging.get_helper(), Some(bank));
+        hedging.record_entry_answer(now, now);
+        assert_eq!(hedging.get_helper(), None);
     }
 }

@@ -7,7 +7,7 @@ use meridel_types::{
 };
 use tokio::task::JoinHandle;
 
-use crate::{Client, ClientError, NodeFailure};
+use crate::{Client, ClientError, NodeFailure, hedging::CallKind};
 
 const PAGE_LIMIT: u64 = 4096;
 
@@ -22,7 +22,7 @@ impl Client {
 
     async fn fetch_page(&self, position: u64, limit: u32) -> PageResult {
         let request = &Request::GetHistory { position, limit };
-        self.call_with_failover(|node| async move {
+        self.call_with_failover(CallKind::Lookup, |node| async move {
             let Response::History(mut page) = node.call(request).await? else {
                 return Err(NodeFailure::from_unexpected_response());
             };

@@ -30,6 +30,7 @@ mod verifier;
 
 pub use client::{Client, ClientOptions, DEFAULT_HEDGE_DELAY, DEFAULT_TIMEOUT, get_unix_ms};
 pub use config::ClientConfig;
+pub use connection::PING_REQUEST;
 pub use error::{ClientError, NodeFailure};
 pub use feed::{Feed, FeedPage};
 pub use history::HistoryReader;

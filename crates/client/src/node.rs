@@ -2,7 +2,10 @@
 
 use std::{
     io,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -14,7 +17,10 @@ use meridel_types::{
 use tokio::{net::TcpStream, task::AbortHandle, time::Instant};
 use tokio_rustls::TlsConnector;
 
-use crate::{NodeFailure, connection::Connection};
+use crate::{
+    NodeFailure,
+    connection::{Connection, Liveness},
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The least time between two connection attempts. Requests in between fail at once.
@@ -53,6 +59,7 @@ pub(crate) struct Node {
     pub target: Target,
     access_key: Option<SecretKey>,
     open: Mutex<Option<OpenConnection>>,
+    was_silent: AtomicBool,
     /// Held while epoch links are fetched from this node, so that each page is fetched once.
     pub link_fetch: tokio::sync::Mutex<()>,
 }
@@ -63,6 +70,7 @@ impl Node {
             target,
             access_key,
             open: Mutex::default(),
+            was_silent: AtomicBool::new(false),
             link_fetch: tokio::sync::Mutex::default(),
         })
     }
@@ -77,6 +85,18 @@ impl Node {
             Response::Error(error) => Err(NodeFailure::Refusal(error)),
             response => Ok(response),
         }
+    }
+
+    /// See [`Connection::check_liveness`].
+    pub fn check_liveness(&self, now: Instant, interval: Duration) -> Liveness {
+        let liveness = self.get_connection().check_liveness(now, interval);
+        self.was_silent.store(liveness == Liveness::Silent, Ordering::Relaxed);
+        liveness
+    }
+
+    /// Returns the result of the last check.
+    pub fn was_silent(&self) -> bool {
+        self.was_silent.load(Ordering::Relaxed)
     }
 
     fn get_connection(&self) -> Arc<Connection> {

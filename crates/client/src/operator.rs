@@ -7,7 +7,7 @@ use meridel_types::{
     api::{FlagList, FlagRecord, NodeStatus, Request, Response},
 };
 
-use crate::{Client, ClientError, NodeFailure, node::Node};
+use crate::{Client, ClientError, NodeFailure, hedging::CallKind, node::Node};
 
 impl Client {
     /// Returns the entry node's own account of itself.
@@ -45,7 +45,7 @@ impl Client {
         let attempt = |node: Arc<Node>| async move {
             extract(node.call(request).await?).ok_or_else(NodeFailure::from_unexpected_response)
         };
-        self.without_failover().call_with_failover(attempt).await
+        self.without_failover().call_with_failover(CallKind::Lookup, attempt).await
     }
 }
 

@@ -9,7 +9,7 @@ use meridel_types::{
 };
 use serde::Serialize;
 
-use crate::{Client, ClientError, NodeFailure, node::Node};
+use crate::{Client, ClientError, NodeFailure, hedging::CallKind, node::Node};
 
 /// Certified state that reflects every batch committed before the read began.
 #[derive(Clone, Debug)]
@@ -114,7 +114,7 @@ impl Client {
                 members: proof.members.unwrap_or_default(),
             })
         };
-        let read = self.call_with_failover(attempt).await?;
+        let read = self.call_with_failover(CallKind::Control, attempt).await?;
         if include_members {
             self.inner.nodes.update_members(read.membership.get_epoch(), &read.members);
         }

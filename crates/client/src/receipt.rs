@@ -5,7 +5,7 @@ use meridel_types::{
     api::{Request, Response},
 };
 
-use crate::{Client, ClientError, NodeFailure};
+use crate::{Client, ClientError, NodeFailure, hedging::CallKind};
 
 impl Client {
     /// Returns the receipt for this content. Its result may be a conflict or an expiry.
@@ -60,8 +60,13 @@ impl Client {
         request: Request,
         is_requested: impl Fn(&Receipt) -> bool,
     ) -> Result<Receipt, ClientError> {
+        let kind = match request {
+            Request::Submit(Item::Batch(_)) => CallKind::Batch,
+            Request::Submit(_) => CallKind::Control,
+            _ => CallKind::Lookup,
+        };
         let (request, is_requested) = (&request, &is_requested);
-        self.call_with_failover(|node| async move {
+        self.call_with_failover(kind, |node| async move {
             let Response::Receipt(mut receipt) = node.call(request).await? else {
                 return Err(NodeFailure::from_unexpected_response());
             };

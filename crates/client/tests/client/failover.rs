@@ -49,7 +49,7 @@ async fn each_kind_of_failure_leads_to_the_next_node_without_a_delay() {
 }
 
 #[tokio::test]
-async fn silent_nodes_lead_to_more_nodes_and_are_cancelled() {
+async fn censoring_nodes_lead_to_more_nodes_and_are_cancelled() {
     let cluster = MockCluster::start(4).await;
     for index in 0..3 {
         cluster.set_behavior(index, |_, _| Reply::Ignore);
@@ -176,4 +176,36 @@ async fn hedge_goes_to_the_node_that_answered_the_last_one() {
     wait_until(|| cluster.list_asked_nodes().len() == 4).await;
     client.submit_batch(&cluster.sign_batch("second")).await.unwrap();
     assert_eq!(cluster.list_asked_nodes().into_iter().skip(4).find(|&index| index != 0), Some(3));
+}
+
+#[tokio::test]
+async fn frozen_nodes_are_passed_over_without_a_copy() {
+    let cluster = MockCluster::start(4).await;
+    cluster.lock_state().frozen_indexes = vec![0, 1];
+    let options = ClientOptions { hedge_delay: Duration::from_secs(4), ..cluster.build_options() };
+    Client::new(options).unwrap().submit_batch(&cluster.sign_batch("b")).await.unwrap();
+    assert_eq!(cluster.list_asked_nodes(), [0, 2]);
+}
+
+#[tokio::test]
+async fn stalled_cluster_gets_few_copies_of_a_backlog() {
+    let cluster = MockCluster::start(4).await;
+    for index in 0..4 {
+        cluster.set_behavior(index, |_, _| Reply::Ignore);
+    }
+    let options = ClientOptions { hedge_delay: Duration::from_secs(2), ..cluster.build_options() };
+    let client = Client::new(options).unwrap().with_timeout(Duration::from_secs(5));
+    let batches: Vec<_> = (0..100).map(|index| cluster.sign_batch(&format!("b-{index}"))).collect();
+    futures_util::future::join_all(batches.iter().map(|batch| client.submit_batch(batch))).await;
+    let copy_count = cluster.list_asked_nodes().into_iter().filter(|&index| index != 0).count();
+    assert!((1..=6).contains(&copy_count), "{copy_count}");
+}
+
+#[tokio::test]
+async fn backlog_of_a_censoring_node_is_answered() {
+    let cluster = MockCluster::start(4).await;
+    cluster.set_behavior(0, |_, _| Reply::Ignore);
+    let client = build_hedging_client(&cluster);
+    let batches: Vec<_> = (0..100).map(|index| cluster.sign_batch(&format!("b-{index}"))).collect();
+    futures_util::future::try_join_all(batches.iter().map(|batch| client.submit_batch(batch))).await.unwrap();
 }

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use meridel_client::{Client, ClientError, ClientOptions, NodeEndpoint, NodeFailure, Verifier};
+use meridel_client::{Client, ClientError, ClientOptions, NodeEndpoint, NodeFailure, PING_REQUEST, Verifier};
 use meridel_types::{
     BankId, SignedBatch,
     api::{ClientFrame, Request, Response, STREAM_PREAMBLE, ServerFrame},
@@ -34,8 +34,10 @@ type Behavior = Box<dyn FnMut(&mut MockLedger, &Request) -> Reply + Send>;
 
 pub struct SharedState {
     pub ledger: MockLedger,
-    /// Every frame, with the index of the node that received it.
+    /// Every frame but pings, with the index of the node that received it.
     pub frames: Vec<(usize, ClientFrame)>,
+    /// The nodes that answer nothing. All others answer pings, whatever their behaviour.
+    pub frozen_indexes: Vec<usize>,
     behaviors: Vec<Option<Behavior>>,
 }
 
@@ -55,8 +57,12 @@ impl MockCluster {
     pub async fn start(voter_count: usize) -> Self {
         let consortium = TestConsortium::new(voter_count, 1);
         let behaviors = (0..voter_count).map(|_| None).collect();
-        let state =
-            SharedState { ledger: MockLedger::new(consortium.clone()), frames: Vec::new(), behaviors };
+        let state = SharedState {
+            ledger: MockLedger::new(consortium.clone()),
+            frames: Vec::new(),
+            frozen_indexes: Vec::new(),
+            behaviors,
+        };
         let mut cluster = Self { consortium, endpoints: Vec::new(), state: Arc::new(Mutex::new(state)) };
         for index in 0..voter_count {
             let stream = cluster.start_listener(index).await;
@@ -96,10 +102,20 @@ impl MockCluster {
     }
 
     fn handle_frame(&self, index: usize, frame: ClientFrame) -> Option<Vec<u8>> {
-        let SharedState { ledger, frames, behaviors } = &mut *self.lock_state();
+        let SharedState { ledger, frames, frozen_indexes, behaviors } = &mut *self.lock_state();
+        let is_frozen = frozen_indexes.contains(&index);
+        if let ClientFrame::Request { id, request: PING_REQUEST } = frame {
+            let response = Response::EpochLinks(Vec::new());
+            return Some(if is_frozen {
+                Vec::new()
+            } else {
+                encode_frame(&ServerFrame::Response { id, response })
+            });
+        }
         frames.push((index, frame.clone()));
         let ClientFrame::Request { id, request } = frame else { return Some(Vec::new()) };
         let reply = match &mut behaviors[index] {
+            _ if is_frozen => Reply::Ignore,
             Some(behavior) => behavior(ledger, &request),
             None => Reply::Respond(ledger.answer_request(&request)),
         };

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::timeline::lock;
 
-/// Below the client's hedge delay, so that a halt does not spread each batch over many nodes.
+/// Below the client's least hedge delay, so that a halt does not send a batch to a second node.
 const CHECK_INTERVAL: Duration = Duration::from_millis(300);
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
 
