@@ -1,8 +1,11 @@
-"""Runs meridel-lab and formats its JSON reports. Shared by `drills` and `targets`."""
+"""Runs meridel-lab and formats its JSON reports. Shared by `drills`, `targets` and `rejoin`."""
 
+import contextlib
+import dataclasses
 import json
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 DEFAULT_PROGRAM = Path(__file__).resolve().parent.parent / "target/release/meridel-lab"
@@ -26,23 +29,59 @@ class Lab:
         self.output_directory.mkdir(parents=True, exist_ok=True)
         self.failure_count = 0
 
-    def run_command(self, command):
-        """Returns the report of `meridel-lab COMMAND`, and counts a non-zero exit code as a failure."""
+    @contextlib.contextmanager
+    def start_command(self, command):
+        """Yields the running `meridel-lab COMMAND`, and ends it afterwards."""
         arguments = command.split()
         prefix = "_".join(argument.lstrip("-") for argument in arguments).replace("/", "_")[:200] + "."
         with tempfile.NamedTemporaryFile(dir=self.output_directory, prefix=prefix, suffix=".log", delete=False) as log:
-            result = subprocess.run([self.program, *arguments, "--json"], stdout=subprocess.PIPE, stderr=log)
-        log_path = Path(log.name)
-        log_path.with_suffix(".json").write_bytes(result.stdout)
-        self.failure_count += result.returncode != 0
+            with subprocess.Popen([self.program, *arguments, "--json"], stdout=subprocess.PIPE, stderr=log) as process:
+                try:
+                    yield RunningCommand(self, command, process, Path(log.name))
+                finally:
+                    process.terminate()
+
+    def run_command(self, command):
+        with self.start_command(command) as running:
+            return running.wait_for_report()
+
+
+@dataclasses.dataclass
+class RunningCommand:
+    lab: Lab
+    command: str
+    process: subprocess.Popen
+    log_path: Path
+
+    def build_error(self, report=None):
+        cause = report or " ".join(self.log_path.read_text().splitlines()[-2:])
+        return LabError(f"`{self.command}` exited with code {self.process.returncode}: {cause}")
+
+    def wait_for_event(self, text):
+        """Returns the `time.monotonic()` at which the timeline shows `text`."""
+        while text not in self.log_path.read_text():
+            if self.process.poll() is not None:
+                raise self.build_error()
+            time.sleep(0.01)
+        return time.monotonic()
+
+    def wait_for_report(self):
+        """Counts a non-zero exit code as a failure."""
+        output, _ = self.process.communicate()
+        self.log_path.with_suffix(".json").write_bytes(output)
+        self.lab.failure_count += self.process.returncode != 0
         try:
-            report = json.loads(result.stdout)
+            report = json.loads(output)
         except ValueError:
             report = {}
         if "latency_ms" not in report:
-            cause = report or " ".join(log_path.read_text().splitlines()[-2:])
-            raise LabError(f"`{command}` exited with code {result.returncode}: {cause}")
+            raise self.build_error(report)
         return report
+
+
+def format_target(name, measured, limit, is_minimum=False):
+    is_met = measured >= limit if is_minimum else measured <= limit
+    return f"{name} {round(measured, 2):g} ({'met' if is_met else 'MISSED'}, target {limit:g})"
 
 
 def format_bench(report):

@@ -151,34 +151,26 @@ fn node_rejoins_after_pause_kill_old_disk_and_empty_disk() {
     }
 }
 
-/// `MERIDEL_OLD_BATCHES` and `MERIDEL_WINDOW_BATCHES` set the sizes for a measurement.
 fn empty_disk_votes_from_a_snapshot_and_fills_in_old_history() {
-    let read_count = |name| env::var(name).map_or(12_000, |count| count.parse::<u64>().unwrap());
-    let (old_count, window_count) = (read_count("MERIDEL_OLD_BATCHES"), read_count("MERIDEL_WINDOW_BATCHES"));
+    let (old_count, window_count) = (12_000, 12_000);
     let (size, (_directory, devnet)) = (old_count + window_count, create_devnet());
-    let periods = [(old_count, get_unix_ms() - 30 * DAY_MS), (window_count, get_unix_ms() - 1000)];
-    thread::scope(|scope| {
-        for node in &devnet.get_nodes()[..3] {
-            scope.spawn(|| history::write_history(&devnet, node, periods));
-        }
-    });
+    let periods = [(old_count, get_unix_ms() - 30 * DAY_MS), (window_count, get_unix_ms() - 1000)]
+        .map(|(batch_count, time_ms)| history::Period { time_ms, batch_count, ..Default::default() });
+    history::write_history(&devnet, 3, &periods);
     let node = devnet.get_node(3);
     start_nodes(&devnet);
     node.wipe_disk().unwrap();
     assert_eq!(submit_batch(&devnet, "before"), size);
 
-    let start = Instant::now();
     node.start().unwrap();
-    let status = node.wait_for_status(10 * TIMEOUT, |status| status.phase == NodePhase::Voting).unwrap();
-    println!("voting after {:.1?}, with {} entries missing", start.elapsed(), status.missing_entry_count);
+    let status = node.wait_for_status(TIMEOUT, |status| status.phase == NodePhase::Voting).unwrap();
     assert_eq!((status.counters["snapshots"], status.counters["fetched_entries"]), (1, window_count + 2));
     node.kill();
     node.start().unwrap();
-    node.wait_for_status(10 * TIMEOUT, |status| {
+    node.wait_for_status(TIMEOUT, |status| {
         status.phase == NodePhase::Voting && status.missing_entry_count == 0
     })
     .unwrap();
-    println!("restarted and complete after {:.1?}", start.elapsed());
 
     // The quorum now needs this node.
     devnet.get_node(2).kill();

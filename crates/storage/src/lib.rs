@@ -6,6 +6,7 @@
 
 mod backup;
 mod checksum;
+mod clone;
 mod error;
 mod file_system;
 mod health;
@@ -21,6 +22,7 @@ mod table;
 mod verify;
 
 pub use backup::create_backup;
+pub use clone::clone_store;
 pub use options::StoreOptions;
 pub use snapshot::StoreSummary;
 pub use store::DiskStore;
