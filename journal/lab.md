@@ -55,3 +55,20 @@ failed: the replica picks its vote routing by the lowest round trip, which rises
 | With flag forgers, p99 is about 550 ms | `flaky-links`, `flag-forger` | Probably the forgers' own banks: a node that forwards a forged proof has its forwards ignored, so its clients wait for the 500 ms failover. Not confirmed per bank. |
 | A liar was never excluded | The `equivocating-leader` test | The view changed between choosing the leader and making it lie, so it never proposed. The proxy now counts a liar's proposals, and the drill takes the next leader only if there was none. |
 | `bench` on one voter never started | A capacity experiment | The search for a creditor other than the debtor never ended. It is now refused. |
+
+## The check of `vote-withholder`
+
+The drill read one certificate and required that no liar but the leader had signed it. It failed once. The check was then
+changed to read from an honest follower and to take the leader from the certificate's view. A model that had not written
+that change reviewed it.
+
+- **The first check was wrong.** When votes go to all, a liar counts its own vote and can build a valid certificate. That
+  certificate leaves it when it leads, and the leader was looked up after the read, so a view change in between failed the
+  check. It also leaves in a failover or in a catch-up response. The log of the failure was not available to tell which.
+  The read already went to an honest node first, so that part of the change mattered only after a failover.
+- **The replacement was as strict, but both were weak.** A certificate holds only the first n - f votes. With the liar
+  changed to send every vote, the replacement still passed 23 of 60 runs on four voters. It also left the catch-up case open.
+
+Now the liar's proxy counts the votes that its replica casts and those that it sends. The drill requires some of the first and
+none of the second, and a certificate without any liar, the leader included. With the same change to the liar it fails 60 of
+60 runs. Unchanged it passes 60 of 60, and 12 of 12 with `vote_routing=collector`.

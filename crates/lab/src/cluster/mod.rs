@@ -303,12 +303,6 @@ impl Cluster {
         })
     }
 
-    /// Returns the answer of one node, whose certificate that node may have built itself.
-    pub fn read_ledger_through(&self, index: usize, timeout: Duration) -> Result<VerifiedRead> {
-        let client = self.get_node_client(index, timeout).without_failover();
-        Ok(self.runtime.block_on(client.read_state(None, true))?)
-    }
-
     /// Returns a fresh verified read with the member list.
     pub fn read_ledger(&self, timeout: Duration) -> Result<VerifiedRead> {
         Ok(self.runtime.block_on(self.get_live_client(timeout).read_state(None, true))?)

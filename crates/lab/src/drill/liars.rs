@@ -4,7 +4,12 @@ use anyhow::{Result, ensure};
 use meridel_types::api::NodeStatus;
 
 use super::Drill;
-use crate::{cluster::Evidence, link::LIAR_PROPOSAL_COUNTER, scenario::Action, timeline::wait_until};
+use crate::{
+    cluster::Evidence,
+    link::{LIAR_CAST_VOTE_COUNTER, LIAR_PROPOSAL_COUNTER, LIAR_SENT_VOTE_COUNTER},
+    scenario::Action,
+    timeline::wait_until,
+};
 
 fn select_liars(drill: &Drill<'_>) -> Result<Vec<usize>> {
     drill.select_followers(drill.cluster.get_fault_bound(), &[])
@@ -55,16 +60,26 @@ pub fn vote_twice(drill: &Drill<'_>) -> Result<()> {
     measure_lies(drill, fault_us, None)
 }
 
+/// One certificate cannot show whether the liars vote: it holds only the first n - f votes, and a
+/// liar adds its own vote to a certificate that it builds. So their proxies count the votes.
 pub fn withhold_votes(drill: &Drill<'_>) -> Result<()> {
-    let liars = select_liars(drill)?;
+    let (cluster, liars) = (drill.cluster, select_liars(drill)?);
     measure_lies(drill, drill.start_lying("vote-withholder", &liars)?, None)?;
-    let reader = drill.select_followers(1, &liars)?[0];
-    let certificate = drill.cluster.read_ledger_through(reader, drill.get_timeout())?.certificate;
-    let voter_count = drill.cluster.get_voter_count() as u64;
-    let leader = ((certificate.header.view + certificate.header.epoch) % voter_count) as usize;
-    // A liar counts its own vote without sending it, and as the leader it publishes that certificate.
-    let has_voted = |bank: &usize| *bank != leader && certificate.votes.signers.contains(*bank as u16);
-    drill.require(!liars.iter().any(has_voted), "certificates form without the liars");
+    wait_until("a certificate without any liar's vote", drill.get_timeout(), || {
+        let signers = &drill.read_ledger().ok()?.certificate.votes.signers;
+        liars.iter().all(|&liar| !signers.contains(liar as u16)).then_some(())
+    })?;
+    for liar in liars {
+        let counters = wait_until(&format!("bank {liar} to cast a vote"), drill.get_timeout(), || {
+            let counters = cluster.fetch_status(liar)?.counters;
+            (*counters.get(LIAR_CAST_VOTE_COUNTER)? > 0).then_some(counters)
+        })?;
+        let (cast_count, sent_count) = (counters[LIAR_CAST_VOTE_COUNTER], counters[LIAR_SENT_VOTE_COUNTER]);
+        drill.require(
+            sent_count == 0,
+            format!("bank {liar} sent {sent_count} of {cast_count} votes, expected 0"),
+        );
+    }
     Ok(())
 }
 

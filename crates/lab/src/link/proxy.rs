@@ -21,6 +21,9 @@ const MAX_HELD_COUNT: usize = 1 << 18;
 
 pub const REPLAY_COUNTER: &str = "link_replayed_messages";
 pub const LIAR_PROPOSAL_COUNTER: &str = "link_liar_proposals";
+/// The votes that a liar's replica cast, and those that its interceptor sent, once per recipient.
+pub const LIAR_CAST_VOTE_COUNTER: &str = "link_liar_cast_votes";
+pub const LIAR_SENT_VOTE_COUNTER: &str = "link_liar_sent_votes";
 pub const DAMAGE_COUNTER: &str = "link_damaged_chains";
 
 pub type LiarFactory = Box<dyn Fn(&str) -> Result<Box<dyn Interceptor>> + Send>;
@@ -47,6 +50,10 @@ fn is_outgoing_proposal(routed: &Routed) -> bool {
         }
         _ => matches!(routed, Routed::Outgoing { message: Message::Proposal(_), .. }),
     }
+}
+
+fn is_outgoing_vote(routed: &Routed) -> bool {
+    matches!(routed, Routed::Outgoing { message: Message::Vote(_), .. })
 }
 
 impl LinkProxy {
@@ -94,6 +101,8 @@ impl LinkProxy {
             Some(liar) => {
                 *self.counters.entry(LIAR_PROPOSAL_COUNTER).or_default() +=
                     u64::from(is_outgoing_proposal(&message));
+                *self.counters.entry(LIAR_CAST_VOTE_COUNTER).or_default() +=
+                    u64::from(is_outgoing_vote(&message));
                 liar.handle_message(now, message, routed);
             }
             None => routed.push(message),
@@ -160,6 +169,13 @@ impl LinkProxy {
         self.delay_message(now, delay_us, message, routed);
     }
 
+    fn count_liar_votes(&mut self, routed: &[Routed]) {
+        if self.liar.is_some() {
+            let vote_count = routed.iter().filter(|routed| is_outgoing_vote(routed)).count();
+            *self.counters.entry(LIAR_SENT_VOTE_COUNTER).or_default() += vote_count as u64;
+        }
+    }
+
     /// Applies to the messages from `first_index` on, the liar's included.
     fn drop_proposals(&self, routed: &mut Vec<Routed>, first_index: usize) {
         if self.faults.drops_proposals {
@@ -181,6 +197,7 @@ impl Interceptor for LinkProxy {
                 }
             }
         }
+        self.count_liar_votes(&routed[first_index..]);
         self.drop_proposals(routed, first_index);
     }
 
@@ -201,6 +218,7 @@ impl Interceptor for LinkProxy {
             self.deliver_message(now, message, routed);
         }
         let liar_deadline_us = self.liar.as_mut().map_or(u64::MAX, |liar| liar.poll(now, get_status, routed));
+        self.count_liar_votes(&routed[first_index..]);
         self.drop_proposals(routed, first_index);
         self.held.first_key_value().map_or(u64::MAX, |(key, _)| key.0).min(liar_deadline_us)
     }
