@@ -16,6 +16,12 @@ A property test that inserts characters into a clean file found a real bug after
 the header's last cell swallowed two of three rows, and the batch was accepted. Data rows had the check, and the header
 did not. After the fix, 200,000 cases passed.
 
+An unquoted `1250,50` in a row that omits its reference has the right number of cells, and was read as 1250 with the
+reference `50`. The docs called that undetectable, but the ambiguity itself is detectable: the two cells, unquoted and
+joined, are a valid amount of the currency. Such a row is now refused. The price is that a whole amount before a reference
+of up to three digits needs `.00`. Accepting it when other rows have numeric references was rejected, because the mistake
+comes from editing one row of a good file.
+
 ## XML
 
 roxmltree checks well-formedness and namespaces, but has no limit on depth or attributes. quick-xml streams, but leaves

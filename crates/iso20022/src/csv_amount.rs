@@ -47,6 +47,17 @@ pub(crate) fn infer_decimal_mark(text: &str) -> Option<char> {
     }
 }
 
+/// Whether `left,right` is one amount of a currency with `exponent` decimals, such as `1250,50`
+/// or `1,250.00`.
+pub(crate) fn is_split_amount(left: &str, right: &str, exponent: u8) -> bool {
+    let text = format!("{left},{right}");
+    // Longer cells such as `120000` would pass as decimals with trailing zeros.
+    let max_decimal_count = usize::from(exponent).max(2);
+    let with_comma = read_with_mark(&text, ',').filter(|_| right.len() <= max_decimal_count);
+    let readings = [read_with_mark(&text, '.'), with_comma];
+    readings.iter().flatten().any(|plain_text| convert_amount(plain_text, &text, exponent).is_ok())
+}
+
 pub(crate) fn is_scientific_notation(text: &str) -> bool {
     text.split_once(['E', 'e']).is_some_and(|(mantissa, exponent)| {
         let exponent = exponent.strip_prefix(['+', '-']).unwrap_or(exponent);

@@ -6,7 +6,7 @@ use meridel_types::{Date, MAX_TRANSFER_COUNT};
 use crate::{
     BankName, Directory, FileFormat, FileTransfer, OriginalMessage, ParseOptions, PaymentFile, Reason,
     Rejection,
-    csv_amount::{infer_decimal_mark, is_scientific_notation, parse_csv_amount},
+    csv_amount::{infer_decimal_mark, is_scientific_notation, is_split_amount, parse_csv_amount},
     directory::reject_unknown_bank,
     payment_file::{TransferList, check_batch_id, check_transfer_count, merge_value, parse_uetr},
     rejection::quote_excerpt,
@@ -26,6 +26,8 @@ struct Row {
     /// The row number that a spreadsheet shows.
     number: usize,
     cells: StringRecord,
+    /// The row as written, with its quotation marks.
+    text: String,
     /// Whether the file ends in this row, without a line break.
     is_unterminated: bool,
 }
@@ -40,14 +42,17 @@ fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
     let (mut number, mut cells) = (0, StringRecord::new());
     std::iter::from_fn(move || {
         loop {
-            let remainder = &text.as_bytes()[reader.position().byte() as usize..];
+            let start = reader.position().byte() as usize;
+            let remainder = &text.as_bytes()[start..];
             number += 1 + remainder.iter().take_while(|&&byte| byte == b'\n').count();
             if !reader.read_record(&mut cells).expect("a flexible reader of UTF-8 in memory cannot fail") {
                 return None;
             }
             if cells.iter().any(|cell| !cell.trim().is_empty()) {
-                let is_unterminated = reader.position().byte() == text.len() as u64 && !text.ends_with('\n');
-                return Some(Row { number, cells: std::mem::take(&mut cells), is_unterminated });
+                let end = reader.position().byte() as usize;
+                let is_unterminated = end == text.len() && !text.ends_with('\n');
+                let (cells, text) = (std::mem::take(&mut cells), text[start..end].to_owned());
+                return Some(Row { number, cells, text, is_unterminated });
             }
         }
     })
@@ -152,13 +157,20 @@ impl Header {
         Ok(())
     }
 
-    /// Detects an unquoted `1,250.00` in a row that omits a later cell, and so has no extra one.
-    fn has_split_amount(&self, row: &Row) -> bool {
+    /// Refuses an unquoted `1250,50` or `1,250` in a row that omits a later cell, and so has no extra one.
+    fn check_split_amount(&self, row: &Row, exponent: u8) -> Result<(), Rejection> {
         let mut cells = row.cells.iter().skip(self.find_index("amount").unwrap_or(0));
-        let (Some(amount), Some(next)) = (cells.next(), cells.next()) else { return false };
-        self.delimiter == b','
-            && next.contains('.')
-            && infer_decimal_mark(&format!("{},{}", amount.trim(), next.trim_end())) == Some('.')
+        let (Some(amount), Some(next)) = (cells.next(), cells.next()) else { return Ok(()) };
+        let (amount, next) = (amount.trim_start(), next.trim_end());
+        let joined = format!("{amount},{next}");
+        if self.delimiter == b',' && row.text.contains(&joined) && is_split_amount(amount, next, exponent) {
+            return Err(Reason::AmbiguousAmount.with(format!(
+                "the amount and the next cell are ambiguous: {} may be one number or two cells; \
+                 write the amount with a decimal point and no separator, such as 1250.00, or quote it",
+                quote_excerpt(&joined)
+            )));
+        }
+        Ok(())
     }
 
     /// Refuses a row whose cells may not be the ones that its author meant.
@@ -176,12 +188,6 @@ impl Header {
                 "the row has more cells than the header has columns, so it is ambiguous; \
                  quote an amount or a reference that contains the delimiter",
             );
-        }
-        if self.has_split_amount(row) {
-            return Err(Reason::AmbiguousAmount.with(
-                "the amount and the next cell are ambiguous: they look like one number with a thousands \
-                 separator; remove the separator or write the amount with its decimals",
-            ));
         }
         self.check_quotes(row)?;
         let ends_in_amount = self.find_index("amount") == Some(row.cells.len() - 1);
@@ -272,6 +278,7 @@ impl BatchReader<'_> {
         self.read_batch_cells(row)?;
         let creditor = self.resolve_bank(header.get_cell(row, "creditor")?, Reason::UnknownCreditor)?;
         let (currency, exponent) = self.directory.resolve_currency(header.get_cell(row, "currency")?)?;
+        header.check_split_amount(row, exponent)?;
         self.list.add_transfer(FileTransfer {
             creditor,
             currency,

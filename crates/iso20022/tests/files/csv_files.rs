@@ -163,6 +163,41 @@ fn refuses_rows_whose_cells_are_uncertain() {
 }
 
 #[test]
+fn refuses_an_unquoted_comma_that_may_belong_to_the_amount() {
+    for cells in [
+        "EUR,1250,50",
+        "EUR, 1250,5 ",
+        "EUR,0,07",
+        "EUR,1.250,50",
+        "EUR,1 250,50",
+        "JPY,1,250",
+        "KWD,1250,125",
+    ] {
+        let row = format!("B002ZZT0,EUR,1.00,INV-1\nB002ZZT0,{cells}\n");
+        for header in [HEADER, "creditor,currency,amount,reference,uetr\n", "creditor,currency,amount,note\n"]
+        {
+            let cause = "row 3: the amount and the next cell are ambiguous";
+            assert_rejected(parse_csv(format!("{header}{row}")), Reason::AmbiguousAmount, cause);
+        }
+    }
+    for (cells, amount, reference) in [
+        ("EUR,1250.00,50", 125_000, "50"),
+        ("EUR,\"1250\",50", 125_000, "50"),
+        ("EUR,1250,\"50\"", 125_000, "50"),
+        ("EUR,\"1250,50\",50", 125_050, "50"),
+        ("EUR,1250, 50", 125_000, "50"),
+        ("EUR,1250,500", 125_000, "500"),
+        ("EUR,12,120000", 1200, "120000"),
+        ("JPY,1250,50", 1250, "50"),
+    ] {
+        let transfer = parse_rows(&format!("B002ZZT0,{cells}\n")).unwrap().transfers.remove(0);
+        assert_eq!((transfer.amount, transfer.reference.as_deref()), (amount, Some(reference)), "{cells}");
+    }
+    let file = parse_csv("creditor;currency;amount;reference\nB002ZZT0;EUR;1250;50\n").unwrap();
+    assert_eq!(list_payments(&file), ["B002ZZT0 EUR 125000"]);
+}
+
+#[test]
 fn reports_several_rows_by_their_spreadsheet_numbers() {
     let text = format!(
         "Title\n\n{HEADER}B002ZZT0,EUR,1,\"two\nlines\"\n\n\nB002ZZT0,EUR,x,\n,,,\nB002ZZT0,EUR,0,\n"
