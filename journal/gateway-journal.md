@@ -66,5 +66,15 @@ The gateway accepts payments during an outage, so it checks twice: against the j
 history before it signs. A batch that may have left the process is never refused afterwards, because it may still settle.
 Ledger time frees the UETRs of an expired batch, so no caller has to cancel a reservation.
 
-What remains is a batch that is pending in another journal. Only the first option would cover that. The measurements above
-predate this change.
+## Two journals of one bank
+
+A journal cannot see a batch that is pending in another. That window is normally one commit, but two cases stretched it,
+and both are what an operator does when a payment seems stuck: send it from another machine under a new id.
+
+| Case | Before | Now |
+|---|---|---|
+| Both machines submit during a halt. Reads work, so both checks pass, and nodes keep both batches. | Paid twice: 2.00 EUR left the account for a payment of 1.00, under default settings | A batch with UETRs is not sent while the fresh read shows a halt. Paid once. |
+| The gateway signs and stops; the other machine pays; the gateway restarts. | It sent its signed batch without looking at the history | It withholds the batch. The payment stays pending until its expiry, because a node may hold a copy, and is then refused. |
+
+What remains is two copies that are both at nodes before either is ordered. Only the first option above would cover that.
+The measurements above predate the shared journal.

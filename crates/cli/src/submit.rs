@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use meridel_client::{Client, ClientConfig, ClientError, get_unix_ms};
-use meridel_gateway::journal::{Journal, reject_duplicates};
+use meridel_gateway::journal::{Journal, Withheld, reject_duplicates};
 use meridel_iso20022::{
     Directory, MAX_FILE_BYTES, ParseOptions, PaymentFile, Reason, Rejection, StatusReport, format_amount,
     parse_payment_file,
@@ -105,7 +105,11 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
             return Err(rejection).with_context(refusal_context);
         }
         // This run sent nothing, but an earlier one may have.
-        Err(error) => Err(MissingReceipt { cause: format!("{error:#}"), refusal: None, halt: None }),
+        Err(error) => {
+            let cause = format!("{error:#}");
+            let halt = if let Ok(Withheld::Halted(halt)) = error.downcast() { Some(halt) } else { None };
+            Err(MissingReceipt { cause, refusal: None, halt })
+        }
     };
     let receipt = match result {
         Ok(receipt) => receipt,

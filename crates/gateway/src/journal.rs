@@ -8,16 +8,16 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_client::Client;
+use meridel_client::{Client, VerifiedRead};
 use meridel_iso20022::{FileFormat, OriginalMessage};
-use meridel_types::{BankId, Batch, Entry, EntryBody, Error, Hash, Receipt, decode, encode};
+use meridel_types::{BankId, Batch, Entry, EntryBody, Error, Halt, Hash, Receipt, decode, encode};
 use rusqlite::{Connection, OptionalExtension, params};
 use tokio::{sync::Mutex, time::Instant};
 
 pub use crate::uetrs::{Duplicate, reject_duplicates};
 use crate::{
     database::{Database, DatabaseExit},
-    uetrs::{self, Stage, UETR_RETENTION_MS},
+    uetrs::{self, Reservation, Stage, UETR_RETENTION_MS},
 };
 
 const JOURNAL_VERSION: u32 = 1;
@@ -68,12 +68,27 @@ pub enum Admission {
     Declined(Payment),
 }
 
+/// Why a batch must not be sent now. It is not rejected, because an earlier copy may still settle.
+#[derive(Debug, thiserror::Error)]
+pub enum Withheld {
+    /// Nodes would keep the batch until the halt ends, where no other journal can see it.
+    #[error("the ledger is halted, and a batch with UETRs is sent only after the halt")]
+    Halted(Halt),
+    #[error("the batch is not sent again, because {0}; it is refused once its earlier copy has expired")]
+    Superseded(Duplicate),
+}
+
+/// A scan of the history that reached its end.
+struct Scan {
+    start: Instant,
+    halt: Option<Halt>,
+}
+
 #[derive(Clone)]
 pub struct Journal {
     database: Database,
     client: Client,
-    /// The start of the newest scan of the history that reached its end.
-    last_scan_start: Arc<Mutex<Option<Instant>>>,
+    last_scan: Arc<Mutex<Option<Scan>>>,
 }
 
 impl Journal {
@@ -92,21 +107,26 @@ impl Journal {
         let (database, exit) =
             Database::open(&path, |connection| initialize_schema(connection, chain_id, client.get_bank()))
                 .with_context(|| format!("cannot open the journal {}", path.display()))?;
-        Ok((Self { database, client: client.clone(), last_scan_start: Arc::default() }, exit))
+        Ok((Self { database, client: client.clone(), last_scan: Arc::default() }, exit))
     }
 
     /// Must precede each submission. Reserves the UETRs of `batch`, unless it returns transfers that
     /// a pending batch of this journal or an entry committed before this call already pays.
-    /// `format` is `None` for a batch from `admit_payment`.
+    /// `format` is `None` for a batch from `admit_payment`. After an error, such as [`Withheld`], the
+    /// batch must not be sent.
     pub async fn reserve_uetrs(&self, batch: &Batch, format: Option<FileFormat>) -> Result<Vec<Duplicate>> {
         if !uetrs::has_uetrs(batch) {
             return Ok(Vec::new());
         }
-        self.scan_history().await.context("cannot check the UETRs against the history")?;
-        let batch = batch.clone();
-        let reserve =
-            move |connection: &Connection| uetrs::reserve_uetrs(connection, &batch, format, Stage::Sign);
-        Ok(self.database.run_operation(reserve).await?)
+        let halt = self.scan_history().await.context("cannot check the UETRs against the history")?;
+        let (batch, stage) = (batch.clone(), if halt.is_some() { Stage::Accept } else { Stage::Sign });
+        let reserve = move |connection: &Connection| uetrs::reserve_uetrs(connection, &batch, format, stage);
+        match (self.database.run_operation(reserve).await?, halt) {
+            (Reservation::Ordered, _) | (Reservation::Granted, None) => Ok(Vec::new()),
+            (Reservation::Refused(duplicates), _) => Ok(duplicates),
+            (Reservation::Granted, Some(halt)) => Err(Withheld::Halted(halt).into()),
+            (Reservation::Superseded(duplicate), _) => Err(Withheld::Superseded(duplicate).into()),
+        }
     }
 
     /// Frees the UETRs of the transfers that did not settle, without waiting for the next scan.
@@ -115,16 +135,17 @@ impl Journal {
         self.database.run_operation(move |connection| uetrs::record_entry(connection, position, &entry)).await
     }
 
-    /// Records the bank's batches up to a fresh ledger size. Concurrent callers share one scan.
-    pub async fn scan_history(&self) -> Result<()> {
+    /// Records the bank's batches up to a fresh ledger size, and returns the halt at that size.
+    /// Concurrent callers share one scan.
+    pub async fn scan_history(&self) -> Result<Option<Halt>> {
         let (client, call_time) = (&self.client, Instant::now());
-        let mut last_scan_start = self.last_scan_start.lock().await;
-        if last_scan_start.is_some_and(|start| start > call_time) {
-            return Ok(());
+        let mut last_scan = self.last_scan.lock().await;
+        if let Some(scan) = last_scan.as_ref().filter(|scan| scan.start > call_time) {
+            return Ok(scan.halt.clone());
         }
-        let scan_start = Instant::now();
+        let start = Instant::now();
         let cursor = self.database.run_operation(uetrs::get_cursor).await?;
-        let ledger = client.read_state(None, false).await?.ledger;
+        let VerifiedRead { ledger, halt, .. } = client.read_state(None, false).await?;
         let cursor = match cursor {
             Some(cursor) => cursor,
             None => {
@@ -155,8 +176,8 @@ impl Journal {
             uetrs::release_holders(connection, ledger.time_ms, PRUNED_PER_OPERATION)
         };
         while self.database.run_operation(release).await? {}
-        *last_scan_start = Some(scan_start);
-        Ok(())
+        *last_scan = Some(Scan { start, halt: halt.clone() });
+        Ok(halt)
     }
 
     /// Recognises a retry. Otherwise, if `allows_new`, stores the payment and reserves its UETRs.
@@ -172,8 +193,8 @@ impl Journal {
                 return Ok(if is_retry { Admission::Accepted(stored) } else { Admission::Conflict(payment) });
             }
             let stage = if allows_new { Stage::Accept } else { Stage::Check };
-            let duplicates = uetrs::reserve_uetrs(connection, &payment.batch, Some(format), stage)?;
-            if !duplicates.is_empty() {
+            let reservation = uetrs::reserve_uetrs(connection, &payment.batch, Some(format), stage)?;
+            if let Reservation::Refused(duplicates) = reservation {
                 return Ok(Admission::Duplicates(payment, duplicates));
             }
             if !allows_new {

@@ -172,36 +172,48 @@ pub(crate) enum Stage {
     Sign,
 }
 
-/// Reserves the UETRs of `batch`, or returns its duplicates and reserves none. `format` is needed
-/// only by the first call for a batch.
+#[derive(Debug)]
+pub(crate) enum Reservation {
+    /// No other batch holds any of the UETRs.
+    Granted,
+    /// The batch has an entry, so another submission only returns its receipt.
+    Ordered,
+    /// The batch cannot settle, and holds no UETR.
+    Refused(Vec<Duplicate>),
+    /// A copy may be at a node, but a batch from elsewhere has since paid this transfer.
+    Superseded(Duplicate),
+}
+
+/// Reserves all UETRs of `batch`, or none. `format` is needed only by the first call for a batch.
 pub(crate) fn reserve_uetrs(
     connection: &Connection,
     batch: &Batch,
     format: Option<FileFormat>,
     stage: Stage,
-) -> Result<Vec<Duplicate>> {
+) -> Result<Reservation> {
     if !has_uetrs(batch) {
-        return Ok(Vec::new());
+        return Ok(Reservation::Granted);
     }
     // The content hash does not cover the signature.
     let batch = SignedBatch::new(batch.clone(), Signature([0; 64]));
     let holder = find_holder(connection, &batch)?;
     let families =
         holder.as_ref().map_or(format.map_or(ALL_FAMILIES, get_family_mask), |holder| holder.families);
-    match &holder {
-        Some(holder) if holder.is_ordered => return Ok(Vec::new()),
-        Some(holder) if holder.is_signed => {}
-        _ => {
-            let duplicates = find_duplicates(connection, &batch, families)?;
-            if !duplicates.is_empty() {
-                holder.map_or(Ok(()), |holder| delete_holder(connection, holder.id))?;
-                return Ok(duplicates);
-            }
+    if holder.as_ref().is_some_and(|holder| holder.is_ordered) {
+        return Ok(Reservation::Ordered);
+    }
+    let mut duplicates = find_duplicates(connection, &batch, families)?;
+    if !duplicates.is_empty() {
+        match holder {
+            Some(holder) if holder.is_signed => return Ok(Reservation::Superseded(duplicates.remove(0))),
+            Some(holder) => delete_holder(connection, holder.id)?,
+            None => {}
         }
+        return Ok(Reservation::Refused(duplicates));
     }
     let window_ms = batch.get_window_ms();
     if stage == Stage::Check || batch.expires_at_ms < window_ms.start {
-        return Ok(Vec::new());
+        return Ok(Reservation::Granted);
     }
     let id = holder.map_or_else(|| insert_holder(connection, &batch, families), |holder| Ok(holder.id))?;
     let update =
@@ -212,7 +224,7 @@ pub(crate) fn reserve_uetrs(
         last_settlement_ms as i64,
         id
     ])?;
-    Ok(Vec::new())
+    Ok(Reservation::Granted)
 }
 
 /// Leaves the batch of a verified entry holding exactly its settled UETRs. It is safe to repeat.
@@ -296,8 +308,13 @@ mod tests {
         format: FileFormat,
         stage: Stage,
     ) -> Vec<Option<u64>> {
-        let duplicates = reserve_uetrs(connection, batch, Some(format), stage).unwrap();
-        duplicates.iter().map(|duplicate| duplicate.position).collect()
+        match reserve_uetrs(connection, batch, Some(format), stage).unwrap() {
+            Reservation::Granted | Reservation::Ordered => Vec::new(),
+            Reservation::Refused(duplicates) => {
+                duplicates.iter().map(|duplicate| duplicate.position).collect()
+            }
+            Reservation::Superseded(duplicate) => panic!("superseded: {duplicate}"),
+        }
     }
 
     #[test]
@@ -316,7 +333,7 @@ mod tests {
     }
 
     #[test]
-    fn history_refuses_an_accepted_batch_but_not_a_signed_one() {
+    fn history_refuses_an_accepted_batch_at_once_and_a_signed_one_after_its_expiry() {
         let (connection, format) = (open_database(), FileFormat::Pacs008);
         let (accepted, signed) = (build_batch("accepted", &[1, 3]), build_batch("signed", &[2]));
         assert_eq!(try_reserve(&connection, &accepted, format, Stage::Accept), []);
@@ -324,8 +341,11 @@ mod tests {
         let outcomes = [Outcome::Settled, Outcome::Settled, Outcome::InsufficientFunds];
         record_outcomes(&connection, &build_batch("elsewhere", &[1, 2, 1]), &outcomes);
         assert_eq!(try_reserve(&connection, &accepted, format, Stage::Sign), [Some(7)]);
-        assert_eq!(try_reserve(&connection, &signed, format, Stage::Sign), []);
         assert_eq!(try_reserve(&connection, &build_batch("rest", &[3]), format, Stage::Sign), []);
+        let reservation = reserve_uetrs(&connection, &signed, None, Stage::Sign).unwrap();
+        assert!(matches!(reservation, Reservation::Superseded(Duplicate { position: Some(7), .. })));
+        release_holders(&connection, signed.expires_at_ms + 1, 16).unwrap();
+        assert_eq!(try_reserve(&connection, &signed, format, Stage::Sign), [Some(7)]);
     }
 
     #[test]

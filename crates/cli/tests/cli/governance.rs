@@ -133,6 +133,22 @@ fn halt_is_shown_with_its_reason_and_an_admission_ends_it() {
     let waiting = workspace.run_failing(&workspace.build_payment(&config, "waiting"), "next step");
     assert_eq!((waiting.exit_code, &waiting.json["halted"]), (5, &json!(true)));
     workspace.run_failing(&format!("doctor {config}"), "checks failed");
+    // Two machines of the bank, each with its own journal, submit one UETR under different ids.
+    let other_config =
+        workspace.read_file("banks/B001ZZT0/client.toml").replace("client-state", "other-state");
+    workspace.write_file("banks/B001ZZT0/other.toml", other_config);
+    let uetr = "8a562c67-ca16-48ba-b074-65581be6f011";
+    workspace.write_file("uetr.csv", format!("creditor,currency,amount,uetr\nB002ZZT0,EUR,0.01,{uetr}\n"));
+    let submissions = ["client", "other"].map(|name| {
+        format!(
+            "submit --config banks/B001ZZT0/{name}.toml uetr.csv --batch-id {name} --date {}",
+            workspace.date
+        )
+    });
+    for submission in &submissions {
+        let waiting = workspace.run_failing(submission, "next step");
+        assert_eq!((waiting.exit_code, &waiting.json["halted"]), (5, &json!(true)));
+    }
 
     let node = devnet.add_bank(None).unwrap();
     node.set_program(PROGRAM);
@@ -143,7 +159,12 @@ fn halt_is_shown_with_its_reason_and_an_admission_ends_it() {
     let decision = workspace.pass_motion("admit banks/B005ZZT0/member.json");
     assert_eq!(decision, json!({ "applied": { "excluded": ["B004ZZT0"] } }));
     workspace.settle_payment(0, "waiting");
-    assert_eq!(workspace.get_balance(1), OPENING_BALANCE + 1000);
+    assert_eq!(workspace.run_json(&submissions[0])["outcomes"], json!(["settled"]));
+    assert_eq!(
+        workspace.run_failing(&submissions[1], "settled at").json["error"]["code"],
+        "duplicate_transfer"
+    );
+    assert_eq!(workspace.get_balance(1), OPENING_BALANCE + 1001);
     assert_eq!(
         workspace.run_json(&format!("proof export {config} --bank B004ZZT0 --output p.json"))["position"],
         0

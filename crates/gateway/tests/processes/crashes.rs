@@ -128,6 +128,29 @@ pub fn gateway_sees_the_payments_of_other_processes() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 2);
 }
 
+/// The gateway stops between signing and sending, and the bank then pays from another machine.
+pub fn signed_payment_is_not_sent_again_once_another_machine_has_paid() {
+    let cluster = Cluster::start();
+    let client = cluster.open_client(0);
+    Runtime::new().unwrap().block_on(async {
+        let (journal, exit) = Journal::open(&client).unwrap();
+        let payment = build_payment(&client, "first", get_date(), 1);
+        journal.admit_payment(payment.clone(), FileFormat::Csv, true).await.unwrap();
+        assert_eq!(journal.reserve_uetrs(&payment.batch, None).await.unwrap(), []);
+        drop(journal);
+        exit.await.unwrap().unwrap();
+        let batch = client.sign_batch(build_payment(&client, "elsewhere", get_date(), 1).batch).unwrap();
+        client.submit_batch(&batch).await.unwrap();
+    });
+    let gateway = cluster.start_gateway(0);
+    wait_until(|| {
+        let answer = gateway.get_path("/v1/payments/first");
+        assert_eq!(answer.status, 202, "{answer:?}");
+        answer.text.contains("settled at position 0")
+    });
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 1);
+}
+
 fn build_payment(client: &Client, batch_id: &str, date: Date, uetr_number: u64) -> Payment {
     let (creditor, uetr) = (BankId::from_devnet_index(1), Some(build_uetr(uetr_number)));
     let transfer = Transfer { creditor, currency: get_euro(), amount: 1, reference: None, uetr };
