@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use meridel_replica::{Interceptor, Message, Now, Progress, Proposal, Relayed, Routed, SyncResponse, Work};
 use meridel_types::{
-    Certificate, Date, Header, Item, SignedBatch, StatementKind, TimeoutCertificate, api::NodeStatus,
+    AggregateSignature, Certificate, Date, Header, Item, SignedBatch, StatementKind, TimeoutCertificate,
+    api::NodeStatus,
 };
 use rand::RngExt;
 
@@ -172,6 +173,18 @@ impl ExtremeValues {
                 }
                 vote.signature = self.context.sign_statement(vote.statement).signature;
             }
+            Message::Aggregate(aggregate) if self.context.random.random_bool(0.5) => {
+                let signer_count = self.context.random.random_range(0..self.context.peers.len() + 3);
+                aggregate.votes.signers = (0..signer_count as u16).collect();
+                if let AggregateSignature::Ed25519(signatures) = &mut aggregate.votes.signature {
+                    *signatures = signatures.iter().copied().cycle().take(signer_count).collect();
+                }
+            }
+            Message::Aggregate(aggregate) => {
+                let statement = &mut aggregate.statement;
+                self.mutate_fields(&mut [&mut statement.epoch, &mut statement.view, &mut statement.height]);
+            }
+            Message::ViewOpener(timeouts) => self.mutate_timeouts(timeouts),
             Message::Certificate(certificate) => self.mutate_certificate(certificate),
             Message::Complaint { epoch, through_view: view }
             | Message::HandoverRequest { epoch, fence: view } => {

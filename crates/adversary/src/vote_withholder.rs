@@ -12,7 +12,10 @@ impl Interceptor for VoteWithholder {
         let is_withheld = matches!(
             message,
             Routed::Outgoing {
-                message: Message::Vote(_) | Message::Complaint { .. } | Message::Timeout(_),
+                message: Message::Vote(_)
+                    | Message::Aggregate(_)
+                    | Message::Complaint { .. }
+                    | Message::Timeout(_),
                 ..
             }
         );

@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_types::{
-    Certificate, Hash, Header, Membership, Rank, SignedStatement, SignerSet, StatementKind,
-    TimeoutCertificate, TimeoutStatement, Verified, VoteSignature, VoterIndex,
+    AggregateSignature, Certificate, Hash, Header, Membership, MultiSignature, Rank, SignedStatement,
+    SignerSet, Statement, StatementKind, TimeoutCertificate, TimeoutStatement, Verified, VoteSignature,
+    VoterIndex,
 };
 
 #[derive(Debug)]
@@ -20,7 +21,78 @@ pub enum Recorded {
 struct Slot {
     statements: BTreeMap<VoterIndex, SignedStatement>,
     counts: BTreeMap<Hash, usize>,
+    aggregates: Option<Aggregates>,
     is_certified: bool,
+}
+
+/// The unverified votes that relays have combined, all on one statement and of disjoint voters.
+#[derive(Debug)]
+struct Aggregates {
+    statement: Statement,
+    /// Each aggregate, with its sender.
+    parts: Vec<(VoterIndex, MultiSignature)>,
+    signers: SignerSet,
+}
+
+impl Slot {
+    /// Returns the single votes on `block_hash` that no aggregate includes.
+    fn get_single_votes(&self, block_hash: Hash) -> impl Iterator<Item = (VoterIndex, VoteSignature)> {
+        let is_single = move |(voter, signed): &(&VoterIndex, &SignedStatement)| {
+            signed.statement.block_hash == block_hash && !self.is_aggregated(**voter)
+        };
+        self.statements.iter().filter(is_single).map(|(voter, signed)| (*voter, signed.signature))
+    }
+
+    fn is_aggregated(&self, voter: VoterIndex) -> bool {
+        self.aggregates.as_ref().is_some_and(|aggregates| aggregates.signers.contains(voter))
+    }
+
+    fn has_quorum(&self, membership: &Membership, block_hash: Hash) -> bool {
+        let vote_count = match &self.aggregates {
+            Some(aggregates) if aggregates.statement.block_hash == block_hash => {
+                aggregates.signers.count() + self.get_single_votes(block_hash).count()
+            }
+            _ => self.counts.get(&block_hash).copied().unwrap_or(0),
+        };
+        !self.is_certified && vote_count >= membership.get_quorum()
+    }
+
+    /// Combines the aggregates and `single_votes`, or drops the invalid ones and returns their senders.
+    fn combine_votes(
+        &mut self,
+        membership: &Membership,
+        statement: &Statement,
+        single_votes: Vec<(VoterIndex, VoteSignature)>,
+    ) -> Result<MultiSignature, Vec<VoterIndex>> {
+        let digest = statement.compute_digest();
+        let Some(aggregates) =
+            self.aggregates.as_mut().filter(|aggregates| aggregates.statement == *statement)
+        else {
+            return membership
+                .aggregate_votes(&digest, single_votes)
+                .inspect_err(|voters| self.drop_votes(voters));
+        };
+        let singles: Vec<_> = single_votes
+            .into_iter()
+            .map(|(voter, signature)| (voter, MultiSignature::from_vote(voter, signature)))
+            .collect();
+        let (senders, parts): (Vec<_>, Vec<_>) =
+            aggregates.parts.iter().chain(&singles).map(|(sender, part)| (*sender, part)).unzip();
+        let invalid_senders: Vec<_> = match membership.combine_multisignatures(&digest, &parts) {
+            Ok(votes) => return Ok(votes),
+            Err(indexes) => indexes.into_iter().map(|index| senders[index]).collect(),
+        };
+        aggregates.parts.retain(|(sender, _)| !invalid_senders.contains(sender));
+        aggregates.signers = aggregates.parts.iter().flat_map(|(_, part)| part.signers.iter()).collect();
+        self.drop_votes(&invalid_senders);
+        Err(invalid_senders)
+    }
+
+    fn drop_votes(&mut self, voters: &[VoterIndex]) {
+        for signed in voters.iter().filter_map(|voter| self.statements.remove(voter)) {
+            self.counts.entry(signed.statement.block_hash).and_modify(|count| *count -= 1);
+        }
+    }
 }
 
 /// The proposals and votes of one epoch. The caller bounds the views and heights.
@@ -41,9 +113,64 @@ impl Tally {
             return Recorded::Repeated(Box::new(*earlier));
         }
         slot.statements.insert(voter, signed);
-        let count = slot.counts.entry(signed.statement.block_hash).or_default();
-        *count += 1;
-        Recorded::First { is_quorum: !slot.is_certified && *count >= membership.get_quorum() }
+        *slot.counts.entry(signed.statement.block_hash).or_default() += 1;
+        Recorded::First { is_quorum: slot.has_quorum(membership, signed.statement.block_hash) }
+    }
+
+    /// Keeps an aggregate unless it overlaps an earlier one, and returns true if that completes a
+    /// quorum of unverified votes. The caller passes only statements on its own proposals.
+    pub fn record_aggregate(
+        &mut self,
+        membership: &Membership,
+        sender: VoterIndex,
+        statement: Statement,
+        votes: &MultiSignature,
+    ) -> bool {
+        let slot = self.slots.entry((statement.get_rank(), statement.kind)).or_default();
+        let is_new_voter = |voter| membership.get_voter(voter).is_some() && !slot.is_aggregated(voter);
+        let is_bounded = match &votes.signature {
+            AggregateSignature::Ed25519(signatures) => signatures.len() == votes.signers.count(),
+            AggregateSignature::Bls12381(_) => true,
+        };
+        if slot.is_certified
+            || !is_bounded
+            || votes.signers.count() == 0
+            || !votes.signers.iter().all(is_new_voter)
+        {
+            return false;
+        }
+        let aggregates = slot.aggregates.get_or_insert(Aggregates {
+            statement,
+            parts: Vec::new(),
+            signers: SignerSet::default(),
+        });
+        if aggregates.statement == statement {
+            votes.signers.iter().for_each(|voter| _ = aggregates.signers.insert(voter));
+            aggregates.parts.push((sender, votes.clone()));
+        }
+        slot.has_quorum(membership, statement.block_hash)
+    }
+
+    /// Verifies the aggregates of an uncertified block, and returns the senders of those that it drops.
+    pub fn drop_invalid_aggregates(
+        &mut self,
+        membership: &Membership,
+        rank: Rank,
+        kind: StatementKind,
+    ) -> Vec<VoterIndex> {
+        let Some(slot) = self.slots.get_mut(&(rank, kind)).filter(|slot| !slot.is_certified) else {
+            return Vec::new();
+        };
+        let Some(statement) = slot.aggregates.as_ref().map(|aggregates| aggregates.statement) else {
+            return Vec::new();
+        };
+        slot.combine_votes(membership, &statement, Vec::new()).err().unwrap_or_default()
+    }
+
+    pub fn has_vote(&self, rank: Rank, kind: StatementKind, voter: VoterIndex) -> bool {
+        self.slots
+            .get(&(rank, kind))
+            .is_some_and(|slot| slot.statements.contains_key(&voter) || slot.is_aggregated(voter))
     }
 
     pub fn find_statement(
@@ -56,7 +183,7 @@ impl Tally {
     }
 
     /// Returns the certificate, once, if a quorum has voted for `header`. If the votes include
-    /// invalid ones, it drops them and returns their voters.
+    /// invalid ones, it drops them and returns their senders.
     pub fn build_certificate(
         &mut self,
         membership: &Membership,
@@ -68,25 +195,14 @@ impl Tally {
             return Ok(None);
         };
         let statement = header.build_statement(membership.get_chain_id(), kind);
-        let Some(count) =
-            slot.counts.get_mut(&statement.block_hash).filter(|count| **count >= membership.get_quorum())
-        else {
+        if !slot.has_quorum(membership, statement.block_hash) {
             return Ok(None);
-        };
-        let matching =
-            slot.statements.iter().filter(|(_, signed)| signed.statement.block_hash == statement.block_hash);
-        let votes = matching.map(|(voter, signed)| (*voter, signed.signature)).take(membership.get_quorum());
-        match membership.aggregate_votes(&statement.compute_digest(), votes.collect()) {
-            Ok(votes) => {
-                slot.is_certified = true;
-                Ok(Some(Verified::assume_verified(Arc::new(Certificate { kind, header: *header, votes }))))
-            }
-            Err(invalid_voters) => {
-                *count -= invalid_voters.len();
-                invalid_voters.iter().for_each(|voter| _ = slot.statements.remove(voter));
-                Err(invalid_voters)
-            }
         }
+        let single_votes =
+            slot.get_single_votes(statement.block_hash).take(membership.get_quorum()).collect();
+        let votes = slot.combine_votes(membership, &statement, single_votes)?;
+        slot.is_certified = true;
+        Ok(Some(Verified::assume_verified(Arc::new(Certificate { kind, header: *header, votes }))))
     }
 
     pub fn prune_below(&mut self, rank: Rank) {

@@ -13,9 +13,6 @@ use crate::{
     state::{EpochState, ViewState},
 };
 
-/// After a block of this size, waiting work blames the load and not the leader.
-const BUSY_BLOCK_BYTES: usize = 64 << 10;
-
 impl<S: Store> Replica<S> {
     /// Commits a held block and its ancestors.
     pub(crate) fn commit_block(&mut self, certificate: Verified<Certificate>) -> Fallible {
@@ -23,9 +20,8 @@ impl<S: Store> Replica<S> {
         self.append_record(&Record::Commit(certificate.to_arc()))?;
         self.inform_signer(&certificate);
         let blocks = self.chain.move_root(certificate.clone());
-        let busy_bytes = BUSY_BLOCK_BYTES.min(self.config.settings.target_block_bytes);
         for block in &blocks {
-            let busy_us = (block.byte_count >= busy_bytes).then_some(self.now.monotonic_us);
+            let busy_us = self.is_busy_block(block.byte_count).then_some(self.now.monotonic_us);
             self.append_entries(&block.executed.entries, busy_us)?;
             for marker in &block.proposal.payload.read_markers {
                 self.mempool.remove_work(&compute_marker_key(marker), busy_us);
@@ -121,6 +117,7 @@ impl<S: Store> Replica<S> {
             self.peers.by_bank.entry(bank).or_default();
         }
         self.outputs.push(Output::Members(Arc::clone(&self.epoch.members)));
+        self.mempool.set_voter_count(self.epoch.membership.get_voter_count());
         self.pacemaker.own_complaint = None;
         self.start_view();
         if !self.is_recovering() {

@@ -36,10 +36,9 @@ impl<S: Store> Replica<S> {
     /// one item per timeout and never be replaced. One random voter watches the following ones.
     fn forward_through_peer(&mut self, queue_id: QueueId) {
         let work = self.mempool.collect_successors(queue_id, MAX_DETOUR_BYTES);
-        let nonce = self.generate_nonce().0;
+        let offset = self.draw_index(self.epoch.other_voters.len());
         let voters = &self.epoch.other_voters;
-        let offset = usize::from(u16::from_le_bytes([nonce[0], nonce[1]]));
-        let mut candidates = voters.iter().copied().cycle().skip(offset % voters.len()).take(voters.len());
+        let mut candidates = voters.iter().copied().cycle().skip(offset).take(voters.len());
         if let Some(peer) = candidates.find(|&bank| bank != self.view.leader && self.peers.is_connected(bank))
             && !work.is_empty()
         {
@@ -49,11 +48,12 @@ impl<S: Store> Replica<S> {
 
     /// Only work that can be ordered now is overdue, and its timer restarts in each view.
     pub(crate) fn escalate_overdue_work(&mut self) -> Fallible {
-        let (now_us, timeout_us) = (self.now.monotonic_us, self.compute_view_timeout_us());
+        let (now_us, timeout_us) = (self.now.monotonic_us, self.compute_overdue_timeout_us());
         self.view.has_overdue_work = false;
         if now_us < self.view.started_us + timeout_us || self.is_recovering() || self.chain.is_detached() {
             return Ok(());
         }
+        let mut own_work = Vec::new();
         for Overdue { queue_id, first, is_escalation_due } in self.mempool.collect_overdue(now_us, timeout_us)
         {
             if queue_id.get_class() == Class::Batch && self.chain.ledger.is_halted() {
@@ -74,13 +74,43 @@ impl<S: Store> Replica<S> {
                     self.mempool.rewind_queue(queue_id);
                 }
                 if queue_id.source.bank == self.config.bank {
-                    self.send_to_voters(Message::Forward { work: vec![first], is_overdue: true });
-                    self.count_event("overdue_broadcasts");
-                    self.forward_through_peer(queue_id);
+                    own_work.push((queue_id, first));
                 }
             }
             self.view.has_overdue_work = true;
         }
+        self.broadcast_overdue_work(own_work, timeout_us);
         Ok(())
+    }
+
+    /// In a large cluster one round of all queues takes several blocks, and more under a backlog.
+    fn compute_overdue_timeout_us(&self) -> u64 {
+        let factor = match (self.is_large_cluster(), self.view.has_busy_block) {
+            (false, _) => 1,
+            (true, false) => 2,
+            (true, true) => 4,
+        };
+        factor * self.compute_view_timeout_us()
+    }
+
+    fn broadcast_overdue_work(&mut self, mut work: Vec<(QueueId, Work)>, timeout_us: u64) {
+        if self.is_large_cluster() && !work.is_empty() {
+            // When every node has overdue work, more broadcasts would delay the next leader too.
+            if self.now.monotonic_us < self.view.next_broadcast_us {
+                return;
+            }
+            self.view.next_broadcast_us = self.now.monotonic_us + timeout_us;
+            work = vec![work.swap_remove(self.draw_index(work.len()))];
+        }
+        for (queue_id, first) in work {
+            self.send_to_voters(Message::Forward { work: vec![first], is_overdue: true });
+            self.count_event("overdue_broadcasts");
+            self.forward_through_peer(queue_id);
+        }
+    }
+
+    fn draw_index(&mut self, count: usize) -> usize {
+        let nonce = self.generate_nonce().0;
+        usize::from(u16::from_le_bytes([nonce[0], nonce[1]])) % count
     }
 }

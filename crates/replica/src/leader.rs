@@ -15,13 +15,16 @@ use crate::{
 
 /// From this round trip on, waiting for each certificate costs more than overlapping blocks does.
 const WIDE_AREA_ROUND_TRIP_US: u64 = 8_000;
-const MAX_VOTERS_FOR_VOTES_TO_ALL: usize = 64;
 /// With votes to all, a block costs each node time in proportion to the voters. See journal/routing.md.
 const INTERVAL_PER_VOTER_US: u64 = 150;
 const WIDE_AREA_WINDOW: u64 = 12;
 const WIDE_AREA_BLOCKS_PER_ROUND_TRIP: u64 = 3;
 const BACKLOG_BYTES: usize = 192 << 10;
 const BACKLOG_WINDOW: u64 = 3;
+/// Consecutive blocks go through different relays, which then send at the same time.
+const LARGE_CLUSTER_WINDOW: u64 = 3;
+const LARGE_CLUSTER_FIRST_BYTES: usize = 96 << 10;
+const LARGE_CLUSTER_MAX_BYTES: usize = 384 << 10;
 const MAX_CONTROL_BYTES: usize = 256 << 10;
 
 struct Pacing {
@@ -39,8 +42,12 @@ impl<S: Store> Replica<S> {
         let (settings, distance_us) = (&self.config.settings, self.peers.distance_us);
         let voter_count = self.epoch.membership.get_voter_count();
         let min_interval_us = INTERVAL_PER_VOTER_US * voter_count as u64;
-        let default = if voter_count > MAX_VOTERS_FOR_VOTES_TO_ALL {
-            Pacing { routing: VoteRouting::Collector, window: 1, interval_us: 0 }
+        let default = if self.is_large_cluster() {
+            Pacing {
+                routing: VoteRouting::Relays,
+                window: LARGE_CLUSTER_WINDOW,
+                interval_us: min_interval_us,
+            }
         } else if self.is_wide_area() {
             let interval_us = min_interval_us.max(distance_us / WIDE_AREA_BLOCKS_PER_ROUND_TRIP);
             Pacing { routing: VoteRouting::All, window: WIDE_AREA_WINDOW, interval_us }
@@ -133,6 +140,7 @@ impl<S: Store> Replica<S> {
         } else {
             self.disseminate_message(recipients, Relayed::Proposal(Arc::clone(&proposal)));
         }
+        self.view.proposed_bytes += proposal.payload.compute_encoded_length();
         self.view.last_proposal = Some((compute_block_key(&header), self.now.monotonic_us));
         self.count_event(if parent.get_ledger().is_closing() {
             "proposed_closing_descendants"
@@ -141,6 +149,15 @@ impl<S: Store> Replica<S> {
         });
         self.store_block(&proposal, basis, executed)?;
         Ok(true)
+    }
+
+    /// In a large cluster a view starts with small blocks, because voters allow time only for the
+    /// payload that they have seen.
+    fn choose_batch_bytes(&self) -> usize {
+        let target_bytes = self.config.settings.target_block_bytes.clamp(1, MAX_BLOCK_BYTES / 2);
+        let limit_bytes =
+            (LARGE_CLUSTER_FIRST_BYTES + self.view.proposed_bytes / 2).min(LARGE_CLUSTER_MAX_BYTES);
+        if self.is_large_cluster() { target_bytes.min(limit_bytes) } else { target_bytes }
     }
 
     fn fill_block(&mut self, parent_key: BlockKey) -> Fallible<Option<(BlockRef, Payload, ExecutedBlock)>> {
@@ -153,11 +170,7 @@ impl<S: Store> Replica<S> {
         // Relays drop a justification, so a view's first block goes to everyone and must be small.
         let is_sent_directly = self.view.last_proposal.is_none() && self.choose_relay_count(0) > 0;
         let has_room = self.has_room_for_work(parent_key) && !is_sent_directly;
-        let batch_bytes = if ledger.is_halted() {
-            0
-        } else {
-            self.config.settings.target_block_bytes.clamp(1, MAX_BLOCK_BYTES / 2)
-        };
+        let batch_bytes = if ledger.is_halted() { 0 } else { self.choose_batch_bytes() };
         let index = self.chain.build_index(parent_key, &self.store);
         let mut unorderable = Vec::new();
         // Batches go first, because none may follow an entry that halts the ledger or closes the epoch.

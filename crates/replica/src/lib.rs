@@ -1,6 +1,7 @@
 //! One node's logic as a state machine without I/O. Start with [`Replica`].
 
 mod admission;
+mod aggregation;
 mod catch_up;
 mod chain;
 mod commit;
@@ -29,6 +30,7 @@ mod state;
 mod state_sync;
 mod status;
 mod store;
+mod timeouts;
 mod voting;
 
 pub use interface::*;

@@ -16,10 +16,15 @@ const TOTAL_BYTES: usize = 128 << 20;
 /// Approximates the memory of an element beyond its encoding.
 const OVERHEAD_BYTES: usize = 256;
 const BUSY_TIMEOUT_FACTOR: u64 = 16;
-const QUANTUM_BYTES: usize = 4 << 10;
+/// About one ordinary batch, so that a small block still serves many queues.
+const QUANTUM_BYTES: usize = 1 << 10;
+/// What a queue of proofs, motions or markers may hold although the shared limits are reached.
+const RESERVED_CONTROL_BYTES: usize = 4 << 10;
 /// The batches of one queue that may be at the leader at first, if the debtor is this node's bank.
 /// The window grows with each commit, so that a backlog cannot swamp a new leader.
 const OWN_BANK_WINDOW_BYTES: usize = 256 << 10;
+/// Bounds the sum of these first windows over all voters.
+const CLUSTER_WINDOW_BYTES: usize = 16 << 20;
 const OTHER_WINDOW_BYTES: usize = 8 << 10;
 const MAX_WINDOW_GROWTH_BYTES: usize = 2 << 20;
 /// How long a node that does not lead keeps forwarded work, in case its view is about to begin.
@@ -115,6 +120,7 @@ pub(crate) struct Mempool {
     proof_count: usize,
     next_sequence: u64,
     is_leading: bool,
+    own_window_bytes: usize,
     /// When a busy block last committed.
     busy_us: Option<u64>,
 }
@@ -131,8 +137,13 @@ impl Mempool {
             proof_count: 0,
             next_sequence: 0,
             is_leading: false,
+            own_window_bytes: OWN_BANK_WINDOW_BYTES,
             busy_us: None,
         }
+    }
+
+    pub fn set_voter_count(&mut self, voter_count: usize) {
+        self.own_window_bytes = OWN_BANK_WINDOW_BYTES.min(CLUSTER_WINDOW_BYTES / voter_count);
     }
 
     pub fn get_count(&self) -> usize {
@@ -197,7 +208,8 @@ impl Mempool {
         let is_within_shared_limits =
             source_bytes < source_limit && (self.byte_count < TOTAL_BYTES || source_bytes == 0);
         queue_bytes < queue_limit
-            && (is_within_shared_limits || (id.get_class() == Class::Control && queue_bytes < QUANTUM_BYTES))
+            && (is_within_shared_limits
+                || (id.get_class() == Class::Control && queue_bytes < RESERVED_CONTROL_BYTES))
     }
 
     /// Returns false if there is no room. Known work keeps its queue, unless it becomes watched.
@@ -273,7 +285,7 @@ impl Mempool {
             let has_window = match id.kind {
                 Kind::Batch { debtor } if !self.is_leading => {
                     let initial =
-                        if debtor == self.own_bank { OWN_BANK_WINDOW_BYTES } else { OTHER_WINDOW_BYTES };
+                        if debtor == self.own_bank { self.own_window_bytes } else { OTHER_WINDOW_BYTES };
                     queue.sent_bytes < initial + queue.window_growth_bytes
                 }
                 _ => true,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_ledger::LedgerSnapshot;
 use meridel_types::{
-    BankId, Certificate, Entry, EpochLink, Flag, Hash, Header, HistoryPage, Item, Nonce, Payload, Rank,
-    Statement, TimeoutCertificate, TimeoutStatement, VoteSignature, merkle::Frontier,
+    BankId, Certificate, Entry, EpochLink, Flag, Hash, Header, HistoryPage, Item, MultiSignature, Nonce,
+    Payload, Rank, Statement, TimeoutCertificate, TimeoutStatement, VoteSignature, merkle::Frontier,
 };
 
 /// The version of this encoding. Peers exchange it when they connect.
@@ -40,6 +40,8 @@ pub enum VoteRouting {
     Collector,
     /// To every voter: two one-way delays fewer.
     All,
+    /// To the relay that delivered the leader's message, which combines them: the least work for the leader.
+    Relays,
 }
 
 /// Why the first block of a view above 0 may extend its parent.
@@ -80,6 +82,13 @@ pub struct Vote {
     pub signature: VoteSignature,
     /// The signature of the proposal, so that a leader's equivocation comes to light.
     pub leader_signature: VoteSignature,
+}
+
+/// The votes that a relay has collected for the leader.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Aggregate {
+    pub statement: Statement,
+    pub votes: MultiSignature,
 }
 
 /// A timeout of the sender. A receiver that lacks its view or its rank pulls the certificates.
@@ -226,6 +235,9 @@ pub enum Message {
     Relay(Box<Relay>),
     EntryRequest(EntryRequest),
     EntryResponse(Arc<EntryRange>),
+    Aggregate(Box<Aggregate>),
+    /// Sent by the collector of timeouts, unless its first block carries the certificate.
+    ViewOpener(Arc<TimeoutCertificate>),
 }
 
 impl Message {
@@ -235,6 +247,8 @@ impl Message {
             Self::Proposal(proposal) => Some(proposal.header.epoch),
             Self::Vote(vote) => Some(vote.statement.epoch),
             Self::Certificate(certificate) => Some(certificate.header.epoch),
+            Self::Aggregate(aggregate) => Some(aggregate.statement.epoch),
+            Self::ViewOpener(timeouts) => Some(timeouts.epoch),
             Self::Timeout(timeout) => Some(timeout.statement.epoch),
             Self::Complaint { epoch, .. } | Self::HandoverRequest { epoch, .. } => Some(*epoch),
             Self::Relay(relay) => relay.message.to_message().get_epoch(),

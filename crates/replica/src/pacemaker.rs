@@ -7,7 +7,7 @@ use meridel_consensus::{Fence, compute_leader};
 use meridel_types::{BankId, SignerSet, TimeoutCertificate, Verified, compute_proof_key};
 
 use crate::{
-    Fallible, Message, Progress, Replica, Store, Timeout,
+    Fallible, Message, Replica, Store,
     log::Record,
     state::{Complaint, ViewState},
 };
@@ -19,6 +19,8 @@ const MAX_DOUBLING_COUNT: u32 = 4;
 const BACKOFF_PER_DOUBLING: u32 = 1 << 16;
 const BYTES_PER_ALLOWED_US: u64 = 4;
 const LOAD_MEMORY_US: u64 = 2_000_000;
+/// After a block of this size, a wait is blamed on the load and not on the leader.
+const BUSY_BLOCK_BYTES: usize = 64 << 10;
 const MIN_HANDOVER_INTERVAL_US: u64 = 100_000;
 const MAX_HANDOVER_INTERVAL_US: u64 = 2_000_000;
 
@@ -57,6 +59,10 @@ impl<S: Store> Replica<S> {
         peak_bytes * LOAD_MEMORY_US.saturating_sub(self.now.monotonic_us - peak_us) / LOAD_MEMORY_US
     }
 
+    pub(crate) fn is_busy_block(&self, byte_count: usize) -> bool {
+        byte_count >= BUSY_BLOCK_BYTES.min(self.config.settings.target_block_bytes)
+    }
+
     pub(crate) fn compute_view_timeout_us(&self) -> u64 {
         self.compute_base_timeout_us()
             << (self.pacemaker.backoff / BACKOFF_PER_DOUBLING).min(MAX_DOUBLING_COUNT)
@@ -90,24 +96,6 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    pub(crate) fn handle_timeout(&mut self, sender: BankId, timeout: &Timeout) {
-        let Some(voter) = self.epoch.membership.find_index(sender) else { return };
-        let statement = timeout.statement;
-        // Voters skip up to f suspected leaders in quick succession.
-        let max_view = self.view.number + u64::from(self.epoch.membership.get_fault_bound()) + 2;
-        if (self.view.number..=max_view).contains(&statement.view) {
-            self.epoch.timeouts.record_timeout(voter, statement, timeout.signature);
-            self.due.view_review = true;
-        }
-        let claim = Progress {
-            epoch: statement.epoch,
-            view: statement.view,
-            highest_rank: statement.highest_rank,
-            ..Progress::default()
-        };
-        self.record_claim(sender, claim);
-    }
-
     pub(crate) fn handle_handover_request(&mut self, sender: BankId, fence: u64) {
         let now_us = self.now.monotonic_us;
         if (self.view.number..=self.view.number + 1).contains(&fence)
@@ -128,17 +116,7 @@ impl<S: Store> Replica<S> {
         if chain_bytes >= self.compute_remaining_peak_bytes() {
             self.pacemaker.peak_load = (chain_bytes, self.now.monotonic_us);
         }
-        let highest_rank = self.epoch.signer.get_highest().get_rank();
-        match self.epoch.timeouts.build_certificate(&self.epoch.membership, highest_rank) {
-            Ok(Some(certificate)) => self.adopt_opener(&certificate)?,
-            Ok(None) => {}
-            Err(voters) => {
-                voters
-                    .into_iter()
-                    .for_each(|voter| self.mute_peer(self.epoch.get_bank(voter), "invalid timeout"));
-                self.due.view_review = true;
-            }
-        }
+        self.build_opener()?;
         if self.epoch.signer.get_index().is_none() {
             return Ok(());
         }
@@ -159,7 +137,7 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
-    fn is_view_abandoned(&self) -> bool {
+    pub(crate) fn is_view_abandoned(&self) -> bool {
         let max_age_us = 3 * self.compute_resend_interval_us();
         let mut voters: SignerSet = self.epoch.timeouts.collect_voters(self.view.number);
         for (&voter, complaint) in &self.epoch.complaints {
@@ -175,28 +153,52 @@ impl<S: Store> Replica<S> {
     }
 
     fn request_handover(&mut self) {
+        let (view, now_us) = (self.view.number, self.now.monotonic_us);
         if let Fence::Set { view: fence, .. } = self.epoch.signer.get_fence()
-            && self.view.number <= fence
-            && self.now.monotonic_us >= self.view.next_handover_request_us
+            && view <= fence
+            && self.view.next_handover_request_us.is_none_or(|next_us| now_us >= next_us)
         {
-            self.view.next_handover_request_us = self.now.monotonic_us + self.compute_resend_interval_us();
-            self.epoch.handover_view = self.epoch.handover_view.max(Some(fence));
-            self.send_to_voters(Message::HandoverRequest { epoch: self.epoch.membership.get_epoch(), fence });
+            let (mut recipients, mut delay_us) =
+                (self.epoch.other_voters.clone(), self.compute_resend_interval_us());
+            // Correct leaders step down by themselves, which spares a complaint from every voter.
+            if self.is_large_cluster() && self.view.next_handover_request_us.is_none() {
+                recipients.retain(|bank| (view..=fence).any(|view| self.epoch.find_leader(view) == *bank));
+                delay_us = 3 * self.compute_base_timeout_us();
+            }
+            if !self.is_large_cluster() || self.view.next_handover_request_us.is_some() {
+                self.epoch.handover_view = self.epoch.handover_view.max(Some(fence));
+            }
+            self.view.next_handover_request_us = Some(now_us + delay_us);
+            self.send_message(
+                recipients,
+                Message::HandoverRequest { epoch: self.epoch.membership.get_epoch(), fence },
+            );
         }
     }
 
     fn send_complaint(&mut self) {
         let (view, now_us) = (self.view.number, self.now.monotonic_us);
-        let handover_view = self.epoch.handover_view.filter(|handover_view| *handover_view >= view);
+        let timeout_us = self.compute_base_timeout_us();
+        // Many restarts then share one handover, and batches commit between handovers.
+        let is_postponed = self.is_large_cluster()
+            && self.view.first_entry_us.is_some_and(|since_us| now_us < since_us + timeout_us);
+        let handover_view = self.epoch.handover_view.filter(|fence| *fence >= view && !is_postponed);
         let Some(cause) = handover_view.map(|_| "handover").or_else(|| self.find_cause_to_leave()) else {
             return;
         };
         let first_view = handover_view.unwrap_or(view);
         let fault_bound = self.epoch.membership.get_fault_bound().into();
         let next_leaders = (first_view + 1..).map(|view| self.epoch.find_leader(view)).take(fault_bound);
-        let timeout_us = self.compute_base_timeout_us();
         let through_view = first_view
             + next_leaders.take_while(|leader| self.is_suspected(*leader, timeout_us)).count() as u64;
+        // The timeout says as much, and reaches every voter unless the view ends soon.
+        if self.is_large_cluster()
+            && self.epoch.signer.has_timed_out()
+            && through_view == view
+            && !self.is_leader()
+        {
+            return;
+        }
         let resend_us = self.compute_resend_interval_us();
         if self
             .pacemaker
@@ -246,7 +248,7 @@ impl<S: Store> Replica<S> {
         causes.into_iter().find_map(|(applies, cause)| applies.then_some(cause))
     }
 
-    fn is_suspected(&self, bank: BankId, timeout_us: u64) -> bool {
+    pub(crate) fn is_suspected(&self, bank: BankId, timeout_us: u64) -> bool {
         let Some(peer) = self.peers.by_bank.get(&bank) else { return false };
         // With more than f proofs waiting, skipping the guilty could skip every leader.
         let is_guilty = self.mempool.contains_key(&compute_proof_key(bank))
@@ -256,49 +258,16 @@ impl<S: Store> Replica<S> {
             || peer.silent_since_us.is_some_and(|since_us| self.now.monotonic_us >= since_us + timeout_us)
     }
 
-    fn send_timeout(&mut self) {
-        if self.now.monotonic_us < self.view.next_timeout_us || !self.epoch.signer.has_timed_out() {
-            return;
-        }
-        let Ok((statement, signature)) = self.epoch.signer.sign_timeout() else { return };
-        self.view.next_timeout_us = self.now.monotonic_us + 2 * self.compute_resend_interval_us();
-        // The vote carries the leader's signature, which exposes a leader that split the voters.
-        if let Some(vote) = self.view.unpublished_vote.take()
-            && vote.statement.get_rank() > self.chain.root.get_rank()
-        {
-            let others = self.epoch.other_voters.iter().copied().filter(|bank| *bank != self.view.leader);
-            self.send_message(others.collect(), Message::Vote(Box::new(vote)));
-        }
-        let timeout = Timeout { statement, signature };
-        self.send_to_voters(Message::Timeout(timeout));
-        self.handle_timeout(self.config.bank, &timeout);
-    }
-
-    /// Enters the view after that of `certificate`, if this node holds the block of its highest rank.
-    pub(crate) fn adopt_opener(&mut self, certificate: &Verified<TimeoutCertificate>) -> Fallible {
-        if self.is_usable_opener(certificate) {
-            self.append_record(&Record::Opener(certificate.to_arc()))?;
-            for voter in certificate.groups.iter().flat_map(|(_, votes)| votes.signers.iter()) {
-                self.epoch.witnesses[usize::from(voter)].timeouts = Some(certificate.to_arc());
-            }
-            self.epoch.signer.adopt_timeouts(certificate);
-            self.follow_view(Some(certificate));
-        }
-        Ok(())
-    }
-
-    pub(crate) fn is_usable_opener(&self, certificate: &TimeoutCertificate) -> bool {
-        certificate.epoch == self.epoch.membership.get_epoch()
-            && certificate.view >= self.view.number
-            && certificate.get_highest_rank() <= self.epoch.signer.get_highest().get_rank()
-    }
-
-    /// A quick view change shows that the leader was slow and the network was not. Up to f faulty
+    /// A quick view change under a light load shows that the leader was slow and the network was not.
+    /// Up to f faulty
     /// leaders can follow each other, so such views must not double the timeout more than twice.
     fn extend_backoff(&mut self) {
         let is_quick = self.now.monotonic_us - self.pacemaker.expiry_us < self.compute_base_timeout_us() / 2;
-        let faulty_view_count =
-            if is_quick { u32::from(self.epoch.membership.get_fault_bound()) / 2 } else { 0 };
+        let faulty_view_count = if is_quick && !self.view.has_busy_block {
+            u32::from(self.epoch.membership.get_fault_bound()) / 2
+        } else {
+            0
+        };
         let step = BACKOFF_PER_DOUBLING.div_ceil(VIEWS_PER_DOUBLING.max(faulty_view_count));
         self.pacemaker.backoff = self.pacemaker.backoff.saturating_add(step);
     }

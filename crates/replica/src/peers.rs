@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meridel_types::BankId;
+use meridel_types::{BankId, VoterIndex};
 
 use crate::{Message, Progress, Replica, Store};
 
@@ -135,6 +135,10 @@ impl<S: Store> Replica<S> {
             peer.claim = Some((claim, self.now.monotonic_us));
             self.schedule_tick();
         }
+    }
+
+    pub(crate) fn mute_voters(&mut self, voters: Vec<VoterIndex>, reason: &str) {
+        voters.into_iter().for_each(|voter| self.mute_peer(self.epoch.get_bank(voter), reason));
     }
 
     /// Bounds the signature checks that a faulty peer can waste.

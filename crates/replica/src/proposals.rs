@@ -211,8 +211,10 @@ impl<S: Store> Replica<S> {
         let signer = &self.epoch.signer;
         let protected =
             [Some(signer.get_highest()), signer.get_prepared()].into_iter().flatten().map(get_block_key);
+        let is_busy = self.is_busy_block(block.byte_count);
         self.chain.insert_block(block, protected);
         if header.view == self.view.number {
+            self.view.has_busy_block |= is_busy;
             self.view.waiting_since_us.get_or_insert(self.now.monotonic_us);
         }
         (self.due.deferred_retry, self.due.prepare_votes) = (true, true);

@@ -11,7 +11,8 @@ use std::{
 use meridel_types::{BankId, Rank, StatementKind};
 
 use crate::{
-    Fallible, Message, Relay, Relayed, Replica, Store, chain::compute_block_key, replica::Disposition,
+    Fallible, Message, Relay, Relayed, Replica, Store, VoteRouting, chain::compute_block_key,
+    replica::Disposition,
 };
 
 const MAX_VOTERS_WITHOUT_RELAYS: usize = 64;
@@ -23,6 +24,9 @@ const MAX_RELAY_COUNT: usize = 20;
 const ROTATION_LENGTH: usize = 4;
 /// After this many attempts through relays, the leader sends directly.
 const MAX_RELAYED_ATTEMPTS: u32 = 2;
+const MAX_DIRECT_REPAIR_BYTES: usize = 4 << 20;
+/// A repair waits until a link of this speed has sent the copies of both hops.
+const LINK_BYTES_PER_US: u64 = 40;
 const MAX_TRACKED_DELIVERIES: usize = 64;
 
 /// A relayed message whose votes the leader has yet to look at.
@@ -39,9 +43,22 @@ struct Delivery {
 #[derive(Debug, Default)]
 pub(crate) struct Relaying {
     deliveries: VecDeque<Delivery>,
+    used_relays: BTreeSet<BankId>,
     failed_relays: BTreeSet<BankId>,
-    /// The highest block that this node has passed on, so that a leader cannot have one repeated.
-    relayed_rank: Rank,
+    /// The senders of invalid signatures.
+    banned_relays: BTreeSet<BankId>,
+    /// The blocks and known certificates that this node has passed on, so that a leader cannot have them repeated.
+    relayed: BTreeSet<(Rank, StatementKind)>,
+}
+
+impl Relaying {
+    pub fn accepts_aggregates(&self, bank: BankId) -> bool {
+        self.used_relays.contains(&bank) && !self.banned_relays.contains(&bank)
+    }
+
+    pub fn ban_relay(&mut self, bank: BankId) {
+        self.banned_relays.insert(bank);
+    }
 }
 
 impl Relayed {
@@ -78,10 +95,16 @@ impl Relayed {
 }
 
 impl<S: Store> Replica<S> {
+    /// Returns true if messages from every node to every node are to be avoided.
+    pub(crate) fn is_large_cluster(&self) -> bool {
+        self.epoch.membership.get_voter_count() > MAX_VOTERS_WITHOUT_RELAYS
+            || self.config.settings.vote_routing == Some(VoteRouting::Relays)
+    }
+
     /// Returns 0 if the leader sends directly.
     pub(crate) fn choose_relay_count(&self, payload_bytes: usize) -> usize {
         let voter_count = self.epoch.membership.get_voter_count();
-        let default = if voter_count > MAX_VOTERS_WITHOUT_RELAYS
+        let default = if self.is_large_cluster()
             || (payload_bytes >= MIN_RELAYED_PAYLOAD_BYTES && !self.is_wide_area())
         {
             voter_count.isqrt().min(MAX_RELAY_COUNT)
@@ -98,9 +121,11 @@ impl<S: Store> Replica<S> {
 
     fn attempt_delivery(&mut self, mut recipients: Vec<BankId>, message: Relayed, attempt_count: u32) {
         let relay_count = self.choose_relay_count(message.compute_payload_bytes());
+        // Copies of a large block for every silent voter would swamp the link that relays protect.
+        let can_send_directly = recipients.len() * message.compute_payload_bytes() <= MAX_DIRECT_REPAIR_BYTES;
         if relay_count == 0
             || recipients.len() <= relay_count
-            || attempt_count >= MAX_RELAYED_ATTEMPTS
+            || (attempt_count >= MAX_RELAYED_ATTEMPTS && can_send_directly)
             || !self.is_leader()
         {
             return self.send_message(recipients, message.to_message());
@@ -117,9 +142,12 @@ impl<S: Store> Replica<S> {
                 relay,
                 Message::Relay(Box::new(Relay { message: message.clone(), recipients: recipients.clone() })),
             );
+            self.view.relaying.used_relays.insert(relay);
             groups.push((relay, recipients));
         }
-        let deadline_us = self.now.monotonic_us + self.compute_base_timeout_us() / 4;
+        let copy_count = relay_count + recipients.len() / relay_count;
+        let transfer_us = (copy_count * message.compute_payload_bytes()) as u64 / LINK_BYTES_PER_US;
+        let deadline_us = self.now.monotonic_us + self.compute_base_timeout_us() / 4 + transfer_us;
         let deliveries = &mut self.view.relaying.deliveries;
         if message.get_expected_vote().is_some() && deliveries.len() < MAX_TRACKED_DELIVERIES {
             deliveries.push_back(Delivery { message, groups, attempt_count: attempt_count + 1, deadline_us });
@@ -130,6 +158,7 @@ impl<S: Store> Replica<S> {
         let is_eligible = |bank: &BankId| {
             self.epoch.membership.find_index(*bank).is_some()
                 && !self.view.relaying.failed_relays.contains(bank)
+                && !self.view.relaying.banned_relays.contains(bank)
         };
         let candidates: Vec<_> = group.iter().copied().filter(is_eligible).take(ROTATION_LENGTH).collect();
         if candidates.is_empty() {
@@ -151,11 +180,14 @@ impl<S: Store> Replica<S> {
             else {
                 continue;
             };
+            // An invalid aggregate must not pass for the votes that it names.
+            let invalid_relays = self.epoch.tally.drop_invalid_aggregates(&self.epoch.membership, rank, kind);
+            self.reject_votes(invalid_relays);
             let mut missing = Vec::new();
             for (relay, recipients) in delivery.groups {
                 let is_silent = |bank: &BankId| {
                     let voter = self.epoch.membership.find_index(*bank);
-                    voter.is_some_and(|voter| self.epoch.tally.find_statement(rank, kind, voter).is_none())
+                    voter.is_some_and(|voter| !self.epoch.tally.has_vote(rank, kind, voter))
                 };
                 let silent: Vec<_> = recipients.iter().copied().chain([relay]).filter(is_silent).collect();
                 if 2 * silent.len() > recipients.len() {
@@ -181,19 +213,36 @@ impl<S: Store> Replica<S> {
         let is_peer = |bank: &BankId| is_from_leader && self.peers.by_bank.contains_key(bank);
         let recipients =
             Vec::from_iter(relay.recipients.iter().copied().filter(is_peer).collect::<BTreeSet<_>>());
-        let proposal = match &relay.message {
+        let committed_rank = self.chain.root.get_rank();
+        self.view.relaying.relayed.retain(|(rank, _)| *rank > committed_rank);
+        let (header, disposition) = match &relay.message {
             Relayed::Certificate(certificate) => {
+                if certificate.kind == StatementKind::Prepare {
+                    self.record_return_path(sender, &certificate.header, StatementKind::Commit);
+                    self.open_collection(&certificate.header, StatementKind::Commit, &recipients);
+                }
+                // A repeated delivery may go through a relay that holds the certificate already.
+                let rank = certificate.header.get_rank();
+                if is_from_leader
+                    && rank > committed_rank
+                    && self.epoch.highest.as_ref().is_some_and(|highest| highest.to_arc() == *certificate)
+                    && self.view.relaying.relayed.insert((rank, certificate.kind))
+                {
+                    self.send_message(recipients, relay.message.to_message());
+                    return Ok(Disposition::Done);
+                }
                 return self.relay_certificate(sender, certificate, recipients);
             }
-            Relayed::Proposal(proposal) => proposal,
+            Relayed::Proposal(proposal) => (&proposal.header, self.handle_proposal(sender, proposal)?),
         };
-        let (disposition, rank) = (self.handle_proposal(sender, proposal)?, proposal.header.get_rank());
+        self.record_return_path(sender, header, StatementKind::Prepare);
         if is_from_leader
-            && rank > self.view.relaying.relayed_rank
-            && let Some(block) = self.chain.find_block(compute_block_key(&proposal.header))
+            && let Some(block) = self.chain.find_block(compute_block_key(header))
+            && self.view.relaying.relayed.insert((header.get_rank(), StatementKind::Proposal))
         {
-            self.view.relaying.relayed_rank = rank;
-            self.send_message(recipients, Message::Proposal(Arc::clone(&block.proposal)));
+            let message = Message::Proposal(Arc::clone(&block.proposal));
+            self.open_collection(header, StatementKind::Prepare, &recipients);
+            self.send_message(recipients, message);
             self.count_event("relayed_blocks");
         }
         Ok(disposition)

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_consensus::{BlockRef, Signer};
 use meridel_ledger::Ledger;
-use meridel_types::{BankId, Hash, Nonce, api::Request};
+use meridel_types::{BankId, Hash, Nonce, StatementKind, api::Request};
 
 use crate::{
     Fallible, FatalError, Message, Now, Output, Progress, Recovered, ReplicaConfig, RequestId, Store, SyncId,
@@ -209,10 +209,21 @@ impl<S: Store> Replica<S> {
             _ => {}
         }
         match message {
-            Message::Proposal(proposal) => return self.handle_proposal(sender, proposal),
+            Message::Proposal(proposal) => {
+                let disposition = self.handle_proposal(sender, proposal)?;
+                self.record_return_path(sender, &proposal.header, StatementKind::Prepare);
+                return Ok(disposition);
+            }
             Message::Relay(relay) => return self.handle_relay(sender, relay),
             Message::Vote(vote) => return self.handle_vote(sender, vote),
-            Message::Certificate(certificate) => return self.handle_certificate(sender, certificate),
+            Message::Certificate(certificate) => {
+                if certificate.kind == StatementKind::Prepare {
+                    self.record_return_path(sender, &certificate.header, StatementKind::Commit);
+                }
+                return self.handle_certificate(sender, certificate);
+            }
+            Message::Aggregate(aggregate) => self.handle_aggregate(sender, aggregate)?,
+            Message::ViewOpener(timeouts) => self.handle_view_opener(sender, timeouts)?,
             Message::Complaint { through_view, .. } => self.handle_complaint(sender, *through_view),
             Message::Timeout(timeout) => self.handle_timeout(sender, timeout),
             Message::HandoverRequest { fence, .. } => self.handle_handover_request(sender, *fence),
@@ -264,6 +275,7 @@ impl<S: Store> Replica<S> {
             fetch_deadline_us,
             self.publish_remaining_certificates(),
             self.repair_deliveries(),
+            self.send_aggregates(),
         ];
         Ok(deadlines.into_iter().flatten().fold(self.next_tick_us, u64::min))
     }

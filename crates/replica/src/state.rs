@@ -11,7 +11,7 @@ use meridel_types::{
     BankId, Certificate, MemberRecord, Membership, TimeoutCertificate, Verified, VoterIndex,
 };
 
-use crate::{Vote, chain::BlockKey, publishing::Publishing, relay::Relaying};
+use crate::{Vote, aggregation::Aggregation, chain::BlockKey, publishing::Publishing, relay::Relaying};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Complaint {
@@ -92,16 +92,22 @@ pub(crate) struct ViewState {
     pub has_overdue_work: bool,
     pub has_invalid_proposal: bool,
     pub has_timer_expired: bool,
+    pub has_busy_block: bool,
     /// The leader's last block, and when it proposed it.
     pub last_proposal: Option<(BlockKey, u64)>,
+    pub proposed_bytes: usize,
     /// The last prepare vote that only the leader has seen.
     pub unpublished_vote: Option<Vote>,
     /// Prepare certificates whose commit vote waits for a sync.
     pub commit_queue: VecDeque<Verified<Certificate>>,
     pub publishing: Publishing,
     pub relaying: Relaying,
-    pub next_timeout_us: u64,
-    pub next_handover_request_us: u64,
+    pub aggregation: Aggregation,
+    /// When this node may next send overdue work to every voter of a large cluster.
+    pub next_broadcast_us: u64,
+    /// When to repeat this node's timeout and handover request, once they have been sent.
+    pub next_timeout_us: Option<u64>,
+    pub next_handover_request_us: Option<u64>,
 }
 
 impl ViewState {
@@ -116,13 +122,17 @@ impl ViewState {
             has_overdue_work: false,
             has_invalid_proposal: false,
             has_timer_expired: false,
+            has_busy_block: false,
             last_proposal: None,
+            proposed_bytes: 0,
             unpublished_vote: None,
             commit_queue: VecDeque::new(),
             publishing: Publishing::default(),
             relaying: Relaying::default(),
-            next_timeout_us: 0,
-            next_handover_request_us: 0,
+            aggregation: Aggregation::default(),
+            next_broadcast_us: 0,
+            next_timeout_us: None,
+            next_handover_request_us: None,
         }
     }
 }

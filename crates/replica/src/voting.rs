@@ -68,12 +68,15 @@ impl<S: Store> Replica<S> {
         let vote = Vote { statement, signature, leader_signature: block.proposal.signature };
         let is_collector = self.build_collector_filter(&block.proposal, statement.kind);
         if statement.kind == StatementKind::Prepare
-            && block.proposal.routing == VoteRouting::Collector
+            && block.proposal.routing != VoteRouting::All
             && !self.is_leader()
         {
             self.view.unpublished_vote = Some(vote);
         }
-        let recipients = self.epoch.other_voters.iter().copied().filter(&is_collector).collect();
+        let is_relayed = block.proposal.routing == VoteRouting::Relays && !self.is_leader();
+        let return_path = if is_relayed { self.take_return_path(vote) } else { None };
+        let recipients = return_path
+            .unwrap_or_else(|| self.epoch.other_voters.iter().copied().filter(&is_collector).collect());
         self.send_message(recipients, Message::Vote(Box::new(vote)));
         if is_collector(&self.config.bank) {
             self.handle_vote(self.config.bank, &vote)?;
@@ -93,7 +96,7 @@ impl<S: Store> Replica<S> {
         let (payload, leader) = (&proposal.payload, self.epoch.find_leader(proposal.header.view));
         let get_debtor = |item: &Item| if let Item::Batch(batch) = item { Some(batch.debtor) } else { None };
         let selected: Option<BTreeSet<BankId>> = match proposal.routing {
-            VoteRouting::Collector => Some(BTreeSet::new()),
+            VoteRouting::Collector | VoteRouting::Relays => Some(BTreeSet::new()),
             VoteRouting::All
                 if kind == StatementKind::Commit
                     && payload.read_markers.is_empty()
@@ -130,7 +133,9 @@ impl<S: Store> Replica<S> {
             return Ok(Disposition::Deferred);
         }
         let signed = SignedStatement { statement, signature: vote.signature };
-        match self.epoch.tally.record_statement(membership, voter, signed) {
+        let recorded = self.epoch.tally.record_statement(membership, voter, signed);
+        self.collect_vote(voter, &statement);
+        match recorded {
             Recorded::Repeated(earlier) => self.report_statements(sender, voter, [*earlier, signed]),
             Recorded::First { is_quorum } => {
                 self.compare_leader_signature(sender, vote);
@@ -176,9 +181,7 @@ impl<S: Store> Replica<S> {
             match self.epoch.tally.build_certificate(&self.epoch.membership, kind, &proposal.header) {
                 Ok(Some(certificate)) => break certificate,
                 Ok(None) => return Ok(()),
-                Err(voters) => voters
-                    .into_iter()
-                    .for_each(|voter| self.mute_peer(self.epoch.get_bank(voter), "invalid vote")),
+                Err(senders) => self.reject_votes(senders),
             }
         };
         if self.epoch.find_leader(proposal.header.view) == self.config.bank {

@@ -60,13 +60,16 @@ impl Envelope {
             Message::Relay(relay) => Self { message: relay.message.to_message(), ..*self }.get_kind(),
             Message::Proposal(_) => MessageKind::Proposal,
             Message::Vote(vote) if vote.statement.kind == StatementKind::Commit => MessageKind::CommitVote,
-            Message::Vote(_) => MessageKind::PrepareVote,
+            Message::Aggregate(aggregate) if aggregate.statement.kind == StatementKind::Commit => {
+                MessageKind::CommitVote
+            }
+            Message::Vote(_) | Message::Aggregate(_) => MessageKind::PrepareVote,
             Message::Certificate(certificate) if certificate.kind == StatementKind::Commit => {
                 MessageKind::CommitCertificate
             }
             Message::Certificate(_) => MessageKind::PrepareCertificate,
             Message::Complaint { .. } | Message::HandoverRequest { .. } => MessageKind::Complaint,
-            Message::Timeout(_) => MessageKind::Timeout,
+            Message::Timeout(_) | Message::ViewOpener(_) => MessageKind::Timeout,
             Message::Forward { .. } | Message::Flag(_) => MessageKind::Forward,
             Message::SyncRequest(_)
             | Message::SyncResponse(_)

@@ -56,6 +56,41 @@ fn sum_bls_votes(votes: &[(&KeyPoint, SignaturePoint)]) -> Option<(KeyPoint, Sig
     Some((key_sum, signature_sum))
 }
 
+/// Returns `None` unless every part is well formed and all are of one scheme.
+fn merge_multisignatures(parts: &[&MultiSignature]) -> Option<MultiSignature> {
+    let (mut ed25519_votes, mut bls_sum, mut bls_count) = (Vec::new(), None::<SignaturePoint>, 0);
+    for MultiSignature { signers, signature } in parts {
+        match signature {
+            AggregateSignature::Ed25519(signatures) if signatures.len() == signers.count() => {
+                ed25519_votes.extend(signers.iter().zip(signatures));
+            }
+            AggregateSignature::Ed25519(_) => return None,
+            AggregateSignature::Bls12381(signature) => {
+                let mut point = SignaturePoint::decode(&signature.0)?;
+                bls_sum.inspect(|sum| point.add(sum));
+                (bls_sum, bls_count) = (Some(point), bls_count + 1);
+            }
+        }
+    }
+    ed25519_votes.sort_by_key(|(voter, _)| *voter);
+    let signature = match bls_sum {
+        None => AggregateSignature::Ed25519(ed25519_votes.iter().map(|(_, signature)| **signature).collect()),
+        Some(sum) if bls_count == parts.len() => AggregateSignature::Bls12381(BlsSignature(sum.encode())),
+        Some(_) => return None,
+    };
+    Some(MultiSignature { signers: parts.iter().flat_map(|part| part.signers.iter()).collect(), signature })
+}
+
+impl MultiSignature {
+    pub fn from_vote(voter: VoterIndex, signature: VoteSignature) -> Self {
+        let signature = match signature {
+            VoteSignature::Ed25519(signature) => AggregateSignature::Ed25519(vec![signature]),
+            VoteSignature::Bls12381(signature) => AggregateSignature::Bls12381(signature),
+        };
+        Self { signers: [voter].into_iter().collect(), signature }
+    }
+}
+
 impl Membership {
     /// Verifies and combines votes of distinct voters on `digest`, or returns the invalid voters.
     ///
@@ -74,6 +109,21 @@ impl Membership {
         invalid_voters.sort_unstable();
         let signature = signature.filter(|_| invalid_voters.is_empty()).ok_or(invalid_voters)?;
         Ok(MultiSignature { signers: votes.iter().map(|(voter, _)| *voter).collect(), signature })
+    }
+
+    /// Verifies and combines `parts`, whose signers are disjoint, or returns the indexes of invalid parts.
+    pub fn combine_multisignatures(
+        &self,
+        digest: &Hash,
+        parts: &[&MultiSignature],
+    ) -> Result<MultiSignature, Vec<usize>> {
+        let combine = |range: Range<usize>| {
+            let votes = merge_multisignatures(&parts[range])?;
+            let check = MultiSignatureCheck { membership: self, digest: *digest, votes: &votes };
+            (verify_multisignatures(&[check]) == [true]).then_some(votes)
+        };
+        combine(0..parts.len())
+            .ok_or_else(|| find_invalid_by_bisection(parts.len(), |range| combine(range).is_some()))
     }
 
     fn aggregate_ed25519_votes(

@@ -177,6 +177,7 @@ impl Checker {
                     .try_for_each(|timeouts| self.observe_timeout_certificate(timeouts))?;
                 return Ok(Some(Trigger::SyncResponse));
             }
+            Message::ViewOpener(timeouts) => self.observe_timeout_certificate(timeouts)?,
             Message::EntryResponse(_) => return Ok(Some(Trigger::SyncResponse)),
             _ => {}
         }

@@ -49,12 +49,12 @@ fn draw_voter_count(random: &mut Random, max_voter_count: usize) -> usize {
 
 fn draw_settings(random: &mut Random, is_large: bool) -> Settings {
     let defaults = Settings::default();
-    let routings = [None, Some(VoteRouting::Collector), Some(VoteRouting::All)];
+    let routings = [None, Some(VoteRouting::Collector), Some(VoteRouting::Relays), Some(VoteRouting::All)];
     Settings {
         min_view_timeout_ms: choose(random, &[20, 50, defaults.min_view_timeout_ms]),
         leader_term_ms: choose(random, &[100, 500, defaults.leader_term_ms, defaults.leader_term_ms]),
         ping_interval_ms: choose(random, &[20, defaults.ping_interval_ms, defaults.ping_interval_ms]),
-        vote_routing: choose(random, &routings[..if is_large { 2 } else { 3 }]),
+        vote_routing: choose(random, &routings[..if is_large { 3 } else { 4 }]),
         window: choose(random, &[None, None, Some(1), Some(2), Some(8)]),
         block_interval_us: choose(random, &[None, None, Some(0), Some(5_000)]),
         relay_count: choose(random, &[None, None, None, Some(1), Some(2), Some(3)]),
