@@ -33,6 +33,7 @@ define_tests! {
     old_disk: "--voters 4",
     empty_disk: "--voters 4",
     partition: "--voters 4",
+    lagging_quorum: "--voters 8 --fault-bound 2",
     rolling_restart: "--voters 4",
     storm_proofs: STORM,
     storm_mixed: STORM,

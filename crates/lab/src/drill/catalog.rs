@@ -35,6 +35,8 @@ pub enum DrillName {
     EmptyDisk,
     /// A minority is cut off, then the network splits in halves, then it heals.
     Partition,
+    /// f voters return from a partition far behind, beside lying servers, and the quorum needs one.
+    LaggingQuorum,
     /// Each node in turn is stopped and started.
     RollingRestart,
     /// f + 1 true flags within two seconds, across leader changes, with batches in flight.
@@ -136,6 +138,7 @@ impl DrillName {
             OldDisk => outages::replace_disk(drill, Action::RestartOldDisk),
             EmptyDisk => outages::replace_disk(drill, Action::RestartEmptyDisk),
             Partition => outages::partition_network(drill),
+            LaggingQuorum => liars::require_lagging_voters(drill),
             RollingRestart => outages::restart_in_turn(drill),
             StormProofs => storm::run_storm(drill, Variant::Proofs),
             StormMixed => storm::run_storm(drill, Variant::Mixed),

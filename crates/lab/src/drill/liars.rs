@@ -3,7 +3,10 @@
 use anyhow::{Result, ensure};
 use meridel_types::api::NodeStatus;
 
-use super::Drill;
+use super::{
+    Drill,
+    outages::{SETTLE_TIME, measure_recovery, split_network},
+};
 use crate::{
     cluster::Evidence,
     link::{LIAR_CAST_VOTE_COUNTER, LIAR_PROPOSAL_COUNTER, LIAR_SENT_VOTE_COUNTER},
@@ -116,6 +119,41 @@ pub fn serve_lies(drill: &Drill<'_>) -> Result<()> {
     drill.require(result.is_err(), format!("the client refuses a read from bank {}", liars[0]));
     drill.apply_action(Action::Restart, &lagging)?;
     drill.wait_until_ready(&lagging)
+}
+
+/// f voters miss three `duration`s of load and two epochs. Then one of the others withholds its
+/// votes, so no certificate forms until one of the f has caught up.
+pub fn require_lagging_voters(drill: &Drill<'_>) -> Result<()> {
+    drill.ensure_exclusions_fit(1)?;
+    let (cluster, fault_bound) = (drill.cluster, drill.cluster.get_fault_bound());
+    let lagging = drill.select_followers(fault_bound, &[])?;
+    let liars = drill.select_followers(fault_bound, &lagging)?;
+    let readmitted = drill.select_followers(1, &[&lagging[..], &liars].concat())?;
+    split_network(drill, &lagging)?;
+    drill.hold_state();
+    for step_index in 2..4 {
+        drill.events.add_event(cluster.run_churn_step(&readmitted, 1, step_index, &drill.start_timer())?);
+        drill.hold_state();
+    }
+    drill.start_lying("lying-server", &liars[1..])?;
+    drill.start_lying("vote-withholder", &liars[..1])?;
+    std::thread::sleep(SETTLE_TIME);
+    let fetch_sizes = || {
+        let statuses = cluster.fetch_statuses(&lagging, drill.get_timeout()).into_values();
+        statuses.map(|status| status.ledger_size - status.missing_entry_count).min()
+    };
+    let (size, lagging_size) =
+        (cluster.fetch_status(readmitted[0]).map(|status| status.ledger_size), fetch_sizes());
+    drill.require(lagging_size < size, "the cut-off voters are behind");
+    drill.add_figure("entries behind", size.unwrap_or(0).saturating_sub(lagging_size.unwrap_or(0)) as f64);
+    let heal_us = drill.update_links("healed", &cluster.banks, |faults| faults.unreachable.clear())?;
+    measure_recovery(drill, heal_us)?;
+    wait_until("all cut-off voters to catch up", drill.get_timeout(), || {
+        (fetch_sizes() >= size).then_some(())
+    })?;
+    drill.measure_elapsed_time("until all have caught up, ms", heal_us, None);
+    drill.hold_state();
+    Ok(())
 }
 
 fn wait_for_new_leader(drill: &Drill<'_>, deposed: usize) -> Result<()> {

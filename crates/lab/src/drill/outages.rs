@@ -9,7 +9,7 @@ use crate::scenario::Action;
 
 const RECOVERY_TARGET_MS: f64 = 3000.0;
 /// Covers the link proxy's reload, and the votes that were already on their way.
-const SETTLE_TIME: Duration = Duration::from_millis(200);
+pub const SETTLE_TIME: Duration = Duration::from_millis(200);
 
 pub fn fail_leader(drill: &Drill<'_>, action: Action, limit_ms: f64) -> Result<()> {
     let leader = drill.cluster.find_leader()?;
@@ -42,7 +42,7 @@ pub fn kill_leaders(drill: &Drill<'_>) -> Result<()> {
     Ok(())
 }
 
-fn measure_recovery(drill: &Drill<'_>, heal_us: u64) -> Result<()> {
+pub fn measure_recovery(drill: &Drill<'_>, heal_us: u64) -> Result<()> {
     drill.wait_for_receipt()?;
     drill.measure_elapsed_time(
         "from the end of the outage to a new receipt, ms",
@@ -86,7 +86,7 @@ pub fn replace_disk(drill: &Drill<'_>, action: Action) -> Result<()> {
     drill.require_vote(bank)
 }
 
-fn split_network(drill: &Drill<'_>, side: &[usize]) -> Result<()> {
+pub fn split_network(drill: &Drill<'_>, side: &[usize]) -> Result<()> {
     let others: Vec<_> = drill.cluster.banks.iter().copied().filter(|bank| !side.contains(bank)).collect();
     for (banks, unreachable) in [(side, &others[..]), (&others, side)] {
         let unreachable: BTreeSet<_> =
