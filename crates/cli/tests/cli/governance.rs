@@ -5,7 +5,7 @@ use serde_json::json;
 use crate::harness::{OPENING_BALANCE, PROGRAM, READY_TIMEOUT, Workspace, get_bank, get_config, wait_until};
 
 /// Writes two conflicting votes, signed with the key of bank `index`.
-fn write_proof(workspace: &Workspace, devnet: &Devnet, index: usize) {
+pub fn write_proof(workspace: &Workspace, devnet: &Devnet, index: usize) {
     let secrets = devnet.get_nodes().iter().map(|node| node.read_secrets().unwrap()).collect();
     let genesis = devnet.get_genesis().clone();
     let consortium = TestConsortium { chain_id: genesis.compute_chain_id(), genesis, secrets };
@@ -16,7 +16,7 @@ fn write_proof(workspace: &Workspace, devnet: &Devnet, index: usize) {
 }
 
 /// Generates `keys/<role>-new.key`, and returns the name of its public file.
-fn rotate_key(workspace: &Workspace, index: usize, role: &str) -> String {
+pub fn rotate_key(workspace: &Workspace, index: usize, role: &str) -> String {
     let bank = get_bank(index);
     let outputs = format!("--key-output banks/{bank}/keys/{role}-new.key --public-output {bank}-{role}.json");
     workspace.run_text(&format!("keys rotate --bank {bank} --role {role} --genesis genesis.json {outputs}"));
@@ -28,7 +28,7 @@ fn install_key(workspace: &Workspace, index: usize, role: &str) {
     std::fs::rename(get_path("-new"), get_path("")).unwrap();
 }
 
-fn restart_node(workspace: &Workspace, devnet: &Devnet, index: usize) {
+pub fn restart_node(workspace: &Workspace, devnet: &Devnet, index: usize) {
     devnet.get_node(index).stop().unwrap();
     devnet.get_node(index).start().unwrap();
     workspace.run_text(&format!("node-status {} --wait --timeout-s 120", get_config(index)));
