@@ -1,7 +1,7 @@
 //! Reading and writing the files that commands name.
 
 use std::{
-    fs::{File, Permissions},
+    fs::{File, Metadata, Permissions},
     io::{Read, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
@@ -44,6 +44,10 @@ pub fn create_json(path: &Path, value: &impl Serialize) -> Result<()> {
     Ok(meridel_keystore::create_public_file(path, &format_json(value)?)?)
 }
 
+fn is_secret_file(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "key" || extension == "token")
+}
+
 /// A file that appears, or replaces its predecessor, only once it is complete.
 /// Opening it before the work reveals an unusable path while nothing has happened yet.
 pub struct OutputFile {
@@ -53,12 +57,23 @@ pub struct OutputFile {
 
 impl OutputFile {
     pub fn open(path: &Path) -> Result<Self> {
-        let is_replaceable = path.symlink_metadata().map_or(true, |metadata| metadata.is_file());
-        ensure!(is_replaceable, "cannot write {}: it is not a regular file", path.display());
+        let existing = path.symlink_metadata().ok();
+        ensure!(
+            existing.as_ref().is_none_or(Metadata::is_file),
+            "cannot write {}: it is not a regular file",
+            path.display()
+        );
+        ensure!(
+            existing.is_none() || !is_secret_file(path),
+            "cannot write {}: it holds a key or a token, and is not overwritten",
+            path.display()
+        );
+        // Replacing a file must not make it readable by more users.
+        let permissions = existing.map_or(Permissions::from_mode(0o666), |metadata| metadata.permissions());
         let directory =
             path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
         let temporary = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(0o666))
+            .permissions(permissions)
             .tempfile_in(directory)
             .with_context(|| format!("cannot write {}", path.display()))?;
         Ok(Self { path: path.into(), temporary })

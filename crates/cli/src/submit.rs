@@ -75,6 +75,11 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
         let is_known = client.list_nodes().iter().any(|endpoint| endpoint.bank == bank);
         ensure!(is_known, "--node is {bank}, but the client knows no such node; nothing was submitted");
     }
+    let input_path = arguments.file.canonicalize().unwrap_or_default();
+    for path in arguments.receipt.iter().chain(&arguments.pacs002) {
+        let is_input = path.canonicalize().is_ok_and(|path| path == input_path);
+        ensure!(!is_input, "cannot write {}: it is the payment file, which a retry needs", path.display());
+    }
     let receipt_file = arguments.receipt.as_deref().map(OutputFile::open).transpose()?;
     let report_file = arguments.pacs002.as_deref().map(OutputFile::open).transpose()?;
     let write_report = |report: StatusReport| {
@@ -114,7 +119,7 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
     let receipt = match result {
         Ok(receipt) => receipt,
         Err(missing) => {
-            warn_on_error(write_report(StatusReport::pending(original, &missing.cause)));
+            warn_on_error(write_report(StatusReport::from_pending(original, &missing.cause)));
             return missing.report(&batch, output);
         }
     };
@@ -181,6 +186,7 @@ async fn prepare_payment(
     expires_in_s: u32,
 ) -> Result<(PaymentFile, SignedBatch)> {
     let file = parse_for_ledger(client, bytes, options).await?;
+    file.check_settlement_date(get_unix_ms())?;
     warn_about_ignored_columns(&file);
     let expires_at_ms = get_unix_ms() + 1000 * u64::from(expires_in_s);
     let batch = file.build_batch(client.get_verifier().get_chain_id(), client.get_bank(), expires_at_ms)?;

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use meridel_api::web::parse_json;
-use meridel_client::Client;
+use meridel_client::{Client, get_unix_ms};
 use meridel_iso20022::{
     Directory, FileFormat, OriginalMessage, ParseOptions, Reason, Rejection, parse_payment_file,
 };
@@ -76,6 +76,7 @@ pub(crate) fn parse_file_message(
     expires_at_ms: u64,
 ) -> Result<Message, Rejection> {
     let file = parse_payment_file(bytes, options, directory)?;
+    file.check_settlement_date(get_unix_ms())?;
     let batch = file.build_batch(client.get_verifier().get_chain_id(), client.get_bank(), expires_at_ms)?;
     batch.validate().map_err(convert_error)?;
     let payment = Payment { batch, original: file.original, result: None };

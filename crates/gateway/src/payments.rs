@@ -178,11 +178,11 @@ async fn admit_message(
 ) -> Result<Result<TrackedPayment, Report>, Error> {
     let (batch, config, backlog) = (&message.payment.batch, &gateway.config, gateway.submitter.get_backlog());
     let is_in_window = batch.get_window_ms().contains(&get_unix_ms());
-    let has_room = backlog.payment_count < config.max_pending_payments
+    let has_capacity = backlog.payment_count < config.max_pending_payments
         && backlog.transfer_count < config.max_pending_transfers;
     let refusal = match gateway
         .journal
-        .admit_payment(message.payment, message.format, is_in_window && has_room)
+        .admit_payment(message.payment, message.format, is_in_window && has_capacity)
         .await?
     {
         Admission::Accepted(payment) => return Ok(Ok(TrackedPayment::new(&gateway, payment))),

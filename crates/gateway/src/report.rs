@@ -57,7 +57,7 @@ impl Report {
     }
 
     pub fn from_pending(original: OriginalMessage, reason: String) -> Self {
-        Self::new(StatusCode::ACCEPTED, StatusReport::pending(original, reason))
+        Self::new(StatusCode::ACCEPTED, StatusReport::from_pending(original, reason))
     }
 
     pub fn from_result(original: OriginalMessage, result: &PaymentResult) -> Self {

@@ -36,7 +36,7 @@ fn answer_sample(path: &Path) -> Result<StatusReport, Box<dyn Error>> {
     Ok(match parse_payment_file(&fs::read(path)?, &options, &Directory::without_ledger()) {
         Ok(file) => {
             println!("{}", json!({"path": path, "file": file}));
-            StatusReport::pending(file.original, "not submitted")
+            StatusReport::from_pending(file.original, "not submitted")
         }
         Err(rejection) => {
             println!(

@@ -68,7 +68,7 @@ pub(crate) fn is_scientific_notation(text: &str) -> bool {
 }
 
 /// Detects a long number that has (nearly) 15 significant digits and then only zeros.
-fn looks_rounded(minor_units: u64) -> bool {
+fn is_probably_rounded(minor_units: u64) -> bool {
     let digits = minor_units.to_string();
     let significant_count = digits.trim_end_matches('0').len();
     digits.len() > SPREADSHEET_DIGIT_COUNT
@@ -102,7 +102,7 @@ pub(crate) fn parse_csv_amount(text: &str, exponent: u8, file_mark: Option<char>
         [with_point, with_comma] => with_point.or(with_comma).unwrap_or_default(),
     };
     let amount = convert_amount(&plain_text, text, exponent)?;
-    if looks_rounded(amount) {
+    if is_probably_rounded(amount) {
         return reject(
             "has only zeros after its 15th digit, so a spreadsheet may have rounded it; \
              if it is exact, split it or send it as pacs.009",

@@ -356,6 +356,7 @@ pub(crate) fn parse_csv(
         debtor: None,
         atomic: reader.atomic.unwrap_or(false),
         transfers,
+        settlement_date: None,
         ignored_columns: header.list_ignored_columns(),
     })
 }

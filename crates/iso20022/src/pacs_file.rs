@@ -243,6 +243,21 @@ impl<'a> Message<'a> {
         })
     }
 
+    fn read_settlement_date(&self) -> Result<Option<Date>, Rejection> {
+        let mut latest = None;
+        for parent in std::iter::once(&self.group_header).chain(&self.transactions) {
+            let Some(text) = parent.find_text("IntrBkSttlmDt")? else { continue };
+            // An `xs:date` may end with a time zone.
+            let date =
+                text.get(.."YYYY-MM-DD".len()).and_then(|date| date.parse().ok()).ok_or_else(|| {
+                    Reason::Malformed
+                        .with(format!("IntrBkSttlmDt is {}, expected YYYY-MM-DD", quote_excerpt(&text)))
+                })?;
+            latest = latest.max(Some(date));
+        }
+        Ok(latest)
+    }
+
     fn build_file(
         &self,
         original: &OriginalMessage,
@@ -267,6 +282,7 @@ impl<'a> Message<'a> {
             atomic: options.atomic,
             transfers,
             ignored_columns: Vec::new(),
+            settlement_date: self.read_settlement_date()?,
             original: original.clone(),
         })
     }

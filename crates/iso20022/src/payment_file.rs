@@ -19,6 +19,9 @@ use crate::{
 /// Callers should stop reading a file or a request body past this size.
 pub const MAX_FILE_BYTES: usize = 64 << 20;
 
+/// How long before UTC a day begins in the easternmost time zone.
+const MAX_UTC_OFFSET_MS: u64 = 14 * 3_600_000;
+
 /// Values from the caller. One that the file also states must be equal to it.
 #[derive(Clone, Debug, Default)]
 pub struct ParseOptions {
@@ -75,6 +78,9 @@ pub struct PaymentFile {
     pub transfers: Vec<FileTransfer>,
     /// The CSV columns that have no meaning here. Show them: one may be a misspelled name.
     pub ignored_columns: Vec<String>,
+    /// The latest `IntrBkSttlmDt`.
+    #[serde(skip)]
+    pub settlement_date: Option<Date>,
     #[serde(skip)]
     pub original: OriginalMessage,
 }
@@ -97,6 +103,16 @@ pub fn parse_payment_file(
 }
 
 impl PaymentFile {
+    /// Refuses a message that would settle early, since nothing queues. The date has no time zone,
+    /// so it counts as begun once it has begun anywhere.
+    pub fn check_settlement_date(&self, now_ms: u64) -> Result<(), Rejection> {
+        let is_future = |date: &Date| date.get_start_ms() > now_ms + MAX_UTC_OFFSET_MS;
+        let Some(date) = self.settlement_date.filter(is_future) else { return Ok(()) };
+        let message = format!("IntrBkSttlmDt is {date}, but a batch settles at once; submit it on that day");
+        let original = Some(Box::new(self.original.clone()));
+        Err(Rejection { original, ..Reason::FutureSettlementDate.with(message) })
+    }
+
     /// Builds the batch for `debtor` to sign. The file must have been parsed with that bank's ledger.
     pub fn build_batch(
         &self,

@@ -32,6 +32,8 @@ pub enum Reason {
     WrongSum,
     UnknownAccount,
     Expired,
+    /// `IntrBkSttlmDt` has not begun.
+    FutureSettlementDate,
     /// The message of the rejection states the cause.
     Other,
 }
@@ -56,6 +58,7 @@ impl Reason {
             Self::WrongSum => "AM10",
             Self::UnknownAccount => "AC01",
             Self::Expired => "TM01",
+            Self::FutureSettlementDate => "DT01",
             Self::Other => "NARR",
         }
     }

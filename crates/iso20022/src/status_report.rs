@@ -104,7 +104,7 @@ impl StatusReport {
             EntryBody::Batch { result: BatchResult::Expired, .. } => {
                 (Reason::Expired, "the batch expired before it was ordered")
             }
-            _ => return Self::pending(original, "the receipt is not for this message"),
+            _ => return Self::from_pending(original, "the receipt is not for this message"),
         };
         Self::from_group_status(original, PaymentStatus::Rejected { reason, detail: detail.into() })
     }
@@ -119,7 +119,7 @@ impl StatusReport {
     }
 
     /// For every signed batch without a receipt: after a timeout, in a halt, or refused by a node.
-    pub fn pending(original: OriginalMessage, detail: impl Into<String>) -> Self {
+    pub fn from_pending(original: OriginalMessage, detail: impl Into<String>) -> Self {
         Self::from_group_status(original, PaymentStatus::Pending { detail: detail.into() })
     }
 

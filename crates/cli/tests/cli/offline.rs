@@ -1,3 +1,5 @@
+use std::{fs, os::unix::fs::PermissionsExt};
+
 use serde_json::json;
 
 use crate::harness::{Workspace, get_config};
@@ -63,6 +65,27 @@ fn unreachable_cluster_gives_an_unknown_result() {
         workspace.run_failing(&format!("{payment} --receipt missing/r.json"), "missing/r.json").exit_code,
         1
     );
+}
+
+#[test]
+fn output_replaces_no_key_or_payment_file_and_keeps_permissions() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.create_cluster(4);
+    let payment = workspace.build_payment(&get_config(0), "b") + " --timeout-s 1";
+    for (path, cause) in [
+        ("banks/B001ZZT0/keys/payment.key", "holds a key or a token"),
+        ("banks/B001ZZT0/keys/operator.token", "holds a key or a token"),
+        ("./payment.csv", "is the payment file"),
+    ] {
+        let expected = workspace.read_file(path);
+        assert_eq!(workspace.run_failing(&format!("{payment} --pacs002 {path}"), cause).exit_code, 1);
+        assert_eq!(workspace.read_file(path), expected);
+    }
+    let path = workspace.get_path("report.xml");
+    meridel_keystore::create_private_file(&path, b"").unwrap();
+    workspace.run_failing(&format!("{payment} --pacs002 report.xml"), "may still settle");
+    assert!(workspace.read_file("report.xml").contains("PDNG"));
+    assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 #[test]

@@ -21,7 +21,7 @@ fn is_pending_without_a_matching_receipt() {
     let original = parse_xml(PACS009).unwrap().original;
     let other_entry = &fixtures::build_entries()[0];
     for report in [
-        StatusReport::pending(original.clone(), "halted"),
+        StatusReport::from_pending(original.clone(), "halted"),
         StatusReport::from_entry(original, 0, other_entry),
     ] {
         let xml = report.to_xml(TEST_TIME_MS);
