@@ -76,10 +76,6 @@ impl Node {
         self.directory.join("client.toml")
     }
 
-    pub fn get_member_path(&self) -> PathBuf {
-        self.directory.join("member.json")
-    }
-
     pub fn get_key_directory(&self) -> PathBuf {
         self.directory.join("keys")
     }

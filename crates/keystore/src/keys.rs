@@ -133,11 +133,6 @@ impl std::fmt::Debug for KeyFile {
     }
 }
 
-/// Reads a transport, payment, governance or access key.
-pub fn read_secret_key(path: &Path, role: KeyRole) -> Result<SecretKey, KeystoreError> {
-    Ok(KeyFile::read_with_role(path, role)?.to_secret_key())
-}
-
 /// Creates `key_directory` and one new key for each role. Writes nothing if any of the five exists.
 pub fn generate_member_keys(
     key_directory: &Path,

@@ -49,7 +49,10 @@ fn existing_key_is_not_overwritten() {
     fs::remove_file(&voting_path).unwrap();
     assert_error(generate_member_keys(directory.path(), secrets.bank, SCHEME), "already exists");
     assert!(!voting_path.exists());
-    assert_eq!(read_secret_key(&path, KeyRole::Payment).unwrap().get_seed(), secrets.payment_key.get_seed());
+    assert_eq!(
+        KeyFile::read_with_role(&path, KeyRole::Payment).unwrap().to_secret_key().get_seed(),
+        secrets.payment_key.get_seed()
+    );
 }
 
 #[test]
@@ -68,7 +71,7 @@ fn key_with_group_or_other_permissions_is_refused() {
 fn wrong_role_bank_seed_or_version_is_refused() {
     let (directory, secrets) = generate_keys();
     let path = get_key_path(directory.path(), KeyRole::Payment);
-    assert_error(read_secret_key(&path, KeyRole::Access), "role is payment, expected access");
+    assert_error(KeyFile::read_with_role(&path, KeyRole::Access), "role is payment, expected access");
     assert_error(read_node_keys(directory.path(), BankId::from_devnet_index(1)), "belongs to B001ZZT0");
     replace_text(&path, &hex::encode(secrets.payment_key.get_seed()), &"07".repeat(32));
     assert_error(KeyFile::read(&path), "does not match seed");

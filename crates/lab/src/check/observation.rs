@@ -10,7 +10,7 @@ pub fn truncate_hash(hash: Hash) -> Fingerprint {
     std::array::from_fn(|index| hash.0[index])
 }
 
-/// The place of an operation in the ledger's order. A read of size `s` sorts between the entries
+/// The sort key of an operation in the ledger's order. A read of size `s` sorts between the entries
 /// at positions `s - 1` and `s`.
 #[derive(
     Clone,

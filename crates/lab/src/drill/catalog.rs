@@ -8,7 +8,7 @@ use meridel_types::compute_default_fault_bound;
 use self::DrillName::*;
 use super::{
     Drill, DrillOptions, churn, flaky_links,
-    floor::{self, WayOut},
+    floor::{self, Resolution},
     liars, outages,
     storm::{self, Variant},
 };
@@ -144,8 +144,8 @@ impl DrillName {
             StormMixed => storm::run_storm(drill, Variant::Mixed),
             StormSilent => storm::run_storm(drill, Variant::Silent),
             FlakyLinks => flaky_links::replay_messages(drill),
-            FloorAdmit => floor::halt_and_resume(drill, WayOut::Admit),
-            FloorReadmit => floor::halt_and_resume(drill, WayOut::Readmit),
+            FloorAdmit => floor::halt_and_resume(drill, Resolution::Admit),
+            FloorReadmit => floor::halt_and_resume(drill, Resolution::Readmit),
             Churn => churn::miss_epochs(drill),
             AccusedLeader => liars::censor_proof(drill, true),
             CensoredProof => liars::censor_proof(drill, false),

@@ -255,13 +255,13 @@ impl Drill<'_> {
         Ok((first..first + count).map(|index| index % self.cluster.get_voter_count()).collect())
     }
 
-    /// Returns `count` live voters, spread evenly, that neither lead nor are in `spared`.
-    pub fn select_followers(&self, count: usize, spared: &[usize]) -> Result<Vec<usize>> {
+    /// Returns `count` live voters, spread evenly, that neither lead nor are in `ignored_banks`.
+    pub fn select_followers(&self, count: usize, ignored_banks: &[usize]) -> Result<Vec<usize>> {
         let (membership, leader) = (self.read_ledger()?.membership, self.cluster.find_leader()?);
         let mut banks = self.cluster.list_honest_nodes();
         banks.retain(|&bank| {
             bank != leader
-                && !spared.contains(&bank)
+                && !ignored_banks.contains(&bank)
                 && membership.find_index(self.cluster.get_bank_id(bank)).is_some()
         });
         ensure!(banks.len() >= count, "the drill needs {count} followers, found {}", banks.len());

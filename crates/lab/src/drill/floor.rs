@@ -8,7 +8,7 @@ use super::Drill;
 use crate::{cluster::describe_decision, scenario::Action};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum WayOut {
+pub enum Resolution {
     Admit,
     Readmit,
 }
@@ -48,7 +48,7 @@ fn require_halt(drill: &Drill<'_>, refused: usize) -> Result<()> {
     Ok(())
 }
 
-pub fn halt_and_resume(drill: &Drill<'_>, way_out: WayOut) -> Result<()> {
+pub fn halt_and_resume(drill: &Drill<'_>, resolution: Resolution) -> Result<()> {
     let cluster = drill.cluster;
     let refused = reach_floor(drill)?;
     require_halt(drill, refused)?;
@@ -57,7 +57,7 @@ pub fn halt_and_resume(drill: &Drill<'_>, way_out: WayOut) -> Result<()> {
     drill.wait_until_ready(&cluster.banks)?;
     require_halt(drill, refused)?;
     drill.add_figure("operations waiting at the end of the halt", drill.load.get_pending_count() as f64);
-    let (new_voter, decision) = if way_out == WayOut::Admit {
+    let (new_voter, decision) = if resolution == Resolution::Admit {
         let candidate = cluster.get_voter_count();
         drill.apply_action(Action::Restart, &[candidate])?;
         drill.findings.borrow_mut().guilty.insert(refused);

@@ -191,8 +191,8 @@ pub fn replace_bad_leader(drill: &Drill<'_>, behavior: &str) -> Result<()> {
 }
 
 pub fn censor_bank(drill: &Drill<'_>) -> Result<()> {
-    let victim = drill.cluster.get_bank_id(drill.select_followers(1, &[])?[0]);
-    replace_bad_leader(drill, &format!("censor-bank:{victim}"))
+    let censored_bank = drill.cluster.get_bank_id(drill.select_followers(1, &[])?[0]);
+    replace_bad_leader(drill, &format!("censor-bank:{censored_bank}"))
 }
 
 /// The leader orders no proof, be it against itself or against a follower. One flag at one honest
