@@ -48,14 +48,14 @@ impl Reservation {
         Self { quota, limit, byte_count: 0 }
     }
 
-    pub(crate) fn has_room(&self, byte_count: usize) -> bool {
+    pub(crate) fn has_capacity(&self, byte_count: usize) -> bool {
         let Quota { pool, used } = &*self.quota;
         let free_count = pool.capacity.saturating_sub(pool.used.load(Relaxed));
         self.byte_count + byte_count <= self.limit && used.load(Relaxed) + byte_count <= free_count
     }
 
     pub(crate) fn try_grow(&mut self, byte_count: usize) -> Result<(), Error> {
-        if !self.has_room(byte_count) {
+        if !self.has_capacity(byte_count) {
             let message = format!("no buffer space for {byte_count} more bytes; repeat the request later");
             return Err(ErrorCode::Overloaded.with(message));
         }
@@ -95,8 +95,8 @@ mod tests {
         for index in 0..7_000 {
             let _ = greedy[index % 7].try_grow(10);
         }
-        assert!(greedy.iter().all(|reservation| !reservation.has_room(10)));
-        assert!(create_reservation().has_room(900));
+        assert!(greedy.iter().all(|reservation| !reservation.has_capacity(10)));
+        assert!(create_reservation().has_capacity(900));
         drop(greedy);
         assert_eq!(pool.used.load(Relaxed), 0);
     }

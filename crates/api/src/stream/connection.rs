@@ -155,7 +155,7 @@ impl Connection {
     /// Input waits while the node's channel is full, or while a client over its limit does not read.
     fn accepts_input(&self) -> bool {
         let Calls { commands, output, memory, .. } = &self.calls;
-        commands.is_empty() && (output.get_unsent_count() == 0 || memory.has_room(0))
+        commands.is_empty() && (output.get_unsent_count() == 0 || memory.has_capacity(0))
     }
 
     fn process_input(&mut self, now: Instant) -> Result<(), Error> {

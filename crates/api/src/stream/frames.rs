@@ -111,7 +111,7 @@ impl FrameWriter {
     }
 
     /// Appends a response, or an error if it is too large. `may_refuse` also allows the error when
-    /// `memory` has no room.
+    /// `memory` has no capacity.
     pub(super) fn push_response(
         &mut self,
         id: u64,
