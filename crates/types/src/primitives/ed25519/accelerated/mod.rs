@@ -1,7 +1,9 @@
-//! Verification with AVX-512 IFMA, from tables of the keys in frequent use, within a memory limit.
+//! Verification with AVX-512 IFMA or AVX2, from tables of the keys in frequent use, within a memory limit.
 
-mod field;
+mod avx2;
+mod backend;
 mod ifma;
+mod sums;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -14,22 +16,22 @@ use std::{
 use curve25519_dalek::{constants::ED25519_BASEPOINT_POINT, edwards::CompressedEdwardsY};
 
 use self::{
-    ifma::Ifma,
+    backend::Backend,
     table::{BaseTable, KeyTable, Table, select_terms},
 };
 use super::{TableResult, Verifier};
 use crate::SignatureCheck;
 
 /// A key gets its table at this many signatures, which cost about as much as building the table.
-const MISSES_PER_BUILD: u32 = 12;
+const MISSES_PER_BUILD: u32 = 16;
 /// The signatures that share one field inversion.
 const CHUNK_LENGTH: usize = 64;
 /// The limit on the memory of all key tables in a process.
-const MAX_CACHE_BYTES: usize = 80 << 20;
+const MAX_CACHE_BYTES: usize = 128 << 20;
 
-/// `None` on a processor without AVX-512 IFMA.
+/// `None` on a processor without AVX2.
 pub static TABLE_CACHE: LazyLock<Option<TableCache>> =
-    LazyLock::new(|| Ifma::detect().map(|backend| TableCache::new(backend, MAX_CACHE_BYTES)));
+    LazyLock::new(|| Backend::detect_all().next().map(|backend| TableCache::new(backend, MAX_CACHE_BYTES)));
 
 struct KeyTables {
     by_key: HashMap<[u8; 32], Arc<KeyTable>>,
@@ -38,14 +40,14 @@ struct KeyTables {
 }
 
 pub struct TableCache {
-    backend: Ifma,
+    backend: Backend,
     max_table_count: usize,
     base_table: OnceLock<BaseTable>,
     key_tables: RwLock<KeyTables>,
 }
 
 impl TableCache {
-    fn new(backend: Ifma, max_bytes: usize) -> Self {
+    fn new(backend: Backend, max_bytes: usize) -> Self {
         Self {
             backend,
             max_table_count: max_bytes / KeyTable::BYTE_COUNT,

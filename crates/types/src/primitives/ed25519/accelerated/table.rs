@@ -1,19 +1,19 @@
 //! Verification with precomputed multiples of the base point B and of the key A.
 //!
-//! With one table row for each digit of a scalar, [S]B - [k]A is a sum of 96 table entries and
+//! With one table row for each digit of a scalar, [S]B - [k]A is a sum of 80 table entries and
 //! needs no doubling. If that sum encodes to R, the signature is valid by ZIP-215.
 //! See journal/ed25519-tables.md.
 
 use curve25519_dalek::{EdwardsPoint, Scalar, traits::Identity};
 use sha2::{Digest, Sha512};
 
-use super::ifma::{Entry, Ifma};
+use super::{backend::Backend, sums::Entry};
 use crate::SignatureCheck;
 
 /// All keys share the table of B, so it can have wider digits.
-pub const BASE_DIGIT_BITS: usize = 8;
-pub const KEY_DIGIT_BITS: usize = 4;
-pub const TERM_COUNT: usize = 256 / BASE_DIGIT_BITS + 256 / KEY_DIGIT_BITS;
+pub const BASE_DIGIT_BITS: usize = 9;
+pub const KEY_DIGIT_BITS: usize = 5;
+pub const TERM_COUNT: usize = BaseTable::ROW_COUNT + KeyTable::ROW_COUNT;
 
 /// A table entry, and whether it is subtracted.
 pub type Term<'a> = (&'a Entry, bool);
@@ -26,11 +26,13 @@ pub type BaseTable = Table<BASE_DIGIT_BITS>;
 pub type KeyTable = Table<KEY_DIGIT_BITS>;
 
 impl<const BITS: usize> Table<BITS> {
+    /// A scalar is below 2^253, and one more bit takes the last carry.
+    const ROW_COUNT: usize = 254usize.div_ceil(BITS);
     const ROW_LENGTH: usize = 1 << (BITS - 1);
-    const ENTRY_COUNT: usize = 1 + 256 / BITS * Self::ROW_LENGTH;
+    const ENTRY_COUNT: usize = 1 + Self::ROW_COUNT * Self::ROW_LENGTH;
     pub const BYTE_COUNT: usize = Self::ENTRY_COUNT * size_of::<Entry>();
 
-    pub fn build(backend: &Ifma, point: EdwardsPoint) -> Self {
+    pub fn build(backend: &Backend, point: EdwardsPoint) -> Self {
         let mut points = Vec::with_capacity(Self::ENTRY_COUNT);
         points.push(EdwardsPoint::identity());
         let mut row_base = point;
@@ -46,12 +48,13 @@ impl<const BITS: usize> Table<BITS> {
         Self(backend.convert_points(&points))
     }
 
-    /// Selects one term for each signed digit. A scalar is below 2^253, so the last carry is 0.
+    /// Selects one term for each signed digit.
     fn select_terms<'a>(&'a self, scalar: &Scalar, terms: &mut [Term<'a>]) {
-        let mut carry = 0;
+        let (mut bytes, mut carry) = ([0; 33], 0);
+        bytes[..32].copy_from_slice(scalar.as_bytes());
         for (row, term) in terms.iter_mut().enumerate() {
-            let digit =
-                usize::from(scalar.as_bytes()[row * BITS / 8] >> (row * BITS % 8)) % (1 << BITS) + carry;
+            let window = u16::from_le_bytes([bytes[row * BITS / 8], bytes[row * BITS / 8 + 1]]);
+            let digit = usize::from(window >> (row * BITS % 8)) % (1 << BITS) + carry;
             let is_negative = digit > Self::ROW_LENGTH;
             let magnitude = digit.min((1 << BITS) - digit);
             carry = usize::from(is_negative);
@@ -72,7 +75,7 @@ pub fn select_terms<'a>(
     let hasher = Sha512::new().chain_update(commitment).chain_update(check.key.0.get_bytes());
     let challenge = Scalar::from_bytes_mod_order_wide(&hasher.chain_update(check.digest.0).finalize().into());
     let mut terms = [(&base_table.0[0], false); TERM_COUNT];
-    let (base_terms, key_terms) = terms.split_at_mut(256 / BASE_DIGIT_BITS);
+    let (base_terms, key_terms) = terms.split_at_mut(BaseTable::ROW_COUNT);
     base_table.select_terms(&response, base_terms);
     key_table.select_terms(&challenge, key_terms);
     Some(terms)

@@ -5,7 +5,7 @@ use num_bigint::BigUint;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use sha2::{Digest, Sha512};
 
-use super::{field::Field, *};
+use super::*;
 use crate::primitives::ed25519::resolve_results;
 use crate::{Hash, PreparedKey, PublicKey, SecretKey, Signature};
 
@@ -23,16 +23,12 @@ fn craft_signature(
     Signature([commitment, response.to_bytes()].concat().try_into().unwrap())
 }
 
-fn detect_backend() -> Option<Ifma> {
-    Ifma::detect().or_else(|| {
-        eprintln!("skipped: the processor has no AVX-512 IFMA");
-        None
-    })
-}
-
 #[test]
 fn tables_agree_with_the_library() {
-    let Some(backend) = detect_backend() else { return };
+    Backend::detect_all().for_each(compare_with_library);
+}
+
+fn compare_with_library(backend: Backend) {
     let (cache, mut rng) = (TableCache::new(backend, MAX_CACHE_BYTES), StdRng::seed_from_u64(1));
     let draw_scalar = |rng: &mut StdRng| Scalar::from_bytes_mod_order(rng.random());
     // Keys 0 to 7 have prime order, 8 to 14 mixed order, and 15 small order.
@@ -80,7 +76,7 @@ fn tables_agree_with_the_library() {
 
 #[test]
 fn tables_are_built_after_repeated_use_and_within_the_memory_limit() {
-    let Some(backend) = detect_backend() else { return };
+    let Some(backend) = Backend::detect_all().next() else { return };
     let cache = TableCache::new(backend, 3 * KeyTable::BYTE_COUNT);
     let secret_keys: Vec<_> = (0..5).map(|seed| SecretKey::from_seed([seed; 32])).collect();
     let keys: Vec<_> =
@@ -97,53 +93,69 @@ fn tables_are_built_after_repeated_use_and_within_the_memory_limit() {
     }
 }
 
-#[test]
-#[allow(unsafe_code)]
-fn field_arithmetic_agrees_with_big_integers() {
-    if detect_backend().is_some() {
-        // SAFETY: the processor has the function's target features.
-        unsafe { compare_with_big_integers() }
-    }
+/// Draws a value whose limbs are often 0 or maximal, where carries go wrong.
+fn draw_words(rng: &mut StdRng) -> [u64; 4] {
+    let (max, fill) = (u64::MAX, [0, u64::MAX][rng.random_range(0..2)]);
+    let mut words = std::array::from_fn(|_| {
+        let small = rng.random_range(0..40);
+        [fill, fill, fill, fill ^ small, max << small, rng.random()][rng.random_range(0..6)]
+    });
+    words[3] &= max >> 1;
+    words
 }
 
-/// Chains operations on values whose limbs are often 0 or maximal, where carries go wrong.
-#[target_feature(enable = "avx512ifma")]
-fn compare_with_big_integers() {
-    let prime = (BigUint::from(1u8) << 255u32) - 19u8;
-    let convert = |words: [u64; 4]| BigUint::from_bytes_le(bytemuck::bytes_of(&words));
-    let mut rng = StdRng::seed_from_u64(2);
-    let mut draw = || {
-        let lanes: [[u64; 4]; 8] = std::array::from_fn(|_| {
-            let (max, fill) = (u64::MAX, [0, u64::MAX][rng.random_range(0..2)]);
-            let mut words = std::array::from_fn(|_| {
-                let small = rng.random_range(0..40);
-                [fill, fill, fill, fill ^ small, max << small, rng.random()][rng.random_range(0..6)]
-            });
-            words[3] &= max >> 1;
-            words
-        });
-        (Field::load(lanes.each_ref()), lanes.map(|words| convert(words) % &prime))
-    };
-    for round in 0..20_000 {
-        let (mut value, mut expected) = draw();
-        for step in 0..4 {
-            assert_eq!(value.store().map(convert), expected);
-            let (other, numbers) = if step == 2 { (value, expected.clone()) } else { draw() };
-            let (result, operation): (_, fn(&BigUint, &BigUint, &BigUint) -> BigUint) =
-                match (round >> (2 * step)) % 4 {
-                    0 => (value.add(other), |left, right, _| left + right),
-                    1 => (value.subtract(other), |left, right, prime| left + prime - right),
-                    2 => (other.subtract(value), |left, right, prime| right + prime - left),
-                    _ => (value.multiply(other), |left, right, _| left * right),
+/// Chains products of sums and differences, which have the largest limbs that `multiply` accepts.
+macro_rules! define_field_test {
+    ($name:ident, $backend:ident, $features:tt) => {
+        #[test]
+        #[allow(unsafe_code)]
+        fn $name() {
+            #[target_feature(enable = $features)]
+            fn compare_with_big_integers() {
+                use $backend::{Field, LANE_COUNT};
+                let prime = (BigUint::from(1u8) << 255u32) - 19u8;
+                let convert = |words: [u64; 4]| BigUint::from_bytes_le(bytemuck::bytes_of(&words));
+                let mut rng = StdRng::seed_from_u64(2);
+                let mut draw = || {
+                    let lanes: [_; LANE_COUNT] = std::array::from_fn(|_| draw_words(&mut rng));
+                    (Field::load(lanes.each_ref()), lanes.map(|words| convert(words) % &prime))
                 };
-            value = result;
-            expected =
-                std::array::from_fn(|lane| operation(&expected[lane], &numbers[lane], &prime) % &prime);
+                type Pair = (Field, [BigUint; LANE_COUNT]);
+                let combine = |operation, left: &Pair, right: &Pair| -> Pair {
+                    let (left, right) = if operation == 2 { (right, left) } else { (left, right) };
+                    let add = |lane: usize| &left.1[lane] + &right.1[lane];
+                    let subtract = |lane: usize| &left.1[lane] + &prime - &right.1[lane];
+                    match operation {
+                        0 => (left.0.add(&right.0), std::array::from_fn(add)),
+                        1 | 2 => (left.0.subtract(&right.0), std::array::from_fn(subtract)),
+                        _ => left.clone(),
+                    }
+                };
+                for round in 0..8192 {
+                    let mut value = draw();
+                    for step in 0..3 {
+                        assert_eq!(value.0.store().map(convert), value.1);
+                        let left = combine((round >> (4 * step)) % 4, &value, &draw());
+                        let right = combine((round >> (4 * step + 2)) % 4, &value, &draw());
+                        let expected = std::array::from_fn(|lane| &left.1[lane] * &right.1[lane] % &prime);
+                        value = (left.0.multiply(&right.0), expected);
+                    }
+                    assert_eq!(value.0.store().map(convert), value.1);
+                    if round % 41 == 0 {
+                        let inverses = value.1.map(|number| number.modinv(&prime).unwrap_or_default());
+                        assert_eq!(value.0.invert().store().map(convert), inverses);
+                    }
+                }
+            }
+            if is_x86_feature_detected!($features) {
+                // SAFETY: the processor has the function's target features.
+                unsafe { compare_with_big_integers() }
+            } else {
+                eprintln!("skipped: the processor has no {}", $features);
+            }
         }
-        assert_eq!(value.store().map(convert), expected);
-        if round % 101 == 0 {
-            let inverses = expected.map(|number| number.modinv(&prime).unwrap_or_default());
-            assert_eq!(value.invert().store().map(convert), inverses);
-        }
-    }
+    };
 }
+
+define_field_test!(ifma_arithmetic_agrees_with_big_integers, ifma, "avx512ifma");
+define_field_test!(avx2_arithmetic_agrees_with_big_integers, avx2, "avx2");

@@ -1,0 +1,54 @@
+//! Chooses the vector code at run time.
+
+use curve25519_dalek::EdwardsPoint;
+
+use super::{
+    avx2, ifma,
+    sums::Entry,
+    table::{TERM_COUNT, Term},
+};
+
+#[derive(Clone, Copy, Debug)]
+enum Features {
+    Ifma,
+    Avx2,
+}
+
+/// Exists only on a processor with its features.
+#[derive(Clone, Copy, Debug)]
+pub struct Backend(Features);
+
+impl Backend {
+    /// Returns the backends that this processor has, the fastest first.
+    pub fn detect_all() -> impl Iterator<Item = Self> {
+        let has_ifma = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma");
+        let has_avx2 = is_x86_feature_detected!("avx2");
+        [has_ifma.then_some(Features::Ifma), has_avx2.then_some(Features::Avx2)]
+            .into_iter()
+            .flatten()
+            .map(Self)
+    }
+
+    #[allow(unsafe_code)]
+    pub fn convert_points(&self, points: &[EdwardsPoint]) -> Vec<Entry> {
+        // SAFETY: `self` proves that the processor has the function's target features.
+        unsafe {
+            match self.0 {
+                Features::Ifma => ifma::convert_points(points),
+                Features::Avx2 => avx2::convert_points(points),
+            }
+        }
+    }
+
+    /// Returns the canonical encoding of each sum.
+    #[allow(unsafe_code)]
+    pub fn compute_sums(&self, sums: &[[Term<'_>; TERM_COUNT]]) -> Vec<[u8; 32]> {
+        // SAFETY: `self` proves that the processor has the function's target features.
+        unsafe {
+            match self.0 {
+                Features::Ifma => ifma::compute_sums(sums),
+                Features::Avx2 => avx2::compute_sums(sums),
+            }
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! Sums of table entries on vector lanes.
+//!
+//! Each lane adds a share of a sum's terms, and rounds of pairwise additions then leave one whole
+//! sum in each lane. The formulas are those of Hisil, Wong, Carter and Dawson for extended
+//! coordinates, which are complete on this curve, so Z is never 0.
+
+/// A number below 2^255, least significant word first.
+pub type Words = [u64; 4];
+
+pub const ZERO: Words = [0; 4];
+pub const ONE: Words = [1, 0, 0, 0];
+/// (p + 1) / 2.
+pub const HALF: Words = [u64::MAX - 8, u64::MAX, u64::MAX, u64::MAX >> 2];
+/// The even square root of -1.
+pub const SQRT_MINUS_ONE: Words =
+    [0xc4ee1b274a0ea0b0, 0x2f431806ad2fe478, 0x2b4d00993dfbd7a7, 0x2b8324804fc1df0b];
+/// Twice the curve parameter d.
+pub const TWO_D: Words = [0xebd69b9426b2f159, 0x00e0149a8283b156, 0x198e80f2eef3d130, 0x2406d9dc56dffce7];
+
+/// An affine point as (y + x) / 2, (y - x) / 2 and dxy, with which an addition need not double Z.
+/// The alignment keeps it within two cache lines.
+#[repr(align(32))]
+pub struct Entry(pub [Words; 3]);
+
+/// Defines the point arithmetic on the calling module's `Field` and `LANE_COUNT`. It is a macro
+/// because a generic function cannot take its target features as a parameter.
+macro_rules! define_sums {
+    ($features:literal) => {
+        use curve25519_dalek::{EdwardsPoint, edwards::CompressedEdwardsY};
+
+        use super::{
+            sums::{Entry, HALF, ONE, SQRT_MINUS_ONE, TWO_D, ZERO},
+            table::{TERM_COUNT, Term},
+        };
+
+        impl Field {
+            /// Returns self^(2^`square_count`) * `factor`.
+            #[inline(never)]
+            #[target_feature(enable = $features)]
+            fn square_and_multiply(&self, square_count: u32, factor: &Self) -> Self {
+                let mut power = *self;
+                for _ in 0..square_count {
+                    power = power.multiply(&power);
+                }
+                power.multiply(factor)
+            }
+
+            /// Returns self^(p - 2). `ones_n` is self^(2^n - 1).
+            #[target_feature(enable = $features)]
+            pub fn invert(&self) -> Self {
+                let power_9 = self.square_and_multiply(3, self);
+                let power_11 = self.square_and_multiply(1, &power_9);
+                let ones_5 = power_11.square_and_multiply(1, &power_9);
+                let ones_10 = ones_5.square_and_multiply(5, &ones_5);
+                let ones_20 = ones_10.square_and_multiply(10, &ones_10);
+                let ones_40 = ones_20.square_and_multiply(20, &ones_20);
+                let ones_50 = ones_40.square_and_multiply(10, &ones_10);
+                let ones_100 = ones_50.square_and_multiply(50, &ones_50);
+                let ones_200 = ones_100.square_and_multiply(100, &ones_100);
+                let ones_250 = ones_200.square_and_multiply(50, &ones_50);
+                ones_250.square_and_multiply(5, &power_11)
+            }
+        }
+
+        #[inline]
+        #[target_feature(enable = $features)]
+        fn broadcast(words: &Words) -> Field {
+            Field::load([words; LANE_COUNT])
+        }
+
+        /// Loads the y coordinates of 1 to `LANE_COUNT` encoded points.
+        #[target_feature(enable = $features)]
+        fn load_y(encodings: &[CompressedEdwardsY]) -> Field {
+            let lanes: [Words; LANE_COUNT] =
+                std::array::from_fn(|lane| bytemuck::cast(encodings[lane % encodings.len()].0));
+            Field::load(lanes.each_ref())
+        }
+
+        /// The library reveals only y, but adding the point (i, 0) to (x, y) gives (iy, ix).
+        #[target_feature(enable = $features)]
+        pub fn convert_points(points: &[EdwardsPoint]) -> Vec<Entry> {
+            let order_four = CompressedEdwardsY([0; 32]).decompress().expect("(i, 0) is a curve point");
+            let rotated: Vec<_> = points.iter().map(|point| point - order_four).collect();
+            let (plain, rotated) =
+                (EdwardsPoint::compress_batch_alloc(points), EdwardsPoint::compress_batch_alloc(&rotated));
+            let mut entries = Vec::with_capacity(points.len());
+            for (plain, rotated) in std::iter::zip(plain.chunks(LANE_COUNT), rotated.chunks(LANE_COUNT)) {
+                // The subtraction gave -ix, and i * -ix = x.
+                let (x, y) = (load_y(rotated).multiply(&broadcast(&SQRT_MINUS_ONE)), load_y(plain));
+                let product = x.multiply(&y).multiply(&broadcast(&TWO_D));
+                let columns = [y.add(&x), y.subtract(&x), product]
+                    .map(|column| column.multiply(&broadcast(&HALF)).store());
+                entries.extend((0..plain.len()).map(|lane| Entry(columns.map(|column| column[lane]))));
+            }
+            entries
+        }
+
+        /// One point for each lane, in extended coordinates.
+        #[derive(Clone, Copy)]
+        struct Points {
+            x: Field,
+            y: Field,
+            z: Field,
+            t: Field,
+        }
+
+        impl Points {
+            /// Ends an addition from the paper's A, B, F and G.
+            #[inline]
+            #[target_feature(enable = $features)]
+            fn complete_addition(&mut self, a: &Field, b: &Field, f: &Field, g: &Field) {
+                let (e, h) = (b.subtract(a), b.add(a));
+                self.x = e.multiply(f);
+                self.y = g.multiply(&h);
+                self.z = f.multiply(g);
+                self.t = e.multiply(&h);
+            }
+
+            /// Adds one term to each lane. Negation swaps y + x with y - x, and F with G.
+            #[inline]
+            #[target_feature(enable = $features)]
+            fn add_terms(&mut self, terms: &[Term<'_>; LANE_COUNT]) {
+                let (mut columns, mut negative_mask) = ([[&ZERO; LANE_COUNT]; 3], 0);
+                for (lane, &(Entry(entry), is_negative)) in terms.iter().enumerate() {
+                    columns[0][lane] = &entry[usize::from(is_negative)];
+                    columns[1][lane] = &entry[usize::from(!is_negative)];
+                    columns[2][lane] = &entry[2];
+                    negative_mask |= u8::from(is_negative) << lane;
+                }
+                let a = self.y.subtract(&self.x).multiply(&Field::load(columns[1]));
+                let b = self.y.add(&self.x).multiply(&Field::load(columns[0]));
+                let c = self.t.multiply(&Field::load(columns[2]));
+                let (f, g) = (self.z.subtract(&c), self.z.add(&c));
+                self.complete_addition(&a, &b, &f.blend(negative_mask, &g), &g.blend(negative_mask, &f));
+            }
+
+            /// Adds adjacent lanes: those of `self` into the lower lanes, and those of `other` into the upper.
+            #[target_feature(enable = $features)]
+            fn add_adjacent_lanes(&self, other: &Self) -> Self {
+                let select = |first_lane| Self {
+                    x: self.x.deinterleave(&other.x, first_lane),
+                    y: self.y.deinterleave(&other.y, first_lane),
+                    z: self.z.deinterleave(&other.z, first_lane),
+                    t: self.t.deinterleave(&other.t, first_lane),
+                };
+                let (mut even, odd) = (select(0), select(1));
+                let a = even.y.subtract(&even.x).multiply(&odd.y.subtract(&odd.x));
+                let b = even.y.add(&even.x).multiply(&odd.y.add(&odd.x));
+                let c = even.t.multiply(&odd.t).multiply(&broadcast(&TWO_D));
+                let d = even.z.add(&even.z).multiply(&odd.z);
+                even.complete_addition(&a, &b, &d.subtract(&c), &d.add(&c));
+                even
+            }
+
+            #[target_feature(enable = $features)]
+            fn encode(&self, z_inverse: &Field) -> [[u8; 32]; LANE_COUNT] {
+                let (x, mut y) = (self.x.multiply(z_inverse).store(), self.y.multiply(z_inverse).store());
+                for (x, y) in std::iter::zip(x, &mut y) {
+                    y[3] |= x[0] << 63;
+                }
+                bytemuck::cast(y)
+            }
+        }
+
+        /// The tables of a whole consortium do not fit the processor's caches.
+        #[inline]
+        #[target_feature(enable = $features)]
+        fn prefetch(terms: &[Term<'_>]) {
+            for (Entry(entry), _) in terms {
+                _mm_prefetch::<_MM_HINT_T0>(entry[0].as_ptr().cast());
+                _mm_prefetch::<_MM_HINT_T0>(entry[2].as_ptr().cast());
+            }
+        }
+
+        /// Returns a partial sum of `terms` in each lane, and meanwhile prefetches `next_terms`.
+        #[target_feature(enable = $features)]
+        fn sum_by_lane(terms: &[Term<'_>; TERM_COUNT], next_terms: &[Term<'_>; TERM_COUNT]) -> Points {
+            let mut sums =
+                Points { x: broadcast(&ZERO), y: broadcast(&ONE), z: broadcast(&ONE), t: broadcast(&ZERO) };
+            for (terms, next_terms) in std::iter::zip(terms.as_chunks().0, next_terms.chunks(LANE_COUNT)) {
+                prefetch(next_terms);
+                sums.add_terms(terms);
+            }
+            sums
+        }
+
+        #[target_feature(enable = $features)]
+        pub fn compute_sums(sums: &[[Term<'_>; TERM_COUNT]]) -> Vec<[u8; 32]> {
+            const { assert!(TERM_COUNT.is_multiple_of(LANE_COUNT)) };
+            let Some(first_terms) = sums.first() else { return Vec::new() };
+            prefetch(first_terms);
+            let mut points = Vec::with_capacity(sums.len());
+            for (index, terms) in sums.iter().enumerate() {
+                points.push(sum_by_lane(terms, sums.get(index + 1).unwrap_or(terms)));
+            }
+            for _ in 0..LANE_COUNT.ilog2() {
+                let pair_count = points.len().div_ceil(2);
+                for index in 0..pair_count {
+                    let left = &points[2 * index];
+                    points[index] = left.add_adjacent_lanes(points.get(2 * index + 1).unwrap_or(left));
+                }
+                points.truncate(pair_count);
+            }
+            let mut encodings = encode_points(&points).into_flattened();
+            encodings.truncate(sums.len());
+            encodings
+        }
+
+        /// Inverts every Z with one inversion, by Montgomery's method.
+        #[target_feature(enable = $features)]
+        fn encode_points(points: &[Points]) -> Vec<[[u8; 32]; LANE_COUNT]> {
+            let (mut prefixes, mut product) = (Vec::with_capacity(points.len()), broadcast(&ONE));
+            for point in points {
+                prefixes.push(product);
+                product = product.multiply(&point.z);
+            }
+            let mut inverse = product.invert();
+            let mut encodings = vec![[[0; 32]; LANE_COUNT]; points.len()];
+            for (index, point) in points.iter().enumerate().rev() {
+                encodings[index] = point.encode(&inverse.multiply(&prefixes[index]));
+                inverse = inverse.multiply(&point.z);
+            }
+            encodings
+        }
+    };
+}
+
+pub(super) use define_sums;
