@@ -1,6 +1,6 @@
 //! The chain of epoch certificates, which leads from genesis to the voters of any epoch.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::{Arc, Mutex}};
 
 use crate::{
     Certificate, Error, ErrorCode, Genesis, Hash, Membership, MembershipDelta, Voter, verify_commits,
@@ -11,6 +11,8 @@ use crate::{
 const MEMBERSHIP_INTERVAL: u64 = 32;
 /// The links that one thread verifies in one batch.
 const LINKS_PER_BATCH: usize = 64;
+/// Bounds the memberships that are held at once.
+const LINKS_PER_ROUND: usize = 1024;
 const MAX_THREAD_COUNT: usize = 8;
 
 define_formats! {
@@ -62,29 +64,53 @@ impl Membership {
     }
 }
 
-/// Verifies each link's certificate against the membership at the same index, with one thread for
-/// each batch. Returns the index and the error of the first invalid one.
-fn find_invalid_link(memberships: &[Arc<Membership>], links: &[EpochLink]) -> Option<(usize, Error)> {
-    let commits: Vec<_> = std::iter::zip(memberships, links)
-        .map(|(membership, link)| (&**membership, &link.certificate))
-        .collect();
-    let mut batches = commits.chunks(LINKS_PER_BATCH);
-    let first_batch = batches.next()?;
-    let results = std::thread::scope(|scope| {
-        let spawn =
-            |batch| (batch, std::thread::Builder::new().spawn_scoped(scope, move || verify_commits(batch)));
-        let threads: Vec<_> = batches.map(spawn).collect();
-        let mut results = verify_commits(first_batch);
-        for (batch, thread) in threads {
-            // If the system refused a thread, this one does its work.
-            results.extend(match thread {
-                Ok(thread) => thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
-                Err(_) => verify_commits(batch),
-            });
+/// What the threads that verify consecutive links share.
+struct LinkProgress {
+    /// The one at index `i` signs the link at index `i`.
+    memberships: Vec<Arc<Membership>>,
+    /// The lowest index that is known to be invalid.
+    failure: Option<(usize, Error)>,
+}
+
+impl LinkProgress {
+    /// Applies the deltas of the next `batch_size` links, which is sequential. Returns the first
+    /// link's index, and the memberships against which their certificates remain to be verified.
+    fn take_batch(&mut self, links: &[EpochLink], batch_size: usize) -> Option<(usize, Vec<Arc<Membership>>)> {
+        let start = self.memberships.len() - 1;
+        if self.failure.is_some() || start == links.len() {
+            return None;
         }
-        results
-    });
-    results.into_iter().enumerate().find_map(|(index, result)| Some((index, result.err()?)))
+        let mut end = start;
+        while self.failure.is_none() && end < links.len().min(start + batch_size) {
+            match self.memberships[end].apply_link(&links[end]) {
+                Ok(next) => self.memberships.push(Arc::new(next)),
+                Err(error) => self.failure = Some((end, error)),
+            }
+            end += 1;
+        }
+        Some((start, self.memberships[start..end].to_vec()))
+    }
+
+    fn record_invalid_certificate(&mut self, index: usize, error: &Error) {
+        if self.failure.as_ref().is_none_or(|(known_index, _)| index <= *known_index) {
+            self.failure = Some((index, build_link_error(self.memberships[index].get_epoch(), error)));
+        }
+    }
+}
+
+/// Verifies batches until none is left. Other threads verify while one applies deltas.
+fn verify_batches(progress: &Mutex<LinkProgress>, links: &[EpochLink], batch_size: usize) {
+    let lock_progress = || progress.lock().expect("no thread panics");
+    loop {
+        let Some((start, memberships)) = lock_progress().take_batch(links, batch_size) else { return };
+        let commits: Vec<_> = std::iter::zip(&memberships, &links[start..])
+            .map(|(membership, link)| (&**membership, &link.certificate))
+            .collect();
+        let mut results = std::iter::zip(start.., verify_commits(&commits));
+        if let Some((index, error)) = results.find_map(|(index, result)| Some((index, result.err()?))) {
+            lock_progress().record_invalid_certificate(index, &error);
+        }
+    }
 }
 
 /// The verified memberships from genesis, or from a checkpoint, to the newest known epoch.
@@ -160,29 +186,33 @@ impl EpochChain {
     /// Verifies and appends consecutive links, of which the first closes the newest epoch.
     /// The valid links before an invalid one are kept. More than 64 links use several threads.
     pub fn extend(&mut self, links: &[EpochLink]) -> Result<(), Error> {
-        let thread_count = if links.len() > LINKS_PER_BATCH {
-            std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_THREAD_COUNT))
+        links.chunks(LINKS_PER_ROUND).try_for_each(|links| self.extend_in_parallel(links))
+    }
+
+    fn extend_in_parallel(&mut self, links: &[EpochLink]) -> Result<(), Error> {
+        let batch_count = links.len().div_ceil(LINKS_PER_BATCH);
+        let thread_count = if batch_count > 1 {
+            std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT).min(batch_count)
         } else {
             1
         };
-        links.chunks(thread_count * LINKS_PER_BATCH).try_for_each(|links| self.extend_in_parallel(links))
-    }
-
-    /// Applies the deltas first, which is cheap and sequential, and then verifies the certificates.
-    fn extend_in_parallel(&mut self, links: &[EpochLink]) -> Result<(), Error> {
-        let mut memberships = vec![Arc::clone(&self.newest)];
-        let mut result = links.iter().enumerate().try_for_each(|(index, link)| {
-            memberships.push(Arc::new(memberships[index].apply_link(link)?));
-            Ok(())
+        // Equal shares, so that the threads finish together.
+        let batch_size = links.len().div_ceil(batch_count.next_multiple_of(thread_count));
+        let progress = Mutex::new(LinkProgress { memberships: vec![Arc::clone(&self.newest)], failure: None });
+        std::thread::scope(|scope| {
+            let verify = || verify_batches(&progress, links, batch_size);
+            for _ in 1..thread_count {
+                // If the system refuses a thread, the others do its work.
+                _ = std::thread::Builder::new().spawn_scoped(scope, verify);
+            }
+            verify();
         });
-        if let Some((index, error)) = find_invalid_link(&memberships, links) {
-            result = Err(build_link_error(memberships[index].get_epoch(), &error));
-            memberships.truncate(index + 1);
-        }
-        for (link, next) in std::iter::zip(links, memberships.into_iter().skip(1)) {
+        let LinkProgress { memberships, failure } = progress.into_inner().expect("no thread panics");
+        let valid_count = failure.as_ref().map_or(links.len(), |(index, _)| *index);
+        for (link, next) in std::iter::zip(&links[..valid_count], memberships.into_iter().skip(1)) {
             self.push(link.clone(), next);
         }
-        result
+        failure.map_or(Ok(()), |(_, error)| Err(error))
     }
 
     fn push(&mut self, link: EpochLink, next: Arc<Membership>) {
