@@ -47,6 +47,7 @@ fn list_tests() -> Vec<Trial> {
         cluster_stops_cleanly_and_reopens_with_its_ledger,
         node_rejoins_after_pause_kill_old_disk_and_empty_disk,
         empty_disk_votes_from_a_snapshot_and_fills_in_old_history,
+        damaged_entries_are_fetched_from_peers,
         interceptor_decides_what_is_delivered,
         failed_start_reports_its_cause,
         disk_error_stops_the_node_with_its_cause,
@@ -181,6 +182,39 @@ fn empty_disk_votes_from_a_snapshot_and_fills_in_old_history() {
             assert_eq!(client.get_receipt(position).await.unwrap().position, position);
         }
     });
+}
+
+fn damaged_entries_are_fetched_from_peers() {
+    let (_directory, devnet) = create_devnet();
+    // More than one checkpoint interval, so that the replay of the log does not rewrite the page.
+    let period = history::Period { time_ms: get_unix_ms() - 1000, batch_count: 40_000, ..Default::default() };
+    history::write_history(&devnet, 4, &[period]);
+    let node = devnet.get_node(3);
+    let path = node.get_data_directory().join("history/entries-000000000000");
+    let original = fs::read(&path).unwrap();
+    fs::write(&path, [&[!original[0]], &original[1..]].concat()).unwrap();
+    let fetch_first_receipt = |timeout| {
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let client = Client::from_config_file(&node.get_client_config_path()).unwrap();
+            client.without_failover().with_timeout(timeout).get_receipt(0).await
+        })
+    };
+    start_nodes(&devnet);
+    devnet.wait_until_ready(TIMEOUT).unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    while node.is_running() {
+        assert!(Instant::now() < deadline, "the node still runs");
+        fetch_first_receipt(Duration::from_millis(100)).unwrap_err();
+    }
+    let message = node.check_process().unwrap_err().to_string();
+    assert!(message.contains("entries-000000000000 has a wrong checksum"), "{message}");
+
+    node.start().unwrap();
+    let is_repaired = |status: &NodeStatus| status.phase == NodePhase::Voting && status.missing_entry_count == 0;
+    let status = node.wait_for_status(TIMEOUT, is_repaired).unwrap();
+    assert_eq!((status.counters["filled_entries"], status.counters.get("data_losses")), (16, None));
+    assert_eq!(fetch_first_receipt(TIMEOUT).unwrap().position, 0);
+    assert!(fs::read(&path).unwrap().starts_with(&original));
 }
 
 fn interceptor_decides_what_is_delivered() {

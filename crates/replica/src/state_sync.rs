@@ -93,6 +93,10 @@ impl<S: Store> Replica<S> {
                 return Ok(false);
             }
             let (size, first) = (own.ledger_size, self.find_window_start()?);
+            // Damaged entries that are being fetched again can hide the start of the window.
+            if first > 0 && first == self.get_first_served_position() {
+                return Ok(false);
+            }
             let build_range =
                 |start, end| self.build_entry_range(EntryRequest { start, end, size }, usize::MAX);
             response.snapshot = Some(Box::new(CertifiedSnapshot {
@@ -106,7 +110,7 @@ impl<S: Store> Replica<S> {
         Ok(true)
     }
 
-    /// Returns the first position of the duplicate window. The entry after a gap is always before it.
+    /// Returns the first position of the duplicate window, or else the end of a gap within it.
     fn find_window_start(&self) -> Fallible<u64> {
         let (mut low, mut high) = (self.get_first_served_position(), self.log.stored_size - 1);
         let last_entry = self.read_entry(high)?;

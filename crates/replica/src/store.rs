@@ -67,7 +67,7 @@ pub trait Store: ProofSource<Error = StoreError> {
     /// appended entry goes. [`Self::can_skip_history`] must be true.
     fn skip_history(&mut self, frontier: &Frontier) -> Result<(), StoreError>;
 
-    /// Returns the positions of the gap, or `None`.
+    /// Returns the positions of the gap, or `None`. A store can also open with damaged entries as its gap.
     fn get_history_gap(&self) -> Option<Range<u64>>;
 
     /// Stores the first entries of the gap, without changing the duplicate table. They are durable

@@ -22,6 +22,8 @@ pub struct CheckpointJob {
     pub history: HistoryState,
     /// True if the prefix has absorbed the suffix, whose files can go after this checkpoint.
     pub is_suffix_obsolete: bool,
+    /// True while damaged pages wait for their entries. Archiving would stop the store at them.
+    pub has_damaged_pages: bool,
     pub records: Frozen,
     pub log_start: mpsc::Receiver<LogStart>,
     /// The reader's segments. Closing an archived one frees its blocks, which takes time.
@@ -88,6 +90,9 @@ impl Maintenance {
         self.table.collect_garbage()?;
         if job.is_suffix_obsolete {
             StreamKind::SUFFIX.iter().try_for_each(|kind| self.streams[*kind as usize].files.truncate(0))?;
+        }
+        if job.has_damaged_pages {
+            return Ok(());
         }
         self.archiver.start(manifest.history.streams[StreamKind::Entries as usize].page_count)
     }

@@ -10,7 +10,7 @@ use crate::{
     StoreOptions,
     error::{Error, Location, Result},
     file_system::{Directory, format_numbered_name},
-    history::{HISTORY_DIRECTORY, History, StreamKind},
+    history::{HISTORY_DIRECTORY, History, Patch, StreamKind},
     log::{LOG_DIRECTORY, LogScan, Segments, scan_log},
     manifest::{Identity, MANIFEST_NAME, Manifest},
     table::{TABLE_DIRECTORY, Table, TableWriter},
@@ -28,7 +28,7 @@ pub fn write_damage_marker(root: &Directory, location: Location) -> Result<()> {
     directory.replace_file(MARKER_NAME, |file| file.write(0, &encode(&location)))
 }
 
-fn remove_damage_marker(root: &Directory) -> Result<()> {
+pub fn remove_damage_marker(root: &Directory) -> Result<()> {
     let directory = root.join(DAMAGED_DIRECTORY);
     directory.remove(MARKER_NAME)?;
     directory.sync()
@@ -74,6 +74,8 @@ pub fn initialize_store(root: &Directory, identity: Identity, has_lost_data: boo
 pub struct Recovery {
     pub manifest: Manifest,
     pub history: History,
+    /// Set if the replica must fetch some entries again. The marker stays until it has.
+    pub patch: Option<Patch>,
     pub table: Table,
     pub table_writer: TableWriter,
     pub log: LogScan,
@@ -85,7 +87,11 @@ pub fn recover_store(root: &Directory, identity: Identity, options: &StoreOption
     // One pass for each of the table, the tree and the rest, and one more for a marker.
     const MAX_REPAIR_COUNT: usize = 4;
     let mut manifest = load_manifest(root, identity)?;
-    let mut damage = read_damage_marker(root, &manifest, options)?;
+    let (mut damage, mut patch) = match read_damage_marker(root, &manifest, options)? {
+        Some(Repair::Local(location)) => (Some(location), None),
+        Some(Repair::FromPeers(patch)) => (None, Some(*patch)),
+        None => (None, None),
+    };
     for _ in 0..=MAX_REPAIR_COUNT {
         let result = damage.take().map_or(Ok(()), |location| repair(root, &mut manifest, location, options));
         let result = result.and_then(|()| {
@@ -96,11 +102,12 @@ pub fn recover_store(root: &Directory, identity: Identity, options: &StoreOption
         match result {
             Ok((history, (table, table_writer))) => {
                 let (log, log_segments) = recover_log(root, &mut manifest)?;
-                return Ok(Recovery { manifest, history, table, table_writer, log, log_segments });
+                return Ok(Recovery { manifest, history, patch, table, table_writer, log, log_segments });
             }
             Err(Error::Damaged(location, message)) => {
                 tracing::error!(damage = message, "the store is damaged");
-                damage = Some(location);
+                // This repair may replace the history. If it does not, a read finds the pages again.
+                (damage, patch) = (Some(location), None);
             }
             Err(error) => return Err(error),
         }
@@ -138,35 +145,51 @@ fn load_manifest(root: &Directory, identity: Identity) -> Result<Manifest> {
     initialize_store(root, identity, true)
 }
 
-/// Returns the marked location, unless it is a page that an operator has restored since or that
-/// the checkpoint does not cover.
-fn read_damage_marker(
-    root: &Directory,
-    manifest: &Manifest,
-    options: &StoreOptions,
-) -> Result<Option<Location>> {
+enum Repair {
+    Local(Location),
+    FromPeers(Box<Patch>),
+}
+
+/// Checks the segment that holds `page`, which the checkpoint covers.
+fn plan_segment_repair(history: &History, kind: StreamKind, page: u64, page_count: u64) -> Result<Option<Repair>> {
+    let files = &history.get_streams()[kind as usize].files;
+    let Some(pages) = files.find_damaged_pages(page / files.segment_pages, page_count)? else {
+        tracing::info!(?kind, page, "the damaged page is valid again");
+        return Ok(None);
+    };
+    if kind == StreamKind::Entries
+        && let Some(patch) = Patch::plan(history.get_parts()[0], pages.clone())?
+    {
+        tracing::warn!(?pages, positions = ?patch.positions, "fetching damaged entries from the peers");
+        return Ok(Some(Repair::FromPeers(Box::new(patch))));
+    }
+    tracing::error!(?kind, ?pages, "the store is damaged");
+    Ok(Some(Repair::Local(Location::Page(kind, pages.start))))
+}
+
+/// Returns the repair that the marker requests, unless it names a page that an operator has restored
+/// since or that the checkpoint does not cover.
+fn read_damage_marker(root: &Directory, manifest: &Manifest, options: &StoreOptions) -> Result<Option<Repair>> {
     let Some(bytes) = root.join(DAMAGED_DIRECTORY).read_file(MARKER_NAME)? else { return Ok(None) };
-    match decode(&bytes) {
-        Ok(location @ (Location::Table | Location::Page(StreamKind::Tree, _))) => return Ok(Some(location)),
-        Ok(Location::Page(kind, page)) if page < manifest.history.streams[kind as usize].page_count => {
-            let history = History::new(root, manifest, options)?;
-            let files = &history.get_streams()[kind as usize].files;
-            let file = files
-                .open_segment(page / files.segment_pages, manifest.history.streams[kind as usize].page_count);
-            match file.and_then(|file| files.read_pages(&file, page..page + 1)) {
-                Ok(_) => tracing::info!(?kind, page, "the damaged page is valid again"),
+    let get_page_count = |kind| manifest.history.streams[kind as usize].page_count;
+    let repair = match decode(&bytes) {
+        Ok(location @ (Location::Table | Location::Page(StreamKind::Tree, _))) => Some(Repair::Local(location)),
+        Ok(Location::Page(kind, page)) if page < get_page_count(kind) => {
+            match plan_segment_repair(&History::new(root, manifest, options)?, kind, page, get_page_count(kind)) {
                 Err(Error::Damaged(location, message)) => {
                     tracing::error!(damage = message, "the store is damaged");
-                    return Ok(Some(location));
+                    Some(Repair::Local(location))
                 }
-                Err(error) => return Err(error),
+                result => result?,
             }
         }
         // If the marker itself is damaged, the next read of the damaged data writes another.
-        _ => {}
+        _ => None,
+    };
+    if repair.is_none() {
+        remove_damage_marker(root)?;
     }
-    remove_damage_marker(root)?;
-    Ok(None)
+    Ok(repair)
 }
 
 fn repair(

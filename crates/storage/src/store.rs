@@ -17,11 +17,11 @@ use crate::{
     error::{Error, Result},
     file_system::{Directory, Lock},
     health::{Health, SyncCallback, Worker},
-    history::{Archiver, History, StreamKind, StreamWriter, decode_entry},
+    history::{Archiver, History, Patch, StreamKind, StreamWriter, decode_entry},
     log::{Log, Segments},
     maintenance::{CheckpointJob, Job, Maintenance},
     manifest::{Identity, MANIFEST_NAME},
-    recovery::{Recovery, initialize_store, recover_store},
+    recovery::{Recovery, initialize_store, recover_store, remove_damage_marker},
     table::Table,
 };
 
@@ -33,7 +33,10 @@ const ABSORB_BYTES: usize = if cfg!(test) { 1 << 10 } else { 32 << 10 };
 /// A store in a directory. Its writes run on three threads of its own. Dropping it waits for them.
 pub struct DiskStore {
     health: Arc<Health>,
+    root: Directory,
     history: History,
+    /// The replica sees its entries as a gap, after any gap that a state sync has left.
+    patch: Option<Patch>,
     table: Table,
     checkpoint_interval_bytes: u64,
     /// The growth that makes the next checkpoint due.
@@ -96,7 +99,7 @@ impl DiskStore {
     ) -> Result<(Self, Recovered)> {
         root.create()?;
         let lock = root.lock()?;
-        let Recovery { manifest, history, table, table_writer, log: scan, log_segments } =
+        let Recovery { manifest, history, patch, table, table_writer, log: scan, log_segments } =
             recover_store(root, identity, options)?;
         let health = Health::new(root.clone(), on_synced);
         let (log, releaser) = Log::start(
@@ -126,7 +129,9 @@ impl DiskStore {
             checkpoint_history_bytes: history.get_byte_count(),
             checkpoint_token: Arc::default(),
             chunk_threshold: apply_jitter(CHUNK_BYTES as u64) as usize,
+            root: root.clone(),
             history,
+            patch,
             table,
             jobs,
             log,
@@ -214,6 +219,7 @@ impl Store for DiskStore {
         let job = CheckpointJob {
             checkpoint,
             is_suffix_obsolete: self.history.has_used_suffix() && history.suffix_base.get_size() == 0,
+            has_damaged_pages: self.patch.is_some(),
             history,
             records: self.table.freeze(),
             log_start: self.log.cut()?,
@@ -245,11 +251,18 @@ impl Store for DiskStore {
     }
 
     fn get_history_gap(&self) -> Option<Range<u64>> {
-        self.history.get_gap()
+        self.history.get_gap().or_else(|| Some(self.patch.as_ref()?.positions.clone()))
     }
 
     fn fill_history_gap(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
         self.health.check()?;
+        if let Some(patch) = self.patch.as_mut().filter(|_| self.history.get_gap().is_none()) {
+            patch.write_entries(entries).map_err(|error| self.health.fail(error))?;
+            if self.patch.take_if(|patch| patch.positions.is_empty()).is_some() {
+                remove_damage_marker(&self.root).map_err(|error| self.health.fail(error))?;
+            }
+            return Ok(());
+        }
         self.history.fill_gap(entries)?;
         self.submit_chunks(self.chunk_threshold)
     }

@@ -6,6 +6,7 @@
 
 mod archive;
 mod part;
+mod patch;
 mod records;
 mod stream;
 mod tree;
@@ -19,6 +20,7 @@ use meridel_types::{
     merkle::{self, Frontier, ProofSource},
 };
 pub use part::Part;
+pub use patch::Patch;
 use records::Records;
 pub use stream::{Chunk, Stream, StreamFiles, StreamKind, StreamState, StreamWriter};
 pub use tree::RecentNodes;

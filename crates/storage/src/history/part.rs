@@ -26,6 +26,11 @@ fn get_encoded_length(record_length: u64) -> u64 {
     if record_length > MAX_UNHASHED_BYTES { record_length - 32 } else { record_length }
 }
 
+/// Returns the parts whose concatenation is the stored form of an entry.
+pub fn select_record_parts<'a>(encoded: &'a [u8], leaf_hash: &'a Hash) -> [&'a [u8]; 2] {
+    [encoded, if encoded.len() as u64 > MAX_UNHASHED_BYTES { &leaf_hash.0 } else { &[] }]
+}
+
 pub struct Part {
     /// The history before the first entry.
     pub base: Frontier,
@@ -63,8 +68,7 @@ impl Part {
     }
 
     pub fn append_entry(&mut self, encoded: &[u8], leaf_hash: Hash) {
-        let has_hash = encoded.len() as u64 > MAX_UNHASHED_BYTES;
-        self.entries.append(&[encoded, if has_hash { &leaf_hash.0 } else { &[] }]);
+        self.entries.append(&select_record_parts(encoded, &leaf_hash));
         self.recent_nodes.push(leaf_hash, |node| self.tree.append(&node.0));
     }
 

@@ -178,6 +178,19 @@ impl StreamFiles {
         Ok(())
     }
 
+    /// Returns the pages from the first damaged one of `segment` to its last, if there is one.
+    pub fn find_damaged_pages(&self, segment: u64, page_count: u64) -> Result<Option<Range<u64>>> {
+        let (file, mut damaged) = (self.open_segment(segment, page_count)?, None::<Range<u64>>);
+        for page in segment * self.segment_pages..page_count.min((segment + 1) * self.segment_pages) {
+            match self.read_pages(&file, page..page + 1) {
+                Ok(_) => {}
+                Err(Error::Damaged(..)) => damaged.get_or_insert(page..page).end = page + 1,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(damaged)
+    }
+
     /// Removes all pages from `page_count` on, and checks that the earlier segments exist.
     pub fn truncate(&self, page_count: u64) -> Result<()> {
         let segment_count = page_count.div_ceil(self.segment_pages);

@@ -2,10 +2,11 @@
 
 use std::path::Path;
 
+use meridel_replica::{Store, StoreError};
 use rand::RngExt;
 
 use super::{
-    harness::{Harness, ROOT, Step::*},
+    harness::{Harness, ROOT, Step::*, build_identity, wait_until},
     simulated_disk::Fault,
 };
 use crate::{
@@ -30,6 +31,16 @@ fn build_filled_store() -> Harness {
     harness
 }
 
+/// Supplies the entries that the store asks for, a few at a time, as the replica would.
+fn fill_gap(harness: &mut Harness) -> Result<(), StoreError> {
+    while let Some(gap) = harness.get_store().get_history_gap() {
+        let missing = harness.reference.entries[gap.start as usize..gap.end as usize].iter().take(7);
+        let entries: Vec<_> = missing.map(|executed| executed.entry.clone()).collect();
+        harness.get_store().fill_history_gap(&entries)?;
+    }
+    Ok(())
+}
+
 /// Restarts until all reads succeed. Returns `has_lost_data`.
 fn restart_until_readable(harness: &mut Harness) -> bool {
     let has_lost_data = harness.restart().unwrap();
@@ -41,12 +52,25 @@ fn restart_until_readable(harness: &mut Harness) -> bool {
     assert_eq!(harness.get_failures().len(), 1);
     assert!(harness.run(&[RequestSync]).is_err());
     let has_lost_data = harness.restart().unwrap();
+    fill_gap(harness).unwrap();
     harness.compare_reads().unwrap();
     has_lost_data
 }
 
-fn is_irreplaceable(path: &str) -> bool {
-    path.contains("/history/") && !path.contains("/tree-")
+/// Returns whether damage to the file costs the history, or `None` if that depends on the page.
+fn predict_loss(harness: &Harness, path: &str) -> Option<bool> {
+    let Some((_, segment)) = path.split_once("/entries-") else {
+        return Some(path.contains("/history/") && !path.contains("/tree-"));
+    };
+    // Only the segments with the last groups of 16 entries are needed for a start.
+    let older_entries = harness.reference.entries.iter().rev().skip(32);
+    let older_bytes: usize = older_entries.map(|entry| entry.encoded.len()).sum();
+    let segment_bytes = build_identity().history_segment_pages as usize * BLOCK_BYTES;
+    (segment.parse::<usize>().unwrap() < older_bytes / segment_bytes).then_some(false)
+}
+
+fn assert_loss(original: &Harness, path: &str, has_lost_data: bool) {
+    assert!(predict_loss(original, path).is_none_or(|expected| expected == has_lost_data), "{path}");
 }
 
 fn assert_usable(harness: &mut Harness) {
@@ -75,7 +99,7 @@ fn a_flipped_bit_in_any_file_is_detected_and_repaired() {
                 assert_eq!(has_lost_data, !problems.is_empty(), "{path} at {offset}");
             } else {
                 assert_eq!(problems.len(), 1, "{path} at {offset}");
-                assert_eq!(has_lost_data, is_irreplaceable(path), "{path} at {offset}");
+                assert_loss(&original, path, has_lost_data);
             }
             assert_usable(&mut harness);
         }
@@ -89,7 +113,9 @@ fn a_truncated_or_deleted_file_is_detected() {
         let mut harness = original.fork(0);
         harness.disk.edit_file(&path, |content| content.truncate(length / 3));
         let has_lost_data = restart_until_readable(&mut harness);
-        assert!(has_lost_data || !is_irreplaceable(&path), "{path}");
+        if path.contains("/history/") {
+            assert_loss(&original, &path, has_lost_data);
+        }
 
         let mut harness = original.fork(0);
         harness.disk.remove(Path::new(&path)).unwrap();
@@ -97,7 +123,10 @@ fn a_truncated_or_deleted_file_is_detected() {
             Err(error) => {
                 assert!(path.contains("entries-") && error.0.contains("restore the file"), "{error}")
             }
-            Ok(_) => assert!(restart_until_readable(&mut harness) || !is_irreplaceable(&path), "{path}"),
+            Ok(_) => {
+                let has_lost_data = restart_until_readable(&mut harness);
+                assert!(has_lost_data || !path.contains("/history/") || path.contains("/tree-"), "{path}");
+            }
         }
     }
 }
@@ -193,7 +222,7 @@ fn a_crash_at_every_operation_of_a_repair_only_repeats_it() {
     let find_file =
         |name: &str| original.disk.list_files(ROOT).into_iter().find(|file| file.0.contains(name)).unwrap().0;
     for (name, expected) in
-        [("segment-", true), ("manifest", true), ("entries-", true), ("tree-", false), ("run-", false)]
+        [("segment-", true), ("manifest", true), ("entry-offsets-", true), ("entries-", false), ("tree-", false), ("run-", false)]
     {
         let mut damaged = original.fork(0);
         damaged.disk.edit_file(&find_file(name), |content| {
@@ -208,13 +237,14 @@ fn a_crash_at_every_operation_of_a_repair_only_repeats_it() {
         for index in 0.. {
             let mut harness = damaged.fork(index as u64);
             harness.disk.replace_fault(Some((Fault::Crash, index)));
-            let _ = harness.open();
+            let _ = harness.open().and_then(|_| fill_gap(&mut harness));
             harness.close();
             if index % 3 > 0 {
                 harness.lose_power();
             }
             let has_crashed = harness.disk.replace_fault(None);
             assert_eq!(harness.restart().unwrap(), expected, "{name}, operation {index}");
+            fill_gap(&mut harness).unwrap();
             harness.compare_reads().unwrap();
             if !has_crashed {
                 assert!(index > 8, "the repair of {name} has only {index} operations");
@@ -252,6 +282,42 @@ fn a_segment_restored_before_the_next_start_keeps_the_history() {
     flip_bit(&harness);
     harness.restart_intact();
     assert_eq!(harness.reference.entries.len(), 1200);
+}
+
+#[test]
+fn damaged_entries_are_rewritten_in_place_while_the_store_runs() {
+    // Seed 0 has an archive, which holds the segment.
+    for seed in [0, 2] {
+        let mut harness = Harness::start(seed);
+        harness.run(&[AppendEntries { count: 1200 }, Checkpoint, WaitForCheckpoint]).unwrap();
+        let directory = if seed == 0 { "/archive" } else { ROOT };
+        let find_segment = || {
+            let mut paths = harness.disk.list_files(directory).into_iter().map(|file| file.0);
+            paths.find(|path| path.ends_with("entries-000000000002"))
+        };
+        wait_until(|| find_segment().is_some() && harness.disk.list_files(ROOT).iter().all(|file| {
+            seed != 0 || !file.0.ends_with("entries-000000000002")
+        }));
+        let path = find_segment().unwrap();
+        harness.close();
+        let original = harness.disk.edit_file(&path, |content| content.clone());
+        harness.disk.edit_file(&path, |content| [100, 9000].into_iter().for_each(|index| content[index] ^= 1));
+        harness.restart().unwrap();
+        harness.compare_reads().unwrap_err();
+
+        assert!(!harness.restart().unwrap());
+        let gap = harness.get_store().get_history_gap().unwrap();
+        harness.run(&[AppendEntries { count: 50 }, Checkpoint, WaitForCheckpoint]).unwrap();
+        assert!(!harness.restart().unwrap());
+        assert_eq!(harness.get_store().get_history_gap(), Some(gap));
+        super::gaps::compare_served_reads(harness.store.as_ref().unwrap(), &harness.reference.entries, 1250);
+        fill_gap(&mut harness).unwrap();
+        harness.lose_power();
+        assert!(harness.disk.edit_file(&path, |content| *content == original));
+        assert_eq!(harness.disk.list_files("/data/damaged"), []);
+        harness.restart_intact();
+        assert_usable(&mut harness);
+    }
 }
 
 #[test]

@@ -39,7 +39,7 @@ fn write_checkpoint(store: &mut DiskStore, size: usize) -> Result<(), StoreError
 }
 
 /// Checks every entry, proof and record that a store with the first `size` entries must serve.
-fn compare_reads(store: &DiskStore, entries: &[ExecutedEntry], size: usize) {
+pub fn compare_served_reads(store: &DiskStore, entries: &[ExecutedEntry], size: usize) {
     let (tree, end) = (build_tree(entries), size as u64);
     let gap = store.get_history_gap().unwrap_or_default();
     for position in gap.end..end {
@@ -57,6 +57,11 @@ fn compare_reads(store: &DiskStore, entries: &[ExecutedEntry], size: usize) {
         let expected = entries[gap.end as usize..size].iter().map(|executed| &executed.entry);
         assert!(store.read_entries(gap.end, end, usize::MAX).unwrap().iter().eq(expected));
     }
+}
+
+fn compare_reads(store: &DiskStore, entries: &[ExecutedEntry], size: usize) {
+    compare_served_reads(store, entries, size);
+    let gap = store.get_history_gap().unwrap_or_default();
     assert!(gap.clone().all(|position| store.read_entries(position, position + 1, 1).is_err()));
 }
 
