@@ -210,7 +210,8 @@ fn damaged_entries_are_fetched_from_peers() {
     assert!(message.contains("entries-000000000000 has a wrong checksum"), "{message}");
 
     node.start().unwrap();
-    let is_repaired = |status: &NodeStatus| status.phase == NodePhase::Voting && status.missing_entry_count == 0;
+    let is_repaired =
+        |status: &NodeStatus| status.phase == NodePhase::Voting && status.missing_entry_count == 0;
     let status = node.wait_for_status(TIMEOUT, is_repaired).unwrap();
     assert_eq!((status.counters["filled_entries"], status.counters.get("data_losses")), (16, None));
     assert_eq!(fetch_first_receipt(TIMEOUT).unwrap().position, 0);

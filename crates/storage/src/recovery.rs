@@ -151,7 +151,12 @@ enum Repair {
 }
 
 /// Checks the segment that holds `page`, which the checkpoint covers.
-fn plan_segment_repair(history: &History, kind: StreamKind, page: u64, page_count: u64) -> Result<Option<Repair>> {
+fn plan_segment_repair(
+    history: &History,
+    kind: StreamKind,
+    page: u64,
+    page_count: u64,
+) -> Result<Option<Repair>> {
     let files = &history.get_streams()[kind as usize].files;
     let Some(pages) = files.find_damaged_pages(page / files.segment_pages, page_count)? else {
         tracing::info!(?kind, page, "the damaged page is valid again");
@@ -169,13 +174,24 @@ fn plan_segment_repair(history: &History, kind: StreamKind, page: u64, page_coun
 
 /// Returns the repair that the marker requests, unless it names a page that an operator has restored
 /// since or that the checkpoint does not cover.
-fn read_damage_marker(root: &Directory, manifest: &Manifest, options: &StoreOptions) -> Result<Option<Repair>> {
+fn read_damage_marker(
+    root: &Directory,
+    manifest: &Manifest,
+    options: &StoreOptions,
+) -> Result<Option<Repair>> {
     let Some(bytes) = root.join(DAMAGED_DIRECTORY).read_file(MARKER_NAME)? else { return Ok(None) };
     let get_page_count = |kind| manifest.history.streams[kind as usize].page_count;
     let repair = match decode(&bytes) {
-        Ok(location @ (Location::Table | Location::Page(StreamKind::Tree, _))) => Some(Repair::Local(location)),
+        Ok(location @ (Location::Table | Location::Page(StreamKind::Tree, _))) => {
+            Some(Repair::Local(location))
+        }
         Ok(Location::Page(kind, page)) if page < get_page_count(kind) => {
-            match plan_segment_repair(&History::new(root, manifest, options)?, kind, page, get_page_count(kind)) {
+            match plan_segment_repair(
+                &History::new(root, manifest, options)?,
+                kind,
+                page,
+                get_page_count(kind),
+            ) {
                 Err(Error::Damaged(location, message)) => {
                     tracing::error!(damage = message, "the store is damaged");
                     Some(Repair::Local(location))

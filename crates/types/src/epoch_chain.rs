@@ -1,6 +1,9 @@
 //! The chain of epoch certificates, which leads from genesis to the voters of any epoch.
 
-use std::{collections::BTreeMap, sync::{Arc, Mutex}};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
 
 use crate::{
     Certificate, Error, ErrorCode, Genesis, Hash, Membership, MembershipDelta, Voter, verify_commits,
@@ -75,7 +78,11 @@ struct LinkProgress {
 impl LinkProgress {
     /// Applies the deltas of the next `batch_size` links, which is sequential. Returns the first
     /// link's index, and the memberships against which their certificates remain to be verified.
-    fn take_batch(&mut self, links: &[EpochLink], batch_size: usize) -> Option<(usize, Vec<Arc<Membership>>)> {
+    fn take_batch(
+        &mut self,
+        links: &[EpochLink],
+        batch_size: usize,
+    ) -> Option<(usize, Vec<Arc<Membership>>)> {
         let start = self.memberships.len() - 1;
         if self.failure.is_some() || start == links.len() {
             return None;
@@ -198,7 +205,8 @@ impl EpochChain {
         };
         // Equal shares, so that the threads finish together.
         let batch_size = links.len().div_ceil(batch_count.next_multiple_of(thread_count));
-        let progress = Mutex::new(LinkProgress { memberships: vec![Arc::clone(&self.newest)], failure: None });
+        let progress =
+            Mutex::new(LinkProgress { memberships: vec![Arc::clone(&self.newest)], failure: None });
         std::thread::scope(|scope| {
             let verify = || verify_batches(&progress, links, batch_size);
             for _ in 1..thread_count {

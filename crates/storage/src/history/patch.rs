@@ -26,7 +26,11 @@ fn find_position(part: &Part, is_reached: impl Fn(&Range<u64>) -> bool) -> Resul
     let (mut low, mut high) = (0, part.get_end());
     while low < high {
         let middle = low.midpoint(high);
-        if is_reached(&part.entries.read_ranges(middle..middle + 1)?[0]) { high = middle } else { low = middle + 1 }
+        if is_reached(&part.entries.read_ranges(middle..middle + 1)?[0]) {
+            high = middle
+        } else {
+            low = middle + 1
+        }
     }
     Ok(low)
 }
@@ -38,19 +42,24 @@ impl Patch {
         let page_bytes = PAGE_DATA_BYTES as u64;
         let damaged_bytes = damaged_pages.start * page_bytes..damaged_pages.end * page_bytes;
         let start = find_position(prefix, |bytes| bytes.end > damaged_bytes.start)?;
-        let end = find_position(prefix, |bytes| bytes.start >= damaged_bytes.end)?.next_multiple_of(1 << STORED_LEVEL);
+        let end = find_position(prefix, |bytes| bytes.start >= damaged_bytes.end)?
+            .next_multiple_of(1 << STORED_LEVEL);
         if end >= prefix.get_end() {
             return Ok(None);
         }
         let files = &prefix.entries.data.files;
         let is_local = files.list_local_segments()?.contains(&(damaged_pages.start / files.segment_pages));
-        let directory = files.archive.clone().filter(|_| !is_local).unwrap_or_else(|| files.directory.clone());
+        let directory =
+            files.archive.clone().filter(|_| !is_local).unwrap_or_else(|| files.directory.clone());
         let files = StreamFiles { directory, ..files.clone() };
         Ok(Some(Self {
             positions: start..end,
             offset: prefix.entries.read_ranges(start..start + 1)?[0].start,
             damaged_bytes,
-            pages: Stream::new(files.clone(), &StreamState { page_count: damaged_pages.start, tail: Vec::new() }),
+            pages: Stream::new(
+                files.clone(),
+                &StreamState { page_count: damaged_pages.start, tail: Vec::new() },
+            ),
             writer: StreamWriter::new(files),
         }))
     }
@@ -59,12 +68,17 @@ impl Patch {
     pub fn write_entries(&mut self, entries: &[Entry]) -> Result<()> {
         let end = self.positions.start + entries.len() as u64;
         if end > self.positions.end {
-            return Err(Error::Failed(format!("{} entries exceed the gap {:?}", entries.len(), self.positions)));
+            return Err(Error::Failed(format!(
+                "{} entries exceed the gap {:?}",
+                entries.len(),
+                self.positions
+            )));
         }
         for encoded in entries.iter().map(encode) {
             for bytes in select_record_parts(&encoded, &merkle::hash_leaf(&encoded)) {
                 let to_index = |offset: u64| bytes.len().min(offset.saturating_sub(self.offset) as usize);
-                self.pages.append(&bytes[to_index(self.damaged_bytes.start)..to_index(self.damaged_bytes.end)]);
+                self.pages
+                    .append(&bytes[to_index(self.damaged_bytes.start)..to_index(self.damaged_bytes.end)]);
                 self.offset += bytes.len() as u64;
             }
         }

@@ -221,9 +221,14 @@ fn a_crash_at_every_operation_of_a_repair_only_repeats_it() {
     let original = build_filled_store();
     let find_file =
         |name: &str| original.disk.list_files(ROOT).into_iter().find(|file| file.0.contains(name)).unwrap().0;
-    for (name, expected) in
-        [("segment-", true), ("manifest", true), ("entry-offsets-", true), ("entries-", false), ("tree-", false), ("run-", false)]
-    {
+    for (name, expected) in [
+        ("segment-", true),
+        ("manifest", true),
+        ("entry-offsets-", true),
+        ("entries-", false),
+        ("tree-", false),
+        ("run-", false),
+    ] {
         let mut damaged = original.fork(0);
         damaged.disk.edit_file(&find_file(name), |content| {
             content.iter_mut().step_by(300).for_each(|byte| *byte ^= 1)
@@ -295,13 +300,20 @@ fn damaged_entries_are_rewritten_in_place_while_the_store_runs() {
             let mut paths = harness.disk.list_files(directory).into_iter().map(|file| file.0);
             paths.find(|path| path.ends_with("entries-000000000002"))
         };
-        wait_until(|| find_segment().is_some() && harness.disk.list_files(ROOT).iter().all(|file| {
-            seed != 0 || !file.0.ends_with("entries-000000000002")
-        }));
+        wait_until(|| {
+            find_segment().is_some()
+                && harness
+                    .disk
+                    .list_files(ROOT)
+                    .iter()
+                    .all(|file| seed != 0 || !file.0.ends_with("entries-000000000002"))
+        });
         let path = find_segment().unwrap();
         harness.close();
         let original = harness.disk.edit_file(&path, |content| content.clone());
-        harness.disk.edit_file(&path, |content| [100, 9000].into_iter().for_each(|index| content[index] ^= 1));
+        harness
+            .disk
+            .edit_file(&path, |content| [100, 9000].into_iter().for_each(|index| content[index] ^= 1));
         harness.restart().unwrap();
         harness.compare_reads().unwrap_err();
 
