@@ -12,6 +12,7 @@ use futures_util::{StreamExt, stream};
 use meridel_client::{Client, ClientConfig, get_unix_ms};
 use meridel_keystore::{KeyFile, get_key_path, get_role_name, read_genesis, read_node_keys, read_token};
 use meridel_node::NodeConfig;
+use meridel_storage::StoreSummary;
 use meridel_types::{BankId, KeyRole, Member, api::NodeStatus};
 use serde::Serialize;
 use serde_json::json;
@@ -238,11 +239,13 @@ fn check_node(checks: &mut Checks, path: &Path, client: &Client, member: Option<
     checks.add_check("node_keys", check_node_keys(&config, member));
     checks.add_check("disk", check_disk(&config.data_directory));
     if verify_data {
-        let summary = check_store(&config.data_directory, &config.storage);
-        checks.add_check(
-            "data",
-            summary.map(|summary| (Level::Ok, format!("{} bytes are intact", summary.byte_count))),
-        );
+        let describe = |StoreSummary { ledger_size, log_record_count, .. }| {
+            (
+                Level::Ok,
+                format!("{ledger_size} checkpointed entries and {log_record_count} log records are intact"),
+            )
+        };
+        checks.add_check("data", check_store(&config.data_directory, &config.storage).map(describe));
     }
 }
 
