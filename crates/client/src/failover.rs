@@ -64,7 +64,7 @@ impl<'a> Schedule<'a> {
     /// client whose own network or processor has stalled from hedging.
     fn find_substitute_index(
         &self,
-        helper_index: Option<usize>,
+        fallback_index: Option<usize>,
         now: Instant,
         tick: Duration,
     ) -> Option<usize> {
@@ -79,7 +79,7 @@ impl<'a> Schedule<'a> {
         }
         let is_silent = is_silent?;
         // The candidate is pinged while the awaited nodes' pings are still in flight.
-        let candidates = helper_index.into_iter().chain(self.list_untried_indexes());
+        let candidates = fallback_index.into_iter().chain(self.list_untried_indexes());
         let (index, liveness) = candidates
             .map(|index| (index, check_node(index)))
             .find(|(_, liveness)| *liveness != Liveness::Silent)?;
@@ -160,11 +160,12 @@ impl Client {
             if retry_time.take_if(|time| now >= *time).is_some() {
                 started = schedule.start_attempt(None, now);
             } else if now >= tick_time {
-                let helper_index = hedging.get_helper().and_then(|bank| schedule.find_untried_index(bank));
-                if let Some(index) = schedule.find_substitute_index(helper_index, now, tick) {
+                let fallback_index =
+                    hedging.get_fallback_node().and_then(|bank| schedule.find_untried_index(bank));
+                if let Some(index) = schedule.find_substitute_index(fallback_index, now, tick) {
                     started = schedule.start_attempt(Some(index), now);
-                } else if timer.try_hedge(now, delay, helper_index.is_some() || running.is_empty()) {
-                    started = schedule.start_attempt(helper_index, now);
+                } else if timer.try_hedge(now, delay, fallback_index.is_some() || running.is_empty()) {
+                    started = schedule.start_attempt(fallback_index, now);
                 }
                 // Old calls tick less often, so that a long backlog costs little processor time.
                 tick_time = now + ((now - start_time) / TICKS_PER_DELAY).clamp(tick, delay);
@@ -181,8 +182,8 @@ impl Client {
                         if slot == 0 {
                             hedging.record_entry_answer(attempt_time, Instant::now());
                         } else {
-                            let helper = schedule.attempts[0].is_waiting.then(|| node.get_bank());
-                            hedging.record_other_answer(attempt_time.elapsed(), helper);
+                            let fallback_node = schedule.attempts[0].is_waiting.then(|| node.get_bank());
+                            hedging.record_other_answer(attempt_time.elapsed(), fallback_node);
                         }
                         return Ok(answer);
                     }

@@ -42,7 +42,7 @@ struct Observations {
     /// The start of the newest call that its entry node answered.
     newest_answered_start: Option<Instant>,
     /// The node that answered a hedge, if no entry node has answered since.
-    helper: Option<BankId>,
+    fallback_node: Option<BankId>,
 }
 
 impl Observations {
@@ -66,7 +66,7 @@ impl Hedging {
             mean_latency: INITIAL_LATENCY_PER_VOTER * voter_count as u32,
             mean_deviation: Duration::ZERO,
             newest_answered_start: None,
-            helper: None,
+            fallback_node: None,
         };
         Self { min_delay, probes: Semaphore::new(PROBING_CALL_COUNT), observations: Mutex::new(observations) }
     }
@@ -81,22 +81,22 @@ impl Hedging {
         delay.clamp(self.min_delay, self.min_delay.saturating_mul(MAX_DELAY_FACTOR))
     }
 
-    pub fn get_helper(&self) -> Option<BankId> {
-        self.lock_observations().helper
+    pub fn get_fallback_node(&self) -> Option<BankId> {
+        self.lock_observations().fallback_node
     }
 
     pub fn record_entry_answer(&self, start_time: Instant, now: Instant) {
         let mut observations = self.lock_observations();
         observations.record_latency(now - start_time);
         observations.newest_answered_start = observations.newest_answered_start.max(Some(start_time));
-        observations.helper = None;
+        observations.fallback_node = None;
     }
 
-    /// `latency` leaves out the wait for earlier nodes. `helper` is set if the entry node is still awaited.
-    pub fn record_other_answer(&self, latency: Duration, helper: Option<BankId>) {
+    /// `latency` leaves out the wait for earlier nodes. `fallback_node` is set if the entry node is still awaited.
+    pub fn record_other_answer(&self, latency: Duration, fallback_node: Option<BankId>) {
         let mut observations = self.lock_observations();
         observations.record_latency(latency);
-        observations.helper = helper.or(observations.helper);
+        observations.fallback_node = fallback_node.or(observations.fallback_node);
     }
 
     /// Returns true if a call that started after `time` has been answered.
@@ -127,7 +127,7 @@ impl<'a> HedgeTimer<'a> {
         self.attempt_time + delay * interval
     }
 
-    /// Returns true if the call asks one more node now. The caller sets `has_cause` if the helper
+    /// Returns true if the call asks one more node now. The caller sets `has_cause` if the fallback node
     /// is untried, or if no attempt is running.
     pub fn try_hedge(&mut self, now: Instant, delay: Duration, has_cause: bool) -> bool {
         let is_due = now >= self.compute_due_time(delay)
@@ -199,12 +199,12 @@ mod tests {
     }
 
     #[test]
-    fn answer_of_the_entry_node_clears_the_helper() {
+    fn answer_of_the_entry_node_clears_the_fallback_node() {
         let (hedging, now, bank) = (Hedging::new(DELAY, 31), Instant::now(), BankId::from_devnet_index(1));
         hedging.record_other_answer(DELAY, Some(bank));
         hedging.record_other_answer(DELAY, None);
-        assert_eq!(hedging.get_helper(), Some(bank));
+        assert_eq!(hedging.get_fallback_node(), Some(bank));
         hedging.record_entry_answer(now, now);
-        assert_eq!(hedging.get_helper(), None);
+        assert_eq!(hedging.get_fallback_node(), None);
     }
 }

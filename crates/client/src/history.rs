@@ -16,10 +16,6 @@ type PageResult = Result<(HistoryPage, Frontier), ClientError>;
 impl Client {
     /// Returns 1 to `limit` entries from `position` on. An empty page proves nothing, so it is
     /// never accepted: `position` must be below a ledger size that the caller has verified.
-    pub async fn get_history_page(&self, position: u64, limit: u32) -> Result<HistoryPage, ClientError> {
-        Ok(self.fetch_page(position, limit).await?.0)
-    }
-
     async fn fetch_page(&self, position: u64, limit: u32) -> PageResult {
         let request = &Request::GetHistory { position, limit };
         self.call_with_failover(CallKind::Lookup, |node| async move {

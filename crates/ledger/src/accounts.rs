@@ -1,20 +1,18 @@
 //! Balances, credit limits and transfers.
 
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{Account, BankAccounts, BankId, Currency, MotionRejection, Outcome, merkle};
 
-/// The accounts of every member, by member index. Blocks share the members that they do not touch.
+/// The accounts of every member, by member index.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Accounts(Vec<Arc<BankAccounts>>);
+pub(crate) struct Accounts(Vec<BankAccounts>);
 
 impl Accounts {
     pub fn add_member(&mut self, bank: BankId) {
-        self.0.push(Arc::new(BankAccounts { bank, accounts: Vec::new() }));
+        self.0.push(BankAccounts { bank, accounts: Vec::new() });
     }
 
-    pub fn get_members(&self) -> &[Arc<BankAccounts>] {
+    pub fn get_members(&self) -> &[BankAccounts] {
         &self.0
     }
 
@@ -22,13 +20,21 @@ impl Accounts {
         self.0.iter().map(|accounts| accounts.compute_leaf_hash()).collect()
     }
 
+    /// Visits every account, because a branch on the currency is unpredictable.
+    fn find_account_index(&self, member_index: usize, currency: Currency) -> Option<usize> {
+        let accounts = self.0[member_index].accounts.iter().enumerate();
+        let number =
+            accounts.map(|(index, account)| (index + 1) * usize::from(account.currency == currency)).max()?;
+        number.checked_sub(1)
+    }
+
     fn find_account(&self, member_index: usize, currency: Currency) -> Option<Account> {
-        self.0[member_index].accounts.iter().find(|account| account.currency == currency).copied()
+        Some(self.0[member_index].accounts[self.find_account_index(member_index, currency)?])
     }
 
     /// Returns the account, which is opened empty if the member has none in `currency`.
     pub fn open_account(&mut self, member_index: usize, currency: Currency) -> &mut Account {
-        let accounts = &mut Arc::make_mut(&mut self.0[member_index]).accounts;
+        let accounts = &mut self.0[member_index].accounts;
         let index = accounts.partition_point(|account| account.currency < currency);
         if accounts.get(index).is_none_or(|account| account.currency != currency) {
             accounts.insert(index, Account { currency, balance: 0, credit_limit: 0 });
@@ -44,11 +50,13 @@ impl Accounts {
         currency: Currency,
         amount: u64,
     ) -> Outcome {
-        let (Some(source), Some(target)) =
-            (self.find_account(debtor, currency), self.find_account(creditor, currency))
+        let (Some(source_index), Some(target_index)) =
+            (self.find_account_index(debtor, currency), self.find_account_index(creditor, currency))
         else {
             return Outcome::UnknownAccount;
         };
+        let (source, target) =
+            (self.0[debtor].accounts[source_index], self.0[creditor].accounts[target_index]);
         let amount = amount as i64;
         if !is_within_limit(source, -amount) {
             return Outcome::InsufficientFunds;
@@ -56,9 +64,15 @@ impl Accounts {
         if debtor != creditor && target.balance.checked_add(amount).is_none() {
             return Outcome::BalanceOverflow;
         }
-        self.open_account(debtor, currency).balance -= amount;
-        self.open_account(creditor, currency).balance += amount;
+        self.0[debtor].accounts[source_index].balance -= amount;
+        self.0[creditor].accounts[target_index].balance += amount;
         Outcome::Settled
+    }
+
+    /// Undoes the newest settled transfer.
+    pub fn revert_transfer(&mut self, debtor: usize, creditor: usize, currency: Currency, amount: u64) {
+        self.open_account(creditor, currency).balance -= amount as i64;
+        self.open_account(debtor, currency).balance += amount as i64;
     }
 
     pub fn fund_account(

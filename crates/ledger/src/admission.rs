@@ -106,7 +106,7 @@ impl Ledger {
         })
     }
 
-    /// The exactly-once rule. See docs/architecture.md; tested in tests/batches.rs.
+    /// Exactly once. Rule: docs/architecture.md#the-ledger. Test: tests/batches.rs.
     pub(crate) fn check_batch<I: BatchIndex>(
         &self,
         batch: &SignedBatch,

@@ -132,7 +132,7 @@ impl Ledger {
             return BatchResult::Expired;
         }
         let debtor = self.registry.find_member_index(batch.debtor).expect("check_batch has found the debtor");
-        let accounts_before = batch.atomic.then(|| self.accounts.clone());
+        let accounts = Arc::make_mut(&mut self.accounts);
         let mut outcomes = Vec::with_capacity(batch.transfers.len());
         for transfer in &batch.transfers {
             let Some(creditor) = self.registry.find_member_index(transfer.creditor) else {
@@ -140,7 +140,7 @@ impl Ledger {
                 continue;
             };
             outcomes.push(
-                match self.accounts.apply_transfer(debtor, creditor, transfer.currency, transfer.amount) {
+                match accounts.apply_transfer(debtor, creditor, transfer.currency, transfer.amount) {
                     Outcome::UnknownAccount if self.genesis.find_exponent(transfer.currency).is_none() => {
                         Outcome::UnknownCurrency
                     }
@@ -148,12 +148,15 @@ impl Ledger {
                 },
             );
         }
-        if let Some(accounts) = accounts_before
-            && outcomes.iter().any(|outcome| *outcome != Outcome::Settled)
-        {
-            self.accounts = accounts;
-            let settled = outcomes.iter_mut().filter(|outcome| **outcome == Outcome::Settled);
-            settled.for_each(|outcome| *outcome = Outcome::AtomicBatchRejected);
+        if batch.atomic && outcomes.iter().any(|outcome| *outcome != Outcome::Settled) {
+            for (transfer, outcome) in std::iter::zip(&batch.transfers, &mut outcomes).rev() {
+                if *outcome == Outcome::Settled {
+                    let creditor =
+                        self.registry.find_member_index(transfer.creditor).expect("it was credited");
+                    accounts.revert_transfer(debtor, creditor, transfer.currency, transfer.amount);
+                    *outcome = Outcome::AtomicBatchRejected;
+                }
+            }
         }
         BatchResult::Executed(outcomes)
     }
@@ -174,7 +177,7 @@ impl Ledger {
         update: impl FnOnce(&mut Governance, &mut Accounts) -> Decision,
     ) -> Decision {
         let mut governance = self.registry.governance.clone();
-        let decision = update(&mut governance, &mut self.accounts);
+        let decision = update(&mut governance, Arc::make_mut(&mut self.accounts));
         self.registry = Arc::new(Registry::new(governance, &self.membership, Some(&self.registry)));
         decision
     }

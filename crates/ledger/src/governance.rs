@@ -72,13 +72,15 @@ impl Governance {
         self.refusals.iter().find(|refusal| refusal.bank == bank)
     }
 
-    fn has_room_for_exclusions(&self, exclusion_count: usize) -> bool {
+    fn has_capacity_for_exclusions(&self, exclusion_count: usize) -> bool {
         self.voters.len() >= compute_required_voter_count(self.fault_bound) + exclusion_count
     }
 
     /// Excludes the voter `bank` at the next boundary, or halts if fewer than 3f + 1 would remain.
+    ///
+    /// Rule: docs/membership.md#the-halt. Test: `the_fault_bound_never_shrinks` in tests/governance.rs.
     pub fn exclude_voter(&mut self, bank: BankId, cause: ExclusionCause, position: u64) -> Decision {
-        if self.has_room_for_exclusions(1) {
+        if self.has_capacity_for_exclusions(1) {
             self.remove_voter(bank, position);
             return Decision::Applied { excluded: vec![bank] };
         }
@@ -96,7 +98,7 @@ impl Governance {
 
     /// Ends the halt if every refused exclusion fits, and returns the banks that this excludes.
     pub fn apply_refused_exclusions(&mut self, position: u64) -> Vec<BankId> {
-        if !self.has_room_for_exclusions(self.refusals.len()) {
+        if !self.has_capacity_for_exclusions(self.refusals.len()) {
             return Vec::new();
         }
         let banks: Vec<_> = self.refusals.drain(..).map(|refusal| refusal.bank).collect();

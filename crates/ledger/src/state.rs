@@ -58,7 +58,7 @@ pub struct Ledger {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) membership: Arc<Membership>,
     pub(crate) registry: Arc<Registry>,
-    pub(crate) accounts: Accounts,
+    pub(crate) accounts: Arc<Accounts>,
     /// The tree over `accounts`. It is out of date only inside an `Execution`.
     pub(crate) account_tree: Arc<merkle::Tree>,
     pub(crate) frontier: Frontier,
@@ -132,7 +132,15 @@ impl Ledger {
             Arc::new(Membership::new(genesis.compute_chain_id(), epoch, genesis.fault_bound, voters)?);
         let registry = Arc::new(Registry::new(governance, &membership, None));
         let account_tree = Arc::new(accounts.build_tree());
-        Ok(Self { genesis, membership, registry, accounts, account_tree, frontier, time_ms })
+        Ok(Self {
+            genesis,
+            membership,
+            registry,
+            accounts: Arc::new(accounts),
+            account_tree,
+            frontier,
+            time_ms,
+        })
     }
 
     pub fn to_snapshot(&self) -> LedgerSnapshot {
@@ -140,7 +148,7 @@ impl Ledger {
             epoch: self.membership.get_epoch(),
             voters: self.membership.get_voters().copied().collect(),
             governance: self.registry.governance.clone(),
-            accounts: self.accounts.clone(),
+            accounts: Accounts::clone(&self.accounts),
             frontier: self.frontier.clone(),
             time_ms: self.time_ms,
         }
@@ -164,13 +172,13 @@ impl Ledger {
     }
 
     pub fn get_accounts(&self) -> impl Iterator<Item = &BankAccounts> {
-        self.accounts.get_members().iter().map(Arc::as_ref)
+        self.accounts.get_members().iter()
     }
 
     /// Returns the accounts of `bank` and their path to `StateSummary::accounts_root`.
     pub fn prove_accounts(&self, bank: BankId) -> Option<(BankAccounts, LeafPath)> {
         let index = self.registry.find_member_index(bank)?;
-        let accounts = BankAccounts::clone(&self.accounts.get_members()[index]);
+        let accounts = self.accounts.get_members()[index].clone();
         Some((accounts, LeafPath::build(&self.account_tree, index)))
     }
 

@@ -111,6 +111,8 @@ struct SignedBatchInner {
     encoded: Vec<u8>,
     content_hash: Hash,
     id_key: BatchKey,
+    /// Computed while the transfers are in the processor's cache.
+    is_within_limits: bool,
 }
 
 impl SignedBatchInner {
@@ -118,7 +120,8 @@ impl SignedBatchInner {
         let content = &encoded[..encoded.len() - TRAILER_LENGTH];
         let content_hash = Hash::digest_parts(&[b"meridel/batch-content/1\0", content]);
         let id_key = BatchKey::from_batch_id(signed.batch.debtor, &signed.batch.batch_id);
-        Self { signed, encoded, content_hash, id_key }
+        let is_within_limits = signed.batch.validate().is_ok();
+        Self { signed, encoded, content_hash, id_key, is_within_limits }
     }
 
     fn encode(batch: Batch, signature: Signature) -> Self {
@@ -140,6 +143,11 @@ pub struct SignedBatch(Arc<SignedBatchInner>);
 impl SignedBatch {
     pub fn new(batch: Batch, signature: Signature) -> Self {
         Self(Arc::new(SignedBatchInner::encode(batch, signature)))
+    }
+
+    /// Returns the result of [`Batch::validate`].
+    pub fn validate(&self) -> Result<(), Error> {
+        if self.0.is_within_limits { Ok(()) } else { self.0.signed.batch.validate() }
     }
 
     pub fn get_signature(&self) -> &Signature {

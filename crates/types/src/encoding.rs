@@ -6,7 +6,10 @@ use crate::{Error, ErrorCode};
 
 /// Returns the canonical binary encoding of `value`.
 pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
-    borsh::to_vec(value).expect("encoding into memory fails only above 2^32 elements")
+    // Measuring first costs less than growing a block's buffer, or keeping an entry's spare capacity.
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or(0));
+    value.serialize(&mut bytes).expect("encoding into memory fails only above 2^32 elements");
+    bytes
 }
 
 /// Decodes exactly one value, and refuses trailing bytes.

@@ -73,6 +73,8 @@ impl EquivocationProof {
     }
 
     /// Checks the conflict and both signatures, against the offender's key in `membership`.
+    ///
+    /// Rule: docs/membership.md#flags-and-proofs. Test: tests/properties/evidence.rs.
     pub fn verify(&self, membership: &Membership) -> Result<(), DismissalReason> {
         self.check_conflict(membership.get_chain_id())?;
         let index = membership.find_index(self.offender).ok_or(DismissalReason::NotAVoter)?;

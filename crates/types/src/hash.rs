@@ -13,6 +13,7 @@ impl Hash {
     pub const ZERO: Self = Self([0; 32]);
 
     /// Hashes the concatenation of `parts`.
+    #[inline]
     pub fn digest_parts(parts: &[&[u8]]) -> Self {
         let mut hasher = Sha256::new();
         for part in parts {

@@ -8,6 +8,7 @@ use crate::{Error, ErrorCode};
 
 pub const DAY_MS: u64 = 86_400_000;
 
+#[cold]
 fn convert_to_io_error(error: Error) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, error.message)
 }
@@ -21,14 +22,24 @@ fn write_ascii(bytes: &[u8], formatter: &mut fmt::Formatter<'_>) -> fmt::Result 
 pub struct BankId([u8; 11]);
 
 impl BankId {
-    fn from_ascii(text: &[u8]) -> Result<Self, Error> {
+    /// Has no branch for each byte, since letters and digits alternate unpredictably.
+    #[inline]
+    fn is_canonical(text: &[u8]) -> bool {
         let has_valid_length = text.len() == 8 || (text.len() == 11 && !text.ends_with(b"XXX"));
-        let is_allowed = |byte: &u8| byte.is_ascii_uppercase() || byte.is_ascii_digit();
-        ensure!(
-            has_valid_length && text.iter().all(is_allowed),
-            Malformed,
-            "a bank identifier must be an upper-case BIC8, or a BIC11 that does not end in XXX"
-        );
+        let is_allowed = |byte: &u8| byte.is_ascii_uppercase() | byte.is_ascii_digit();
+        has_valid_length && text.iter().fold(true, |are_allowed, byte| are_allowed & is_allowed(byte))
+    }
+
+    #[cold]
+    fn build_error() -> Error {
+        ErrorCode::Malformed
+            .with("a bank identifier must be an upper-case BIC8, or a BIC11 that does not end in XXX")
+    }
+
+    fn from_ascii(text: &[u8]) -> Result<Self, Error> {
+        if !Self::is_canonical(text) {
+            return Err(Self::build_error());
+        }
         let mut bytes = [0; 11];
         bytes[..text.len()].copy_from_slice(text);
         Ok(Self(bytes))
@@ -76,12 +87,19 @@ impl BorshSerialize for BankId {
 }
 
 impl BorshDeserialize for BankId {
+    #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut buffer = [0; 11];
         let length = usize::from(u8::deserialize_reader(reader)?);
-        let text = buffer.get_mut(..length).ok_or(io::ErrorKind::InvalidData)?;
-        reader.read_exact(text)?;
-        Self::from_ascii(text).map_err(convert_to_io_error)
+        // With a constant length, the copy and the check need no call and no loop.
+        let mut read_text =
+            |length| reader.read_exact(&mut buffer[..length]).map(|()| Self::is_canonical(&buffer[..length]));
+        let is_canonical = match length {
+            8 => read_text(8)?,
+            11 => read_text(11)?,
+            _ => false,
+        };
+        if is_canonical { Ok(Self(buffer)) } else { Err(convert_to_io_error(Self::build_error())) }
     }
 }
 
@@ -90,6 +108,7 @@ impl BorshDeserialize for BankId {
 pub struct Currency([u8; 3]);
 
 impl Currency {
+    #[inline]
     fn from_ascii(text: &[u8]) -> Result<Self, Error> {
         match <[u8; 3]>::try_from(text) {
             Ok(code) if code.iter().all(u8::is_ascii_uppercase) => Ok(Self(code)),
@@ -113,6 +132,7 @@ impl fmt::Display for Currency {
 }
 
 impl BorshDeserialize for Currency {
+    #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Self::from_ascii(&<[u8; 3]>::deserialize_reader(reader)?).map_err(convert_to_io_error)
     }
