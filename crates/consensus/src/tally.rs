@@ -132,11 +132,7 @@ impl Tally {
             AggregateSignature::Ed25519(signatures) => signatures.len() == votes.signers.count(),
             AggregateSignature::Bls12381(_) => true,
         };
-        if slot.is_certified
-            || !is_bounded
-            || votes.signers.count() == 0
-            || !votes.signers.iter().all(is_new_voter)
-        {
+        if !is_bounded || votes.signers.count() == 0 || !votes.signers.iter().all(is_new_voter) {
             return false;
         }
         let aggregates = slot.aggregates.get_or_insert(Aggregates {

@@ -21,8 +21,6 @@ const WIDE_AREA_WINDOW: u64 = 12;
 const WIDE_AREA_BLOCKS_PER_ROUND_TRIP: u64 = 3;
 const BACKLOG_BYTES: usize = 192 << 10;
 const BACKLOG_WINDOW: u64 = 3;
-/// Consecutive blocks go through different relays, which then send at the same time.
-const LARGE_CLUSTER_WINDOW: u64 = 3;
 const LARGE_CLUSTER_FIRST_BYTES: usize = 96 << 10;
 const LARGE_CLUSTER_MAX_BYTES: usize = 384 << 10;
 const MAX_CONTROL_BYTES: usize = 256 << 10;
@@ -43,11 +41,7 @@ impl<S: Store> Replica<S> {
         let voter_count = self.epoch.membership.get_voter_count();
         let min_interval_us = INTERVAL_PER_VOTER_US * voter_count as u64;
         let default = if self.is_large_cluster() {
-            Pacing {
-                routing: VoteRouting::Relays,
-                window: LARGE_CLUSTER_WINDOW,
-                interval_us: min_interval_us,
-            }
+            Pacing { routing: VoteRouting::Relays, window: 1, interval_us: min_interval_us }
         } else if self.is_wide_area() {
             let interval_us = min_interval_us.max(distance_us / WIDE_AREA_BLOCKS_PER_ROUND_TRIP);
             Pacing { routing: VoteRouting::All, window: WIDE_AREA_WINDOW, interval_us }

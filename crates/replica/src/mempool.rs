@@ -185,6 +185,19 @@ impl Mempool {
         self.queues.last_key_value().is_some_and(|(id, _)| id.source.is_watched)
     }
 
+    fn get_watched_queues(&self) -> impl Iterator<Item = (&QueueId, &Queue)> {
+        self.queues.iter().rev().take_while(|(id, _)| id.source.is_watched)
+    }
+
+    pub fn is_watching_for_peers(&self) -> bool {
+        self.get_watched_queues().any(|(id, _)| id.source.bank != self.own_bank)
+    }
+
+    pub fn find_oldest_own_arrival_us(&self) -> Option<u64> {
+        let own = self.get_watched_queues().filter(|(id, _)| id.source.bank == self.own_bank);
+        own.filter_map(|(_, queue)| Some(self.elements[queue.keys.first_key_value()?.1].arrival_us)).min()
+    }
+
     pub fn has_unsent_work(&self, class: Class) -> bool {
         !self.schedules[class as usize].is_empty()
     }

@@ -211,7 +211,7 @@ pub enum Message {
         epoch: u64,
         fence: u64,
     },
-    /// Work for the leader, or overdue work that every voter should watch.
+    /// Work for the leader, or work that the receiver should watch and forward: overdue or relayed work.
     Forward {
         work: Vec<Work>,
         is_overdue: bool,

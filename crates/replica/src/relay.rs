@@ -155,16 +155,17 @@ impl<S: Store> Replica<S> {
     }
 
     fn choose_relay(&mut self, group: &[BankId], rank: Rank) -> Option<BankId> {
-        let is_eligible = |bank: &BankId| {
-            self.epoch.membership.find_index(*bank).is_some()
-                && !self.view.relaying.failed_relays.contains(bank)
-                && !self.view.relaying.banned_relays.contains(bank)
-        };
-        let candidates: Vec<_> = group.iter().copied().filter(is_eligible).take(ROTATION_LENGTH).collect();
-        if candidates.is_empty() {
-            // A slow network makes correct relays fail too.
-            self.view.relaying.failed_relays.retain(|bank| !group.contains(bank));
+        let relaying = &mut self.view.relaying;
+        let mut candidates = group.to_vec();
+        candidates.retain(|bank| {
+            self.epoch.membership.find_index(*bank).is_some() && !relaying.banned_relays.contains(bank)
+        });
+        // A slow network makes correct relays fail too.
+        if candidates.iter().all(|bank| relaying.failed_relays.contains(bank)) {
+            relaying.failed_relays.retain(|bank| !group.contains(bank));
         }
+        candidates.retain(|bank| !relaying.failed_relays.contains(bank));
+        candidates.truncate(ROTATION_LENGTH);
         candidates.get(rank.height as usize % candidates.len().max(1)).copied()
     }
 

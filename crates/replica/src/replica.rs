@@ -260,7 +260,7 @@ impl<S: Store> Replica<S> {
         self.advance_consensus()?;
         let proposal_deadline_us = self.propose_blocks()?;
         self.advance_consensus()?;
-        self.forward_work();
+        let forward_deadline_us = self.forward_work();
         let fetch_deadline_us = self.request_missing_entries()?;
         self.flush_log()?;
         self.send_ready_receipts()?;
@@ -273,6 +273,7 @@ impl<S: Store> Replica<S> {
             proposal_deadline_us,
             serving_deadline_us,
             fetch_deadline_us,
+            forward_deadline_us,
             self.publish_remaining_certificates(),
             self.repair_deliveries(),
             self.send_aggregates(),

@@ -11,7 +11,10 @@ use meridel_types::{
     BankId, Certificate, MemberRecord, Membership, TimeoutCertificate, Verified, VoterIndex,
 };
 
-use crate::{Vote, aggregation::Aggregation, chain::BlockKey, publishing::Publishing, relay::Relaying};
+use crate::{
+    Vote, aggregation::Aggregation, chain::BlockKey, forwarding::Forwarding, publishing::Publishing,
+    relay::Relaying,
+};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Complaint {
@@ -103,8 +106,7 @@ pub(crate) struct ViewState {
     pub publishing: Publishing,
     pub relaying: Relaying,
     pub aggregation: Aggregation,
-    /// When this node may next send overdue work to every voter of a large cluster.
-    pub next_broadcast_us: u64,
+    pub forwarding: Forwarding,
     /// When to repeat this node's timeout and handover request, once they have been sent.
     pub next_timeout_us: Option<u64>,
     pub next_handover_request_us: Option<u64>,
@@ -130,7 +132,7 @@ impl ViewState {
             publishing: Publishing::default(),
             relaying: Relaying::default(),
             aggregation: Aggregation::default(),
-            next_broadcast_us: 0,
+            forwarding: Forwarding::default(),
             next_timeout_us: None,
             next_handover_request_us: None,
         }
