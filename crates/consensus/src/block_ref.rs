@@ -34,6 +34,8 @@ impl BlockRef {
     }
 
     /// Includes the boundary rule: a descendant of a closing block repeats its state and has no reads.
+    ///
+    /// Rule: docs/membership.md#the-epoch-boundary. Test: `a_child_of_a_closing_block_*` in tests/signer.rs.
     pub fn is_valid_child(&self, child: &Header) -> bool {
         child.parent_hash == self.hash
             && child.height == self.rank.height + 1

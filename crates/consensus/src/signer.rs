@@ -1,5 +1,7 @@
-//! The only code that signs with a voting key. It keeps the rules of docs/architecture.md even if
-//! its caller is wrong, except that it trusts the caller to execute blocks and to report syncs.
+//! The only code that signs with a voting key. It keeps the rules even if its caller is wrong,
+//! except that it trusts the caller to execute blocks and to report syncs.
+//!
+//! Rules: docs/architecture.md#consensus and #restart. Tests: tests/signer.rs, and crates/model.
 
 use std::sync::Arc;
 
@@ -284,6 +286,7 @@ impl Signer {
         Ok(SignedStatement { statement, signature: self.get_key()?.sign(&statement.compute_digest()) })
     }
 
+    /// Consensus rule 1: the leader signs at most one proposal for each height of its view.
     pub fn sign_proposal(&mut self, header: &Header) -> Result<SignedStatement, SignerRefusal> {
         let leader = compute_leader(&self.membership, self.view);
         require(self.get_index() == Some(leader), SignerRefusal::NotTheLeader)?;
@@ -292,7 +295,7 @@ impl Signer {
         Ok(signed)
     }
 
-    /// Signs a prepare vote for a block that the caller has verified and executed.
+    /// Consensus rule 2: signs a prepare vote for a block that the caller has verified and executed.
     pub fn sign_prepare(
         &mut self,
         header: &Header,
@@ -315,6 +318,7 @@ impl Signer {
         Ok(signed)
     }
 
+    /// Consensus rule 5: the first block of a view extends the highest rank among its timeouts.
     fn can_start_view(&self, parent: &BlockRef, basis: Option<&Basis>) -> bool {
         let Some(Basis { timeouts, parent: certificate }) = basis else {
             return self.view == 0 && *parent == self.genesis;
@@ -331,7 +335,7 @@ impl Signer {
             && parent.get_rank() >= timeouts.get_highest_rank()
     }
 
-    /// Signs a commit vote, once a certificate that ranks at least as high is on disk.
+    /// Consensus rule 3: signs a commit vote, once a certificate that ranks at least as high is on disk.
     pub fn sign_commit(
         &mut self,
         certificate: &Verified<Certificate>,
@@ -343,7 +347,7 @@ impl Signer {
         Ok(signed)
     }
 
-    /// Signs the timeout for the current view, once [`Self::begin_timeout`] is on disk.
+    /// Consensus rule 5: signs the timeout for the current view, once [`Self::begin_timeout`] is on disk.
     pub fn sign_timeout(&self) -> Result<(TimeoutStatement, VoteSignature), SignerRefusal> {
         require(self.fence != Fence::Unknown, SignerRefusal::Fenced)?;
         require(!self.has_lost_data, SignerRefusal::DataLost)?;

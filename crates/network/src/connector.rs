@@ -41,6 +41,9 @@ const SILENT_FAILURE_COUNT: u32 = 6;
 const OUTCOME_CAPACITY: usize = 256;
 /// The heartbeat interval grows by a second for this many peers, which caps the heartbeat rate.
 const PEERS_PER_HEARTBEAT_SECOND: usize = 100;
+/// Timeouts and retry delays grow by their base value for this many peers, because a node that starts
+/// or falls behind has handshakes with all of them at once.
+const PEERS_PER_TIMEOUT: usize = 250;
 
 struct Shared {
     chain_id: Hash,
@@ -191,7 +194,8 @@ impl Shared {
     async fn connect_lane(&self, link: &Arc<Link>, lane: Lane) {
         let (mut retry_delay, mut attempt_count, mut last_warning) = (MIN_RETRY_DELAY, 0_u32, String::new());
         while !link.is_connected(lane) {
-            let next_attempt = Instant::now() + retry_delay.mul_f64(rand::random_range(0.75..1.0));
+            let next_attempt = Instant::now()
+                + (self.get_timeout_factor() * retry_delay).mul_f64(rand::random_range(0.75..1.0));
             let address = link.address.lock().clone();
             let result = self.run_handshake(self.dial_peer(link, lane, &address, attempt_count)).await;
             if link.is_connected(lane) {
@@ -226,9 +230,10 @@ impl Shared {
         // Attempts rotate through the host's addresses, so that one without an answer blocks no other.
         let candidates: Vec<SocketAddr> = lookup_host(address).await?.collect();
         let index = (attempt as usize).checked_rem(candidates.len()).ok_or(io::ErrorKind::NotFound)?;
-        let socket = timeout(self.connect_timeout, TcpStream::connect(candidates[index]))
+        let limit = self.get_timeout_factor() * self.connect_timeout;
+        let socket = timeout(limit, TcpStream::connect(candidates[index]))
             .await
-            .map_err(|_| io::Error::other(format!("no TCP answer within {:?}", self.connect_timeout)))??;
+            .map_err(|_| io::Error::other(format!("no TCP answer within {limit:?}")))??;
         self.configure_socket(&socket)?;
         let config = tls::build_client_config(Some(&self.identity), link.transport_key);
         let stream = TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), socket).await?;
@@ -236,7 +241,7 @@ impl Shared {
     }
 
     async fn run_handshake(&self, handshake: impl Future<Output = io::Result<Outcome>>) -> io::Result<()> {
-        let limit = self.connect_timeout + HANDSHAKE_TIMEOUT;
+        let limit = self.get_timeout_factor() * (self.connect_timeout + HANDSHAKE_TIMEOUT);
         let outcome = timeout(limit, handshake)
             .await
             .map_err(|_| io::Error::other(format!("no handshake within {limit:?}")))??;
@@ -246,7 +251,12 @@ impl Shared {
     fn configure_socket(&self, socket: &TcpStream) -> io::Result<()> {
         socket.set_nodelay(true)?;
         // This also ends a connection whose peer has stopped reading (tcp(7)).
-        Ok(rustix::net::sockopt::set_tcp_user_timeout(socket, self.link_timeout_ms)?)
+        let timeout_ms = self.link_timeout_ms.saturating_mul(self.get_timeout_factor());
+        Ok(rustix::net::sockopt::set_tcp_user_timeout(socket, timeout_ms)?)
+    }
+
+    fn get_timeout_factor(&self) -> u32 {
+        self.links.read().len().div_ceil(PEERS_PER_TIMEOUT).max(1) as u32
     }
 
     fn build_preamble(&self) -> Preamble {

@@ -90,6 +90,8 @@ impl<S: Store> Replica<S> {
     }
 
     /// The boundary: consensus, the ledger and the store switch in one step.
+    ///
+    /// Rule: docs/membership.md#the-epoch-boundary. Test: crates/sim/tests/scenarios/boundary.rs.
     fn enter_next_epoch(&mut self, certificate: &Verified<Certificate>) -> Fallible {
         let build_error =
             || FatalError::Inconsistent("the epoch certificate does not match the ledger".into());

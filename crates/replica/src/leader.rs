@@ -21,6 +21,8 @@ const WIDE_AREA_WINDOW: u64 = 12;
 const WIDE_AREA_BLOCKS_PER_ROUND_TRIP: u64 = 3;
 const BACKLOG_BYTES: usize = 192 << 10;
 const BACKLOG_WINDOW: u64 = 3;
+/// With more voters, a relay needs most of a block's time, so consecutive blocks overlap on different relays.
+const VOTERS_PER_OVERLAPPING_BLOCK: u64 = 400;
 const LARGE_CLUSTER_FIRST_BYTES: usize = 96 << 10;
 const LARGE_CLUSTER_MAX_BYTES: usize = 384 << 10;
 const MAX_CONTROL_BYTES: usize = 256 << 10;
@@ -40,16 +42,19 @@ impl<S: Store> Replica<S> {
         let (settings, distance_us) = (&self.config.settings, self.peers.distance_us);
         let voter_count = self.epoch.membership.get_voter_count();
         let min_interval_us = INTERVAL_PER_VOTER_US * voter_count as u64;
+        // Overlapping small blocks costs more than it gains. Large ones overlap sending and executing.
+        let choose_window = |window: u64| {
+            let has_backlog = self.mempool.compute_unsent_batch_bytes() >= BACKLOG_BYTES;
+            if has_backlog { window.max(BACKLOG_WINDOW) } else { window }
+        };
         let default = if self.is_large_cluster() {
-            Pacing { routing: VoteRouting::Relays, window: 1, interval_us: min_interval_us }
+            let window = choose_window(1 + voter_count as u64 / VOTERS_PER_OVERLAPPING_BLOCK);
+            Pacing { routing: VoteRouting::Relays, window, interval_us: min_interval_us }
         } else if self.is_wide_area() {
             let interval_us = min_interval_us.max(distance_us / WIDE_AREA_BLOCKS_PER_ROUND_TRIP);
             Pacing { routing: VoteRouting::All, window: WIDE_AREA_WINDOW, interval_us }
         } else {
-            // Overlapping small blocks costs more than it gains. Large ones overlap sending and executing.
-            let has_backlog = self.mempool.compute_unsent_batch_bytes() >= BACKLOG_BYTES;
-            let window = if has_backlog { BACKLOG_WINDOW } else { 1 };
-            Pacing { routing: VoteRouting::All, window, interval_us: min_interval_us }
+            Pacing { routing: VoteRouting::All, window: choose_window(1), interval_us: min_interval_us }
         };
         Pacing {
             routing: settings.vote_routing.unwrap_or(default.routing),

@@ -197,10 +197,6 @@ impl<S: Store> Replica<S> {
         &mut self.store
     }
 
-    pub fn into_store(self) -> S {
-        self.store
-    }
-
     fn dispatch_message(&mut self, sender: BankId, message: &Message) -> Fallible<Disposition> {
         // A consensus message counts only in the epoch that it names.
         match message.get_epoch().map(|epoch| epoch.cmp(&self.epoch.membership.get_epoch())) {

@@ -100,6 +100,8 @@ impl Membership {
     }
 
     /// Returns n - f. This is the only definition of a quorum.
+    ///
+    /// Rule: docs/membership.md#choosing-f. Test: tests/properties/certificates.rs.
     pub fn get_quorum(&self) -> usize {
         self.voters.len() - usize::from(self.fault_bound)
     }
