@@ -31,6 +31,13 @@ streaming reader was not built: both passes together take about 0.1 s for 10,000
 Of 16 public sample messages, 12 parse to independently extracted values. Four are refused as they should be: wrong
 totals, three debtors, decimals in a currency without any, and a namespace bound to an unused prefix.
 
+## Settlement dates
+
+`IntrBkSttlmDt` was ignored, so a message for next week moved money at once. Holding it until that day would need a queue and
+a longer expiry, so it is refused (DT01). The date has no time zone. Comparing it with the UTC date would refuse a bank east
+of UTC each morning, so it counts as begun at UTC+14. A date that has begun stays begun, so a retry is never refused for it.
+The 16 public samples parse as before.
+
 ## Statements
 
 camt.053 states the closing balance before the entries. Reading the history twice would double the download and the
