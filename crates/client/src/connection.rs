@@ -175,9 +175,13 @@ impl Connection {
     }
 
     async fn read_frames(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<std::convert::Infallible> {
-        let mut buffer = BytesMut::new();
-        self.fill_buffer(&mut reader, &mut buffer, STREAM_PREAMBLE.len()).await?;
-        if buffer.split_to(STREAM_PREAMBLE.len()) != STREAM_PREAMBLE[..] {
+        // The preamble does not pass through the replica, so it is no answer to a ping.
+        let (mut preamble, mut buffer) = ([0; STREAM_PREAMBLE.len()], BytesMut::new());
+        reader.read_exact(&mut preamble).await.map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => build_closed_error(),
+            _ => error,
+        })?;
+        if preamble != STREAM_PREAMBLE {
             return Err(io::Error::other("the server does not speak this version of the stream protocol"));
         }
         let mut certificate = None;
@@ -228,11 +232,15 @@ impl Connection {
         while buffer.len() < length {
             buffer.reserve(READ_BUFFER_BYTES);
             if reader.read_buf(buffer).await? == 0 {
-                return Err(io::Error::other("the node closed the connection"));
+                return Err(build_closed_error());
             }
             let mut state = self.lock_state();
             (state.receive_time, state.ping_time) = (Some(Instant::now()), None);
         }
         Ok(())
     }
+}
+
+fn build_closed_error() -> io::Error {
+    io::Error::other("the node closed the connection")
 }
