@@ -18,10 +18,39 @@ fn write_ascii(bytes: &[u8], formatter: &mut fmt::Formatter<'_>) -> fmt::Result 
 }
 
 /// A canonical BIC: 8 upper-case letters or digits, or 11 if the branch is not `XXX`.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct BankId([u8; 11]);
 
+// The derived implementations call `memcmp` and hash a slice, several times for each batch.
+impl Ord for BankId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        self.to_integers().cmp(&other.to_integers())
+    }
+}
+
+impl PartialOrd for BankId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl std::hash::Hash for BankId {
+    #[inline]
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self.to_integers().hash(state);
+    }
+}
+
 impl BankId {
+    /// Returns integers that are ordered like the text.
+    #[inline]
+    fn to_integers(self) -> (u64, u32) {
+        let [institution @ .., first, second, third] = self.0;
+        (u64::from_be_bytes(institution), u32::from_be_bytes([0, first, second, third]))
+    }
+
     /// Has no branch for each byte, since letters and digits alternate unpredictably.
     #[inline]
     fn is_canonical(text: &[u8]) -> bool {
