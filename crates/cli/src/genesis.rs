@@ -118,15 +118,7 @@ fn read_accounts(path: &Path) -> Result<Vec<GenesisAccount>> {
 fn parse_account(record: &csv::StringRecord) -> Result<GenesisAccount> {
     let currency = parse_currency(&record[1])?;
     let exponent = find_iso_exponent(currency)?;
-    // "1.000" is a thousand in some locales, and no amount of such a currency is written that way.
-    let parse_cell = |text: &str| {
-        let decimal_count = text.split_once('.').map_or(0, |(_, fraction)| fraction.len());
-        ensure!(
-            decimal_count <= exponent.into(),
-            "amount {text:?} has more than the {exponent} decimals of {currency}"
-        );
-        parse_signed_amount(text, exponent)
-    };
+    let parse_cell = |text| parse_signed_amount(text, exponent);
     Ok(GenesisAccount {
         bank: BankId::normalize(&record[0])?,
         currency,

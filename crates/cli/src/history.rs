@@ -2,18 +2,16 @@
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use meridel_client::{Movement, MovementSource, get_unix_ms};
-use meridel_types::{BankId, BatchResult, DAY_MS, Date, Entry, EntryBody, Genesis, Receipt, Transfer, Uetr};
+use meridel_client::{Movement, MovementSource};
+use meridel_gateway::lookup::{Lookup, TransferMatch, look_up_uetr};
+use meridel_types::{BankId, Date, Entry, Genesis, Uetr};
 use serde::Serialize;
-use serde_json::json;
 
 use crate::{
     connect::{ClientArguments, refresh_members},
     describe::{describe_transfer, format_money, format_name, format_time, summarize_entry},
     output::Output,
 };
-
-const DEFAULT_LOOKUP_DAY_COUNT: u64 = 7;
 
 #[derive(Args)]
 pub struct HistoryArguments {
@@ -131,49 +129,19 @@ pub struct LookupArguments {
     since: Option<Date>,
 }
 
-#[derive(Serialize)]
-struct TransferMatch<'a> {
-    position: u64,
-    time_ms: u64,
-    debtor: BankId,
-    batch_id: &'a str,
-    transfer_index: usize,
-    #[serde(flatten)]
-    transfer: &'a Transfer,
-    /// The transfer's outcome, or the batch's `conflict` or `expired`.
-    outcome: String,
-}
-
-fn build_match(receipt: &Receipt, transfer_index: usize) -> Option<TransferMatch<'_>> {
-    let EntryBody::Batch { batch, result } = &receipt.entry.body else { return None };
-    Some(TransferMatch {
-        position: receipt.position,
-        time_ms: receipt.entry.time_ms,
-        debtor: batch.debtor,
-        batch_id: &batch.batch_id,
-        transfer_index,
-        transfer: batch.transfers.get(transfer_index)?,
-        outcome: match result {
-            BatchResult::Executed(outcomes) => format_name(outcomes.get(transfer_index)?),
-            result => format_name(result),
-        },
-    })
-}
-
 pub async fn find_transfers(arguments: LookupArguments, output: &Output) -> Result<()> {
     let client = arguments.client.open_client()?;
-    let default_start_ms = get_unix_ms().saturating_sub(DEFAULT_LOOKUP_DAY_COUNT * DAY_MS);
-    let (uetr, since) = (arguments.uetr, arguments.since.unwrap_or(Date::from_unix_ms(default_start_ms)));
-    let found = client.find_transfers_by_uetr(uetr, since.get_start_ms()).await?;
+    let lookup = look_up_uetr(&client, arguments.uetr, arguments.since).await?;
     refresh_members(&client).await;
-    let matches: Vec<_> = found.iter().filter_map(|(receipt, index)| build_match(receipt, *index)).collect();
-    output.print_result(&json!({ "uetr": uetr, "since": since, "transfers": matches }), || {
+    output.print_result(&lookup, || {
         let describe =
-            |TransferMatch { position, debtor, batch_id, transfer, outcome, .. }: &TransferMatch<'_>| {
-                let transfer = describe_transfer(client.get_genesis(), transfer);
+            |TransferMatch { position, debtor, batch_id, transfer, outcome, .. }: &TransferMatch| {
+                let (transfer, outcome) =
+                    (describe_transfer(client.get_genesis(), transfer), format_name(outcome));
                 format!("position {position}, batch {batch_id:?} of {debtor}: {transfer}: {outcome}\n")
             };
-        let lines: String = matches.iter().map(describe).collect();
-        format!("{lines}transfers with UETR {uetr} since {since}: {}", matches.len())
+        let Lookup { uetr, since, transfers } = &lookup;
+        let lines: String = transfers.iter().map(describe).collect();
+        format!("{lines}transfers with UETR {uetr} since {since}: {}", transfers.len())
     })
 }

@@ -7,6 +7,7 @@
 mod config;
 mod database;
 pub mod journal;
+pub mod lookup;
 mod message;
 mod payments;
 mod queries;

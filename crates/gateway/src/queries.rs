@@ -9,9 +9,9 @@ use axum::{
     http::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderName},
     response::{IntoResponse, Response},
 };
-use meridel_client::{LedgerStatus, Movement, StatementQuery, get_unix_ms};
+use meridel_client::{LedgerStatus, Movement, StatementQuery};
 use meridel_iso20022::StatementFormat;
-use meridel_types::{BatchResult, Currency, DAY_MS, Date, EntryBody, Error, ErrorCode, Receipt, Uetr};
+use meridel_types::{Currency, DAY_MS, Date, Error, ErrorCode, Uetr};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::{sync::SemaphorePermit, time::Instant};
@@ -19,6 +19,7 @@ use tokio_util::io::ReaderStream;
 
 use crate::{
     Gateway,
+    lookup::{Lookup, look_up_uetr},
     routes::{HttpResult, convert_client_error},
 };
 
@@ -86,35 +87,10 @@ pub(crate) async fn find_transfers(
     State(gateway): State<Arc<Gateway>>,
     Path(uetr): Path<String>,
     Query(query): Query<TransferQuery>,
-) -> HttpResult<Json<Value>> {
+) -> HttpResult<Json<Lookup>> {
     let uetr: Uetr = uetr.to_ascii_lowercase().parse()?;
-    let since = query.since.unwrap_or_else(|| Date::from_unix_ms(get_unix_ms().saturating_sub(DAY_MS)));
     let _permit = acquire_scan_permit(&gateway)?;
-    let matches = gateway
-        .client
-        .find_transfers_by_uetr(uetr, since.get_start_ms())
-        .await
-        .map_err(convert_client_error)?;
-    let transfers: Vec<_> =
-        matches.iter().filter_map(|(receipt, index)| describe_transfer(receipt, *index)).collect();
-    Ok(Json(json!({ "since": since, "transfers": transfers })))
-}
-
-fn describe_transfer(receipt: &Receipt, index: usize) -> Option<Value> {
-    let EntryBody::Batch { batch, result } = &receipt.entry.body else { return None };
-    let transfer = batch.transfers.get(index)?;
-    Some(json!({
-        "position": receipt.position,
-        "time_ms": receipt.entry.time_ms,
-        "debtor": batch.debtor,
-        "batch_id": batch.batch_id,
-        "transfer_index": index,
-        "creditor": transfer.creditor,
-        "currency": transfer.currency,
-        "amount": transfer.amount,
-        "reference": transfer.reference,
-        "outcome": if let BatchResult::Executed(outcomes) = result { json!(outcomes.get(index)?) } else { json!(result) },
-    }))
+    Ok(Json(look_up_uetr(&gateway.client, uetr, query.since).await.map_err(convert_client_error)?))
 }
 
 /// Writes the statement to a temporary file first, so that a failure yields an error response

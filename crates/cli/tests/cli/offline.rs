@@ -99,6 +99,8 @@ fn approval_of_another_motion_or_chain_is_refused() {
     workspace.run_failing(&format!("motion submit {} {motion} {approval}", get_config(0)), "approves digest");
     let text = workspace.run_text(&format!("motion inspect {other_motion} --genesis genesis.json"));
     assert!(text.contains("withdraw 1.50 EUR from B001ZZT0"), "{text}");
+    let ambiguous = "motion propose --genesis genesis.json --output m.json fund B001ZZT0 EUR 1.000";
+    workspace.run_failing(ambiguous, "more than the 2 decimals");
     other.write_file("motion.json", workspace.read_file(motion));
     other.run_failing("motion inspect motion.json --genesis genesis.json", "is for chain");
     let with_payment_key = "--genesis genesis.json --key banks/B001ZZT0/keys/payment.key --output a.json";
