@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use meridel_replica::{CertifiedSnapshot, Interceptor, Message, Now, Progress, Routed, SyncResponse};
+use meridel_replica::{
+    CertifiedSnapshot, EncodedEntries, EntryRange, Interceptor, Message, Now, Progress, Routed, SyncResponse,
+};
 use meridel_types::{
     BatchResult, Certificate, Decision, Entry, EntryBody, EpochLink, HistoryPage, MotionRejection, Rank,
     ReadProof, StatementKind,
@@ -84,12 +86,18 @@ impl LyingServer {
         }
     }
 
+    fn falsify_range(&mut self, range: &mut EntryRange, alter: fn(&mut Entry)) {
+        let mut entries = range.entries.decode_entries().unwrap_or_default();
+        self.falsify_sequence(&mut entries, |_, entry| alter(entry));
+        range.entries = EncodedEntries::from_entries(&entries);
+    }
+
     /// Leaves some snapshots intact, so that this node also becomes the source of their entries.
     fn falsify_snapshot(&mut self, snapshot: &mut CertifiedSnapshot) {
         match self.context.random.random_range(0..5) {
             0 => self.forge_certificate(&mut snapshot.certificate),
             1 => snapshot.window_start = snapshot.window_end.clone(),
-            2 => self.falsify_sequence(&mut snapshot.window_start.entries, |_, entry| entry.time_ms = 0),
+            2 => self.falsify_range(&mut snapshot.window_start, |entry| entry.time_ms = 0),
             3 => {
                 let mut bytes = encode(&snapshot.ledger);
                 let index = self.context.random.random_range(0..bytes.len());
@@ -158,9 +166,7 @@ impl Interceptor for LyingServer {
                     return;
                 }
                 Message::SyncResponse(response) => self.falsify_sync_response(Arc::make_mut(response)),
-                Message::EntryResponse(range) => {
-                    self.falsify_sequence(&mut Arc::make_mut(range).entries, |_, entry| alter_entry(entry))
-                }
+                Message::EntryResponse(range) => self.falsify_range(Arc::make_mut(range), alter_entry),
                 _ => {}
             }
         }

@@ -3,9 +3,13 @@
 
 use std::ops::Range;
 
-use meridel_types::{BankId, Entry, Error, ErrorCode, merkle};
+use meridel_types::{BankId, Error, ErrorCode, merkle};
 
-use crate::{EntryRange, EntryRequest, Fallible, Message, Replica, Store, fetcher::Target, log::Record};
+use crate::{
+    EncodedEntries, EntryRange, EntryRequest, Fallible, Message, Replica, Store,
+    fetcher::{MAX_REQUEST_COUNT, Target},
+    log::Record,
+};
 
 const MAX_OPEN_REQUEST_COUNT: usize = 16;
 /// A gap is filled on the thread that votes, so it gets few requests and a limited rate.
@@ -16,13 +20,13 @@ const RETRY_INTERVAL_US: u64 = 10_000;
 impl EntryRange {
     pub(crate) fn verify(&self, target: Target) -> Result<(), Error> {
         self.frontier.validate()?;
-        if self.entries.is_empty() || self.size != target.0 {
-            return Err(
-                ErrorCode::InvalidProof.with("the range is empty, or belongs to another history size")
-            );
+        let has_valid_count = (1..=MAX_REQUEST_COUNT).contains(&(self.entries.len() as u64));
+        if !has_valid_count || !self.entries.is_well_formed() || self.size != target.0 {
+            return Err(ErrorCode::InvalidProof
+                .with("the range is empty, too long or malformed, or belongs to another history size"));
         }
         let mut frontier = self.frontier.clone();
-        self.entries.iter().for_each(|entry| frontier.push(entry.compute_leaf_hash()));
+        self.entries.iter().for_each(|encoded| frontier.push(merkle::hash_leaf(encoded)));
         merkle::verify_consistency(
             (frontier.get_size(), frontier.compute_root()),
             target,
@@ -47,7 +51,7 @@ impl<S: Store> Replica<S> {
         {
             return Ok(EntryRange { size, ..EntryRange::default() });
         }
-        let entries = self.store.read_entries(start, end, max_bytes)?;
+        let entries = self.store.read_encoded_entries(start, end, max_bytes)?;
         let consistency_proof = self.store.build_consistency_proof(start + entries.len() as u64, size)?;
         Ok(EntryRange { frontier: self.store.build_frontier(start)?, entries, consistency_proof, size })
     }
@@ -125,8 +129,7 @@ impl<S: Store> Replica<S> {
             return Ok(());
         }
         let (start, count, now_us) = (range.frontier.get_size(), range.entries.len(), self.now.monotonic_us);
-        let (byte_count, response_bytes) =
-            (borsh::object_length(&range.entries).unwrap_or(usize::MAX), self.get_response_limit());
+        let (byte_count, response_bytes) = (range.entries.get_byte_count(), self.get_response_limit());
         // A peer that sends other or fewer entries than it could is treated like one that stalls.
         if start == requested.start
             && (start + count as u64 >= requested.end || 2 * byte_count >= response_bytes)
@@ -138,7 +141,7 @@ impl<S: Store> Replica<S> {
         if !self.chain.is_detached() {
             self.fetcher.next_request_us += byte_count as u64 / GAP_BYTES_PER_US;
         }
-        self.fetcher.buffer_entries(start, &range.entries, byte_count, missing.start);
+        self.fetcher.buffer_entries(start, &range.entries, missing.start);
         self.store_buffered_entries()
     }
 
@@ -152,14 +155,14 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
-    fn store_fetched_entries(&mut self, entries: Vec<Entry>) -> Fallible {
+    fn store_fetched_entries(&mut self, entries: EncodedEntries) -> Fallible {
         if self.chain.is_detached() {
             self.add_to_counter("fetched_entries", entries.len() as u64);
             let record = Record::Entries(entries);
             self.append_record(&record)?;
             return self.replay_record(record);
         }
-        self.store.fill_history_gap(&entries)?;
+        self.store.fill_history_gap(&entries.decode_entries()?)?;
         self.add_to_counter("filled_entries", entries.len() as u64);
         if self.store.get_history_gap().is_some() {
             return Ok(());

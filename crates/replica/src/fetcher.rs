@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use meridel_types::{BankId, Entry, Hash};
+use meridel_types::{BankId, Hash};
 
-use crate::peers::Backoff;
+use crate::{EncodedEntries, peers::Backoff};
 
 const MIN_BACKOFF_US: u64 = 50_000;
 const MAX_BACKOFF_US: u64 = 1_000_000;
 const INITIAL_REQUEST_COUNT: u64 = 256;
-const MAX_REQUEST_COUNT: u64 = 4096;
+pub(crate) const MAX_REQUEST_COUNT: u64 = 4096;
 /// Beyond this many buffered bytes, only the first missing entries are requested or kept.
 const MAX_BUFFERED_BYTES: usize = 16 << 20;
 
@@ -35,8 +35,8 @@ pub(crate) struct Fetcher {
     pub last_peer: Option<BankId>,
     pub next_request_us: u64,
     sources: BTreeMap<BankId, Source>,
-    /// Verified entries by first position, with their bytes.
-    buffered: BTreeMap<u64, (Vec<Entry>, usize)>,
+    /// Verified entries by first position.
+    buffered: BTreeMap<u64, EncodedEntries>,
     /// The number of entries that are expected to fit into a response.
     request_count: Option<u64>,
 }
@@ -62,7 +62,7 @@ impl Fetcher {
     }
 
     fn is_buffer_full(&self) -> bool {
-        self.buffered.values().map(|(_, byte_count)| byte_count).sum::<usize>() >= MAX_BUFFERED_BYTES
+        self.buffered.values().map(EncodedEntries::get_byte_count).sum::<usize>() >= MAX_BUFFERED_BYTES
     }
 
     /// Returns the first positions of `missing` that are neither buffered nor reserved, unless
@@ -77,8 +77,7 @@ impl Fetcher {
         if covered.len() >= max_request_count {
             return None;
         }
-        covered
-            .extend(self.buffered.iter().map(|(start, (entries, _))| *start..start + entries.len() as u64));
+        covered.extend(self.buffered.iter().map(|(start, entries)| *start..start + entries.len() as u64));
         covered.sort_unstable_by_key(|range| range.start);
         let (mut start, mut end) = (missing.start, missing.end);
         for range in covered {
@@ -123,19 +122,21 @@ impl Fetcher {
     }
 
     /// Keeps verified entries. `next` is the first missing position.
-    pub fn buffer_entries(&mut self, start: u64, entries: &[Entry], byte_count: usize, next: u64) {
-        let is_longer = self.buffered.get(&start).is_none_or(|(held, _)| held.len() < entries.len());
+    pub fn buffer_entries(&mut self, start: u64, entries: &EncodedEntries, next: u64) {
+        let is_longer = self.buffered.get(&start).is_none_or(|held| held.len() < entries.len());
         if is_longer && (start <= next || !self.is_buffer_full()) {
-            self.buffered.insert(start, (entries.to_vec(), byte_count));
+            self.buffered.insert(start, entries.clone());
         }
     }
 
     /// Returns the buffered entries that start at `next`, and drops earlier ones.
-    pub fn take_entries(&mut self, next: u64) -> Option<Vec<Entry>> {
+    pub fn take_entries(&mut self, next: u64) -> Option<EncodedEntries> {
         loop {
-            let (start, (mut entries, _)) =
+            let (start, mut entries) =
                 self.buffered.first_entry().filter(|first| *first.key() <= next)?.remove_entry();
-            entries.drain(..entries.len().min((next - start) as usize));
+            if start < next {
+                entries = entries.iter().skip((next - start) as usize).collect();
+            }
             if !entries.is_empty() {
                 return Some(entries);
             }

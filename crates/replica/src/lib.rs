@@ -6,6 +6,7 @@ mod catch_up;
 mod chain;
 mod commit;
 mod deferred;
+mod encoded_entries;
 mod entry_transfer;
 mod fetcher;
 mod forwarding;
@@ -33,6 +34,7 @@ mod store;
 mod timeouts;
 mod voting;
 
+pub use encoded_entries::EncodedEntries;
 pub use interface::*;
 pub use message::*;
 pub use replica::Replica;

@@ -6,12 +6,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_consensus::{BlockRef, DurableState, Signer};
 use meridel_ledger::{Ledger, LedgerSnapshot};
 use meridel_types::{
-    Certificate, Entry, EpochLink, Header, HistoryPage, LedgerCommitment, Nonce, TimeoutCertificate,
-    Verified, decode, encode,
+    Certificate, EpochLink, Header, HistoryPage, LedgerCommitment, Nonce, TimeoutCertificate, Verified,
+    decode, encode,
 };
 
 use crate::{
-    Checkpoint, Fallible, FatalError, Proposal, Recovered, Replica, Store, SyncId,
+    Checkpoint, EncodedEntries, Fallible, FatalError, Proposal, Recovered, Replica, Store, SyncId,
     chain::{Chain, compute_block_key},
     state::{EpochState, ViewState},
     state_sync::SnapshotRecord,
@@ -39,7 +39,7 @@ pub(crate) enum Record {
     Links(Vec<EpochLink>),
     Snapshot(Box<SnapshotRecord>),
     /// The next entries that a detached chain lacks.
-    Entries(Vec<Entry>),
+    Entries(EncodedEntries),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -196,8 +196,8 @@ impl<S: Store> Replica<S> {
             Record::LossAccepted(is_accepted) => self.set_loss_accepted(is_accepted)?,
             Record::Links(links) => self.state_sync.keep_logged_links(links),
             Record::Snapshot(snapshot) => self.install_snapshot(*snapshot)?,
-            Record::Entries(entries) if self.chain.is_restoring => self.restore_entries(entries)?,
-            Record::Entries(entries) => self.execute_certified_entries(&entries)?,
+            Record::Entries(entries) if self.chain.is_restoring => self.restore_entries(&entries)?,
+            Record::Entries(entries) => self.execute_certified_entries(&entries.decode_entries()?)?,
         }
         Ok(())
     }

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_ledger::LedgerSnapshot;
 use meridel_types::{
-    BankId, Certificate, Entry, EpochLink, Flag, Hash, Header, HistoryPage, Item, MultiSignature, Nonce,
-    Payload, Rank, Statement, TimeoutCertificate, TimeoutStatement, VoteSignature, merkle::Frontier,
+    BankId, Certificate, EpochLink, Flag, Hash, Header, HistoryPage, Item, MultiSignature, Nonce, Payload,
+    Rank, Statement, TimeoutCertificate, TimeoutStatement, VoteSignature, merkle::Frontier,
 };
+
+use crate::EncodedEntries;
 
 /// The version of this encoding. Peers exchange it when they connect.
 pub const PEER_PROTOCOL_VERSION: u8 = 1;
@@ -141,7 +143,7 @@ pub struct EntryRange {
     /// The history before the first entry.
     pub frontier: Frontier,
     /// Empty if the sender cannot serve the request.
-    pub entries: Vec<Entry>,
+    pub entries: EncodedEntries,
     /// Links the history up to the last entry to the history of `size` entries.
     pub consistency_proof: Vec<Hash>,
     pub size: u64,

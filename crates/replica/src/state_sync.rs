@@ -7,11 +7,13 @@ use meridel_consensus::{BlockRef, Signer};
 use meridel_ledger::{Ledger, LedgerSnapshot};
 use meridel_types::{
     BankId, BatchResult, Certificate, DUPLICATE_WINDOW_MS, Entry, EntryBody, EpochChain, EpochLink, Error,
-    ErrorCode, ExecutedEntry, LedgerCommitment, Verified, derive_index_updates, merkle::Frontier,
+    ErrorCode, ExecutedEntry, LedgerCommitment, Verified, decode, derive_index_updates,
+    merkle::{Frontier, hash_leaf},
 };
 
 use crate::{
-    CertifiedSnapshot, EntryRequest, Fallible, FatalError, Replica, Store, SyncRequest, SyncResponse,
+    CertifiedSnapshot, EncodedEntries, EntryRequest, Fallible, FatalError, Replica, Store, SyncRequest,
+    SyncResponse,
     chain::{Chain, compute_block_key},
     log::Record,
     state::{EpochState, ViewState},
@@ -22,6 +24,8 @@ const ENTRIES_PER_EPOCH: u64 = 100;
 /// Half of a message's limit. The rest is for the links and the three entries.
 const MAX_SNAPSHOT_BYTES: usize = 8 << 20;
 const LINKS_PER_RECORD: usize = 64;
+/// Decoded entries are stored and freed in groups that stay in the processor's cache.
+const ENTRIES_PER_APPEND: usize = 32;
 
 #[derive(Debug, Default)]
 pub(crate) struct StateSync {
@@ -63,7 +67,7 @@ impl CertifiedSnapshot {
         start.verify((size, history_root))?;
         end.verify((size, history_root))?;
         let is_valid = end.frontier.get_size() + 1 == size
-            && match (&start.entries[..], &end.entries[..]) {
+            && match (&start.entries.decode_entries()?[..], &end.entries.decode_entries()?[..]) {
                 ([first], [last]) => start.frontier.get_size() == 0 && !is_before_window(first, last),
                 ([before, first], [last]) => is_before_window(before, last) && !is_before_window(first, last),
                 _ => false,
@@ -274,18 +278,28 @@ impl<S: Store> Replica<S> {
     }
 
     /// Stores the next verified entries below the snapshot, and derives their records without execution.
-    pub(crate) fn restore_entries(&mut self, entries: Vec<Entry>) -> Fallible {
-        let mut pending = Vec::with_capacity(entries.len());
-        for (position, entry) in std::iter::zip(self.log.stored_size.., entries) {
-            let mut executed = ExecutedEntry::new(entry, position, None);
-            if let EntryBody::Batch { batch, result: BatchResult::Conflict } = &executed.entry.body {
-                // Only a conflict depends on the table, which must hold all earlier entries.
-                self.append_entries(&std::mem::take(&mut pending), None)?;
-                let previous = self.store.find_batch_record(&batch.get_id_key())?;
-                let previous = previous.filter(|record| record.is_live(executed.entry.time_ms));
-                executed.index_updates = derive_index_updates(&executed.entry, position, previous);
+    pub(crate) fn restore_entries(&mut self, entries: &EncodedEntries) -> Fallible {
+        let mut pending = Vec::with_capacity(ENTRIES_PER_APPEND);
+        for (position, encoded) in std::iter::zip(self.log.stored_size.., entries.iter()) {
+            let entry: Entry = decode(encoded)?;
+            // Only a conflict depends on the table, which must then hold all earlier entries.
+            let conflict_key = match &entry.body {
+                EntryBody::Batch { batch, result: BatchResult::Conflict } => Some(batch.get_id_key()),
+                _ => None,
+            };
+            if conflict_key.is_some() || pending.len() == ENTRIES_PER_APPEND {
+                self.append_entries(&pending, None)?;
+                pending.clear();
             }
-            pending.push(executed);
+            let previous = conflict_key.map_or(Ok(None), |key| self.store.find_batch_record(&key))?;
+            let previous = previous.filter(|record| record.is_live(entry.time_ms));
+            let index_updates = derive_index_updates(&entry, position, previous);
+            pending.push(ExecutedEntry {
+                entry,
+                encoded: encoded.to_vec(),
+                leaf_hash: hash_leaf(encoded),
+                index_updates,
+            });
         }
         self.append_entries(&pending, None)?;
         if self.log.stored_size == self.chain.ledger.get_size() {

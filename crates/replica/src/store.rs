@@ -7,6 +7,8 @@ use meridel_types::{
     merkle::{Frontier, ProofSource},
 };
 
+use crate::EncodedEntries;
+
 /// A failed or damaged disk. It stops the node.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{0}")]
@@ -77,6 +79,16 @@ pub trait Store: ProofSource<Error = StoreError> {
     /// Returns the entries of `start..end`, which must be a non-empty range of appended entries.
     /// It stops early, after at least one, once their encodings reach `max_bytes`.
     fn read_entries(&self, start: u64, end: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError>;
+
+    /// Like [`Self::read_entries`]. A store that holds the encodings need not decode them.
+    fn read_encoded_entries(
+        &self,
+        start: u64,
+        end: u64,
+        max_bytes: usize,
+    ) -> Result<EncodedEntries, StoreError> {
+        Ok(EncodedEntries::from_entries(&self.read_entries(start, end, max_bytes)?))
+    }
 
     /// Returns the newest record for `key`. A record that is not live at the time of the newest
     /// entry may have been deleted.

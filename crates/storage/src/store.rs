@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, mpsc},
 };
 
-use meridel_replica::{Checkpoint, Recovered, Store, StoreError, SyncId};
+use meridel_replica::{Checkpoint, EncodedEntries, Recovered, Store, StoreError, SyncId};
 use meridel_types::{
     BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash,
     merkle::{Frontier, ProofSource},
@@ -270,6 +270,21 @@ impl Store for DiskStore {
     fn read_entries(&self, start: u64, end: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError> {
         let mut entries = Vec::new();
         let push_entry = |encoded: &[u8]| decode_entry(encoded).map(|entry| entries.push(entry));
+        self.run_read(|| self.history.visit_entries(start..end, max_bytes as u64, push_entry))?;
+        Ok(entries)
+    }
+
+    fn read_encoded_entries(
+        &self,
+        start: u64,
+        end: u64,
+        max_bytes: usize,
+    ) -> Result<EncodedEntries, StoreError> {
+        let mut entries = EncodedEntries::default();
+        let push_entry = |encoded: &[u8]| {
+            entries.push(encoded);
+            Ok(())
+        };
         self.run_read(|| self.history.visit_entries(start..end, max_bytes as u64, push_entry))?;
         Ok(entries)
     }

@@ -101,7 +101,11 @@ fn a_snapshot_that_misstates_the_duplicate_window_is_fetched_elsewhere() -> Test
     let edits: [fn(&mut CertifiedSnapshot); 3] = [
         |snapshot| snapshot.window_start = snapshot.window_end.clone(),
         |snapshot| snapshot.window_end = snapshot.window_start.clone(),
-        |snapshot| snapshot.window_start.entries[1].time_ms += 1,
+        |snapshot| {
+            let mut entries = snapshot.window_start.entries.decode_entries().unwrap();
+            entries[1].time_ms += 1;
+            snapshot.window_start.entries = meridel_replica::EncodedEntries::from_entries(&entries);
+        },
     ];
     for edit in edits {
         let mut cluster = prepare_cluster(Some(edit))?;

@@ -335,6 +335,7 @@ impl Harness {
             });
             let expected: Vec<_> = candidates.map(|entry| entry.entry.clone()).collect();
             assert!(store.read_entries(start, end, max_bytes)? == expected, "entries {start}..{end} differ");
+            assert!(store.read_encoded_entries(start, end, max_bytes)?.decode_entries().unwrap() == expected);
             start += expected.len() as u64;
         }
         let tree: Tree = entries.iter().map(|entry| entry.leaf_hash).collect();
