@@ -21,8 +21,7 @@ use crate::{
 };
 
 /// What one connection may write before the others, and incoming votes, get their turn.
-/// A whole block fits, because its rest would wait while the node executes the next one.
-const WRITE_QUANTUM_BYTES: usize = 1280 << 10;
+const WRITE_QUANTUM_BYTES: usize = 128 << 10;
 /// A connection is dead after this many heartbeat intervals, plus 2 s, without a byte.
 const MISSED_HEARTBEAT_COUNT: u32 = 3;
 

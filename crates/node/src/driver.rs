@@ -10,9 +10,7 @@ use anyhow::{Result, bail};
 use foldhash::HashMap;
 use meridel_api::{ApiHandle, Command, Reply};
 use meridel_network::{Network, NetworkCounters, NetworkEvent};
-use meridel_replica::{
-    FatalError, Interceptor, Message, Now, Output, Relayed, Replica, RequestId, Routed, StoreError, SyncId,
-};
+use meridel_replica::{FatalError, Interceptor, Now, Output, Replica, RequestId, Routed, StoreError, SyncId};
 use meridel_storage::DiskStore;
 use meridel_types::{
     BankId, MemberRecord, PublicKey,
@@ -25,9 +23,6 @@ use crate::clock::Clock;
 
 /// Bounds how long clients can keep the loop from reading its peers.
 const COMMANDS_PER_TURN: usize = 256;
-
-/// From this size on, a block takes over a millisecond to verify and execute.
-const LARGE_BLOCK_BYTES: usize = 64 << 10;
 
 /// Fields drop in this order, so peers and clients see the node leave before the store closes.
 pub(crate) struct DriverParts {
@@ -64,21 +59,10 @@ impl Driver {
     }
 
     fn run_turn(&mut self, context: &mut Context<'_>) -> Result<()> {
-        let has_postponed_block = !self.events.is_empty();
-        if !has_postponed_block {
-            self.parts.network.poll_events(context, &mut self.events);
-        }
+        self.parts.network.poll_events(context, &mut self.events);
         let now = self.parts.clock.get_now();
         self.handle_syncs(context, now)?;
-        if has_postponed_block {
-            self.handle_postponed_block(now);
-        }
-        // Votes and receipts that are ready leave in this turn, and a large block waits for the next.
-        let event_count = self.events.iter().position(is_large_block).unwrap_or(self.events.len());
-        self.handle_network_events(now, event_count);
-        if has_postponed_block || !self.events.is_empty() {
-            context.waker().wake_by_ref();
-        }
+        self.handle_network_events(now);
         self.handle_commands(context, now)?;
         let now = self.parts.clock.get_now();
         if self.deadline_us <= now.monotonic_us {
@@ -97,22 +81,9 @@ impl Driver {
         Ok(())
     }
 
-    fn handle_postponed_block(&mut self, now: Now) {
-        // The commit votes of a sync that has just ended.
-        self.send_outputs(now);
-        self.handle_network_events(now, self.events.len().min(1));
-        // A relay has only passed the block on, and executes it in the poll.
-        self.send_outputs(now);
-    }
-
-    fn send_outputs(&mut self, now: Now) {
-        self.apply_outputs(now);
-        self.parts.network.flush_queues();
-    }
-
-    fn handle_network_events(&mut self, now: Now, event_count: usize) {
+    fn handle_network_events(&mut self, now: Now) {
         let DriverParts { network, replica, interceptor, .. } = &mut self.parts;
-        for event in self.events.drain(..event_count) {
+        for event in self.events.drain(..) {
             self.deadline_us = 0;
             match (event, &mut *interceptor) {
                 (NetworkEvent::Connection { peer, is_connected }, _) => {
@@ -192,20 +163,8 @@ impl Driver {
         self.parts.network.flush_queues();
         self.parts.network.set_members(&members, epoch, &mut self.events);
         self.parts.api.set_members(members);
-        self.handle_network_events(now, self.events.len());
+        self.handle_network_events(now);
     }
-}
-
-fn is_large_block(event: &NetworkEvent) -> bool {
-    let proposal = match event {
-        NetworkEvent::Message { message: Message::Proposal(proposal), .. } => proposal,
-        NetworkEvent::Message { message: Message::Relay(relay), .. } => match &relay.message {
-            Relayed::Proposal(proposal) => proposal,
-            Relayed::Certificate(_) => return false,
-        },
-        _ => return false,
-    };
-    proposal.payload.compute_encoded_length() >= LARGE_BLOCK_BYTES
 }
 
 /// Returns true if the replica got a message.
