@@ -13,7 +13,7 @@ use meridel_network::{Network, NetworkCounters, NetworkEvent};
 use meridel_replica::{FatalError, Interceptor, Now, Output, Replica, RequestId, Routed, StoreError, SyncId};
 use meridel_storage::DiskStore;
 use meridel_types::{
-    BankId, MemberRecord, PublicKey,
+    BankId, MemberRecord, PublicKey, VotingKey,
     api::{NodeStatus, Response},
 };
 use tokio::{sync::mpsc, task::coop};
@@ -23,6 +23,9 @@ use crate::clock::Clock;
 
 /// Bounds how long clients can keep the loop from reading its peers.
 const COMMANDS_PER_TURN: usize = 256;
+
+/// In a larger consortium, most keys are too rarely used to justify a table in advance.
+const MAX_PRECOMPUTED_MEMBERS: usize = 64;
 
 /// Fields drop in this order, so peers and clients see the node leave before the store closes.
 pub(crate) struct DriverParts {
@@ -162,6 +165,7 @@ impl Driver {
         // A peer whose key is being removed still gets the messages of the epoch that just ended.
         self.parts.network.flush_queues();
         self.parts.network.set_members(&members, epoch, &mut self.events);
+        precompute_tables(&members);
         self.parts.api.set_members(members);
         self.handle_network_events(now);
     }
@@ -185,6 +189,25 @@ fn deliver_routed(
         }
     }
     has_new_input
+}
+
+/// Builds the members' Ed25519 tables on another thread, so that the first blocks do not wait for them.
+fn precompute_tables(members: &[MemberRecord]) {
+    if members.len() > MAX_PRECOMPUTED_MEMBERS {
+        return;
+    }
+    let list_keys = |MemberRecord { member, .. }: &MemberRecord| {
+        let voting_key = match member.voting_key.key {
+            VotingKey::Ed25519(key) => Some(key),
+            VotingKey::Bls12381(_) => None,
+        };
+        voting_key.into_iter().chain([member.payment_key.key])
+    };
+    let keys: Vec<_> = members.iter().flat_map(list_keys).collect();
+    let build = move || keys.iter().for_each(PublicKey::precompute_table);
+    if let Err(error) = std::thread::Builder::new().name("key-tables".into()).spawn(build) {
+        warn!(%error, "cannot start a thread; key tables are built on first use");
+    }
 }
 
 /// A mismatch is no error, because a node that lags may hold a key that a later epoch registers.

@@ -53,6 +53,11 @@ impl PublicKey {
         ed25519::Verifier::decode(&self.0).is_some_and(|key| key.verify_without_table(digest, &signature.0))
     }
 
+    /// Gives every [`PreparedKey`] of this key its full speed at once. It takes about a millisecond.
+    pub fn precompute_table(&self) {
+        ed25519::precompute_table(&self.0);
+    }
+
     /// Refuses keys for which anyone can sign, and second encodings of one key.
     pub fn check_strength(&self) -> Result<(), Error> {
         let is_strong = ed25519::is_strong_key(&self.0);

@@ -74,6 +74,8 @@ pub mod ed25519 {
         }
     }
 
+    pub fn precompute_table(_key: &[u8; 32]) {}
+
     pub fn find_invalid(checks: &[SignatureCheck<'_>]) -> Vec<usize> {
         let is_valid =
             |check: &SignatureCheck<'_>| check.key.0.verify_without_table(&check.digest, &check.signature.0);

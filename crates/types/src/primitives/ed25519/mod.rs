@@ -74,6 +74,14 @@ enum TableResult {
     NoTable,
 }
 
+#[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+pub fn precompute_table(key: &[u8; 32]) {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(cache) = &*accelerated::TABLE_CACHE {
+        cache.precompute_table(*key);
+    }
+}
+
 pub fn find_invalid(checks: &[SignatureCheck<'_>]) -> Vec<usize> {
     #[cfg(target_arch = "x86_64")]
     if let Some(cache) = &*accelerated::TABLE_CACHE {

@@ -67,14 +67,15 @@ impl TableCache {
     }
 
     fn check_chunk(&self, checks: &[SignatureCheck<'_>], results: &mut [TableResult]) {
-        let key_tables: Vec<_> = checks.iter().map(|check| self.find_or_build_table(&check.key.0)).collect();
+        // All voting keys become due in the same certificate, and a table takes a millisecond.
+        let mut may_build = true;
+        let key_tables: Vec<_> =
+            checks.iter().map(|check| self.find_or_build_table(&check.key.0, &mut may_build)).collect();
         let (mut sums, mut indexes) = (Vec::with_capacity(checks.len()), Vec::with_capacity(checks.len()));
         for (index, key_table) in key_tables.iter().enumerate() {
             let Some(key_table) = key_table else { continue };
-            let base_table =
-                self.base_table.get_or_init(|| Table::build(&self.backend, ED25519_BASEPOINT_POINT));
             results[index] = TableResult::Mismatch;
-            if let Some(terms) = select_terms(base_table, key_table, &checks[index]) {
+            if let Some(terms) = select_terms(self.get_base_table(), key_table, &checks[index]) {
                 sums.push(terms);
                 indexes.push(index);
             }
@@ -89,15 +90,36 @@ impl TableCache {
         }
     }
 
-    fn find_or_build_table(&self, verifier: &Verifier) -> Option<Arc<KeyTable>> {
+    fn get_base_table(&self) -> &BaseTable {
+        self.base_table.get_or_init(|| Table::build(&self.backend, ED25519_BASEPOINT_POINT))
+    }
+
+    fn find_table(&self, key: &[u8; 32]) -> Option<Arc<KeyTable>> {
+        self.key_tables.read().unwrap_or_else(PoisonError::into_inner).by_key.get(key).cloned()
+    }
+
+    /// Clears `may_build` when it builds a table.
+    fn find_or_build_table(&self, verifier: &Verifier, may_build: &mut bool) -> Option<Arc<KeyTable>> {
         let key = verifier.get_bytes();
-        if let Some(table) = self.key_tables.read().unwrap_or_else(PoisonError::into_inner).by_key.get(&key) {
-            return Some(Arc::clone(table));
+        if let Some(table) = self.find_table(&key) {
+            return Some(table);
         }
         let miss_count = verifier.0.miss_count.fetch_add(1, Ordering::Relaxed).wrapping_add(1);
-        if !miss_count.is_multiple_of(MISSES_PER_BUILD) {
+        if miss_count < MISSES_PER_BUILD || !std::mem::take(may_build) {
             return None;
         }
+        verifier.0.miss_count.store(0, Ordering::Relaxed);
+        self.build_table(key)
+    }
+
+    pub(super) fn precompute_table(&self, key: [u8; 32]) {
+        self.get_base_table();
+        if self.find_table(&key).is_none() {
+            self.build_table(key);
+        }
+    }
+
+    fn build_table(&self, key: [u8; 32]) -> Option<Arc<KeyTable>> {
         let table = Arc::new(Table::build(&self.backend, -CompressedEdwardsY(key).decompress()?));
         let mut tables = self.key_tables.write().unwrap_or_else(PoisonError::into_inner);
         if tables.by_key.insert(key, Arc::clone(&table)).is_none() {

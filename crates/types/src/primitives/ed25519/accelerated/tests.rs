@@ -159,3 +159,21 @@ macro_rules! define_field_test {
 
 define_field_test!(ifma_arithmetic_agrees_with_big_integers, ifma, "avx512ifma");
 define_field_test!(avx2_arithmetic_agrees_with_big_integers, avx2, "avx2");
+
+#[test]
+fn one_call_builds_at_most_one_table_for_each_chunk() {
+    let Some(backend) = Backend::detect_all().next() else { return };
+    let cache = TableCache::new(backend, MAX_CACHE_BYTES);
+    let secret_keys = [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
+    let keys = secret_keys.each_ref().map(|key| PreparedKey::new(&key.get_public_key()).unwrap());
+    let signatures = secret_keys.each_ref().map(|key| key.sign(&Hash::ZERO));
+    let checks = [0, 1, 2].map(|index| SignatureCheck {
+        key: &keys[index],
+        digest: Hash::ZERO,
+        signature: &signatures[index],
+    });
+    cache.precompute_table(secret_keys[0].get_public_key().0);
+    let count_valid = |_| cache.check(&checks).iter().filter(|result| **result == TableResult::Valid).count();
+    let valid_counts: Vec<_> = (0..=MISSES_PER_BUILD).map(count_valid).collect();
+    assert_eq!((valid_counts[0], &valid_counts[MISSES_PER_BUILD as usize - 2..]), (1, &[1, 2, 3][..]));
+}
