@@ -1,7 +1,9 @@
 mod support;
 
 use meridel_consensus::{Recorded, Tally, TimeoutTally};
-use meridel_types::{Header, Rank, SignedStatement, StatementKind::Prepare, VoterIndex};
+use meridel_types::{
+    Header, MultiSignature, Rank, SignedStatement, Statement, StatementKind::Prepare, VoterIndex,
+};
 use support::{Fixture, VIEW, build_child};
 
 const LOW: Rank = Rank { view: 0, height: 1 };
@@ -64,6 +66,45 @@ fn a_forged_vote_is_dropped_and_another_voter_completes_the_quorum() {
     assert_eq!(tally.build_certificate(&fixture.membership, Prepare, &header), Ok(None));
     assert!(record_vote(&fixture, &mut tally, 3, &header));
     assert!(tally.build_certificate(&fixture.membership, Prepare, &header).unwrap().is_some());
+}
+
+fn build_aggregate(fixture: &Fixture, voters: &[VoterIndex], header: &Header) -> (Statement, MultiSignature) {
+    let statement = header.build_statement(fixture.consortium.chain_id, Prepare);
+    let votes = voters.iter().map(|&voter| (voter, sign_vote(fixture, voter, header).signature)).collect();
+    (statement, fixture.membership.aggregate_votes(&statement.compute_digest(), votes).unwrap())
+}
+
+#[test]
+fn a_voter_counts_once_across_aggregates_and_single_votes() {
+    let (fixture, mut tally) = (Fixture::new(), Tally::default());
+    let header = build_child(&fixture.genesis, VIEW, 0);
+    for voters in [[1, 3], [1, 3], [2, 3]] {
+        let (statement, votes) = build_aggregate(&fixture, &voters, &header);
+        assert!(!tally.record_aggregate(&fixture.membership, 1, statement, &votes));
+    }
+    assert!(!record_vote(&fixture, &mut tally, 3, &header));
+    assert_eq!(tally.build_certificate(&fixture.membership, Prepare, &header), Ok(None));
+    assert!(record_vote(&fixture, &mut tally, 2, &header));
+    let certificate = tally.build_certificate(&fixture.membership, Prepare, &header).unwrap().unwrap();
+    assert_eq!(Vec::from_iter(certificate.votes.signers.iter()), [1, 2, 3]);
+    assert!(fixture.membership.verify_certificate(&certificate.to_arc()).is_ok());
+}
+
+#[test]
+fn a_forged_aggregate_blames_its_sender_and_hides_no_vote() {
+    let (fixture, mut tally) = (Fixture::new(), Tally::default());
+    let header = build_child(&fixture.genesis, VIEW, 0);
+    let (statement, mut forged) = build_aggregate(&fixture, &[0, 3], &header);
+    forged.signers = [1, 2].into_iter().collect();
+    assert!(!tally.record_aggregate(&fixture.membership, 3, statement, &forged));
+    assert_eq!(tally.drop_invalid_aggregates(&fixture.membership, header.get_rank(), Prepare), [3]);
+    assert!(!tally.has_vote(header.get_rank(), Prepare, 1));
+
+    tally.record_aggregate(&fixture.membership, 3, statement, &forged);
+    (0..3).for_each(|voter| _ = record_vote(&fixture, &mut tally, voter, &header));
+    assert_eq!(tally.build_certificate(&fixture.membership, Prepare, &header), Err(vec![3]));
+    let certificate = tally.build_certificate(&fixture.membership, Prepare, &header).unwrap().unwrap();
+    assert_eq!(Vec::from_iter(certificate.votes.signers.iter()), [0, 1, 2]);
 }
 
 #[test]

@@ -68,7 +68,7 @@ impl<S: Store> Replica<S> {
             Err(error) => self.respond(id, Response::Error(error)),
             Ok(())
                 if !self.mempool.contains_key(&key)
-                    && !self.mempool.has_room(source, &Work::Item(item.clone())) =>
+                    && !self.mempool.has_capacity(source, &Work::Item(item.clone())) =>
             {
                 self.refuse_overload(id);
             }
@@ -128,7 +128,7 @@ impl<S: Store> Replica<S> {
         request_id.is_some()
             || (!is_muted(&source.bank)
                 && (source.is_watched || !self.mempool.contains_key(key))
-                && self.mempool.has_room(*source, &Work::Item(item.clone())))
+                && self.mempool.has_capacity(*source, &Work::Item(item.clone())))
     }
 
     pub(crate) fn admit_submissions(&mut self) -> Fallible {

@@ -98,11 +98,11 @@ impl<S: Store> Replica<S> {
         has_work
             && !ledger.is_closing()
             && (uncertified.count() as u64) < window
-            && self.has_room_for_work(key)
+            && self.has_capacity_for_work(key)
     }
 
     /// The leader stays well below the limits of voters, whose commits may lag behind its own.
-    fn has_room_for_work(&self, parent_key: BlockKey) -> bool {
+    fn has_capacity_for_work(&self, parent_key: BlockKey) -> bool {
         let (depth, byte_count) = self.chain.measure_branch(parent_key, self.view.number);
         depth < MAX_VIEW_DEPTH / 2 && byte_count < MAX_BRANCH_BYTES / 4
     }
@@ -168,14 +168,14 @@ impl<S: Store> Replica<S> {
         execution.advance_time(self.now.unix_ms);
         // Relays drop a justification, so a view's first block goes to everyone and must be small.
         let is_sent_directly = self.view.last_proposal.is_none() && self.choose_relay_count(0) > 0;
-        let has_room = self.has_room_for_work(parent_key) && !is_sent_directly;
+        let has_capacity = self.has_capacity_for_work(parent_key) && !is_sent_directly;
         let batch_bytes = if ledger.is_halted() { 0 } else { self.choose_batch_bytes() };
         let index = self.chain.build_index(parent_key, &self.store);
         let mut unorderable = Vec::new();
         // Batches go first, because none may follow an entry that halts the ledger or closes the epoch.
         for (class, max_bytes) in [(Class::Batch, batch_bytes), (Class::Control, MAX_CONTROL_BYTES)] {
             let mut byte_count = 0;
-            while has_room
+            while has_capacity
                 && byte_count < max_bytes
                 && let Some(work) = self.mempool.take_unsent_work(class)
             {

@@ -203,7 +203,7 @@ impl Mempool {
     }
 
     /// A limit may be exceeded by one element, so that the largest batch fits.
-    pub fn has_room(&self, source: Source, work: &Work) -> bool {
+    pub fn has_capacity(&self, source: Source, work: &Work) -> bool {
         let id = QueueId::new(source, work);
         let queue_bytes = self.queues.get(&id).map_or(0, |queue| queue.byte_count);
         let source_bytes = self.source_bytes.get(&source).copied().unwrap_or(0);
@@ -236,7 +236,7 @@ impl Mempool {
         if known_source.is_some_and(|known| !is_promoted(known)) {
             return true;
         }
-        if !self.has_room(source, &work) {
+        if !self.has_capacity(source, &work) {
             return false;
         }
         // The caller does not verify work whose key is known, so the held copy is the one to keep.
@@ -390,11 +390,14 @@ impl Mempool {
     pub fn collect_successors(&self, queue_id: QueueId, max_bytes: usize) -> Vec<Work> {
         let keys = self.queues.get(&queue_id).into_iter().flat_map(|queue| queue.keys.values().skip(1));
         let mut byte_count = 0;
-        let has_room = |element: &&Element| {
+        let has_capacity = |element: &&Element| {
             byte_count += element.byte_count;
             byte_count - element.byte_count < max_bytes
         };
-        keys.map(|key| &self.elements[key]).take_while(has_room).map(|element| element.work.clone()).collect()
+        keys.map(|key| &self.elements[key])
+            .take_while(has_capacity)
+            .map(|element| element.work.clone())
+            .collect()
     }
 
     pub fn collect_queue_items(&self, queue_id: QueueId) -> Vec<Item> {

@@ -147,7 +147,9 @@ impl<S: Store> Replica<S> {
         }
         let copy_count = relay_count + recipients.len() / relay_count;
         let transfer_us = (copy_count * message.compute_payload_bytes()) as u64 / LINK_BYTES_PER_US;
-        let deadline_us = self.now.monotonic_us + self.compute_base_timeout_us() / 4 + transfer_us;
+        // Both attempts of both phases must fit into one view timeout.
+        let wait_us = self.compute_base_timeout_us() / if attempt_count == 0 { 4 } else { 8 };
+        let deadline_us = self.now.monotonic_us + wait_us + transfer_us;
         let deliveries = &mut self.view.relaying.deliveries;
         if message.get_expected_vote().is_some() && deliveries.len() < MAX_TRACKED_DELIVERIES {
             deliveries.push_back(Delivery { message, groups, attempt_count: attempt_count + 1, deadline_us });

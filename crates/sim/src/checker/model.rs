@@ -259,7 +259,7 @@ impl Model {
         self.apply_exclusion(proof.offender, decision, coverage)
     }
 
-    fn has_room(&self, exclusion_count: usize) -> bool {
+    fn has_capacity(&self, exclusion_count: usize) -> bool {
         self.voters.len() > 3 * usize::from(self.fault_bound) + exclusion_count
     }
 
@@ -276,9 +276,9 @@ impl Model {
         require!(self.is_unrefused_voter(bank), ExactlyOnce, "the exclusion of {bank} is decided twice");
         let (voter_count, fault_bound) = (self.voters.len(), self.fault_bound);
         let is_expected = match decision {
-            Decision::Applied { excluded } => self.has_room(1) && *excluded == [bank],
+            Decision::Applied { excluded } => self.has_capacity(1) && *excluded == [bank],
             Decision::Refused(refusal) => {
-                !self.has_room(1)
+                !self.has_capacity(1)
                     && (refusal.bank, usize::from(refusal.voter_count)) == (bank, voter_count)
                     && (refusal.fault_bound, refusal.required_count) == (fault_bound, 3 * fault_bound + 1)
             }
@@ -289,7 +289,7 @@ impl Model {
             FaultBound,
             "excluding {bank} from {voter_count} voters with f = {fault_bound} gave {decision:?}"
         );
-        if self.has_room(1) {
+        if self.has_capacity(1) {
             self.remove_voter(bank);
         } else {
             coverage.record(if self.is_halted() {
@@ -324,7 +324,7 @@ impl Model {
         if let &MotionAction::Exclude { bank } = action
             && (self.is_unrefused_voter(bank) || !matches!(decision, Decision::Rejected(_)))
         {
-            coverage.record_if(self.has_room(1), Mark::ExclusionByMotion);
+            coverage.record_if(self.has_capacity(1), Mark::ExclusionByMotion);
             return self.apply_exclusion(bank, decision, coverage);
         }
         if matches!(decision, Decision::Rejected(_)) {
@@ -333,7 +333,7 @@ impl Model {
         }
         let was_halted = self.is_halted();
         self.apply_action(action, coverage);
-        let fits = self.has_room(self.state.refused.len());
+        let fits = self.has_capacity(self.state.refused.len());
         let excluded = if fits { std::mem::take(&mut self.state.refused) } else { Vec::new() };
         excluded.iter().for_each(|&bank| self.remove_voter(bank));
         if was_halted && !self.is_halted() {

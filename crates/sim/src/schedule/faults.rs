@@ -214,7 +214,7 @@ impl Schedule {
                 DiskFault::Old(super::choose(&mut self.cluster.random, &backups).1.clone())
             }
         };
-        if self.cluster.is_faulty(node) || self.has_room_for_disk_loss(node) {
+        if self.cluster.is_faulty(node) || self.has_capacity_for_disk_loss(node) {
             self.cluster.break_disk(node, fault);
             // The next batch moves the history out of the duplicate window, so a sync leaves a gap.
             if self.draw_bool(0.5) {
@@ -248,7 +248,7 @@ impl Schedule {
         (0..2 * self.plan.disk_loss_limit.min(8)).try_for_each(|_| self.break_disk())
     }
 
-    fn has_room_for_disk_loss(&mut self, node: NodeIndex) -> bool {
+    fn has_capacity_for_disk_loss(&mut self, node: NodeIndex) -> bool {
         let mut lost = self.cluster.list_lost_disks();
         lost.retain(|&other| other != node && !self.cluster.is_faulty(other));
         lost.len() < self.plan.disk_loss_limit

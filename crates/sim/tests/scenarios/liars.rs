@@ -38,10 +38,10 @@ fn the_monitor_convicts_an_equivocating_leader_and_a_double_voter() -> TestResul
 
 #[test]
 fn a_censoring_leader_is_replaced() -> TestResult {
-    let (mut cluster, liar, victim) =
-        start_with_faulty_leader(|victim| Behavior::CensorBank(get_bank(victim)))?;
+    let (mut cluster, liar, target) =
+        start_with_faulty_leader(|target| Behavior::CensorBank(get_bank(target)))?;
     assert_eq!(cluster.get_leader(), liar);
-    cluster.commit_batch(victim, "censored")?;
+    cluster.commit_batch(target, "censored")?;
     assert_ne!(cluster.get_leader(), liar);
     Ok(())
 }
@@ -62,9 +62,9 @@ fn a_leader_that_omits_proofs_cannot_prevent_an_exclusion() -> TestResult {
 #[test]
 fn a_node_that_gets_no_proposal_still_answers_reads() -> TestResult {
     let mut cluster = start_cluster(4, 1)?;
-    let victim = cluster.list_followers()[0];
-    cluster.block_kinds(RuleAction::Drop, &[MessageKind::Proposal], &[victim]);
-    cluster.read_accounts(victim, victim, Retry::SameNode);
+    let target = cluster.list_followers()[0];
+    cluster.block_kinds(RuleAction::Drop, &[MessageKind::Proposal], &[target]);
+    cluster.read_accounts(target, target, Retry::SameNode);
     cluster.wait_for_responses()
 }
 
@@ -134,11 +134,11 @@ fn ten_consecutive_censoring_leaders_delay_a_batch_by_seconds_only() -> TestResu
 #[test]
 fn a_leader_that_ignores_one_node_cannot_throttle_it() -> TestResult {
     let mut cluster = start_cluster(4, 1)?;
-    let (leader, victim) = (cluster.get_leader(), cluster.list_followers()[0]);
+    let (leader, target) = (cluster.get_leader(), cluster.list_followers()[0]);
     cluster.add_rule(RuleAction::Drop, move |envelope| {
-        (envelope.sender, envelope.recipient) == (victim, leader)
+        (envelope.sender, envelope.recipient) == (target, leader)
     });
-    (0..200).for_each(|index| _ = cluster.submit_batch(victim, &format!("b{index}")));
+    (0..200).for_each(|index| _ = cluster.submit_batch(target, &format!("b{index}")));
     cluster.wait_for_responses()
 }
 

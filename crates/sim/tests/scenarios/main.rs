@@ -4,6 +4,7 @@
 mod boundary;
 mod fault_cases;
 mod halt;
+mod large_cluster;
 mod liars;
 mod restart;
 mod state_sync;
