@@ -62,6 +62,20 @@ would avoid the system call, but needs unsafe code and turns a read error into `
 
 ## Repair
 
-The checkpoint is opaque to the store and matches only its own history length, so one damaged page of entries costs the whole local
-history. Fetching a single page from peers needs an interface that the replica does not have. Sealed segments are deterministic
-instead, so an operator can put in any member's copy before the next start.
+The checkpoint is opaque to the store and matches only its own history length, so the history cannot be cut at a damaged page. At first one
+such page cost the whole local history: 44 hours of fetching at 4 TB, and twice the space.
+
+| Option | Verdict |
+|---|---|
+| An operator copies the segment from a member | It works, since sealed segments are deterministic. But a supervisor restarts the node, and so discards the history, before anyone can. |
+| A peer message for raw pages | Rejected: no certificate covers a page, and the last segment differs between nodes. |
+| The damaged entries become the store's gap | Chosen. The replica already fills a gap against the local tree, so it needed one guard and no message. |
+
+The gap ends at a multiple of 16, where the stored tree gives the root without reading an entry. Its cost is that the node serves nothing before the gap until
+it is filled. The node still stops once, because every read of the replica treats an error as fatal. The archiver pauses meanwhile: it verifies what
+it copies, and would stop the node again.
+
+## Endurance
+
+`benchmarks/targets --runs 1 --endurance-voters 4 --endurance-gb 4 18` chose 133 s, at a load average near 17. By minute, the median second's p99 was
+22, 13 and 13 ms, the worst second's 461, 32 and 17 ms, and memory 59, 53 and 51 MB. The disk grew by 63.2 bytes a transfer.
