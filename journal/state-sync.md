@@ -62,7 +62,7 @@ before the node voted. The largest peak memory of the rejoining node was 451 MB,
   nodes, which was 25% of the thread's samples. The first three 31-voter runs and the first 7-voter run have that cost.
 - **A node in state sync as leader.** It answers pings but cannot follow a view, so its turn cost a full timeout: the 61.8 ms above is
   one stall of 198 ms. Voters can tell from its recovery requests. Suspecting it for 300 ms after one that is more than `snapshot_distance` behind
-  cut the others' p99 during a sync from 151 to 5.9 ms, on 4 voters with terms of 1 s.
+  cut the others' p99 during a sync from 151 to 5.9 ms, on 4 voters with terms of 1 s. A simulator scenario covers it.
 - With 4 voters only two peers serve, at 40 MB/s each, so 2 million batches take 15 s.
 
 ## Ten thousand epochs

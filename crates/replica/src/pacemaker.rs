@@ -255,6 +255,7 @@ impl<S: Store> Replica<S> {
             && self.mempool.get_proof_count() <= self.epoch.membership.get_fault_bound().into();
         is_guilty
             || !peer.is_connected
+            || self.now.monotonic_us < peer.restoring_until_us
             || peer.silent_since_us.is_some_and(|since_us| self.now.monotonic_us >= since_us + timeout_us)
     }
 

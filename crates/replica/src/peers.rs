@@ -23,6 +23,8 @@ pub(crate) struct Peer {
     min_round_trip_us: Option<u64>,
     last_pong_id: u64,
     pub muted_until_us: u64,
+    /// The peer has said that it is starting and far behind, so it cannot follow a view or lead.
+    pub restoring_until_us: u64,
     /// By `Class`, so that a stale or forged proof does not hold up the batches of the peer's clients.
     pub forwards_muted_until_us: [u64; 2],
     pub sync_request_id: Option<u64>,

@@ -60,6 +60,13 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn handle_recovery_request(&mut self, sender: BankId, nonce: Nonce, progress: Progress) {
         self.record_progress(sender, progress);
+        // The sender repeats the request until it has caught up.
+        let until_us = self.now.monotonic_us + 3 * self.compute_resend_interval_us();
+        if self.log.stored_size.saturating_sub(progress.ledger_size) > self.config.settings.snapshot_distance
+            && let Some(peer) = self.peers.by_bank.get_mut(&sender)
+        {
+            peer.restoring_until_us = until_us;
+        }
         if self.epoch.signer.has_lost_data() {
             return;
         }

@@ -124,3 +124,24 @@ fn a_snapshot_that_misstates_the_duplicate_window_is_fetched_elsewhere() -> Test
     }
     Ok(())
 }
+
+#[test]
+fn the_turn_of_a_node_in_state_sync_costs_no_view_timeout() -> TestResult {
+    let mut cluster = prepare_cluster(None)?;
+    cluster.add_rule(RuleAction::Drop, |envelope| matches!(envelope.message, Message::EntryRequest(_)));
+    cluster.start_node(NODE)?;
+    cluster.run_for(SECOND_US)?;
+    let (settings, first_view) = (meridel_replica::Settings::default(), cluster.get_status(1).view);
+    // A whole rotation of the 7 voters, in simulated time.
+    while cluster.get_status(1).view < first_view + 8 {
+        let start_us = cluster.get_time_us();
+        let operation = cluster.submit_batch(1, &format!("at-{start_us}"));
+        cluster.wait_until("the receipt", |cluster| cluster.find_response(operation).is_some())?;
+        assert!(cluster.get_time_us() - start_us < 1000 * settings.min_view_timeout_ms / 2);
+        let view = cluster.get_status(1).view;
+        cluster.run_for(1000 * settings.leader_term_ms - SECOND_US)?;
+        cluster.wait_until("the term ends", |cluster| cluster.get_status(1).view > view)?;
+    }
+    assert!(cluster.get_status(NODE).missing_entry_count > 0);
+    Ok(())
+}
