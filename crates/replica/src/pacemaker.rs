@@ -280,6 +280,10 @@ impl<S: Store> Replica<S> {
         }
         if self.view.has_timer_expired {
             self.extend_backoff();
+        } else if self.view.first_entry_us.is_some() {
+            // A view that is handed over early never lasts long enough to reset the backoff.
+            self.pacemaker.backoff =
+                self.pacemaker.backoff.saturating_sub(BACKOFF_PER_DOUBLING / VIEWS_PER_DOUBLING);
         }
         self.count_event(if opener.is_some() { "view_changes" } else { "views_entered_by_certificate" });
         self.epoch.opener = opener.cloned();

@@ -18,6 +18,9 @@ use crate::{
 const MAX_VOTERS_WITHOUT_RELAYS: usize = 64;
 /// From this size on, the copies of a block cost a leader more time than a further hop on a LAN.
 const MIN_RELAYED_PAYLOAD_BYTES: usize = 64 << 10;
+/// The size grows with the round trip, which a hop costs. It never becomes infinite: load inflates
+/// the round trip, and direct copies would then keep the leader overloaded. See journal/throughput.md.
+const RELAYED_BYTES_PER_US: usize = 2;
 /// Bounds the leader's traffic to 20 times the payload.
 const MAX_RELAY_COUNT: usize = 20;
 /// Each group's traffic is spread over this many of its members, in turn.
@@ -105,7 +108,8 @@ impl<S: Store> Replica<S> {
     pub(crate) fn choose_relay_count(&self, payload_bytes: usize) -> usize {
         let voter_count = self.epoch.membership.get_voter_count();
         let default = if self.is_large_cluster()
-            || (payload_bytes >= MIN_RELAYED_PAYLOAD_BYTES && !self.is_wide_area())
+            || payload_bytes
+                >= MIN_RELAYED_PAYLOAD_BYTES.max(RELAYED_BYTES_PER_US * self.peers.distance_us as usize)
         {
             voter_count.isqrt().min(MAX_RELAY_COUNT)
         } else {
