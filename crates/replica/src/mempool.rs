@@ -329,7 +329,10 @@ impl Mempool {
         self.is_leading = is_leading;
         self.schedules.iter_mut().for_each(VecDeque::clear);
         self.queues.values_mut().for_each(|queue| queue.is_scheduled = false);
-        for id in self.queues.keys().copied().collect::<Vec<_>>() {
+        // The oldest work goes first, so that short views do not keep serving the same queues.
+        let mut ids: Vec<_> = self.queues.keys().copied().collect();
+        ids.sort_by_cached_key(|id| self.queues[id].keys.keys().next().copied());
+        for id in ids {
             self.rewind_queue(id);
         }
     }
