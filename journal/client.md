@@ -43,6 +43,23 @@ generator's memory fell from 622 and 527 MiB to 423 and 394 MiB. A single call, 
 Not solved: a client that is offered more than the cluster can take queues without limit
 until the calls time out. The caller must bound its concurrency, as the gateway does.
 
+## An adaptive delay
+
+The fixed 500 ms was wrong in both directions. A frozen leader cost its own bank 528 ms, and at 300 to 1,000 voters, where ordinary latency is
+that high, every batch was sent several times. This replaces the chosen option above.
+
+| Option | Result |
+|---|---|
+| A delay of a few latencies, without a floor | Rejected on paper: every view change would duplicate every backlog |
+| **A ping after an eighth of the delay without any bytes. If it times out and another node answers its own, hedge there** | Chosen. `freeze-leader` on a 32-core machine: 549 ms before; 283, 215, 227 and 212 after |
+| **Twice the mean latency and its deviation, from 500 ms to 4 s, for each kind of call** | Chosen. A new client assumes 1 ms of latency a voter. A winning hedge counts only its own time, so a censor does not raise the delay |
+| **Two probing calls. The others hedge when a later call is answered, when a probe's hedge wins while the entry node answers nothing, or after 8 delays** | Chosen. In the test of a stall, 100 waiting calls send at most 6 copies in 2.5 delays |
+
+Offered 30,000 batches/s, three alternating pairs on a busy host gave 113,000, 86,000 and 166,000 transfers/s before, and 143,000, 152,000 and
+147,000 after. I did not measure a large cluster. The first version took the stream's preamble for an answer to the ping, which a test caught.
+
+The cost: an entry node that answers ever more slowly can hold each batch for up to 4 s, instead of 500 ms.
+
 ## Refusals
 
 One node's refusal means nothing, and f + 1 equal ones mean only that one honest node refused, which may lag. So they

@@ -60,9 +60,30 @@ cores), so that single library checks took 40 to 60 us instead of 36. Only large
 A single check costs 7 us more than one in a batch, for the inversion and its unprefetched entries. A variable-time
 inversion could remove part of that; at 2,000 batches/s the whole difference is 1.4% of a core. Not tried.
 
+## AVX2
+
+The sections above describe the first version. The benchmark machines have no IFMA, so there a certificate still cost 0.6 ms and a batch
+11 us. The point arithmetic is now shared between the IFMA field and one of four AVX2 lanes with ten limbs of 25.5 bits. Digits have 9 bits
+for B and 5 for a key, which gives 80 terms, tables of 713 and 78 kB, and a limit of 128 MiB. Entries are halved, so that no factor exceeds
+three times a reduced limb, and AVX2 additions need no carry.
+
+Microseconds per signature with 31 keys, on Zen 5 with each backend forced, one run each at a load average of 5 to 8:
+
+| Batch size | Library | AVX2, multiplication unrolled | AVX2, as a loop | IFMA |
+|---|---|---|---|---|
+| 1 | 52.5 | 29.2 | 19.3 | 9.1 |
+| 24 | 20.7 | 10.4 | 6.0 | 2.3 |
+| 256 | 11.2 | 9.9 | 5.9 | 2.4 |
+
+Unrolled, the compiler reordered the 100 products and spilled the columns. A loop whose count it cannot see keeps them in registers.
+
+**The first second became slow.** At peak its p99 was 26 to 106 ms, and that of later seconds about 11: all voting keys reached their 16th signature in
+the same certificate. A node of a consortium of up to 64 members now builds their tables on another thread, and any other table is built
+alone, one for each 64 checks. The first second's p99 is then 17 to 22.
+
 ## Checks
 
 The field is compared with big integers on values with extreme limbs. The tables are compared with ed25519-zebra on
 12,000 seeded signatures, with mixed-order keys and commitments, and on the 14 x 14 small-order encodings. Because
 the fallback would hide a wrong sum, the test also requires the tables themselves to accept every ordinary signature.
-These tests skip on a processor without IFMA.
+They run for each backend that the processor has.
