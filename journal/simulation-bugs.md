@@ -20,6 +20,9 @@ cost progress. Seeds apply to the commit of their time: any change to the code o
 | 10 | 37 consecutive slow leaders of 151 stalled the ledger for 123 s | A script, after reading the backoff | The timeout doubled every 4 views, whatever the cause | A quick view change counts less: 17 s. At 7 of 31 it stays 1.8 s |
 | 11 | A leader that ignored one node ordered one of its batches per timeout, and was never replaced | `Progress`, healing under load, 3 of 300,000 | Only the first item of an overdue queue goes to all voters | One random voter also gets the next 64 KB |
 | 12 | Any peer could make a view fail by passing on its first block without the justification, or a block with the other vote routing | A model-made review, **not** the simulator | No signature covers those fields, and the first copy of a block won | A first block without a justification is ignored, and the leader sends its prepare certificate under either routing |
+| 13 | A batch at a node that had timed out alone waited for ever | `Progress`, 10 of 22,000, in the routing of large clusters | To spare broadcasts, a node that had timed out sent no overdue work | It sends one item per timeout, like the others |
+| 14 | With 100 ms terms, one silent leader cost 16 timeouts in each round | `Progress`, 2 of 200,000 | Only a view that lasted two timeouts could reset the backoff | An orderly handover lowers it. One of the two seeds still failed: in such short views the queues with the lowest ids took every block, so a new view now starts with the oldest |
+| 15 | With 100 ms terms and one batch a block, a backlog drained at 105 ms an entry | `Progress`, 1 of 1,000,000 | In a large cluster each view's empty first block filled the window | Empty blocks do not count against the window |
 
 Bug 9 escaped because the simulated operator issued up to four orders. A second mark is now a violation.
 Bug 3 appeared only after I added an error shared by all clocks, and bug 11 only after I kept the load running

@@ -97,7 +97,8 @@ impl<S: Store> Replica<S> {
             self.chain.get_branch(key).take_while(|block| block.reference.get_rank() > highest_rank);
         has_work
             && !ledger.is_closing()
-            && (uncertified.count() as u64) < window
+            // A view's empty first block does not hold up the work behind it.
+            && (uncertified.filter(|block| !block.proposal.payload.is_empty()).count() as u64) < window
             && self.has_capacity_for_work(key)
     }
 
