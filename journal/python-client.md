@@ -13,3 +13,10 @@ All vector cases passed on the first run, with the same error codes as in Rust.
   through a temporary file, encrypted with a one-time password.
 - **Failover.** Each node's attempt has its own thread and fetches its own epoch links, so a node that names an
   epoch and then stalls delays nothing else. There is no connection pool: this client is not the volume path.
+
+## Hedging on its own CPU time
+
+An independent check ran four readers of history on a healthy cluster of 31 voters, and they got `NoAnswerError`. Verifying
+a page took longer than the 500 ms hedge delay, so the call asked another node. Its page was then verified in a second
+thread, which slowed the first under the interpreter lock, and so on for each node. Now a call verifies one response at a
+time, and asks no further node meanwhile.

@@ -5,6 +5,7 @@ import http.server
 import json
 import ssl
 import threading
+import time
 from dataclasses import replace
 
 import pytest
@@ -12,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from test_vectors import LEDGERS, VECTORS, parse_value
 
 import meridel
-from meridel import formats, transport
+from meridel import failover, formats, transport
 
 
 class Ledger:
@@ -102,6 +103,40 @@ def test_fails_over_past_silent_and_lying_nodes(ledger, start_node):
     answer = client.submit_batch(ledger.batch)
     assert answer.receipt.entry.epoch > 0
     assert client.build_receipt_file(answer.receipt) == parse_value(meridel.ReceiptFile, ledger.file)
+
+
+def run_call(attempt, nodes):
+    return failover.Call(attempt, nodes, transport.build_pinning_context(None), 1, 60).run()
+
+
+def test_asks_no_other_node_while_it_verifies(start_node):
+    sessions = []
+
+    def verify_slowly(session):
+        sessions.append(session)
+        session.send_request("/")
+        # On a loaded machine, a hedge can precede the response and start just after it.
+        time.sleep(failover.HEDGE_DELAY_SECONDS)
+        session_count = len(sessions)
+        time.sleep(3 * failover.HEDGE_DELAY_SECONDS)
+        return len(sessions) - session_count
+
+    assert run_call(verify_slowly, [start_node(lambda path: (200, [])) for _ in range(8)]) == 0
+
+
+def test_fails_over_from_a_node_that_falls_silent_after_one_response(start_node):
+    finished = threading.Event()
+
+    def answer_once(path):
+        return (200, finished.wait(60)) if path == "/second" else (200, "first")
+
+    def send_requests(session):
+        session.send_request("/first")
+        return session.send_request("/second")
+
+    nodes = [start_node(answer_once), start_node(lambda path: (200, "other"))]
+    assert run_call(send_requests, nodes) == b'"other"'
+    finished.set()
 
 
 def test_a_retry_with_another_expiry_gets_the_receipt(ledger, start_node):

@@ -24,6 +24,8 @@ _TRANSIENT_CODES = ("overloaded", "unavailable", "timeout")
 class Call(Generic[T]):
     """Asks the next node after each failure, and also whenever the hedge delay passes without an answer.
 
+    No node is asked while a response is being verified, because that time says nothing about the nodes.
+
     `attempt` runs in its own thread for each node, and must verify what it returns. The call ends early when
     `fault_bound` + 1 banks, or all of `nodes`, refuse with the same code.
     """
@@ -44,14 +46,23 @@ class Call(Generic[T]):
         self._active: set[Session] = set()
         self._results: queue.SimpleQueue[tuple[Session, tuple[T] | Exception] | NoAnswerError]
         self._results = queue.SimpleQueue()
-        self._finished = threading.Event()
+        self._finished, self._verification_lock = threading.Event(), threading.Lock()
         self._failures: dict[str, MeridelError] = {}
 
     def _run_attempt(self, session: Session) -> None:
+        result: tuple[T] | Exception
         try:
-            self._results.put((session, (self._attempt(session),)))
+            result = (self._attempt(session),)
         except Exception as error:  # Whatever one node's answer causes, another node may still answer.
-            self._results.put((session, error))
+            result = error
+        if isinstance(result, tuple):
+            self._results.put((session, result))
+            # The other responses stay unverified until `run` has cancelled their sessions.
+            self._finished.wait()
+            session.end_verification()
+        else:
+            session.end_verification()
+            self._results.put((session, result))
 
     def _run_watcher(self, watcher: Watcher) -> None:
         while not self._finished.wait(min(WATCH_INTERVAL_SECONDS, self._timeout / 4)):
@@ -60,7 +71,7 @@ class Call(Generic[T]):
                 return
 
     def _start_attempt(self) -> None:
-        session = Session(self._idle.popleft()[1], self._context, self._deadline)
+        session = Session(self._idle.popleft()[1], self._context, self._deadline, self._verification_lock)
         self._active.add(session)
         threading.Thread(target=self._run_attempt, args=(session,), daemon=True).start()
 
@@ -86,7 +97,8 @@ class Call(Generic[T]):
             while (now := time.monotonic()) < self._deadline:
                 start_time = max(hedge_time, self._idle[0][0]) if self._idle else self._deadline
                 if start_time <= now:
-                    self._start_attempt()
+                    if not self._verification_lock.locked():
+                        self._start_attempt()
                     hedge_time = now + HEDGE_DELAY_SECONDS
                     continue
                 try:
@@ -102,6 +114,6 @@ class Call(Generic[T]):
                 hedge_time = 0.0
             raise self._build_error("timeout", f"no verified answer within {self._timeout} s")
         finally:
-            self._finished.set()
             for session in self._active:
                 session.cancel()
+            self._finished.set()

@@ -94,11 +94,18 @@ def _parse_refusal(status: int, body: bytes) -> NodeError:
 
 
 class Session:
-    """The requests of one call to one node. Another thread can cancel it."""
+    """The requests of one call to one node. Another thread can cancel it.
 
-    def __init__(self, node: Node, pinning_context: ssl.SSLContext, deadline: float) -> None:
+    The sessions of a call share `verification_lock`. A session holds it from the arrival of a response until
+    its next request or `end_verification`, since threads that verify at once only slow each other down.
+    """
+
+    def __init__(
+        self, node: Node, pinning_context: ssl.SSLContext, deadline: float, verification_lock: threading.Lock
+    ) -> None:
         self.node = node
         self._pinning_context, self._deadline = pinning_context, deadline
+        self._verification_lock, self._is_verifying = verification_lock, False
         self._lock = threading.Lock()
         self._socket: socket.socket | None = None
         self._is_cancelled = False
@@ -108,6 +115,16 @@ class Session:
             self._is_cancelled = True
             if self._socket is not None:
                 self._socket.shutdown(socket.SHUT_RDWR)
+
+    def _begin_verification(self) -> None:
+        self._is_verifying = self._verification_lock.acquire()
+        if self._is_cancelled:
+            raise NodeError("unavailable", "the call has ended")
+
+    def end_verification(self) -> None:
+        if self._is_verifying:
+            self._is_verifying = False
+            self._verification_lock.release()
 
     def _connect(self, stack: contextlib.ExitStack) -> socket.socket:
         host, _, port = self.node.address.rpartition(":")
@@ -137,6 +154,7 @@ class Session:
 
     def send_request(self, path: str, body: str | None = None) -> bytes:
         """POSTs `body`, or GETs if it is None. It follows no redirect and uses no proxy."""
+        self.end_verification()
         headers = {"Host": self.node.address, "Content-Type": "application/json", "Connection": "close"}
         if self.node.bearer_token is not None:
             headers["Authorization"] = f"Bearer {self.node.bearer_token.strip()}"
@@ -159,4 +177,5 @@ class Session:
             raise NodeError("unavailable", f"the answer exceeds {MAX_RESPONSE_BYTES} bytes")
         if response.status != http.HTTPStatus.OK:
             raise _parse_refusal(response.status, content)
+        self._begin_verification()
         return content
