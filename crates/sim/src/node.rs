@@ -132,9 +132,15 @@ impl Cluster {
         self.checker.coverage.record_if(self.checker.model.is_halted(), Mark::RestartInHalt);
         self.checker.coverage.record_if(store.0.borrow().disk.has_gap(), Mark::RestartWithGap);
         self.checker.observe_restart(bank_index);
-        let checkpoint = recovered.checkpoint.as_ref();
-        self.nodes[node].checked_counts = checkpoint
-            .map_or((0, 0), |checkpoint| (checkpoint.ledger_size as usize, checkpoint.epoch as usize));
+        let (size, epoch) = recovered
+            .checkpoint
+            .as_ref()
+            .map_or((0, 0), |checkpoint| (checkpoint.ledger_size, checkpoint.epoch));
+        // A crash before a poll can leave a checkpoint of entries and links that the checker has never seen.
+        self.nodes[node].checked_counts = (
+            self.checker.get_entries().len().min(size as usize),
+            self.checker.get_membership().get_epoch().min(epoch) as usize,
+        );
         self.nodes[node].run += 1;
         let config = self.build_replica_config(bank_index);
         let replica = match Replica::new(config, store, recovered, self.get_clock(node)) {

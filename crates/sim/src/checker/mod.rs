@@ -103,6 +103,12 @@ impl Checker {
             require!(first == entry, Fork, "position {position} holds {first:?} and also {entry:?}");
             return Ok(());
         }
+        let size = self.entries.len();
+        require!(
+            position == size,
+            Interface,
+            "position {position} is appended to a history of {size} entries"
+        );
         let membership = Arc::clone(self.get_membership());
         self.model.apply_entry(entry, &membership, &mut self.coverage)?;
         self.states.push(self.model.state.clone());
