@@ -23,6 +23,7 @@ cost progress. Seeds apply to the commit of their time: any change to the code o
 | 13 | A batch at a node that had timed out alone waited for ever | `Progress`, 10 of 22,000, in the routing of large clusters | To spare broadcasts, a node that had timed out sent no overdue work | It sends one item per timeout, like the others |
 | 14 | With 100 ms terms, one silent leader cost 16 timeouts in each round | `Progress`, 2 of 200,000 | Only a view that lasted two timeouts could reset the backoff | An orderly handover lowers it. One of the two seeds still failed: in such short views the queues with the lowest ids took every block, so a new view now starts with the oldest |
 | 15 | With 100 ms terms and one batch a block, a backlog drained at 105 ms an entry | `Progress`, 1 of 1,000,000 | In a large cluster each view's empty first block filled the window | Empty blocks do not count against the window |
+| 16 | A batch that a leader ignored waited over 5 s at another bank's node | `Progress`, 1 of 1,000,000 | The allowance for a client's second copy, 16 timeouts, was multiplied by that of a large cluster | They no longer multiply |
 
 Bug 9 escaped because the simulated operator issued up to four orders. A second mark is now a violation.
 Bug 3 appeared only after I added an error shared by all clocks, and bug 11 only after I kept the load running
@@ -31,6 +32,13 @@ No faulty voter passed on another leader's blocks, so bug 12 was out of reach; `
 
 The first version of fix 1 counted an empty list's 4 bytes against the response limit. With one-byte blocks no
 catch-up response then held a block, and 2.5% of schedules failed. Absurdly small settings pay for themselves.
+
+## A fork that was none
+
+One of 1,000,000 schedules failed `Fork`. The trace showed the same blocks on every node. A node had committed positions 9 and 10,
+written a checkpoint at size 10 and crashed before its next poll, at which the checker reads its disk. After the restart the checker
+resumed at the checkpoint, and stored position 10 at index 9. It now resumes at the first entry that it has never seen,
+and refuses an entry that would leave a gap. With only that change the same seed passes.
 
 ## Checks that asserted more than is promised
 

@@ -124,7 +124,8 @@ impl<S: Store> Replica<S> {
             return Ok(());
         }
         let mut own_work = Vec::new();
-        for Overdue { queue_id, first, is_escalation_due } in self.mempool.collect_overdue(now_us, timeout_us)
+        for Overdue { queue_id, first, is_escalation_due } in
+            self.mempool.collect_overdue(now_us, timeout_us, self.compute_view_timeout_us())
         {
             if queue_id.get_class() == Class::Batch && self.chain.ledger.is_halted() {
                 continue;

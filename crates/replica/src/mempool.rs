@@ -361,8 +361,9 @@ impl Mempool {
         stale.iter().for_each(|key| _ = self.remove_work(key, None));
     }
 
-    /// Returns the first work of each watched queue that has waited for `timeout_us`.
-    pub fn collect_overdue(&mut self, now_us: u64, timeout_us: u64) -> Vec<Overdue> {
+    /// Returns the first work of each watched queue that has waited for `timeout_us`, or, if it may be
+    /// a second copy under load, for a multiple of `view_timeout_us`.
+    pub fn collect_overdue(&mut self, now_us: u64, timeout_us: u64, view_timeout_us: u64) -> Vec<Overdue> {
         let watched = self.queues.iter_mut().rev().take_while(|(id, _)| id.source.is_watched);
         let check_queue = |(&queue_id, queue): (&QueueId, &mut Queue)| {
             let first = &self.elements[queue.keys.first_key_value()?.1];
@@ -371,7 +372,7 @@ impl Mempool {
                 matches!(queue_id.kind, Kind::Batch { debtor } if debtor != queue_id.source.bank);
             let is_busy = self.busy_us.is_some_and(|busy_us| now_us < busy_us + timeout_us);
             let allowance_us =
-                if may_be_copy && is_busy { BUSY_TIMEOUT_FACTOR * timeout_us } else { timeout_us };
+                if may_be_copy && is_busy { BUSY_TIMEOUT_FACTOR * view_timeout_us } else { timeout_us };
             (now_us >= first.arrival_us.max(queue.served_us) + allowance_us).then(|| {
                 let is_escalation_due = now_us >= queue.escalated_us + timeout_us;
                 if is_escalation_due {
