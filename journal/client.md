@@ -60,6 +60,10 @@ Offered 30,000 batches/s, three alternating pairs on a busy host gave 113,000, 8
 
 The cost: an entry node that answers ever more slowly can hold each batch for up to 4 s, instead of 500 ms.
 
+A second cost showed in the `storm-silent` drill, which left 3 operations unanswered. Three adjacent liars answered pings and ordered nothing, so
+a call that spent seconds on each had asked no correct node when its 10 s ended. Now a call asks f + 1 nodes in the middle half of its timeout,
+whatever the delay.
+
 ## Refusals
 
 One node's refusal means nothing, and f + 1 equal ones mean only that one honest node refused, which may lag. So they

@@ -153,11 +153,16 @@ impl Client {
         let mut now = Instant::now();
         let (mut running, mut timer) = (FuturesUnordered::new(), HedgeTimer::new(hedging, now));
         let (start_time, deadline, mut tick_time, mut retry_time) = (now, now + self.timeout, now, Some(now));
+        let fault_bound = self.inner.verifier.get_newest_membership().get_fault_bound();
+        let find_forced_time = |schedule: &Schedule<'_>| {
+            let age = hedging.compute_forced_age(self.timeout, schedule.attempts.len(), fault_bound);
+            age.filter(|_| schedule.has_untried_node()).map_or(deadline, |age| start_time + age)
+        };
         loop {
             let delay = hedging.compute_delay();
             let tick = delay / TICKS_PER_DELAY;
             let mut started = None;
-            if retry_time.take_if(|time| now >= *time).is_some() {
+            if retry_time.take_if(|time| now >= *time).is_some() || now >= find_forced_time(&schedule) {
                 started = schedule.start_attempt(None, now);
             } else if now >= tick_time {
                 let fallback_index =
@@ -175,6 +180,7 @@ impl Client {
                 tick_time = if node.was_silent() { now } else { now + tick };
                 running.push(async move { (slot, node, now, attempt(Arc::clone(node)).await) });
             }
+            let wake_time = retry_time.unwrap_or(deadline).min(tick_time).min(find_forced_time(&schedule));
             tokio::select! {
                 biased;
                 Some((slot, node, attempt_time, result)) = running.next() => match result {
@@ -194,7 +200,7 @@ impl Client {
                         retry_time = retry_time.or(delay.map(|delay| now + delay));
                     }
                 },
-                () = sleep_until(retry_time.unwrap_or(deadline).min(tick_time).min(deadline)) => now = Instant::now(),
+                () = sleep_until(wake_time) => now = Instant::now(),
             }
             if now >= deadline || schedule.has_every_node_refused() {
                 return Err(schedule.into_error());

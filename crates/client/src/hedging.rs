@@ -24,6 +24,8 @@ const HEDGES_PER_DOUBLING: u32 = 4;
 const MAX_INTERVAL: u32 = 8;
 /// The latency that a client assumes until it has measured one.
 const INITIAL_LATENCY_PER_VOTER: Duration = Duration::from_millis(1);
+/// Keeps a stalled large cluster from receiving f + 1 copies of every call.
+const MAX_FORCED_HEDGE_COUNT: u32 = 16;
 const SMOOTHING_DIVISOR: u32 = 8;
 
 /// Calls of different kinds wait in different queues, so one says nothing about another.
@@ -79,6 +81,22 @@ impl Hedging {
         let observations = self.lock_observations();
         let delay = 2 * (observations.mean_latency + observations.mean_deviation);
         delay.clamp(self.min_delay, self.min_delay.saturating_mul(MAX_DELAY_FACTOR))
+    }
+
+    /// Returns the age at which a call that has asked `asked_count` nodes asks another, whatever the delay.
+    /// It asks f + 1 in the middle half of its timeout, so f nodes that withhold it cannot use that up.
+    pub fn compute_forced_age(
+        &self,
+        timeout: Duration,
+        asked_count: usize,
+        fault_bound: u16,
+    ) -> Option<Duration> {
+        let (hedge_count, limit) =
+            (asked_count.saturating_sub(1) as u32, MAX_FORCED_HEDGE_COUNT.min(fault_bound.into()));
+        let first_age = (timeout / 4).max(self.min_delay.saturating_mul(4));
+        (hedge_count < limit)
+            .then(|| first_age.saturating_add(timeout / 2 / limit * hedge_count))
+            .filter(|age| *age < timeout)
     }
 
     pub fn get_fallback_node(&self) -> Option<BankId> {
@@ -196,6 +214,15 @@ mod tests {
             (0..200).for_each(|_| hedging.record_entry_answer(now, now + Duration::from_millis(latency_ms)));
             assert!(hedging.compute_delay().as_millis().abs_diff(expected_ms) <= 1);
         }
+    }
+
+    #[test]
+    fn call_asks_one_more_than_f_nodes_well_before_its_timeout() {
+        let (hedging, timeout) = (Hedging::new(DELAY, 31), Duration::from_secs(10));
+        let ages: Vec<_> = (1..).map_while(|count| hedging.compute_forced_age(timeout, count, 7)).collect();
+        assert_eq!((ages.len(), ages[0]), (7, timeout / 4));
+        assert!(ages[6] < timeout * 3 / 4);
+        assert_eq!(hedging.compute_forced_age(DELAY, 1, 7), None);
     }
 
     #[test]
