@@ -3,8 +3,10 @@
 A model that wrote none of the node's code listed the promises, recorded clients under faults and judged the record. This is
 a model-made review, and no audit. Its only change to the code was `bench --history`.
 
-**Commit 60b3c2d: no wrong answer and no loss. Two speed targets were missed, both because catch-up is slow.** Later commits
-are not covered.
+| Check | Commit | Result |
+|---|---|---|
+| First, from [Setup](#setup) on | 60b3c2d | No wrong answer and no loss. Two speed targets were missed, both because catch-up was slow. |
+| [Second](#second-check), by another model | 72d8152 | No wrong answer and no loss. One of 95 heals took over 3 s, while eight voters were faulty. |
 
 ## Setup
 
@@ -134,3 +136,111 @@ No safety promise lost its check. Two progress checks became weaker than the pro
 | `Progress` allows one block time per entry (feff213, dd82e88) | **no** | Entries of the steady load, and those that a node replays, earn time too. The cap is the history plus all operations: with 200 requests and 20 ms links, a starved request may wait about 37 s. If no node gains an entry, it still fails after 5 s. |
 | `Progress` exempts a flag after a withdrawal (e29f3a0) | **no** | Any earlier withdrawal for the bank exempts every later flag, so a proof that is submitted again need not exclude. Promise 10 now names the real exception. |
 | `Fork` skips the status after a failed append (e29f3a0) | yes | `Fatal` requires that node to stop before it sends anything. |
+
+## Second check
+
+This too is a model-made check, by a model that wrote none of the code. It ran on **commit 72d8152**, once, and covers no later
+commit. Two changes to the product followed during the run: 2b065a4, which by reading changes a timeout only in the routing of large
+clusters, and 6b18678, which changes the Rust client's failover and was not checked.
+
+The machines, the load of 1,900 s, the liars and the five checks were those of the first check. Faults ran until 1,816 s, from four
+fixed lists with 6 to 26 s between them. New this time:
+
+- Two gateways, each of a bank whose node lied for half of the run, paid about once in 2 s and read their whole feed.
+- The Python client also sent overdrafts, atomic batches and a batch with another bank's key, and called each node as a non-member.
+- Bits were flipped on disks.
+- A partition moved from one site to another, or healed while three other voters were paused, so that the quorum needed lagging nodes.
+
+| Fault | Count |
+|---|---|
+| Partitions into two or three sides; one-way partitions | 24; 7 |
+| Power loss: all 31 nodes; one site; one node | 5; 3; 4 |
+| SIGKILL of a node; among them, rounds that killed all 31 | 181; 4 |
+| SIGSTOP of a node; a clock off by 5 s to 1 hour | 44; 19 |
+| Slow disks; packet loss, duplication and reordering | 7; 4 |
+| Replaced machines; emptied disks, three of them at once; old disks | 3; 7; 4 |
+| Flipped bits in the log and one copy of the manifest; in an old entry | 3; 4 |
+| Storms of 8 proofs; of 10, which halt the ledger; of 8 motions | 8; 4; 4 |
+| Forged flags; replayed flags | 93; 93 |
+| Lying voters | 3 at a time, 6 in all |
+| SIGKILL of a gateway, within 0.3 s of an accepted payment | 576 |
+
+| Record | |
+|---|---|
+| Final history | 3,809,173 entries: 3,808,775 batches, 127 proofs and 271 motions, in epochs 0 to 82 |
+| Load generator | 3,779,160 receipts, 379,639 reads, 20,240 batches answered with a halt, none unanswered |
+| Python client | 6,356 new batches, 3,970 retries, 1,326 conflicts and 10,592 reads |
+| Gateways | 2,178 payments, and 17.8 million movements in their feeds |
+| Latency of a batch | median 87 ms; p99 8.2 s and at most 18.2 s, outages included |
+| Nodes | 60,252 status samples; at most 260 MiB of memory |
+
+### Verdicts at 72d8152
+
+The list was made again from the requirements, the README and the docs. The five required promises are 1, 2, 8, 3 and 11 of
+[guarantees.md](../docs/guarantees.md).
+
+| | Promise | Verdict | Evidence |
+|---|---|---|---|
+| 1 | Saved batches are never lost or reordered | held | Lab: every receipt is in the final history. Record, Python: n - 7 signers and real-time order. Python fetched 5,296 entries again, unchanged. |
+| 2 | One entry at each position | held | Lab, Record. Nodes: 49,807 comparisons of roots agree, and all 31 ended with the root of Replay. |
+| 3 | Fresh reads | held | Lab, Record, Python: none stale. Python: 12 pairs of reads differ by the entries between them. |
+| 4 | At most once | held | Lab, Replay. Python: each retry returned the original entry, and each changed batch a conflict. |
+| 5 | Money is conserved | held | Lab, Replay: the totals equal genesis. Python: 532 atomic batches with an overdraft were rejected wholly, 528 others only in that transfer, and another bank's key was refused. |
+| 6 | Offline receipts | held | `meridel verify` accepted 10 sampled receipts, and refused each after a change of its batch id. |
+| 7 | Exclusion at a boundary | held | Lab. Record: each epoch has one voter count, and epochs do not overlap. |
+| 8 | The halt | held | 7 proofs were refused in 4 halts, each with a kill of all nodes. Lab: no batch followed a refusal. Record: no epoch had under 22 voters. |
+| 9 | No proof against an honest voter | held | Record: of 127 proofs, 104 were planted with the victim's key and 23 signed by liars. All 186 false flags were dismissed. |
+| 10 | A proof excludes | held | All 104 planted proofs were applied or refused, and the monitors convicted all six liars unaided. |
+| 11 | Progress resumes | held | Every operation was answered. After 94 of 95 heals a new batch had a receipt within 3 s. The other took 4.5 s, with more than f faults (finding 1). |
+| 12 | Old and empty disks repair themselves | held | All 14 voted again, and none was accused. Old disks took 2 to 13 s, and empty ones 5 to 42 s. |
+| 13 | Disk damage is detected | held, for three kinds of file | Each damaged entry stopped its node when read, gave no wrong receipt, and had its original bytes after a restart. Nodes with a damaged log and manifest voted within 2.3 s. |
+| 14 | Bounded input and memory | held, without overload | No panic. The 185 exits are 181 injected kills and the 4 stops of promise 13. |
+| 15 | No omitted entry | held, for feeds | Each feed holds each of its gateway's payments once, and sums to the bank's balance in all three currencies. |
+| 16 | Gateway | held, for SIGKILL | Every accepted payment settled without being sent again, and its retry returned the same position. |
+| 17 | Only members reach a node | held, for HTTP | All 31 nodes served a member, and refused an unknown access key and a client without credentials. |
+| 18 | Repeated UETRs | held, for the gateway | All 2,178 repetitions under a new batch id got 409. |
+
+**Not exercised by this run:**
+
+- Of the numbered promises: more than three liars at once, overload and oversized input (14), lookups and statements (15), power loss
+  at a gateway (16), the peer port, the stream port and operator requests from a non-member (17), `meridel submit` (18), and damage to
+  the tree, offsets, links or duplicate table (13).
+- More than 64 voters, and so relays and BLS; a long chain of epochs; 300 batches in flight at each flag, which `drill storm-proofs` asserts.
+- History older than the duplicate window, and so the gap after a state sync; expiry; date windows; the archive.
+- Backup and restore, rolling restarts with SIGTERM, recovery orders, new members, funding, and the rotation of keys other than voting keys.
+- Payment files, the console and alerts.
+
+### Findings at 72d8152
+
+1. **One heal took 4.5 s**, or 5.0 s from the command that caused it. The partition moved from a site of seven voters to one of six.
+   Two liars were on the connected side, one withholding its votes and one signing extreme values, so eight voters were faulty, one more
+   than promise 11 assumes. Receipts resumed when the second liar was excluded, 3 s before the partition ended.
+2. **An empty disk votes eight times sooner than before:** after 10 s at 0.7 million entries, 22 s at 2.0 million and 42 s at 3.5 million.
+   Three at once took 36 s at 2.8 million. That is 70,000 to 90,000 entries/s, so on these machines 10 million would be near the
+   target of 120 s. That size was not run.
+3. **Backlogs still outlast the first receipt**, by up to 6.7 s after a heal.
+4. **The Python client hedged on its own CPU time.** In a local rehearsal at c1c1311, four threads that read history timed out after 20 s on
+   a healthy cluster: each further attempt verified another copy of the page under the same interpreter lock. Commit 2dcc854 fixed that
+   before the long run, in which four concurrent readers were answered.
+
+### The headline benchmark at 72d8152
+
+Peak load on the same 31 machines, without faults, with each bank's client on its node's machine. Meridel and Jolteon alternated, 30 s each.
+Processors were AMD EPYC with AVX-512, and the software tunnels shared them. Meridel had no violation and no unanswered batch.
+
+| Run | Meridel: p50, p99, p99.9 in ms | Highest bank p99 over the median bank's | Jolteon: p50, p99, p99.9 in ms |
+|---|---|---|---|
+| 1 | 80, 107, 134 | 1.06 | 120, 153, 178 |
+| 2 | 78, 105, 125 | 1.15 | 119, 150, 166 |
+| 3 | 76, 100, 125 | 1.07 | 119, 152, 171 |
+
+**The p99 target of 90 ms is missed.** Those for p99.9 (150 ms) and for the banks (1.3) are met.
+
+### Review of two later changes to the simulator
+
+The second checker read both changes and the traces of seed 777194 before and after, and ran nothing for this.
+
+| Change | Strict enough | Reason |
+|---|---|---|
+| The checker resumes at its first unseen entry after a restart ([c88f217](simulation-bugs.md#a-fork-that-was-none)) | yes, and it was no fork | Up to the failure the traces differ in one line: the checker now sees position 9 before position 10. The two entries in the old report were batches `b10` and `b9`, from adjacent positions. It now reads at least the entries that it read before, and refuses a gap. As before, a checkpointed entry that it first saw on another node is compared only through the history root in the node's status. |
+| Schedules also draw the routing through relays (30fae87) | yes | It adds a routing and removes none. Each of the others is drawn less often, and old seeds give other schedules. |
