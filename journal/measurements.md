@@ -139,3 +139,74 @@ minutes of replays alone, and 387 to 440 in each later minute. The `flag-forger`
 The cause is not traced.
 
 `relay-dropper`: longest wait 148, and p99 3.15 times fault-free.
+
+## 5aafc24: every drill (CPU wait 15%)
+
+`benchmarks/drills`, one run each at full size, without AVX-512 IFMA. **31 of 32 passed, and `storm-silent` failed.** The host was
+busy for much of the time: the fault-free p99 ranged from 12 to 176 on 31 voters, so ratios to it say little. The last column is
+the CPU wait of the group of up to three drills that the drill ran in. Failures and missed speed targets are bold.
+
+| Drill | Figures | CPU wait |
+|---|---|---|
+| `kill-leader` | **longest wait 168**, target 100 | 40% |
+| `freeze-leader` | **longest wait 344**, target 300 | 26% |
+| `kill-voters` | p99 105 before the fault, 17 with it | 54% |
+| `kill-leaders` | **longest wait 1,122**, target 1,000 | 71% |
+| `kill-all`, `lose-quorum` | a receipt 757 and 476 after the outage | 31%, 48% |
+| `partition`, `lagging-quorum` | a receipt 680 and 370 after the outage | 7%, 10% |
+| `old-disk`, `empty-disk` | votes after 762 and 353; p99 1.4 and 3.61 times fault-free | 32%, 5% |
+| `rolling-restart` | longest wait 281 | 15% |
+| `storm-proofs`, `storm-mixed` | new epoch in 1.38 commit latencies; **longest wait 1,507 and 1,368**, target 1,000 | 2%, 0.5% |
+| `storm-silent` | **failed: 3 operations unanswered**; 1.6 latencies; **longest wait 5,997** | 5% |
+| `flaky-links` | ten minutes, 9,258,614 replayed messages, no flag proven; p99 12.8 before the fault, 52.7 with it | 7% |
+| `floor-admit`, `floor-readmit`, f = 7 | 21,928 and 21,836 operations waited for the motion | 17%, 40% |
+| the same, f = 10 | 22,018 and 21,874 waited | 17%, 40% |
+| `churn` | catch-up 8,249; a client checks the chain in 108; p99 1,597 before the fault and 31,867 over the whole run | 26% |
+| `accused-leader`, `censored-proof` | excluded 23 and 178 after the flag | 54%, 71% |
+| `slow-leader` | **replaced after 2,558**, target 1,000; longest wait 350 | 48% |
+| `censoring-leader` | replaced after 443; longest wait 403 | 31% |
+| `equivocating-leader`, `forking-leader` | longest wait 74 and 1,868 | 32%, 5% |
+| `double-voter`, `vote-withholder` | longest wait 102 and 228 | 7%, 15% |
+| `lying-server`, `flag-forger`, `relay-dropper` | p99 1.2, 0.78 and 3.53 times fault-free | 0.5%, 10%, 2% |
+| `extreme-values` | p99 29 before the fault and 1,253 with it, 43 times; the cause is not traced | 5% |
+
+## 2b065a4 against the baseline (CPU wait 0.4%)
+
+Three alternating runs without AVX-512 IFMA, each commit with its own `meridel-lab`. Peak is `bench --duration-s 15`. The rate
+steps are `bench --duration-s 8 --rate RATE`, up to the first p99 of 100 or more. No bench had a view change, an unanswered
+operation or a violation.
+
+| | Baseline (37e8e84) | 2b065a4 |
+|---|---|---|
+| Row 2: p50 | 22.0, 23.0, 21.6 | 7.3, 7.6, 7.0 |
+| Row 2: p99, target 15 | 67.2, 32.5, 30.4 | **15.1**, 13.1, 13.1 |
+| Largest node's memory at peak, MB | 89, 80, 85 | 35, 37, 34 |
+| Nodes' cores at peak | 19.6, 19.0, 19.3 | 13.1, 13.4, 12.5 |
+| Row 3: transfers/s, target 500,000 | 60,000; 60,000; 80,000 | **220,000** in each run |
+
+| Batches/s | Baseline's p99 | Batches/s | 2b065a4's p99 |
+|---|---|---|---|
+| 2,000 | 32, 32, 28 | 10,000 | 21, 24, 23 |
+| 4,000 | 40, 37, 38 | 15,000 | 32, 47, 42 |
+| 6,000 | 54, 55, 46 | 18,000 | 52, 50, 49 |
+| 8,000 | 144, 109, 63 | 20,000 | 64, 59, 65 |
+| 10,000 | 189 (third run) | 22,000 | 75, 74, 56 |
+| | | 25,000 | 223, 207, 161 |
+
+`benchmarks/targets --runs 1 ROW` followed each run of 2b065a4. Row 9 ran twice, for lack of time.
+
+| Row | Result | Verdict |
+|---|---|---|
+| 5 | longest wait: killed 23, 19, 27; frozen 256, 276, 268 | met |
+| 6 | p99 with 7 dead 0.96, 1.35, 0.90 times fault-free | **missed** in one run of three (1.3) |
+| 6 | 7 adjacent leaders: longest wait 41, 46, 44 | met |
+| 7 | new epoch in 1.37 to 1.45 commit latencies, in all nine storms | met |
+| 7 | longest wait: `storm-proofs` 1,548, 1,499, 1,507; `storm-mixed` 1,925, 1,376, 1,352 | **missed** (1,000) |
+| 7 | `storm-silent`: 1, 2, 2 operations unanswered; longest wait 7,078, 7,504, 3,604 | **failed** in each run |
+| 8 | slow leader replaced after 223, 194, 192; censoring leader after 349, 353, 190; longest wait 223 to 346 | met |
+| 9 | a receipt after: `partition` 603, 648; `lagging-quorum --sites 5` 1,357, 652; `kill-all` 766, 692; `lose-quorum` 468, 426 | met |
+
+**`storm-silent` failed in all four runs of these two sections,** and had passed at 00a9153. The failed condition is "every
+operation is answered". No run had a violation or a crash, and a new batch got its receipt in 210 to 260 after the storm. Each
+unanswered operation's last error lists one to three nodes that gave no answer before the timeout, all of them silent liars.
+That suggests the client's failover; these runs did not trace the cause.
