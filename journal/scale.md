@@ -5,7 +5,7 @@
 | 151 voters, ten minutes of churn at peak load: no violation | met: 199 epochs, 1,200,975 batches, none unanswered |
 | The same: p99 150 ms | **missed**: 216 ms, and 131 ms without churn or faults |
 | 300 voters at peak load through a leader failure and an exclusion | met: p99 651 ms, none unanswered, no violation |
-| 1,000 voters at peak load through a leader failure and an exclusion: p99 1 s | **missed**: 14.8 s with the exclusion alone, and 5.7 s with both at 61% of the load. None unanswered, no violation. |
+| 1,000 voters at peak load through a leader failure and an exclusion: p99 1 s | **missed**: 14.8 s with the exclusion alone, and 5.7 s with both at 61% of the load. With four voters on each of 250 machines: 1.7 s with both at peak load. None unanswered, no violation. |
 | The same: no node sends over 200 Mbit/s | **missed**: 211 from a leader over 27 s, and 338 from a relay in one second |
 
 ![Latency, CPU and bytes sent per node against the voter count](../docs/scale.svg)
@@ -17,7 +17,7 @@
 Each voter has its own machine, at one site. They are virtual machines (AMD EPYC with AVX-512 IFMA) whose traffic passes through software
 tunnels on their own cores, so messages cost more than on a real network, and speeds vary between machines and runs. They have 2 cores at 31 and
 151 voters, and 1 core at 300 and 1,000. Three further machines send the load; at 1,000 voters these have 6 cores and are voters' machines too.
-All runs together took about 840 core-hours: 193 for the [first version](#the-first-version), 133 for the changes at 300 voters, about 425 for
+All runs together took about 950 core-hours: 193 for the [first version](#the-first-version), 133 for the changes at 300 voters, about 535 for
 1,000 voters, and 90 for the last runs of 151.
 
 Settings are the defaults, and peak load is 2,000 batches/s of 10 transfers. Each run was made once, on a new ledger.
@@ -129,6 +129,20 @@ Its latency followed the leader:
 The slow leaders' machines had no idle time, although the node process used about 0.2 cores. Each slow interval also began with a backlog from a
 leader change, so the data does not say whether the steal time caused the backlog or resulted from it. The first slow leader kept its view for 27 s.
 Later changes to the order of queues and to the first blocks of a view (c1c1311, 5aafc24) have not been measured at this size.
+
+## 1,000 voters, four on each machine (6b18678)
+
+No run on 1,000 machines combined peak load, a kill and an exclusion, and the budget did not allow another. This run had 250 machines of 4 cores,
+and all 1,000 voters started. The leader was killed at 25 s, and a bank was flagged with a proof at 40 s. It is not in the plot.
+
+| Seconds | p50 / p99 / max, ms | Answered; unanswered; violations |
+|---|---|---|
+| 0 to 60 | 284 / 1,706 / 3,367 | 120,154; 0; 0 |
+
+- In most seconds p99 was 370 to 450 ms. It was 1.5 s at the kill and at the exclusion, and up to 2.7 s during 12 view changes before the kill.
+  I did not trace those; voters that finish their start late ask for two each.
+- The 999 running nodes ended on one history root. Sixteen were still recovering, and about ten machines had broken tunnels.
+- Median / leader: 0.16 / 0.31 cores, 142 / 110 MiB, 2.3 / 179 Mbit/s. The busiest leader averaged 202 Mbit/s, and a relay sent 270 in one second.
 
 ## The first version
 
