@@ -76,5 +76,20 @@ and both are what an operator does when a payment seems stuck: send it from anot
 | Both machines submit during a halt. Reads work, so both checks pass, and nodes keep both batches. | Paid twice: 2.00 EUR left the account for a payment of 1.00, under default settings | A batch with UETRs is not sent while the fresh read shows a halt. Paid once. |
 | The gateway signs and stops; the other machine pays; the gateway restarts. | It sent its signed batch without looking at the history | It withholds the batch. The payment stays pending until its expiry, because a node may hold a copy, and is then refused. |
 
-What remains is two copies that are both at nodes before either is ordered. Only the first option above would cover that.
+That left two copies that are both at nodes before either is ordered. I first only documented it, in the belief that closing it
+needed a UETR index in the ledger. It needs far less: the ledger only has to know whether a journal's check has missed anything.
+
+| Option | Verdict |
+|---|---|
+| Each UETR in the duplicate table | Eleven index records for a batch instead of one, and 10,000 lookups on the voting thread for a large batch. Not built. |
+| A ring of each bank's recent UETRs in the state | Exact, but up to megabytes in each snapshot, and a lone gateway's backlog would overflow it. Not built. |
+| An entry that announces the UETRs, before the batch | Needs no new rule, but doubles the history. Not built. |
+| The batch states its journal and the ledger size of its check (**chosen**) | 20 bytes of state for each bank, and 13 in a batch with UETRs (1 in any other). One journal never notices it. A busy journal can delay a second. |
+
+- A stale batch is refused, not recorded. An entry would use up the batch id, or else let anyone fill the history by replaying it.
+- The id is not just a random number in the file, because the likely origin of a second journal is a copy of the first.
+  An id for each process would be simpler, but parallel runs of `meridel submit` would then make each other stale.
+- Batches without a check make none stale. Otherwise a busy library client would block the bank's gateway.
+
+Without the check, the test `concurrent_journals_of_one_bank_pay_each_uetr_once` fails.
 The measurements above predate the shared journal.

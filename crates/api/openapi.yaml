@@ -200,7 +200,8 @@ components:
         invalid_amount, too_many_transfers, empty_batch, invalid_batch_id, invalid_reference,
         outside_date_window, invalid_key, invalid_genesis, invalid_certificate, invalid_proof,
         invalid_epoch_link, unknown_epoch, invalid_evidence, invalid_motion, motion_expired,
-        insufficient_approvals, not_found, overloaded, unavailable, halted, timeout, unauthorized]
+        insufficient_approvals, not_found, overloaded, unavailable, halted, timeout, unauthorized,
+        stale_uetr_check]
     Transfer:
       type: object
       additionalProperties: false
@@ -224,6 +225,14 @@ components:
         atomic: { type: boolean }
         transfers: { type: array, items: { $ref: "#/components/schemas/Transfer" } }
         expires_at_ms: { type: integer, minimum: 0 }
+        uetr_check: { $ref: "#/components/schemas/UetrCheck" }
+    UetrCheck:
+      type: object
+      additionalProperties: false
+      required: [journal_id, ledger_size]
+      properties:
+        journal_id: { type: integer, minimum: 0 }
+        ledger_size: { type: integer, minimum: 0 }
     SignedBatch:
       type: object
       additionalProperties: false
@@ -483,12 +492,13 @@ components:
     StateSummary:
       type: object
       additionalProperties: false
-      required: [accounts_root, member_count, members_hash, governance_hash, halt]
+      required: [accounts_root, member_count, members_hash, governance_hash, journals_hash, halt]
       properties:
         accounts_root: { $ref: "#/components/schemas/Hex32" }
         member_count: { type: integer, minimum: 0 }
         members_hash: { $ref: "#/components/schemas/Hex32" }
         governance_hash: { $ref: "#/components/schemas/Hex32" }
+        journals_hash: { $ref: "#/components/schemas/Hex32" }
         halt: { oneOf: [{ $ref: "#/components/schemas/Halt" }, { type: "null" }] }
     ProvenAccounts: { type: array, prefixItems: [{ $ref: "#/components/schemas/BankAccounts" }, { $ref: "#/components/schemas/LeafPath" }], minItems: 2, maxItems: 2 }
     ReadProof:

@@ -8,12 +8,12 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use meridel_client::{Client, ClientConfig, ClientError, get_unix_ms};
-use meridel_gateway::journal::{Journal, Withheld, reject_duplicates};
+use meridel_gateway::journal::{Duplicate, Journal, Withheld, reject_duplicates};
 use meridel_iso20022::{
-    Directory, MAX_FILE_BYTES, ParseOptions, PaymentFile, Reason, Rejection, StatusReport, format_amount,
-    parse_payment_file,
+    Directory, FileFormat, MAX_FILE_BYTES, ParseOptions, PaymentFile, Reason, Rejection, StatusReport,
+    format_amount, parse_payment_file,
 };
-use meridel_types::{BatchResult, Date, EntryBody, ErrorCode, Halt, Outcome, Receipt, SignedBatch};
+use meridel_types::{Batch, BatchResult, Date, EntryBody, ErrorCode, Halt, Outcome, Receipt, SignedBatch};
 use serde_json::json;
 
 use crate::{
@@ -27,6 +27,8 @@ use crate::{
 
 /// How often a submission without an answer checks whether the ledger is halted.
 const HALT_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// Each further check follows a batch from another journal of the bank.
+const MAX_UETR_CHECK_COUNT: u32 = 32;
 
 #[derive(Args)]
 pub struct SubmitArguments {
@@ -98,26 +100,17 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
     let has_uetrs = batch.transfers.iter().any(|transfer| transfer.uetr.is_some());
     let journal = has_uetrs.then(|| Journal::open(&client)).transpose().with_context(refusal_context)?;
     let journal = journal.map(|(journal, _exit)| journal);
-    let duplicates = match &journal {
-        Some(journal) => journal.reserve_uetrs(&batch, Some(format)).await,
-        None => Ok(Vec::new()),
+    let result = match &journal {
+        Some(journal) => submit_through_journal(&client, journal, &batch, format).await,
+        None => wait_for_receipt(&client, &batch).await.map(Ok),
     };
-    let result = match duplicates {
-        Ok(duplicates) if duplicates.is_empty() => wait_for_receipt(&client, &batch).await,
-        Ok(duplicates) => {
+    let receipt = match result {
+        Ok(Ok(receipt)) => receipt,
+        Ok(Err(duplicates)) => {
             let (rejection, report) = reject_duplicates(original, &duplicates);
             write_report(report)?;
             return Err(rejection).with_context(refusal_context);
         }
-        // This run sent nothing, but an earlier one may have.
-        Err(error) => {
-            let cause = format!("{error:#}");
-            let halt = if let Ok(Withheld::Halted(halt)) = error.downcast() { Some(halt) } else { None };
-            Err(MissingReceipt { cause, refusal: None, halt })
-        }
-    };
-    let receipt = match result {
-        Ok(receipt) => receipt,
         Err(missing) => {
             warn_on_error(write_report(StatusReport::from_pending(original, &missing.cause)));
             return missing.report(&batch, output);
@@ -204,6 +197,33 @@ struct MissingReceipt {
 
 async fn find_halt(client: &Client) -> Option<Halt> {
     client.get_status().await.ok()?.halt
+}
+
+async fn submit_through_journal(
+    client: &Client,
+    journal: &Journal,
+    batch: &Batch,
+    format: FileFormat,
+) -> Result<Result<Receipt, Vec<Duplicate>>, MissingReceipt> {
+    // This attempt sent nothing, but an earlier one may have.
+    let convert_error = |error: anyhow::Error| {
+        let cause = format!("{error:#}");
+        let halt = if let Ok(Withheld::Halted(halt)) = error.downcast() { Some(halt) } else { None };
+        MissingReceipt { cause, refusal: None, halt }
+    };
+    let mut check_count = 0;
+    loop {
+        let signed = match journal.sign_batch(batch, Some(format)).await.map_err(convert_error)? {
+            Ok(signed) => signed,
+            Err(duplicates) => return Ok(Err(duplicates)),
+        };
+        check_count += 1;
+        match wait_for_receipt(client, &signed).await {
+            Err(MissingReceipt { refusal: Some(ErrorCode::StaleUetrCheck), .. })
+                if check_count < MAX_UETR_CHECK_COUNT => {}
+            result => return result.map(Ok),
+        }
+    }
 }
 
 async fn wait_for_receipt(client: &Client, batch: &SignedBatch) -> Result<Receipt, MissingReceipt> {

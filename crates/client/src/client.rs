@@ -156,6 +156,7 @@ impl Client {
             atomic,
             transfers,
             expires_at_ms: get_unix_ms() + DEFAULT_VALIDITY_MS,
+            uetr_check: None,
         }
     }
 

@@ -2,15 +2,19 @@
 //! gateway and `meridel submit` have reserved. Both open the same file.
 
 use std::{
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_client::{Client, VerifiedRead};
 use meridel_iso20022::{FileFormat, OriginalMessage};
-use meridel_types::{BankId, Batch, Entry, EntryBody, Error, Halt, Hash, Receipt, decode, encode};
+use meridel_types::{
+    BankId, Batch, Entry, EntryBody, Error, Halt, Hash, Receipt, SignedBatch, UetrCheck, decode, encode,
+};
 use rusqlite::{Connection, OptionalExtension, params};
 use tokio::{sync::Mutex, time::Instant};
 
@@ -21,13 +25,14 @@ use crate::{
 };
 
 const JOURNAL_VERSION: u32 = 1;
+const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 /// Bounds the time for which pruning delays new payments.
 const PRUNED_PER_OPERATION: u32 = 16;
 /// A scan of more entries takes seconds, so it is announced.
 const LONG_SCAN_ENTRY_COUNT: u64 = 100_000;
 
 const SCHEMA: &str = "
-    CREATE TABLE owner (chain_id TEXT NOT NULL, bank TEXT NOT NULL) STRICT;
+    CREATE TABLE owner (chain_id TEXT NOT NULL, bank TEXT NOT NULL, nonce BLOB NOT NULL) STRICT;
     CREATE TABLE payments (
         id INTEGER PRIMARY KEY,
         batch_id TEXT NOT NULL UNIQUE,
@@ -71,7 +76,7 @@ pub enum Admission {
 /// Why a batch must not be sent now. It is not rejected, because an earlier copy may still settle.
 #[derive(Debug, thiserror::Error)]
 pub enum Withheld {
-    /// Nodes would keep the batch until the halt ends, where no other journal can see it.
+    /// Nodes would keep it for the whole halt, during which the bank may pay by another client.
     #[error("the ledger is halted, and a batch with UETRs is sent only after the halt")]
     Halted(Halt),
     #[error("the batch is not sent again, because {0}; it is refused once its earlier copy has expired")]
@@ -79,13 +84,16 @@ pub enum Withheld {
 }
 
 /// A scan of the history that reached its end.
-struct Scan {
+#[derive(Clone)]
+pub struct Scan {
     start: Instant,
+    ledger_size: u64,
     halt: Option<Halt>,
 }
 
 #[derive(Clone)]
 pub struct Journal {
+    id: u32,
     database: Database,
     client: Client,
     last_scan: Arc<Mutex<Option<Scan>>>,
@@ -104,26 +112,39 @@ impl Journal {
     pub fn open(client: &Client) -> Result<(Self, DatabaseExit)> {
         let (path, chain_id) = (Self::get_path(client)?, client.get_verifier().get_chain_id());
         meridel_keystore::create_private_directory(path.parent().unwrap_or(Path::new(".")))?;
-        let (database, exit) =
-            Database::open(&path, |connection| initialize_schema(connection, chain_id, client.get_bank()))
-                .with_context(|| format!("cannot open the journal {}", path.display()))?;
-        Ok((Self { database, client: client.clone(), last_scan: Arc::default() }, exit))
+        let mut id = 0;
+        let initialize = |connection: &Connection| {
+            initialize_schema(connection, chain_id, client.get_bank())?;
+            id = derive_journal_id(connection, &path)?;
+            Ok(())
+        };
+        let (database, exit) = Database::open(&path, initialize)
+            .with_context(|| format!("cannot open the journal {}", path.display()))?;
+        Ok((Self { id, database, client: client.clone(), last_scan: Arc::default() }, exit))
     }
 
-    /// Must precede each submission. Reserves the UETRs of `batch`, unless it returns transfers that
-    /// a pending batch of this journal or an entry committed before this call already pays.
-    /// `format` is `None` for a batch from `admit_payment`. After an error, such as [`Withheld`], the
-    /// batch must not be sent.
-    pub async fn reserve_uetrs(&self, batch: &Batch, format: Option<FileFormat>) -> Result<Vec<Duplicate>> {
+    /// Reserves the UETRs of `batch` and signs it, or returns the transfers that a pending batch of this
+    /// journal or an entry committed before this call already pays. Call it again after a refusal with
+    /// `StaleUetrCheck`. `format` is `None` for a batch from `admit_payment`. An error may be [`Withheld`].
+    pub async fn sign_batch(
+        &self,
+        batch: &Batch,
+        format: Option<FileFormat>,
+    ) -> Result<Result<SignedBatch, Vec<Duplicate>>> {
         if !uetrs::has_uetrs(batch) {
-            return Ok(Vec::new());
+            return Ok(Ok(self.client.sign_batch(batch.clone())?));
         }
-        let halt = self.scan_history().await.context("cannot check the UETRs against the history")?;
+        let Scan { ledger_size, halt, .. } =
+            self.scan_history().await.context("cannot check the UETRs against the history")?;
+        let uetr_check = Some(UetrCheck { journal_id: self.id, ledger_size });
+        let checked = Batch { uetr_check, ..batch.clone() };
         let (batch, stage) = (batch.clone(), if halt.is_some() { Stage::Accept } else { Stage::Sign });
         let reserve = move |connection: &Connection| uetrs::reserve_uetrs(connection, &batch, format, stage);
         match (self.database.run_operation(reserve).await?, halt) {
-            (Reservation::Ordered, _) | (Reservation::Granted, None) => Ok(Vec::new()),
-            (Reservation::Refused(duplicates), _) => Ok(duplicates),
+            (Reservation::Ordered, _) | (Reservation::Granted, None) => {
+                Ok(Ok(self.client.sign_batch(checked)?))
+            }
+            (Reservation::Refused(duplicates), _) => Ok(Err(duplicates)),
             (Reservation::Granted, Some(halt)) => Err(Withheld::Halted(halt).into()),
             (Reservation::Superseded(duplicate), _) => Err(Withheld::Superseded(duplicate).into()),
         }
@@ -135,13 +156,12 @@ impl Journal {
         self.database.run_operation(move |connection| uetrs::record_entry(connection, position, &entry)).await
     }
 
-    /// Records the bank's batches up to a fresh ledger size, and returns the halt at that size.
-    /// Concurrent callers share one scan.
-    pub async fn scan_history(&self) -> Result<Option<Halt>> {
+    /// Records the bank's batches up to a fresh ledger size. Concurrent callers share one scan.
+    pub async fn scan_history(&self) -> Result<Scan> {
         let (client, call_time) = (&self.client, Instant::now());
         let mut last_scan = self.last_scan.lock().await;
         if let Some(scan) = last_scan.as_ref().filter(|scan| scan.start > call_time) {
-            return Ok(scan.halt.clone());
+            return Ok(scan.clone());
         }
         let start = Instant::now();
         let cursor = self.database.run_operation(uetrs::get_cursor).await?;
@@ -176,8 +196,7 @@ impl Journal {
             uetrs::release_holders(connection, ledger.time_ms, PRUNED_PER_OPERATION)
         };
         while self.database.run_operation(release).await? {}
-        *last_scan = Some(Scan { start, halt: halt.clone() });
-        Ok(halt)
+        Ok(last_scan.insert(Scan { start, ledger_size: ledger.size, halt }).clone())
     }
 
     /// Recognises a retry. Otherwise, if `allows_new`, stores the payment and reserves its UETRs.
@@ -261,7 +280,7 @@ fn initialize_schema(connection: &Connection, chain_id: Hash, bank: BankId) -> R
         0 => {
             connection.execute_batch(SCHEMA)?;
             connection.execute_batch(uetrs::SCHEMA)?;
-            connection.execute("INSERT INTO owner VALUES (?, ?)", expected_owner.clone())?;
+            connection.execute("INSERT INTO owner VALUES (?, ?, randomblob(16))", expected_owner.clone())?;
             connection.pragma_update(None, "user_version", JOURNAL_VERSION)?;
         }
         JOURNAL_VERSION => {}
@@ -276,6 +295,19 @@ fn initialize_schema(connection: &Connection, chain_id: Hash, bank: BankId) -> R
         owner.0
     );
     Ok(())
+}
+
+/// Processes that share the file get one id. A copy of the file, or of its whole disk, misses later
+/// reservations, so it must get another. A new id for the same file only repeats a check.
+fn derive_journal_id(connection: &Connection, path: &Path) -> Result<u32> {
+    let nonce: [u8; 16] = connection.query_row("SELECT nonce FROM owner", [], |row| row.get(0))?;
+    let boot_id = std::fs::read(BOOT_ID_PATH).with_context(|| format!("cannot read {BOOT_ID_PATH}"))?;
+    let metadata = path.metadata()?;
+    // A new file can reuse the inode of a deleted one. Not every file system records the time.
+    let created_ns =
+        metadata.created().ok().and_then(|time| Some(time.duration_since(UNIX_EPOCH).ok()?.as_nanos()));
+    let hash = Hash::digest_parts(&[&encode(&(nonce, boot_id, metadata.dev(), metadata.ino(), created_ns))]);
+    Ok(u32::from_le_bytes(std::array::from_fn(|index| hash.0[index])))
 }
 
 fn has_same_content(left: &Batch, right: &Batch) -> bool {

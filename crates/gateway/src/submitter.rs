@@ -92,11 +92,10 @@ impl Submitter {
     }
 
     async fn submit_batch(&self, batch: &Batch) -> anyhow::Result<PaymentResult> {
-        let duplicates = self.journal.reserve_uetrs(batch, None).await?;
-        if !duplicates.is_empty() {
-            return Ok(PaymentResult::Duplicates(duplicates));
-        }
-        let batch = self.client.sign_batch(batch.clone())?;
+        let batch = match self.journal.sign_batch(batch, None).await? {
+            Ok(batch) => batch,
+            Err(duplicates) => return Ok(PaymentResult::Duplicates(duplicates)),
+        };
         match self.client.submit_batch(&batch).await {
             Ok(receipt) => Ok(PaymentResult::Ordered(receipt)),
             Err(error)

@@ -137,6 +137,7 @@ impl PaymentFile {
             atomic: self.atomic,
             transfers: self.transfers.iter().map(convert_transfer).collect::<Result<_, _>>()?,
             expires_at_ms,
+            uetr_check: None,
         })
     }
 }

@@ -130,6 +130,10 @@ impl Ledger {
             let message =
                 format!("date {} is more than 1 day ahead of ledger time or 5 days behind it", batch.date);
             Err(ErrorCode::OutsideDateWindow.with(message).into())
+        } else if let Some(check) = batch.uetr_check
+            && let Err(error) = self.journals.validate_check(batch.debtor, check)
+        {
+            Err(error.into())
         } else if self.is_halted() || self.is_closing() {
             Err(Unorderable::Deferred)
         } else {

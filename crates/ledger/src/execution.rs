@@ -125,6 +125,10 @@ impl Execution {
 
 impl Ledger {
     fn execute_batch(&mut self, batch: &SignedBatch, is_conflict: bool) -> BatchResult {
+        if let Some(check) = batch.uetr_check {
+            let position = self.get_size();
+            Arc::make_mut(&mut self.journals).record_batch(batch.debtor, check.journal_id, position);
+        }
         if is_conflict {
             return BatchResult::Conflict;
         }

@@ -7,6 +7,7 @@ mod accounts;
 mod admission;
 mod execution;
 mod governance;
+mod journals;
 mod motions;
 mod state;
 

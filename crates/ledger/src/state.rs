@@ -10,7 +10,7 @@ use meridel_types::{
     merkle::{self, Frontier},
 };
 
-use crate::{accounts::Accounts, governance::Governance};
+use crate::{accounts::Accounts, governance::Governance, journals::Journals};
 
 /// The governance state with what is derived from it. Only proofs and motions replace it.
 #[derive(Debug)]
@@ -61,6 +61,7 @@ pub struct Ledger {
     pub(crate) accounts: Arc<Accounts>,
     /// The tree over `accounts`. It is out of date only inside an `Execution`.
     pub(crate) account_tree: Arc<merkle::Tree>,
+    pub(crate) journals: Arc<Journals>,
     pub(crate) frontier: Frontier,
     pub(crate) time_ms: u64,
 }
@@ -72,6 +73,7 @@ pub struct LedgerSnapshot {
     voters: Vec<Voter>,
     governance: Governance,
     accounts: Accounts,
+    journals: Journals,
     frontier: Frontier,
     time_ms: u64,
 }
@@ -80,13 +82,14 @@ impl LedgerSnapshot {
     /// Checks every field against `certified`, the state under a commit certificate of `membership`.
     /// A closing state is refused. Nothing is derived from a field before its hash has matched.
     pub fn verify(&self, membership: &Membership, certified: &LedgerCommitment) -> Result<(), Error> {
-        let Self { epoch, voters, governance, accounts, frontier, time_ms } = self;
+        let Self { epoch, voters, governance, accounts, journals, frontier, time_ms } = self;
         frontier.validate()?;
         let summary = StateSummary {
             accounts_root: accounts.build_tree().compute_root(),
             member_count: governance.members.len() as u32,
             members_hash: compute_members_hash(&governance.members),
             governance_hash: governance.compute_hash(),
+            journals_hash: journals.compute_hash(),
             halt: governance.get_halt(),
         };
         let commitment = LedgerCommitment {
@@ -120,6 +123,7 @@ impl Ledger {
             voters: membership.get_voters().copied().collect(),
             governance: Governance::new(&genesis, &membership),
             accounts,
+            journals: Journals::default(),
             frontier: Frontier::default(),
             time_ms: 0,
         };
@@ -127,7 +131,7 @@ impl Ledger {
     }
 
     pub fn from_snapshot(genesis: Arc<Genesis>, snapshot: LedgerSnapshot) -> Result<Self, Error> {
-        let LedgerSnapshot { epoch, voters, governance, accounts, frontier, time_ms } = snapshot;
+        let LedgerSnapshot { epoch, voters, governance, accounts, journals, frontier, time_ms } = snapshot;
         let membership =
             Arc::new(Membership::new(genesis.compute_chain_id(), epoch, genesis.fault_bound, voters)?);
         let registry = Arc::new(Registry::new(governance, &membership, None));
@@ -138,6 +142,7 @@ impl Ledger {
             registry,
             accounts: Arc::new(accounts),
             account_tree,
+            journals: Arc::new(journals),
             frontier,
             time_ms,
         })
@@ -149,6 +154,7 @@ impl Ledger {
             voters: self.membership.get_voters().copied().collect(),
             governance: self.registry.governance.clone(),
             accounts: Accounts::clone(&self.accounts),
+            journals: Journals::clone(&self.journals),
             frontier: self.frontier.clone(),
             time_ms: self.time_ms,
         }
@@ -212,6 +218,7 @@ impl Ledger {
             member_count: self.get_members().len() as u32,
             members_hash: self.registry.members_hash,
             governance_hash: self.registry.governance_hash,
+            journals_hash: self.journals.compute_hash(),
             halt: self.get_halt(),
         }
     }

@@ -168,8 +168,10 @@ impl<S: Store> Replica<S> {
     fn refuse_submission(&mut self, submission: &Submission, error: Error) {
         if let Some(id) = submission.request_id {
             self.respond(id, Response::Error(error));
-        } else if !matches!(error.code, ErrorCode::OutsideDateWindow | ErrorCode::MotionExpired)
-            && let Some(peer) = self.peers.by_bank.get_mut(&submission.source.bank)
+        } else if !matches!(
+            error.code,
+            ErrorCode::OutsideDateWindow | ErrorCode::StaleUetrCheck | ErrorCode::MotionExpired
+        ) && let Some(peer) = self.peers.by_bank.get_mut(&submission.source.bank)
         {
             peer.forwards_muted_until_us[submission.get_class() as usize] =
                 self.now.monotonic_us + FORWARD_MUTE_US;

@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use meridel_replica::RequestId;
 use meridel_types::{
-    Decision, Entry, EntryBody, Item, MotionAction, Nonce, ReadQuery,
+    Decision, Entry, EntryBody, ErrorCode, Item, MotionAction, Nonce, ReadQuery,
     api::{Request, Response, Verdict},
 };
 use rand::RngExt;
@@ -253,6 +253,8 @@ impl Cluster {
         }
         let is_answerable = self.is_answerable(&operation.request);
         self.checker.coverage.record_if(!is_answerable, Mark::InvalidItemRefused);
+        let is_stale = matches!(&response, Response::Error(error) if error.code == ErrorCode::StaleUetrCheck);
+        self.checker.coverage.record_if(is_stale, Mark::StaleUetrCheckRefused);
         if operation.retry == Retry::Never || !is_answerable {
             return self.finish_operation(id, response);
         }

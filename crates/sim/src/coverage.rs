@@ -15,6 +15,7 @@ macro_rules! define_marks {
 define_marks! {
     // Ledger
     TransferSettled, TransferRejected, AtomicBatchRejected, BatchConflict, BatchExpired, BatchIdReused,
+    JournalChanged, StaleUetrCheckRefused,
     ExclusionByProof, ExclusionByMotion, ExclusionOfLiar, ExclusionRefused, SecondRefusalInHalt,
     MotionRejected, SeveralExclusionsInOneEpoch, HaltEndedByAdmission, HaltEndedByReadmission,
     HaltEndedByWithdrawal, VoterAdmitted, VoterReadmitted, VotingKeyReplaced, PaymentKeyReplaced,

@@ -48,6 +48,7 @@ impl Cluster {
             atomic: false,
             transfers: vec![Transfer { creditor, currency: get_euro(), amount, reference: None, uetr: None }],
             expires_at_ms: self.get_unix_ms() + DEFAULT_VALIDITY_MS,
+            uetr_check: None,
         }
     }
 

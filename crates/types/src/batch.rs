@@ -18,8 +18,7 @@ pub const MAX_AMOUNT: u64 = 999_999_999_999_999_999;
 /// The default time from signing to `expires_at_ms`.
 pub const DEFAULT_VALIDITY_MS: u64 = 3_600_000;
 
-/// The encoded length of `expires_at_ms` and the signature, which follow the content.
-const TRAILER_LENGTH: usize = 8 + 64;
+const SIGNATURE_LENGTH: usize = 64;
 
 define_formats! {
     pub struct Transfer {
@@ -33,6 +32,14 @@ define_formats! {
         pub uetr: Option<Uetr>,
     }
 
+    /// States that the journal `journal_id` found none of the batch's UETRs in its pending batches or in
+    /// the first `ledger_size` entries. The ledger orders the batch only while that check is current.
+    #[derive(Copy)]
+    pub struct UetrCheck {
+        pub journal_id: u32,
+        pub ledger_size: u64,
+    }
+
     /// A batch names no epoch, so it survives an epoch boundary unchanged.
     pub struct Batch {
         pub version: u8,
@@ -44,6 +51,9 @@ define_formats! {
         pub transfers: Vec<Transfer>,
         /// Signed, but not content: a retry may carry another value.
         pub expires_at_ms: u64,
+        /// Signed, but not content either.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub uetr_check: Option<UetrCheck>,
     }
 
     struct BatchWithSignature {
@@ -96,10 +106,15 @@ impl Batch {
         start_ms.saturating_sub(DAY_MS)..start_ms + 6 * DAY_MS
     }
 
+    /// Returns the encoded length of the signed fields that follow the content.
+    fn compute_conditions_length(&self) -> usize {
+        borsh::object_length(&(self.expires_at_ms, self.uetr_check)).expect("the fields have a fixed length")
+    }
+
     pub fn sign(self, payment_key: &SecretKey) -> SignedBatch {
         let mut inner = SignedBatchInner::encode(self, Signature([0; 64]));
         inner.signed.signature = payment_key.sign(&inner.compute_signing_digest());
-        let signature_offset = inner.encoded.len() - 64;
+        let signature_offset = inner.encoded.len() - SIGNATURE_LENGTH;
         inner.encoded[signature_offset..].copy_from_slice(&inner.signed.signature.0);
         SignedBatch(Arc::new(inner))
     }
@@ -109,6 +124,7 @@ impl Batch {
 struct SignedBatchInner {
     signed: BatchWithSignature,
     encoded: Vec<u8>,
+    content_length: usize,
     content_hash: Hash,
     id_key: BatchKey,
     /// Computed while the transfers are in the processor's cache.
@@ -117,11 +133,11 @@ struct SignedBatchInner {
 
 impl SignedBatchInner {
     fn new(signed: BatchWithSignature, encoded: Vec<u8>) -> Self {
-        let content = &encoded[..encoded.len() - TRAILER_LENGTH];
-        let content_hash = Hash::digest_parts(&[b"meridel/batch-content/1\0", content]);
+        let content_length = encoded.len() - signed.batch.compute_conditions_length() - SIGNATURE_LENGTH;
+        let content_hash = Hash::digest_parts(&[b"meridel/batch-content/1\0", &encoded[..content_length]]);
         let id_key = BatchKey::from_batch_id(signed.batch.debtor, &signed.batch.batch_id);
         let is_within_limits = signed.batch.validate().is_ok();
-        Self { signed, encoded, content_hash, id_key, is_within_limits }
+        Self { signed, encoded, content_length, content_hash, id_key, is_within_limits }
     }
 
     fn encode(batch: Batch, signature: Signature) -> Self {
@@ -131,8 +147,8 @@ impl SignedBatchInner {
     }
 
     fn compute_signing_digest(&self) -> Hash {
-        let expiry = self.signed.batch.expires_at_ms.to_le_bytes();
-        Hash::digest_parts(&[b"meridel/batch/1\0", &self.content_hash.0, &expiry])
+        let conditions = &self.encoded[self.content_length..self.encoded.len() - SIGNATURE_LENGTH];
+        Hash::digest_parts(&[b"meridel/batch/1\0", &self.content_hash.0, conditions])
     }
 }
 
@@ -158,9 +174,14 @@ impl SignedBatch {
         self.0.compute_signing_digest()
     }
 
-    /// Returns the hash of every field but `expires_at_ms`. Equal hashes mean a retry.
+    /// Returns the hash of every field but `expires_at_ms` and `uetr_check`. Equal hashes mean a retry.
     pub fn get_content_hash(&self) -> Hash {
         self.0.content_hash
+    }
+
+    /// Returns the encoding of all that the content hash leaves out, the signature included.
+    pub(crate) fn get_trailer(&self) -> &[u8] {
+        &self.0.encoded[self.0.content_length..]
     }
 
     pub fn get_id_key(&self) -> BatchKey {

@@ -138,13 +138,12 @@ impl Payload {
 
     /// Hashes the items. A batch contributes its cached content hash instead of its bytes.
     pub fn compute_hash(&self) -> Hash {
-        let mut bytes = Vec::with_capacity(105 * self.items.len());
+        let mut bytes = Vec::with_capacity(118 * self.items.len());
         for item in &self.items {
             if let Item::Batch(batch) = item {
                 bytes.push(0);
                 bytes.extend(batch.get_content_hash().0);
-                bytes.extend(batch.expires_at_ms.to_le_bytes());
-                bytes.extend(batch.get_signature().0);
+                bytes.extend_from_slice(batch.get_trailer());
             } else {
                 bytes.extend(encode(item));
             }

@@ -37,6 +37,8 @@ define_formats! {
         /// No result arrived in time. The batch may still settle.
         Timeout,
         Unauthorized,
+        /// Another journal of the debtor has had a batch ordered since the batch's `uetr_check`.
+        StaleUetrCheck,
     }
 
     /// A refusal or a failed verification.

@@ -30,6 +30,8 @@ define_formats! {
         pub members_hash: Hash,
         /// Covers the fault bound, the voter order, the retired keys and the executed motions.
         pub governance_hash: Hash,
+        /// Covers what decides whether a `UetrCheck` is stale.
+        pub journals_hash: Hash,
         pub halt: Option<Halt>,
     }
 

@@ -85,6 +85,7 @@ impl TestConsortium {
             atomic: false,
             transfers: payments.iter().map(build_transfer).collect(),
             expires_at_ms: TEST_TIME_MS + DEFAULT_VALIDITY_MS,
+            uetr_check: None,
         }
     }
 

@@ -153,6 +153,14 @@ class Transfer:
 
 
 @dataclass(frozen=True)
+class UetrCheck:
+    """The journal that checked a batch's UETRs, and how many entries of the history it had read."""
+
+    journal_id: U32
+    ledger_size: U64
+
+
+@dataclass(frozen=True)
 class Batch:
     version: U8
     chain_id: Hash
@@ -162,13 +170,18 @@ class Batch:
     atomic: bool
     transfers: tuple[Transfer, ...]
     expires_at_ms: U64
+    uetr_check: UetrCheck | None = None
+
+    def _encode_conditions(self) -> bytes:
+        return encode(U64, self.expires_at_ms) + encode(UetrCheck | None, self.uetr_check)
 
     def compute_content_hash(self) -> bytes:
-        """Covers every field except the final `expires_at_ms`. Equal hashes mean a retry."""
-        return compute_digest("meridel/batch-content/1", encode(Batch, self)[:-8])
+        """Covers every field except `expires_at_ms` and `uetr_check`. Equal hashes mean a retry."""
+        content = encode(Batch, self).removesuffix(self._encode_conditions())
+        return compute_digest("meridel/batch-content/1", content)
 
     def compute_digest(self) -> bytes:
-        return compute_digest("meridel/batch/1", self.compute_content_hash(), encode(U64, self.expires_at_ms))
+        return compute_digest("meridel/batch/1", self.compute_content_hash(), self._encode_conditions())
 
 
 @dataclass(frozen=True)
@@ -539,6 +552,7 @@ class StateSummary:
     member_count: U32
     members_hash: Hash
     governance_hash: Hash
+    journals_hash: Hash
     halt: Halt | None = None
 
     def compute_root(self) -> bytes:

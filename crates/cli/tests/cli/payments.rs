@@ -68,6 +68,40 @@ fn batch_settles_once_and_each_result_has_its_exit_code() {
 }
 
 #[test]
+fn concurrent_journals_of_one_bank_pay_each_uetr_once() {
+    const ROUND_COUNT: i64 = 8;
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_cluster(4);
+    let config = workspace.read_file("banks/B001ZZT0/client.toml");
+    for machine in 0..3 {
+        let config = config.replace("client-state", &format!("state-{machine}"));
+        workspace.write_file(&format!("banks/B001ZZT0/{machine}.toml"), config);
+    }
+    for round in 0..ROUND_COUNT {
+        // Machines 0 and 1 send the same payment, and machine 2 another.
+        let children = [(0, 'a'), (1, 'a'), (2, 'b')].map(|(machine, digit)| {
+            let (name, uetr) = (format!("{round}-{machine}"), format!("{digit}{round}{}", &UETR[2..]));
+            workspace.write_file(&name, format!("creditor,currency,amount,uetr\nB002ZZT0,EUR,0.01,{uetr}\n"));
+            let date = workspace.date;
+            let mut command = workspace.build_command(&format!(
+                "submit --config banks/B001ZZT0/{machine}.toml {name} --batch-id {name} --date {date} --timeout-s 120"
+            ));
+            command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+        });
+        let outputs = children.map(|child| child.wait_with_output().unwrap());
+        let [first, second, other] = outputs.each_ref().map(|output| output.status.success());
+        assert!(first != second && other, "{outputs:?}");
+        let refused = &outputs[usize::from(first)];
+        assert!(
+            String::from_utf8_lossy(&[&refused.stdout[..], &refused.stderr].concat())
+                .contains("settled at position"),
+            "{refused:?}"
+        );
+    }
+    assert_eq!(workspace.get_balance(1), OPENING_BALANCE + 2 * ROUND_COUNT);
+}
+
+#[test]
 fn pacs009_settles_once_and_the_creditor_reconciles_it() {
     let workspace = Workspace::new();
     let _devnet = workspace.start_cluster(4);

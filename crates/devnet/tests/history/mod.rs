@@ -57,6 +57,7 @@ impl PageBuilder {
             atomic: false,
             transfers: (position as usize..).take(10).map(build_transfer).collect(),
             expires_at_ms: time_ms + 1,
+            uetr_check: None,
         };
         Item::Batch(SignedBatch::new(batch, UNCHECKED_SIGNATURE))
     }

@@ -15,7 +15,7 @@ use meridel_gateway::{
     search_date_window,
 };
 use meridel_iso20022::{FileFormat, OriginalMessage};
-use meridel_types::{BankId, Date, Transfer, testing::get_euro};
+use meridel_types::{BankId, Date, ErrorCode, Transfer, testing::get_euro};
 use tokio::runtime::Runtime;
 
 use crate::{fixture::*, requests::read_feed};
@@ -114,8 +114,8 @@ pub fn gateway_sees_the_payments_of_other_processes() {
     let (gateway, client) = (cluster.start_gateway(0), cluster.open_client(0));
     let (journal, _exit) = Journal::open(&client).unwrap();
     let build_batch = |batch_id, number| build_payment(&client, batch_id, get_date(), number).batch;
-    let reserve = |batch| runtime.block_on(journal.reserve_uetrs(&batch, Some(FileFormat::Csv))).unwrap();
-    assert_eq!(reserve(build_batch("reserved", 1)), []);
+    let reserve = |batch| runtime.block_on(journal.sign_batch(&batch, Some(FileFormat::Csv))).unwrap();
+    reserve(build_batch("reserved", 1)).unwrap();
     runtime
         .block_on(client.submit_batch(&client.sign_batch(build_batch("without-journal", 2)).unwrap()))
         .unwrap();
@@ -124,7 +124,7 @@ pub fn gateway_sees_the_payments_of_other_processes() {
         assert!(answer.status == 409 && answer.text.contains(cause), "{answer:?}");
     }
     assert_eq!(gateway.post_json("", &build_json("gateway", &[(3, 1)])).status, 200);
-    assert_eq!(reserve(build_batch("again-3", 3))[0].batch_id, "gateway");
+    assert_eq!(reserve(build_batch("again-3", 3)).unwrap_err()[0].batch_id, "gateway");
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 2);
 }
 
@@ -136,7 +136,7 @@ pub fn signed_payment_is_not_sent_again_once_another_machine_has_paid() {
         let (journal, exit) = Journal::open(&client).unwrap();
         let payment = build_payment(&client, "first", get_date(), 1);
         journal.admit_payment(payment.clone(), FileFormat::Csv, true).await.unwrap();
-        assert_eq!(journal.reserve_uetrs(&payment.batch, None).await.unwrap(), []);
+        journal.sign_batch(&payment.batch, None).await.unwrap().unwrap();
         drop(journal);
         exit.await.unwrap().unwrap();
         let batch = client.sign_batch(build_payment(&client, "elsewhere", get_date(), 1).batch).unwrap();
@@ -149,6 +149,40 @@ pub fn signed_payment_is_not_sent_again_once_another_machine_has_paid() {
         answer.text.contains("settled at position 0")
     });
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 1);
+}
+
+/// A batch waits at a node while the bank pays through a gateway whose journal is an earlier copy.
+pub fn delayed_batch_is_refused_once_another_journal_has_paid() {
+    let (cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
+    let (client, path) = (cluster.open_client(0), cluster.get_journal_path(0));
+    let copy_path = path.with_extension("copy");
+    let sign_batches = |payments: &[(&str, u64)]| {
+        let (journal, exit) = Journal::open(&client).unwrap();
+        let sign_batch = |&(batch_id, number): &(&str, u64)| {
+            let batch = build_payment(&client, batch_id, get_date(), number).batch;
+            runtime.block_on(journal.sign_batch(&batch, Some(FileFormat::Csv))).unwrap().unwrap()
+        };
+        let batches: Vec<_> = payments.iter().map(sign_batch).collect();
+        drop(journal);
+        runtime.block_on(exit).unwrap().unwrap();
+        batches
+    };
+    // Processes that share a journal do not make each other's checks stale.
+    for batch in [sign_batches(&[("first", 1)]), sign_batches(&[("second", 2)])].concat() {
+        runtime.block_on(client.submit_batch(&batch)).unwrap();
+    }
+    std::fs::copy(&path, &copy_path).unwrap();
+    let delayed = sign_batches(&[("repeated", 3), ("unrelated", 4)]);
+    std::fs::rename(&copy_path, &path).unwrap();
+
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("", &build_json("elsewhere", &[(3, 1)])).to_json()["status"], "settled");
+    for batch in &delayed {
+        let error = runtime.block_on(client.submit_batch(batch)).unwrap_err();
+        assert_eq!(error.get_code(), Some(ErrorCode::StaleUetrCheck), "{error}");
+    }
+    assert_eq!(gateway.post_json("", &build_json("unrelated", &[(4, 1)])).to_json()["status"], "settled");
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 4);
 }
 
 fn build_payment(client: &Client, batch_id: &str, date: Date, uetr_number: u64) -> Payment {

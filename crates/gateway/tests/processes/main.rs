@@ -40,6 +40,7 @@ fn list_tests() -> Vec<Trial> {
         crashes::payment_settles_once_after_the_journal_is_lost,
         crashes::gateway_sees_the_payments_of_other_processes,
         crashes::signed_payment_is_not_sent_again_once_another_machine_has_paid,
+        crashes::delayed_batch_is_refused_once_another_journal_has_paid,
         crashes::payment_accepted_during_an_outage_survives_a_kill,
         crashes::kills_under_load_neither_lose_nor_repeat_a_payment,
         crashes::payment_past_its_date_window_is_resolved_from_the_history,

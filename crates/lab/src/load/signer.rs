@@ -47,7 +47,17 @@ impl BatchSigner {
     ) -> SignedBatch {
         let Self { chain_id, date, expires_at_ms, .. } = *self;
         let debtor = self.bank_ids[bank];
-        Batch { version: BATCH_VERSION, chain_id, debtor, batch_id, date, atomic, transfers, expires_at_ms }
-            .sign(&self.payment_keys[&bank])
+        Batch {
+            version: BATCH_VERSION,
+            chain_id,
+            debtor,
+            batch_id,
+            date,
+            atomic,
+            transfers,
+            expires_at_ms,
+            uetr_check: None,
+        }
+        .sign(&self.payment_keys[&bank])
     }
 }

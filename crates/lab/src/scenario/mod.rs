@@ -167,6 +167,7 @@ fn parse_line(text: &str, bank_count: usize, previous_us: u64) -> Result<TraceLi
             atomic: false,
             transfers: convert_transfers(transfers, BankId::from_devnet_index),
             expires_at_ms: 0,
+            uetr_check: None,
         };
         batch.validate()?;
     }

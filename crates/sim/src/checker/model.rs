@@ -52,6 +52,9 @@ pub struct Model {
     executed: BTreeSet<Hash>,
     /// The time at which each batch id is free again.
     reserved_ids: HashMap<(BankId, String), u64>,
+    /// The position of each journal's newest batch.
+    journal_positions: BTreeMap<(BankId, u32), u64>,
+    entry_count: u64,
 }
 
 fn get_window_ms(batch: &SignedBatch) -> std::ops::Range<u64> {
@@ -85,6 +88,8 @@ impl Model {
             exclusion_count: 0,
             executed: BTreeSet::new(),
             reserved_ids: HashMap::default(),
+            journal_positions: BTreeMap::new(),
+            entry_count: 0,
         }
     }
 
@@ -107,6 +112,7 @@ impl Model {
                 batch.chain_id == self.chain_id
                     && batch.validate().is_ok()
                     && get_window_ms(batch).contains(&time_ms)
+                    && !self.has_stale_check(batch)
                     && self.members.get(&batch.debtor).is_some_and(is_signed_by)
             }
             Item::Proof(proof) => proof.verify(membership).is_ok(),
@@ -117,6 +123,15 @@ impl Model {
                         >= membership.get_voter_count() - usize::from(self.fault_bound)
             }
         }
+    }
+
+    /// A batch that has an entry keeps its receipt, whatever its check.
+    fn has_stale_check(&self, batch: &SignedBatch) -> bool {
+        let Some(check) = batch.uetr_check else { return false };
+        let is_unseen = |(&(bank, journal_id), &position): (&(BankId, u32), &u64)| {
+            bank == batch.debtor && journal_id != check.journal_id && position >= check.ledger_size
+        };
+        !self.executed.contains(&batch.get_content_hash()) && self.journal_positions.iter().any(is_unseen)
     }
 
     fn count_approvals(&self, signed: &SignedMotion, membership: &Membership) -> usize {
@@ -157,6 +172,7 @@ impl Model {
             Admission,
             "invalid item in {entry:?}"
         );
+        self.entry_count += 1;
         match &entry.body {
             EntryBody::Batch { batch, result } => self.apply_batch(batch, result, coverage),
             EntryBody::Proof { proof, decision } => self.apply_proof(proof, decision, coverage),
@@ -194,6 +210,12 @@ impl Model {
         require!(!self.is_halted(), Halt, "batch {id} is ordered during a halt");
         require!(!self.is_closing, Boundary, "batch {id} is ordered after the entry that closes its epoch");
         require!(self.executed.insert(batch.get_content_hash()), ExactlyOnce, "batch {id} is ordered twice");
+        if let Some(check) = batch.uetr_check {
+            self.journal_positions.insert((batch.debtor, check.journal_id), self.entry_count - 1);
+            let journal_count =
+                self.journal_positions.keys().filter(|(bank, _)| *bank == batch.debtor).count();
+            coverage.record_if(journal_count > 1, Mark::JournalChanged);
+        }
         let reserved_until_ms = self.reserved_ids.entry((batch.debtor, id.clone())).or_default();
         let is_conflict = self.time_ms < *reserved_until_ms;
         coverage.record_if(!is_conflict && *reserved_until_ms > 0, Mark::BatchIdReused);

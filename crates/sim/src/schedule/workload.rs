@@ -2,7 +2,7 @@
 
 use meridel_types::{
     Accusation, Addresses, DAY_MS, Date, EntryBody, EquivocationProof, Item, KeyRole, MotionAction,
-    ProvenKey, SignedBatch, SignedStatement, Statement, StatementKind, Transfer, api::Request,
+    ProvenKey, SignedBatch, SignedStatement, Statement, StatementKind, Transfer, UetrCheck, api::Request,
     testing::get_euro,
 };
 use rand::RngExt;
@@ -74,15 +74,23 @@ impl Schedule {
         if self.draw_bool(0.05) {
             batch.expires_at_ms = self.cluster.get_unix_ms() + 5;
         }
+        batch.uetr_check = self.draw_uetr_check();
         self.submit_item(self.cluster.sign_batch(batch));
         Ok(())
+    }
+
+    /// Each bank has three journals, which are usually up to date.
+    fn draw_uetr_check(&mut self) -> Option<UetrCheck> {
+        let ledger_size =
+            (self.cluster.checker.get_entries().len() as u64).saturating_sub(self.choose(&[0, 0, 0, 9]));
+        self.draw_bool(0.4).then(|| UetrCheck { journal_id: self.choose(&[0, 1, 2]), ledger_size })
     }
 
     fn submit_burst(&mut self) -> Result<(), Violation> {
         (0..self.cluster.random.random_range(2..8)).try_for_each(|_| self.submit_batch())
     }
 
-    /// Repeats an item, signs a batch again with another expiry, or reuses its id for other content.
+    /// Repeats an item, signs a batch again with another expiry and UETR check, or reuses its id for other content.
     fn repeat_submission(&mut self) -> Result<(), Violation> {
         if self.submitted.is_empty() {
             return self.submit_batch();
@@ -91,7 +99,10 @@ impl Schedule {
         if let (Item::Batch(signed), variant @ 1..) = (&item, self.cluster.random.random_range(0..4)) {
             let mut batch = (**signed).clone();
             match variant {
-                1 => batch.expires_at_ms = self.cluster.get_unix_ms() + DAY_MS,
+                1 => {
+                    batch.expires_at_ms = self.cluster.get_unix_ms() + DAY_MS;
+                    batch.uetr_check = self.draw_uetr_check();
+                }
                 2 => batch.transfers[0].amount += 1,
                 _ => batch.date = Date::from_unix_ms(self.cluster.get_unix_ms()),
             }

@@ -164,6 +164,7 @@ impl TestLedger {
             accounts_root: account_tree.compute_root(),
             member_count: 5,
             members_hash: compute_members_hash(&members),
+            journals_hash: Hash([9; 32]),
             governance_hash: hash_label("governance"),
             halt,
         };
@@ -192,12 +193,13 @@ impl TestLedger {
     }
 }
 
-/// Returns a batch with both optional fields, text outside ASCII, and an amount above 2^53.
+/// Returns a batch with every optional field, text outside ASCII, and an amount above 2^53.
 pub fn build_full_batch(consortium: &TestConsortium) -> SignedBatch {
     let mut batch = consortium.build_batch(1, "Überweisung-1", &[(0, 125_000), (3, MAX_AMOUNT), (4, 1)]);
     batch.transfers[0].reference = Some("INV-1 \"€\"".into());
     batch.transfers[0].uetr = Some("8a562c67-ca16-48ba-b074-65581be6f011".parse().unwrap());
     batch.transfers[2].creditor = "ABCDDEFF500".parse().unwrap();
+    batch.uetr_check = Some(meridel_types::UetrCheck { journal_id: 0xfedc_ba98, ledger_size: 1 });
     batch.sign(&consortium.secrets[1].payment_key)
 }
 

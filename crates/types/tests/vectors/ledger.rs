@@ -96,6 +96,8 @@ fn damage_batch(ledger: &TestLedger, mut damages: Damages<'_>) {
         InvalidReference,
     );
     damages.add("changed expiry", "/batch/expires_at_ms", 1, InvalidSignature);
+    damages.add("changed UETR check", "/batch/uetr_check/ledger_size", 2, InvalidSignature);
+    damages.add("removed UETR check", "/batch/uetr_check", (), InvalidSignature);
     damages.add("changed amount", "/batch/transfers/1/amount", MAX_AMOUNT - 1, InvalidSignature);
 }
 
