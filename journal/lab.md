@@ -72,3 +72,37 @@ that change reviewed it.
 Now the liar's proxy counts the votes that its replica casts and those that it sends. The drill requires some of the first and
 none of the second, and a certificate without any liar, the leader included. With the same change to the liar it fails 60 of
 60 runs. Unchanged it passes 60 of 60, and 12 of 12 with `vote_routing=collector`.
+
+## The p99 of `extreme-values`
+
+The drill passed, but its p99 went from 29 to 1,253 ms when the liars began. The question was whether a liar can slow
+the batches of honest banks. In this drill it does not: **the slow batches are those of the liars' own banks**, which the
+drill's percentiles include. Nothing in the system was changed.
+
+A liar precedes a quarter of its forwards with a copy whose first batch is altered, so that its signature is invalid.
+The leader then drops that node's forwarded batches for 500 ms (`FORWARD_MUTE_US`), which bounds the signature checks
+that it can waste. The liar goes on doing so after its exclusion, since an excluded bank still pays. Its bank's client waits
+for the node's next forward or for the hedge delay. That delay is at least 500 ms, and grows with the latency of the
+answers that the node does give.
+
+Alternating runs at 57dea32 on a loaded machine (load average 27 to 30 on 32 cores), in ms. A bank's p99 is
+`bank_p99_ms` of `drill extreme-values --json`, over the whole run. The second variant is a temporary change to the liar.
+
+| Liars | p99 before the fault | p99 with it | p99 of the 24 honest banks | p99 of the 7 liars' banks |
+|---|---|---|---|---|
+| As in the drill | 27 | 524 | 23 to 29 | 385 to 971 |
+| | 14 | 614 | 12 to 17 | 590 to 963 |
+| | 15 | 1,221 | 13 to 21 | 475 to 1,417 |
+| Forwarded batches left intact | 19 | 174 | 15 to 23 | six under 21, one at 516 |
+| | 14 | 13 | 12 to 15 | six under 17, one at 313 |
+| | 12 | 127 | 11 to 16 | five under 13, two at 214 and 324 |
+
+The one or two liars that stay slow in the second variant were not traced. They fit the 2 s for which a node ignores a peer
+after an invalid vote.
+
+`longest_gap_ms` of 90 to 240 suggested a pause of the whole ledger, which was a wrong guess. Three more runs logged each
+gap above 40 ms and each batch above 60 ms. Every gap after the fault began came after the load had stopped, and ended with
+a receipt of a liar's bank. In the quietest of those runs, all 808 batches above 60 ms belonged to the liars' banks.
+
+Rejected: a shorter mute or a lower limit on the hedge delay. Either would help only a bank whose own node lies, and would
+cost the leader more signature checks, or an overloaded cluster more copies.
