@@ -168,7 +168,7 @@ the CPU wait of the group of up to three drills that the drill ran in. Failures 
 | `equivocating-leader`, `forking-leader` | longest wait 74 and 1,868 | 32%, 5% |
 | `double-voter`, `vote-withholder` | longest wait 102 and 228 | 7%, 15% |
 | `lying-server`, `flag-forger`, `relay-dropper` | p99 1.2, 0.78 and 3.53 times fault-free | 0.5%, 10%, 2% |
-| `extreme-values` | p99 29 before the fault and 1,253 with it, 43 times; the cause is not traced | 5% |
+| `extreme-values` | p99 29 before the fault and 1,253 with it, 43 times; [only the liars' banks wait](lab.md#the-p99-of-extreme-values) | 5% |
 
 ## 2b065a4 against the baseline (CPU wait 0.4%)
 

@@ -250,8 +250,13 @@ impl Journal {
             connection
                 .prepare_cached("INSERT INTO results VALUES (?, ?)")?
                 .execute(params![id, encode(&result)])?;
-            let PaymentResult::Ordered(receipt) = result else { return Ok(()) };
-            uetrs::record_entry(connection, receipt.position, &receipt.entry)
+            match result {
+                PaymentResult::Ordered(receipt) => {
+                    uetrs::record_entry(connection, receipt.position, &receipt.entry)
+                }
+                PaymentResult::NeverOrdered => uetrs::release_unordered_batch(connection, batch),
+                PaymentResult::Duplicates(_) => Ok(()),
+            }
         };
         self.database.run_operation(record).await
     }

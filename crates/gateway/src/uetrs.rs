@@ -248,6 +248,12 @@ pub(crate) fn record_entry(connection: &Connection, position: u64, entry: &Entry
     Ok(())
 }
 
+/// Frees the UETRs of a batch that the verified history of its whole date window lacks.
+pub(crate) fn release_unordered_batch(connection: &Connection, batch: Batch) -> Result<()> {
+    let holder = find_holder(connection, &SignedBatch::new(batch, Signature([0; 64])))?;
+    holder.filter(|holder| !holder.is_ordered).map_or(Ok(()), |holder| delete_holder(connection, holder.id))
+}
+
 /// Deletes up to `limit` batches that can no longer settle, or whose retention has ended. Every
 /// entry before `ledger_time_ms` must have been recorded. Returns true if more may be due.
 pub(crate) fn release_holders(connection: &Connection, ledger_time_ms: u64, limit: u32) -> Result<bool> {

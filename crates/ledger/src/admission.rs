@@ -106,6 +106,10 @@ impl Ledger {
         })
     }
 
+    pub fn validate_uetr_check(&self, batch: &SignedBatch) -> Result<(), Error> {
+        batch.uetr_check.map_or(Ok(()), |check| self.journals.validate_check(batch.debtor, check))
+    }
+
     /// Exactly once. Rule: docs/architecture.md#the-ledger. Test: tests/batches.rs.
     pub(crate) fn check_batch<I: BatchIndex>(
         &self,
@@ -130,9 +134,7 @@ impl Ledger {
             let message =
                 format!("date {} is more than 1 day ahead of ledger time or 5 days behind it", batch.date);
             Err(ErrorCode::OutsideDateWindow.with(message).into())
-        } else if let Some(check) = batch.uetr_check
-            && let Err(error) = self.journals.validate_check(batch.debtor, check)
-        {
+        } else if let Err(error) = self.validate_uetr_check(batch) {
             Err(error.into())
         } else if self.is_halted() || self.is_closing() {
             Err(Unorderable::Deferred)

@@ -211,6 +211,22 @@ impl<S: Store> Replica<S> {
         Ok(self.check_item(item)?.map_err(|reason| self.resolve_item(&item.compute_key(), reason)).is_ok())
     }
 
+    /// A leader drops a batch with a stale UETR check silently. Held here, it would become overdue, and
+    /// hide a copy with a newer check. Only the first of a queue can be overdue, which bounds the cost.
+    pub(crate) fn drop_stale_batches(&mut self) -> Fallible {
+        loop {
+            let is_stale = |batch: &&SignedBatch| self.chain.ledger.validate_uetr_check(batch).is_err();
+            let stale: Vec<_> = self.mempool.get_first_watched_batches().filter(is_stale).cloned().collect();
+            let held_count = self.mempool.get_count();
+            for batch in stale {
+                self.recheck_item(&Item::Batch(batch))?;
+            }
+            if self.mempool.get_count() == held_count {
+                return Ok(());
+            }
+        }
+    }
+
     pub(crate) fn resolve_item(&mut self, key: &Hash, reason: Unorderable) {
         match reason {
             Unorderable::Deferred => return,

@@ -119,6 +119,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn escalate_overdue_work(&mut self) -> Fallible {
         let (now_us, timeout_us) = (self.now.monotonic_us, self.compute_overdue_timeout_us());
         self.view.has_overdue_work = false;
+        self.drop_stale_batches()?;
         self.check_forward_relay(timeout_us);
         if now_us < self.view.started_us + timeout_us || self.is_recovering() || self.chain.is_detached() {
             return Ok(());

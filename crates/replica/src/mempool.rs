@@ -189,6 +189,16 @@ impl Mempool {
         self.queues.iter().rev().take_while(|(id, _)| id.source.is_watched)
     }
 
+    /// Returns the first batch of each watched queue that starts with one.
+    pub fn get_first_watched_batches(&self) -> impl Iterator<Item = &SignedBatch> {
+        self.get_watched_queues().filter_map(|(_, queue)| {
+            match &self.elements[queue.keys.first_key_value()?.1].work {
+                Work::Item(Item::Batch(batch)) => Some(batch),
+                _ => None,
+            }
+        })
+    }
+
     pub fn is_watching_for_peers(&self) -> bool {
         self.get_watched_queues().any(|(id, _)| id.source.bank != self.own_bank)
     }

@@ -215,6 +215,19 @@ pub fn payment_past_its_date_window_is_resolved_from_the_history() {
     assert_eq!(gateway.post_json("", &build_json("new", &[(1, 1)])).to_json()["status"], "settled");
 }
 
+pub fn uetr_is_free_as_soon_as_its_payment_is_reported_as_never_ordered() {
+    let cluster = Cluster::create();
+    let client = cluster.open_client(0);
+    Runtime::new().unwrap().block_on(async {
+        let (journal, _exit) = Journal::open(&client).unwrap();
+        let [old, new] = ["old", "new"].map(|batch_id| build_payment(&client, batch_id, get_date(), 1));
+        journal.admit_payment(old.clone(), FileFormat::Csv, true).await.unwrap();
+        journal.record_result(old.batch, PaymentResult::NeverOrdered, 1).await.unwrap();
+        let admission = journal.admit_payment(new, FileFormat::Csv, true).await.unwrap();
+        assert!(matches!(admission, Admission::Accepted(_)), "{admission:?}");
+    });
+}
+
 pub fn pruning_forgets_only_finished_payments() {
     let cluster = Cluster::start();
     let client = cluster.open_client(0);

@@ -44,6 +44,7 @@ fn list_tests() -> Vec<Trial> {
         crashes::payment_accepted_during_an_outage_survives_a_kill,
         crashes::kills_under_load_neither_lose_nor_repeat_a_payment,
         crashes::payment_past_its_date_window_is_resolved_from_the_history,
+        crashes::uetr_is_free_as_soon_as_its_payment_is_reported_as_never_ordered,
         crashes::pruning_forgets_only_finished_payments
     ];
     trials.extend(ignored);
