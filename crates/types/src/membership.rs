@@ -99,11 +99,11 @@ impl Membership {
         Ok(Self { chain_id, epoch, fault_bound, voters, indexes, hash, key_sum })
     }
 
-    /// Returns ceil((n + f + 1) / 2). This is the only definition of a quorum.
+    /// Returns n - f. This is the only definition of a quorum.
     ///
     /// Rule: docs/membership.md#choosing-f. Test: tests/properties/certificates.rs.
     pub fn get_quorum(&self) -> usize {
-        (self.voters.len() + usize::from(self.fault_bound) + 1).div_ceil(2)
+        self.voters.len() - usize::from(self.fault_bound)
     }
 
     pub fn get_chain_id(&self) -> Hash {

@@ -107,7 +107,7 @@ impl Voters {
             format!("the certificate at {subject} is of epoch {epoch}, expected {}", self.epoch)
         });
         let expected_count = if is_next { self.next.len() } else { self.in_force.len() };
-        let quorum = (expected_count + self.fault_bound + 1).div_ceil(2);
+        let quorum = expected_count.saturating_sub(self.fault_bound);
         let is_quorum = is_commit
             && usize::from(voter_count) == expected_count
             && (quorum..=expected_count).contains(&signer_count.into());
@@ -151,7 +151,7 @@ impl Voters {
         violations: &mut Violations,
     ) {
         let (approval_count, quorum) =
-            (self.count_approvals(signed), (self.in_force.len() + self.fault_bound + 1).div_ceil(2));
+            (self.count_approvals(signed), self.in_force.len().saturating_sub(self.fault_bound));
         let is_approved = approval_count >= quorum && signed.motion.chain_id == self.chain_id;
         violations.require(is_approved, ViolationKind::Unauthorized, || {
             format!("the motion at position {position} has {approval_count} approvals, expected {quorum}")
