@@ -16,6 +16,7 @@ mod log;
 mod mempool;
 mod message;
 mod monitor;
+mod origin;
 mod pacemaker;
 mod peers;
 mod proposals;
