@@ -145,7 +145,6 @@ impl ExtremeValues {
 
     fn mutate_message(&mut self, message: &mut Message) {
         match message {
-            Message::DigestProposal(_) | Message::Batches { .. } | Message::BatchRequest(_) => {}
             Message::Relay(relay) => match (self.context.random.random_bool(0.3), &mut relay.message) {
                 (true, _) => {
                     relay.recipients =

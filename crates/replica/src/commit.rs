@@ -51,7 +51,6 @@ impl<S: Store> Replica<S> {
                 }
             };
             self.mempool.remove_work(&key, busy_us);
-            self.origin.batches.remove(&key);
             self.requests.complete_waiters(&key, position, Some(entry));
         }
         self.log.stored_size += entries.len() as u64;

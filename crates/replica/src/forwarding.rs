@@ -32,8 +32,8 @@ impl<S: Store> Replica<S> {
             return None;
         }
         if !self.is_large_cluster() {
-            self.forward_classes(&[Class::Control], leader);
-            return self.broadcast_batches();
+            self.forward_classes(&[Class::Control, Class::Batch], leader);
+            return None;
         }
         self.forward_classes(&[Class::Control], leader);
         if !self.mempool.has_unsent_work(Class::Batch) {

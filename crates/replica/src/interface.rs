@@ -72,8 +72,6 @@ pub struct Settings {
     pub target_block_bytes: usize,
     /// A starting peer that lacks at least this many entries gets a snapshot. An epoch counts as 100 more.
     pub snapshot_distance: u64,
-    /// The least time after a send to every voter until a node sends batches without a vote.
-    pub origin_interval_us: u64,
 }
 
 impl Default for Settings {
@@ -88,7 +86,6 @@ impl Default for Settings {
             relay_count: None,
             target_block_bytes: 1 << 20,
             snapshot_distance: 20_000,
-            origin_interval_us: 2_000,
         }
     }
 }

@@ -137,9 +137,6 @@ impl<S: Store> Replica<S> {
         let recipients = self.epoch.collect_other_members();
         if is_first {
             self.send_message(recipients, Message::Proposal(Arc::clone(&proposal)));
-        } else if !self.is_large_cluster() {
-            let digests = Arc::new(self.build_digest_proposal(&proposal));
-            self.send_message(recipients, Message::DigestProposal(digests));
         } else {
             self.disseminate_message(recipients, Relayed::Proposal(Arc::clone(&proposal)));
         }

@@ -16,7 +16,6 @@ mod log;
 mod mempool;
 mod message;
 mod monitor;
-mod origin;
 mod pacemaker;
 mod peers;
 mod proposals;

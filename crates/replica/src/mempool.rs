@@ -166,9 +166,10 @@ impl Mempool {
         self.elements.contains_key(key)
     }
 
-    /// Returns the batch with the content hash `key`. Its signature has been verified.
-    pub fn find_batch(&self, key: &Hash) -> Option<&SignedBatch> {
-        if let Work::Item(Item::Batch(batch)) = &self.elements.get(key)?.work { Some(batch) } else { None }
+    /// Returns true if this very batch, with its signature, has been verified.
+    pub fn contains_batch(&self, batch: &SignedBatch) -> bool {
+        let work = self.elements.get(&batch.get_content_hash()).map(|element| &element.work);
+        matches!(work, Some(Work::Item(Item::Batch(held))) if held == batch)
     }
 
     pub fn find_source(&self, key: &Hash) -> Option<BankId> {

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_ledger::LedgerSnapshot;
 use meridel_types::{
     BankId, Certificate, EpochLink, Flag, Hash, Header, HistoryPage, Item, MultiSignature, Nonce, Payload,
-    Rank, SignedBatch, Statement, TimeoutCertificate, TimeoutStatement, VoteSignature, merkle::Frontier,
+    Rank, Statement, TimeoutCertificate, TimeoutStatement, VoteSignature, merkle::Frontier,
 };
 
 use crate::EncodedEntries;
@@ -62,23 +62,6 @@ pub struct Proposal {
     pub routing: VoteRouting,
     pub justification: Option<Justification>,
     pub payload: Payload,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum ItemReference {
-    /// The content hash of a batch that its origin has sent to every voter.
-    Digest(Hash),
-    Inline(Item),
-}
-
-/// A proposal without the batches that voters get from their origins.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct DigestProposal {
-    pub header: Header,
-    pub signature: VoteSignature,
-    pub routing: VoteRouting,
-    pub items: Vec<ItemReference>,
-    pub read_markers: Vec<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -257,13 +240,6 @@ pub enum Message {
     Aggregate(Box<Aggregate>),
     /// Sent by the collector of timeouts, unless its first block carries the certificate.
     ViewOpener(Arc<TimeoutCertificate>),
-    DigestProposal(Arc<DigestProposal>),
-    /// Batches from their origin, which `leader` should order, or the answer to a `BatchRequest`.
-    Batches {
-        leader: Option<BankId>,
-        batches: Vec<SignedBatch>,
-    },
-    BatchRequest(Vec<Hash>),
 }
 
 impl Message {
@@ -271,7 +247,6 @@ impl Message {
     pub(crate) fn get_epoch(&self) -> Option<u64> {
         match self {
             Self::Proposal(proposal) => Some(proposal.header.epoch),
-            Self::DigestProposal(proposal) => Some(proposal.header.epoch),
             Self::Vote(vote) => Some(vote.statement.epoch),
             Self::Certificate(certificate) => Some(certificate.header.epoch),
             Self::Aggregate(aggregate) => Some(aggregate.statement.epoch),
@@ -290,12 +265,6 @@ impl Message {
                 Lane::Control
             }
             Self::Proposal(_) | Self::Forward { .. } | Self::SyncResponse(_) | Self::EntryResponse(_) => {
-                Lane::Payload
-            }
-            // Small ones share a write with a vote or a certificate.
-            Self::DigestProposal(_) | Self::Batches { .. }
-                if !borsh::object_length(self).is_ok_and(|length| length <= SMALL_PAYLOAD_BYTES) =>
-            {
                 Lane::Payload
             }
             Self::Relay(relay) => relay.message.to_message().get_lane(),

@@ -160,9 +160,7 @@ impl<S: Store> Replica<S> {
         let unverified: Vec<&SignedBatch> = items
             .iter()
             .filter_map(|item| match item {
-                Item::Batch(batch) if self.find_held_batch(&batch.get_content_hash()) != Some(batch) => {
-                    Some(batch)
-                }
+                Item::Batch(batch) if !self.mempool.contains_batch(batch) => Some(batch),
                 _ => None,
             })
             .collect();

@@ -16,7 +16,6 @@ use crate::{
     log::LogState,
     mempool::Mempool,
     monitor::Monitor,
-    origin::Origin,
     pacemaker::Pacemaker,
     peers::Peers,
     reads::Reads,
@@ -65,7 +64,6 @@ pub struct Replica<S> {
     pub(crate) serving: Serving,
     pub(crate) admission: Admission,
     pub(crate) mempool: Mempool,
-    pub(crate) origin: Origin,
     pub(crate) requests: Requests,
     pub(crate) reads: Reads,
     pub(crate) monitor: Monitor,
@@ -101,7 +99,6 @@ impl<S: Store> Replica<S> {
             fetcher: Fetcher::default(),
             serving: Serving::default(),
             admission: Admission::default(),
-            origin: Origin::default(),
             requests: Requests::default(),
             reads: Reads::default(),
             monitor: Monitor::default(),
@@ -200,7 +197,7 @@ impl<S: Store> Replica<S> {
         &mut self.store
     }
 
-    pub(crate) fn dispatch_message(&mut self, sender: BankId, message: &Message) -> Fallible<Disposition> {
+    fn dispatch_message(&mut self, sender: BankId, message: &Message) -> Fallible<Disposition> {
         // A consensus message counts only in the epoch that it names.
         match message.get_epoch().map(|epoch| epoch.cmp(&self.epoch.membership.get_epoch())) {
             Some(std::cmp::Ordering::Less) => return Ok(Disposition::Done),
@@ -227,9 +224,6 @@ impl<S: Store> Replica<S> {
             Message::Timeout(timeout) => self.handle_timeout(sender, timeout),
             Message::HandoverRequest { fence, .. } => self.handle_handover_request(sender, *fence),
             Message::Forward { work, is_overdue } => self.handle_forward(sender, work, *is_overdue),
-            Message::DigestProposal(proposal) => self.handle_digest_proposal(sender, proposal),
-            Message::Batches { leader, batches } => self.handle_batches(sender, *leader, batches),
-            Message::BatchRequest(keys) => self.handle_batch_request(sender, keys),
             Message::Flag(flag) => self.handle_flag(sender, flag),
             &Message::Ping { id, progress } => {
                 self.record_progress(sender, progress);
@@ -253,7 +247,6 @@ impl<S: Store> Replica<S> {
 
     fn run_due_work(&mut self) -> Fallible<u64> {
         self.admit_submissions()?;
-        let payload_deadline_us = self.resolve_digest_proposals()?;
         self.submit_read_marker();
         self.advance_consensus()?;
         if self.now.monotonic_us >= self.next_tick_us {
@@ -277,7 +270,6 @@ impl<S: Store> Replica<S> {
             serving_deadline_us,
             fetch_deadline_us,
             forward_deadline_us,
-            payload_deadline_us,
             self.publish_remaining_certificates(),
             self.repair_deliveries(),
             self.send_aggregates(),

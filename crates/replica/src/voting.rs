@@ -77,7 +77,6 @@ impl<S: Store> Replica<S> {
         let return_path = if is_relayed { self.take_return_path(vote) } else { None };
         let recipients = return_path
             .unwrap_or_else(|| self.epoch.other_voters.iter().copied().filter(&is_collector).collect());
-        self.origin.has_voted |= statement.kind == StatementKind::Prepare;
         self.send_message(recipients, Message::Vote(Box::new(vote)));
         if is_collector(&self.config.bank) {
             self.handle_vote(self.config.bank, &vote)?;

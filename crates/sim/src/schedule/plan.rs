@@ -51,7 +51,6 @@ fn draw_settings(random: &mut Random, is_large: bool) -> Settings {
     let defaults = Settings::default();
     let routings = [None, Some(VoteRouting::Collector), Some(VoteRouting::Relays), Some(VoteRouting::All)];
     Settings {
-        origin_interval_us: 2_000,
         min_view_timeout_ms: choose(random, &[20, 50, defaults.min_view_timeout_ms]),
         leader_term_ms: choose(random, &[100, 500, defaults.leader_term_ms, defaults.leader_term_ms]),
         ping_interval_ms: choose(random, &[20, defaults.ping_interval_ms, defaults.ping_interval_ms]),
