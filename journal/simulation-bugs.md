@@ -25,6 +25,7 @@ cost progress. Seeds apply to the commit of their time: any change to the code o
 | 15 | With 100 ms terms and one batch a block, a backlog drained at 105 ms an entry | `Progress`, 1 of 1,000,000 | In a large cluster each view's empty first block filled the window | Empty blocks do not count against the window |
 | 16 | A batch that a leader ignored waited over 5 s at another bank's node | `Progress`, 1 of 1,000,000 | The allowance for a client's second copy, 16 timeouts, was multiplied by that of a large cluster | They no longer multiply |
 | 17 | A batch with a stale UETR check stayed at its node, hid a newer copy, and could count against a correct leader | `Progress`, 1 of 1,000,000, and a review | Only an overdue item was checked again, at most once per timeout and never in a short view | Each tick drops stale batches from the head of each watched queue |
+| 18 | A bank could depose correct leaders twice a second | A review, on real processes, **not** the simulator | It sent the leader a copy that was about to become stale, which hid the forwards of a valid copy | A forward with another UETR check is held under a second key until the leader takes it |
 
 Bug 9 escaped because the simulated operator issued up to four orders. A second mark is now a violation.
 Bug 3 appeared only after I added an error shared by all clocks, and bug 11 only after I kept the load running

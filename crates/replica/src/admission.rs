@@ -86,7 +86,9 @@ impl<S: Store> Replica<S> {
         for work in works {
             let key = work.compute_key();
             match work {
-                Work::Item(item) if !self.mempool.contains_key(&key) => {
+                Work::Item(item)
+                    if !self.mempool.contains_key(&self.mempool.choose_key(key, source, item)) =>
+                {
                     self.admission.pending.push(Submission {
                         key,
                         item: item.clone(),
@@ -127,7 +129,8 @@ impl<S: Store> Replica<S> {
         };
         request_id.is_some()
             || (!is_muted(&source.bank)
-                && (source.is_watched || !self.mempool.contains_key(key))
+                && (source.is_watched
+                    || !self.mempool.contains_key(&self.mempool.choose_key(*key, *source, item)))
                 && self.mempool.has_capacity(*source, &Work::Item(item.clone())))
     }
 
@@ -189,6 +192,7 @@ impl<S: Store> Replica<S> {
             }
             Ok(()) | Err(Unorderable::Deferred) => {
                 let Submission { key, item, source, request_id } = submission;
+                let key = self.mempool.choose_key(key, source, &item);
                 let is_held = self.mempool.insert_work(key, source, Work::Item(item), self.now.monotonic_us);
                 match request_id {
                     Some(id) if is_held => self.requests.add_waiter(id, key),
@@ -252,6 +256,7 @@ impl<S: Store> Replica<S> {
             let error = ErrorCode::Unavailable
                 .with("the debtor's payment key has been replaced; submit the batch again");
             self.resolve_item(&item.compute_key(), error.into());
+            self.mempool.remove_variant(&item);
         }
     }
 }

@@ -183,13 +183,16 @@ impl<S: Store> Replica<S> {
                 let length = work.compute_encoded_length();
                 match work {
                     Work::ReadMarker(marker) => payload.read_markers.push(marker),
-                    Work::Item(item) => match execution.apply_item(&item, &index)? {
-                        Ok(()) => payload.items.push(item),
-                        Err(reason) => {
-                            unorderable.push((item.compute_key(), reason));
-                            continue;
+                    Work::Item(item) => {
+                        match (self.mempool.remove_variant(&item), execution.apply_item(&item, &index)?) {
+                            (_, Ok(())) => payload.items.push(item),
+                            (true, Err(_)) => continue,
+                            (false, Err(reason)) => {
+                                unorderable.push((item.compute_key(), reason));
+                                continue;
+                            }
                         }
-                    },
+                    }
                 }
                 byte_count += length;
             }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
-use meridel_types::{BankId, Hash, Item, SignedBatch};
+use meridel_types::{BankId, Hash, Item, SignedBatch, encode};
 
 use crate::Work;
 
@@ -108,6 +108,11 @@ pub(crate) struct Overdue {
     pub is_escalation_due: bool,
 }
 
+/// Tells apart the copies of one batch that have different UETR checks.
+fn compute_variant_key(batch: &SignedBatch) -> Hash {
+    Hash::digest_parts(&[b"meridel/variant/1\0", &batch.get_content_hash().0, &encode(&batch.uetr_check)])
+}
+
 #[derive(Debug)]
 pub(crate) struct Mempool {
     own_bank: BankId,
@@ -170,6 +175,26 @@ impl Mempool {
     pub fn contains_batch(&self, batch: &SignedBatch) -> bool {
         let work = self.elements.get(&batch.get_content_hash()).map(|element| &element.work);
         matches!(work, Some(Work::Item(Item::Batch(held))) if held == batch)
+    }
+
+    /// Returns `key`, or a second key for a forwarded batch whose held copy has another UETR check.
+    /// That copy may become stale, and the sender would then blame the leader for leaving out its own.
+    pub fn choose_key(&self, key: Hash, source: Source, item: &Item) -> Hash {
+        match (item, self.elements.get(&key).map(|element| &element.work)) {
+            (Item::Batch(batch), Some(Work::Item(Item::Batch(held))))
+                if !source.is_watched && held.uetr_check != batch.uetr_check =>
+            {
+                compute_variant_key(batch)
+            }
+            _ => key,
+        }
+    }
+
+    /// Removes `item` from its second key, which no commit does, and returns true if it had no other.
+    /// Its sender keeps it until it commits.
+    pub fn remove_variant(&mut self, item: &Item) -> bool {
+        let Item::Batch(batch) = item else { return false };
+        self.remove_work(&compute_variant_key(batch), None).is_some() && !self.contains_batch(batch)
     }
 
     pub fn find_source(&self, key: &Hash) -> Option<BankId> {
