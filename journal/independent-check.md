@@ -7,6 +7,7 @@ a model-made review, and no audit. Its only change to the code was `bench --hist
 |---|---|---|
 | First, from [Setup](#setup) on | 60b3c2d | No wrong answer and no loss. Two speed targets were missed, both because catch-up was slow. |
 | [Second](#second-check), by another model | 72d8152 | No wrong answer and no loss. One of 95 heals took over 3 s, while eight voters were faulty. |
+| [Third](#third-check), by a third model | 3784909 | No wrong answer, no loss and no UETR paid twice by journals. Every heal took under 3 s. Its review found two ways to depose honest leaders, both fixed before the run. |
 
 ## Setup
 
@@ -244,3 +245,110 @@ The second checker read both changes and the traces of seed 777194 before and af
 |---|---|---|
 | The checker resumes at its first unseen entry after a restart ([c88f217](simulation-bugs.md#a-fork-that-was-none)) | yes, and it was no fork | Up to the failure the traces differ in one line: the checker now sees position 9 before position 10. The two entries in the old report were batches `b10` and `b9`, from adjacent positions. It now reads at least the entries that it read before, and refuses a gap. As before, a checkpointed entry that it first saw on another node is compared only through the history root in the node's status. |
 | Schedules also draw the routing through relays (30fae87) | yes | It adds a routing and removes none. Each of the others is drawn less often, and old seeds give other schedules. |
+
+## Third check
+
+This too is a model-made check, by a model that wrote none of the code. It ran once, on **commit 3784909**, and covers no later change
+to the product. The machines, the load of 1,900 s, the liars and the checks were those of the second, with new seeds. Faults ran from 21 s
+to 1,832 s.
+
+A sixth check, **Journals**, is new. Three banks each paid through four journals at once: two gateways, `meridel submit`, and a copy
+of one of these that was replaced every minute. About every 2 s, each bank sent one UETR through two journals under different batch ids,
+and one unrelated payment. Half of the unrelated payments that had no answer after 2 s were repeated through another journal. At the end it
+counted every UETR in each bank's verified feed. As a control, the Python library paid one UETR twice for each bank, which it had to find.
+
+| Fault | Count |
+|---|---|
+| Partitions into two or three sides; one-way partitions | 24; 8 |
+| Power loss: all 31 nodes; one site; one node | 4; 4; 4 |
+| SIGKILL of a node; among them, rounds that killed all 31 | 174; 4 |
+| SIGSTOP of a node; a clock off by 5 s to 1 hour | 41; 29 |
+| Slow disks; packet loss, duplication and reordering | 8; 4 |
+| Replaced machines; emptied disks; old disks | 4; 4; 4 |
+| Flipped bits in the log and one copy of the manifest; in an old entry | 4; 4 |
+| Storms of 8 proofs; of 10; of 8 motions | 8; 4; 4 |
+| Forged flags; replayed flags | 93; 93 |
+| Lying voters | 3 at a time, 6 in all |
+| SIGKILL of a gateway: a bank's only one; one of two | 562; 129 |
+
+| Record | |
+|---|---|
+| Final history | 3,817,754 entries: 3,817,359 batches, 130 proofs and 265 motions, in epochs 0 to 90 |
+| Load generator | 3,779,486 receipts, 380,245 reads, 22,974 batches answered with a halt, none unanswered |
+| Python client | 6,117 new batches, 3,820 retries, 1,276 conflicts and 10,192 reads |
+| Single gateways | 2,225 payments, and 10.0 million movements in their feeds |
+| Journals | 2,990 UETRs sent twice, and 2,538 sent once, through 102 journals. Both copies were signed in 1,778 pairs; in 506 of these, the first waited over 3 s for its answer. |
+| Latency of a batch | median 89 ms; p99 8.6 s and at most 16.2 s, outages included |
+| Nodes | 61,029 status samples; at most 311 MiB of memory |
+
+### Verdicts at 3784909
+
+The list was made again from the requirements, the README and the docs, and matches [guarantees.md](../docs/guarantees.md).
+The five required promises are 1, 2, 8, 3 and 11.
+
+| | Promise | Verdict | Evidence |
+|---|---|---|---|
+| 1 | Saved batches are never lost or reordered | held | Lab: every receipt is in the final history. Record, Python: n - 7 signers and real-time order. Python fetched 5,096 entries again, unchanged. |
+| 2 | One entry at each position | held | Lab, Record. Nodes: 49,451 comparisons of roots agree, and the 30 remaining nodes (finding 3) ended with the root of Replay. |
+| 3 | Fresh reads | held | Lab, Record, Python: none stale. Python: 12 pairs of reads differ by the entries between them. |
+| 4 | At most once | held | Lab, Replay. Python: each retry returned the original entry, and each changed batch a conflict. |
+| 5 | Money is conserved | held | Lab, Replay: the totals equal genesis. Python: 511 atomic batches with an overdraft were rejected wholly, 510 others only in that transfer, and another bank's key was refused. |
+| 6 | Offline receipts | held | `meridel verify` accepted 10 sampled receipts, and refused each after a change of its batch id. |
+| 7 | Exclusion at a boundary | held | Lab. Record: each epoch has one voter count, and epochs do not overlap. |
+| 8 | The halt | held | 6 proofs were refused in 5 halts. Lab: no batch followed a refusal. Record: no epoch had under 22 voters. |
+| 9 | No proof against an honest voter | held | Record: of 130 proofs, 104 were planted with the victim's key and 26 signed by liars. All 186 false flags were dismissed. |
+| 10 | A proof excludes | held | All 104 planted proofs were applied or refused, and the monitors convicted all six liars unaided. |
+| 11 | Progress resumes | held | Every operation was answered. After each of 97 heals, a new batch had a receipt within 2.2 s. |
+| 12 | Old and empty disks repair themselves | held | All 12 voted again, and none was accused. Old disks took 1 to 11 s, and empty ones 16 to 37 s. |
+| 13 | Disk damage is detected | held, for three kinds of file | Each damaged entry stopped its node when read, gave no wrong receipt, and was repaired by a restart. Nodes with a damaged log and manifest voted within 2.4 s. |
+| 14 | Bounded input and memory | held, without overload | No panic in the fetched logs. The 178 exits are 174 injected kills and the 4 stops of promise 13. |
+| 15 | No omitted entry | held, for feeds | Five banks' feeds hold each of their settled test payments once. Those of the single gateways sum to the balances. |
+| 16 | Gateway | held, for SIGKILL | Every payment that a single gateway accepted settled without being sent again, and its retry returned the same position. |
+| 17 | Only members reach a node | held, for HTTP | All 31 nodes served a member, and refused an unknown access key and a client without credentials. |
+| 18 | Repeated UETRs | held | Journals: each of the 5,528 UETRs settled exactly once, at the position that its sender reported, and only the controls occur twice. No ordered check was stale. All 439 superseded gateway payments that were queried after their expiry were refused. Single gateways refused all 2,225 repetitions. |
+
+**Not exercised by this run:** all that the [second check](#verdicts-at-72d8152) lists, except `meridel submit`, CSV files and the
+expiry of a superseded payment. Also journals on different machines or across a reboot, since one machine ran them all; a pacs.009 that
+covers a pacs.008; and a journal that sends without a pause.
+
+### Findings at 3784909
+
+1. **Journals of one bank delay each other.** An unrelated payment took 0.5 s at the median, 11 s at p99 and at most 24 s, outages included.
+   The longest wait in the load generator was 16 s.
+2. **Backlogs still outlast the first receipt**, by up to 5.8 s after a heal.
+3. **One machine was lost, 28 s after the load ended.** Its provider reports a reclaimed machine and exhausted memory alike, so the cause
+   is unknown. Its node had reached the final size, and no other node then used over 90 MiB. Its samples and log end at 1,417 s, so
+   the counts above lack its later kills.
+
+The fault-free benchmark ran first, as in the second check, but without Jolteon. It had no violation and no unanswered batch.
+
+| Run of 30 s | p50, p99, p99.9 in ms | Highest bank p99 over the median bank's |
+|---|---|---|
+| 1 | 77, 101, 135 | 1.33 |
+| 2 | 76, 95, 110 | 1.27 |
+| 3 | 76, 100, 123 | 1.11 |
+
+**The p99 target of 90 ms is missed, and that for the banks (1.3) in one run.** That for p99.9 (150 ms) is met.
+
+### Review of the UETR check
+
+The third checker read b53a27c before the run. It found no way for two journals with different ids to pay one UETR twice. It found no
+divergence either: the new state is in the state root and the snapshot, and replay and `meridel audit` compute it with the same code.
+
+It found two ways for one bank to depose honest leaders, and reproduced each on four honest nodes with about 60 batches/s for 15 s.
+With a single journal, the same scripts caused no view change.
+
+| Fault | View changes | Fix | After it |
+|---|---|---|---|
+| The leader dropped a stale batch silently. Followers kept it, and complained about overdue work without checking it again. The simulation campaign also hit this. | 18 to 23 | 3a863e5 | 0 |
+| The leader held a copy that was about to become stale, and so ignored the forwards of the same content with a current check. This needs deliberate timing. | 32 | 3784909 | 0 |
+
+| Change to a check | Strict enough | Reason |
+|---|---|---|
+| The simulator's model of stale checks | yes | It keeps every journal's newest position, where the ledger keeps two, and fails on an ordered stale batch. |
+| `Progress` exempts a batch once its check is stale | **weaker** | 40% of the random batches carry a check. One that starves is excused once another journal's batch commits, and no refusal has to arrive. The other 60% are checked as before, and each fix added a scenario. |
+| Gateway tests call `sign_batch` instead of `reserve_uetrs` | yes | They assert the same grants and refusals. |
+| Vectors and stored fixtures were written again | yes, but | They now cover the new field. The formats changed without a new version number, so nothing tests data from before b53a27c. |
+
+A journal keeps its id if a snapshot is rolled back or cloned without a reboot, and a superseded batch holds its other UETRs until it
+expires. [payment-files.md](../docs/payment-files.md#several-journals) now states both.
