@@ -210,3 +210,13 @@ operation or a violation.
 operation is answered". No run had a violation or a crash, and a new batch got its receipt in 210 to 260 after the storm. Each
 unanswered operation's last error lists one to three nodes that gave no answer before the timeout, all of them silent liars.
 That suggests the client's failover; these runs did not trace the cause.
+
+## 3784909
+
+On Zen 5, one run of `benchmarks/drills` passed all 32 drills. The storms missed their wait of 1 s, with 1,507, 1,352 and 4,293 ms;
+`storm-silent` left nothing unanswered. `flaky-links` raised p99 from 11.2 to 19.2 ms, with 9.8 million replayed messages and no exclusion.
+
+Rows 2, 3, 4 and 10 and the comparison with the baseline in [performance.md](../docs/performance.md) are of this commit. The series
+before it gave 12.6 to 20.8 ms for row 2 and 200,000 transfers/s for row 3, with no speed work in between, so the gain is the host's.
+The Zen 3 host went the other way: 220,000 in each run at 2b065a4, and here only in the run with the least CPU wait.
+The fault-free runs of the other rows, and those with more than 31 voters on separate machines, predate the UETR check.

@@ -53,6 +53,9 @@ and refuses an entry that would leave a gap. With only that change the same seed
 | `Progress` | A proven flag always leads to an exclusion or a refusal | Not if a motion's refusal stood at the time and was then withdrawn. The proof must be submitted again. The node may lag behind the withdrawal, so any withdrawal for that bank exempts the flag |
 | `Fork` | A node's status shows only entries that some disk holds | Not between an injected failure of that append and the node's stop |
 
+With the UETR check, I first made `Progress` too weak: it excused a batch once its check was stale. A review found that. Such a batch
+now needs a receipt, or a refusal that the model confirms, and a second review found the check as strict as before.
+
 ## Why the checks watch the rules and not only their consequences
 
 A fork needs a broken rule and a rare schedule. So the checker also verifies each rule on all traffic. I patched

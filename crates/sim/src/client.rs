@@ -253,9 +253,11 @@ impl Cluster {
         }
         let is_answerable = self.is_answerable(&operation.request);
         self.checker.coverage.record_if(!is_answerable, Mark::InvalidItemRefused);
-        let is_stale = matches!(&response, Response::Error(error) if error.code == ErrorCode::StaleUetrCheck);
+        // A stale batch is owed this refusal as a valid one is owed a receipt.
+        let is_stale = matches!((&operation.request, &response), (Request::Submit(Item::Batch(batch)), Response::Error(error))
+            if error.code == ErrorCode::StaleUetrCheck && self.checker.model.has_stale_check(batch));
         self.checker.coverage.record_if(is_stale, Mark::StaleUetrCheckRefused);
-        if operation.retry == Retry::Never || !is_answerable {
+        if operation.retry == Retry::Never || !is_answerable || is_stale {
             return self.finish_operation(id, response);
         }
         self.clients.operations[id].pending = None;

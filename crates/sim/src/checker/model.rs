@@ -112,7 +112,6 @@ impl Model {
                 batch.chain_id == self.chain_id
                     && batch.validate().is_ok()
                     && get_window_ms(batch).contains(&time_ms)
-                    && !self.has_stale_check(batch)
                     && self.members.get(&batch.debtor).is_some_and(is_signed_by)
             }
             Item::Proof(proof) => proof.verify(membership).is_ok(),
@@ -126,7 +125,7 @@ impl Model {
     }
 
     /// A batch that has an entry keeps its receipt, whatever its check.
-    fn has_stale_check(&self, batch: &SignedBatch) -> bool {
+    pub(crate) fn has_stale_check(&self, batch: &SignedBatch) -> bool {
         let Some(check) = batch.uetr_check else { return false };
         let is_unseen = |(&(bank, journal_id), &position): (&(BankId, u32), &u64)| {
             bank == batch.debtor && journal_id != check.journal_id && position >= check.ledger_size
@@ -209,6 +208,7 @@ impl Model {
         let id = &batch.batch_id;
         require!(!self.is_halted(), Halt, "batch {id} is ordered during a halt");
         require!(!self.is_closing, Boundary, "batch {id} is ordered after the entry that closes its epoch");
+        require!(!self.has_stale_check(batch), Admission, "batch {id} is ordered with a stale UETR check");
         require!(self.executed.insert(batch.get_content_hash()), ExactlyOnce, "batch {id} is ordered twice");
         if let Some(check) = batch.uetr_check {
             self.journal_positions.insert((batch.debtor, check.journal_id), self.entry_count - 1);
