@@ -216,7 +216,9 @@ That suggests the client's failover; these runs did not trace the cause.
 On Zen 5, one run of `benchmarks/drills` passed all 32 drills. The storms missed their wait of 1 s, with 1,507, 1,352 and 4,293 ms;
 `storm-silent` left nothing unanswered. `flaky-links` raised p99 from 11.2 to 19.2 ms, with 9.8 million replayed messages and no exclusion.
 
-Rows 2, 3, 4 and 10 and the comparison with the baseline in [performance.md](../docs/performance.md) are of this commit. The series
+Rows 2 to 8, 10 and 11, the three newest runs of row 1 and the comparison with the baseline in [performance.md](../docs/performance.md) are of this commit. The series
 before it gave 12.6 to 20.8 ms for row 2 and 200,000 transfers/s for row 3, with no speed work in between, so the gain is the host's.
 The Zen 3 host went the other way: 220,000 in each run at 2b065a4, and here only in the run with the least CPU wait.
-The fault-free runs of the other rows, and those with more than 31 voters on separate machines, predate the UETR check.
+Rows 3 to 8, 10 and 11 are `benchmarks/targets --duration-s 10`, row 11 with `--highest-rate 25000`. Offered 40,000 batches/s instead of
+50,000, the earlier series held 298,000 to 315,000 transfers/s and refused at a p99 of 75 to 95 ms, so refusals slow down with the excess.
+The Zen 3 runs of rows 5 to 9, rows 12 to 18, Jolteon on five sites and the interface timings predate the UETR check.
