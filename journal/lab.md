@@ -47,6 +47,13 @@ make an eighth fault beside seven silent liars, so its proposals are dropped ins
 failed: the replica picks its vote routing by the lowest round trip, which rises by an eighth per ping, so commits took
 460 ms at 60 ms one way. The delay now holds from the start.
 
+The condition "one leader change by timeouts" was inferred from the views that the waves met. With two waves, as on seven
+voters, it failed in 3 of 300 runs: the view after the first wave only closed the epoch, had too few batches in flight for
+a wave, and so the second wave met view 0 of the next epoch. The nodes had timed out, and the drill had not seen it. It now
+also reads the view of the certified closing block, which no sampling can miss. In 1,500 runs none failed; 34 took that
+path, and in each a later view had closed the epoch. Limits, timing and workload are unchanged. Rejected: the nodes'
+`view_changes` counters, which are unverified and count a lagging node's entry into the first wave's own view.
+
 ## What the drills found
 
 | Finding | Found by | Cause |

@@ -307,6 +307,14 @@ impl Cluster {
     pub fn read_ledger(&self, timeout: Duration) -> Result<VerifiedRead> {
         Ok(self.runtime.block_on(self.get_live_client(timeout).read_state(None, true))?)
     }
+
+    /// Returns the view of the certified closing block of each epoch before `epoch`.
+    pub fn fetch_closing_views(&self, epoch: u64, timeout: Duration) -> Result<Vec<u64>> {
+        let client = self.get_live_client(timeout);
+        self.runtime.block_on(client.fetch_membership(epoch))?;
+        let links = self.runtime.block_on(client.fetch_links_before(epoch))?;
+        Ok(links.iter().map(|link| link.certificate.header.view).collect())
+    }
 }
 
 fn build_runtime(thread_count: usize) -> std::io::Result<Runtime> {

@@ -53,6 +53,15 @@ fn select_evidence(variant: Variant, index: usize, flag_count: usize) -> Evidenc
     }
 }
 
+/// Tells whether a timeout certificate opened a view between two `(epoch, view)` pairs. A view that only
+/// closes its epoch may have no batch in flight and so meet no wave, but its closing block names it.
+fn has_timeout_between(earlier: (u64, u64), later: (u64, u64), closing_views: &[u64]) -> bool {
+    if earlier.0 == later.0 {
+        return later.1 > earlier.1;
+    }
+    later.1 > 0 || closing_views.get(earlier.0 as usize).is_some_and(|view| *view > earlier.1)
+}
+
 pub fn run_storm(drill: &Drill<'_>, variant: Variant) -> Result<()> {
     let flag_count = drill.cluster.get_fault_bound() + 1;
     let evidence: Vec<_> = (0..flag_count).map(|index| select_evidence(variant, index, flag_count)).collect();
@@ -61,7 +70,7 @@ pub fn run_storm(drill: &Drill<'_>, variant: Variant) -> Result<()> {
     for wave in evidence.chunks(flag_count.div_ceil(MAX_WAVE_COUNT)) {
         storm.run_wave(wave)?;
     }
-    storm.check_conditions(flag_count);
+    storm.check_conditions(flag_count)?;
     let start_us = storm.waves[0].start_us;
     let boundary_us =
         wait_until("a new epoch", drill.get_timeout(), || storm.sample_nodes().and(storm.first_boundary_us))?;
@@ -171,7 +180,7 @@ impl<'a> Storm<'a> {
         Ok(())
     }
 
-    fn check_conditions(&self, flag_count: usize) {
+    fn check_conditions(&self, flag_count: usize) -> Result<()> {
         let (drill, waves, window) = (self.drill, &self.waves, self.drill.options.storm_window_s);
         let span = Duration::from_micros(waves[waves.len() - 1].end_us - waves[0].start_us);
         drill.require(
@@ -180,8 +189,13 @@ impl<'a> Storm<'a> {
         );
         let pairs = || waves.windows(2).map(|pair| (&pair[0].status, &pair[1].status));
         let change_count = pairs().filter(|(earlier, later)| earlier.leader != later.leader).count();
-        let timeout_count =
-            pairs().filter(|(earlier, later)| earlier.epoch == later.epoch || later.view > 0).count();
+        let last_epoch = waves[waves.len() - 1].status.epoch;
+        let closing_views = drill.cluster.fetch_closing_views(last_epoch, drill.get_timeout())?;
+        let timeout_count = pairs()
+            .filter(|(earlier, later)| {
+                has_timeout_between((earlier.epoch, earlier.view), (later.epoch, later.view), &closing_views)
+            })
+            .count();
         drill.require(
             change_count >= (flag_count - 1).min(2) && timeout_count > 0,
             format!("the flags span {change_count} leader changes, {timeout_count} of them by timeouts"),
@@ -195,5 +209,25 @@ impl<'a> Storm<'a> {
             ),
         );
         drill.require(self.wrong_verdict_count == 0, "exactly the true flags are proven");
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::has_timeout_between;
+
+    #[test]
+    fn a_later_view_is_a_timeout() {
+        assert!(has_timeout_between((0, 3), (0, 4), &[]));
+        assert!(has_timeout_between((0, 3), (1, 1), &[3]));
+        assert!(!has_timeout_between((0, 3), (0, 3), &[]));
+    }
+
+    #[test]
+    fn a_new_epoch_is_a_timeout_only_if_a_later_view_closed_the_old_one() {
+        assert!(has_timeout_between((0, 3), (1, 0), &[4]));
+        assert!(!has_timeout_between((0, 3), (1, 0), &[3]));
+        assert!(!has_timeout_between((1, 0), (2, 0), &[4, 0]));
     }
 }
