@@ -48,11 +48,15 @@ failed: the replica picks its vote routing by the lowest round trip, which rises
 460 ms at 60 ms one way. The delay now holds from the start.
 
 The condition "one leader change by timeouts" was inferred from the views that the waves met. With two waves, as on seven
-voters, it failed in 3 of 300 runs: the view after the first wave only closed the epoch, had too few batches in flight for
+voters, it failed in 3 of 300 runs of `storm-silent`: the view after the first wave only closed the epoch, had too few batches in flight for
 a wave, and so the second wave met view 0 of the next epoch. The nodes had timed out, and the drill had not seen it. It now
-also reads the view of the certified closing block, which no sampling can miss. In 1,500 runs none failed; 34 took that
-path, and in each a later view had closed the epoch. Limits, timing and workload are unchanged. Rejected: the nodes'
+also reads the view of the certified closing block, which no sampling can miss. None failed in 900 silent, 300 mixed and
+300 proof storms; 9, 15 and 10 took that path, each with a later closing view. Limits, timing and workload are unchanged. Rejected: the nodes'
 `view_changes` counters, which are unverified and count a lagging node's entry into the first wave's own view.
+
+A separate model-made review accepted the change. With no proposals dropped and a follower accused, the condition failed in all
+16 silent and mixed storms. It also found an older gap: the handover after a leader's 30 s term counts as a timeout. The
+default window of 2 s excludes that, and the 120 s window of the small tests does not.
 
 ## What the drills found
 

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use meridel_client::get_unix_ms;
 use meridel_types::MAX_MEMBER_COUNT;
@@ -298,6 +298,9 @@ impl fmt::Display for CreatedCluster {
 
 pub fn create_cluster(arguments: CreateArguments) -> Result<CreatedCluster> {
     let CreateArguments { directory, hosts, base_port, scenario, mut new_cluster } = arguments;
+    if let Some(host) = hosts.iter().duplicates().next() {
+        bail!("--hosts repeats {host:?}, whose nodes would share ports; list it once and set --voters");
+    }
     let plan = if let Some(scenario_directory) = scenario {
         plan_scenario(&Scenario::read(&scenario_directory)?, new_cluster)?
     } else {

@@ -83,6 +83,13 @@ fn run_counts_a_batch_without_a_quorum_as_unanswered() {
 }
 
 #[test]
+fn create_refuses_a_repeated_host() {
+    let temporary = tempfile::tempdir().unwrap();
+    assert_refused(temporary.path(), "create --directory cluster --hosts a,b,c,a", "--hosts repeats \"a\"");
+    assert!(!temporary.path().join("cluster").exists());
+}
+
+#[test]
 fn merge_combines_two_load_processes_under_churn() {
     let temporary = tempfile::tempdir().unwrap();
     let directory = temporary.path();
