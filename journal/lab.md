@@ -58,6 +58,20 @@ A separate model-made review accepted the change. With no proposals dropped and 
 16 silent and mixed storms. It also found an older gap: the handover after a leader's 30 s term counts as a timeout. The
 default window of 2 s excludes that, and the 120 s window of the small tests does not.
 
+## The final inspection
+
+`extreme-values` on five voters once reported every honest node as behind. They were ahead: the liar's exclusion committed after
+the load had ended, between the final read and the nodes' statuses. The report kept the earlier read while the history check used
+a later one, so such an exclusion also escaped "exactly the guilty are excluded". The inspection of a local cluster now starts again
+from the later read, at most ten times, and never after a node has missed its catch-up timeout. No condition changed.
+
+| 2,000 runs each, side by side | Failed | Report older than the checked history |
+|---|---|---|
+| One inspection | 1 | 40 |
+| Repeated while the ledger advances (37 runs) | 0 | 0 |
+
+Rejected: accepting nodes that are ahead of the read, which leaves the report outdated.
+
 ## What the drills found
 
 | Finding | Found by | Cause |

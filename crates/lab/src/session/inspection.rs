@@ -21,6 +21,7 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the ledger must stand still before other load processes count as finished.
 const QUIET_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_QUIET_WAIT_COUNT: usize = 15;
+const MAX_REPEAT_COUNT: usize = 10;
 
 pub struct Inspection {
     pub ledger: LedgerSummary,
@@ -35,11 +36,43 @@ pub struct Inspector<'a> {
     pub observations: Spool<Observation>,
 }
 
+/// The state of the cluster, observed between a first and a last read.
+struct FinalState {
+    ledger: Option<LedgerSummary>,
+    statuses: BTreeMap<usize, NodeStatus>,
+    last_read: Option<VerifiedRead>,
+    /// The nodes reached the first read, and the last read is newer.
+    is_outdated: bool,
+}
+
+fn get_progress(read: &VerifiedRead) -> (u64, u64) {
+    (read.ledger.size, read.membership.get_epoch())
+}
+
 impl Inspector<'_> {
     pub fn inspect_cluster(mut self) -> Result<Inspection> {
         let cluster = self.cluster;
-        let first_read = self.read_quiet_ledger();
-        let statuses = self.wait_for_nodes(first_read.as_ref());
+        let mut state = self.observe_cluster(self.read_quiet_ledger())?;
+        // A proof can commit after the load has ended, and the report must describe one ledger state.
+        for _ in 0..MAX_REPEAT_COUNT {
+            if !(cluster.is_local && state.is_outdated) {
+                break;
+            }
+            self.events.add_event("the ledger advanced during the inspection; inspecting again");
+            state = self.observe_cluster(state.last_read)?;
+        }
+        let FinalState { ledger, statuses, last_read, .. } = state;
+        let end = last_read.map(|read| read.ledger).or_else(|| self.find_longest_history());
+        let ledger = ledger.unwrap_or(LedgerSummary {
+            fault_bound: cluster.get_genesis().fault_bound,
+            ..Default::default()
+        });
+        Ok(Inspection { ledger, statuses, check: self.check_history(end)? })
+    }
+
+    fn observe_cluster(&mut self, first_read: Option<VerifiedRead>) -> Result<FinalState> {
+        let first_progress = first_read.as_ref().map(get_progress);
+        let (statuses, is_caught_up) = self.wait_for_nodes(first_progress.unwrap_or_default());
         for status in statuses.values() {
             let claim =
                 Claim::NodeState { bank: status.bank, history_root: truncate_hash(status.history_root) };
@@ -54,12 +87,8 @@ impl Inspector<'_> {
         };
         let last_read = last_read.map(|read| self.observe_final_state(read)).transpose()?;
         let ledger = ledger.or_else(|| last_read.as_ref().map(|read| self.summarize_read(read)));
-        let end = last_read.map(|read| read.ledger).or_else(|| self.find_longest_history());
-        let ledger = ledger.unwrap_or(LedgerSummary {
-            fault_bound: cluster.get_genesis().fault_bound,
-            ..Default::default()
-        });
-        Ok(Inspection { ledger, statuses, check: self.check_history(end)? })
+        let has_advanced = first_progress.is_some() && last_read.as_ref().map(get_progress) > first_progress;
+        Ok(FinalState { ledger, statuses, last_read, is_outdated: is_caught_up && has_advanced })
     }
 
     /// Other processes may still be sending to a cluster that is not local.
@@ -78,10 +107,9 @@ impl Inspector<'_> {
         Some(read)
     }
 
-    /// Gives the honest nodes time to reach `read`, and returns their statuses even if they do not.
-    fn wait_for_nodes(&self, read: Option<&VerifiedRead>) -> BTreeMap<usize, NodeStatus> {
+    /// Gives the honest nodes time to reach `size` and `epoch`. Returns their statuses, and whether they did.
+    fn wait_for_nodes(&self, (size, epoch): (u64, u64)) -> (BTreeMap<usize, NodeStatus>, bool) {
         let cluster = self.cluster;
-        let (size, epoch) = read.map_or((0, 0), |read| (read.ledger.size, read.membership.get_epoch()));
         let honest_nodes = cluster.list_honest_nodes();
         let (mut statuses, mut lagging) = (BTreeMap::new(), cluster.banks.clone());
         let result = wait_until("the nodes to catch up", CATCH_UP_TIMEOUT, || {
@@ -93,10 +121,10 @@ impl Inspector<'_> {
             lagging.retain(|bank| honest_nodes.contains(bank));
             lagging.is_empty().then_some(())
         });
-        if let Err(error) = result {
+        if let Err(error) = &result {
             self.events.add_event(format!("{error}: banks {lagging:?} are behind ledger size {size}"));
         }
-        statuses
+        (statuses, result.is_ok())
     }
 
     /// The report shows the cluster as the run left it, but the check needs a quorum.
