@@ -72,6 +72,9 @@ from the later read, at most ten times, and never after a node has missed its ca
 
 Rejected: accepting nodes that are ahead of the read, which leaves the report outdated.
 
+A separate model-made review injected faults into the inspection, three runs each. A node that lags still fails. A wrong exclusion
+after the statuses, and a node that falls behind then, passed before and now fail. All 32 drills then passed at full size.
+
 ## What the drills found
 
 | Finding | Found by | Cause |
