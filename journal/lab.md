@@ -63,7 +63,7 @@ default window of 2 s excludes that, and the 120 s window of the small tests doe
 `extreme-values` on five voters once reported every honest node as behind. They were ahead: the liar's exclusion committed after
 the load had ended, between the final read and the nodes' statuses. The report kept the earlier read while the history check used
 a later one, so such an exclusion also escaped "exactly the guilty are excluded". The inspection of a local cluster now starts again
-from the later read, at most ten times, and never after a node has missed its catch-up timeout. No condition changed.
+from the later read, at most ten times, and never after a node has missed its catch-up timeout or a balance read has failed. No condition changed.
 
 | 2,000 runs each, side by side | Failed | Report older than the checked history |
 |---|---|---|
@@ -74,6 +74,12 @@ Rejected: accepting nodes that are ahead of the read, which leaves the report ou
 
 A separate model-made review injected faults into the inspection, three runs each. A node that lags still fails. A wrong exclusion
 after the statuses, and a node that falls behind then, passed before and now fail. All 32 drills then passed at full size.
+It also found that my first version gave a failed balance read a second attempt if the ledger had advanced. That retry is removed: with
+a failed read injected, the drill now fails, and 1,000 runs without one passed, 21 with a repeat. The conditions judge the last
+inspection, so a halt that a motion ends during the first one would pass.
+
+The race showed once in 260 runs of the small drill tests, two at a time beside the Python and console tests, after 36 runs of the whole
+suite had passed. With the repeat, 351 such runs passed, three at a time.
 
 ## What the drills found
 

@@ -222,3 +222,9 @@ The Zen 3 host went the other way: 220,000 in each run at 2b065a4, and here only
 Rows 3 to 8, 10 and 11 are `benchmarks/targets --duration-s 10`, row 11 with `--highest-rate 25000`. Offered 40,000 batches/s instead of
 50,000, the earlier series held 298,000 to 315,000 transfers/s and refused at a p99 of 75 to 95 ms, so refusals slow down with the excess.
 The Zen 3 runs of rows 5 to 9, rows 12 to 18, Jolteon on five sites and the interface timings predate the UETR check.
+
+## 6a29987
+
+The same node, with the lab's new storm condition and final inspection. One run of `benchmarks/drills` on the 32-core machine passed all
+32 drills. The storms missed their wait of 1 s, with 1,475, 1,917 and 3,932 ms. A killed leader cost 26 ms and a frozen one 208; a slow
+leader was replaced in 182 ms and a censoring one in 419.

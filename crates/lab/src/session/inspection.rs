@@ -41,7 +41,7 @@ struct FinalState {
     ledger: Option<LedgerSummary>,
     statuses: BTreeMap<usize, NodeStatus>,
     last_read: Option<VerifiedRead>,
-    /// The nodes reached the first read, and the last read is newer.
+    /// The last read is newer than the first, and nothing timed out: a repeat must not retry a failure.
     is_outdated: bool,
 }
 
@@ -85,10 +85,16 @@ impl Inspector<'_> {
             Some(read) => Some(read),
             None => self.recover_cluster()?,
         };
-        let last_read = last_read.map(|read| self.observe_final_state(read)).transpose()?;
+        let has_all_balances = last_read.as_ref().map_or(Ok(false), |read| self.observe_balances(read))?;
+        let last_read = last_read.map(|read| self.observe_voters(read)).transpose()?;
         let ledger = ledger.or_else(|| last_read.as_ref().map(|read| self.summarize_read(read)));
         let has_advanced = first_progress.is_some() && last_read.as_ref().map(get_progress) > first_progress;
-        Ok(FinalState { ledger, statuses, last_read, is_outdated: is_caught_up && has_advanced })
+        Ok(FinalState {
+            ledger,
+            statuses,
+            last_read,
+            is_outdated: is_caught_up && has_all_balances && has_advanced,
+        })
     }
 
     /// Other processes may still be sending to a cluster that is not local.
@@ -150,11 +156,8 @@ impl Inspector<'_> {
         Some(LedgerCommitment { size, history_root, state_root: Hash::ZERO, time_ms, next_membership: None })
     }
 
-    /// Observes the balances and the voters, and returns the newest read.
-    fn observe_final_state(&mut self, read: VerifiedRead) -> Result<VerifiedRead> {
-        if self.cluster.banks.contains(&0) {
-            self.observe_balances(read.members.iter().map(|record| record.member.bank).collect())?;
-        }
+    /// Observes the voters, and returns the newest read.
+    fn observe_voters(&mut self, read: VerifiedRead) -> Result<VerifiedRead> {
         let read = self.cluster.read_ledger(RECOVERY_TIMEOUT).unwrap_or(read);
         let mut voters: Vec<_> = read.membership.get_voters().map(|voter| voter.bank).collect();
         voters.sort();
@@ -164,13 +167,19 @@ impl Inspector<'_> {
     }
 
     /// Reads every account. If all reads are of one ledger size, their sum shows the conservation of money.
-    fn observe_balances(&mut self, banks: Vec<BankId>) -> Result<()> {
+    /// Returns false if a read failed. Only the process that drives bank 0 reads.
+    fn observe_balances(&mut self, read: &VerifiedRead) -> Result<bool> {
+        if !self.cluster.banks.contains(&0) {
+            return Ok(true);
+        }
+        let banks: Vec<_> = read.members.iter().map(|record| record.member.bank).collect();
         let (client, clock) = (self.cluster.get_live_client(READ_TIMEOUT), self.events.clock);
         let reads = self.cluster.run_calls(&banks, async |&bank| {
             let start_us = clock.get_us();
             let read = client.read_state(Some(bank), false).await.ok()?;
             Some((bank, read, Interval { start_us, end_us: clock.get_us() }))
         });
+        let has_all_balances = reads.iter().all(Option::is_some);
         let mut sums = BTreeMap::<_, (usize, i128)>::new();
         for (bank, read, interval) in reads.into_iter().flatten() {
             for currency in self.cluster.get_genesis().currencies.iter().map(|definition| definition.code) {
@@ -186,7 +195,7 @@ impl Inspector<'_> {
                     .push(Observation::from_state(ledger_size, Claim::Supply { currency, total }))?;
             }
         }
-        Ok(())
+        Ok(has_all_balances)
     }
 
     fn check_history(self, end: Option<LedgerCommitment>) -> Result<CheckResult> {
