@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use meridel_client::{Client, ClientConfig, ClientError, get_unix_ms};
-use meridel_gateway::journal::{Duplicate, Journal, Withheld, reject_duplicates};
+use meridel_gateway::journal::{Duplicate, Journal, Withheld, has_uetrs, reject_duplicates};
 use meridel_iso20022::{
     Directory, FileFormat, MAX_FILE_BYTES, ParseOptions, PaymentFile, Reason, Rejection, StatusReport,
     format_amount, parse_payment_file,
@@ -97,8 +97,8 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
         }
     };
     let PaymentFile { original, format, .. } = file;
-    let has_uetrs = batch.transfers.iter().any(|transfer| transfer.uetr.is_some());
-    let journal = has_uetrs.then(|| Journal::open(&client)).transpose().with_context(refusal_context)?;
+    let journal =
+        has_uetrs(&batch).then(|| Journal::open(&client)).transpose().with_context(refusal_context)?;
     let journal = journal.map(|(journal, _exit)| journal);
     let result = match &journal {
         Some(journal) => submit_through_journal(&client, journal, &batch, format).await,

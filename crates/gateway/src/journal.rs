@@ -18,7 +18,7 @@ use meridel_types::{
 use rusqlite::{Connection, OptionalExtension, params};
 use tokio::{sync::Mutex, time::Instant};
 
-pub use crate::uetrs::{Duplicate, reject_duplicates};
+pub use crate::uetrs::{Duplicate, has_uetrs, reject_duplicates};
 use crate::{
     database::{Database, DatabaseExit},
     uetrs::{self, Reservation, Stage, UETR_RETENTION_MS},
@@ -131,7 +131,7 @@ impl Journal {
         batch: &Batch,
         format: Option<FileFormat>,
     ) -> Result<Result<SignedBatch, Vec<Duplicate>>> {
-        if !uetrs::has_uetrs(batch) {
+        if !has_uetrs(batch) {
             return Ok(Ok(self.client.sign_batch(batch.clone())?));
         }
         let Scan { ledger_size, halt, .. } =

@@ -74,7 +74,7 @@ pub fn reject_duplicates(original: OriginalMessage, duplicates: &[Duplicate]) ->
     (rejection, report)
 }
 
-pub(crate) fn has_uetrs(batch: &Batch) -> bool {
+pub fn has_uetrs(batch: &Batch) -> bool {
     batch.transfers.iter().any(|transfer| transfer.uetr.is_some())
 }
 
