@@ -7,7 +7,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     for (batch_id, date) in [(None, None), (Some("b-1".into()), Some(Date(20_826)))] {
         match parse_payment_file(
             bytes,
-            &ParseOptions { batch_id, date, atomic: false },
+            &ParseOptions { batch_id, date, ..ParseOptions::default() },
             &Directory::without_ledger(),
         ) {
             Ok(file) => {

@@ -127,7 +127,8 @@ impl Demo<'_> {
 
     async fn submit_payments(&self, client: &Client, batch_id: &str, date: Date) -> Result<Receipt> {
         let (genesis, bank) = (client.get_genesis(), client.get_bank());
-        let options = ParseOptions { batch_id: Some(batch_id.into()), date: Some(date), atomic: false };
+        let options =
+            ParseOptions { batch_id: Some(batch_id.into()), date: Some(date), ..ParseOptions::default() };
         let file =
             parse_payment_file(PAYMENTS_CSV.as_bytes(), &options, &Directory::from_genesis(genesis, bank))?;
         let batch = file.build_batch(

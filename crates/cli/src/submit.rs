@@ -67,8 +67,12 @@ pub struct SubmitArguments {
 
 pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<()> {
     let bytes = read_bounded(&arguments.file, MAX_FILE_BYTES)?;
-    let options =
-        ParseOptions { batch_id: arguments.batch_id.clone(), date: arguments.date, atomic: arguments.atomic };
+    let options = ParseOptions {
+        batch_id: arguments.batch_id.clone(),
+        date: arguments.date,
+        atomic: arguments.atomic,
+        ..ParseOptions::default()
+    };
     let Some(config_path) = arguments.config.as_deref().filter(|_| !arguments.dry_run) else {
         return print_dry_run(&arguments.file, &bytes, &options, output);
     };

@@ -121,7 +121,12 @@ fn select_body_type(headers: &HeaderMap, query: &SubmitQuery) -> HttpResult<(Bod
     let media_type = content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase();
     let (batch_id, date, atomic) = (query.batch_id.clone(), query.date, query.atomic);
     let has_options = batch_id.is_some() || date.is_some() || atomic.is_some();
-    let file = BodyType::File(ParseOptions { batch_id, date, atomic: atomic.unwrap_or(false) });
+    let file = BodyType::File(ParseOptions {
+        batch_id,
+        date,
+        atomic: atomic.unwrap_or(false),
+        ..ParseOptions::default()
+    });
     match media_type.as_str() {
         "application/json" if has_options => {
             Err(ErrorCode::Malformed.with("with JSON, batch_id, date and atomic belong in the body").into())

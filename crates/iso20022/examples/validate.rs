@@ -29,7 +29,7 @@ fn answer_sample(path: &Path) -> Result<StatusReport, Box<dyn Error>> {
         Some(extension) if extension == "csv" => ParseOptions {
             batch_id: Some("sample".into()),
             date: Some(Date::from_unix_ms(TEST_TIME_MS)),
-            atomic: false,
+            ..ParseOptions::default()
         },
         _ => ParseOptions::default(),
     };

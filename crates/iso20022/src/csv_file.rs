@@ -5,8 +5,11 @@ use meridel_types::{Date, MAX_TRANSFER_COUNT};
 
 use crate::{
     BankName, Directory, FileFormat, FileTransfer, OriginalMessage, ParseOptions, PaymentFile, Reason,
-    Rejection,
+    Rejection, SettlementWindow,
     csv_amount::{infer_decimal_mark, is_scientific_notation, is_split_amount, parse_csv_amount},
+    csv_columns::{
+        OPTIONAL_COLUMNS, REQUIRED_COLUMNS, is_descriptive_column, is_read_column, normalize_column_name,
+    },
     directory::reject_unknown_bank,
     payment_file::{TransferList, check_batch_id, check_transfer_count, merge_value, parse_uetr},
     rejection::quote_excerpt,
@@ -17,10 +20,6 @@ const MAX_TITLE_ROW_COUNT: usize = 50;
 const MAX_LINE_BYTES: usize = 64 << 10;
 const MAX_COLUMN_COUNT: usize = 256;
 const MAX_REPORTED_ROW_COUNT: usize = 10;
-
-/// The header names, in lower case and without spaces or punctuation.
-const REQUIRED_COLUMNS: [&str; 3] = ["creditor", "currency", "amount"];
-const OPTIONAL_COLUMNS: [&str; 6] = ["reference", "uetr", "batchid", "date", "debtor", "atomic"];
 
 struct Row {
     /// The row number that a spreadsheet shows.
@@ -56,10 +55,6 @@ fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
             }
         }
     })
-}
-
-fn normalize_column_name(cell: &str) -> String {
-    cell.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
 
 struct Header {
@@ -121,12 +116,47 @@ impl Header {
     }
 
     fn list_ignored_columns(&self) -> Vec<String> {
-        let is_known = |name: &str| REQUIRED_COLUMNS.contains(&name) || OPTIONAL_COLUMNS.contains(&name);
         let columns = std::iter::zip(&self.names, &self.row.cells);
         columns
-            .filter(|(name, _)| !name.is_empty() && !is_known(name))
+            .filter(|(name, _)| !name.is_empty() && !is_read_column(name))
             .map(|(_, cell)| cell.trim().into())
             .collect()
+    }
+
+    /// Refuses a value in a column that is neither read nor known to hold no instruction.
+    fn check_other_columns(&self, rows: &[Row], options: &ParseOptions) -> Result<(), Rejection> {
+        for (index, (name, header_cell)) in std::iter::zip(&self.names, &self.row.cells).enumerate() {
+            let is_declared =
+                options.ignored_columns.iter().any(|other| normalize_column_name(other) == *name);
+            // A first column without a name holds row numbers.
+            let is_descriptive = is_descriptive_column(header_cell) || (index == 0 && name.is_empty());
+            if is_read_column(name) || is_declared || is_descriptive {
+                continue;
+            }
+            let has_value = |row: &&Row| row.cells.get(index).is_some_and(|cell| !cell.trim().is_empty());
+            if let Some(row) = rows.iter().find(has_value) {
+                return Err(Reason::Malformed.with(format!(
+                    "row {}: column {}, {}, is not known, and may say whether, when or how much to pay; \
+                     if it does not, remove it, or name it in --ignore-column or the ignore_columns parameter",
+                    row.number,
+                    index + 1,
+                    quote_excerpt(header_cell.trim())
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn read_window(&self, rows: &[Row], options: &ParseOptions) -> Result<SettlementWindow, Rejection> {
+        let mut window = SettlementWindow::default();
+        for row in rows {
+            let Some(cell) = self.find_cell(row, "valuedate") else { continue };
+            parse_date("value_date", cell)
+                .map(|date| window.add_value_date(date, &options.business_time_zone, "value_date"))
+                .and_then(|()| window.check_consistency())
+                .map_err(|rejection| rejection.add_location(format_args!("row {}", row.number)))?;
+        }
+        Ok(window)
     }
 
     /// Refuses a transfer above the header, which would otherwise be skipped as a title.
@@ -210,14 +240,16 @@ impl Header {
 }
 
 /// Accepts the forms that have one reading: `2027-01-08`, `2027/01/08` and `08.01.2027`.
-fn parse_date(text: &str) -> Result<Date, Rejection> {
+fn parse_date(column_name: &str, text: &str) -> Result<Date, Rejection> {
     let iso_text = match text.split('.').collect::<Vec<_>>()[..] {
         [day, month, year] => format!("{year}-{month:0>2}-{day:0>2}"),
         _ => text.replace('/', "-"),
     };
     iso_text.parse().map_err(|_| {
-        Reason::Malformed
-            .with(format!("date {} is ambiguous or invalid; write it as YYYY-MM-DD", quote_excerpt(text)))
+        Reason::Malformed.with(format!(
+            "{column_name} {} is ambiguous or invalid; write it as YYYY-MM-DD",
+            quote_excerpt(text)
+        ))
     })
 }
 
@@ -259,7 +291,7 @@ impl BatchReader<'_> {
             merge_value("batch_id", &mut self.batch_id, cell.to_owned())?;
         }
         if let Some(cell) = self.header.find_cell(row, "date") {
-            merge_value("date", &mut self.date, parse_date(cell)?)?;
+            merge_value("date", &mut self.date, parse_date("date", cell)?)?;
         }
         if let Some(cell) = self.header.find_cell(row, "atomic") {
             merge_value("atomic", &mut self.atomic, parse_boolean(cell)?)?;
@@ -348,15 +380,22 @@ pub(crate) fn parse_csv(
     check_batch_id(&batch_id)?;
     let transfers = reader.list.transfers;
     let references = transfers.iter().map(|transfer| (&transfer.reference, transfer.uetr));
-    Ok(PaymentFile {
+    let mut original = OriginalMessage::from_references(&batch_id, references);
+    for (transaction, row) in std::iter::zip(&mut original.transactions, &rows) {
+        transaction.transaction_id = header.find_cell(row, "transactionid").map(str::to_owned);
+    }
+    let file = PaymentFile {
         format: FileFormat::Csv,
-        original: OriginalMessage::from_references(&batch_id, references),
+        original,
         batch_id,
         date: reader.date.ok_or_else(|| reject_missing_value("date", "--date"))?,
         debtor: None,
         atomic: reader.atomic.unwrap_or(false),
         transfers,
-        settlement_date: None,
+        window: SettlementWindow::default(),
         ignored_columns: header.list_ignored_columns(),
-    })
+    };
+    file.apply_instructions(
+        header.check_other_columns(&rows, options).and_then(|()| header.read_window(&rows, options)),
+    )
 }

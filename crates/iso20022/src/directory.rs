@@ -8,10 +8,10 @@ use std::{
 use meridel_types::{BankId, Currency, CurrencyDefinition, Genesis, Member, MemberRecord};
 use serde::Serialize;
 
-use crate::{Reason, Rejection, rejection::quote_excerpt, xml_writer::has_country_code};
+use crate::{PaymentFile, Reason, Rejection, rejection::quote_excerpt, xml_writer::has_country_code};
 
 /// A bank as a payment file names it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
 #[serde(untagged)]
 pub enum BankName {
     Bic(BankId),
@@ -35,6 +35,8 @@ pub struct Directory {
     currencies: Vec<CurrencyDefinition>,
     members: HashSet<BankId>,
     aliases: HashMap<String, BankId>,
+    /// The aliases that are BICs, in canonical form. `None` if two members have spellings of one BIC.
+    bic_aliases: HashMap<BankId, Option<BankId>>,
 }
 
 impl Directory {
@@ -59,9 +61,14 @@ impl Directory {
     fn replace_members<'a>(mut self, members: impl Iterator<Item = &'a Member>) -> Self {
         self.members.clear();
         self.aliases.clear();
+        self.bic_aliases.clear();
         for member in members {
             self.members.insert(member.bank);
             self.aliases.extend(member.aliases.iter().map(|alias| (alias.clone(), member.bank)));
+            for alias in member.aliases.iter().filter_map(|alias| BankId::normalize(alias).ok()) {
+                let owner = self.bic_aliases.entry(alias).or_insert(Some(member.bank));
+                *owner = owner.filter(|&owner| owner == member.bank);
+            }
         }
         self
     }
@@ -92,13 +99,25 @@ impl Directory {
         qualified.or_else(|| self.aliases.get(identifier)).copied().map(BankName::Bic)
     }
 
+    /// Returns the member that has `bic` as its id or else as an alias, else `bic` itself.
+    pub(crate) fn resolve_bic(&self, bic: BankId) -> BankName {
+        let owner = self.bic_aliases.get(&bic).copied().flatten();
+        BankName::Bic(owner.filter(|_| !self.members.contains(&bic)).unwrap_or(bic))
+    }
+
+    /// Whether every creditor is a member. If not, a newer member list may resolve it as an alias.
+    pub fn knows_all_banks(&self, file: &PaymentFile) -> bool {
+        let is_member = |name: &BankName| matches!(name, BankName::Bic(bank) if self.members.contains(bank));
+        file.transfers.iter().all(|transfer| is_member(&transfer.creditor))
+    }
+
     /// Resolves a CSV cell, which does not say whether it is a BIC or an alias.
     pub(crate) fn resolve_cell(&self, text: &str) -> Option<BankName> {
         let compact: String = text.split_whitespace().collect();
         match BankId::normalize(&compact) {
             Ok(bank) if self.members.contains(&bank) => Some(BankName::Bic(bank)),
             Ok(bank) if has_country_code(bank) && !self.aliases.contains_key(text) => {
-                Some(BankName::Bic(bank))
+                Some(self.resolve_bic(bank))
             }
             _ => self.resolve_alias(None, text),
         }

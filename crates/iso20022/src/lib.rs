@@ -4,7 +4,8 @@
 //! use meridel_iso20022::{Directory, ParseOptions, parse_payment_file};
 //!
 //! let csv = b"creditor,currency,amount,reference\nB002ZZT0,EUR,1250.00,INV-1\n";
-//! let options = ParseOptions { batch_id: Some("b-1".into()), date: Some("2027-01-08".parse()?), atomic: false };
+//! let (batch_id, date) = (Some("b-1".into()), Some("2027-01-08".parse()?));
+//! let options = ParseOptions { batch_id, date, ..ParseOptions::default() };
 //! let file = parse_payment_file(csv, &options, &Directory::without_ledger())?;
 //! assert_eq!(file.transfers[0].amount, 125_000);
 //! # Ok::<(), Box<dyn std::error::Error>>(())
@@ -13,13 +14,17 @@
 mod amount;
 mod camt053;
 mod csv_amount;
+mod csv_columns;
 mod csv_file;
 mod csv_statement;
 mod directory;
 mod movement;
+mod pacs_elements;
 mod pacs_file;
+mod pacs_times;
 mod payment_file;
 mod rejection;
+mod settlement_window;
 mod statement;
 mod status_report;
 mod text_decoding;
@@ -31,5 +36,7 @@ pub use directory::{BankName, Directory};
 pub use movement::*;
 pub use payment_file::*;
 pub use rejection::{Reason, Rejection};
+pub use settlement_window::{BusinessTimeZone, SettlementWindow};
 pub use statement::*;
 pub use status_report::*;
+pub use text_decoding::{TextEncoding, decode_text};

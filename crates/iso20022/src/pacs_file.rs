@@ -5,11 +5,16 @@ use roxmltree::{Document, Node};
 
 use crate::{
     BankName, Directory, FileFormat, FileTransfer, OriginalMessage, OriginalTransaction, ParseOptions,
-    PaymentFile, Reason, Rejection,
+    PaymentFile, Reason, Rejection, SettlementWindow,
     amount::Decimal,
     directory::reject_unknown_bank,
-    format_amount, parse_amount,
-    payment_file::{TransferList, check_batch_id, check_transfer_count, merge_value, parse_uetr},
+    format_amount,
+    pacs_elements::Instructions,
+    pacs_times::{build_window, read_value_date},
+    parse_amount,
+    payment_file::{
+        TransferList, check_batch_id, check_transfer_count, is_placeholder, merge_value, parse_uetr,
+    },
     rejection::quote_excerpt,
     xml_reader::{Element, find_outermost, parse_xml},
     xml_writer::NAMESPACE_PREFIX,
@@ -45,9 +50,24 @@ fn get_message_name<'a>(node: Node<'a, '_>) -> Option<&'a str> {
     node.tag_name().namespace()?.strip_prefix(NAMESPACE_PREFIX)
 }
 
+fn is_document(node: Node) -> bool {
+    node.tag_name().name() == "Document" && get_message_name(node).is_some()
+}
+
+/// Finds the business application header, which is beside the message in the envelope.
+fn find_application_header<'a>(tree: &'a Document) -> Result<Option<Element<'a>>, Rejection> {
+    let mut headers =
+        find_outermost(tree.root(), |node| is_document(node) || node.tag_name().name() == "AppHdr");
+    headers.retain(|element| !is_document(element.0));
+    if headers.len() > 1 {
+        let cause = format!("the XML has {} AppHdr elements; one file is one message", headers.len());
+        return Err(Reason::Malformed.with(cause));
+    }
+    Ok(headers.pop())
+}
+
 /// Finds the message in any envelope. A `Document` inside another one is only supplementary data.
 fn find_document<'a>(tree: &'a Document) -> Result<Element<'a>, Rejection> {
-    let is_document = |node: Node| node.tag_name().name() == "Document" && get_message_name(node).is_some();
     match find_outermost(tree.root(), is_document)[..] {
         [document] => Ok(document),
         [] => Err(Reason::Malformed.with(format!(
@@ -62,6 +82,8 @@ fn find_document<'a>(tree: &'a Document) -> Result<Element<'a>, Rejection> {
 struct Message<'a> {
     format: FileFormat,
     name: &'a str,
+    document: Element<'a>,
+    application_header: Option<Element<'a>>,
     group_header: Element<'a>,
     transactions: Vec<Element<'a>>,
     directory: &'a Directory,
@@ -81,7 +103,8 @@ fn read_identifiers(transaction: Element) -> Result<OriginalTransaction, Rejecti
 }
 
 impl<'a> Message<'a> {
-    fn new(document: Element<'a>, directory: &'a Directory) -> Result<Self, Rejection> {
+    fn new(tree: &'a Document, directory: &'a Directory) -> Result<Self, Rejection> {
+        let (document, application_header) = (find_document(tree)?, find_application_header(tree)?);
         let name = get_message_name(document.0).unwrap_or_default();
         let (format, body) = match name.rsplit_once('.') {
             Some(("pacs.008.001", _)) => (FileFormat::Pacs008, "FIToFICstmrCdtTrf"),
@@ -97,13 +120,15 @@ impl<'a> Message<'a> {
         };
         let body = document.get_element(body)?;
         let transactions = body.list_children("CdtTrfTxInf").take(MAX_TRANSFER_COUNT + 1).collect();
-        Ok(Self { format, name, group_header: body.get_element("GrpHdr")?, transactions, directory })
+        let group_header = body.get_element("GrpHdr")?;
+        Ok(Self { format, name, document, application_header, group_header, transactions, directory })
     }
 
     fn read_agent(&self, agent: Element, reason: Reason) -> Result<BankName, Rejection> {
         let institution = agent.get_element("FinInstnId")?;
         if let Some(bic) = institution.find_text("BICFI")?.or(institution.find_text("BIC")?) {
-            return BankId::normalize(&bic).map(BankName::Bic).map_err(|_| reject_unknown_bank(reason, &bic));
+            let bank = BankId::normalize(&bic).map_err(|_| reject_unknown_bank(reason, &bic))?;
+            return Ok(self.directory.resolve_bic(bank));
         }
         let clearing_system = institution
             .find_text("ClrSysMmbId/ClrSysId/Cd")?
@@ -187,15 +212,7 @@ impl<'a> Message<'a> {
         Ok(list.transfers)
     }
 
-    fn check_group_header(&self) -> Result<(), Rejection> {
-        if self
-            .group_header
-            .find_text("SttlmInf/SttlmMtd")?
-            .is_some_and(|method| method.eq_ignore_ascii_case("COVE"))
-        {
-            return Err(Reason::Other
-                .with("SttlmMtd is COVE, so the money moves by another message; submit that one"));
-        }
+    fn check_count(&self) -> Result<(), Rejection> {
         let stated_count = self.group_header.get_text("NbOfTxs")?;
         if stated_count.parse() != Ok(self.transactions.len()) {
             return Err(Reason::WrongCount.with(format!(
@@ -234,28 +251,33 @@ impl<'a> Message<'a> {
         }
     }
 
+    /// T2 writes `NONREF` as every `MsgId`, and identifies a message by its application header.
+    fn read_message_id(&self) -> Result<String, Rejection> {
+        let message_id = self.group_header.get_text("MsgId")?;
+        if !is_placeholder(&message_id) {
+            return Ok(message_id);
+        }
+        let header_id = self.application_header.map(|header| header.find_text("BizMsgIdr")).transpose()?;
+        let first_uetr = self.transactions.first().and_then(|&first| read_identifiers(first).ok()?.uetr);
+        let header_id = header_id.flatten().filter(|identifier| !is_placeholder(identifier));
+        Ok(header_id.or(first_uetr.map(|uetr| uetr.to_string().replace('-', ""))).unwrap_or(message_id))
+    }
+
     /// Returns the date as written: a conversion to UTC could change it.
     fn read_date(&self) -> Result<Date, Rejection> {
         let text = self.group_header.get_text("CreDtTm")?;
+        // A translation from an MT message, which has no creation time, writes this date.
+        if text.starts_with("9999-12-31T") {
+            for parent in std::iter::once(&self.group_header).chain(&self.transactions) {
+                if let Some(element) = parent.find_element("IntrBkSttlmDt")? {
+                    return read_value_date(element);
+                }
+            }
+        }
         text.split_once('T').and_then(|(date, _)| date.parse().ok()).ok_or_else(|| {
             Reason::Malformed
                 .with(format!("CreDtTm is {}, expected YYYY-MM-DDThh:mm:ss", quote_excerpt(&text)))
         })
-    }
-
-    fn read_settlement_date(&self) -> Result<Option<Date>, Rejection> {
-        let mut latest = None;
-        for parent in std::iter::once(&self.group_header).chain(&self.transactions) {
-            let Some(text) = parent.find_text("IntrBkSttlmDt")? else { continue };
-            // An `xs:date` may end with a time zone.
-            let date =
-                text.get(.."YYYY-MM-DD".len()).and_then(|date| date.parse().ok()).ok_or_else(|| {
-                    Reason::Malformed
-                        .with(format!("IntrBkSttlmDt is {}, expected YYYY-MM-DD", quote_excerpt(&text)))
-                })?;
-            latest = latest.max(Some(date));
-        }
-        Ok(latest)
     }
 
     fn build_file(
@@ -270,11 +292,11 @@ impl<'a> Message<'a> {
         merge_value("date", &mut { options.date }, date)
             .map_err(|rejection| rejection.add_location("CreDtTm"))?;
         check_transfer_count(self.transactions.len())?;
-        self.check_group_header()?;
+        self.check_count()?;
         let debtor = self.read_debtor()?;
         let transfers = self.read_transfers()?;
         self.check_totals(&transfers)?;
-        Ok(PaymentFile {
+        let file = PaymentFile {
             format: self.format,
             batch_id,
             date,
@@ -282,9 +304,13 @@ impl<'a> Message<'a> {
             atomic: options.atomic,
             transfers,
             ignored_columns: Vec::new(),
-            settlement_date: self.read_settlement_date()?,
+            window: SettlementWindow::default(),
             original: original.clone(),
-        })
+        };
+        let window = Instructions::collect(self.document, self.application_header).and_then(|instructions| {
+            build_window(&instructions.time_fields, &options.business_time_zone, date)
+        });
+        file.apply_instructions(window)
     }
 }
 
@@ -294,12 +320,12 @@ pub(crate) fn parse_pacs(
     directory: &Directory,
 ) -> Result<PaymentFile, Rejection> {
     let tree = parse_xml(text)?;
-    let message = Message::new(find_document(&tree)?, directory)?;
+    let message = Message::new(&tree, directory)?;
     // These serve a rejection too, so an unreadable identifier is reported later, with its transfer.
     let transactions =
         message.transactions.iter().map(|&transaction| read_identifiers(transaction).unwrap_or_default());
     let original = OriginalMessage {
-        message_id: message.group_header.get_text("MsgId")?,
+        message_id: message.read_message_id()?,
         message_name: message.name.to_owned(),
         transactions: transactions.collect(),
     };

@@ -9,7 +9,7 @@ use meridel_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BankName, Directory, Reason, Rejection, csv_file,
+    BankName, BusinessTimeZone, Directory, Reason, Rejection, SettlementWindow, TextEncoding, csv_file,
     directory::{check_signer, reject_unknown_bank},
     pacs_file,
     rejection::quote_excerpt,
@@ -19,18 +19,19 @@ use crate::{
 /// Callers should stop reading a file or a request body past this size.
 pub const MAX_FILE_BYTES: usize = 64 << 20;
 
-/// How long before UTC a day begins in the easternmost time zone.
-const MAX_UTC_OFFSET_MS: u64 = 14 * 3_600_000;
-
 /// Values from the caller. One that the file also states must be equal to it.
 #[derive(Clone, Debug, Default)]
 pub struct ParseOptions {
     pub batch_id: Option<String>,
     pub date: Option<Date>,
     pub atomic: bool,
+    /// The default is the file's own declaration, else UTF-8.
+    pub encoding: Option<TextEncoding>,
+    pub business_time_zone: BusinessTimeZone,
+    /// CSV columns that the caller declares to hold no instruction.
+    pub ignored_columns: Vec<String>,
 }
 
-/// A pacs.009 cover payment shares its UETR with a pacs.008, so a UETR is unique only in its family.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FileFormat {
@@ -56,6 +57,18 @@ pub struct OriginalTransaction {
     pub uetr: Option<Uetr>,
 }
 
+impl OriginalTransaction {
+    /// Returns the sender's own name of the payment: `TxId`, else `InstrId` with `EndToEndId`. Senders
+    /// reuse such names, so only one with the same creditor, amount and date marks a repeated payment.
+    pub fn get_payment_id(&self) -> Option<String> {
+        let select = |identifier: &Option<String>| identifier.clone().filter(|text| !is_placeholder(text));
+        select(&self.transaction_id).map(|identifier| format!("TxId {identifier:?}")).or_else(|| {
+            let end_to_end_id = select(&self.end_to_end_id).unwrap_or_default();
+            Some(format!("InstrId {:?} with EndToEndId {end_to_end_id:?}", select(&self.instruction_id)?))
+        })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct FileTransfer {
     pub creditor: BankName,
@@ -76,11 +89,10 @@ pub struct PaymentFile {
     pub debtor: Option<BankName>,
     pub atomic: bool,
     pub transfers: Vec<FileTransfer>,
-    /// The CSV columns that have no meaning here. Show them: one may be a misspelled name.
+    /// The CSV columns that only describe the payments, or that the caller declared as such.
     pub ignored_columns: Vec<String>,
-    /// The latest `IntrBkSttlmDt`.
-    #[serde(skip)]
-    pub settlement_date: Option<Date>,
+    #[serde(skip_serializing_if = "SettlementWindow::is_unrestricted")]
+    pub window: SettlementWindow,
     #[serde(skip)]
     pub original: OriginalMessage,
 }
@@ -94,7 +106,7 @@ pub fn parse_payment_file(
     if bytes.len() > MAX_FILE_BYTES {
         return Err(Reason::TooLarge.with(format!("the file exceeds the limit of {MAX_FILE_BYTES} bytes")));
     }
-    let text = decode_text(bytes)?;
+    let text = decode_text(bytes, options.encoding)?;
     if text.trim_start().starts_with('<') {
         pacs_file::parse_pacs(&text, options, directory)
     } else {
@@ -103,17 +115,45 @@ pub fn parse_payment_file(
 }
 
 impl PaymentFile {
-    /// Refuses a message that would settle early, since nothing queues. The date has no time zone,
-    /// so it counts as begun once it has begun anywhere.
-    pub fn check_settlement_date(&self, now_ms: u64) -> Result<(), Rejection> {
-        let is_future = |date: &Date| date.get_start_ms() > now_ms + MAX_UTC_OFFSET_MS;
-        let Some(date) = self.settlement_date.filter(is_future) else { return Ok(()) };
-        let message = format!("IntrBkSttlmDt is {date}, but a batch settles at once; submit it on that day");
-        let original = Some(Box::new(self.original.clone()));
-        Err(Rejection { original, ..Reason::FutureSettlementDate.with(message) })
+    /// Refuses a new payment outside its window, with the identifiers for a status report.
+    pub fn check_settlement_date(&self, ledger_time_ms: u64) -> Result<(), Rejection> {
+        let original = || Some(Box::new(self.original.clone()));
+        self.window
+            .check_time(ledger_time_ms)
+            .map_err(|rejection| Rejection { original: original(), ..rejection })
+    }
+
+    /// Completes a file with the result of reading its instructions.
+    pub(crate) fn apply_instructions(
+        self,
+        window: Result<SettlementWindow, Rejection>,
+    ) -> Result<Self, Rejection> {
+        match window.and_then(|window| self.check_payment_ids().map(|()| window)) {
+            Ok(window) => Ok(Self { window, ..self }),
+            Err(rejection) => {
+                let original = Some(Box::new(self.original.clone()));
+                Err(Rejection { original, file: Some(Box::new(self)), ..rejection })
+            }
+        }
+    }
+
+    fn check_payment_ids(&self) -> Result<(), Rejection> {
+        let mut payments = HashSet::new();
+        for (transfer, transaction) in std::iter::zip(&self.transfers, &self.original.transactions) {
+            let FileTransfer { creditor, currency, amount, uetr, .. } = transfer;
+            if let (None, Some(payment_id)) = (uetr, transaction.get_payment_id())
+                && !payments.insert((payment_id.clone(), creditor, currency, amount))
+            {
+                return Err(Reason::DuplicateTransfer.with(format!(
+                    "{payment_id} occurs twice in the file, with the same creditor and amount"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Builds the batch for `debtor` to sign. The file must have been parsed with that bank's ledger.
+    /// The batch expires at the end of the settlement window at the latest.
     pub fn build_batch(
         &self,
         chain_id: Hash,
@@ -133,10 +173,10 @@ impl PaymentFile {
             chain_id,
             debtor,
             batch_id: self.batch_id.clone(),
-            date: self.date,
+            date: self.window.select_batch_date(self.date),
             atomic: self.atomic,
             transfers: self.transfers.iter().map(convert_transfer).collect::<Result<_, _>>()?,
-            expires_at_ms,
+            expires_at_ms: expires_at_ms.min(self.window.get_latest_ms()),
             uetr_check: None,
         })
     }
@@ -168,6 +208,12 @@ impl OriginalMessage {
 
 /// The ISO 20022 convention for a mandatory identifier that has no value.
 pub(crate) const NOT_PROVIDED: &str = "NOTPROVIDED";
+
+/// Whether a sender wrote `identifier` only to fill a mandatory element.
+pub(crate) fn is_placeholder(identifier: &str) -> bool {
+    let letters: String = identifier.chars().filter(|character| character.is_alphanumeric()).collect();
+    [NOT_PROVIDED, "NONREF"].iter().any(|placeholder| letters.eq_ignore_ascii_case(placeholder))
+}
 
 /// Collects transfers, and checks the rules that both formats share.
 #[derive(Default)]

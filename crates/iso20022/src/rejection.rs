@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::OriginalMessage;
+use crate::{OriginalMessage, PaymentFile};
 
 /// The longest excerpt of a file that a message repeats.
 const MAX_EXCERPT_CHARACTERS: usize = 40;
@@ -32,8 +32,12 @@ pub enum Reason {
     WrongSum,
     UnknownAccount,
     Expired,
-    /// `IntrBkSttlmDt` has not begun.
+    /// The value date or the earliest settlement time has not come.
     FutureSettlementDate,
+    /// The value date has ended.
+    PastSettlementDate,
+    /// No time satisfies all the dates and times in the file.
+    InconsistentTimes,
     /// The message of the rejection states the cause.
     Other,
 }
@@ -58,13 +62,13 @@ impl Reason {
             Self::WrongSum => "AM10",
             Self::UnknownAccount => "AC01",
             Self::Expired => "TM01",
-            Self::FutureSettlementDate => "DT01",
+            Self::FutureSettlementDate | Self::PastSettlementDate | Self::InconsistentTimes => "DT01",
             Self::Other => "NARR",
         }
     }
 
     pub fn with(self, message: impl Into<String>) -> Rejection {
-        Rejection { reason: self, message: message.into(), original: None }
+        Rejection { reason: self, message: message.into(), original: None, file: None }
     }
 }
 
@@ -77,6 +81,9 @@ pub struct Rejection {
     pub message: String,
     /// The identifiers for a pacs.002 answer, if the file was readable as far as its `MsgId`.
     pub original: Option<Box<OriginalMessage>>,
+    /// The batch, if only an instruction beside it is refused. It must not be sent, but it may have
+    /// settled before, without that instruction or under a version that ignored it.
+    pub file: Option<Box<PaymentFile>>,
 }
 
 impl Rejection {

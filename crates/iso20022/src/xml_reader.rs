@@ -3,7 +3,7 @@
 use quick_xml::events::Event;
 use roxmltree::{Document, Node, ParsingOptions};
 
-use crate::{Reason, Rejection};
+use crate::{Reason, Rejection, xml_writer::NAMESPACE_PREFIX};
 
 const MAX_DEPTH: usize = 64;
 const MAX_ELEMENT_COUNT: usize = 2_000_000;
@@ -80,6 +80,34 @@ pub(crate) struct Element<'a>(pub(crate) Node<'a, 'a>);
 impl<'a> Element<'a> {
     pub(crate) fn get_name(self) -> &'a str {
         self.0.tag_name().name()
+    }
+
+    pub(crate) fn get_namespace(self) -> &'a str {
+        self.0.tag_name().namespace().unwrap_or_default()
+    }
+
+    /// Whether the element belongs to another vocabulary than `parent` and than ISO 20022.
+    pub(crate) fn has_foreign_namespace(self, parent: Self) -> bool {
+        let namespace = self.get_namespace();
+        !["", parent.get_namespace()].contains(&namespace) && !namespace.starts_with(NAMESPACE_PREFIX)
+    }
+
+    /// Returns the names of the parent and the element, shortened for a message.
+    pub(crate) fn format_path(self) -> String {
+        let parent_name = self.0.parent_element().map_or("", |parent| parent.tag_name().name());
+        format!("{parent_name}/{:.40}", self.get_name())
+    }
+
+    /// Adds the number of the transaction that contains the element, if any does.
+    pub(crate) fn add_location(self, rejection: Rejection) -> Rejection {
+        let is_transaction = |node: &Node| node.tag_name().name() == "CdtTrfTxInf";
+        let Some(transaction) = self.0.ancestors().find(is_transaction) else { return rejection };
+        let number = transaction.prev_siblings().filter(is_transaction).count();
+        rejection.add_location(format_args!("transaction {number}"))
+    }
+
+    pub(crate) fn list_all_children(self) -> impl Iterator<Item = Self> {
+        self.0.children().filter(Node::is_element).map(Self)
     }
 
     /// Returns the direct children with this name in the element's own namespace.

@@ -13,7 +13,7 @@ const CLEAN: &str = include_str!("../../samples/payments.csv");
 const HEADER: &str = "creditor,currency,amount,reference\n";
 
 fn build_options() -> ParseOptions {
-    ParseOptions { batch_id: Some("b-1".into()), date: "2027-01-08".parse().ok(), atomic: false }
+    ParseOptions { batch_id: Some("b-1".into()), date: "2027-01-08".parse().ok(), ..ParseOptions::default() }
 }
 
 fn parse_csv(bytes: impl AsRef<[u8]>) -> Result<PaymentFile, Rejection> {

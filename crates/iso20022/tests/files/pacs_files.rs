@@ -1,5 +1,5 @@
 use meridel_iso20022::{Directory, FileFormat, ParseOptions, Reason, parse_payment_file};
-use meridel_types::{BankId, Date, Hash};
+use meridel_types::{BankId, Hash};
 use proptest::prelude::*;
 
 use crate::{PACS008, PACS009, assert_rejected, build_directory, list_payments, parse_xml};
@@ -51,30 +51,6 @@ fn instructed_agents_take_precedence() {
     let in_group = replace_first(PACS008, "</GrpHdr>", &(format_agent("InstdAgt", "B008ZZT0") + "</GrpHdr>"));
     let in_both = replace_first(&in_group, "<Dbtr>", &(format_agent("InstdAgt", "B009ZZT0") + "<Dbtr>"));
     assert_eq!(list_payments(&parse_xml(in_both).unwrap()), ["B009ZZT0 EUR 98050", "B008ZZT0 EUR 1950"]);
-}
-
-#[test]
-fn a_settlement_date_must_have_begun_in_some_time_zone() {
-    let first_ms = "2027-01-11".parse::<Date>().unwrap().get_start_ms() - 14 * 3_600_000;
-    let add_date = |message: &str, before: &str, date: &str| {
-        replace_first(message, before, &format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt>{before}"))
-    };
-    let in_group = add_date(PACS009, "</GrpHdr>", "2027-01-11");
-    let in_transaction =
-        add_date(&add_date(PACS009, "</GrpHdr>", "2027-01-08"), "</CdtTrfTxInf>", "2027-01-11+01:00");
-    for message in [in_group, in_transaction] {
-        let file = parse_xml(message).unwrap();
-        assert_eq!(file.check_settlement_date(first_ms), Ok(()));
-        assert_eq!(
-            file.check_settlement_date(first_ms - 1).unwrap_err().reason,
-            Reason::FutureSettlementDate
-        );
-    }
-    assert_rejected(
-        parse_xml(add_date(PACS009, "</GrpHdr>", "11.01.2027")),
-        Reason::Malformed,
-        "IntrBkSttlmDt",
-    );
 }
 
 #[test]

@@ -1,0 +1,163 @@
+//! The classification of every element that can carry an instruction. An element that is not listed
+//! refuses its message, so a new version of a schema cannot add an instruction that is ignored.
+
+use crate::{Reason, Rejection, rejection::quote_excerpt, xml_reader::Element};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum TimeField {
+    ValueDate,
+    Earliest,
+    Latest,
+    /// A time on the value date.
+    EarliestTimeOfDay,
+    LatestTimeOfDay,
+    /// As `LatestTimeOfDay`, but the schema defines it as Central European Time.
+    LatestCentralEuropeanTime,
+}
+
+#[derive(Clone, Copy)]
+enum Rule {
+    /// `pacs_file` maps it to the batch, or checks it.
+    Mapped,
+    /// Neither it nor its content changes whether, when or how much one member pays another.
+    Descriptive,
+    Time(TimeField),
+    Children(Rules),
+    /// The cause of the refusal.
+    Refused(&'static str),
+    /// The accepted codes, and the cause of the refusal of any other.
+    Codes(&'static [&'static str], &'static str),
+}
+
+/// Each rule follows the element names to which it applies, separated by spaces.
+type Rules = &'static [(&'static str, Rule)];
+
+use Rule::*;
+use TimeField::*;
+
+const SETTLES_ELSEWHERE: &str = "the money moves outside this ledger, or by another message";
+
+const DOCUMENT: Rules = &[("FIToFICstmrCdtTrf FICdtTrf FinInstnCdtTrf", Children(BODY))];
+
+const BODY: Rules = &[
+    ("GrpHdr", Children(GROUP_HEADER)),
+    ("CdtTrfTxInf", Children(TRANSACTION)),
+    ("SplmtryData", Descriptive),
+];
+
+const GROUP_HEADER: Rules = &[
+    ("MsgId CreDtTm NbOfTxs CtrlSum TtlIntrBkSttlmAmt InstgAgt InstdAgt", Mapped),
+    ("IntrBkSttlmDt", Time(ValueDate)),
+    ("XpryDtTm", Time(Latest)),
+    ("SttlmInf", Children(SETTLEMENT_INSTRUCTION)),
+    ("PmtTpInf", Children(PAYMENT_TYPE)),
+    ("BtchBookg", Descriptive),
+];
+
+const SETTLEMENT_INSTRUCTION: Rules = &[
+    ("SttlmMtd", Codes(&["CLRG", "INDA", "INGA"], SETTLES_ELSEWHERE)),
+    ("SttlmAcct", Refused("the money moves on that account, in an agent's own books")),
+    (
+        "InstgRmbrsmntAgt InstgRmbrsmntAgtAcct InstdRmbrsmntAgt InstdRmbrsmntAgtAcct ThrdRmbrsmntAgt \
+         ThrdRmbrsmntAgtAcct",
+        Refused(SETTLES_ELSEWHERE),
+    ),
+    ("ClrSys", Descriptive),
+];
+
+const PAYMENT_TYPE: Rules = &[
+    ("ClrChanl", Codes(&["RTGS", "RTNS", "MPNS"], SETTLES_ELSEWHERE)),
+    ("InstrPrty SvcLvl LclInstrm CtgyPurp", Descriptive),
+];
+
+const TRANSACTION: Rules = &[
+    ("PmtId", Children(&[("InstrId EndToEndId TxId UETR", Mapped), ("ClrSysRef", Descriptive)])),
+    ("IntrBkSttlmAmt InstgAgt InstdAgt Dbtr DbtrAgt IntrmyAgt1 CdtrAgt Cdtr", Mapped),
+    ("IntrBkSttlmDt", Time(ValueDate)),
+    ("XpryDtTm", Time(Latest)),
+    (
+        "SttlmTmReq",
+        Children(&[
+            ("FrTm", Time(EarliestTimeOfDay)),
+            ("TillTm RjctTm", Time(LatestTimeOfDay)),
+            ("CLSTm", Time(LatestCentralEuropeanTime)),
+        ]),
+    ),
+    ("AddtlDtTm", Children(&[("XpryDtTm", Time(Latest)), ("AccptncDtTm PoolgAdjstmntDt", Descriptive)])),
+    ("PmtTpInf", Children(PAYMENT_TYPE)),
+    ("PmtSgntr", Refused("the ledger cannot verify a cryptographic condition of a payment")),
+    // Every payment settles at once, so a priority has no effect.
+    ("SttlmPrty", Descriptive),
+    // Times of earlier legs and of the customer's account.
+    ("SttlmTmIndctn AccptncDtTm PoolgAdjstmntDt", Descriptive),
+    // IntrBkSttlmAmt is the result of these.
+    ("InstdAmt XchgRate AgrdRate ChrgBr ChrgsInf Tax UndrlygAllcn", Descriptive),
+    // The parties and accounts of other legs.
+    (
+        "InitgPty UltmtDbtr DbtrAcct DbtrAgtAcct UltmtCdtr CdtrAcct CdtrAgtAcct IntrmyAgt1Acct IntrmyAgt2 \
+         IntrmyAgt2Acct IntrmyAgt3 IntrmyAgt3Acct PrvsInstgAgt PrvsInstgAgtAcct PrvsInstgAgt1 \
+         PrvsInstgAgt1Acct PrvsInstgAgt2 PrvsInstgAgt2Acct PrvsInstgAgt3 PrvsInstgAgt3Acct \
+         UndrlygCstmrCdtTrf UndrlygFICdtTrf",
+        Descriptive,
+    ),
+    // Information for the receiving bank.
+    ("InstrForCdtrAgt InstrForNxtAgt Purp RgltryRptg RltdRmtInf RmtInf MndtRltdInf SplmtryData", Descriptive),
+];
+
+const APPLICATION_HEADER: Rules = &[
+    ("BizMsgIdr", Mapped),
+    ("BizPrcgDt", Time(Earliest)),
+    ("CpyDplct", Codes(&["DUPL"], "the message is a copy for information, not an instruction")),
+    ("CharSet Fr To MsgDefIdr BizSvc MktPrctc CreDt PssblDplct Prty Sgntr Rltd", Descriptive),
+    // The header of SWIFT InterAct, which preceded head.001.
+    ("From SvcName MsgName MsgRef CrDate Dup", Descriptive),
+];
+
+/// What a message holds besides the fields of its batch.
+#[derive(Default)]
+pub(crate) struct Instructions<'a> {
+    pub(crate) time_fields: Vec<(TimeField, Element<'a>)>,
+}
+
+impl<'a> Instructions<'a> {
+    /// Refuses a message with an instruction that the ledger cannot follow.
+    pub(crate) fn collect(document: Element<'a>, header: Option<Element<'a>>) -> Result<Self, Rejection> {
+        let mut instructions = Self::default();
+        header.iter().try_for_each(|&header| instructions.visit_children(header, APPLICATION_HEADER))?;
+        instructions.visit_children(document, DOCUMENT)?;
+        Ok(instructions)
+    }
+
+    fn visit_children(&mut self, parent: Element<'a>, rules: Rules) -> Result<(), Rejection> {
+        parent.list_all_children().try_for_each(|child| {
+            let is_match = |names: &str| names.split(' ').any(|name| name == child.get_name());
+            let rule = rules.iter().find(|(names, _)| is_match(names)).map(|&(_, rule)| rule);
+            let reject = |reason: Reason, cause: &str| {
+                Err(child.add_location(reason.with(format!("{} {cause}", child.format_path()))))
+            };
+            match rule {
+                None => reject(Reason::Malformed, "is not a known element, and may be an instruction"),
+                // A misplaced namespace declaration must not hide an instruction.
+                Some(Mapped) if child.has_foreign_namespace(parent) => Ok(()),
+                Some(Descriptive) => Ok(()),
+                Some(_) if child.get_namespace() != parent.get_namespace() => {
+                    reject(Reason::Malformed, "is not in the namespace of its parent")
+                }
+                Some(Mapped) => Ok(()),
+                Some(Time(field)) => {
+                    self.time_fields.push((field, child));
+                    Ok(())
+                }
+                Some(Children(rules)) => self.visit_children(child, rules),
+                Some(Refused(cause)) => reject(Reason::Other, &format!("is present, so {cause}")),
+                Some(Codes(codes, cause)) => match child.read_text()? {
+                    code if codes.contains(&code.to_ascii_uppercase().as_str()) => Ok(()),
+                    code => reject(
+                        Reason::Other,
+                        &format!("is {}, expected {}: {cause}", quote_excerpt(&code), codes.join(" or ")),
+                    ),
+                },
+            }
+        })
+    }
+}
