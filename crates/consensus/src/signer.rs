@@ -197,6 +197,12 @@ impl Signer {
         }
     }
 
+    /// Returns how many other voters must answer before [`Self::set_fence`]. The answers must form a
+    /// quorum, and a disk that lost data cannot be one of them.
+    pub fn get_required_answer_count(&self) -> usize {
+        self.membership.get_quorum() - usize::from(self.key.is_some() && !self.has_lost_data)
+    }
+
     /// Ends recovery. The caller has adopted the view and the highest certificate of every answer.
     pub fn set_fence(&mut self) {
         if self.fence == Fence::Unknown {
@@ -205,8 +211,12 @@ impl Signer {
         }
     }
 
-    /// Sets the data loss mark. Clearing it this way needs a recovery order, or a log record.
+    /// Sets the data loss mark, which voids a fence that counted the own disk as an answer.
+    /// Clearing it this way needs a recovery order, a log record, or a fence of a node without a vote.
     pub fn set_data_loss(&mut self, has_lost_data: bool) {
+        if has_lost_data && !self.has_lost_data {
+            self.fence = Fence::Unknown;
+        }
         self.has_lost_data = has_lost_data;
     }
 

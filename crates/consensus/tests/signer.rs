@@ -72,8 +72,10 @@ fn a_starting_node_signs_nothing_and_then_only_timeouts_up_to_its_fence() {
 #[test]
 fn only_a_commit_above_the_fence_clears_the_data_loss_mark() {
     let fixture = Fixture::new();
-    let mut signer = fixture.build_signer(0);
+    let mut signer = fixture.start_signer(0);
     signer.set_data_loss(true);
+    signer.set_fence();
+    signer.adopt_timeouts(&fixture.certify_timeouts(VIEW - 1, Rank::default()));
     signer.begin_timeout(VIEW);
     sync_signer(&mut signer);
     for (kind, view) in [(Commit, VIEW - 1), (Prepare, VIEW)] {
@@ -82,6 +84,15 @@ fn only_a_commit_above_the_fence_clears_the_data_loss_mark() {
     }
     signer.adopt_certificate(&fixture.certify_block(Commit, build_child(&fixture.genesis, VIEW, 0)));
     assert!(signer.sign_timeout().is_ok());
+}
+
+#[test]
+fn a_data_loss_mark_voids_the_fence_and_requires_one_more_answer() {
+    let mut signer = Fixture::new().build_signer(0);
+    let answer_count = signer.get_required_answer_count();
+    signer.set_data_loss(true);
+    assert_eq!(signer.check_can_vote(), Err(SignerRefusal::Fenced));
+    assert_eq!((signer.get_fence(), signer.get_required_answer_count()), (Fence::Unknown, answer_count + 1));
 }
 
 #[test]

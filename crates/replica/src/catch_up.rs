@@ -202,6 +202,7 @@ impl<S: Store> Replica<S> {
         if self.chain.find_block(compute_block_key(header)).is_some() {
             return self.commit_block(certificate).map(Ok);
         }
+        self.detect_data_loss(Some(&certificate))?;
         self.append_record(&Record::Page(Box::new(page.clone())))?;
         self.count_event("synced_pages");
         self.apply_page(page, certificate).map(Ok)

@@ -16,6 +16,7 @@ use crate::{
 impl<S: Store> Replica<S> {
     /// Commits a held block and its ancestors.
     pub(crate) fn commit_block(&mut self, certificate: Verified<Certificate>) -> Fallible {
+        self.detect_data_loss(Some(&certificate))?;
         self.log_branch(&certificate.header)?;
         self.append_record(&Record::Commit(certificate.to_arc()))?;
         self.inform_signer(&certificate);

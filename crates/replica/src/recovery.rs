@@ -4,7 +4,10 @@
 use std::collections::BTreeMap;
 
 use meridel_consensus::{DurableState, Fence};
-use meridel_types::{BankId, Error, ErrorCode, Nonce, SignedRecoveryOrder};
+use meridel_types::{
+    BankId, Certificate, Error, ErrorCode, Nonce, SignedRecoveryOrder, TimeoutCertificate, Verified,
+    VoterIndex,
+};
 
 use crate::{Fallible, Message, Progress, RecoveryAnswer, Replica, Store, log::Record};
 
@@ -83,7 +86,7 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn handle_recovery_answer(&mut self, sender: BankId, answer: &RecoveryAnswer) {
-        if !self.is_recovering() || self.recovery.nonce != Some(answer.nonce) {
+        if self.recovery.nonce != Some(answer.nonce) || !self.is_before_first_commit_vote() {
             return;
         }
         self.record_progress(sender, answer.progress);
@@ -104,28 +107,68 @@ impl<S: Store> Replica<S> {
         self.request_sync_if_behind();
     }
 
-    /// Returns true if the answer proves that this node signed something that its disk lacked.
-    fn check_witnesses(&self, answer: &RecoveryAnswer) -> Result<bool, Error> {
-        let (membership, disk) = (&self.epoch.membership, self.recovery.disk_state);
-        let Some(own_index) = self.epoch.signer.get_index().filter(|_| !self.epoch.signer.has_lost_data())
-        else {
-            return Ok(false);
-        };
-        if let Some(commit) = &answer.commit_witness
-            && commit.votes.signers.contains(own_index)
-            && (commit.header.epoch, commit.header.get_rank()) > (disk.epoch, disk.highest_rank)
-        {
-            return membership.verify_commit(commit).map(|_| true);
+    /// Evidence of a loss counts until then, also if it arrives after the fence is set. Later it
+    /// would let a liar choose when a voter that has long caught up drops out.
+    fn is_before_first_commit_vote(&self) -> bool {
+        match self.epoch.signer.get_fence() {
+            Fence::Unknown => true,
+            Fence::Set { view, .. } => self.epoch.signer.get_highest().get_rank().view <= view,
+            Fence::Absent => false,
         }
-        if let Some(timeouts) = &answer.timeout_witness
-            && timeouts.has_signer(own_index)
+    }
+
+    /// Returns this node's voter index, if its signature on a certificate can reveal a loss now.
+    fn find_unverified_index(&self) -> Option<VoterIndex> {
+        let is_known = self.epoch.signer.has_lost_data() || self.recovery.is_loss_accepted;
+        let is_open = !is_known && !self.log.is_replaying && self.is_before_first_commit_vote();
+        self.epoch.signer.get_index().filter(|_| is_open)
+    }
+
+    fn has_lost_commit_vote(&self, commit: &Certificate) -> bool {
+        let disk = self.recovery.disk_state;
+        self.find_unverified_index().is_some_and(|index| commit.votes.signers.contains(index))
+            && (commit.header.epoch, commit.header.get_rank()) > (disk.epoch, disk.highest_rank)
+    }
+
+    fn has_lost_timeout(&self, timeouts: &TimeoutCertificate) -> bool {
+        let (disk, signer) = (self.recovery.disk_state, &self.epoch.signer);
+        let is_of_this_run = matches!(signer.get_fence(), Fence::Set { view, .. } if timeouts.view >= view - 1)
+            && Some(timeouts.view) <= signer.get_state().timed_out_view;
+        self.find_unverified_index().is_some_and(|index| timeouts.has_signer(index))
+            && !is_of_this_run
             && (timeouts.epoch, Some(timeouts.view)) > (disk.epoch, disk.timed_out_view)
             // A repaired disk never regains its timeouts, but it holds a certificate of a later view.
             && (timeouts.epoch, timeouts.view) >= (disk.epoch, disk.highest_rank.view)
+    }
+
+    /// Returns true if the answer proves that this node signed something that its disk lacked.
+    fn check_witnesses(&self, answer: &RecoveryAnswer) -> Result<bool, Error> {
+        let membership = &self.epoch.membership;
+        if let Some(commit) =
+            answer.commit_witness.as_ref().filter(|commit| self.has_lost_commit_vote(commit))
         {
-            return membership.verify_timeout_certificate(timeouts).map(|_| true);
+            return membership.verify_commit(commit).map(|_| true);
         }
-        Ok(false)
+        match answer.timeout_witness.as_ref().filter(|timeouts| self.has_lost_timeout(timeouts)) {
+            Some(timeouts) => membership.verify_timeout_certificate(timeouts).map(|_| true),
+            None => Ok(false),
+        }
+    }
+
+    /// Must run before a commit certificate of the current epoch is logged: the disk then covers
+    /// its votes, and an epoch boundary drops the witnesses.
+    pub(crate) fn detect_data_loss(&mut self, commit: Option<&Verified<Certificate>>) -> Fallible {
+        let own_witnesses =
+            self.find_unverified_index().map(|index| &self.epoch.witnesses[usize::from(index)]);
+        let is_witnessed = std::mem::take(&mut self.recovery.is_loss_witnessed)
+            || commit.is_some_and(|commit| self.has_lost_commit_vote(commit))
+            || own_witnesses
+                .and_then(|own| own.timeouts.as_ref())
+                .is_some_and(|own| self.has_lost_timeout(own));
+        if is_witnessed && !self.epoch.signer.has_lost_data() {
+            self.mark_data_loss("a certificate holds a signature of this node that is newer than its disk")?;
+        }
+        Ok(())
     }
 
     /// An answer counts once this node holds the certificates for all that it claims.
@@ -134,29 +177,22 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn advance_recovery(&mut self) -> Fallible {
-        if std::mem::take(&mut self.recovery.is_loss_witnessed)
-            && !self.epoch.signer.has_lost_data()
-            && !self.recovery.is_loss_accepted
-        {
-            self.mark_data_loss("a certificate holds a signature of this node that is newer than its disk")?;
-        }
+        self.detect_data_loss(None)?;
         if !self.is_recovering() {
             return Ok(());
         }
-        let membership = &self.epoch.membership;
-        let required_count =
-            membership.get_quorum() - usize::from(membership.find_index(self.config.bank).is_some());
         let answer_count =
             self.recovery.answers.keys().filter(|bank| self.has_counted_answer(**bank)).count();
-        if answer_count >= required_count && !self.chain.is_detached() {
+        if answer_count >= self.epoch.signer.get_required_answer_count() && !self.chain.is_detached() {
             self.epoch.signer.set_fence();
-            tracing::info!(epoch = membership.get_epoch(), fence = ?self.epoch.signer.get_fence(), "recovery is complete");
+            tracing::info!(epoch = self.epoch.membership.get_epoch(), fence = ?self.epoch.signer.get_fence(), "recovery is complete");
             self.report_epoch();
             self.count_event(if self.epoch.signer.get_highest().get_ledger().is_closing() {
                 "fences_on_closing_state"
             } else {
                 "fences"
             });
+            self.record_cleared_data_loss()?;
         } else if self.now.monotonic_us >= self.recovery.next_request_us {
             self.recovery.next_request_us = self.now.monotonic_us + self.compute_resend_interval_us();
             self.request_recovery_answers(&self.epoch.other_voters.clone());
@@ -168,6 +204,7 @@ impl<S: Store> Replica<S> {
         let id = self.generate_nonce();
         tracing::warn!(cause, data_loss_id = %id, "this node lost data, and repairs itself from its peers");
         self.count_event("data_losses");
+        self.schedule_tick();
         self.set_data_loss(Some(id))
     }
 
@@ -183,9 +220,13 @@ impl<S: Store> Replica<S> {
         self.append_record(&Record::LossAccepted(is_accepted))
     }
 
-    /// The signer clears its mark on a commit above its fence.
+    /// The signer clears its mark on a commit above its fence. An observer needs no commit, which
+    /// it could not request: it has signed nothing in this epoch, and no later one has begun.
     pub(crate) fn record_cleared_data_loss(&mut self) -> Fallible {
-        if self.recovery.data_loss_id.is_some() && !self.epoch.signer.has_lost_data() {
+        let is_current_observer = self.epoch.membership.find_index(self.config.bank).is_none()
+            && matches!(self.epoch.signer.get_fence(), Fence::Set { is_needed_again: false, .. });
+        if self.recovery.data_loss_id.is_some() && (is_current_observer || !self.epoch.signer.has_lost_data())
+        {
             tracing::info!("the repair is complete");
             self.set_data_loss(None)?;
         }

@@ -1,0 +1,198 @@
+//! Lost disks together with n - 2f - 1 liars, and every way in which a node learns of its loss.
+
+use std::{cell::RefCell, rc::Rc};
+
+use meridel_replica::Message;
+use meridel_sim::{
+    Cluster, DiskFault, Envelope, MILLISECOND_US, MessageKind, NodeIndex, RuleAction, RuleId, SECOND_US,
+    Violation,
+};
+use meridel_types::api::NodePhase;
+
+use crate::support::*;
+
+const LIAR: NodeIndex = 0;
+const REPLACED: NodeIndex = 1;
+const CURRENT: NodeIndex = 2;
+const LAGGING: NodeIndex = 3;
+
+/// `REPLACED` has voted for a committed batch two views above `LAGGING` and the liar's twin, and
+/// has then lost its disk. It is down, and can hear only those two.
+struct Split {
+    cluster: Cluster,
+    twin: NodeIndex,
+    partition: RuleId,
+    handover_rule: RuleId,
+    /// The certificate that opened the view of the batch.
+    opener: Message,
+}
+
+impl Split {
+    fn create(is_disk_empty: bool) -> Result<Self, Violation> {
+        let mut cluster = create_cluster(4, 1);
+        let twin = cluster.add_twin(LIAR);
+        cluster.start_and_settle()?;
+        let (old_view, backup) = (cluster.get_status(LAGGING).view, cluster.copy_disk(REPLACED));
+        let partition = cluster.isolate_nodes(&[LAGGING, twin]);
+        let opener = Rc::new(RefCell::new(None));
+        let newest_opener = Rc::clone(&opener);
+        cluster.add_rule(RuleAction::Drop, move |envelope| {
+            if let Message::Proposal(proposal) = &envelope.message
+                && let Some(justification) = &proposal.justification
+            {
+                newest_opener.replace(Some(Message::ViewOpener(justification.timeouts.clone())));
+            }
+            false
+        });
+        // Complaints of f + 1 voters end a view.
+        for (sender, recipient) in
+            [LIAR, REPLACED, CURRENT].into_iter().flat_map(|node| [(LIAR, node), (LAGGING, node)])
+        {
+            let message = Message::Complaint { epoch: 0, through_view: old_view + 1 };
+            cluster.inject_message(Envelope { sender, recipient, message });
+        }
+        cluster.wait_until("a block commits two views later", |cluster| {
+            cluster.get_status(CURRENT).committed_rank.view == old_view + 2
+        })?;
+        assert_eq!((cluster.get_leader(), cluster.commit_batch(CURRENT, "first")?.position), (LIAR, 0));
+
+        cluster.break_disk(REPLACED, if is_disk_empty { DiskFault::Empty } else { DiskFault::Old(backup) });
+        cluster.take_rule(partition);
+        let side = [LAGGING, twin, REPLACED];
+        let partition = cluster.add_rule(RuleAction::Hold, move |envelope| {
+            side.contains(&envelope.sender) != side.contains(&envelope.recipient)
+        });
+        let handover_rule = cluster.block_kinds(RuleAction::Drop, &[MessageKind::Complaint], &side);
+        cluster.run_for(400 * MILLISECOND_US)?;
+        let opener = opener.take().expect("the view has a first block");
+        Ok(Self { cluster, twin, partition, handover_rule, opener })
+    }
+
+    fn start_replaced_node(&mut self) -> TestResult {
+        self.cluster.start_node(REPLACED)?;
+        self.cluster.run_for(50 * MILLISECOND_US)
+    }
+
+    fn get_state(&self) -> (NodePhase, bool) {
+        let status = self.cluster.get_status(REPLACED);
+        (status.phase, status.data_loss_id.is_some())
+    }
+
+    /// The liar takes its side into the view of the committed batch, and proposes another one there.
+    fn attempt_fork(&mut self) -> TestResult {
+        for (sender, recipient) in [(self.twin, REPLACED), (self.twin, LAGGING), (LAGGING, self.twin)] {
+            self.cluster.inject_message(Envelope { sender, recipient, message: self.opener.clone() });
+        }
+        self.cluster.submit_batch(LAGGING, "second");
+        self.cluster.run_for(SECOND_US)?;
+        assert_eq!((self.get_state(), self.cluster.get_ledger_size()), ((NodePhase::Recovering, true), 1));
+        Ok(())
+    }
+
+    fn heal(mut self) -> TestResult {
+        self.cluster.crash_node(self.twin);
+        [self.partition, self.handover_rule].into_iter().for_each(|rule| _ = self.cluster.take_rule(rule));
+        self.cluster.settle()?;
+        assert_eq!((self.get_state(), self.cluster.get_ledger_size()), ((NodePhase::Voting, false), 2));
+        Ok(())
+    }
+}
+
+#[test]
+fn an_empty_disk_and_one_liar_among_four_voters_cause_no_fork() -> TestResult {
+    let mut split = Split::create(true)?;
+    split.start_replaced_node()?;
+    split.attempt_fork()?;
+    split.heal()
+}
+
+#[test]
+fn a_restart_with_the_data_loss_mark_waits_for_a_full_quorum_too() -> TestResult {
+    let mut split = Split::create(true)?;
+    split.start_replaced_node()?;
+    split.cluster.crash_node(REPLACED);
+    split.cluster.run_for(400 * MILLISECOND_US)?;
+    split.start_replaced_node()?;
+    split.attempt_fork()?;
+    split.heal()
+}
+
+#[test]
+fn an_old_disk_that_a_view_opener_reveals_after_the_fence_causes_no_fork() -> TestResult {
+    let mut split = Split::create(false)?;
+    split.start_replaced_node()?;
+    assert_eq!(split.get_state(), (NodePhase::Fenced, false));
+    split.attempt_fork()?;
+    split.heal()
+}
+
+#[test]
+fn a_witness_that_arrives_after_the_fence_sets_the_data_loss_mark() -> TestResult {
+    let mut split = Split::create(false)?;
+    split.start_replaced_node()?;
+    assert_eq!(split.get_state(), (NodePhase::Fenced, false));
+    // Only the request and its answer cross the partition.
+    for (sender, recipient) in [(REPLACED, CURRENT), (CURRENT, REPLACED)] {
+        let held = split.cluster.take_rule(split.partition);
+        let side = [LAGGING, split.twin, REPLACED];
+        split.partition = split.cluster.add_rule(RuleAction::Hold, move |envelope| {
+            side.contains(&envelope.sender) != side.contains(&envelope.recipient)
+        });
+        let selected = held.into_iter().filter(|envelope| {
+            (envelope.sender, envelope.recipient, envelope.get_kind())
+                == (sender, recipient, MessageKind::Recovery)
+        });
+        selected.for_each(|envelope| split.cluster.inject_message(envelope));
+        split.cluster.run_for(10 * MILLISECOND_US)?;
+    }
+    assert_eq!(split.get_state(), (NodePhase::Recovering, true));
+    split.attempt_fork()?;
+    split.heal()
+}
+
+#[test]
+fn an_own_vote_on_a_skipped_epoch_certificate_reveals_an_old_disk() -> TestResult {
+    let mut cluster = start_cluster(5, 1)?;
+    let (backup, excluded) = (cluster.copy_disk(REPLACED), 4);
+    // The node signs the epoch certificate, and nothing in the next epoch.
+    cluster.crash_node(excluded);
+    cluster.add_rule(RuleAction::Drop, |envelope| {
+        envelope.sender == REPLACED
+            && matches!(&envelope.message, Message::Vote(vote) if vote.statement.epoch == 1)
+    });
+    cluster.submit_proof(CURRENT, excluded);
+    cluster.wait_for_responses()?;
+    cluster.break_disk(REPLACED, DiskFault::Old(backup));
+    cluster.run_for(SECOND_US)?;
+    cluster.start_node(REPLACED)?;
+    cluster.settle()?;
+    assert_eq!(cluster.get_status(REPLACED).counters.get("data_losses"), Some(&1));
+    Ok(())
+}
+
+#[test]
+fn lost_disks_are_repaired_while_they_and_the_crashed_voters_number_f() -> TestResult {
+    for lost_count in 1..=3 {
+        let mut cluster = start_cluster(10, 3)?;
+        cluster.commit_batch(9, "saved")?;
+        (lost_count..3).for_each(|node| cluster.crash_node(node));
+        (0..lost_count).for_each(|node| cluster.break_disk(node, DiskFault::Empty));
+        (0..lost_count).try_for_each(|node| cluster.start_node(node))?;
+        cluster.settle()?;
+        assert_eq!(cluster.commit_batch(0, "next")?.position, 1);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_observer_clears_its_data_loss_mark_on_an_idle_ledger() -> TestResult {
+    let (mut cluster, observer) = (start_cluster(5, 1)?, 4);
+    cluster.submit_proof(0, observer);
+    cluster.settle()?;
+    cluster.break_disk(observer, DiskFault::Empty);
+    cluster.start_node(observer)?;
+    cluster.settle()?;
+    let status = cluster.get_status(observer);
+    assert_eq!((status.phase, status.data_loss_id), (NodePhase::Observing, None));
+    Ok(())
+}
