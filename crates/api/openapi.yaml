@@ -201,7 +201,7 @@ components:
         outside_date_window, invalid_key, invalid_genesis, invalid_certificate, invalid_proof,
         invalid_epoch_link, unknown_epoch, invalid_evidence, invalid_motion, motion_expired,
         insufficient_approvals, not_found, overloaded, unavailable, halted, timeout, unauthorized,
-        stale_uetr_check]
+        stale_uetr_check, predecessor_missing, not_yet_valid, allowance_exceeded]
     Transfer:
       type: object
       additionalProperties: false
@@ -226,6 +226,8 @@ components:
         transfers: { type: array, items: { $ref: "#/components/schemas/Transfer" } }
         expires_at_ms: { type: integer, minimum: 0 }
         uetr_check: { $ref: "#/components/schemas/UetrCheck" }
+        predecessor: { type: string }
+        not_before_ms: { type: integer, minimum: 0 }
     UetrCheck:
       type: object
       additionalProperties: false
@@ -243,7 +245,7 @@ components:
     Outcome:
       type: string
       enum: [settled, insufficient_funds, unknown_creditor, unknown_currency, unknown_account,
-        balance_overflow, atomic_batch_rejected]
+        balance_overflow, atomic_batch_rejected, duplicate_uetr, repeated_uetr]
     BatchResult:
       oneOf:
         - { type: string, enum: [conflict, expired] }

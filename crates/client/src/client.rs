@@ -157,6 +157,8 @@ impl Client {
             transfers,
             expires_at_ms: get_unix_ms() + DEFAULT_VALIDITY_MS,
             uetr_check: None,
+            predecessor: None,
+            not_before_ms: None,
         }
     }
 

@@ -178,6 +178,8 @@ impl PaymentFile {
             transfers: self.transfers.iter().map(convert_transfer).collect::<Result<_, _>>()?,
             expires_at_ms: expires_at_ms.min(self.window.get_latest_ms()),
             uetr_check: None,
+            predecessor: None,
+            not_before_ms: None,
         })
     }
 }

@@ -49,6 +49,8 @@ impl Cluster {
             transfers: vec![Transfer { creditor, currency: get_euro(), amount, reference: None, uetr: None }],
             expires_at_ms: self.get_unix_ms() + DEFAULT_VALIDITY_MS,
             uetr_check: None,
+            predecessor: None,
+            not_before_ms: None,
         }
     }
 

@@ -68,6 +68,8 @@ fn build_entry(position: u64, time_ms: u64, banks: &[BankId]) -> ExecutedEntry {
         transfers: (0..TRANSFER_COUNT).map(build_transfer).collect(),
         expires_at_ms: time_ms + DEFAULT_VALIDITY_MS,
         uetr_check: None,
+        predecessor: None,
+        not_before_ms: None,
     };
     let body = EntryBody::Batch {
         batch: SignedBatch::new(batch, Signature(rand::random())),

@@ -32,34 +32,104 @@ define_formats! {
         pub uetr: Option<Uetr>,
     }
 
-    /// States that the journal `journal_id` found none of the batch's UETRs in its pending batches or in
-    /// the first `ledger_size` entries. The ledger orders the batch only while that check is current.
+    /// A condition of rules version 1, which later rules ignore. Old entries and receipts hold it.
     #[derive(Copy)]
     pub struct UetrCheck {
         pub journal_id: u32,
         pub ledger_size: u64,
     }
 
-    /// A batch names no epoch, so it survives an epoch boundary unchanged.
-    pub struct Batch {
-        pub version: u8,
-        pub chain_id: Hash,
-        pub debtor: BankId,
-        pub batch_id: String,
-        pub date: Date,
-        pub atomic: bool,
-        pub transfers: Vec<Transfer>,
-        /// Signed, but not content: a retry may carry another value.
-        pub expires_at_ms: u64,
-        /// Signed, but not content either.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        pub uetr_check: Option<UetrCheck>,
-    }
-
     struct BatchWithSignature {
         batch: Batch,
         signature: Signature,
     }
+}
+
+/// A batch names no epoch, so it survives an epoch boundary unchanged.
+///
+/// The fields from `expires_at_ms` on are its conditions. They are signed, but they are not content:
+/// a retry may carry other values.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Batch {
+    pub version: u8,
+    pub chain_id: Hash,
+    pub debtor: BankId,
+    pub batch_id: String,
+    pub date: Date,
+    pub atomic: bool,
+    pub transfers: Vec<Transfer>,
+    pub expires_at_ms: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uetr_check: Option<UetrCheck>,
+    /// The `batch_id` of a batch of the same debtor that must be ordered first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub predecessor: Option<String>,
+    /// The earliest ledger time at which the batch can be ordered.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_before_ms: Option<u64>,
+}
+
+// One byte has a bit for each optional condition, so that a new one changes no existing encoding.
+const UETR_CHECK_FLAG: u8 = 1;
+const PREDECESSOR_FLAG: u8 = 2;
+const NOT_BEFORE_FLAG: u8 = 4;
+
+struct Conditions<'a>(&'a Batch);
+
+impl BorshSerialize for Conditions<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        fn write_present(value: &Option<impl BorshSerialize>, writer: &mut impl io::Write) -> io::Result<()> {
+            value.iter().try_for_each(|value| value.serialize(writer))
+        }
+        let Batch { expires_at_ms, uetr_check, predecessor, not_before_ms, .. } = self.0;
+        let flags = uetr_check.map_or(0, |_| UETR_CHECK_FLAG)
+            | predecessor.as_ref().map_or(0, |_| PREDECESSOR_FLAG)
+            | not_before_ms.map_or(0, |_| NOT_BEFORE_FLAG);
+        BorshSerialize::serialize(&(expires_at_ms, flags), writer)?;
+        write_present(uetr_check, writer)?;
+        write_present(predecessor, writer)?;
+        write_present(not_before_ms, writer)
+    }
+}
+
+impl BorshSerialize for Batch {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { version, chain_id, debtor, batch_id, date, atomic, transfers, .. } = self;
+        (version, chain_id, debtor, batch_id, date, atomic, transfers, Conditions(self)).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Batch {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        fn read_if<T: BorshDeserialize>(flag: u8, reader: &mut impl io::Read) -> io::Result<Option<T>> {
+            (flag != 0).then(|| T::deserialize_reader(reader)).transpose()
+        }
+        let (version, chain_id, debtor, batch_id, date, atomic, transfers, expires_at_ms, flags) =
+            <(_, _, _, _, _, _, _, _, u8)>::deserialize_reader(reader)?;
+        if flags & !(UETR_CHECK_FLAG | PREDECESSOR_FLAG | NOT_BEFORE_FLAG) != 0 {
+            let message = format!("the condition flags {flags:#04x} name an unknown condition");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(Self {
+            version,
+            chain_id,
+            debtor,
+            batch_id,
+            date,
+            atomic,
+            transfers,
+            expires_at_ms,
+            uetr_check: read_if(flags & UETR_CHECK_FLAG, reader)?,
+            predecessor: read_if(flags & PREDECESSOR_FLAG, reader)?,
+            not_before_ms: read_if(flags & NOT_BEFORE_FLAG, reader)?,
+        })
+    }
+}
+
+fn is_valid_batch_id(batch_id: &str) -> bool {
+    (1..=MAX_BATCH_ID_CHARACTERS).contains(&batch_id.chars().count())
+        && !batch_id.chars().any(char::is_control)
 }
 
 impl Batch {
@@ -72,10 +142,14 @@ impl Batch {
             "batch version is {version}, expected {BATCH_VERSION}"
         );
         ensure!(
-            (1..=MAX_BATCH_ID_CHARACTERS).contains(&batch_id.chars().count())
-                && !batch_id.chars().any(char::is_control),
+            is_valid_batch_id(batch_id),
             InvalidBatchId,
             "batch_id must have 1 to {MAX_BATCH_ID_CHARACTERS} characters and no control character"
+        );
+        ensure!(
+            self.predecessor.as_ref().is_none_or(|other| is_valid_batch_id(other) && other != batch_id),
+            InvalidBatchId,
+            "predecessor must be the batch_id of another batch"
         );
         ensure!(!transfers.is_empty(), EmptyBatch, "the batch has no transfer");
         ensure!(
@@ -108,7 +182,7 @@ impl Batch {
 
     /// Returns the encoded length of the signed fields that follow the content.
     fn compute_conditions_length(&self) -> usize {
-        borsh::object_length(&(self.expires_at_ms, self.uetr_check)).expect("the fields have a fixed length")
+        borsh::object_length(&Conditions(self)).expect("encoding fails only above 2^32 elements")
     }
 
     pub fn sign(self, payment_key: &SecretKey) -> SignedBatch {
@@ -127,6 +201,7 @@ struct SignedBatchInner {
     content_length: usize,
     content_hash: Hash,
     id_key: BatchKey,
+    predecessor_key: Option<BatchKey>,
     /// Computed while the transfers are in the processor's cache.
     is_within_limits: bool,
 }
@@ -135,9 +210,11 @@ impl SignedBatchInner {
     fn new(signed: BatchWithSignature, encoded: Vec<u8>) -> Self {
         let content_length = encoded.len() - signed.batch.compute_conditions_length() - SIGNATURE_LENGTH;
         let content_hash = Hash::digest_parts(&[b"meridel/batch-content/1\0", &encoded[..content_length]]);
-        let id_key = BatchKey::from_batch_id(signed.batch.debtor, &signed.batch.batch_id);
+        let compute_key = |batch_id: &String| BatchKey::from_batch_id(signed.batch.debtor, batch_id);
+        let id_key = compute_key(&signed.batch.batch_id);
+        let predecessor_key = signed.batch.predecessor.as_ref().map(compute_key);
         let is_within_limits = signed.batch.validate().is_ok();
-        Self { signed, encoded, content_length, content_hash, id_key, is_within_limits }
+        Self { signed, encoded, content_length, content_hash, id_key, predecessor_key, is_within_limits }
     }
 
     fn encode(batch: Batch, signature: Signature) -> Self {
@@ -174,7 +251,7 @@ impl SignedBatch {
         self.0.compute_signing_digest()
     }
 
-    /// Returns the hash of every field but `expires_at_ms` and `uetr_check`. Equal hashes mean a retry.
+    /// Returns the hash of every field but the conditions. Equal hashes mean a retry.
     pub fn get_content_hash(&self) -> Hash {
         self.0.content_hash
     }
@@ -186,6 +263,11 @@ impl SignedBatch {
 
     pub fn get_id_key(&self) -> BatchKey {
         self.0.id_key
+    }
+
+    /// Returns the id key of the batch's predecessor.
+    pub fn get_predecessor_key(&self) -> Option<BatchKey> {
+        self.0.predecessor_key
     }
 
     pub fn get_encoded_length(&self) -> usize {

@@ -21,6 +21,10 @@ define_formats! {
         BalanceOverflow,
         /// Another transfer of the atomic batch failed.
         AtomicBatchRejected,
+        /// Another transfer of the debtor with this UETR has settled.
+        DuplicateUetr,
+        /// An earlier transfer of the atomic batch has this UETR. Neither settled.
+        RepeatedUetr,
     }
 
     pub enum BatchResult {

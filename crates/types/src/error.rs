@@ -37,8 +37,14 @@ define_formats! {
         /// No result arrived in time. The batch may still settle.
         Timeout,
         Unauthorized,
-        /// Another journal of the debtor has had a batch ordered since the batch's `uetr_check`.
+        /// Rules version 1 only: another journal of the debtor has had a batch ordered since `uetr_check`.
         StaleUetrCheck,
+        /// The batch's `predecessor` has not been ordered.
+        PredecessorMissing,
+        /// Ledger time is before the batch's `not_before_ms`.
+        NotYetValid,
+        /// The debtor has used up its byte allowance.
+        AllowanceExceeded,
     }
 
     /// A refusal or a failed verification.

@@ -86,6 +86,8 @@ impl TestConsortium {
             transfers: payments.iter().map(build_transfer).collect(),
             expires_at_ms: TEST_TIME_MS + DEFAULT_VALIDITY_MS,
             uetr_check: None,
+            predecessor: None,
+            not_before_ms: None,
         }
     }
 

@@ -58,6 +58,8 @@ impl PageBuilder {
             transfers: (position as usize..).take(10).map(build_transfer).collect(),
             expires_at_ms: time_ms + 1,
             uetr_check: None,
+            predecessor: None,
+            not_before_ms: None,
         };
         Item::Batch(SignedBatch::new(batch, UNCHECKED_SIGNATURE))
     }

@@ -57,6 +57,8 @@ impl BatchSigner {
             transfers,
             expires_at_ms,
             uetr_check: None,
+            predecessor: None,
+            not_before_ms: None,
         }
         .sign(&self.payment_keys[&bank])
     }

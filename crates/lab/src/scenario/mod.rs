@@ -168,6 +168,8 @@ fn parse_line(text: &str, bank_count: usize, previous_us: u64) -> Result<TraceLi
             transfers: convert_transfers(transfers, BankId::from_devnet_index),
             expires_at_ms: 0,
             uetr_check: None,
+            predecessor: None,
+            not_before_ms: None,
         };
         batch.validate()?;
     }
