@@ -174,7 +174,7 @@ impl Cluster {
     fn is_answerable(&self, request: &Request) -> bool {
         let Request::Submit(item) = request else { return true };
         let model = &self.checker.model;
-        model.is_valid(item, self.get_unix_ms().max(model.time_ms), self.checker.get_membership())
+        model.is_valid(item, self.get_unix_ms().max(model.time_ms))
     }
 
     pub(crate) fn handle_client_timer(&mut self, id: OperationId, attempt: u32) {

@@ -156,7 +156,7 @@ impl Checker {
         );
         let state = &self.states[size as usize];
         if let (Some(bank), Some((leaf, _))) = (query.bank, &proof.accounts) {
-            let expected = state.list_accounts(bank);
+            let expected = state.accounts.list_accounts(bank);
             require!(
                 leaf.accounts == expected,
                 Conservation,

@@ -149,7 +149,7 @@ impl Schedule {
         });
         let total: i128 =
             accounts.flat_map(|(leaf, _)| &leaf.accounts).map(|account| i128::from(account.balance)).sum();
-        let supply = self.cluster.checker.model.state.money_supply;
+        let supply = self.cluster.checker.model.state.accounts.get_total_supply();
         require!(total == supply, Conservation, "the balances add up to {total}, expected {supply}");
         Ok(())
     }

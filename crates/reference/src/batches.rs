@@ -1,0 +1,134 @@
+//! When a batch can be ordered, and its result.
+
+use std::ops::Range;
+
+use meridel_types::{BankId, BatchResult, DAY_MS, Outcome, SignedBatch};
+
+use crate::{BatchSignature, Event, Findings, Key, KeyUse, Reference, keys::UseKind, require};
+
+fn get_day(time_ms: u64) -> u32 {
+    (time_ms / DAY_MS) as u32
+}
+
+fn get_window_days(batch: &SignedBatch) -> Range<u32> {
+    let day = u32::from(batch.date.0);
+    day.saturating_sub(1)..day + 6
+}
+
+impl Reference {
+    pub(crate) fn check_batch(
+        &self,
+        batch: &SignedBatch,
+        time_ms: u64,
+        signature: BatchSignature,
+        findings: &mut Findings,
+    ) {
+        let (position, debtor, day) = (self.size, batch.debtor, get_day(time_ms));
+        let is_well_formed = batch.chain_id == self.chain_id && batch.validate().is_ok();
+        require!(findings, is_well_formed, Admission, "the batch at position {position} is malformed");
+        require!(
+            findings,
+            get_window_days(batch).contains(&day),
+            LedgerTime,
+            "the batch at position {position} is ordered on day {day}, but its date is day {}",
+            batch.date.0
+        );
+        let is_signed = self.members.get(&debtor).is_some_and(|member| {
+            signature == BatchSignature::Skip
+                || member.payment_key.key.verify(&batch.compute_signing_digest(), batch.get_signature())
+        });
+        require!(findings, is_signed, Admission, "{debtor} did not sign the batch at position {position}");
+    }
+
+    /// Returns true if another journal of the debtor has a batch that the UETR check did not see.
+    pub fn has_stale_check(&self, batch: &SignedBatch) -> bool {
+        let Some(check) = batch.uetr_check else { return false };
+        self.journal_positions.iter().any(|(&(bank, journal_id), &position): (&(BankId, u32), &u64)| {
+            bank == batch.debtor && journal_id != check.journal_id && position >= check.ledger_size
+        })
+    }
+
+    pub(crate) fn apply_batch(
+        &mut self,
+        batch: &SignedBatch,
+        result: &BatchResult,
+        signature: BatchSignature,
+        findings: &mut Findings,
+    ) {
+        let position = self.size;
+        require!(findings, !self.is_halted(), Halt, "position {position} holds a batch during a halt");
+        require!(
+            findings,
+            !self.is_closing(),
+            Epoch,
+            "the batch at position {position} follows a closing entry"
+        );
+        self.check_batch(batch, self.time_ms, signature, findings);
+        let is_conflict = *result == BatchResult::Conflict;
+        let (day, end_day) = (get_day(self.time_ms), get_window_days(batch).end);
+        let uses = [
+            (Key::from_hash(batch.get_content_hash()), UseKind::Item),
+            (
+                Key::from_batch_id(batch.debtor, &batch.batch_id),
+                UseKind::BatchId { is_conflict, day, end_day },
+            ),
+        ];
+        findings.key_uses.extend(uses.map(|(key, kind)| KeyUse { key, position, kind }));
+        self.apply_uetr_check(batch, findings);
+        let expected = if is_conflict {
+            findings.events.push(Event::BatchConflict);
+            BatchResult::Conflict
+        } else if self.time_ms > batch.expires_at_ms {
+            findings.events.push(Event::BatchExpired);
+            BatchResult::Expired
+        } else {
+            BatchResult::Executed(self.execute_transfers(batch, findings))
+        };
+        require!(
+            findings,
+            *result == expected,
+            Outcome,
+            "position {position} has {:.200}, expected {:.200}",
+            format!("{result:?}"),
+            format!("{expected:?}")
+        );
+    }
+
+    fn apply_uetr_check(&mut self, batch: &SignedBatch, findings: &mut Findings) {
+        let (Some(check), position) = (batch.uetr_check, self.size) else { return };
+        require!(
+            findings,
+            !self.has_stale_check(batch),
+            Admission,
+            "position {position} has a stale UETR check"
+        );
+        self.journal_positions.insert((batch.debtor, check.journal_id), position);
+        let journal_count = self.journal_positions.keys().filter(|(bank, _)| *bank == batch.debtor).count();
+        findings.record_if(journal_count > 1, Event::JournalChanged);
+    }
+
+    fn execute_transfers(&mut self, batch: &SignedBatch, findings: &mut Findings) -> Vec<Outcome> {
+        let accounts = &mut self.state.accounts;
+        let mut outcomes = Vec::with_capacity(batch.transfers.len());
+        for transfer in &batch.transfers {
+            let outcome =
+                accounts.decide_transfer(batch.debtor, transfer, |bank| self.members.contains_key(&bank));
+            outcomes.push(outcome);
+            if outcome == Outcome::Settled {
+                accounts.move_amount(batch.debtor, transfer.creditor, transfer);
+            }
+        }
+        let has_rejection = outcomes.iter().any(|outcome| *outcome != Outcome::Settled);
+        findings.events.push(if has_rejection { Event::TransferRejected } else { Event::TransferSettled });
+        if batch.atomic && has_rejection {
+            for (transfer, outcome) in std::iter::zip(&batch.transfers, &mut outcomes) {
+                if *outcome == Outcome::Settled {
+                    accounts.move_amount(transfer.creditor, batch.debtor, transfer);
+                    findings.events.push(Event::AtomicBatchRejected);
+                    *outcome = Outcome::AtomicBatchRejected;
+                }
+            }
+        }
+        outcomes
+    }
+}

@@ -1,0 +1,238 @@
+//! Proofs, motions, exclusions and the halt.
+
+use std::collections::BTreeSet;
+
+use meridel_types::{
+    BankId, Decision, EquivocationProof, ExclusionCause, KeyRole, Member, MotionAction, Refusal,
+    SignedMotion, SignedStatement, Statement, VotingKey,
+};
+
+use crate::{Event, Findings, Key, KeyUse, Reference, keys::UseKind, require};
+
+impl Reference {
+    pub(crate) fn check_proof(&self, proof: &EquivocationProof, findings: &mut Findings) {
+        let (first, second) = (proof.first.statement, proof.second.statement);
+        let is_signed_with = |key: &VotingKey| {
+            key.prepare().is_ok_and(|key| {
+                let is_signed = |signed: &SignedStatement| {
+                    key.verify(&signed.statement.compute_digest(), &signed.signature)
+                };
+                is_signed(&proof.first) && is_signed(&proof.second)
+            })
+        };
+        let is_valid = first.chain_id == self.chain_id
+            && first.block_hash != second.block_hash
+            && first == Statement { block_hash: first.block_hash, ..second }
+            && self.voters_in_force.get(&proof.offender).is_some_and(is_signed_with);
+        require!(
+            findings,
+            is_valid,
+            Exclusion,
+            "position {} holds no valid proof against {}",
+            self.size,
+            proof.offender
+        );
+    }
+
+    pub(crate) fn check_motion(&self, signed: &SignedMotion, time_ms: u64, findings: &mut Findings) {
+        let (position, digest) = (self.size, signed.motion.compute_digest());
+        let valid_approvals = signed.approvals.iter().filter(|approval| {
+            self.voters_in_force.contains_key(&approval.bank)
+                && self.members[&approval.bank].governance_key.key.verify(&digest, &approval.signature)
+        });
+        let approval_count = valid_approvals.map(|approval| approval.bank).collect::<BTreeSet<_>>().len();
+        let quorum = self.voters_in_force.len().saturating_sub(self.fault_bound);
+        require!(
+            findings,
+            approval_count >= quorum && signed.motion.chain_id == self.chain_id,
+            Admission,
+            "the motion at position {position} has {approval_count} approvals, expected {quorum} for this chain"
+        );
+        let is_current = time_ms <= signed.motion.expires_at_ms;
+        require!(findings, is_current, LedgerTime, "the motion at position {position} has expired");
+    }
+
+    pub(crate) fn apply_proof(
+        &mut self,
+        proof: &EquivocationProof,
+        decision: &Decision,
+        findings: &mut Findings,
+    ) {
+        self.check_proof(proof, findings);
+        findings.record_if(self.has_capacity(1), Event::ExclusionByProof);
+        self.apply_exclusion(proof.offender, ExclusionCause::Proof, decision, findings);
+    }
+
+    /// The ledger's own tests cover the reasons for a rejection. Here it must only have no effect.
+    pub(crate) fn apply_motion(
+        &mut self,
+        signed: &SignedMotion,
+        decision: &Decision,
+        findings: &mut Findings,
+    ) {
+        self.check_motion(signed, self.time_ms, findings);
+        let (position, action) = (self.size, &signed.motion.action);
+        let key = Key::from_hash(signed.motion.compute_digest());
+        findings.key_uses.push(KeyUse { key, position, kind: UseKind::Item });
+        let is_rejected = matches!(decision, Decision::Rejected(_));
+        if let &MotionAction::Exclude { bank } = action
+            && (self.is_unrefused_voter(bank) || !is_rejected)
+        {
+            findings.record_if(self.has_capacity(1), Event::ExclusionByMotion);
+            return self.apply_exclusion(bank, ExclusionCause::Motion, decision, findings);
+        }
+        if is_rejected {
+            return findings.events.push(Event::MotionRejected);
+        }
+        let was_halted = self.is_halted();
+        self.apply_action(action, findings);
+        let fits = self.has_capacity(self.state.refused.len());
+        let expected =
+            Decision::Applied { excluded: if fits { self.state.refused.clone() } else { Vec::new() } };
+        require!(
+            findings,
+            *decision == expected,
+            Halt,
+            "position {position} has {decision:?}, expected {expected:?}"
+        );
+        self.follow_decision(decision);
+        if was_halted && !self.is_halted() {
+            self.mark_closing();
+            findings.events.push(match action {
+                MotionAction::Readmit { .. } => Event::HaltEndedByReadmission,
+                MotionAction::WithdrawExclusion { .. } => Event::HaltEndedByWithdrawal,
+                _ => Event::HaltEndedByAdmission,
+            });
+        }
+    }
+
+    fn has_capacity(&self, exclusion_count: usize) -> bool {
+        self.next_voters.len() > 3 * self.fault_bound + exclusion_count
+    }
+
+    fn is_unrefused_voter(&self, bank: BankId) -> bool {
+        self.next_voters.contains(&bank) && !self.state.refused.contains(&bank)
+    }
+
+    fn mark_closing(&mut self) {
+        self.closing_time_ms = Some(self.time_ms);
+    }
+
+    fn apply_exclusion(
+        &mut self,
+        bank: BankId,
+        cause: ExclusionCause,
+        decision: &Decision,
+        findings: &mut Findings,
+    ) {
+        let position = self.size;
+        require!(
+            findings,
+            self.is_unrefused_voter(bank),
+            ExactlyOnce,
+            "position {position} decides the exclusion of {bank} again"
+        );
+        let (voter_count, fault_bound) = (self.next_voters.len() as u16, self.fault_bound as u16);
+        let applied = Decision::Applied { excluded: vec![bank] };
+        let refusal =
+            Refusal { bank, cause, position, voter_count, fault_bound, required_count: 3 * fault_bound + 1 };
+        if *decision == applied || matches!(decision, Decision::Refused(_)) {
+            require!(
+                findings,
+                *decision == if self.has_capacity(1) { applied } else { Decision::Refused(refusal) },
+                FaultBound,
+                "position {position} has {decision:?} for {bank}, with {voter_count} voters and f = {fault_bound}"
+            );
+        } else {
+            require!(
+                findings,
+                false,
+                Exclusion,
+                "position {position} has {decision:?} for the exclusion of {bank}"
+            );
+        }
+        let event = if self.is_halted() { Event::SecondRefusalInHalt } else { Event::ExclusionRefused };
+        findings.record_if(!self.has_capacity(1), event);
+        self.follow_decision(decision);
+    }
+
+    fn follow_decision(&mut self, decision: &Decision) {
+        match decision {
+            Decision::Applied { excluded } => {
+                for bank in excluded {
+                    self.next_voters.remove(bank);
+                    self.state.refused.retain(|refused| refused != bank);
+                    self.exclusion_count += 1;
+                    self.mark_closing();
+                }
+            }
+            Decision::Refused(refusal) => self.state.refused.push(refusal.bank),
+            Decision::Rejected(_) => {}
+        }
+    }
+
+    fn edit_member(&mut self, bank: BankId, edit: impl FnOnce(&mut Member)) {
+        self.members.entry(bank).and_modify(edit);
+        self.mark_closing();
+    }
+
+    fn add_member(&mut self, member: Member) {
+        self.members.insert(member.bank, member);
+        self.mark_closing();
+    }
+
+    fn apply_action(&mut self, action: &MotionAction, findings: &mut Findings) {
+        let position = self.size;
+        match action.clone() {
+            MotionAction::Exclude { .. } => unreachable!("apply_motion handles exclusions"),
+            MotionAction::WithdrawExclusion { bank } => self.state.refused.retain(|refused| *refused != bank),
+            MotionAction::Register { member } => self.add_member(*member),
+            MotionAction::Admit { member } => {
+                findings.events.push(Event::VoterAdmitted);
+                self.next_voters.insert(member.bank);
+                self.add_member(*member);
+            }
+            MotionAction::Readmit { bank, voting_key } => {
+                findings.events.push(Event::VoterReadmitted);
+                let is_member = self.members.contains_key(&bank);
+                require!(
+                    findings,
+                    is_member,
+                    Exclusion,
+                    "position {position} readmits {bank}, which is no member"
+                );
+                self.edit_member(bank, |member| member.voting_key = voting_key);
+                self.state.refused.retain(|refused| *refused != bank);
+                self.next_voters.extend(is_member.then_some(bank));
+            }
+            MotionAction::ReplaceVotingKey { bank, voting_key } => {
+                findings.events.push(Event::VotingKeyReplaced);
+                require!(
+                    findings,
+                    self.is_unrefused_voter(bank),
+                    Exclusion,
+                    "position {position} replaces the voting key of {bank}, which is refused or no voter"
+                );
+                self.edit_member(bank, |member| member.voting_key = voting_key);
+            }
+            MotionAction::ReplaceKey { bank, role, key } => {
+                findings.record_if(role == KeyRole::Payment, Event::PaymentKeyReplaced);
+                self.edit_member(bank, |member| match role {
+                    KeyRole::Transport => member.transport_key = key,
+                    KeyRole::Payment => member.payment_key = key,
+                    KeyRole::Governance => member.governance_key = key,
+                    KeyRole::Access | KeyRole::Voting => member.access_key = key,
+                });
+            }
+            MotionAction::ChangeAddresses { bank, addresses } => {
+                self.edit_member(bank, |member| member.addresses = addresses);
+            }
+            MotionAction::Fund { bank, currency, amount } => {
+                self.state.accounts.fund_account(bank, currency, amount);
+            }
+            MotionAction::ChangeLimit { bank, currency, credit_limit } => {
+                self.state.accounts.set_credit_limit(bank, currency, credit_limit);
+            }
+        }
+    }
+}

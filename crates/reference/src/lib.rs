@@ -1,0 +1,139 @@
+//! A second implementation of the ledger's rules, written from the docs. It shares only formats and
+//! signature primitives with the node.
+//!
+//! A [`Reference`] replays a committed history and reports every entry that the rules do not allow.
+//! After a violation it follows the recorded result, so that one fault is reported once.
+
+mod accounts;
+mod batches;
+mod findings;
+mod governance;
+mod keys;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meridel_types::{BankId, Entry, EntryBody, Genesis, Hash, Item, Member, VotingKey};
+
+pub use accounts::Accounts;
+use findings::require;
+pub use findings::{Event, Findings, Rule, Violation};
+pub use keys::{Key, KeyState, KeyUse};
+
+/// The state that reads report.
+#[derive(Clone, Debug)]
+pub struct State {
+    pub accounts: Accounts,
+    /// The banks whose exclusion is refused, in ledger order. The ledger is halted while there is one.
+    pub refused: Vec<BankId>,
+}
+
+/// Whether [`Reference::apply_entry`] verifies the signature of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BatchSignature {
+    Verify,
+    /// The caller knows that the debtor signed it, or another check covers the debtor.
+    Skip,
+}
+
+/// The ledger after some number of entries. Its memory does not grow with the number of batches.
+pub struct Reference {
+    chain_id: Hash,
+    pub fault_bound: usize,
+    pub size: u64,
+    pub time_ms: u64,
+    pub epoch: u64,
+    pub state: State,
+    pub members: BTreeMap<BankId, Member>,
+    pub voters_in_force: BTreeMap<BankId, VotingKey>,
+    /// The voters of the next epoch. They are those in force until an entry changes them.
+    pub next_voters: BTreeSet<BankId>,
+    /// The ledger time of the closing block, once an entry has changed a member or ended a halt.
+    closing_time_ms: Option<u64>,
+    /// The number of exclusions in this epoch.
+    exclusion_count: usize,
+    /// The position of each journal's newest batch.
+    journal_positions: BTreeMap<(BankId, u32), u64>,
+}
+
+impl Reference {
+    pub fn new(genesis: &Genesis) -> Self {
+        let members = genesis.members.iter();
+        Self {
+            chain_id: genesis.compute_chain_id(),
+            fault_bound: genesis.fault_bound.into(),
+            size: 0,
+            time_ms: 0,
+            epoch: 0,
+            state: State { accounts: Accounts::new(genesis), refused: Vec::new() },
+            members: members.clone().map(|member| (member.bank, member.clone())).collect(),
+            voters_in_force: members.clone().map(|member| (member.bank, member.voting_key.key)).collect(),
+            next_voters: members.map(|member| member.bank).collect(),
+            closing_time_ms: None,
+            exclusion_count: 0,
+            journal_positions: BTreeMap::new(),
+        }
+    }
+
+    pub fn is_halted(&self) -> bool {
+        !self.state.refused.is_empty()
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.closing_time_ms.is_some()
+    }
+
+    /// Returns true if `item` is authorized at `time_ms`, whether or not it has been ordered.
+    pub fn is_valid(&self, item: &Item, time_ms: u64) -> bool {
+        let mut findings = Findings::default();
+        match item {
+            Item::Batch(batch) => self.check_batch(batch, time_ms, BatchSignature::Verify, &mut findings),
+            Item::Proof(proof) => self.check_proof(proof, &mut findings),
+            Item::Motion(signed) => self.check_motion(signed, time_ms, &mut findings),
+        }
+        findings.violations.is_empty()
+    }
+
+    /// Passes the epoch boundary.
+    pub fn close_epoch(&mut self, findings: &mut Findings) {
+        require!(findings, self.is_closing(), Epoch, "no entry has closed epoch {}", self.epoch);
+        findings.record_if(self.exclusion_count > 1, Event::SeveralExclusionsInOneEpoch);
+        self.voters_in_force =
+            self.next_voters.iter().map(|bank| (*bank, self.members[bank].voting_key.key)).collect();
+        (self.epoch, self.closing_time_ms, self.exclusion_count) = (self.epoch + 1, None, 0);
+    }
+
+    /// Checks the epoch and the time of the next entry, and passes the boundary if the entry is
+    /// beyond it. [`Self::apply_entry`] must follow.
+    pub fn enter_entry(&mut self, entry: &Entry, findings: &mut Findings) {
+        let (position, Entry { epoch, time_ms, .. }) = (self.size, entry);
+        if *epoch != self.epoch {
+            self.close_epoch(findings);
+            let expected = std::mem::replace(&mut self.epoch, *epoch);
+            require!(findings, *epoch == expected, Epoch, "position {position} skips to epoch {epoch}");
+        }
+        require!(
+            findings,
+            self.closing_time_ms.is_none_or(|closing_time_ms| closing_time_ms == *time_ms),
+            Epoch,
+            "position {position} follows the closing block of its epoch {epoch}"
+        );
+        require!(
+            findings,
+            *time_ms >= self.time_ms,
+            LedgerTime,
+            "ledger time decreases at position {position}"
+        );
+        self.time_ms = *time_ms;
+    }
+
+    /// Replays the entry that was passed to [`Self::enter_entry`]. The caller must pass each of
+    /// `findings.key_uses` to the [`KeyState`] of its key.
+    pub fn apply_entry(&mut self, entry: &Entry, signature: BatchSignature, findings: &mut Findings) {
+        match &entry.body {
+            EntryBody::Batch { batch, result } => self.apply_batch(batch, result, signature, findings),
+            EntryBody::Proof { proof, decision } => self.apply_proof(proof, decision, findings),
+            EntryBody::Motion { motion, decision } => self.apply_motion(motion, decision, findings),
+        }
+        self.size += 1;
+    }
+}
