@@ -1,9 +1,6 @@
-//! The history checker. It replays the final history by its own rules, and compares everything
-//! that clients saw with that replay, in one pass. It shares only formats and signature
-//! primitives with the node.
+//! The history checker. It replays the final history on the reference, and compares everything
+//! that clients saw with that replay, in one pass.
 
-mod accounts;
-mod duplicates;
 mod observation;
 mod order;
 mod spool;
@@ -11,7 +8,6 @@ mod spool;
 mod tests;
 mod tree;
 mod violation;
-mod voters;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,25 +16,16 @@ use std::{
     path::Path,
 };
 
-use meridel_types::{
-    BankId, BatchKey, BatchResult, DAY_MS, Decision, Entry, EntryBody, Genesis, Hash, KeyRole, MotionAction,
-    SignedBatch,
-};
+use meridel_reference::{BatchSignature, Findings, Key, KeyState, KeyUse, Reference};
+use meridel_types::{BankId, BatchKey, Entry, EntryBody, Genesis, Hash};
 use serde::{Deserialize, Serialize};
 
-use self::{
-    accounts::Accounts,
-    duplicates::{IdRecord, IdUse, check_duplicates},
-    order::OrderCheck,
-    spool::SortedValues,
-    tree::HistoryTree,
-    voters::Voters,
-};
 pub use self::{
     observation::*,
     spool::Spool,
     violation::{ViolationKind, Violations},
 };
+use self::{order::OrderCheck, spool::SortedValues, tree::HistoryTree};
 
 /// The distance between the history roots that a check keeps for comparison with other checks.
 const ROOT_INTERVAL: u64 = 1 << 14;
@@ -59,13 +46,34 @@ pub struct Checker {
     observations: Peekable<SortedValues<Observation>>,
     /// The banks whose batches need a receipt or else a valid signature in this check.
     debtors: BTreeSet<BankId>,
-    accounts: Accounts,
-    voters: Voters,
+    reference: Reference,
+    findings: Findings,
     tree: HistoryTree,
     order: OrderCheck,
-    id_records: Spool<IdRecord>,
-    time_ms: u64,
+    key_uses: Spool<KeyUse>,
     result: CheckResult,
+}
+
+/// A read may be certified in the next epoch before that epoch has an entry.
+fn check_certificate(
+    reference: &Reference,
+    certificate: CertificateSummary,
+    key: OrderKey,
+    violations: &mut Violations,
+) {
+    let CertificateSummary { epoch, is_commit, voter_count, signer_count } = certificate;
+    let is_next = !key.is_position() && reference.is_closing() && epoch == reference.epoch + 1;
+    violations.require(is_next || epoch == reference.epoch, ViolationKind::Epoch, || {
+        format!("the certificate at {key} is of epoch {epoch}, expected {}", reference.epoch)
+    });
+    let expected_count = if is_next { reference.next_voters.len() } else { reference.voters_in_force.len() };
+    let quorum = expected_count.saturating_sub(reference.fault_bound);
+    let is_quorum = is_commit
+        && usize::from(voter_count) == expected_count
+        && (quorum..=expected_count).contains(&signer_count.into());
+    violations.require(is_quorum, ViolationKind::Quorum, || {
+        format!("{certificate:?} at {key}: expected {quorum} commit votes of {expected_count} voters")
+    });
 }
 
 impl Checker {
@@ -78,12 +86,11 @@ impl Checker {
         Ok(Self {
             observations: observations.into_sorted()?.peekable(),
             debtors,
-            accounts: Accounts::new(genesis),
-            voters: Voters::new(genesis),
+            reference: Reference::new(genesis),
+            findings: Findings::default(),
             tree: HistoryTree::default(),
             order: OrderCheck::default(),
-            id_records: Spool::new(spool_directory),
-            time_ms: 0,
+            key_uses: Spool::new(spool_directory),
             result: CheckResult::default(),
         })
     }
@@ -109,26 +116,19 @@ impl Checker {
         self.check_state_claims()?;
         let position = self.tree.get_size();
         let leaf_hash = entry.compute_leaf_hash();
-        let violations = &mut self.result.violations;
-        violations.require(entry.time_ms >= self.time_ms, ViolationKind::LedgerTime, || {
-            format!("ledger time decreases at position {position}")
-        });
-        self.time_ms = entry.time_ms;
-        self.voters.enter_entry(entry, position, violations);
+        self.reference.enter_entry(entry, &mut self.findings);
         let has_receipt = self.check_receipts(entry, truncate_hash(leaf_hash))?;
-        let violations = &mut self.result.violations;
-        match &entry.body {
-            EntryBody::Batch { batch, result } => self.replay_batch(batch, result, has_receipt)?,
-            EntryBody::Proof { proof, decision } => {
-                self.voters.apply_proof(proof, decision, (position, entry.time_ms), violations);
-            }
-            EntryBody::Motion { motion, decision } => {
-                self.voters.apply_motion(motion, decision, (position, entry.time_ms), violations);
-                if matches!(decision, Decision::Applied { .. }) {
-                    self.replay_account_change(&motion.motion.action);
-                }
+        let mut signature = BatchSignature::Skip;
+        if let EntryBody::Batch { batch, .. } = &entry.body {
+            self.result.batch_count += 1;
+            self.result.transfer_count += batch.transfers.len() as u64;
+            if !has_receipt && self.debtors.contains(&batch.debtor) {
+                signature = BatchSignature::Verify;
             }
         }
+        self.reference.apply_entry(entry, signature, &mut self.findings);
+        self.findings.key_uses.drain(..).try_for_each(|key_use| self.key_uses.push(key_use))?;
+        self.result.violations.collect_findings(&mut self.findings);
         self.tree.push_leaf(leaf_hash);
         if (position + 1).is_multiple_of(ROOT_INTERVAL) {
             self.result.roots.insert(position + 1, self.tree.compute_root());
@@ -144,7 +144,7 @@ impl Checker {
             self.take_observation(key)?
         {
             let violations = &mut self.result.violations;
-            self.voters.check_certificate(certificate, false, &key, violations);
+            check_certificate(&self.reference, certificate, key, violations);
             violations.require(*first_leaf.get_or_insert(leaf) == leaf, ViolationKind::Fork, || {
                 format!("two receipts hold different entries at {key}")
             });
@@ -161,104 +161,41 @@ impl Checker {
         Ok(has_receipt)
     }
 
-    fn replay_batch(
-        &mut self,
-        batch: &SignedBatch,
-        result: &BatchResult,
-        has_receipt: bool,
-    ) -> io::Result<()> {
-        let (position, time_ms) = (self.tree.get_size(), self.time_ms);
-        self.result.batch_count += 1;
-        self.result.transfer_count += batch.transfers.len() as u64;
-        let violations = &mut self.result.violations;
-        violations.require(!self.voters.is_halted(), ViolationKind::Halt, || {
-            format!("position {position} holds a batch during a halt")
-        });
-        let day_offset = (time_ms / DAY_MS) as i64 - i64::from(batch.date.0);
-        violations.require((-1..=5).contains(&day_offset), ViolationKind::LedgerTime, || {
-            format!("position {position} was ordered {day_offset} days after its date")
-        });
-        if !has_receipt && self.debtors.contains(&batch.debtor) {
-            let key = self.voters.find_key(batch.debtor, KeyRole::Payment);
-            let is_signed =
-                key.is_some_and(|key| key.verify(&batch.compute_signing_digest(), batch.get_signature()));
-            violations.require(is_signed, ViolationKind::Unauthorized, || {
-                format!("{} did not sign the batch at position {position}", batch.debtor)
-            });
-        }
-        if *result != BatchResult::Conflict {
-            let expected = if time_ms > batch.expires_at_ms {
-                BatchResult::Expired
-            } else {
-                BatchResult::Executed(self.accounts.execute_batch(batch))
-            };
-            violations.require(*result == expected, ViolationKind::WrongOutcome, || {
-                format!(
-                    "position {position} has {:.200}, expected {:.200}",
-                    format!("{result:?}"),
-                    format!("{expected:?}")
-                )
-            });
-        }
-        let id_use = if *result == BatchResult::Conflict { IdUse::Conflict } else { IdUse::First };
-        let (id_key, content) = (batch.get_id_key(), BatchKey::from_content(batch));
-        self.id_records.push(IdRecord { id_key, position, id_use, content })
-    }
-
-    fn replay_account_change(&mut self, action: &MotionAction) {
-        match *action {
-            MotionAction::Register { ref member } | MotionAction::Admit { ref member } => {
-                self.accounts.add_bank(member.bank);
-            }
-            MotionAction::Fund { bank, currency, amount } => {
-                self.accounts.fund_account(bank, currency, amount)
-            }
-            MotionAction::ChangeLimit { bank, currency, credit_limit } => {
-                self.accounts.set_credit_limit(bank, currency, credit_limit);
-            }
-            _ => {}
-        }
-    }
-
     /// Checks the claims about the state at the current ledger size.
     fn check_state_claims(&mut self) -> io::Result<()> {
         let key = OrderKey::from_ledger_size(self.tree.get_size());
         while let Some(claim) = self.take_observation(key)? {
-            let violations = &mut self.result.violations;
+            let (reference, violations) = (&self.reference, &mut self.result.violations);
             match claim {
                 Claim::Balance { certificate, bank, currency, balance, .. } => {
-                    self.voters.check_certificate(certificate, true, &key, violations);
-                    let expected = self.accounts.find_balance(bank, currency);
+                    check_certificate(reference, certificate, key, violations);
+                    let expected = reference.state.accounts.find_balance(bank, currency);
                     violations.require(
                         balance.map(i128::from) == expected,
                         ViolationKind::WrongBalance,
                         || format!("{bank} {currency} at {key} is {balance:?}, expected {expected:?}"),
                     );
                 }
-                Claim::Halted { id_key, content } => {
-                    violations.require(self.voters.has_refusal(), ViolationKind::Halt, || {
+                Claim::Halted { content, .. } => {
+                    violations.require(reference.is_halted(), ViolationKind::Halt, || {
                         format!("a halt was reported at {key} without a refused exclusion")
                     });
-                    let position = self.tree.get_size();
-                    self.id_records.push(IdRecord { id_key, position, id_use: IdUse::Absent, content })?;
+                    self.key_uses.push(KeyUse::from_absence(Key(content.0), reference.size))?;
                 }
                 Claim::Supply { currency, total } => {
                     self.result.is_conservation_checked = true;
-                    let expected = self.accounts.get_supply(currency);
+                    let expected = reference.state.accounts.get_supply(currency);
                     violations.require(total == expected, ViolationKind::Conservation, || {
                         format!("the {currency} balances at {key} sum to {total}, expected {expected}")
                     });
                 }
                 Claim::Status { voters, is_halted } => {
-                    let expected = self.voters.get_next_voters();
+                    let expected = Vec::from_iter(reference.next_voters.iter().copied());
                     violations.require(voters == expected, ViolationKind::Membership, || {
                         format!("the voters at {key} are {voters:?}, expected {expected:?}")
                     });
-                    violations.require(is_halted == self.voters.has_refusal(), ViolationKind::Halt, || {
-                        format!(
-                            "the status at {key} has halted = {is_halted} in epoch {}",
-                            self.voters.get_epoch()
-                        )
+                    violations.require(is_halted == reference.is_halted(), ViolationKind::Halt, || {
+                        format!("the status at {key} has halted = {is_halted} in epoch {}", reference.epoch)
                     });
                 }
                 Claim::NodeState { bank, history_root } => {
@@ -284,7 +221,15 @@ impl Checker {
                 format!("an answer names {key}, but the final history has {size} entries")
             });
         }
-        check_duplicates(self.id_records, &mut self.result.violations)?;
+        let (mut key, mut key_state) = (None, KeyState::default());
+        for key_use in self.key_uses.into_sorted()? {
+            let key_use = key_use?;
+            if key.replace(key_use.key) != key {
+                key_state = KeyState::default();
+            }
+            key_state.apply_use(&key_use, &mut self.findings);
+            self.result.violations.collect_findings(&mut self.findings);
+        }
         self.result.entry_count = size;
         self.result.roots.insert(size, self.tree.compute_root());
         Ok(self.result)

@@ -1,8 +1,8 @@
 //! Each test plants one violation in a correct history, and expects exactly that kind.
 
 use meridel_types::{
-    Certificate, ExclusionCause, Header, LedgerCommitment, Outcome, Receipt, Refusal, SignatureScheme,
-    StatementKind, merkle,
+    BatchResult, Certificate, DAY_MS, Decision, ExclusionCause, Header, LedgerCommitment, MotionAction,
+    Outcome, Receipt, Refusal, SignatureScheme, SignedBatch, StatementKind, merkle,
     testing::{TEST_BALANCE, TEST_TIME_MS, TestConsortium, build_test_member, derive_secrets, get_euro},
 };
 

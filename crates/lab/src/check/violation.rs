@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use meridel_reference::{Findings, Rule, Violation};
 use serde::{Deserialize, Serialize};
 
 const MAX_EXAMPLES_PER_KIND: u64 = 5;
@@ -57,6 +58,23 @@ impl Violations {
         *count += 1;
         if *count <= MAX_EXAMPLES_PER_KIND {
             self.examples.push(format!("{kind:?}: {}", describe()));
+        }
+    }
+
+    /// Moves the violations out of `findings`, and drops its events.
+    pub(super) fn collect_findings(&mut self, findings: &mut Findings) {
+        findings.events.clear();
+        for Violation { rule, message } in findings.violations.drain(..) {
+            let kind = match rule {
+                Rule::Epoch => ViolationKind::Epoch,
+                Rule::LedgerTime => ViolationKind::LedgerTime,
+                Rule::Admission => ViolationKind::Unauthorized,
+                Rule::ExactlyOnce => ViolationKind::ExactlyOnce,
+                Rule::Outcome => ViolationKind::WrongOutcome,
+                Rule::Exclusion => ViolationKind::Membership,
+                Rule::FaultBound | Rule::Halt => ViolationKind::Halt,
+            };
+            self.require(false, kind, || message);
         }
     }
 
