@@ -44,6 +44,8 @@ struct Operation {
     node: NodeIndex,
     /// The newest request unless it was refused, and the run of the node that got it.
     pending: Option<(RequestId, u32)>,
+    start_us: u64,
+    response_us: Option<u64>,
     is_finished: bool,
     response: Option<Response>,
 }
@@ -76,6 +78,8 @@ impl Cluster {
             attempt: 0,
             node,
             pending: None,
+            start_us: self.now_us,
+            response_us: None,
             is_finished: false,
             response: None,
         });
@@ -113,6 +117,12 @@ impl Cluster {
     /// Returns the verified response, or the refusal that ended the operation.
     pub fn find_response(&self, id: OperationId) -> Option<&Response> {
         self.clients.operations[id].response.as_ref()
+    }
+
+    /// Returns how long the operation waited for its response, or has waited so far.
+    pub fn get_wait_us(&self, id: OperationId) -> u64 {
+        let operation = &self.clients.operations[id];
+        operation.response_us.unwrap_or(self.now_us) - operation.start_us
     }
 
     /// Describes an operation that must still get a response. Batches need none during a halt.
@@ -162,7 +172,9 @@ impl Cluster {
             self.clients.requests.insert(request_id, id);
             self.schedule_input(self.now_us, node, Input::Request { id: request_id, request });
         }
-        self.set_client_timer(id, if is_running { FAILOVER_DELAY_US } else { REFUSAL_DELAY_US });
+        if self.clients.operations[id].retry != Retry::Never {
+            self.set_client_timer(id, if is_running { FAILOVER_DELAY_US } else { REFUSAL_DELAY_US });
+        }
     }
 
     fn set_client_timer(&mut self, id: OperationId, delay_us: u64) {
@@ -179,7 +191,7 @@ impl Cluster {
 
     pub(crate) fn handle_client_timer(&mut self, id: OperationId, attempt: u32) {
         let operation = &self.clients.operations[id];
-        if operation.is_finished || operation.attempt != attempt || operation.retry == Retry::Never {
+        if operation.is_finished || operation.attempt != attempt {
             return;
         }
         let (node, retry) = (operation.node, operation.retry);
@@ -265,7 +277,9 @@ impl Cluster {
     }
 
     fn finish_operation(&mut self, id: OperationId, response: Response) {
+        let response_us = self.get_turn_time_us(self.clients.operations[id].node);
         let operation = &mut self.clients.operations[id];
+        operation.response_us = Some(response_us);
         operation.is_finished = true;
         operation.response = Some(response);
     }

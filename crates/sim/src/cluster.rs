@@ -7,11 +7,12 @@ use meridel_types::{Genesis, Hash, SignatureScheme, api::NodeStatus, testing::TE
 use rand::{RngExt, SeedableRng};
 
 use crate::{
-    Check, Checker, MILLISECOND_US, NodeIndex, OperationId, Random, Trigger, Violation,
+    Capacity, Check, Checker, MILLISECOND_US, NodeIndex, OperationId, Random, Trigger, Violation,
     client::Clients,
     keys::get_genesis,
     network::Network,
     node::{Input, Node},
+    transport::TransportEvent,
     violation::require,
 };
 
@@ -25,8 +26,14 @@ pub struct ClusterConfig {
     pub signature_scheme: SignatureScheme,
     /// Banks outside genesis, which motions can admit. Their indexes follow those of the voters.
     pub spare_count: usize,
+    /// The euro cents of each bank in genesis.
+    pub initial_balance: i64,
     pub settings: Settings,
-    /// Each link has a one-way delay between half of this and all of it.
+    /// The limits of every node, until [`Cluster::set_capacity`] changes them.
+    pub capacity: Capacity,
+    /// Bank `i` is at site `i % site_count`.
+    pub site_count: Option<usize>,
+    /// The one-way delay between sites. Without sites, each link has between half of this and all of it.
     pub max_latency_us: u64,
     pub max_sync_latency_us: u64,
     /// How long a node may collect inputs before it polls its replica.
@@ -46,7 +53,10 @@ impl ClusterConfig {
             fault_bound,
             signature_scheme: SignatureScheme::Ed25519,
             spare_count: 2,
+            initial_balance: 1_000,
             settings: Settings::default(),
+            capacity: Capacity::default(),
+            site_count: None,
             max_latency_us: MILLISECOND_US,
             max_sync_latency_us: MILLISECOND_US,
             max_poll_delay_us: 0,
@@ -73,6 +83,7 @@ pub(crate) enum Event {
         attempt: u32,
     },
     LoadTimer,
+    Transport(TransportEvent),
 }
 
 /// Orders events by time, and then by insertion.
@@ -129,7 +140,7 @@ pub struct Cluster {
 impl Cluster {
     /// Creates a cluster whose nodes have not started.
     pub fn new(config: ClusterConfig, seed: u64) -> Self {
-        let genesis = get_genesis(config.voter_count, config.fault_bound, config.signature_scheme);
+        let genesis = get_genesis(&config);
         let checker = Checker::new(&genesis, config.get_bank_count());
         let mut cluster = Self {
             chain_id: checker.get_membership().get_chain_id(),
@@ -179,6 +190,13 @@ impl Cluster {
         Some(self.nodes[node].process.as_ref()?.replica.get_status(self.get_clock(node)))
     }
 
+    pub fn list_correct_statuses(&self) -> Vec<NodeStatus> {
+        (0..self.nodes.len())
+            .filter(|&node| !self.is_faulty(node))
+            .filter_map(|node| self.find_status(node))
+            .collect()
+    }
+
     pub(crate) fn schedule_event(&mut self, time_us: u64, event: Event) {
         self.events.push(time_us, event);
     }
@@ -210,6 +228,7 @@ impl Cluster {
                 self.handle_input(node, input)?
             }
             Event::Input { .. } => {}
+            Event::Transport(event) => self.handle_transport_event(event)?,
             Event::LoadTimer => self.handle_load_timer(),
             Event::ClientTimer { operation, attempt } => self.handle_client_timer(operation, attempt),
         }

@@ -62,6 +62,7 @@ impl Cluster {
         }
         self.nodes[node].process = None;
         self.nodes[node].run += 1;
+        self.discard_unread_bytes(node);
         {
             let state = &mut *self.nodes[node].store.0.borrow_mut();
             state.disk.lose_power(&mut self.random, &mut self.checker.coverage);
@@ -135,20 +136,16 @@ impl Cluster {
     pub fn pause_node(&mut self, node: NodeIndex) {
         trace!(self, "pause {node}");
         if let Some(process) = &mut self.nodes[node].process {
-            process.paused_inputs.get_or_insert_default();
+            process.is_paused = true;
         }
     }
 
     pub fn resume_node(&mut self, node: NodeIndex) -> Result<(), Violation> {
         trace!(self, "resume {node}");
-        let inputs = self.nodes[node].process.as_mut().and_then(|process| process.paused_inputs.take());
-        let run = self.nodes[node].run;
-        for input in inputs.into_iter().flatten() {
-            if self.nodes[node].run == run {
-                self.handle_input(node, input)?;
-            }
+        if let Some(process) = &mut self.nodes[node].process {
+            process.is_paused = false;
         }
-        Ok(())
+        self.wake_node(node)
     }
 
     /// Sets the error of a node's wall clock.

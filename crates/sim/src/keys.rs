@@ -8,13 +8,17 @@ use meridel_types::{
     testing::{TestConsortium, derive_secrets, get_euro},
 };
 
+use crate::ClusterConfig;
+
 /// Each node holds this many voting keys, so that motions can replace the one in force.
 pub const KEY_GENERATION_COUNT: u64 = 4;
-pub const INITIAL_BALANCE: i64 = 1_000;
+
+/// The voter count, the fault bound, the signature scheme and the initial balance.
+type GenesisKey = (usize, u16, u8, i64);
 
 thread_local! {
     static SECRETS: RefCell<HashMap<(usize, u64, u8), Rc<MemberSecrets>>> = RefCell::default();
-    static GENESES: RefCell<HashMap<(usize, u16, u8), Arc<Genesis>>> = RefCell::default();
+    static GENESES: RefCell<HashMap<GenesisKey, Arc<Genesis>>> = RefCell::default();
 }
 
 pub fn get_bank(index: usize) -> BankId {
@@ -34,12 +38,13 @@ pub fn get_secrets(index: usize, generation: u64, scheme: SignatureScheme) -> Rc
 }
 
 /// Returns a genesis in which every bank holds euros, and every second one also dollars on credit.
-pub fn get_genesis(voter_count: usize, fault_bound: u16, scheme: SignatureScheme) -> Arc<Genesis> {
+pub fn get_genesis(config: &ClusterConfig) -> Arc<Genesis> {
+    let ClusterConfig { voter_count, fault_bound, signature_scheme: scheme, initial_balance, .. } = *config;
     let build_genesis = || {
         let mut genesis = (*TestConsortium::with_scheme(voter_count, fault_bound, scheme).genesis).clone();
         genesis.currencies.push(CurrencyDefinition { code: get_dollar(), exponent: 2 });
         let build_euros =
-            |bank| GenesisAccount { bank, currency: get_euro(), balance: INITIAL_BALANCE, credit_limit: 0 };
+            |bank| GenesisAccount { bank, currency: get_euro(), balance: initial_balance, credit_limit: 0 };
         let build_dollars =
             |bank| GenesisAccount { bank, currency: get_dollar(), balance: 0, credit_limit: 500 };
         let banks = (0..voter_count).map(get_bank);
@@ -48,6 +53,10 @@ pub fn get_genesis(voter_count: usize, fault_bound: u16, scheme: SignatureScheme
         Arc::new(genesis)
     };
     GENESES.with_borrow_mut(|cache| {
-        Arc::clone(cache.entry((voter_count, fault_bound, scheme as u8)).or_insert_with(build_genesis))
+        Arc::clone(
+            cache
+                .entry((voter_count, fault_bound, scheme as u8, initial_balance))
+                .or_insert_with(build_genesis),
+        )
     })
 }

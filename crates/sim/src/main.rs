@@ -4,7 +4,8 @@ use std::{num::NonZero, process::ExitCode, time::Instant};
 
 use clap::{Args, Parser, builder::RangedU64ValueParser};
 use meridel_sim::{
-    CampaignOptions, CampaignReport, MILLISECOND_US, SECOND_US, ScheduleOptions, run_campaign, run_schedule,
+    CampaignOptions, CampaignReport, LoadOptions, MILLISECOND_US, SECOND_US, ScheduleOptions, run_campaign,
+    run_load, run_schedule,
 };
 use meridel_types::HAS_SIMULATED_SIGNATURES;
 
@@ -19,6 +20,8 @@ const PROGRESS_INTERVAL: u64 = 50_000;
 enum Command {
     /// Runs many schedules. Fails on a violation, or if a required state is never reached.
     Campaign(CampaignArguments),
+    /// Runs open-loop load with production settings on limited links, and prints measurements.
+    Load(LoadArguments),
     /// Runs one schedule and prints every event.
     Replay {
         seed: u64,
@@ -51,6 +54,76 @@ struct CampaignArguments {
     allow_unreached: bool,
     #[command(flatten)]
     schedule: ScheduleArguments,
+}
+
+#[derive(Args)]
+struct LoadArguments {
+    #[arg(long, default_value_t = 31, value_parser = RangedU64ValueParser::<usize>::new().range(4..=1000))]
+    voters: usize,
+    /// Node i is at site i modulo this count. Sites are 15 ms apart, and their nodes 0.5 ms.
+    #[arg(long, default_value = "5")]
+    sites: NonZero<usize>,
+    /// Each node's uplink and downlink in Mbit/s, or 0 for no limit.
+    #[arg(long, default_value_t = 100)]
+    mbit: u64,
+    /// The indexes of the nodes whose links have --slow-mbit.
+    #[arg(long, value_delimiter = ',')]
+    slow_nodes: Vec<usize>,
+    #[arg(long, default_value = "20")]
+    slow_mbit: NonZero<u64>,
+    /// Processor time in percent of the reference machine's: 200 is half as fast.
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(..=100_000))]
+    processor_cost: u64,
+    /// The indexes of the nodes that crash when the load starts.
+    #[arg(long, value_delimiter = ',')]
+    dead_nodes: Vec<usize>,
+    /// Batches per second, over all banks.
+    #[arg(long, default_value_t = 2_000)]
+    rate: u64,
+    /// The transfers in each batch.
+    #[arg(long, default_value = "10")]
+    transfers: NonZero<usize>,
+    /// The Zipf exponent of the banks' shares. With 4, one bank sends 92%.
+    #[arg(long, default_value_t = 1.0)]
+    skew: f64,
+    /// The seconds of load.
+    #[arg(long, default_value = "10")]
+    duration: NonZero<u64>,
+    /// The most seconds to wait for answers after the load.
+    #[arg(long, default_value_t = 10)]
+    drain: u64,
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+impl LoadArguments {
+    fn build_options(self) -> Result<LoadOptions, String> {
+        if let Some(node) = self.slow_nodes.iter().chain(&self.dead_nodes).find(|&&node| node >= self.voters)
+        {
+            return Err(format!("node index {node} must be below --voters {}", self.voters));
+        }
+        if (0..self.voters).all(|node| self.dead_nodes.contains(&node)) {
+            return Err("--dead-nodes must leave one node running".into());
+        }
+        if !(0.0..=20.0).contains(&self.skew) {
+            return Err(format!("--skew is {}, expected 0 to 20", self.skew));
+        }
+        Ok(LoadOptions {
+            voter_count: self.voters,
+            site_count: self.sites.get(),
+            link_mbit_s: Some(self.mbit).filter(|&mbit| mbit > 0),
+            slow_nodes: self.slow_nodes,
+            slow_link_mbit_s: self.slow_mbit.get(),
+            processor_cost_percent: self.processor_cost,
+            dead_nodes: self.dead_nodes,
+            batches_per_s: self.rate,
+            transfer_count: self.transfers.get(),
+            skew: self.skew,
+            duration_s: self.duration.get(),
+            drain_s: self.drain,
+            seed: self.seed,
+        })
+    }
 }
 
 impl ScheduleArguments {
@@ -111,9 +184,17 @@ fn replay_schedule(seed: u64, arguments: &ScheduleArguments) -> bool {
     report.violation.is_none()
 }
 
+fn run_load_command(arguments: LoadArguments) -> bool {
+    let report = arguments
+        .build_options()
+        .and_then(|options| run_load(&options).map_err(|violation| violation.to_string()));
+    report.inspect(|report| print!("{report}")).inspect_err(|error| println!("FAILED: {error}")).is_ok()
+}
+
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
         Command::Campaign(arguments) => run_campaign_command(&arguments),
+        Command::Load(arguments) => run_load_command(arguments),
         Command::Replay { seed, schedule } => replay_schedule(seed, &schedule),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

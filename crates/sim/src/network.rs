@@ -1,4 +1,4 @@
-//! Connections with two ordered lanes each, and the faults that break their order and delivery.
+//! Connections, and the faults that break their order and delivery.
 
 use std::rc::Rc;
 
@@ -7,14 +7,17 @@ use meridel_types::{BankId, Hash, StatementKind, decode, encode};
 use rand::RngExt;
 
 use crate::{
-    Cluster, MILLISECOND_US, NodeIndex, Violation,
+    Cluster, NodeIndex, Violation,
     node::Input,
     trace::{describe_message, trace},
+    transport::Framing,
     violation::require,
 };
 
 /// How many delivered messages are kept for replay.
 const RECORDING_LENGTH: usize = 256;
+/// The one-way delay within a site.
+const SITE_LATENCY_US: u64 = 500;
 
 #[derive(Clone, Debug)]
 pub struct Envelope {
@@ -56,8 +59,14 @@ impl MessageKind {
 
 impl Envelope {
     pub fn get_kind(&self) -> MessageKind {
-        match &self.message {
-            Message::Relay(relay) => Self { message: relay.message.to_message(), ..*self }.get_kind(),
+        MessageKind::from_message(&self.message)
+    }
+}
+
+impl MessageKind {
+    pub fn from_message(message: &Message) -> Self {
+        match message {
+            Message::Relay(relay) => Self::from_message(&relay.message.to_message()),
             Message::Proposal(_) => MessageKind::Proposal,
             Message::Vote(vote) if vote.statement.kind == StatementKind::Commit => MessageKind::CommitVote,
             Message::Aggregate(aggregate) if aggregate.statement.kind == StatementKind::Commit => {
@@ -115,8 +124,7 @@ struct Link {
     /// The number of faults that keep the connection closed.
     cut_count: u32,
     is_connected: bool,
-    /// When the last message of each lane, and the last change of `is_connected`, arrive.
-    lane_arrivals_us: [u64; 2],
+    /// When the last change of `is_connected` arrives.
     report_arrival_us: u64,
 }
 
@@ -130,13 +138,27 @@ pub(crate) struct Network {
     recording: Vec<Envelope>,
 }
 
+impl Network {
+    pub fn get_latency_us(&self, sender: NodeIndex, recipient: NodeIndex) -> u64 {
+        self.links[sender][recipient].latency_us
+    }
+}
+
 impl Cluster {
     /// Adds the links to and from the newest node.
     pub(crate) fn add_links(&mut self) {
-        let max_latency_us = self.config.max_latency_us;
-        let mut new_links = vec![Link::default(); self.nodes.len()];
-        for (links, new_link) in std::iter::zip(&mut self.network.links, &mut new_links) {
-            new_link.latency_us = self.random.random_range(max_latency_us / 2..=max_latency_us);
+        let (node_count, max_latency_us) = (self.nodes.len(), self.config.max_latency_us);
+        self.nodes.iter_mut().for_each(|node| node.interface.set_node_count(node_count));
+        let mut new_links = vec![Link::default(); node_count];
+        for (peer, (links, new_link)) in std::iter::zip(&mut self.network.links, &mut new_links).enumerate() {
+            let [own_bank, peer_bank] = [node_count - 1, peer].map(|node| self.nodes[node].bank_index);
+            new_link.latency_us = match self.config.site_count {
+                Some(site_count) if own_bank % site_count == peer_bank % site_count => {
+                    SITE_LATENCY_US.min(max_latency_us)
+                }
+                Some(_) => max_latency_us,
+                None => self.random.random_range(max_latency_us / 2..=max_latency_us),
+            };
             links.push(new_link.clone());
         }
         self.network.links.push(new_links);
@@ -166,7 +188,11 @@ impl Cluster {
     }
 
     pub fn remove_rule(&mut self, id: RuleId) {
-        self.take_rule(id).into_iter().for_each(|envelope| self.send_message(envelope));
+        for envelope in self.take_rule(id) {
+            let (sender, framing) = (envelope.sender, Framing::new(&envelope.message));
+            self.send_message(envelope, framing);
+            self.flush_streams(sender);
+        }
     }
 
     /// Closes the connections between `side` and all other nodes, or undoes one such call.
@@ -210,6 +236,9 @@ impl Cluster {
             link.report_arrival_us = link.report_arrival_us.max(self.now_us + link.latency_us + delay_us);
             let arrival_us = link.report_arrival_us;
             self.schedule_input(arrival_us, recipient, Input::Connection { peer: sender, is_connected });
+            if !is_connected {
+                self.close_streams(sender, recipient);
+            }
         }
     }
 
@@ -230,15 +259,24 @@ impl Cluster {
         Ok(())
     }
 
-    pub(crate) fn send_to_bank(&mut self, sender: NodeIndex, bank: BankId, message: Message) {
+    pub(crate) fn send_to_bank(
+        &mut self,
+        sender: NodeIndex,
+        bank: BankId,
+        message: Message,
+        framing: Framing,
+    ) {
         let Some(recipient) = self.checker.find_bank_index(bank) else { return };
-        if let Some(twin) = self.nodes[recipient].twin {
-            self.send_message(Envelope { sender, recipient: twin, message: message.clone() });
+        if let Some(traffic) = &mut self.nodes[sender].traffic {
+            traffic.add_message(&message, framing.byte_count);
         }
-        self.send_message(Envelope { sender, recipient, message });
+        if let Some(twin) = self.nodes[recipient].twin {
+            self.send_message(Envelope { sender, recipient: twin, message: message.clone() }, framing);
+        }
+        self.send_message(Envelope { sender, recipient, message }, framing);
     }
 
-    fn send_message(&mut self, envelope: Envelope) {
+    fn send_message(&mut self, envelope: Envelope, framing: Framing) {
         let Envelope { sender, recipient, .. } = envelope;
         if !self.network.links[sender][recipient].is_connected {
             return;
@@ -252,12 +290,12 @@ impl Cluster {
             return;
         }
         match self.network.faults {
-            Some(faults) => self.transmit_with_faults(envelope, faults),
-            None => self.transmit(envelope),
+            Some(faults) => self.transmit_with_faults(envelope, framing, faults),
+            None => self.queue_frame(envelope, framing),
         }
     }
 
-    fn transmit_with_faults(&mut self, envelope: Envelope, faults: LinkFaults) {
+    fn transmit_with_faults(&mut self, envelope: Envelope, framing: Framing, faults: LinkFaults) {
         if faults.replay > 0.0 {
             self.record_message(&envelope);
         }
@@ -279,7 +317,7 @@ impl Cluster {
                 self.network.links[sender][recipient].latency_us + self.draw_delay(faults.max_delay_us);
             self.schedule_input(self.now_us + delay_us, recipient, Input::Message { sender, message });
         } else {
-            self.transmit(envelope);
+            self.queue_frame(envelope, framing);
         }
     }
 
@@ -291,16 +329,6 @@ impl Cluster {
         } else {
             recording[self.random.random_range(0..RECORDING_LENGTH)] = envelope.clone();
         }
-    }
-
-    fn transmit(&mut self, envelope: Envelope) {
-        let Envelope { sender, recipient, message } = envelope;
-        let link = &mut self.network.links[sender][recipient];
-        let jitter_us = self.random.random_range(0..=(link.latency_us / 4).min(MILLISECOND_US));
-        let arrival_us = &mut link.lane_arrivals_us[message.get_lane() as usize];
-        *arrival_us = (self.now_us + link.latency_us + jitter_us).max(*arrival_us);
-        let arrival_us = *arrival_us;
-        self.schedule_input(arrival_us, recipient, Input::Message { sender, message });
     }
 
     /// Delivers a message at once, whatever the connections and the rules.

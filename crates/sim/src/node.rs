@@ -9,10 +9,13 @@ use meridel_types::{BankId, api::Request};
 use rand::RngExt;
 
 use crate::{
-    Check, Cluster, Mark, MemoryStore, Trigger, Violation, get_bank, get_secrets,
+    Capacity, Check, Cluster, Mark, MemoryStore, Trigger, Usage, Violation, get_bank, get_secrets,
     keys::KEY_GENERATION_COUNT,
+    processor::{MESSAGE_NS, Processor, TURN_NS},
     store::{INJECTED_FAILURE, PendingWrite, StoreState},
     trace::{describe_message, trace},
+    traffic::Traffic,
+    transport::{Framing, Interface},
     violation::require,
 };
 
@@ -24,13 +27,29 @@ const MAX_BUSY_POLL_COUNT: u32 = 1_000;
 const BUSY_POLL_DELAY_US: u64 = 10;
 
 pub(crate) enum Input {
-    Message { sender: NodeIndex, message: Message },
-    Connection { peer: NodeIndex, is_connected: bool },
-    Synced { id: SyncId, record_count: usize },
+    Message {
+        sender: NodeIndex,
+        message: Message,
+    },
+    Connection {
+        peer: NodeIndex,
+        is_connected: bool,
+    },
+    Synced {
+        id: SyncId,
+        record_count: usize,
+    },
     CheckpointWritten,
-    Request { id: RequestId, request: Request },
-    Cancel { id: RequestId },
+    Request {
+        id: RequestId,
+        request: Request,
+    },
+    Cancel {
+        id: RequestId,
+    },
     Timer,
+    /// The processor has finished a turn, whose messages can now leave.
+    TurnEnd,
 }
 
 /// What exists only while a node runs.
@@ -40,8 +59,10 @@ pub(crate) struct Process {
     pub is_member: Vec<bool>,
     /// By bank index: the number of its nodes that are reported as connected.
     connection_counts: Vec<u8>,
-    /// The inputs that wait for the end of a pause.
-    pub paused_inputs: Option<Vec<Input>>,
+    /// The inputs that wait for the end of a turn or a pause.
+    inputs: Vec<Input>,
+    pub is_paused: bool,
+    is_turn_end_scheduled: bool,
     /// When the next poll is due, and when the earliest timer event fires.
     poll_due_us: u64,
     timer_us: u64,
@@ -59,6 +80,12 @@ pub(crate) struct Node {
     /// Increases at each start and each stop.
     pub run: u32,
     pub clock_offset_ms: i64,
+    pub capacity: Capacity,
+    pub usage: Usage,
+    /// Recorded only for load runs.
+    pub traffic: Option<Traffic>,
+    pub interface: Interface,
+    pub processor: Processor,
     /// The number of entries and of links on the disk that the checker has seen.
     checked_counts: (usize, usize),
 }
@@ -83,6 +110,11 @@ impl Cluster {
             interceptor: None,
             run: 0,
             clock_offset_ms: 0,
+            capacity: self.config.capacity,
+            usage: Usage::default(),
+            traffic: None,
+            interface: Interface::default(),
+            processor: Processor::default(),
             checked_counts: (0, 0),
         });
         self.add_links();
@@ -152,13 +184,15 @@ impl Cluster {
             replica,
             is_member: vec![false; bank_count],
             connection_counts: vec![0; bank_count],
-            paused_inputs: None,
+            inputs: Vec::new(),
+            is_paused: false,
+            is_turn_end_scheduled: false,
             poll_due_us: self.now_us,
             timer_us: u64::MAX,
             last_sync_us: 0,
             busy_poll_count: 0,
         });
-        self.poll_node(node)
+        self.wake_node(node)
     }
 
     fn handle_fatal_error(&mut self, node: NodeIndex, error: &FatalError) -> Result<(), Violation> {
@@ -173,24 +207,83 @@ impl Cluster {
     pub(crate) fn handle_input(&mut self, node: NodeIndex, input: Input) -> Result<(), Violation> {
         let now_us = self.now_us;
         let Some(process) = &mut self.nodes[node].process else { return Ok(()) };
-        if let Some(inputs) = &mut process.paused_inputs {
-            inputs.push(input);
-            return Ok(());
-        }
-        if let Input::Timer = input {
-            if process.timer_us <= now_us {
-                process.timer_us = u64::MAX;
+        match input {
+            Input::Timer if process.timer_us <= now_us => process.timer_us = u64::MAX,
+            Input::Timer => {}
+            Input::TurnEnd => {
+                process.is_turn_end_scheduled = false;
+                self.flush_streams(node);
             }
-        } else {
-            self.apply_input(node, input)?;
-            let due_us = now_us + self.draw_delay(self.config.max_poll_delay_us);
+            input => process.inputs.push(input),
+        }
+        self.wake_node(node)
+    }
+
+    /// Runs a turn if the node has work and its processor is free, or else arranges for one.
+    pub(crate) fn wake_node(&mut self, node: NodeIndex) -> Result<(), Violation> {
+        loop {
+            let Node { process, processor, interface, .. } = &mut self.nodes[node];
+            let Some(process) = process else {
+                self.discard_unread_bytes(node);
+                return Ok(());
+            };
+            if process.is_paused || process.is_turn_end_scheduled {
+                return Ok(());
+            }
+            let free_us = processor.get_free_us();
+            let has_work = !process.inputs.is_empty()
+                || interface.has_unread_bytes()
+                || process.poll_due_us <= self.now_us.max(free_us);
+            if free_us > self.now_us && (has_work || interface.has_unflushed_bytes()) {
+                process.is_turn_end_scheduled = true;
+                self.schedule_input(free_us, node, Input::TurnEnd);
+                return Ok(());
+            }
+            self.flush_streams(node);
+            if !has_work {
+                self.arm_timer(node);
+                return Ok(());
+            }
+            self.run_turn(node)?;
+        }
+    }
+
+    /// Hands everything that is ready to the replica, and polls it if that is due. The effects are
+    /// computed at once, and the messages leave when the processor time has passed.
+    fn run_turn(&mut self, node: NodeIndex) -> Result<(), Violation> {
+        let mut inputs = std::mem::take(&mut self.get_process(node).inputs);
+        self.read_streams(node, &mut inputs);
+        self.nodes[node].processor.add_cost(TURN_NS + MESSAGE_NS * inputs.len() as u64);
+        if !inputs.is_empty() {
+            let due_us = self.now_us + self.draw_delay(self.config.max_poll_delay_us);
             self.request_poll(node, due_us);
         }
-        if self.get_process(node).poll_due_us <= now_us {
-            return self.poll_node(node);
+        inputs.drain(..).try_for_each(|input| self.apply_input(node, input))?;
+        self.get_process(node).inputs = inputs;
+        if self.get_process(node).poll_due_us <= self.now_us {
+            self.poll_node(node)?;
         }
-        self.arm_timer(node);
+        let Node { processor, capacity, usage, .. } = &mut self.nodes[node];
+        usage.processor_ns += processor.finish_turn(self.now_us, capacity.processor_cost_percent);
         Ok(())
+    }
+
+    /// Returns the time that the node's processor has reached in the current turn.
+    pub(crate) fn get_turn_time_us(&self, node: NodeIndex) -> u64 {
+        let Node { processor, capacity, .. } = &self.nodes[node];
+        self.now_us + processor.get_elapsed_ns(capacity.processor_cost_percent) / 1_000
+    }
+
+    /// Calls the replica, and charges the node for its work.
+    fn call_replica<T>(
+        &mut self,
+        node: NodeIndex,
+        call: impl FnOnce(&mut Replica<MemoryStore>, Now) -> T,
+    ) -> T {
+        let now = self.get_clock(node);
+        let Node { process, processor, .. } = &mut self.nodes[node];
+        let process = process.as_mut().expect("only a running node handles inputs");
+        processor.measure_work(|| call(&mut process.replica, now))
     }
 
     fn get_process(&mut self, node: NodeIndex) -> &mut Process {
@@ -233,12 +326,14 @@ impl Cluster {
             Input::Synced { id, record_count } => {
                 trace!(self, "{node} synced {record_count} records");
                 self.nodes[node].store.0.borrow_mut().disk.complete_sync(record_count);
-                self.get_process(node).replica.handle_synced(now, id);
+                self.call_replica(node, |replica, now| replica.handle_synced(now, id));
             }
             Input::CheckpointWritten => self.nodes[node].store.0.borrow_mut().disk.complete_checkpoint(),
-            Input::Request { id, request } => self.get_process(node).replica.handle_request(now, id, request),
+            Input::Request { id, request } => {
+                self.call_replica(node, |replica, now| replica.handle_request(now, id, request))
+            }
             Input::Cancel { id } => self.get_process(node).replica.cancel_request(id),
-            Input::Timer => {}
+            Input::Timer | Input::TurnEnd => {}
         }
         Ok(())
     }
@@ -257,14 +352,12 @@ impl Cluster {
     fn dispatch_message(&mut self, node: NodeIndex, message: Routed) -> Result<(), Violation> {
         match message {
             Routed::Incoming { sender, message } => {
-                let now = self.get_clock(node);
-                self.get_process(node).replica.handle_message(now, sender, message);
+                self.call_replica(node, |replica, now| replica.handle_message(now, sender, message));
             }
             Routed::Outgoing { recipient, message } => {
-                if self.nodes[node].interceptor.is_some() {
-                    self.checker.observe_blocks(&message);
-                }
-                self.send_to_bank(node, recipient, message);
+                self.checker.observe_blocks(&message);
+                let framing = Framing::new(&message);
+                self.send_to_bank(node, recipient, message, framing);
             }
         }
         Ok(())
@@ -272,11 +365,11 @@ impl Cluster {
 
     fn poll_node(&mut self, node: NodeIndex) -> Result<(), Violation> {
         let now = self.get_clock(node);
-        let process = self.get_process(node);
-        let deadline_us = match process.replica.poll(now) {
+        let deadline_us = match self.call_replica(node, Replica::poll) {
             Ok(deadline_us) => deadline_us,
             Err(error) => return self.handle_fatal_error(node, &error),
         };
+        let process = self.get_process(node);
         process.busy_poll_count =
             if deadline_us <= now.monotonic_us { process.busy_poll_count + 1 } else { 0 };
         require!(process.busy_poll_count <= MAX_BUSY_POLL_COUNT, Bounds, "node {node} polls in a busy loop");
@@ -286,9 +379,7 @@ impl Cluster {
         self.check_disk(node)?;
         self.schedule_writes(node);
         outputs.into_iter().try_for_each(|output| self.handle_output(node, output))?;
-        self.poll_interceptor(node)?;
-        self.arm_timer(node);
-        Ok(())
+        self.poll_interceptor(node)
     }
 
     fn poll_interceptor(&mut self, node: NodeIndex) -> Result<(), Violation> {
@@ -341,7 +432,7 @@ impl Cluster {
         let writes = std::mem::take(&mut self.nodes[node].store.0.borrow_mut().pending_writes);
         for write in writes {
             let delay_us = self.draw_delay(self.config.max_sync_latency_us);
-            let (now_us, process) = (self.now_us, self.get_process(node));
+            let (now_us, process) = (self.get_turn_time_us(node), self.get_process(node));
             let (time_us, input) = match write {
                 PendingWrite::Sync { id, record_count } => {
                     process.last_sync_us = process.last_sync_us.max(now_us + delay_us);
@@ -361,11 +452,18 @@ impl Cluster {
                 self.check_encoding(node, &message)?;
                 let trigger = self.checker.observe_message(bank_index, &message)?;
                 trigger.into_iter().for_each(|trigger| self.report_trigger(node, trigger));
+                let framing = Framing::new(&message);
                 for recipient in recipients {
-                    self.route_message(node, Routed::Outgoing { recipient, message: message.clone() })?;
+                    let message = message.clone();
+                    if self.nodes[node].interceptor.is_some() {
+                        self.route_message(node, Routed::Outgoing { recipient, message })?;
+                    } else {
+                        self.send_to_bank(node, recipient, message, framing);
+                    }
                 }
             }
             Output::Respond { id, mut response } => {
+                self.nodes[node].processor.add_cost(MESSAGE_NS);
                 let now = self.get_clock(node);
                 if let Some(interceptor) = &mut self.nodes[node].interceptor {
                     interceptor.handle_response(now, &mut response);

@@ -3,6 +3,8 @@
 use borsh::BorshSerialize;
 use sha2::{Digest, Sha256};
 
+use crate::WorkUnit;
+
 define_bytes!(
     /// A SHA-256 digest.
     Hash,
@@ -16,7 +18,9 @@ impl Hash {
     #[inline]
     pub fn digest_parts(parts: &[&[u8]]) -> Self {
         let mut hasher = Sha256::new();
+        WorkUnit::Hash.add_count(1);
         for part in parts {
+            WorkUnit::HashedByte.add_count(part.len());
             hasher.update(part);
         }
         Self(hasher.finalize().into())

@@ -28,6 +28,7 @@ mod receipt;
 mod signature;
 pub mod testing;
 mod voting_key;
+mod work_meter;
 
 pub use batch::*;
 pub use batch_index::*;
@@ -49,3 +50,4 @@ pub use read::*;
 pub use receipt::*;
 pub use signature::*;
 pub use voting_key::*;
+pub use work_meter::WorkUnit;

@@ -1,7 +1,7 @@
 //! Ed25519 over 32-byte digests, verified by the ZIP-215 rules so that batch and single
 //! verification always agree.
 
-use crate::{Error, ErrorCode, Hash, primitives::ed25519};
+use crate::{Error, ErrorCode, Hash, WorkUnit, primitives::ed25519};
 
 define_bytes!(
     /// An Ed25519 public key.
@@ -36,6 +36,7 @@ impl SecretKey {
     }
 
     pub fn sign(&self, digest: &Hash) -> Signature {
+        WorkUnit::Ed25519Signing.add_count(1);
         Signature(self.0.sign(digest))
     }
 }
@@ -50,6 +51,9 @@ impl PublicKey {
     /// Verifies one signature. Use a [`PreparedKey`] for a key that verifies many.
     #[must_use]
     pub fn verify(&self, digest: &Hash, signature: &Signature) -> bool {
+        // Without a table, a check costs as much as two with one.
+        WorkUnit::Ed25519Batch.add_count(2);
+        WorkUnit::Ed25519Check.add_count(2);
         ed25519::Verifier::decode(&self.0).is_some_and(|key| key.verify_without_table(digest, &signature.0))
     }
 
@@ -95,5 +99,7 @@ pub struct SignatureCheck<'a> {
 /// Returns the ascending indexes of the invalid signatures in `checks`.
 #[must_use]
 pub fn find_invalid_signatures(checks: &[SignatureCheck<'_>]) -> Vec<usize> {
+    WorkUnit::Ed25519Batch.add_count(checks.len().min(1));
+    WorkUnit::Ed25519Check.add_count(checks.len());
     ed25519::find_invalid(checks)
 }

@@ -71,8 +71,6 @@ pub fn draw_config(random: &mut Random, options: &ScheduleOptions) -> ClusterCon
     let fault_bound = choose(random, &fault_bounds);
     let uses_bls = random.random_bool(0.3) && options.allows_bls;
     ClusterConfig {
-        voter_count,
-        fault_bound,
         signature_scheme: if uses_bls { SignatureScheme::Bls12381 } else { SignatureScheme::Ed25519 },
         spare_count: 2 + usize::from(fault_bound).min(6),
         settings: draw_settings(random, voter_count > 31),
@@ -82,6 +80,7 @@ pub fn draw_config(random: &mut Random, options: &ScheduleOptions) -> ClusterCon
         checkpoint_record_count: choose(random, &[1, 5, 20, 10_000]),
         is_encoding_checked: random.random_bool(0.1),
         is_traced: options.is_traced,
+        ..ClusterConfig::new(voter_count, fault_bound)
     }
 }
 

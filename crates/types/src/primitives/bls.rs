@@ -23,6 +23,7 @@ impl Signer {
     }
 
     pub fn sign(&self, digest: &Hash) -> [u8; 96] {
+        crate::WorkUnit::BlsSigning.add_count(1);
         self.0.sign(&digest.0, CIPHERSUITE, &[]).serialize()
     }
 }
@@ -75,6 +76,7 @@ impl SignaturePoint {
 
 /// Returns whether every signature is in the subgroup and valid for its key and digest.
 pub fn verify_all(checks: &[(KeyPoint, Hash, SignaturePoint)]) -> bool {
+    crate::WorkUnit::BlsCheck.add_count(checks.len());
     let keys: Vec<_> = checks.iter().map(|(key, ..)| key.0.to_public_key()).collect();
     let messages: Vec<&[u8]> = checks.iter().map(|(_, digest, _)| &digest.0[..]).collect();
     let signatures: Vec<_> = checks.iter().map(|(.., signature)| signature.0.to_signature()).collect();

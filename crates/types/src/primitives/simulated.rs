@@ -99,6 +99,7 @@ pub mod bls {
         }
 
         pub fn sign(&self, digest: &Hash) -> [u8; 96] {
+            crate::WorkUnit::BlsSigning.add_count(1);
             encode_word(compute_checksum(self.0, digest))
         }
     }
@@ -131,6 +132,7 @@ pub mod bls {
     }
 
     pub fn verify_all(checks: &[(KeyPoint, Hash, SignaturePoint)]) -> bool {
+        crate::WorkUnit::BlsCheck.add_count(checks.len());
         checks.iter().all(|(key, digest, signature)| compute_checksum(key.0, digest) == signature.0)
     }
 }

@@ -1,0 +1,69 @@
+//! The processor time of a node's single thread. It follows the work that the replica really does.
+
+use meridel_types::WorkUnit;
+
+/// Waking, polling the sockets and polling the replica.
+pub(crate) const TURN_NS: u64 = 3_000;
+/// One read or write on a socket, with its TLS record.
+pub(crate) const SYSTEM_CALL_NS: u64 = 6_000;
+/// Dispatching one message, request or response.
+pub(crate) const MESSAGE_NS: u64 = 500;
+/// Encrypting and copying.
+pub(crate) const SENT_BYTE_NS: u64 = 1;
+/// Decrypting, decoding and computing the content hashes of batches.
+pub(crate) const RECEIVED_BYTE_NS: u64 = 4;
+
+fn get_unit_cost_ns(unit: WorkUnit) -> u64 {
+    match unit {
+        // Every lookup and every executed item needs a hash, so these two also stand for that work.
+        WorkUnit::Hash => 500,
+        WorkUnit::HashedByte => 1,
+        WorkUnit::Ed25519Signing => 16_000,
+        WorkUnit::Ed25519Batch => 13_000,
+        WorkUnit::Ed25519Check => 6_000,
+        WorkUnit::BlsSigning => 200_000,
+        WorkUnit::BlsCheck => 1_400_000,
+    }
+}
+
+fn read_meter_ns() -> u64 {
+    WorkUnit::ALL.into_iter().map(|unit| unit.get_count() * get_unit_cost_ns(unit)).sum()
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Processor {
+    /// The cost of the current turn so far, on the reference machine.
+    turn_cost_ns: u64,
+    /// When the previous turn ends.
+    free_ns: u64,
+}
+
+impl Processor {
+    pub fn add_cost(&mut self, cost_ns: u64) {
+        self.turn_cost_ns += cost_ns;
+    }
+
+    /// Runs `work` and adds its cost to the current turn.
+    pub fn measure_work<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        let start_ns = read_meter_ns();
+        let result = work();
+        self.add_cost(read_meter_ns() - start_ns);
+        result
+    }
+
+    /// Returns the duration of the current turn so far.
+    pub fn get_elapsed_ns(&self, cost_percent: u64) -> u64 {
+        self.turn_cost_ns * cost_percent / 100
+    }
+
+    /// Ends the turn that began at `start_us`, and returns its duration.
+    pub fn finish_turn(&mut self, start_us: u64, cost_percent: u64) -> u64 {
+        let duration_ns = self.get_elapsed_ns(cost_percent);
+        (self.turn_cost_ns, self.free_ns) = (0, self.free_ns.max(start_us * 1_000) + duration_ns);
+        duration_ns
+    }
+
+    pub fn get_free_us(&self) -> u64 {
+        self.free_ns / 1_000
+    }
+}

@@ -1,0 +1,368 @@
+//! Byte streams with limited rates: what `meridel-network`, TCP and the links do to a message.
+//!
+//! A stream is one lane of one direction of a connection. Its bytes pass the sender's uplink, the
+//! latency, the recipient's downlink and its reads, and each stage serves the streams in turn.
+
+use std::collections::VecDeque;
+
+use meridel_replica::{Lane, Message};
+use rand::RngExt;
+
+use crate::{
+    Cluster, Envelope, MILLISECOND_US, NodeIndex, Violation,
+    cluster::Event,
+    node::Input,
+    processor::{RECEIVED_BYTE_NS, SENT_BYTE_NS, SYSTEM_CALL_NS},
+    trace::{describe_message, trace},
+};
+
+const LENGTH_PREFIX_BYTES: u64 = 4;
+const PACKET_BYTES: u64 = 1_400;
+/// The headers of Ethernet, IP, TCP and TLS.
+const PACKET_OVERHEAD_BYTES: u64 = 100;
+/// A link is scheduled this far ahead, like an adapter's ring, so that fast links need few events.
+const LOOKAHEAD_US: u64 = 100;
+/// For each lane, the limit of the node's send queue.
+const SEND_QUEUE_BYTES: [u64; 2] = [256 << 10, 8 << 20];
+/// What the socket buffers and the path hold besides.
+const SOCKET_BUFFER_BYTES: u64 = 1 << 20;
+/// For each lane, what a turn reads from one peer, and from all peers.
+const READ_QUANTUM_BYTES: [u64; 2] = [16 << 10, 128 << 10];
+const READ_ROUND_BYTES: u64 = 512 << 10;
+
+/// The limits of one node's machine. The default has none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Capacity {
+    pub uplink_mbit_s: Option<u64>,
+    pub downlink_mbit_s: Option<u64>,
+    /// Processor time in percent of the reference machine's: 200 is half as fast, and 0 takes no time.
+    pub processor_cost_percent: u64,
+}
+
+impl Capacity {
+    /// Returns the reference processor, with `link_mbit_s` in each direction.
+    pub fn new(link_mbit_s: Option<u64>) -> Self {
+        Self { uplink_mbit_s: link_mbit_s, downlink_mbit_s: link_mbit_s, processor_cost_percent: 100 }
+    }
+}
+
+/// What one node has used, over all its runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// Bytes on the links, headers included.
+    pub uplink_bytes: u64,
+    pub downlink_bytes: u64,
+    /// Messages that found their send queue full.
+    pub dropped_count: u64,
+    pub processor_ns: u64,
+}
+
+/// The lane and the size of a message, computed once for all its recipients.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Framing {
+    lane: Lane,
+    pub byte_count: u64,
+}
+
+impl Framing {
+    pub fn new(message: &Message) -> Self {
+        let length = borsh::object_length(message).expect("a message has fewer than 2^32 elements");
+        Self { lane: message.get_lane(), byte_count: LENGTH_PREFIX_BYTES + length as u64 }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct StreamId {
+    sender: u16,
+    recipient: u16,
+    lane: Lane,
+}
+
+impl StreamId {
+    fn new(sender: NodeIndex, recipient: NodeIndex, lane: Lane) -> Self {
+        Self { sender: sender as u16, recipient: recipient as u16, lane }
+    }
+}
+
+struct Frame {
+    message: Message,
+    end_offset: u64,
+    /// The run of the recipient that the message is meant for.
+    run: u32,
+}
+
+/// The offsets count the bytes that have passed each stage, and so descend.
+#[derive(Default)]
+struct Stream {
+    frames: VecDeque<Frame>,
+    queued_offset: u64,
+    flushed_offset: u64,
+    sent_offset: u64,
+    arrived_offset: u64,
+    /// The downlink has scheduled these bytes.
+    scheduled_offset: u64,
+    received_offset: u64,
+    read_offset: u64,
+    /// When the newest packet arrives.
+    arrival_us: u64,
+}
+
+/// An uplink or a downlink.
+#[derive(Default)]
+struct Port {
+    /// The streams with waiting bytes, in the order of their next packets.
+    streams: VecDeque<StreamId>,
+    free_ns: u64,
+    is_timer_armed: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Interface {
+    /// By recipient, and then by lane.
+    streams: Vec<[Stream; 2]>,
+    unflushed_streams: Vec<StreamId>,
+    uplink: Port,
+    downlink: Port,
+    /// By lane, the incoming streams with unread bytes.
+    readable_streams: [VecDeque<StreamId>; 2],
+}
+
+impl Interface {
+    pub fn set_node_count(&mut self, node_count: usize) {
+        self.streams.resize_with(node_count, Default::default);
+    }
+
+    pub fn has_unflushed_bytes(&self) -> bool {
+        !self.unflushed_streams.is_empty()
+    }
+
+    pub fn has_unread_bytes(&self) -> bool {
+        self.readable_streams.iter().any(|streams| !streams.is_empty())
+    }
+}
+
+pub(crate) enum TransportEvent {
+    UplinkTimer(NodeIndex),
+    DownlinkTimer(NodeIndex),
+    /// Bytes have reached the recipient's downlink.
+    Arrival(StreamId, u64),
+    /// Bytes have passed the recipient's downlink.
+    Reception(StreamId, u64),
+}
+
+/// Consecutive packets of one stream.
+struct Segment {
+    byte_count: u64,
+    wire_bytes: u64,
+    duration_ns: u64,
+}
+
+impl Segment {
+    /// Takes one packet of `waiting_bytes`, or as many as the link carries within the lookahead.
+    fn new(waiting_bytes: u64, rate_mbit_s: Option<u64>) -> Self {
+        let packet_limit = |rate: u64| (rate * LOOKAHEAD_US / 8 / PACKET_BYTES).max(1);
+        let byte_count =
+            rate_mbit_s.map_or(waiting_bytes, |rate| waiting_bytes.min(packet_limit(rate) * PACKET_BYTES));
+        let wire_bytes = byte_count + byte_count.div_ceil(PACKET_BYTES) * PACKET_OVERHEAD_BYTES;
+        Self { byte_count, wire_bytes, duration_ns: rate_mbit_s.map_or(0, |rate| wire_bytes * 8_000 / rate) }
+    }
+}
+
+impl Cluster {
+    /// Changes the limits of a node's machine, at any time. No rate may be 0.
+    pub fn set_capacity(&mut self, node: NodeIndex, capacity: Capacity) {
+        trace!(self, "capacity of {node}: {capacity:?}");
+        self.nodes[node].capacity = capacity;
+    }
+
+    pub fn get_capacity(&self, node: NodeIndex) -> Capacity {
+        self.nodes[node].capacity
+    }
+
+    pub fn get_usage(&self, node: NodeIndex) -> Usage {
+        self.nodes[node].usage
+    }
+
+    fn get_stream(&mut self, id: StreamId) -> &mut Stream {
+        &mut self.nodes[usize::from(id.sender)].interface.streams[usize::from(id.recipient)][id.lane as usize]
+    }
+
+    /// Queues a message until [`Self::flush_streams`], or drops it if its queue is full.
+    pub(crate) fn queue_frame(&mut self, envelope: Envelope, framing: Framing) {
+        let Envelope { sender, recipient, message } = envelope;
+        let (id, run) = (StreamId::new(sender, recipient, framing.lane), self.nodes[recipient].run);
+        let stream = self.get_stream(id);
+        if stream.queued_offset - stream.read_offset
+            >= SEND_QUEUE_BYTES[id.lane as usize] + SOCKET_BUFFER_BYTES
+        {
+            trace!(self, "{recipient} x- {sender} (queue full) {}", describe_message(&message));
+            self.nodes[sender].usage.dropped_count += 1;
+            return;
+        }
+        let is_first = stream.queued_offset == stream.flushed_offset;
+        stream.queued_offset += framing.byte_count;
+        stream.frames.push_back(Frame { message, end_offset: stream.queued_offset, run });
+        let node = &mut self.nodes[sender];
+        node.interface.unflushed_streams.extend(is_first.then_some(id));
+        node.processor.add_cost(u64::from(is_first) * SYSTEM_CALL_NS + framing.byte_count * SENT_BYTE_NS);
+    }
+
+    /// Hands the queued bytes to the uplink. Only a closed connection recalls them.
+    pub(crate) fn flush_streams(&mut self, node: NodeIndex) {
+        let Interface { streams, unflushed_streams, uplink, .. } = &mut self.nodes[node].interface;
+        for id in unflushed_streams.drain(..) {
+            let stream = &mut streams[usize::from(id.recipient)][id.lane as usize];
+            uplink.streams.extend((stream.flushed_offset == stream.sent_offset).then_some(id));
+            stream.flushed_offset = stream.queued_offset;
+        }
+        self.serve_uplink(node);
+    }
+
+    /// Drops what has not left the sender. Packets in flight still arrive.
+    pub(crate) fn close_streams(&mut self, sender: NodeIndex, recipient: NodeIndex) {
+        let Interface { streams, unflushed_streams, uplink, .. } = &mut self.nodes[sender].interface;
+        for stream in &mut streams[recipient] {
+            while stream.frames.pop_back_if(|frame| frame.end_offset > stream.sent_offset).is_some() {}
+            (stream.queued_offset, stream.flushed_offset) = (stream.sent_offset, stream.sent_offset);
+        }
+        unflushed_streams.retain(|id| usize::from(id.recipient) != recipient);
+        uplink.streams.retain(|id| usize::from(id.recipient) != recipient);
+    }
+
+    fn schedule_transport_event(&mut self, time_us: u64, event: TransportEvent) {
+        self.schedule_event(time_us, Event::Transport(event));
+    }
+
+    fn serve_uplink(&mut self, node: NodeIndex) {
+        let (now_ns, rate_mbit_s) = (self.now_us * 1_000, self.nodes[node].capacity.uplink_mbit_s);
+        loop {
+            let Interface { streams, uplink, .. } = &mut self.nodes[node].interface;
+            if uplink.is_timer_armed || uplink.streams.is_empty() {
+                return;
+            }
+            if uplink.free_ns > now_ns + LOOKAHEAD_US * 1_000 {
+                uplink.is_timer_armed = true;
+                let free_us = uplink.free_ns / 1_000;
+                return self.schedule_transport_event(free_us, TransportEvent::UplinkTimer(node));
+            }
+            let Some(id) = uplink.streams.pop_front() else { return };
+            let stream = &mut streams[usize::from(id.recipient)][id.lane as usize];
+            let segment = Segment::new(stream.flushed_offset - stream.sent_offset, rate_mbit_s);
+            stream.sent_offset += segment.byte_count;
+            uplink.streams.extend((stream.sent_offset < stream.flushed_offset).then_some(id));
+            uplink.free_ns = uplink.free_ns.max(now_ns) + segment.duration_ns;
+            let departure_us = uplink.free_ns / 1_000;
+            self.nodes[node].usage.uplink_bytes += segment.wire_bytes;
+            let latency_us = self.network.get_latency_us(node, id.recipient.into());
+            let jitter_us = self.random.random_range(0..=(latency_us / 4).min(MILLISECOND_US));
+            let stream = self.get_stream(id);
+            stream.arrival_us = stream.arrival_us.max(departure_us + latency_us + jitter_us);
+            let arrival_us = stream.arrival_us;
+            self.schedule_transport_event(arrival_us, TransportEvent::Arrival(id, segment.byte_count));
+        }
+    }
+
+    /// An idle downlink has received a segment by the time that it arrives, as the links overlap.
+    fn serve_downlink(&mut self, node: NodeIndex) {
+        let (now_ns, rate_mbit_s) = (self.now_us * 1_000, self.nodes[node].capacity.downlink_mbit_s);
+        loop {
+            let downlink = &mut self.nodes[node].interface.downlink;
+            if downlink.is_timer_armed || downlink.streams.is_empty() {
+                return;
+            }
+            if downlink.free_ns > now_ns + LOOKAHEAD_US * 1_000 {
+                downlink.is_timer_armed = true;
+                let free_us = downlink.free_ns / 1_000;
+                return self.schedule_transport_event(free_us, TransportEvent::DownlinkTimer(node));
+            }
+            let Some(id) = downlink.streams.pop_front() else { return };
+            let stream = self.get_stream(id);
+            let segment = Segment::new(stream.arrived_offset - stream.scheduled_offset, rate_mbit_s);
+            stream.scheduled_offset += segment.byte_count;
+            let (has_more_bytes, end_offset) =
+                (stream.scheduled_offset < stream.arrived_offset, stream.scheduled_offset);
+            self.nodes[node].usage.downlink_bytes += segment.wire_bytes;
+            let downlink = &mut self.nodes[node].interface.downlink;
+            downlink.streams.extend(has_more_bytes.then_some(id));
+            downlink.free_ns = now_ns.max(downlink.free_ns + segment.duration_ns);
+            match downlink.free_ns / 1_000 {
+                end_us if end_us > self.now_us => {
+                    self.schedule_transport_event(end_us, TransportEvent::Reception(id, end_offset));
+                }
+                _ => self.receive_bytes(id, end_offset),
+            }
+        }
+    }
+
+    fn receive_bytes(&mut self, id: StreamId, end_offset: u64) {
+        let stream = self.get_stream(id);
+        let is_newly_readable =
+            stream.read_offset == stream.received_offset && end_offset > stream.read_offset;
+        stream.received_offset = stream.received_offset.max(end_offset);
+        let readable_streams = &mut self.nodes[usize::from(id.recipient)].interface.readable_streams;
+        readable_streams[id.lane as usize].extend(is_newly_readable.then_some(id));
+    }
+
+    pub(crate) fn handle_transport_event(&mut self, event: TransportEvent) -> Result<(), Violation> {
+        let recipient = match event {
+            TransportEvent::UplinkTimer(node) => {
+                self.nodes[node].interface.uplink.is_timer_armed = false;
+                self.serve_uplink(node);
+                return Ok(());
+            }
+            TransportEvent::DownlinkTimer(node) => {
+                self.nodes[node].interface.downlink.is_timer_armed = false;
+                node
+            }
+            TransportEvent::Arrival(id, byte_count) => {
+                let stream = self.get_stream(id);
+                let is_first = stream.arrived_offset == stream.scheduled_offset;
+                stream.arrived_offset += byte_count;
+                let downlink = &mut self.nodes[usize::from(id.recipient)].interface.downlink;
+                downlink.streams.extend(is_first.then_some(id));
+                id.recipient.into()
+            }
+            TransportEvent::Reception(id, end_offset) => {
+                self.receive_bytes(id, end_offset);
+                id.recipient.into()
+            }
+        };
+        self.serve_downlink(recipient);
+        if self.nodes[recipient].interface.has_unread_bytes() { self.wake_node(recipient) } else { Ok(()) }
+    }
+
+    /// Reads one bounded round, control before payload, and appends the complete messages to `inputs`.
+    pub(crate) fn read_streams(&mut self, node: NodeIndex, inputs: &mut Vec<Input>) {
+        let run = self.nodes[node].run;
+        for (lane, quantum_bytes) in READ_QUANTUM_BYTES.into_iter().enumerate() {
+            let mut round_bytes = 0;
+            for _ in 0..self.nodes[node].interface.readable_streams[lane].len() {
+                let Some(id) = self.nodes[node].interface.readable_streams[lane].pop_front() else { break };
+                let stream = self.get_stream(id);
+                let byte_count = (stream.received_offset - stream.read_offset).min(quantum_bytes);
+                stream.read_offset += byte_count;
+                while let Some(frame) =
+                    stream.frames.pop_front_if(|frame| frame.end_offset <= stream.read_offset)
+                {
+                    let input = Input::Message { sender: id.sender.into(), message: frame.message };
+                    inputs.extend((frame.run == run).then_some(input));
+                }
+                let has_more_bytes = stream.read_offset < stream.received_offset;
+                self.nodes[node].interface.readable_streams[lane].extend(has_more_bytes.then_some(id));
+                self.nodes[node].processor.add_cost(SYSTEM_CALL_NS + byte_count * RECEIVED_BYTE_NS);
+                round_bytes += byte_count;
+                if round_bytes >= READ_ROUND_BYTES {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Discards what a stopped node has received.
+    pub(crate) fn discard_unread_bytes(&mut self, node: NodeIndex) {
+        while self.nodes[node].interface.has_unread_bytes() {
+            self.read_streams(node, &mut Vec::new());
+        }
+        self.nodes[node].processor = Default::default();
+    }
+}
