@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use meridel_types::{
-    BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry,
+    BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Uetr,
     merkle::{Frontier, ProofSource},
 };
 
@@ -59,7 +59,7 @@ pub trait Store: ProofSource<Error = StoreError> {
     /// checkpoint, and the history, links and duplicate table before it, are durable.
     fn write_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), StoreError>;
 
-    /// Appends committed entries and applies their `index_updates`, in order.
+    /// Appends committed entries, applies their `index_updates` in order, and records their settled UETRs.
     fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError>;
 
     /// Returns true if the history has had no gap since the store was opened.
@@ -93,6 +93,15 @@ pub trait Store: ProofSource<Error = StoreError> {
     /// Returns the newest record for `key`. A record that is not live at the time of the newest
     /// entry may have been deleted.
     fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError>;
+
+    /// Returns for each of `uetrs` whether an appended entry settled it for `debtor`, and its end day
+    /// is still ahead at `time_ms`. `time_ms` must not precede the newest entry. The answer is exact.
+    fn find_settled_uetrs(
+        &self,
+        debtor: BankId,
+        uetrs: &[Uetr],
+        time_ms: u64,
+    ) -> Result<Vec<bool>, StoreError>;
 
     /// Appends the link that closes the next epoch, starting with epoch 0.
     fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError>;

@@ -5,7 +5,8 @@ use std::{cell::RefCell, ops::Range, rc::Rc};
 use foldhash::HashMap;
 use meridel_replica::{Checkpoint, Recovered, Store, StoreError, SyncId};
 use meridel_types::{
-    BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash,
+    BankId, BatchKey, BatchRecord, DAY_MS, Entry, EpochLink, ExecutedEntry, Hash, Uetr, compute_uetr_end_day,
+    list_settled_uetrs,
     merkle::{self, Frontier, ProofSource, Tree},
 };
 use rand::RngExt;
@@ -39,6 +40,8 @@ pub struct Disk {
     /// The tree of the entries before the gap.
     tree: Tree,
     batch_records: HashMap<BatchKey, BatchRecord>,
+    /// The position and the end day of each UETR's settlements, in ledger order.
+    settled_uetrs: HashMap<(BankId, Uetr), Vec<(usize, u32)>>,
     checkpoint: Option<Checkpoint>,
     checkpoint_gap: Gap,
     /// A checkpoint that is not yet durable, with the number of records before it.
@@ -89,6 +92,10 @@ impl Disk {
                 &self.find_subtree_hash(level, 2 * index + 1)?,
             )),
         })
+    }
+
+    fn get_time_ms(&self) -> u64 {
+        self.entries.last().and_then(Option::as_ref).map_or(0, |executed| executed.entry.time_ms)
     }
 
     fn get_record_count(&self) -> usize {
@@ -152,6 +159,9 @@ impl Disk {
         self.has_had_gap = self.has_gap();
         self.batch_records =
             self.entries.iter().flatten().flat_map(|executed| executed.index_updates).flatten().collect();
+        for settlements in self.settled_uetrs.values_mut() {
+            settlements.retain(|(position, _)| *position < self.entries.len());
+        }
         Recovered {
             checkpoint: self.checkpoint.clone(),
             records: self.records.clone(),
@@ -252,6 +262,10 @@ impl Store for MemoryStore {
         let disk = &mut self.begin_write()?.disk;
         for executed in entries {
             disk.batch_records.extend(executed.index_updates.into_iter().flatten());
+            let settlement = (disk.entries.len(), compute_uetr_end_day(executed.entry.time_ms));
+            for key in list_settled_uetrs(&executed.entry) {
+                disk.settled_uetrs.entry(key).or_default().push(settlement);
+            }
             disk.entries.push(Some(executed.clone()));
         }
         disk.extend_tree();
@@ -314,10 +328,26 @@ impl Store for MemoryStore {
 
     fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError> {
         let StoreState { disk, is_deleting_expired_records, .. } = &*self.0.borrow();
-        let time_ms =
-            disk.entries.last().and_then(Option::as_ref).map_or(0, |executed| executed.entry.time_ms);
+        let time_ms = disk.get_time_ms();
         let is_kept = |record: &BatchRecord| !is_deleting_expired_records || record.is_live(time_ms);
         Ok(disk.batch_records.get(key).copied().filter(is_kept))
+    }
+
+    fn find_settled_uetrs(
+        &self,
+        debtor: BankId,
+        uetrs: &[Uetr],
+        time_ms: u64,
+    ) -> Result<Vec<bool>, StoreError> {
+        let disk = &self.0.borrow().disk;
+        check_contract(disk.get_time_ms() <= time_ms, || {
+            format!("time_ms {time_ms} precedes the newest entry")
+        })?;
+        let is_settled = |uetr: &Uetr| {
+            let newest = disk.settled_uetrs.get(&(debtor, *uetr)).and_then(|settlements| settlements.last());
+            newest.is_some_and(|(_, end_day)| time_ms / DAY_MS < u64::from(*end_day))
+        };
+        Ok(uetrs.iter().map(is_settled).collect())
     }
 
     fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError> {

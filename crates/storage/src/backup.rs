@@ -56,7 +56,7 @@ pub fn copy_store(
     let table_directory = output.join(TABLE_DIRECTORY);
     table_directory.create()?;
     let mut table = snapshot.manifest.table.clone();
-    for (run, info) in snapshot.runs.iter().zip(&mut table.runs) {
+    for (run, info) in snapshot.runs.iter().zip(table.iter_mut().flat_map(|table| &mut table.runs)) {
         *info = copy_run(run.as_ref().map_err(Error::clone)?, &table_directory)?.info;
         add_progress(info.get_file_length());
     }

@@ -19,6 +19,7 @@ mod recovery;
 mod snapshot;
 mod store;
 mod table;
+mod upgrade;
 mod verify;
 
 pub use backup::create_backup;

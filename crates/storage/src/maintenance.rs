@@ -77,7 +77,7 @@ impl Maintenance {
         let manifest = Manifest {
             identity: self.identity,
             has_lost_data: false,
-            table: self.table.flush(&job.records)?,
+            table: Some(self.table.flush(&job.records)?),
             log_start: job
                 .log_start
                 .recv()

@@ -10,12 +10,12 @@ use crate::{
     file_system::{BLOCK_BYTES, Directory},
     history::HistoryState,
     log::LogStart,
-    table::TableState,
+    table::{RunInfo, TableState, Version1TableState},
 };
 
 pub const MANIFEST_NAME: &str = "manifest";
 /// The version of every format in the data directory.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const MAGIC: &[u8; 8] = b"MERIDEL\0";
 /// The magic, the version and the length of the body.
 const HEADER_BYTES: usize = 8 + 4 + 8;
@@ -42,7 +42,8 @@ pub struct Manifest {
     pub has_lost_data: bool,
     pub log_start: LogStart,
     pub history: HistoryState,
-    pub table: TableState,
+    /// `None` until a directory of format version 1 has been opened.
+    pub table: Option<TableState>,
     pub checkpoint: Option<Checkpoint>,
 }
 
@@ -53,9 +54,13 @@ impl Manifest {
             has_lost_data,
             log_start: LogStart::new(&identity),
             history: HistoryState::default(),
-            table: TableState::generate(),
+            table: Some(TableState::generate()),
             checkpoint: None,
         }
+    }
+
+    pub fn get_runs(&self) -> &[RunInfo] {
+        self.table.as_ref().map_or(&[], |table| &table.runs)
     }
 
     /// Writes two copies into one file, since the loss of the manifest costs the whole history.
@@ -80,14 +85,27 @@ impl Manifest {
             return Err(Error::Damaged(Location::Manifest, message));
         };
         let version = u32::from_le_bytes(get_array(copy, 8));
-        if version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&version) {
             return Err(Error::Failed(format!(
-                "{} has format version {version}; this program reads version {FORMAT_VERSION}",
+                "{} has format version {version}; this program reads versions 1 to {FORMAT_VERSION}",
                 path.display()
             )));
         }
         let length = u64::from_le_bytes(get_array(copy, 12)) as usize;
         let body = copy[HEADER_BYTES..].get(..length).unwrap_or_default();
-        Ok(Some((decode_checked(body, "the manifest")?, first == second)))
+        let manifest = if version == 1 {
+            let (identity, has_lost_data, log_start, history, _, checkpoint): (
+                _,
+                _,
+                _,
+                _,
+                Version1TableState,
+                _,
+            ) = decode_checked(body, "the manifest")?;
+            Self { identity, has_lost_data, log_start, history, table: None, checkpoint }
+        } else {
+            decode_checked(body, "the manifest")?
+        };
+        Ok(Some((manifest, first == second)))
     }
 }

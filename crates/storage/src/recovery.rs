@@ -13,7 +13,8 @@ use crate::{
     history::{HISTORY_DIRECTORY, History, Patch, StreamKind},
     log::{LOG_DIRECTORY, LogScan, Segments, scan_log},
     manifest::{Identity, MANIFEST_NAME, Manifest},
-    table::{TABLE_DIRECTORY, Table, TableWriter},
+    table::{TABLE_DIRECTORY, Table, TableState, TableWriter},
+    upgrade::upgrade_table,
 };
 
 /// Holds a numbered directory for each repair, and the marker that requests one.
@@ -97,7 +98,11 @@ pub fn recover_store(root: &Directory, identity: Identity, options: &StoreOption
         let result = result.and_then(|()| {
             root.join(HISTORY_DIRECTORY).create()?;
             let history = History::recover(root, &manifest, options)?;
-            Ok((history, TableWriter::recover(root, &manifest.table, options)?))
+            let table = match manifest.table.clone() {
+                Some(table) => table,
+                None => upgrade_table(root, &mut manifest, &history, options)?,
+            };
+            Ok((history, TableWriter::recover(root, &table, options)?))
         });
         match result {
             Ok((history, (table, table_writer))) => {
@@ -216,14 +221,12 @@ fn repair(
 ) -> Result<()> {
     write_damage_marker(root, location)?;
     match location {
+        // The upgrade builds the table.
+        Location::Table if manifest.table.is_none() => {}
         Location::Table => {
             tracing::warn!("rebuilding the duplicate table from the history");
             move_aside(root, &[TABLE_DIRECTORY])?;
-            let mut empty = manifest.table.clone();
-            empty.runs.clear();
-            let (mut table, mut writer) = TableWriter::recover(root, &empty, options)?;
-            manifest.table = table.rebuild(&mut writer, &History::new(root, manifest, options)?)?;
-            manifest.write(root)?;
+            rebuild_table(root, manifest, &History::new(root, manifest, options)?, options)?;
         }
         Location::Page(StreamKind::Tree, _) => {
             tracing::warn!("rebuilding the Merkle tree from the entries");
@@ -236,6 +239,19 @@ fn repair(
         }
     }
     remove_damage_marker(root)
+}
+
+pub fn rebuild_table(
+    root: &Directory,
+    manifest: &mut Manifest,
+    history: &History,
+    options: &StoreOptions,
+) -> Result<TableState> {
+    let (mut table, mut writer) = TableWriter::recover(root, &TableState::generate(), options)?;
+    let state = table.rebuild(&mut writer, history)?;
+    manifest.table = Some(state.clone());
+    manifest.write(root)?;
+    Ok(state)
 }
 
 fn recover_log(root: &Directory, manifest: &mut Manifest) -> Result<(LogScan, Range<u64>)> {

@@ -52,8 +52,7 @@ impl Snapshot {
             let (manifest, is_manifest_intact) = read_manifest(root)?;
             let directory = root.join(TABLE_DIRECTORY);
             let runs = manifest
-                .table
-                .runs
+                .get_runs()
                 .iter()
                 .map(|info| Run::open(&directory, *info, 0).map(Arc::new))
                 .collect();
@@ -77,7 +76,7 @@ impl Snapshot {
 
     pub fn build_summary(&self) -> StoreSummary {
         let ledger_size = self.history.get_size();
-        let table_bytes: u64 = self.manifest.table.runs.iter().map(|info| info.get_file_length()).sum();
+        let table_bytes: u64 = self.manifest.get_runs().iter().map(|info| info.get_file_length()).sum();
         StoreSummary {
             chain_id: self.manifest.identity.chain_id,
             bank: self.manifest.identity.bank,

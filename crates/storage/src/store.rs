@@ -8,7 +8,7 @@ use std::{
 
 use meridel_replica::{Checkpoint, EncodedEntries, Recovered, Store, StoreError, SyncId};
 use meridel_types::{
-    BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash,
+    BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash, Uetr,
     merkle::{Frontier, ProofSource},
 };
 
@@ -233,7 +233,7 @@ impl Store for DiskStore {
         self.health.check()?;
         for entry in entries {
             self.history.append_entry(entry);
-            self.table.apply(entry.entry.time_ms, &entry.index_updates);
+            self.table.apply(&entry.entry, &entry.index_updates);
         }
         let byte_count: usize = entries.iter().map(|entry| entry.encoded.len()).sum();
         let result = self.history.absorb_suffix((ABSORB_BYTES + 2 * byte_count) as u64);
@@ -291,6 +291,15 @@ impl Store for DiskStore {
 
     fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError> {
         self.run_read(|| self.table.find(key))
+    }
+
+    fn find_settled_uetrs(
+        &self,
+        debtor: BankId,
+        uetrs: &[Uetr],
+        time_ms: u64,
+    ) -> Result<Vec<bool>, StoreError> {
+        self.run_read(|| self.table.find_uetrs(debtor, uetrs, time_ms))
     }
 
     fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError> {

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use meridel_replica::StoreError;
-use meridel_types::{DAY_MS, Entry, derive_index_updates, merkle};
+use meridel_types::{DAY_MS, Entry, compute_uetr_end_day, derive_index_updates, list_settled_uetrs, merkle};
 
 use crate::{
     StoreOptions, StoreSummary,
@@ -88,13 +88,15 @@ fn verify_indexes(snapshot: &Snapshot, add_progress: &mut impl FnMut(u64)) -> Re
     else {
         return Ok(());
     };
-    let day = last_part.read_entry(last_part.get_end() - 1)?.time_ms / DAY_MS;
-    let table = Table::new(&snapshot.manifest.table, snapshot.runs.iter().cloned().collect::<Result<_>>()?);
+    let time_ms = last_part.read_entry(last_part.get_end() - 1)?.time_ms;
+    let runs = snapshot.runs.iter().cloned().collect::<Result<_>>()?;
+    let table = snapshot.manifest.table.as_ref().map(|state| Table::new(state, runs));
     // Entries before the end of a gap are older than the duplicate window, and need no record.
     let first_indexed = history.get_complete_start();
     history.get_parts().into_iter().try_for_each(|part| {
-        verify_part(part, add_progress, |position, entry| {
-            if position < first_indexed { Ok(()) } else { verify_records(&table, entry, position, day) }
+        verify_part(part, add_progress, |position, entry| match &table {
+            Some(table) if position >= first_indexed => verify_records(table, entry, position, time_ms),
+            _ => Ok(()),
         })
     })
 }
@@ -128,12 +130,16 @@ fn verify_part(
 }
 
 /// Checks that each key of the entry is reserved for as long as the entry requires.
-fn verify_records(table: &Table, entry: &Entry, position: u64, day: u64) -> Result<()> {
+fn verify_records(table: &Table, entry: &Entry, position: u64, time_ms: u64) -> Result<()> {
     for (key, record) in derive_index_updates(entry, position, None).into_iter().flatten() {
-        if day < u64::from(record.end_day)
-            && table.find(&key)?.is_none_or(|found| found.end_day < record.end_day)
-        {
+        if record.is_live(time_ms) && table.find(&key)?.is_none_or(|found| found.end_day < record.end_day) {
             return Err(Error::Failed(format!("the duplicate table lacks the record of entry {position}")));
+        }
+    }
+    let last_time_ms = u64::from(compute_uetr_end_day(entry.time_ms)) * DAY_MS - 1;
+    for (debtor, uetr) in list_settled_uetrs(entry).filter(|_| time_ms <= last_time_ms) {
+        if table.find_uetrs(debtor, &[uetr], last_time_ms)? != [true] {
+            return Err(Error::Failed(format!("the duplicate table lacks UETR {uetr} of entry {position}")));
         }
     }
     Ok(())

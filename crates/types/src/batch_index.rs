@@ -1,6 +1,6 @@
-//! The records of the duplicate table, which makes each batch settle at most once.
+//! The records of the duplicate table, which makes each batch and each UETR settle at most once.
 
-use crate::{BankId, BatchResult, DAY_MS, Entry, EntryBody, Hash, SignedBatch};
+use crate::{BankId, BatchResult, DAY_MS, Entry, EntryBody, Hash, Outcome, SignedBatch, Uetr};
 
 /// A record is derived from an entry that is at most this much older than any ledger time at
 /// which the record still matters.
@@ -66,4 +66,23 @@ pub fn derive_index_updates(entry: &Entry, position: u64, previous: Option<Batch
     let id_record =
         previous.map_or(record, |first| BatchRecord { end_day: first.end_day.max(end_day), ..first });
     [Some((batch.get_id_key(), id_record)), Some((record.content_key, record))]
+}
+
+/// Returns the debtor and the UETR of each transfer that `entry` settles, under any rules.
+pub fn list_settled_uetrs(entry: &Entry) -> impl Iterator<Item = (BankId, Uetr)> {
+    let executed = match &entry.body {
+        EntryBody::Batch { batch, result: BatchResult::Executed(outcomes) } => Some((batch, outcomes)),
+        _ => None,
+    };
+    executed.into_iter().flat_map(|(batch, outcomes)| {
+        std::iter::zip(&batch.transfers, outcomes)
+            .filter(|(_, outcome)| **outcome == Outcome::Settled)
+            .filter_map(|(transfer, _)| Some((batch.debtor, transfer.uetr?)))
+    })
+}
+
+/// Returns the first day on which a UETR that settles at `time_ms` is free again. That is the last
+/// midnight within the duplicate window, so it is never before the end of the batch's date window.
+pub fn compute_uetr_end_day(time_ms: u64) -> u32 {
+    u32::try_from(time_ms / DAY_MS + DUPLICATE_WINDOW_MS / DAY_MS).unwrap_or(u32::MAX)
 }

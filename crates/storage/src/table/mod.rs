@@ -14,7 +14,10 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::{BatchKey, BatchRecord, DAY_MS, DUPLICATE_WINDOW_MS, IndexUpdates, derive_index_updates};
+use meridel_types::{
+    BankId, BatchKey, BatchRecord, DAY_MS, DUPLICATE_WINDOW_MS, Entry, Hash, IndexUpdates, Uetr,
+    compute_uetr_end_day, derive_index_updates, list_settled_uetrs,
+};
 use run::{Filter, Key};
 pub use run::{Run, RunBuilder, RunInfo};
 pub use writer::TableWriter;
@@ -38,6 +41,9 @@ pub struct TableState {
     /// The oldest first.
     pub runs: Vec<RunInfo>,
 }
+
+/// The encoding of `TableState` in format version 1, whose runs hold no UETRs.
+pub type Version1TableState = (u128, u32, u64, Vec<(u64, u64, u64, u32)>);
 
 impl TableState {
     pub fn generate() -> Self {
@@ -87,9 +93,17 @@ impl Table {
         u128::from_le_bytes(key.0).wrapping_mul(self.multiplier)
     }
 
-    /// Applies the updates of an entry with ledger time `time_ms`.
-    pub fn apply(&mut self, time_ms: u64, updates: &IndexUpdates) {
-        self.day = u32::try_from(time_ms / DAY_MS).unwrap_or(u32::MAX);
+    /// Applies the updates of `entry`, and records its settled UETRs.
+    pub fn apply(&mut self, entry: &Entry, updates: &IndexUpdates) {
+        self.day = u32::try_from(entry.time_ms / DAY_MS).unwrap_or(u32::MAX);
+        let record = BatchRecord {
+            content_key: BatchKey([0; 16]),
+            position: 0,
+            end_day: compute_uetr_end_day(entry.time_ms),
+        };
+        for (debtor, uetr) in list_settled_uetrs(entry) {
+            self.memtable.insert(self.derive_uetr_key(debtor, &uetr), record);
+        }
         for (key, record) in updates.iter().flatten() {
             self.memtable.insert(self.permute_key(key), *record);
         }
@@ -98,6 +112,16 @@ impl Table {
     /// Returns only a live record, so that the result does not depend on the progress of merges.
     pub fn find(&self, key: &BatchKey) -> Result<Option<BatchRecord>> {
         Ok(self.find_newest(self.permute_key(key))?.filter(|record| self.day < record.end_day))
+    }
+
+    fn derive_uetr_key(&self, debtor: BankId, uetr: &Uetr) -> Key {
+        let hash = Hash::digest_parts(&[&self.multiplier.to_le_bytes(), &uetr.0, debtor.as_bytes()]);
+        Key::from_le_bytes(crate::checksum::get_array(&hash.0, 0))
+    }
+
+    pub fn find_uetrs(&self, debtor: BankId, uetrs: &[Uetr], time_ms: u64) -> Result<Vec<bool>> {
+        let find = |uetr| self.find_newest(self.derive_uetr_key(debtor, uetr));
+        uetrs.iter().map(|uetr| Ok(find(uetr)?.is_some_and(|record| record.is_live(time_ms)))).collect()
     }
 
     fn find_newest(&self, key: Key) -> Result<Option<BatchRecord>> {
@@ -132,7 +156,7 @@ impl Table {
             if let [Some((id_key, _)), Some(_)] = updates {
                 updates = derive_index_updates(&entry, position, self.find(&id_key)?);
             }
-            self.apply(entry.time_ms, &updates);
+            self.apply(&entry, &updates);
             if self.memtable.len() >= REBUILD_RECORD_COUNT {
                 writer.flush(&self.freeze())?;
                 writer.collect_garbage()?;

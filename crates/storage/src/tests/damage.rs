@@ -338,12 +338,12 @@ fn a_newer_format_version_is_refused_and_left_alone() {
     harness.disk.edit_file("/data/manifest", |content| {
         let length = content.len() / 2;
         for copy in content.chunks_mut(length) {
-            copy[8] = 2;
+            copy[8] = 3;
             crate::checksum::seal_block(0, copy);
         }
     });
     let files = harness.disk.list_files(ROOT);
-    assert!(harness.open().unwrap_err().0.contains("has format version 2"));
+    assert!(harness.open().unwrap_err().0.contains("has format version 3"));
     assert_eq!(harness.disk.list_files(ROOT), files);
 }
 
@@ -359,7 +359,7 @@ fn verification_finds_indexes_that_have_valid_checksums_but_do_not_match() {
     let harness = original.fork(0);
     let root = harness.disk.get_directory(ROOT);
     let (mut manifest, _) = crate::manifest::Manifest::read(&root).unwrap().unwrap();
-    manifest.table.runs.pop();
+    manifest.table.as_mut().unwrap().runs.pop();
     manifest.write(&root).unwrap();
     assert!(harness.verify().unwrap().problems[0].contains("the duplicate table lacks"));
 }

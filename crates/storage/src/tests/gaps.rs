@@ -7,7 +7,7 @@ use meridel_types::{
 };
 
 use super::{
-    harness::{Harness, Step, wait_until},
+    harness::{Harness, Step, compare_uetrs, wait_until},
     simulated_disk::Fault,
 };
 use crate::DiskStore;
@@ -167,4 +167,5 @@ fn damaged_duplicate_table_is_rebuilt_from_the_entries_after_the_gap() {
         harness.get_store().find_batch_record(&key).unwrap().map(|found| found.position),
         Some(record.position)
     );
+    compare_uetrs(harness.get_store(), entries).unwrap();
 }

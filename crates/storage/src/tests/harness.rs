@@ -28,6 +28,37 @@ pub fn build_identity() -> Identity {
     Identity { log_segment_sectors: 32, history_segment_pages: 3, ..identity }
 }
 
+const UETR_COUNT: u128 = 1000;
+
+fn build_uetr(number: u128) -> Uetr {
+    Uetr(number.to_le_bytes())
+}
+
+/// Checks the answer for every UETR of both debtors, now and on a later day.
+pub fn compare_uetrs(store: &DiskStore, entries: &[ExecutedEntry]) -> Result<(), StoreError> {
+    let mut settlement_days = HashMap::new();
+    for Entry { time_ms, body, .. } in entries.iter().map(|executed| &executed.entry) {
+        let EntryBody::Batch { batch, result: BatchResult::Executed(outcomes) } = body else { continue };
+        let settled = std::iter::zip(&batch.transfers, outcomes).filter(|pair| *pair.1 == Outcome::Settled);
+        settlement_days
+            .extend(settled.map(|(transfer, _)| ((batch.debtor, transfer.uetr), time_ms / DAY_MS)));
+    }
+    let last_time_ms = entries.last().map_or(0, |executed| executed.entry.time_ms);
+    let uetrs: Vec<_> = (0..UETR_COUNT).map(build_uetr).collect();
+    for (debtor_index, day_count) in [(0, 0), (1, 0), (0, 1 + entries.len() as u64 % 7)] {
+        let (debtor, time_ms) = (BankId::from_devnet_index(debtor_index), last_time_ms + day_count * DAY_MS);
+        let is_live = |uetr: &Uetr| {
+            settlement_days.get(&(debtor, Some(*uetr))).is_some_and(|day| time_ms / DAY_MS < day + 7)
+        };
+        let expected: Vec<_> = uetrs.iter().map(is_live).collect();
+        assert!(
+            store.find_settled_uetrs(debtor, &uetrs, time_ms)? == expected,
+            "the UETRs of {debtor} differ at {time_ms}"
+        );
+    }
+    Ok(())
+}
+
 pub fn wait_until(mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(60);
     while !condition() {
@@ -269,19 +300,27 @@ impl Harness {
         Ok(())
     }
 
-    /// Draws ids from a small set, so that conflicts and the reuse of dead ids are common.
+    /// Draws ids and UETRs from small sets, so that conflicts and the reuse of dead keys are common.
     fn execute_batch(&mut self) -> ExecutedEntry {
         let transfer_count =
             if self.random.random_ratio(1, 20) { self.random.random_range(150..250) } else { 3 };
         let payments = vec![(1, self.random.random()); transfer_count];
         let mut batch = CONSORTIUM.build_batch(0, &self.random.random_range(0..600).to_string(), &payments);
         batch.date = Date(Date::from_unix_ms(self.time_ms).0 + 1 - self.random.random_range(0..=6));
+        batch.debtor = BankId::from_devnet_index(self.random.random_ratio(1, 10).into());
+        let mut outcomes = vec![Outcome::Settled; transfer_count];
+        for (transfer, outcome) in std::iter::zip(&mut batch.transfers, &mut outcomes).take(2) {
+            transfer.uetr = Some(build_uetr(self.random.random_range(0..UETR_COUNT)));
+            if self.random.random_ratio(1, 4) {
+                *outcome = Outcome::InsufficientFunds;
+            }
+        }
         let batch = SignedBatch::new(batch, Signature([7; 64]));
         let Reference { table, entries, .. } = &mut self.reference;
         let previous = table.get(&batch.get_id_key()).copied().filter(|record| record.is_live(self.time_ms));
         let result = match previous {
             Some(_) => BatchResult::Conflict,
-            None => BatchResult::Executed(vec![Outcome::Settled; transfer_count]),
+            None => BatchResult::Executed(outcomes),
         };
         let entry = Entry { epoch: 0, time_ms: self.time_ms, body: EntryBody::Batch { batch, result } };
         let executed = ExecutedEntry::new(entry, entries.len() as u64, previous);
@@ -352,6 +391,7 @@ impl Harness {
             let expected = table.get(&key).copied().filter(|record| record.is_live(time_ms));
             assert_eq!(store.find_batch_record(&key)?, expected);
         }
+        compare_uetrs(store, entries)?;
         assert!(store.read_entries(size, size + 1, 1).is_err());
         assert!(store.read_epoch_link(links.len() as u64).is_err());
         Ok(())

@@ -7,3 +7,4 @@ mod gaps;
 mod harness;
 mod model;
 mod simulated_disk;
+mod upgrade;

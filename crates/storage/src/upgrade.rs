@@ -1,0 +1,34 @@
+//! Upgrading a data directory of format version 1, whose duplicate table holds no UETRs.
+
+use crate::{
+    StoreOptions,
+    error::{Error, Result},
+    file_system::Directory,
+    history::History,
+    manifest::Manifest,
+    recovery::rebuild_table,
+    table::{TableState, find_window_start},
+};
+
+/// Builds the duplicate table from the entries of the duplicate window.
+///
+/// Damage there stops the start before any file changes. The usual repair would empty the store,
+/// which is unsafe while all nodes upgrade at once.
+pub fn upgrade_table(
+    root: &Directory,
+    manifest: &mut Manifest,
+    history: &History,
+    options: &StoreOptions,
+) -> Result<TableState> {
+    tracing::info!("upgrading the data directory: reading the last 168 hours of entries for their UETRs");
+    let scan = find_window_start(history)
+        .and_then(|start| history.scan_entries(start..history.get_size(), |_, _| Ok(())));
+    scan.and_then(|()| rebuild_table(root, manifest, history, options)).map_err(|error| match error {
+        Error::Damaged(_, damage) => Error::Failed(format!(
+            "cannot upgrade {}: {damage}; replace that file with the copy of a backup or of another member, \
+             or start with an empty data directory once the other nodes run",
+            root.path.display()
+        )),
+        error => error,
+    })
+}
