@@ -103,6 +103,10 @@ pub fn list_checks() -> Vec<Check> {
     let current_disk = |restart_count| [restarting(1, Disk::Current, restart_count), honest(2), liars(1)];
     let old_disk = [restarting(1, Disk::Old, 1), honest(3)];
     let empty_disks = |count| [restarting(count, Disk::Empty, 1), honest(4 - count)];
+    // Each has n - 2f - 1 liars.
+    let lost_disk = |disk, restart_count| [restarting(1, disk, restart_count), honest(2), liars(1)];
+    let lost_replacement = [restarting(1, Disk::Empty, 1), liars(1), leaving(honest(2)), joining(honest(2))];
+    let lost_observer = [honest(3), liars(1), joining(restarting(1, Disk::Empty, 1))];
     #[rustfmt::skip]
     let checks = [
         ("voting", Quick, COMMIT, build_protocol(1, &[monitored, honest(3), liars(1)], &[(1, 2, TWINS)], 2)),
@@ -112,6 +116,8 @@ pub fn list_checks() -> Vec<Check> {
         ("current-disk", Quick, RESTART, build_protocol(1, &current_disk(1), &[(3, 1, TWINS)], 1)),
         ("old-disk", Quick, RESTART, build_protocol(1, &old_disk, &[(3, 1, TWINS)], 1)),
         ("empty-disk", Quick, REPAIR, build_protocol(1, &empty_disks(1), &[(3, 1, SINGLE)], 1)),
+        ("empty-disk-and-liar", Quick, REPAIR, build_protocol(1, &lost_disk(Disk::Empty, 1), &[(3, 1, TWINS)], 1)),
+        ("revealed-disk-and-liar", Quick, RESTART, build_protocol(1, &lost_disk(Disk::Revealed, 1), &[(3, 1, TWINS)], 1)),
         ("second-fence", Quick, SECOND_FENCE, build_protocol(1, &replacement(Disk::Old), &[(1, 1, CLOSING), (2, 1, TWINS)], 1)),
         ("halt", Quick, HALT, build_governance(5, 1, 2, 1)),
         ("view-change-twins", Large, VIEW_CHANGE, build_protocol(1, &four, &[(2, 2, TWINS)], 2)),
@@ -125,6 +131,12 @@ pub fn list_checks() -> Vec<Check> {
         ("old-disk-4-views", Large, RESTART, build_protocol(1, &old_disk, &[(4, 1, SINGLE)], 1)),
         ("old-disk-and-liar", Large, RESTART, build_protocol(1, &[old_disk[0], honest(3), liars(1)], &[(3, 1, TWINS)], 1)),
         ("two-empty-disks", Large, REPAIR, build_protocol(1, &empty_disks(2), &[(3, 1, SINGLE)], 1)),
+        ("empty-disk-and-liar-4-views", Large, REPAIR, build_protocol(1, &lost_disk(Disk::Empty, 1), &[(4, 1, SINGLE)], 1)),
+        ("empty-disk-twice-and-liar", Large, REPAIR, build_protocol(1, &lost_disk(Disk::Empty, 2), &[(3, 1, TWINS)], 1)),
+        ("empty-disk-and-2-liars", Large, REPAIR, build_protocol(1, &[empty_disks(1)[0], honest(2), liars(2)], &[(3, 1, TWINS)], 1)),
+        ("two-empty-disks-and-2-liars", Large, REPAIR, build_protocol(2, &[empty_disks(2)[0], honest(3), liars(2)], &[(3, 1, SINGLE)], 1)),
+        ("empty-observer-and-liar", Large, SECOND_FENCE, build_protocol(1, &lost_observer, &[(1, 1, CLOSING), (3, 1, TWINS)], 1)),
+        ("second-fence-empty-disk-and-liar", Large, SECOND_FENCE, build_protocol(1, &lost_replacement, &[(1, 1, CLOSING), (3, 1, TWINS)], 1)),
         ("second-fence-empty-disk", Large, SECOND_FENCE, build_protocol(1, &replacement(Disk::Empty), &[(1, 1, CLOSING), (3, 1, TWINS)], 1)),
         ("second-fence-2-views", Large, SECOND_FENCE, build_protocol(1, &replacement(Disk::Old), &[(2, 1, CLOSING), (2, 1, SINGLE)], 1)),
         ("second-fence-current-disk", Large, SECOND_FENCE, build_protocol(1, &replacement(Disk::Current), &[(1, 1, CLOSING), (3, 1, TWINS)], 1)),
@@ -157,15 +169,13 @@ mod tests {
     }
 
     #[test]
-    fn a_liar_and_a_lost_disk_among_four_voters_cause_a_proof_against_an_honest_voter() {
-        for disk in [Disk::Old, Disk::Empty] {
-            let restarting = build_group(1, Behavior::Restarting { disk, restart_count: 1 });
-            let violation = find_violation(
-                &[restarting, build_group(2, Behavior::Honest), build_group(1, Behavior::Liar)],
-                3,
-            );
-            assert!(violation.starts_with("proof against an honest voter"), "{violation}");
-        }
+    fn a_liar_and_an_unnoticed_old_disk_among_four_voters_cause_a_proof_against_an_honest_voter() {
+        let restarting = build_group(1, Behavior::Restarting { disk: Disk::Old, restart_count: 1 });
+        let violation = find_violation(
+            &[restarting, build_group(2, Behavior::Honest), build_group(1, Behavior::Liar)],
+            3,
+        );
+        assert!(violation.starts_with("proof against an honest voter"), "{violation}");
     }
 
     #[test]

@@ -26,6 +26,8 @@ pub enum Disk {
     Old,
     /// The node knows that it lost data.
     Empty,
+    /// Like `Old`, but the node learns of its loss at some moment before it signs or answers.
+    Revealed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

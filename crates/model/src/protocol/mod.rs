@@ -187,7 +187,8 @@ impl Protocol {
         {
             let voter = self.graph.get_voter(id).clone();
             let epoch = &self.universe.epochs[voter.epoch_index];
-            let answer_count = epoch.honest_quorum - usize::from(voter.signer.get_index().is_some());
+            let liar_count = epoch.membership.get_quorum() - epoch.honest_quorum;
+            let answer_count = voter.signer.get_required_answer_count() - liar_count;
             let goal = Goal::Answer { epoch_index: voter.epoch_index as u16 };
             let mut selections = vec![(state.clone(), Claim::default(), 0)];
             for other in (0..state.nodes.len()).filter(|other| *other != index) {

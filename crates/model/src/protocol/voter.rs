@@ -42,11 +42,13 @@ pub struct Voter {
     synced: Option<Synced>,
     /// Set once enough answers have arrived in this epoch.
     pub answers: Option<Claim>,
+    /// Set until a node with [`Disk::Revealed`] learns of its loss.
+    is_loss_hidden: bool,
 }
 
 impl Voter {
     fn build_fingerprint(&self) -> impl Eq + Hash + use<> {
-        (self.bank_index, self.signer.build_fingerprint(), self.synced, self.answers)
+        (self.bank_index, self.signer.build_fingerprint(), self.synced, self.answers, self.is_loss_hidden)
     }
 }
 
@@ -80,6 +82,15 @@ fn get_keys(universe: &Universe, bank_index: usize) -> &[VotingSecretKey] {
     std::slice::from_ref(&universe.get_secrets(bank_index).voting_key)
 }
 
+/// Like the replica, an observer clears its mark unless the next epoch may have begun.
+fn end_recovery(signer: &mut Signer) {
+    signer.set_fence();
+    if signer.get_index().is_none() && matches!(signer.get_fence(), Fence::Set { is_needed_again: false, .. })
+    {
+        signer.set_data_loss(false);
+    }
+}
+
 impl Voter {
     pub fn new(universe: &Universe, bank_index: usize, behavior: Behavior) -> Self {
         let ((membership, genesis, certificate), epoch) = (&universe.setup, &universe.epochs[0]);
@@ -94,6 +105,7 @@ impl Voter {
             signer: signer.expect("the setup certificate closes epoch 0"),
             synced: has_disk.then(Synced::default),
             answers: None,
+            is_loss_hidden: false,
         }
     }
 
@@ -118,7 +130,13 @@ impl Voter {
             .for_each(|opener| signer.adopt_timeouts(opener));
         synced.timed_out_view.into_iter().for_each(|view| signer.begin_timeout(view));
         signer.set_data_loss(disk == Disk::Empty);
-        Self { epoch_index: synced.epoch_index, signer, answers: None, ..*self }
+        Self {
+            epoch_index: synced.epoch_index,
+            signer,
+            answers: None,
+            is_loss_hidden: disk == Disk::Revealed,
+            ..*self
+        }
     }
 
     fn with_update(&self, update: impl FnOnce(&mut Signer)) -> Self {
@@ -158,6 +176,11 @@ impl Voter {
             let ids = (0..universe.subjects.len()).filter(is_counted);
             steps.extend(ids.map(|id| build_step([None; 2], Some(id), self.clone())));
         }
+        if self.is_loss_hidden {
+            steps.retain(|step| step.output.is_none());
+            let marked = self.with_update(|signer| signer.set_data_loss(true));
+            steps.push(build_step([None; 2], None, Self { answers: None, is_loss_hidden: false, ..marked }));
+        }
         steps
     }
 
@@ -180,7 +203,7 @@ impl Voter {
                 .map(|view| self.with_update(|signer| signer.begin_timeout(view))),
         );
         if self.answers.is_some_and(|claim| claim.merge(self.get_claim()) == self.get_claim()) {
-            targets.push(Self { answers: None, ..self.with_update(Signer::set_fence) });
+            targets.push(Self { answers: None, ..self.with_update(end_recovery) });
         }
         targets.into_iter().map(|target| build_step([None; 2], None, target)).collect()
     }
@@ -244,6 +267,7 @@ impl Voter {
     }
 
     pub fn can_answer(&self, epoch_index: usize) -> bool {
-        self.epoch_index == epoch_index && self.signer.get_index().is_some() && !self.signer.has_lost_data()
+        let has_data = !self.signer.has_lost_data() && !self.is_loss_hidden;
+        self.epoch_index == epoch_index && self.signer.get_index().is_some() && has_data
     }
 }
