@@ -85,6 +85,7 @@ struct Run<'a> {
     duration_us: u64,
     faults: FaultOptions,
     history_path: Option<&'a Path>,
+    drops_refused: bool,
 }
 
 impl TargetOptions {
@@ -122,7 +123,7 @@ impl Run<'_> {
         cluster: Arc<Cluster>,
         build_schedule: impl FnOnce(&Cluster) -> Result<Schedule>,
     ) -> Result<Record> {
-        let Self { target, duration_us, history_path, .. } = self;
+        let Self { target, duration_us, history_path, drops_refused, .. } = self;
         self.validate(&cluster)?;
         let schedule = build_schedule(&cluster)?;
         let time_left_ms =
@@ -133,6 +134,7 @@ impl Run<'_> {
         let options = SessionOptions {
             duration_us,
             halt_policy: HaltPolicy::Report,
+            drops_refused,
             history_path,
             start_unix_ms: target.start_at_ms,
         };
@@ -203,7 +205,8 @@ pub fn run_bench(arguments: BenchArguments) -> Result<Record> {
     let BenchArguments { duration_s, history, workload, faults, new_cluster, target } = arguments;
     let duration_us = duration_s.as_micros() as u64;
     let cluster = target.open_cluster(&ClusterPlan::new(new_cluster))?;
-    Run { target: &target, duration_us, faults, history_path: history.as_deref() }.execute(
+    let drops_refused = workload.drop_refused;
+    Run { target: &target, duration_us, faults, history_path: history.as_deref(), drops_refused }.execute(
         cluster,
         |cluster| {
             let workload =
@@ -252,7 +255,7 @@ pub fn run_scenario(arguments: RunArguments) -> Result<Record> {
     faults.retain(|_| cluster.banks.contains(&0));
     let (duration_us, faults) =
         (trace.get_duration_us(), FaultOptions { faults, churn_interval_s: None, churn_group: 1 });
-    Run { target: &target, duration_us, faults, history_path: history.as_deref() }
+    Run { target: &target, duration_us, faults, history_path: history.as_deref(), drops_refused: false }
         .execute(cluster, |cluster| {
             Ok(trace.into_schedule(cluster.build_signer(duration_us)?, target.get_lookahead_bytes()))
         })
@@ -298,6 +301,10 @@ impl fmt::Display for CreatedCluster {
 
 pub fn create_cluster(arguments: CreateArguments) -> Result<CreatedCluster> {
     let CreateArguments { directory, hosts, base_port, scenario, mut new_cluster } = arguments;
+    ensure!(
+        new_cluster.link_mbit_s.is_none(),
+        "--link-mbit-s needs a cluster that bench, run or drill starts"
+    );
     if let Some(host) = hosts.iter().duplicates().next() {
         bail!("--hosts repeats {host:?}, whose nodes would share ports; list it once and set --voters");
     }

@@ -27,7 +27,7 @@ use tokio::runtime::Runtime;
 
 pub use self::{faults::*, governance::*, options::*, resources::*};
 use crate::{
-    link::{LINK_FAULTS_FILE_NAME, LinkFaults},
+    link::{LINK_FAULTS_FILE_NAME, LinkFaults, ShapedNetwork},
     load::BatchSigner,
     timeline::{lock, wait_until},
 };
@@ -41,6 +41,7 @@ pub struct Cluster {
     /// Separate, so that a backlog of load does not delay faults and status calls.
     load_runtime: Runtime,
     devnet: Devnet,
+    limited_links: Option<ShapedNetwork>,
     /// True if this process starts and ends the nodes.
     pub is_local: bool,
     /// The banks whose load this process sends, and whose nodes it reports on.
@@ -60,15 +61,22 @@ impl Cluster {
     pub fn create(plan: &ClusterPlan, directory: Option<&Path>) -> Result<Arc<Self>> {
         let scratch = create_scratch_directory()?;
         let devnet = plan.create_directory(directory.unwrap_or(scratch.path()))?;
-        Self::new(devnet, scratch, true, None)
+        let limited_links = plan.options.start_links(&devnet)?;
+        Self::new(devnet, limited_links, scratch, true, None)
     }
 
     /// Opens the directory of a cluster whose nodes are started by other means.
     pub fn open(directory: &Path, banks: Option<Vec<usize>>) -> Result<Arc<Self>> {
-        Self::new(Devnet::open(directory)?, create_scratch_directory()?, false, banks)
+        Self::new(Devnet::open(directory)?, None, create_scratch_directory()?, false, banks)
     }
 
-    fn new(devnet: Devnet, scratch: TempDir, is_local: bool, banks: Option<Vec<usize>>) -> Result<Arc<Self>> {
+    fn new(
+        devnet: Devnet,
+        limited_links: Option<ShapedNetwork>,
+        scratch: TempDir,
+        is_local: bool,
+        banks: Option<Vec<usize>>,
+    ) -> Result<Arc<Self>> {
         let bank_count = devnet.get_genesis().members.len();
         let banks = banks.unwrap_or_else(|| (0..bank_count).collect());
         ensure!(banks.iter().all(|&bank| bank < bank_count), "--banks must be below {bank_count}");
@@ -91,6 +99,7 @@ impl Cluster {
             liars: Mutex::default(),
             crashes: Mutex::default(),
             devnet,
+            limited_links,
             is_local,
             banks,
             scratch,
@@ -254,6 +263,11 @@ impl Cluster {
             liars.remove(&index)
         };
         Ok(faults.write(&path)?)
+    }
+
+    pub fn set_link_rate(&self, index: usize, mbit_s: f64) -> Result<()> {
+        self.limited_links.as_ref().context("the cluster has no --link-mbit-s")?.set_rate(index, mbit_s);
+        Ok(())
     }
 
     pub fn is_live(&self, index: usize) -> bool {

@@ -1,13 +1,13 @@
 //! The parameters of a new cluster.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use meridel_devnet::{Devnet, DevnetOptions};
 use meridel_types::{CurrencyDefinition, GenesisAccount, SignatureScheme, select_default_scheme};
 use serde::de::DeserializeOwned;
 
-use crate::link::{LINK_FAULTS_FILE_NAME, LinkFaults};
+use crate::link::{LINK_FAULTS_FILE_NAME, LinkFaults, ShapedNetwork};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "New cluster")]
@@ -34,6 +34,12 @@ pub struct ClusterOptions {
     /// The round trip between two sites [default: 30].
     #[arg(long, requires = "sites", value_parser = clap::value_parser!(u64).range(..=60_000))]
     pub site_round_trip_ms: Option<u64>,
+    /// Limits each node's uplink, and its downlink, to this rate. Its peer connections share them.
+    #[arg(long, value_parser = parse_mbit_s)]
+    pub link_mbit_s: Option<f64>,
+    /// Another rate for the link of one bank, such as 3=20. Repeatable.
+    #[arg(long, value_name = "BANK=MBIT_S", requires = "link_mbit_s", value_parser = parse_bank_rate)]
+    pub bank_link_mbit_s: Vec<(usize, f64)>,
     /// Further voting keys for each bank, one for each readmission [default: 2].
     #[arg(long)]
     pub spare_keys: Option<usize>,
@@ -42,6 +48,52 @@ pub struct ClusterOptions {
 fn parse_setting(text: &str) -> Result<(String, toml::Value)> {
     let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
     Ok((key.into(), value.parse().unwrap_or_else(|_| value.into())))
+}
+
+fn parse_mbit_s(text: &str) -> Result<f64> {
+    let mbit_s = text.parse()?;
+    ensure!((0.1..=100_000.0).contains(&mbit_s), "expected 0.1 to 100000 Mbit/s");
+    Ok(mbit_s)
+}
+
+fn parse_bank_rate(text: &str) -> Result<(usize, f64)> {
+    let (bank, mbit_s) = text.split_once('=').context("expected BANK=MBIT_S")?;
+    Ok((bank.parse()?, parse_mbit_s(mbit_s)?))
+}
+
+impl ClusterOptions {
+    fn get_site_delay(&self) -> Duration {
+        Duration::from_micros(self.site_round_trip_ms.unwrap_or(30) * 500)
+    }
+
+    /// Starts the limited links, if there are any, and makes the nodes reach each other through them.
+    pub fn start_links(&self, devnet: &Devnet) -> Result<Option<ShapedNetwork>> {
+        let (Some(mbit_s), nodes) = (self.link_mbit_s, devnet.get_nodes()) else { return Ok(None) };
+        let mut rates = vec![mbit_s; nodes.len()];
+        for &(bank, mbit_s) in &self.bank_link_mbit_s {
+            let describe = || format!("--bank-link-mbit-s names bank {bank}, expected below {}", nodes.len());
+            *rates.get_mut(bank).with_context(describe)? = mbit_s;
+        }
+        // Each pair of nodes has two listeners, and two connections of two sockets.
+        let (file_count, file_limit) = (4 * nodes.len().pow(2) as u64, meridel_network::raise_file_limit()?);
+        ensure!(
+            file_count <= file_limit,
+            "--link-mbit-s needs {file_count} open files; the limit is {file_limit}"
+        );
+        let network = ShapedNetwork::new(rates)?;
+        let find_site = |index: usize| index % self.sites.map_or(1, usize::from);
+        for (index, node) in nodes.iter().enumerate() {
+            let mut addresses = Vec::new();
+            for (peer_index, peer) in nodes.iter().enumerate().filter(|(other, _)| *other != index) {
+                let delay = self.get_site_delay() * u32::from(find_site(index) != find_site(peer_index));
+                let target_address = peer.get_member().addresses.peer.parse()?;
+                let address = network.start_relay(index, peer_index, target_address, delay)?;
+                addresses.push((peer.get_bank(), address.to_string()));
+            }
+            node.set_peer_addresses(addresses)?;
+        }
+        Ok(Some(network))
+    }
 }
 
 fn build_table<T: DeserializeOwned>(settings: &[(String, toml::Value)]) -> Result<T> {
@@ -98,15 +150,17 @@ impl ClusterPlan {
         if self.has_candidate {
             devnet.add_bank(None)?;
         }
+        // Limited links delay the bytes themselves.
+        let delayed_sites = self.options.sites.filter(|_| self.options.link_mbit_s.is_none());
         for (index, node) in devnet.get_nodes().iter().enumerate() {
             (0..spare_key_count).try_for_each(|_| node.add_voting_key().map(drop))?;
             let mut faults = LinkFaults::default();
-            if let Some(site_count) = self.options.sites.map(usize::from) {
+            if let Some(site_count) = delayed_sites.map(usize::from) {
                 let neighbors = devnet.get_nodes().iter().skip(index % site_count).step_by(site_count);
                 faults.site = neighbors.map(|neighbor| neighbor.get_bank()).collect();
-                faults.delay_us = self.options.site_round_trip_ms.unwrap_or(30) * 500;
+                faults.delay_us = self.options.get_site_delay().as_micros() as u64;
             }
-            if self.has_link_proxies || self.options.sites.is_some() {
+            if self.has_link_proxies || delayed_sites.is_some() {
                 faults.write(&node.get_directory().join(LINK_FAULTS_FILE_NAME))?;
             }
         }

@@ -9,10 +9,13 @@ use self::DrillName::*;
 use super::{
     Drill, DrillOptions, churn, flaky_links,
     floor::{self, Resolution},
-    liars, outages,
+    liars, limited_links, outages,
     storm::{self, Variant},
 };
-use crate::{cluster::ClusterPlan, scenario::Action};
+use crate::{
+    cluster::{ClusterOptions, ClusterPlan},
+    scenario::Action,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -47,6 +50,12 @@ pub enum DrillName {
     StormSilent,
     /// Replays and forgers raise false flags for ten minutes, at 3f + 1 voters.
     FlakyLinks,
+    /// Five sites and 100 Mbit/s for each node: every batch settles, and every leader serves its term.
+    LimitedLinks,
+    /// Five sites and 10 Mbit/s for each node: commits go on, and the excess is refused.
+    SaturatedLinks,
+    /// Five sites and 100 Mbit/s for each node, until the leader's site drops to a fifth of that.
+    SlowSite,
     /// Exclusions until the halt, a restart of every node, and a motion that admits a new bank.
     FloorAdmit,
     /// The same, with a motion that readmits the refused bank.
@@ -81,7 +90,19 @@ pub enum DrillName {
 
 impl DrillName {
     pub fn get_default_duration(self) -> Duration {
-        Duration::from_secs(if self == FlakyLinks { 600 } else { 5 })
+        Duration::from_secs(match self {
+            FlakyLinks => 600,
+            LimitedLinks => 90,
+            SaturatedLinks | SlowSite => 20,
+            _ => 5,
+        })
+    }
+
+    pub fn set_default_links(self, cluster: &mut ClusterOptions) {
+        if matches!(self, LimitedLinks | SaturatedLinks | SlowSite) {
+            cluster.sites.get_or_insert(5);
+            cluster.link_mbit_s.get_or_insert(if self == SaturatedLinks { 10.0 } else { 100.0 });
+        }
     }
 
     pub fn plan_cluster(self, options: &DrillOptions) -> ClusterPlan {
@@ -120,6 +141,9 @@ impl DrillName {
                 | OldDisk
                 | EmptyDisk
                 | RollingRestart
+                | LimitedLinks
+                | SaturatedLinks
+                | SlowSite
                 | FloorAdmit
                 | FloorReadmit
                 | Churn
@@ -144,6 +168,9 @@ impl DrillName {
             StormMixed => storm::run_storm(drill, Variant::Mixed),
             StormSilent => storm::run_storm(drill, Variant::Silent),
             FlakyLinks => flaky_links::replay_messages(drill),
+            LimitedLinks => limited_links::carry_load(drill),
+            SaturatedLinks => limited_links::refuse_excess(drill),
+            SlowSite => limited_links::slow_down_site(drill),
             FloorAdmit => floor::halt_and_resume(drill, Resolution::Admit),
             FloorReadmit => floor::halt_and_resume(drill, Resolution::Readmit),
             Churn => churn::miss_epochs(drill),

@@ -17,6 +17,7 @@ use crate::{
     cluster::{Cluster, is_ready, list_excluded},
     link::LinkFaults,
     load::{Load, Statistics},
+    report::Report,
     scenario::Action,
     timeline::{EventLog, wait_until},
 };
@@ -38,10 +39,13 @@ pub struct Target {
 }
 
 type Measure = Box<dyn FnOnce(&Statistics) -> f64>;
+type ReportCheck = Box<dyn FnOnce(&Report) -> (bool, String)>;
 
 #[derive(Default)]
 pub struct Findings {
     pub conditions: Vec<Condition>,
+    /// Further conditions, which are checked once every operation has ended.
+    pub report_checks: Vec<ReportCheck>,
     /// Measured once every operation has ended. One without a limit is only reported.
     pub measures: Vec<(String, Option<f64>, Measure)>,
     pub figures: BTreeMap<String, f64>,
@@ -67,6 +71,11 @@ impl Drill<'_> {
         let text = text.into();
         self.events.add_event(format!("{} {text}", if passed { "ok:" } else { "FAILED:" }));
         self.findings.borrow_mut().conditions.push(Condition { text, passed });
+    }
+
+    /// `check` returns whether the condition holds, and its text.
+    pub fn require_of_report(&self, check: impl FnOnce(&Report) -> (bool, String) + 'static) {
+        self.findings.borrow_mut().report_checks.push(Box::new(check));
     }
 
     pub fn add_measure(

@@ -6,6 +6,7 @@ mod context;
 mod flaky_links;
 mod floor;
 mod liars;
+mod limited_links;
 mod outages;
 mod storm;
 
@@ -37,7 +38,7 @@ pub struct DrillArguments {
 
 #[derive(Debug, clap::Args)]
 pub struct DrillOptions {
-    /// How long each state is held [default: 5; flaky-links: 600].
+    /// How long each state is held [default: 5; flaky-links: 600; limited-links: 90; saturated-links, slow-site: 20].
     #[arg(long, value_parser = parse_seconds)]
     duration_s: Option<Duration>,
     /// The fault-free time before the first fault.
@@ -89,20 +90,23 @@ fn start_session(name: DrillName, options: &DrillOptions) -> Result<Session> {
     workload.read_any_node = true;
     let cluster = Cluster::create(&name.plan_cluster(options), options.keep.as_deref())?;
     ensure!(cluster.get_fault_bound() > 0, "a drill needs a --fault-bound above 0");
-    let duration_us = MAX_TIME_US;
+    let (duration_us, drops_refused) =
+        (MAX_TIME_US, workload.drop_refused || name == DrillName::SaturatedLinks);
     let workload = Workload::new(workload, cluster.get_genesis(), cluster.build_signer(duration_us)?)?;
     let schedule = workload.into_schedule(duration_us, LOOKAHEAD_BYTES);
     cluster.start(READY_TIMEOUT)?;
     let options = SessionOptions {
         duration_us,
         halt_policy: HaltPolicy::Wait,
+        drops_refused,
         history_path: None,
         start_unix_ms: None,
     };
     Session::start(cluster, schedule, &options)
 }
 
-pub fn run_drill(DrillArguments { name, options }: DrillArguments) -> Result<DrillReport> {
+pub fn run_drill(DrillArguments { name, mut options }: DrillArguments) -> Result<DrillReport> {
+    name.set_default_links(&mut options.new_cluster);
     let mut session = start_session(name, &options)?;
     let cluster = Arc::clone(&session.cluster);
     let mut findings = run_script(name, &options, &session);
@@ -118,7 +122,10 @@ pub fn run_drill(DrillArguments { name, options }: DrillArguments) -> Result<Dri
     }
     let record = drained.build_record(Labels::new())?;
     let mut conditions = list_final_conditions(&cluster, &record, &findings);
-    conditions.splice(..0, findings.conditions);
+    let report = Report::from(record);
+    let results = findings.report_checks.into_iter().map(|check| check(&report));
+    let report_conditions = results.map(|(passed, text)| Condition { text, passed });
+    conditions.splice(..0, findings.conditions.into_iter().chain(report_conditions));
     if options.assert_targets {
         conditions.extend(
             targets
@@ -127,14 +134,7 @@ pub fn run_drill(DrillArguments { name, options }: DrillArguments) -> Result<Dri
         );
     }
     let passed = conditions.iter().all(|condition| condition.passed);
-    Ok(DrillReport {
-        drill: name,
-        passed,
-        conditions,
-        targets,
-        figures: findings.figures,
-        report: record.into(),
-    })
+    Ok(DrillReport { drill: name, passed, conditions, targets, figures: findings.figures, report })
 }
 
 /// A script that cannot go on is a failed condition, and the history is still checked.

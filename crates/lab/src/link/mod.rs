@@ -1,7 +1,9 @@
-//! Faults and delays on the messages between nodes, and lying voters.
+//! Faults, delays and rate limits on the messages between nodes, and lying voters.
 
 mod faults;
 mod proxy;
+mod shaped_network;
+mod shaper;
 
 use std::{path::Path, sync::Arc};
 
@@ -9,7 +11,7 @@ use anyhow::{Context, Result};
 use meridel_keystore::{read_genesis, read_node_keys};
 use meridel_node::NodeConfig;
 
-pub use self::{faults::*, proxy::*};
+pub use self::{faults::*, proxy::*, shaped_network::ShapedNetwork};
 
 /// Builds the proxy for the node that `config_path` describes. A liar signs with its first voting key.
 pub fn build_link_proxy(config_path: &Path) -> Result<LinkProxy> {

@@ -19,6 +19,8 @@ use crate::{
 /// deadline that is set later never falls within a running call.
 pub const GRACE_US: u64 = 10_000_000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The delay after a refusal doubles up to this, so that repetitions add little to an overload.
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
 
 pub struct Caller {
     pub clock: Clock,
@@ -26,6 +28,8 @@ pub struct Caller {
     pub clients: BTreeMap<usize, Client>,
     pub bank_ids: Vec<BankId>,
     pub halt_watch: HaltWatch,
+    /// Whether a refusal as overloaded ends a batch. It always ends one of `Class::Overload`.
+    pub drops_refused: bool,
     /// The time at which all operations are given up.
     pub deadline_us: AtomicU64,
 }
@@ -61,24 +65,36 @@ impl Caller {
     pub async fn run_operation(&self, operation: Operation) -> Completion {
         let start_us = self.clock.get_us();
         let client = self.clients[&operation.bank].with_entry_node(self.bank_ids[operation.node]);
+        let is_refusal_final =
+            operation.class == Class::Overload || (self.drops_refused && operation.class != Class::Read);
+        let (mut refusal_us, mut retry_delay) = (None, RETRY_DELAY);
         let (answer, observation) = loop {
             let client = client.with_timeout(self.get_timeout());
             let result = match &operation.call {
                 Call::Submit(batch) => self.submit_batch(client, batch, &operation, start_us).await,
                 Call::Read(currency) => self.read_balance(client, *currency, start_us).await,
             };
-            match result {
+            let error = match result {
                 Ok(result) => break result,
-                Err(error) if self.get_timeout() <= RETRY_DELAY => {
-                    break (Answer::Unanswered(error.to_string()), None);
-                }
-                Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+                Err(error) => error,
+            };
+            let is_refused = error.get_code() == Some(ErrorCode::Overloaded);
+            if is_refused {
+                refusal_us.get_or_insert(self.clock.get_us());
             }
+            if is_refused && is_refusal_final {
+                break (Answer::Refused, None);
+            }
+            if self.get_timeout() <= retry_delay {
+                break (Answer::Unanswered(error.to_string()), None);
+            }
+            tokio::time::sleep(retry_delay).await;
+            retry_delay = if is_refused { MAX_RETRY_DELAY.min(2 * retry_delay) } else { RETRY_DELAY };
         };
         // The checker and the history file must see the same end time.
         let observed = observation.as_ref().and_then(Observation::get_interval);
         let end_us = observed.map_or_else(|| self.clock.get_us(), |interval| interval.end_us);
-        operation.complete(Interval { start_us, end_us }, answer, observation)
+        Completion { refusal_us, ..operation.complete(Interval { start_us, end_us }, answer, observation) }
     }
 
     async fn read_balance(&self, client: Client, currency: Currency, start_us: u64) -> Result {
@@ -95,8 +111,7 @@ impl Caller {
         operation: &Operation,
         start_us: u64,
     ) -> Result {
-        let is_overload = operation.class == Class::Overload;
-        let client = if is_overload { client.without_failover() } else { client };
+        let client = if operation.class == Class::Overload { client.without_failover() } else { client };
         let result = tokio::select! {
             biased;
             result = client.submit_batch(batch) => result,
@@ -108,12 +123,7 @@ impl Caller {
                 }
             },
         };
-        let receipt = match result {
-            Err(error) if is_overload && error.get_code() == Some(ErrorCode::Overloaded) => {
-                return Ok((Answer::Refused, None));
-            }
-            result => result?,
-        };
+        let receipt = result?;
         let interval = Interval {
             start_us: operation.first_attempt_us.unwrap_or(start_us),
             end_us: self.clock.get_us(),

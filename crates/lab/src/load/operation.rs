@@ -46,6 +46,7 @@ pub enum Answer {
         ledger_size: u64,
     },
     Halted,
+    /// Refused as overloaded, and not repeated.
     Refused,
     /// With the last error.
     Unanswered(String),
@@ -59,6 +60,8 @@ pub struct Completion {
     pub scheduled_us: u64,
     pub interval: Interval,
     pub answer: Answer,
+    /// When the operation was first refused as overloaded, whatever its answer.
+    pub refusal_us: Option<u64>,
     pub observation: Option<Observation>,
 }
 
@@ -70,6 +73,6 @@ impl Operation {
         observation: Option<Observation>,
     ) -> Completion {
         let Self { line, class, bank, scheduled_us, .. } = *self;
-        Completion { line, class, bank, scheduled_us, interval, answer, observation }
+        Completion { line, class, bank, scheduled_us, interval, answer, refusal_us: None, observation }
     }
 }

@@ -70,7 +70,7 @@ fn format_history_line(completion: &Completion) -> serde_json::Value {
             json!({"result": "value", "balance": balance, "ledger_size": ledger_size})
         }
         Answer::Halted => json!({"result": "halted"}),
-        Answer::Refused => json!({"result": "unanswered"}),
+        Answer::Refused => json!({"result": "refused"}),
         Answer::Unanswered(error) => json!({"result": "unanswered", "error": error}),
     };
     line["line"] = json!(completion.line);

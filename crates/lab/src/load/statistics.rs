@@ -14,6 +14,7 @@ const MAX_ERROR_COUNT: usize = 3;
 pub struct ClassStatistics {
     /// An unanswered operation counts with the time until it was given up.
     pub latencies: Latencies,
+    /// Of the first refusal of each operation.
     pub refusal_latencies: Latencies,
     pub answered_count: u64,
     pub unanswered_count: u64,
@@ -42,6 +43,9 @@ pub struct Second {
     pub latencies: Latencies,
     /// The receipts that arrived in this second.
     pub receipt_count: u64,
+    /// The operations that were first refused in this second.
+    #[serde(default)]
+    pub refused_count: u64,
     /// These two let `merge` check real-time order between processes.
     pub lowest_started: Option<OrderKey>,
     pub highest_ended: Option<OrderKey>,
@@ -76,10 +80,15 @@ impl Statistics {
         let Completion { class, bank, scheduled_us, interval, ref answer, .. } = *completion;
         let latency_us = interval.end_us.saturating_sub(scheduled_us);
         self.start_lags.record_latency(interval.start_us.saturating_sub(scheduled_us));
+        if let Some(refusal_us) = completion.refusal_us {
+            self.get_second(refusal_us).refused_count += 1;
+            let latencies = &mut self.classes.entry(class).or_default().refusal_latencies;
+            latencies.record_latency(refusal_us.saturating_sub(scheduled_us));
+        }
         let totals = self.classes.entry(class).or_default();
         match answer {
             Answer::Halted => return totals.halted_count += 1,
-            Answer::Refused => return totals.refusal_latencies.record_latency(latency_us),
+            Answer::Refused => return,
             Answer::Unanswered(error) => {
                 totals.unanswered_count += 1;
                 self.errors.extend((self.errors.len() < MAX_ERROR_COUNT).then(|| error.clone()));
@@ -130,6 +139,7 @@ impl Statistics {
             let second = self.get_second(index as u64 * 1_000_000);
             second.latencies.merge(&part.latencies);
             second.receipt_count += part.receipt_count;
+            second.refused_count += part.refused_count;
             second.lowest_started = second.lowest_started.into_iter().chain(part.lowest_started).min();
             second.highest_ended = second.highest_ended.max(part.highest_ended);
         }

@@ -41,6 +41,9 @@ pub struct WorkloadOptions {
     /// The index of the bank that sends --overload-rate.
     #[arg(long, default_value_t = 0)]
     pub overload_bank: usize,
+    /// Gives up on a batch that the cluster refuses as overloaded, instead of repeating it.
+    #[arg(long)]
+    pub drop_refused: bool,
     /// The exponent of the Zipf distribution; 0 is uniform.
     #[arg(long, default_value_t = 1.0)]
     pub skew: f64,

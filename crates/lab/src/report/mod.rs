@@ -30,6 +30,9 @@ pub struct SecondReport {
     pub second: usize,
     pub scheduled_count: u64,
     pub receipt_count: u64,
+    pub refused_count: u64,
+    /// The growth of the ledger, if a node answered at both ends of the second.
+    pub committed_count: Option<u64>,
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub max_ms: f64,
@@ -52,6 +55,7 @@ pub struct Report {
     pub batches_per_second: f64,
     pub latency_ms: Percentiles,
     pub unanswered_count: u64,
+    pub refused_count: u64,
     pub violation_count: u64,
     #[serde(flatten)]
     pub ledger: LedgerSummary,
@@ -59,6 +63,7 @@ pub struct Report {
     pub duration_s: f64,
     pub longest_wait_ms: f64,
     pub longest_gap_ms: f64,
+    pub start_view: Option<u64>,
     pub view_change_count: u64,
     pub rejected_transfer_count: u64,
     pub disk_bytes_per_transfer: Option<f64>,
@@ -107,7 +112,22 @@ fn build_timeline(record: &Record) -> Vec<SecondReport> {
             totals.latencies.compute_percentiles();
         let (scheduled_count, receipt_count) = (totals.latencies.count(), totals.receipt_count);
         let sample = record.samples.get(second).copied().unwrap_or_default();
-        SecondReport { second, scheduled_count, receipt_count, p50_ms, p99_ms, max_ms, sample }
+        let previous =
+            second.checked_sub(1).map_or(Some(&record.start_sample), |index| record.samples.get(index));
+        let sizes = previous.and_then(|previous| previous.ledger_size).zip(sample.ledger_size);
+        let committed_count = sizes.map(|(start_size, end_size)| end_size.saturating_sub(start_size));
+        let refused_count = totals.refused_count;
+        SecondReport {
+            second,
+            scheduled_count,
+            receipt_count,
+            refused_count,
+            committed_count,
+            p50_ms,
+            p99_ms,
+            max_ms,
+            sample,
+        }
     };
     record.statistics.seconds.iter().enumerate().map(build_second).collect()
 }
@@ -136,12 +156,14 @@ impl From<Record> for Report {
             batches_per_second: round_figure(receipt_count as f64 / elapsed_s),
             latency_ms,
             unanswered_count: statistics.sum_classes(|totals| totals.unanswered_count),
+            refused_count: statistics.sum_classes(|totals| totals.refusal_latencies.count()),
             violation_count: check.violations.count(),
             ledger: record.ledger,
             labels: record.labels,
             duration_s: record.duration_us as f64 / 1e6,
             longest_wait_ms: latency_ms.max,
             longest_gap_ms: statistics.longest_gap_us as f64 / 1000.0,
+            start_view: record.start_sample.view,
             view_change_count: view_changes.copied().max().unwrap_or(0),
             rejected_transfer_count: transfer_count - statistics.sum_classes(|totals| totals.settled_count),
             disk_bytes_per_transfer: compute_median(disk_growths.map(|node| node.disk_growth_bytes as f64))

@@ -38,8 +38,16 @@ pub struct Usage {
 pub struct Sample {
     pub epoch: Option<u64>,
     pub view: Option<u64>,
+    pub ledger_size: Option<u64>,
     /// Of the largest node.
     pub memory_bytes: u64,
+}
+
+/// The TLS records that a node sent to its peers, until the last operation ended.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    pub bytes: u64,
+    pub mbit_s: f64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +58,8 @@ pub struct NodeReport {
     pub phase: NodePhase,
     #[serde(flatten)]
     pub usage: Usage,
+    #[serde(default)]
+    pub sent: Traffic,
     /// By file or directory of the data directory.
     pub disk_bytes: BTreeMap<String, u64>,
     pub disk_growth_bytes: u64,
@@ -71,6 +81,8 @@ pub struct Record {
     pub nodes: BTreeMap<usize, NodeReport>,
     pub labels: Labels,
     pub events: Vec<Event>,
+    #[serde(default)]
+    pub start_sample: Sample,
     pub samples: Vec<Sample>,
     pub generator: Usage,
     /// The nodes that exited by themselves, each with the end of its log.
@@ -112,8 +124,11 @@ impl Record {
         self.events.extend(other.events);
         self.events.sort_by_key(|event| event.at_us);
         self.samples.resize(self.samples.len().max(other.samples.len()), Sample::default());
-        for (sample, other) in std::iter::zip(&mut self.samples, other.samples) {
+        for (sample, other) in std::iter::zip(&mut self.samples, other.samples)
+            .chain([(&mut self.start_sample, other.start_sample)])
+        {
             (sample.epoch, sample.view) = (sample.epoch, sample.view).max((other.epoch, other.view));
+            sample.ledger_size = sample.ledger_size.max(other.ledger_size);
             sample.memory_bytes = sample.memory_bytes.max(other.memory_bytes);
         }
         self.generator.cpu_cores += other.generator.cpu_cores;
@@ -185,6 +200,7 @@ mod tests {
             nodes: BTreeMap::new(),
             labels: Labels::new(),
             events: Vec::new(),
+            start_sample: Sample::default(),
             samples: Vec::new(),
             generator: Usage::default(),
             crashes: Vec::new(),

@@ -11,7 +11,7 @@ impl Report {
     fn write_timeline(&self, formatter: &mut Formatter<'_>) -> Result {
         writeln!(
             formatter,
-            "second  scheduled  receipts   p50 ms   p99 ms   max ms  epoch   view  node MiB"
+            "second  scheduled  receipts  refused  commits   p50 ms   p99 ms   max ms  epoch   view  node MiB"
         )?;
         let format_option = |value: Option<u64>| value.map_or("-".into(), |value| value.to_string());
         let group_length = self.timeline.len().div_ceil(MAX_TIMELINE_ROW_COUNT).max(1);
@@ -21,10 +21,12 @@ impl Report {
             };
             writeln!(
                 formatter,
-                "{:6} {:10} {:9} {:8.1} {:8.1} {:8.1} {:>6} {:>6} {:9.0}",
+                "{:6} {:10} {:9} {:8} {:>8} {:8.1} {:8.1} {:8.1} {:>6} {:>6} {:9.0}",
                 row.second,
                 row.scheduled_count,
                 row.receipt_count,
+                row.refused_count,
+                format_option(row.committed_count),
                 row.p50_ms,
                 row.p99_ms,
                 row.max_ms,
@@ -85,6 +87,8 @@ impl Report {
             nodes().count(),
             self.nodes.len()
         )?;
+        let (median_mbit_s, max_mbit_s) = summarize(|node| node.sent.mbit_s);
+        writeln!(formatter, "sent         to peers, median {median_mbit_s}, max {max_mbit_s} Mbit/s")?;
         if let Some(bytes) = self.disk_bytes_per_transfer {
             writeln!(formatter, "disk         {bytes} bytes per transfer, the write-ahead log included")?;
         }

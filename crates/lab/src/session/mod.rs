@@ -21,14 +21,19 @@ use self::{
 use crate::{
     cluster::{Cluster, Labels},
     load::{Caller, GRACE_US, HaltPolicy, HaltWatch, Load, Recorder, Schedule, Statistics},
-    report::{NodeReport, RECORD_VERSION, Record},
+    report::{NodeReport, RECORD_VERSION, Record, Traffic, round_figure},
     timeline::{Clock, EventLog},
 };
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const SENT_BYTES_COUNTER: &str = "peer_bytes_sent";
 
 pub struct SessionOptions<'a> {
     /// The length of the schedule.
     pub duration_us: u64,
     pub halt_policy: HaltPolicy,
+    /// See [`Caller::drops_refused`].
+    pub drops_refused: bool,
     pub history_path: Option<&'a Path>,
     /// Time zero, if several processes share it.
     pub start_unix_ms: Option<u64>,
@@ -38,6 +43,18 @@ pub struct SessionOptions<'a> {
 struct Baseline {
     statuses: BTreeMap<usize, NodeStatus>,
     disk_bytes: BTreeMap<usize, u64>,
+}
+
+impl Baseline {
+    fn measure_traffic(&self, cluster: &Cluster, clock: Clock) -> BTreeMap<usize, Traffic> {
+        let elapsed_us = clock.get_us().max(1);
+        let measure = |(bank, NodeStatus { mut counters, .. })| {
+            subtract_counters(&mut counters, self.statuses.get(&bank));
+            let bytes = counters.get(SENT_BYTES_COUNTER).copied().unwrap_or(0);
+            (bank, Traffic { bytes, mbit_s: round_figure(8.0 * bytes as f64 / elapsed_us as f64) })
+        };
+        cluster.fetch_statuses(&cluster.banks, STATUS_TIMEOUT).into_iter().map(measure).collect()
+    }
 }
 
 /// A run whose load is being sent.
@@ -56,6 +73,7 @@ pub struct DrainedSession {
     events: Arc<EventLog>,
     recorder: Recorder,
     samples: Samples,
+    traffic: BTreeMap<usize, Traffic>,
     baseline: Baseline,
     duration_us: u64,
 }
@@ -63,11 +81,12 @@ pub struct DrainedSession {
 impl Session {
     /// The cluster must be ready.
     pub fn start(cluster: Arc<Cluster>, schedule: Schedule, options: &SessionOptions<'_>) -> Result<Self> {
-        let SessionOptions { duration_us, halt_policy, history_path, start_unix_ms } = *options;
+        let SessionOptions { duration_us, halt_policy, drops_refused, history_path, start_unix_ms } =
+            *options;
         let recorder = Recorder::new(cluster.get_scratch_directory(), history_path)?;
         let clients = cluster.connect_clients()?;
         let baseline = Baseline {
-            statuses: cluster.fetch_statuses(&cluster.banks, Duration::from_secs(2)),
+            statuses: cluster.fetch_statuses(&cluster.banks, STATUS_TIMEOUT),
             disk_bytes: cluster
                 .banks
                 .iter()
@@ -83,6 +102,7 @@ impl Session {
             clients,
             bank_ids: cluster.get_genesis().members.iter().map(|member| member.bank).collect(),
             halt_watch: HaltWatch::new(halt_policy),
+            drops_refused,
             deadline_us: AtomicU64::new(duration_us + GRACE_US),
         };
         let load = Load::start(cluster.get_load_runtime().handle().clone(), caller, schedule, recorder);
@@ -100,8 +120,9 @@ impl Session {
     pub fn drain_load(self) -> Result<DrainedSession> {
         let Self { cluster, events, load, sampler, baseline, duration_us } = self;
         let recorder = load.finish();
+        let traffic = baseline.measure_traffic(&cluster, events.clock);
         let samples = sampler.finish();
-        Ok(DrainedSession { cluster, events, recorder: recorder?, samples, baseline, duration_us })
+        Ok(DrainedSession { cluster, events, recorder: recorder?, samples, traffic, baseline, duration_us })
     }
 }
 
@@ -112,7 +133,7 @@ impl DrainedSession {
 
     /// Inspects the cluster and checks the history.
     pub fn build_record(self, labels: Labels) -> Result<Record> {
-        let Self { cluster, events, recorder, samples, baseline, duration_us } = self;
+        let Self { cluster, events, recorder, samples, traffic, baseline, duration_us } = self;
         let inspector = Inspector { cluster: &cluster, events: &events, observations: recorder.observations };
         let Inspection { ledger, statuses, check } = inspector.inspect_cluster()?;
         let build_node_report = |(bank, status): (usize, NodeStatus)| {
@@ -130,6 +151,7 @@ impl DrainedSession {
                     view,
                     phase,
                     usage,
+                    sent: traffic.get(&bank).copied().unwrap_or_default(),
                     disk_bytes,
                     disk_growth_bytes,
                     counters,
@@ -148,6 +170,7 @@ impl DrainedSession {
             ledger,
             labels,
             events: events.list_events(),
+            start_sample: samples.start,
             samples: samples.seconds,
             generator: samples.generator,
             crashes: cluster.list_crashes(),

@@ -17,6 +17,8 @@ use crate::{
 
 #[derive(Default)]
 pub struct Samples {
+    /// At time zero.
+    pub start: Sample,
     /// At the end of each second.
     pub seconds: Vec<Sample>,
     pub nodes: BTreeMap<usize, Usage>,
@@ -81,15 +83,15 @@ fn collect_samples(cluster: &Cluster, clock: Clock, duration_us: u64, is_stoppin
         if let Some(sample) = sample_process(std::process::id()) {
             generator.add_sample(sample, time_us == 0);
         }
-        if time_us > 0 {
-            // A status call can outlast a second, and must not delay the later samples.
-            let status = (elapsed_us < time_us + 500_000).then(|| cluster.fetch_newest_status()).flatten();
-            let (epoch, view) = status.map(|status| (status.epoch, status.view)).unzip();
-            seconds.push(Sample { epoch, view, memory_bytes });
-        }
+        // A status call can outlast a second, and must not delay the later samples.
+        let status = (elapsed_us < time_us + 500_000).then(|| cluster.fetch_newest_status()).flatten();
+        let ledger_size = status.as_ref().map(|status| status.ledger_size);
+        let (epoch, view) = status.map(|status| (status.epoch, status.view)).unzip();
+        seconds.push(Sample { epoch, view, ledger_size, memory_bytes });
         if !is_running || time_us >= duration_us {
             let nodes = meters.iter().map(|(bank, meter)| (*bank, meter.to_usage(elapsed_us))).collect();
-            return Samples { seconds, nodes, generator: generator.to_usage(elapsed_us) };
+            let start = seconds.remove(0);
+            return Samples { start, seconds, nodes, generator: generator.to_usage(elapsed_us) };
         }
     }
     unreachable!("the times never end")
