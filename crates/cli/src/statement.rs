@@ -28,7 +28,7 @@ pub struct StatementArguments {
     /// The last day [default: the first]
     #[arg(long, value_name = "YYYY-MM-DD")]
     to: Option<Date>,
-    /// camt053 or csv
+    /// camt053 (version 8), camt053v2 or csv
     #[arg(long, default_value = "camt053")]
     format: StatementFormat,
     /// The file to write
@@ -53,12 +53,13 @@ pub async fn write_statement(arguments: StatementArguments, output: &Output) -> 
         let Statement { summary, is_final, .. } = statement;
         let format = |amount: i128| format_money(client.get_genesis(), currency, amount);
         format!(
-            "opening balance: {}\ncredits: {}, total {}\ndebits: {}, total {}\nclosing balance: {}\nwrote {}{}",
+            "opening balance: {}\ncredits: {}, total {}\ndebits: {}, total {}\n{} balance: {}\nwrote {}{}",
             format(summary.opening_balance.into()),
             summary.credit_count,
             format(summary.credit_sum),
             summary.debit_count,
             format(summary.debit_sum),
+            if is_final { "closing" } else { "interim" },
             format(summary.closing_balance.into()),
             arguments.output.display(),
             if is_final { "" } else { " (interim: ledger time has not passed the end of the period)" }

@@ -3,7 +3,7 @@
 use std::{io::Write, ops::Range};
 
 use meridel_iso20022::{Movement, StatementFormat, StatementHeader, StatementSummary, StatementWriter};
-use meridel_types::{BankId, Currency, ErrorCode, LedgerCommitment};
+use meridel_types::{BankId, Currency, Date, ErrorCode, LedgerCommitment};
 use serde::Serialize;
 
 use crate::{Client, ClientError, feed::list_page_movements};
@@ -24,12 +24,14 @@ pub struct Statement {
     /// The statement covers the entries from `start_position` to just before `end_position`.
     pub start_position: u64,
     pub end_position: u64,
-    /// False if ledger time has not passed the period. The statement then ends at ledger time.
+    /// False if ledger time has not passed the period. The statement then ends at ledger time,
+    /// and its `closing_balance` is an interim balance.
     pub is_final: bool,
 }
 
 impl Client {
-    /// Writes a statement in constant memory. After an error, `output` is incomplete.
+    /// Writes a statement in constant memory. After an error, `output` is incomplete. A period that
+    /// has not begun in ledger time is refused.
     pub async fn write_statement(
         &self,
         query: &StatementQuery,
@@ -42,6 +44,14 @@ impl Client {
         }
         let read = self.read_state(Some(bank), false).await?;
         let (balance, ledger) = (read.find_account(bank, currency)?.balance, read.ledger);
+        if start_ms > ledger.time_ms {
+            return Err(ClientError::Invalid(ErrorCode::Malformed.with(format!(
+                "the period starts on {}, but has not begun in ledger time, which is on {} (UTC)",
+                Date::from_unix_ms(start_ms),
+                Date::from_unix_ms(ledger.time_ms)
+            ))));
+        }
+        let is_final = end_ms <= ledger.time_ms;
         let start_position = self.find_position_by_time(start_ms, ledger.size).await?;
         let end_position = self.find_position_by_time(end_ms, ledger.size).await?;
         let header = StatementHeader {
@@ -54,14 +64,15 @@ impl Client {
                 .expect("genesis has each account's currency"),
             opening_balance: self.compute_balance_before(query, start_position, ledger, balance).await?,
             start_ms,
-            end_ms: ledger.time_ms.saturating_add(1).clamp(start_ms, end_ms),
+            end_ms: ledger.time_ms.saturating_add(1).min(end_ms),
+            is_final,
         };
         let convert_error = |error: std::io::Error| ClientError::Output(error.to_string());
         let mut writer = StatementWriter::new(format, header, output).map_err(convert_error)?;
         let add_movement = |movement: &Movement| writer.add_movement(movement).map_err(convert_error);
         self.visit_movements(query, start_position..end_position, ledger, add_movement).await?;
         let summary = writer.finish().map_err(convert_error)?;
-        Ok(Statement { summary, start_position, end_position, is_final: end_ms <= ledger.time_ms })
+        Ok(Statement { summary, start_position, end_position, is_final })
     }
 
     /// Adds up the movements from genesis, or back from `current_balance`, whichever is nearer.

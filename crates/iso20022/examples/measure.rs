@@ -31,6 +31,7 @@ fn write_statement(format: StatementFormat, entry_count: u64) -> io::Result<()> 
         opening_balance: 0,
         start_ms: TEST_TIME_MS,
         end_ms: TEST_TIME_MS + DAY_MS,
+        is_final: true,
     };
     let mut writer = StatementWriter::new(format, header, tempfile::tempfile()?)?;
     for position in 0..entry_count {

@@ -8,7 +8,9 @@ mod fixtures;
 
 use std::{error::Error, fs, path::Path, process::Command};
 
-use meridel_iso20022::{Directory, ParseOptions, StatementFormat, StatusReport, parse_payment_file};
+use meridel_iso20022::{
+    Directory, ParseOptions, StatementFormat, StatementHeader, StatusReport, parse_payment_file,
+};
 use meridel_types::{Date, testing::TEST_TIME_MS};
 use serde_json::json;
 
@@ -62,10 +64,17 @@ fn main() -> Result<(), Box<dyn Error>> {
     for report in &reports {
         validate_xml(&Path::new(&xsd_directory).join("pacs.002.001.10.xsd"), &report.to_xml(TEST_TIME_MS))?;
     }
-    for entries in [fixtures::build_entries(), Vec::new()] {
-        let xml = fixtures::write_statement(StatementFormat::Camt053, fixtures::build_header(), &entries)?;
-        validate_xml(&Path::new(&xsd_directory).join("camt.053.001.08.xsd"), &xml)?;
+    for (entries, is_final) in [(fixtures::build_entries(), true), (Vec::new(), false)] {
+        let header = StatementHeader { is_final, ..fixtures::build_header() };
+        for (format, version) in [(StatementFormat::Camt053, "08"), (StatementFormat::Camt053v2, "02")] {
+            let schema_path = Path::new(&xsd_directory).join(format!("camt.053.001.{version}.xsd"));
+            if format == StatementFormat::Camt053v2 && !schema_path.exists() {
+                eprintln!("version 2 is not validated, because {} does not exist", schema_path.display());
+                continue;
+            }
+            validate_xml(&schema_path, &fixtures::write_statement(format, header, &entries)?)?;
+        }
     }
-    eprintln!("{} status reports and 2 statements are valid", reports.len());
+    eprintln!("{} status reports and the statements are valid", reports.len());
     Ok(())
 }

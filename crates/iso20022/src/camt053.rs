@@ -1,16 +1,18 @@
-//! Statements as camt.053.001.08.
+//! Statements as camt.053.
 
 use std::{
     fs::File,
     io::{self, BufReader, BufWriter, Seek, Write},
 };
 
-use meridel_types::Hash;
+use meridel_types::{BankId, Currency, Date, Hash};
 
 use crate::{
     Movement, MovementSource, StatementHeader, StatementSummary, format_amount,
     statement::build_input_error,
-    xml_writer::{XmlWriter, format_time, format_transfer_reference, is_version_4},
+    xml_writer::{
+        XmlWriter, format_time_in_seconds, format_transfer_reference, has_country_code, is_version_4,
+    },
 };
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -18,9 +20,37 @@ const BUFFER_BYTES: usize = 256 << 10;
 const ENTRY_DEPTH: usize = 3;
 const MAX_DIGIT_COUNT: usize = 18;
 const MAX_DECIMAL_COUNT: usize = 5;
+const SERVICER_NAME: &str = "Meridel";
+
+/// What differs between the versions of the schema.
+pub(crate) struct Schema {
+    message_name: &'static str,
+    status_path: &'static str,
+    party_name_path: &'static str,
+    bic_path: &'static str,
+    /// Whether a transaction has `UETR`, `Amt`, `InstgAgt` and `InstdAgt`.
+    has_2019_elements: bool,
+}
+
+pub(crate) const VERSION_2: Schema = Schema {
+    message_name: "camt.053.001.02",
+    status_path: "Sts",
+    party_name_path: "Nm",
+    bic_path: "BIC",
+    has_2019_elements: false,
+};
+
+pub(crate) const VERSION_8: Schema = Schema {
+    message_name: "camt.053.001.08",
+    status_path: "Sts/Cd",
+    party_name_path: "Pty/Nm",
+    bic_path: "BICFI",
+    has_2019_elements: true,
+};
 
 /// The closing balance precedes the entries in the message, so they wait in a temporary file.
 pub(crate) struct CamtWriter<W> {
+    schema: &'static Schema,
     header: StatementHeader,
     output: W,
     entries: BufWriter<File>,
@@ -57,43 +87,126 @@ fn write_transaction_code(xml: &mut XmlWriter, [domain, family, subfamily]: [&st
     xml.close_element();
 }
 
-fn write_source(xml: &mut XmlWriter, movement: &Movement) {
-    let is_debit = movement.amount < 0;
+fn format_account_id(bank: BankId, currency: Currency) -> String {
+    format!("{bank}-{currency}")
+}
+
+/// Importers drop an entry whose id they know, so the two sides of a bank's transfer to itself differ.
+fn format_entry_id(movement: &Movement) -> String {
     match &movement.source {
-        MovementSource::Transfer { debtor, creditor, batch_id, transfer_index, reference, uetr, .. } => {
-            let ledger_reference = format_transfer_reference(movement.position, *transfer_index);
-            xml.write_text("AcctSvcrRef", &ledger_reference);
-            write_transaction_code(xml, ["PMNT", if is_debit { "ICDT" } else { "RCDT" }, "FICT"]);
-            xml.open_element("NtryDtls/TxDtls");
-            xml.open_element("Refs");
-            xml.write_identifier("MsgId", Some(batch_id));
-            xml.write_identifier("EndToEndId", reference.as_deref());
-            xml.write_uetr("UETR", *uetr);
-            xml.write_text("ClrSysRef", &ledger_reference);
-            xml.close_element();
-            xml.open_element("RltdAgts");
-            xml.write_agent("InstgAgt", *debtor);
-            xml.write_agent("InstdAgt", *creditor);
-            xml.close_element();
-            xml.write_text("RmtInf/Ustrd", reference.as_deref().unwrap_or_default());
-            if let Some(uetr) = uetr.filter(|uetr| !is_version_4(uetr)) {
-                xml.write_text("AddtlTxInf", &format!("UETR {uetr}"));
+        MovementSource::Transfer { debtor, creditor, transfer_index, .. } => {
+            let suffix = if debtor == creditor && movement.amount > 0 { "-C" } else { "" };
+            format_transfer_reference(movement.position, *transfer_index) + suffix
+        }
+        MovementSource::Funding { .. } => movement.position.to_string(),
+    }
+}
+
+impl Schema {
+    fn write_agent(&self, xml: &mut XmlWriter, path: &'static str, bank: BankId) {
+        let bic = bank.as_bytes();
+        // Version 2 has the older pattern of a BIC.
+        let has_older_form =
+            bic[..4].iter().all(u8::is_ascii_uppercase) && !b"01".contains(&bic[6]) && bic[7] != b'O';
+        xml.open_element(path);
+        if has_country_code(bank) && (self.has_2019_elements || has_older_form) {
+            xml.write_text(self.bic_path, &bank.to_string());
+        }
+        // Some importers know only one version's name for the BIC, and fail if this is absent too.
+        xml.write_text("Othr/Id", &bank.to_string());
+        xml.close_element();
+    }
+
+    /// Importers read the counterparty from the parties, and its bank from the agents.
+    fn write_parties(&self, xml: &mut XmlWriter, debtor: BankId, creditor: BankId, currency: Currency) {
+        xml.open_element("RltdPties");
+        for (name, bank) in [("Dbtr", debtor), ("Cdtr", creditor)] {
+            xml.write_text(&format!("{name}/{}", self.party_name_path), &bank.to_string());
+            xml.write_text(&format!("{name}Acct/Id/Othr/Id"), &format_account_id(bank, currency));
+        }
+        xml.close_element();
+        xml.open_element("RltdAgts");
+        if self.has_2019_elements {
+            self.write_agent(xml, "InstgAgt/FinInstnId", debtor);
+            self.write_agent(xml, "InstdAgt/FinInstnId", creditor);
+        }
+        self.write_agent(xml, "DbtrAgt/FinInstnId", debtor);
+        self.write_agent(xml, "CdtrAgt/FinInstnId", creditor);
+        xml.close_element();
+    }
+
+    fn write_transaction_amount(
+        &self,
+        xml: &mut XmlWriter,
+        header: &StatementHeader,
+        amount: i64,
+    ) -> io::Result<()> {
+        if self.has_2019_elements {
+            return write_signed_amount(xml, header, amount);
+        }
+        xml.open_element("AmtDtls/TxAmt");
+        xml.write_amount(header.currency, &format_magnitude(amount.into(), header.exponent)?);
+        xml.close_element();
+        Ok(())
+    }
+
+    fn write_details(
+        &self,
+        xml: &mut XmlWriter,
+        header: &StatementHeader,
+        movement: &Movement,
+        entry_id: &str,
+    ) -> io::Result<()> {
+        let time = format_time_in_seconds(movement.time_ms);
+        xml.open_element("NtryDtls/TxDtls");
+        match &movement.source {
+            MovementSource::Transfer {
+                debtor, creditor, batch_id, transfer_index, reference, uetr, ..
+            } => {
+                let has_uetr_element = self.has_2019_elements && uetr.as_ref().is_some_and(is_version_4);
+                xml.open_element("Refs");
+                xml.write_identifier("MsgId", Some(batch_id));
+                xml.write_text("AcctSvcrRef", entry_id);
+                xml.write_identifier("EndToEndId", reference.as_deref());
+                xml.write_uetr("UETR", uetr.filter(|_| has_uetr_element));
+                xml.write_text("ClrSysRef", &format_transfer_reference(movement.position, *transfer_index));
+                xml.close_element();
+                self.write_transaction_amount(xml, header, movement.amount)?;
+                self.write_parties(xml, *debtor, *creditor, header.currency);
+                xml.write_text("RmtInf/Ustrd", reference.as_deref().unwrap_or_default());
+                xml.write_text("RltdDts/TxDtTm", &time);
+                if let Some(uetr) = uetr.filter(|_| !has_uetr_element) {
+                    xml.write_text("AddtlTxInf", &format!("UETR {uetr}"));
+                }
+                xml.close_element();
             }
-            xml.close_element();
+            MovementSource::Funding { note, .. } => {
+                let party = if movement.amount < 0 { "Cdtr" } else { "Dbtr" };
+                xml.write_text("Refs/AcctSvcrRef", entry_id);
+                self.write_transaction_amount(xml, header, movement.amount)?;
+                xml.write_text(&format!("RltdPties/{party}/{}", self.party_name_path), SERVICER_NAME);
+                xml.write_text("RltdDts/TxDtTm", &time);
+                xml.close_element();
+                xml.write_text("AddtlNtryInf", note);
+            }
         }
-        MovementSource::Funding { note, .. } => {
-            xml.write_text("AcctSvcrRef", &movement.position.to_string());
-            write_transaction_code(xml, ["ACMT", if is_debit { "MDOP" } else { "MCOP" }, "OTHR"]);
-            xml.write_text("AddtlNtryInf", note);
-        }
+        Ok(())
     }
 }
 
 fn write_account(xml: &mut XmlWriter, header: &StatementHeader) {
     xml.open_element("Acct");
-    xml.write_text("Id/Othr/Id", &format!("{}-{}", header.bank, header.currency));
+    xml.write_text("Id/Othr/Id", &format_account_id(header.bank, header.currency));
     xml.write_text("Ccy", &header.currency.to_string());
-    xml.write_text("Ownr/Id/OrgId/Othr/Id", &header.bank.to_string());
+    xml.open_element("Ownr");
+    xml.write_text("Nm", &header.bank.to_string());
+    xml.write_text("Id/OrgId/Othr/Id", &header.bank.to_string());
+    xml.close_element();
+    xml.open_element("Svcr/FinInstnId");
+    xml.write_text("Nm", SERVICER_NAME);
+    // A ledger has no BIC. The bank id of an OFX file has at most nine characters.
+    xml.write_text("Othr/Id", &header.chain_id.to_string()[..8]);
+    xml.close_element();
     xml.close_element();
 }
 
@@ -114,31 +227,41 @@ fn write_totals(xml: &mut XmlWriter, summary: &StatementSummary, exponent: u8) {
 }
 
 /// Builds the message up to its first entry. Its id and times depend on no clock and no node.
-fn build_preamble(header: &StatementHeader, summary: &StatementSummary) -> io::Result<XmlWriter> {
-    let &StatementHeader { chain_id, bank, currency, start_ms, end_ms, .. } = header;
-    let digest =
-        Hash::digest_value("meridel/account-statement/1", &(chain_id, bank, currency, start_ms, end_ms));
+fn build_preamble(
+    schema: &Schema,
+    header: &StatementHeader,
+    summary: &StatementSummary,
+) -> io::Result<XmlWriter> {
+    let &StatementHeader { chain_id, bank, currency, start_ms, end_ms, is_final, .. } = header;
+    // A closed period keeps the id that it always had, so that an importer recognizes it.
+    let domain = if is_final { "meridel/account-statement/1" } else { "meridel/interim-statement/1" };
+    let digest = Hash::digest_value(domain, &(chain_id, bank, currency, start_ms, end_ms));
     let statement_id = &digest.to_string()[..32];
-    let mut xml = XmlWriter::start_document("camt.053.001.08");
+    let mut xml = XmlWriter::start_document(schema.message_name);
     xml.open_element("BkToCstmrStmt");
     xml.open_element("GrpHdr");
     xml.write_text("MsgId", statement_id);
-    xml.write_text("CreDtTm", &format_time(end_ms));
+    xml.write_text("CreDtTm", &format_time_in_seconds(end_ms));
     xml.close_element();
     xml.open_element("Stmt");
     xml.write_text("Id", statement_id);
+    // Statements of consecutive days have consecutive numbers.
+    xml.write_text("ElctrncSeqNb", &Date::from_unix_ms(start_ms).0.to_string());
+    xml.write_text("CreDtTm", &format_time_in_seconds(end_ms));
     xml.open_element("FrToDt");
-    xml.write_text("FrDtTm", &format_time(start_ms));
-    xml.write_text("ToDtTm", &format_time(header.get_last_ms()));
+    xml.write_text("FrDtTm", &format_time_in_seconds(start_ms));
+    xml.write_text("ToDtTm", &format_time_in_seconds(header.get_last_ms()));
     xml.close_element();
     write_account(&mut xml, header);
-    for (code, balance, time_ms) in
-        [("OPBD", summary.opening_balance, start_ms), ("CLBD", summary.closing_balance, header.get_last_ms())]
-    {
+    let last_code = if is_final { "CLBD" } else { "ITBD" };
+    for (code, balance, time_ms) in [
+        ("OPBD", summary.opening_balance, start_ms),
+        (last_code, summary.closing_balance, header.get_last_ms()),
+    ] {
         xml.open_element("Bal");
         xml.write_text("Tp/CdOrPrtry/Cd", code);
         write_signed_amount(&mut xml, header, balance)?;
-        xml.write_text("Dt/DtTm", &format_time(time_ms));
+        xml.write_text("Dt/Dt", &Date::from_unix_ms(time_ms).to_string());
         xml.close_element();
     }
     write_totals(&mut xml, summary, header.exponent);
@@ -146,27 +269,36 @@ fn build_preamble(header: &StatementHeader, summary: &StatementSummary) -> io::R
 }
 
 impl<W: Write> CamtWriter<W> {
-    pub(crate) fn new(header: StatementHeader, output: W) -> io::Result<Self> {
+    pub(crate) fn new(schema: &'static Schema, header: StatementHeader, output: W) -> io::Result<Self> {
         let entries = BufWriter::with_capacity(BUFFER_BYTES, tempfile::tempfile()?);
-        Ok(Self { header, output, entries, entry_xml: XmlWriter::start_fragment(ENTRY_DEPTH) })
+        Ok(Self { schema, header, output, entries, entry_xml: XmlWriter::start_fragment(ENTRY_DEPTH) })
     }
 
     pub(crate) fn write_entry(&mut self, movement: &Movement) -> io::Result<()> {
         let xml = &mut self.entry_xml;
-        let time = format_time(movement.time_ms);
+        let (entry_id, date) = (format_entry_id(movement), Date::from_unix_ms(movement.time_ms).to_string());
+        let transaction_code = match (&movement.source, movement.amount < 0) {
+            (MovementSource::Transfer { .. }, true) => ["PMNT", "ICDT", "FICT"],
+            (MovementSource::Transfer { .. }, false) => ["PMNT", "RCDT", "FICT"],
+            (MovementSource::Funding { .. }, true) => ["ACMT", "MDOP", "OTHR"],
+            (MovementSource::Funding { .. }, false) => ["ACMT", "MCOP", "OTHR"],
+        };
         xml.text.clear();
         xml.open_element("Ntry");
+        xml.write_text("NtryRef", &entry_id);
         write_signed_amount(xml, &self.header, movement.amount)?;
-        xml.write_text("Sts/Cd", "BOOK");
-        xml.write_text("BookgDt/DtTm", &time);
-        xml.write_text("ValDt/Dt", &time[.."YYYY-MM-DD".len()]);
-        write_source(xml, movement);
+        xml.write_text(self.schema.status_path, "BOOK");
+        xml.write_text("BookgDt/Dt", &date);
+        xml.write_text("ValDt/Dt", &date);
+        xml.write_text("AcctSvcrRef", &entry_id);
+        write_transaction_code(xml, transaction_code);
+        self.schema.write_details(xml, &self.header, movement, &entry_id)?;
         xml.close_element();
         self.entries.write_all(xml.text.as_bytes())
     }
 
     pub(crate) fn finish(mut self, summary: &StatementSummary) -> io::Result<()> {
-        let mut xml = build_preamble(&self.header, summary)?;
+        let mut xml = build_preamble(self.schema, &self.header, summary)?;
         self.output.write_all(std::mem::take(&mut xml.text).as_bytes())?;
         let mut entries = self.entries.into_inner()?;
         entries.rewind()?;

@@ -86,7 +86,8 @@ impl<W: Write> CsvWriter<W> {
     }
 
     pub(crate) fn finish(mut self, closing_balance: i64) -> io::Result<()> {
-        let row = self.build_row("closing_balance", self.header.get_last_ms(), closing_balance);
+        let row_type = if self.header.is_final { "closing_balance" } else { "interim_balance" };
+        let row = self.build_row(row_type, self.header.get_last_ms(), closing_balance);
         self.output.serialize(row)?;
         self.output.flush()
     }

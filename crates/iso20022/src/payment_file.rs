@@ -144,7 +144,7 @@ impl PaymentFile {
             if let (None, Some(payment_id)) = (uetr, transaction.get_payment_id())
                 && !payments.insert((payment_id.clone(), creditor, currency, amount))
             {
-                return Err(Reason::DuplicateTransfer.with(format!(
+                return Err(Reason::RepeatedIdentifier.with(format!(
                     "{payment_id} occurs twice in the file, with the same creditor and amount"
                 )));
             }
@@ -153,7 +153,7 @@ impl PaymentFile {
     }
 
     /// Builds the batch for `debtor` to sign. The file must have been parsed with that bank's ledger.
-    /// The batch expires at the end of the settlement window at the latest.
+    /// The batch can settle only inside the settlement window.
     pub fn build_batch(
         &self,
         chain_id: Hash,
@@ -179,7 +179,7 @@ impl PaymentFile {
             expires_at_ms: expires_at_ms.min(self.window.get_latest_ms()),
             uetr_check: None,
             predecessor: None,
-            not_before_ms: None,
+            not_before_ms: Some(self.window.get_earliest_ms()).filter(|&time_ms| time_ms > 0),
         })
     }
 }
@@ -233,7 +233,7 @@ impl TransferList {
             )));
         }
         if let Some(uetr) = transfer.uetr.filter(|&uetr| !self.uetrs.insert(uetr)) {
-            return Err(Reason::DuplicateTransfer.with(format!("UETR {uetr} occurs twice in the file")));
+            return Err(Reason::RepeatedIdentifier.with(format!("UETR {uetr} occurs twice in the file")));
         }
         self.transfers.push(transfer);
         Ok(())

@@ -17,8 +17,10 @@ pub enum Reason {
     InsufficientFunds,
     /// The `MsgId` or `batch_id` was used for other content.
     DuplicateMessage,
-    /// The UETR belongs to another transfer.
+    /// The payment has settled in another transfer.
     DuplicateTransfer,
+    /// One file names a payment twice.
+    RepeatedIdentifier,
     UnknownDebtor,
     UnknownCreditor,
     UnsupportedCurrency,
@@ -50,6 +52,7 @@ impl Reason {
             Self::InsufficientFunds => "AM04",
             Self::DuplicateMessage => "DU01",
             Self::DuplicateTransfer => "AM05",
+            Self::RepeatedIdentifier => "DU03",
             Self::UnknownDebtor => "DNOR",
             Self::UnknownCreditor => "CNOR",
             Self::UnsupportedCurrency => "AM03",

@@ -89,11 +89,17 @@ pub struct SettlementWindow {
 }
 
 impl SettlementWindow {
+    pub fn from_value_date(date: Date, zone: &BusinessTimeZone) -> Self {
+        let mut window = Self::default();
+        window.add_value_date(date, zone, "value_date");
+        window
+    }
+
     pub fn is_unrestricted(&self) -> bool {
         *self == Self::default()
     }
 
-    /// The ledger does not check this limit: sign the batch only once ledger time has reached it.
+    /// Returns the `not_before_ms` with which the batch must be signed.
     pub fn get_earliest_ms(&self) -> u64 {
         self.earliest.as_ref().map_or(0, |limit| limit.time_ms)
     }

@@ -8,12 +8,19 @@ use std::{
 use meridel_types::{BankId, Currency, Hash};
 use serde::{Deserialize, Serialize};
 
-use crate::{Movement, camt053::CamtWriter, csv_statement::CsvWriter};
+use crate::{
+    Movement,
+    camt053::{CamtWriter, VERSION_2, VERSION_8},
+    csv_statement::CsvWriter,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StatementFormat {
+    /// camt.053.001.08.
     Camt053,
+    /// camt.053.001.02, the only version in which many accounting tools find the counterparty.
+    Camt053v2,
     Csv,
 }
 
@@ -23,8 +30,9 @@ impl FromStr for StatementFormat {
     fn from_str(text: &str) -> Result<Self, String> {
         match text {
             "camt053" | "camt.053" => Ok(Self::Camt053),
+            "camt053v2" => Ok(Self::Camt053v2),
             "csv" => Ok(Self::Csv),
-            _ => Err(format!("the statement format is {text:?}, expected camt053 or csv")),
+            _ => Err(format!("the statement format is {text:?}, expected camt053, camt053v2 or csv")),
         }
     }
 }
@@ -42,6 +50,8 @@ pub struct StatementHeader {
     pub start_ms: u64,
     /// The first ledger time after the period.
     pub end_ms: u64,
+    /// False if the period is still open, and `end_ms` only follows the current ledger time.
+    pub is_final: bool,
 }
 
 impl StatementHeader {
@@ -84,7 +94,8 @@ impl<W: Write> StatementWriter<W> {
             return Err(build_input_error(format!("end_ms {end_ms} is before start_ms {start_ms}")));
         }
         let backend = match format {
-            StatementFormat::Camt053 => Backend::Camt053(CamtWriter::new(header, output)?),
+            StatementFormat::Camt053 => Backend::Camt053(CamtWriter::new(&VERSION_8, header, output)?),
+            StatementFormat::Camt053v2 => Backend::Camt053(CamtWriter::new(&VERSION_2, header, output)?),
             StatementFormat::Csv => Backend::Csv(Box::new(CsvWriter::new(header, output)?)),
         };
         let summary = StatementSummary {

@@ -97,11 +97,6 @@ impl XmlWriter {
         self.write_indentation();
         self.text.extend(["<Amt Ccy=\"", &currency.to_string(), "\">", amount, "</Amt>\n"]);
     }
-
-    pub(crate) fn write_agent(&mut self, name: &str, bank: BankId) {
-        let identifier = if has_country_code(bank) { "BICFI" } else { "Othr/Id" };
-        self.write_text(&format!("{name}/FinInstnId/{identifier}"), &bank.to_string());
-    }
 }
 
 /// The ledger accepts digits where a BIC has its country code.
@@ -117,11 +112,21 @@ pub(crate) fn is_version_4(uetr: &Uetr) -> bool {
     uetr.0[6] >> 4 == 4 && uetr.0[8] >> 6 == 0b10
 }
 
-/// Formats Unix time as UTC with milliseconds, saturating in the year 9999.
-pub(crate) fn format_time(time_ms: u64) -> String {
+/// Saturates in the year 9999.
+fn convert_time(time_ms: u64) -> jiff::Timestamp {
     let time =
         i64::try_from(time_ms).ok().and_then(|time_ms| jiff::Timestamp::from_millisecond(time_ms).ok());
-    format!("{:.3}", time.unwrap_or(jiff::Timestamp::MAX))
+    time.unwrap_or(jiff::Timestamp::MAX)
+}
+
+/// Formats Unix time as UTC with milliseconds.
+pub(crate) fn format_time(time_ms: u64) -> String {
+    format!("{:.3}", convert_time(time_ms))
+}
+
+/// For statements, because some importers fail on a fraction or on `Z`.
+pub(crate) fn format_time_in_seconds(time_ms: u64) -> String {
+    format!("{:.0}", convert_time(time_ms).display_with_offset(jiff::tz::Offset::UTC))
 }
 
 /// Returns the ledger's name of a transfer, as both pacs.002 and camt.053 give it.

@@ -125,4 +125,15 @@ async fn consecutive_statements_add_up_to_the_balance() {
         assert_eq!((statement.summary.closing_balance, statement.is_final), (balance, is_final));
     }
     assert_eq!(client.get_balance(get_bank(1), get_euro()).await.unwrap().balance, balance);
+    let query = StatementQuery {
+        bank: get_bank(1),
+        currency: get_euro(),
+        period_ms: TEST_TIME_MS + DAY_MS..TEST_TIME_MS + 2 * DAY_MS,
+        format: meridel_iso20022::StatementFormat::Camt053,
+    };
+    let error = client.write_statement(&query, std::io::sink()).await.unwrap_err();
+    assert!(
+        matches!(&error, ClientError::Invalid(error) if error.message.contains("has not begun")),
+        "{error}"
+    );
 }

@@ -303,7 +303,7 @@ fn enforces_the_limits() {
     let row = "B002ZZT0,EUR,1,5B0E7C1A-93D4-4F26-8A71-C2E94D60B3F8\n";
     assert_rejected(
         parse_csv(format!("creditor,currency,amount,UETR\n{row}{row}")),
-        Reason::DuplicateTransfer,
+        Reason::RepeatedIdentifier,
         "row 3",
     );
 }

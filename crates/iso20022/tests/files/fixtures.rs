@@ -76,6 +76,7 @@ pub fn build_header() -> StatementHeader {
         opening_balance: 100_000,
         start_ms,
         end_ms: start_ms + DAY_MS,
+        is_final: true,
     }
 }
 

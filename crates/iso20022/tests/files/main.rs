@@ -2,8 +2,12 @@
 
 mod amounts;
 mod csv_files;
+mod encodings;
 mod fixtures;
+mod instructions;
+mod market_messages;
 mod pacs_files;
+mod settlement_windows;
 mod statements;
 mod status_reports;
 
@@ -15,6 +19,26 @@ const PACS009: &str = include_str!("../../samples/pacs009.xml");
 
 fn parse_xml(bytes: impl AsRef<[u8]>) -> Result<PaymentFile, Rejection> {
     parse_payment_file(bytes.as_ref(), &ParseOptions::default(), &Directory::without_ledger())
+}
+
+#[track_caller]
+fn replace_first(text: &str, old: &str, new: &str) -> String {
+    assert!(text.contains(old), "{old} is not in the message");
+    text.replacen(old, new, 1)
+}
+
+fn get_document(message: &str) -> &str {
+    message.split_once("?>").unwrap().1
+}
+
+fn build_envelope(application_header: &str, message: &str) -> String {
+    format!("<Envelope>{application_header}{}</Envelope>", get_document(message))
+}
+
+/// Returns [`PACS009`] with more elements in its group header and in its first transaction.
+fn insert_elements(group_elements: &str, transaction_elements: &str) -> String {
+    let message = replace_first(PACS009, "</GrpHdr>", &format!("{group_elements}</GrpHdr>"));
+    replace_first(&message, "</CdtTrfTxInf>", &format!("{transaction_elements}</CdtTrfTxInf>"))
 }
 
 /// Bank 0 signs, banks 1 and 2 have aliases, and the ledger gives EUR four decimals.

@@ -2,22 +2,14 @@ use meridel_iso20022::{Directory, FileFormat, ParseOptions, Reason, parse_paymen
 use meridel_types::{BankId, Hash};
 use proptest::prelude::*;
 
-use crate::{PACS008, PACS009, assert_rejected, build_directory, list_payments, parse_xml};
+use crate::{
+    PACS008, PACS009, assert_rejected, build_directory, get_document, list_payments, parse_xml, replace_first,
+};
 
 const FIRST_CREDITOR: &str = "<BICFI>B002ZZT0XXX</BICFI>";
 
 fn format_agent(name: &str, bic: &str) -> String {
     format!("<{name}><FinInstnId><BICFI>{bic}</BICFI></FinInstnId></{name}>")
-}
-
-#[track_caller]
-fn replace_first(text: &str, old: &str, new: &str) -> String {
-    assert!(text.contains(old), "{old} is not in the message");
-    text.replacen(old, new, 1)
-}
-
-fn get_document(message: &str) -> &str {
-    message.split_once("?>").unwrap().1
 }
 
 #[test]
@@ -133,7 +125,7 @@ fn refuses_inconsistent_messages() {
             PACS009,
             "e47a2d90-1c6b-4b3e-9f05-7d8a31c5e624",
             "5b0e7c1a-93d4-4f26-8a71-c2e94d60b3f8",
-            DuplicateTransfer,
+            RepeatedIdentifier,
             "twice",
         ),
         (PACS009, "e47a2d90-", "", Malformed, "transaction 2: UETR"),

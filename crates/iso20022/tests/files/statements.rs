@@ -1,5 +1,5 @@
 use meridel_iso20022::{
-    StatementFormat::{Camt053, Csv},
+    StatementFormat::{Camt053, Camt053v2, Csv},
     StatementHeader,
 };
 use meridel_types::testing::TEST_TIME_MS;
@@ -16,11 +16,65 @@ fn camt053_reconciles_and_keeps_text_as_text() {
     assert_eq!(select_texts(&xml, "Bal/CdtDbtInd"), ["CRDT", "DBIT"]);
     assert_eq!(select_texts(&xml, "Ntry/Amt"), ["1250.00", "0.05", "0.05", "3.00", "0.40"]);
     assert_eq!(select_texts(&xml, "Ntry/CdtDbtInd"), ["DBIT", "DBIT", "CRDT", "CRDT", "DBIT"]);
-    assert_eq!(select_texts(&xml, "AcctSvcrRef"), ["0-0", "0-1", "0-1", "1-1", "2"]);
+    assert_eq!(select_texts(&xml, "ClrSysRef"), ["0-0", "0-1", "0-1", "1-1"]);
     assert_eq!(select_texts(&xml, "Sum"), ["3.05", "1250.45"]);
-    assert_eq!(select_texts(&xml, "ToDtTm"), ["2027-01-01T23:59:59.999Z"]);
+    assert_eq!(select_texts(&xml, "ToDtTm"), ["2027-01-01T23:59:59+00:00"]);
     assert_eq!(select_texts(&xml, "Ustrd")[1], MARKUP_REFERENCE.replace('\u{7}', "\u{fffd}"));
     assert_eq!(xml, write_statement(Camt053, build_header(), &build_entries()).unwrap());
+}
+
+#[test]
+fn camt053_has_the_optional_elements_that_importers_need() {
+    let xml = write_statement(Camt053, build_header(), &build_entries()).unwrap();
+    for path in ["NtryRef", "Ntry/AcctSvcrRef", "Refs/AcctSvcrRef"] {
+        assert_eq!(select_texts(&xml, path), ["0-0", "0-1", "0-1-C", "1-1", "2"]);
+    }
+    assert_eq!(select_texts(&xml, "TxDtls/Amt"), select_texts(&xml, "Ntry/Amt"));
+    assert_eq!(select_texts(&xml, "Dbtr/Pty/Nm"), ["B001ZZT0", "B001ZZT0", "B001ZZT0", "12345678"]);
+    assert_eq!(
+        select_texts(&xml, "Cdtr/Pty/Nm"),
+        ["B002ZZT0", "B001ZZT0", "B001ZZT0", "B001ZZT0", "Meridel"]
+    );
+    assert_eq!(select_texts(&xml, "CdtrAcct/Id/Othr/Id")[0], "B002ZZT0-EUR");
+    assert_eq!(
+        select_texts(&xml, "CdtrAgt/FinInstnId/Othr/Id"),
+        select_texts(&xml, "CdtrAgt/FinInstnId/BICFI")
+    );
+    assert_eq!(select_texts(&xml, "Svcr/FinInstnId/Othr/Id"), ["07070707"]);
+    assert_eq!(select_texts(&xml, "Stmt/CreDtTm"), ["2027-01-02T00:00:00+00:00"]);
+    assert_eq!(select_texts(&xml, "Bal/Dt/Dt"), ["2027-01-01"; 2]);
+    assert_eq!(select_texts(&xml, "BookgDt/Dt"), ["2027-01-01"; 5]);
+}
+
+#[test]
+fn version_2_has_the_same_entries_in_its_own_elements() {
+    let [old, new] =
+        [Camt053v2, Camt053].map(|format| write_statement(format, build_header(), &build_entries()).unwrap());
+    assert!(old.contains("xsd:camt.053.001.02"));
+    for (old_path, new_path) in [
+        ("Bal/Amt", "Bal/Amt"),
+        ("NtryRef", "NtryRef"),
+        ("Ntry/Sts", "Ntry/Sts/Cd"),
+        ("TxAmt/Amt", "TxDtls/Amt"),
+        ("Dbtr/Nm", "Dbtr/Pty/Nm"),
+        ("Cdtr/Nm", "Cdtr/Pty/Nm"),
+    ] {
+        assert_eq!(select_texts(&old, old_path), select_texts(&new, new_path));
+    }
+    assert_eq!(select_texts(&old, "AddtlTxInf")[0], format!("UETR {}", select_texts(&new, "UETR")[0]));
+    assert!(["<UETR>", "<BICFI>", "<InstgAgt>"].iter().all(|tag| !old.contains(tag)));
+}
+
+#[test]
+fn an_open_period_has_an_interim_balance_and_its_own_id() {
+    let interim_header = StatementHeader { is_final: false, ..build_header() };
+    let [closed, open] = [build_header(), interim_header]
+        .map(|header| write_statement(Camt053, header, &build_entries()).unwrap());
+    assert_eq!(select_texts(&closed, "CdOrPrtry/Cd"), ["OPBD", "CLBD"]);
+    assert_eq!(select_texts(&open, "CdOrPrtry/Cd"), ["OPBD", "ITBD"]);
+    assert_ne!(select_texts(&open, "Stmt/Id"), select_texts(&closed, "Stmt/Id"));
+    let csv = write_statement(Csv, interim_header, &build_entries()).unwrap();
+    assert!(csv.contains("\ninterim_balance,") && !csv.contains("closing_balance"), "{csv}");
 }
 
 #[test]

@@ -1,0 +1,115 @@
+//! Every element and column is read, known to be descriptive, or a cause of refusal.
+
+use meridel_iso20022::{Directory, ParseOptions, Reason, parse_payment_file};
+
+use crate::{PACS009, assert_rejected, build_envelope, insert_elements, parse_xml, replace_first};
+
+fn replace_settlement(content: &str) -> String {
+    replace_first(PACS009, "<SttlmMtd>CLRG</SttlmMtd>", content)
+}
+
+fn build_csv(column_name: &str, cell: &str) -> String {
+    format!("creditor;currency;amount;batch_id;date;{column_name}\nB002ZZT0;EUR;1;b;2027-01-08;{cell}\n")
+}
+
+#[test]
+fn refuses_a_message_whose_money_moves_elsewhere() {
+    let account = "<SttlmAcct><Id><Othr><Id>NOSTRO-1</Id></Othr></Id></SttlmAcct>";
+    for method in ["INDA", "INGA", "CLRG"] {
+        let method = format!("<SttlmMtd>{method}</SttlmMtd>");
+        assert_eq!(parse_xml(replace_settlement(&method)), parse_xml(PACS009));
+        assert_rejected(parse_xml(replace_settlement(&(method + account))), Reason::Other, "SttlmAcct");
+    }
+    let book_transfer = "<PmtTpInf><ClrChanl>BOOK</ClrChanl></PmtTpInf>";
+    for (message, cause) in [
+        (replace_settlement("<SttlmMtd>cove</SttlmMtd>"), "SttlmMtd is \"cove\""),
+        (replace_settlement("<SttlmMtd>NETS</SttlmMtd>"), "SttlmMtd is \"NETS\""),
+        (replace_settlement("<SttlmMtd>INDA</SttlmMtd><InstgRmbrsmntAgt/>"), "InstgRmbrsmntAgt"),
+        (replace_settlement("<SttlmMtd>CLRG</SttlmMtd><ThrdRmbrsmntAgtAcct/>"), "ThrdRmbrsmntAgtAcct"),
+        (insert_elements(book_transfer, ""), "ClrChanl is \"BOOK\""),
+        (insert_elements("", book_transfer), "transaction 1: PmtTpInf/ClrChanl"),
+        (insert_elements("", "<PmtSgntr><ILPV4>00</ILPV4></PmtSgntr>"), "cryptographic condition"),
+        (build_envelope("<AppHdr><CpyDplct>COPY</CpyDplct></AppHdr>", PACS009), "a copy for information"),
+        (build_envelope("<AppHdr><CpyDplct>CODU</CpyDplct></AppHdr>", PACS009), "a copy for information"),
+    ] {
+        assert_rejected(parse_xml(message), Reason::Other, cause);
+    }
+}
+
+#[test]
+fn refuses_an_unclassified_element_at_every_level() {
+    let unknown = "<NotBfr>2030-01-01</NotBfr>";
+    let message =
+        insert_elements("<PmtTpInf></PmtTpInf>", "<SttlmTmReq></SttlmTmReq><AddtlDtTm></AddtlDtTm>");
+    let message = build_envelope("<AppHdr></AppHdr>", &message);
+    assert_eq!(parse_xml(&message), parse_xml(PACS009));
+    for parent in
+        "AppHdr Document FICdtTrf GrpHdr SttlmInf PmtTpInf CdtTrfTxInf PmtId SttlmTmReq AddtlDtTm".split(' ')
+    {
+        let end_tag = format!("</{parent}>");
+        let changed = replace_first(&message, &end_tag, &format!("{unknown}{end_tag}"));
+        assert_rejected(parse_xml(changed), Reason::Malformed, &format!("{parent}/NotBfr is not a known"));
+    }
+    for (element, cause) in [
+        ("<RjctTm>09:00:00Z</RjctTm>", "CdtTrfTxInf/RjctTm is not a known"),
+        ("<x:NotBfr xmlns:x='urn:other'/>", "NotBfr is not a known"),
+        ("<SttlmTmReq xmlns='urn:other'/>", "not in the namespace"),
+        ("<IntrBkSttlmDt xmlns=''>2030-01-01</IntrBkSttlmDt>", "not in the namespace"),
+        ("<InstdAgt xmlns=''/>", "not in the namespace"),
+    ] {
+        assert_rejected(parse_xml(insert_elements("", element)), Reason::Malformed, cause);
+    }
+}
+
+#[test]
+fn descriptive_elements_change_nothing() {
+    let elements = "<PmtTpInf><SvcLvl><Cd>G004</Cd></SvcLvl><ClrChanl>RTGS</ClrChanl></PmtTpInf>\
+        <SttlmPrty>URGT</SttlmPrty><InstdAmt Ccy='USD'>9</InstdAmt><ChrgsInf><Amt Ccy='EUR'>1</Amt></ChrgsInf>\
+        <UndrlygFICdtTrf><IntrBkSttlmDt>2020-01-01</IntrBkSttlmDt></UndrlygFICdtTrf>\
+        <SplmtryData><Envlp><Any/></Envlp></SplmtryData>";
+    assert_eq!(parse_xml(insert_elements("<BtchBookg>true</BtchBookg>", elements)), parse_xml(PACS009));
+}
+
+#[test]
+fn refuses_a_value_in_an_unclassified_column() {
+    for name in
+        ["Status", "hold", "Due date", "not_before", "Fee", "amount_usd", "Paid", "void", "Priority", ""]
+    {
+        assert_rejected(
+            parse_xml(build_csv(name, "x")),
+            Reason::Malformed,
+            &format!("row 2: column 6, {name:?},"),
+        );
+        assert!(parse_xml(build_csv(name, " ")).is_ok(), "{name}");
+    }
+    for name in ["Note", "Creditor name", "cost_center", "invoiceNo", "Customer ID", "Address 2"] {
+        assert_eq!(parse_xml(build_csv(name, "x")).unwrap().ignored_columns, [name]);
+    }
+    let options = ParseOptions { ignored_columns: vec!["due_date".into()], ..ParseOptions::default() };
+    let file =
+        parse_payment_file(build_csv("Due date", "x").as_bytes(), &options, &Directory::without_ledger());
+    assert_eq!(file.unwrap().ignored_columns, ["Due date"]);
+}
+
+#[test]
+fn a_refused_instruction_still_identifies_the_batch() {
+    let rejection = parse_xml(replace_settlement("<SttlmMtd>INDA</SttlmMtd><SttlmAcct/>")).unwrap_err();
+    assert_eq!(rejection.file.as_deref(), Some(&parse_xml(PACS009).unwrap()));
+}
+
+#[test]
+fn a_payment_id_is_the_first_identifier_that_is_no_placeholder() {
+    let get_payment_id = |instruction_id: &str, transaction_id: &str| {
+        let identifiers = format!("<InstrId>{instruction_id}</InstrId><TxId>{transaction_id}</TxId>");
+        let file = parse_xml(replace_first(PACS009, "<InstrId>TREASURY-1</InstrId>", &identifiers)).unwrap();
+        file.original.transactions[0].get_payment_id()
+    };
+    assert_eq!(get_payment_id("I-1", "T-1"), get_payment_id("I-2", "T-1"));
+    assert_ne!(get_payment_id("I-1", "T-1"), get_payment_id("I-1", "T-2"));
+    assert_eq!(get_payment_id("I-1", "NOTPROVIDED").unwrap(), "InstrId \"I-1\" with EndToEndId \"INV-1\"");
+    assert_eq!(get_payment_id("NONREF", "Not provided"), None);
+    let csv = build_csv("transaction_id", "T-1");
+    assert_eq!(parse_xml(&csv).unwrap().original.transactions[0].get_payment_id(), get_payment_id("", "T-1"));
+    assert_rejected(parse_xml(format!("{csv}B002ZZT0;EUR;1;;;T-1\n")), Reason::RepeatedIdentifier, "T-1");
+    assert!(parse_xml(format!("{csv}B002ZZT0;EUR;2;;;T-1\n")).is_ok());
+}

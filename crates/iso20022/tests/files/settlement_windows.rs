@@ -1,0 +1,159 @@
+//! Value dates and settlement times.
+
+use meridel_iso20022::{
+    BusinessTimeZone, Directory, ParseOptions, PaymentFile, Reason, Rejection, parse_payment_file,
+};
+use meridel_types::{BankId, Batch, Hash};
+
+use crate::{PACS009, assert_rejected, insert_elements, parse_xml};
+
+const VALUE_DATE: &str = "<IntrBkSttlmDt>2027-01-11</IntrBkSttlmDt>";
+
+fn parse_ms(text: &str) -> u64 {
+    text.parse::<jiff::Timestamp>().unwrap().as_millisecond() as u64
+}
+
+fn parse_in_zone(text: &str, zone: &str) -> Result<PaymentFile, Rejection> {
+    let options = ParseOptions { business_time_zone: zone.parse().unwrap(), ..ParseOptions::default() };
+    parse_payment_file(text.as_bytes(), &options, &Directory::without_ledger())
+}
+
+fn build_batch(file: &PaymentFile) -> Batch {
+    file.build_batch(Hash([1; 32]), BankId::from_devnet_index(0), u64::MAX).unwrap()
+}
+
+/// Checks both sides of both limits, and that the batch carries them to the ledger.
+#[track_caller]
+fn assert_window(file: &PaymentFile, earliest: &str, latest: &str, late_code: &str) {
+    let (earliest_ms, latest_ms) = (parse_ms(earliest), parse_ms(latest));
+    let get_code = |time_ms| file.window.check_time(time_ms).err().map(|error| error.reason.get_iso_code());
+    assert_eq!(
+        [earliest_ms - 1, earliest_ms, latest_ms, latest_ms + 1].map(get_code),
+        [Some("DT01"), None, None, Some(late_code)],
+        "{:?}",
+        file.window
+    );
+    let batch = build_batch(file);
+    assert_eq!((batch.not_before_ms, batch.expires_at_ms), (Some(earliest_ms), latest_ms));
+    assert!([earliest_ms, latest_ms].iter().all(|time_ms| batch.get_window_ms().contains(time_ms)));
+}
+
+fn build_time_request(times: &str) -> String {
+    insert_elements(VALUE_DATE, &format!("<SttlmTmReq>{times}</SttlmTmReq>"))
+}
+
+#[test]
+fn a_file_without_dates_or_times_has_no_limit() {
+    let file = parse_xml(PACS009).unwrap();
+    assert_eq!([0, u64::MAX].map(|time_ms| file.window.check_time(time_ms)), [Ok(()), Ok(())]);
+    assert_eq!((build_batch(&file).not_before_ms, build_batch(&file).expires_at_ms), (None, u64::MAX));
+}
+
+#[test]
+fn a_value_date_is_one_day_in_the_business_time_zone() {
+    for (zone, date, earliest, latest) in [
+        ("UTC", "2027-01-11", "2027-01-11T00:00Z", "2027-01-11T23:59:59.999Z"),
+        ("Asia/Tokyo", "2027-01-11", "2027-01-10T15:00Z", "2027-01-11T14:59:59.999Z"),
+        // The last date that the window of CreDtTm covers, and the first that it does not.
+        ("Etc/GMT+12", "2027-01-12", "2027-01-12T12:00Z", "2027-01-13T11:59:59.999Z"),
+        ("Etc/GMT+12", "2027-01-13", "2027-01-13T12:00Z", "2027-01-14T11:59:59.999Z"),
+        ("Europe/Berlin", "2027-03-28", "2027-03-27T23:00Z", "2027-03-28T21:59:59.999Z"),
+        ("Pacific/Kiritimati", "2028-01-01", "2027-12-31T10:00Z", "2028-01-01T09:59:59.999Z"),
+    ] {
+        let element = format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt>");
+        let mut texts = vec![
+            insert_elements(&element, ""),
+            insert_elements("", &element.replace("</", "+01:00</")),
+            insert_elements(&element, &element),
+        ];
+        texts.extend(["value_date", "Settlement Date", "executionDate", "Valuta"].map(|name| {
+            format!("creditor,currency,amount,batch_id,date,{name}\nB002ZZT0,EUR,1,b,2027-01-08,{date}\n")
+        }));
+        for text in texts {
+            assert_window(&parse_in_zone(&text, zone).unwrap(), earliest, latest, "DT01");
+        }
+    }
+    assert!("Europe/Atlantis".parse::<BusinessTimeZone>().unwrap_err().contains("IANA name"));
+}
+
+#[test]
+fn a_near_value_date_leaves_the_content_of_the_batch_unchanged() {
+    let [plain, dated] =
+        ["", VALUE_DATE].map(|date| build_batch(&parse_xml(insert_elements(date, "")).unwrap()));
+    assert_eq!((plain.date, plain.transfers), (dated.date, dated.transfers));
+}
+
+#[test]
+fn every_time_request_narrows_the_value_date() {
+    for (times, earliest, latest) in [
+        ("<FrTm>09:30:00Z</FrTm><RjctTm>17:00:00+01:00</RjctTm>", "09:30", "16:00"),
+        ("<FrTm>04:00:00.5-05:00</FrTm><TillTm>12:00:00Z</TillTm>", "09:00:00.5", "12:00"),
+        ("<TillTm>14:00:00Z</TillTm><RjctTm>15:00:00Z</RjctTm>", "05:00", "14:00"),
+        // Without an offset, these are in the business time zone, and CLSTm is in CET.
+        ("<FrTm>08:00:00</FrTm><RjctTm>10:00:00</RjctTm>", "13:00", "15:00"),
+        ("<CLSTm>10:00:00</CLSTm>", "05:00", "09:00"),
+    ] {
+        let file = parse_in_zone(&build_time_request(times), "America/New_York").unwrap();
+        assert_window(&file, &format!("2027-01-11T{earliest}Z"), &format!("2027-01-11T{latest}Z"), "TM01");
+    }
+    let file = parse_xml(build_time_request("<RjctTm>24:00:00Z</RjctTm>")).unwrap();
+    assert_window(&file, "2027-01-11T00:00Z", "2027-01-11T23:59:59.999Z", "DT01");
+}
+
+#[test]
+fn a_time_without_a_value_date_is_on_the_day_of_creation() {
+    let file = parse_xml(insert_elements("", "<SttlmTmReq><FrTm>18:00:00Z</FrTm></SttlmTmReq>")).unwrap();
+    assert_window(&file, "2027-01-08T18:00Z", "2027-01-08T23:59:59.999Z", "DT01");
+}
+
+#[test]
+fn a_repeated_local_time_must_hold_in_both_readings() {
+    let message =
+        build_time_request("<FrTm>02:30:00</FrTm><RjctTm>05:00:00</RjctTm>").replace("01-11", "10-31");
+    let file = parse_in_zone(&message, "Europe/Berlin").unwrap();
+    assert_window(&file, "2027-10-31T01:30Z", "2027-10-31T04:00Z", "TM01");
+}
+
+#[test]
+fn an_expiry_applies_at_each_level() {
+    let expiry = "<XpryDtTm>2027-01-11T10:00:00+01:00</XpryDtTm>";
+    for message in [
+        insert_elements(&format!("{expiry}{VALUE_DATE}"), ""),
+        insert_elements(VALUE_DATE, expiry),
+        insert_elements(VALUE_DATE, &format!("<AddtlDtTm>{expiry}</AddtlDtTm>")),
+    ] {
+        assert_window(&parse_xml(message).unwrap(), "2027-01-11T00:00Z", "2027-01-11T09:00Z", "TM01");
+    }
+    let file = parse_xml(insert_elements("<XpryDtTm>9999-12-31T23:59:59Z</XpryDtTm>", "")).unwrap();
+    assert_eq!(file.window.check_time(parse_ms("2100-01-01T00:00Z")), Ok(()));
+}
+
+#[test]
+fn the_processing_date_of_the_application_header_is_an_earliest_time() {
+    let header = "<AppHdr><BizPrcgDt>2027-01-11T08:00:00Z</BizPrcgDt></AppHdr>";
+    let file = parse_xml(crate::build_envelope(header, &insert_elements(VALUE_DATE, ""))).unwrap();
+    assert_window(&file, "2027-01-11T08:00Z", "2027-01-11T23:59:59.999Z", "DT01");
+}
+
+#[test]
+fn refuses_times_that_are_unreadable_or_that_no_time_satisfies() {
+    use Reason::*;
+    let csv = "creditor,currency,amount,batch_id,date,value_date\nB002ZZT0,EUR,1,b,2027-01-08,2027-01-08\n";
+    for (text, reason, cause) in [
+        (insert_elements("<IntrBkSttlmDt>11.01.2027</IntrBkSttlmDt>", ""), Malformed, "IntrBkSttlmDt is"),
+        (
+            insert_elements("<IntrBkSttlmDt>2027-01-11T18:00:00</IntrBkSttlmDt>", ""),
+            Malformed,
+            "IntrBkSttlmDt is",
+        ),
+        (insert_elements("<XpryDtTm>2027-01-11</XpryDtTm>", ""), Malformed, "XpryDtTm is"),
+        (build_time_request("<FrTm>6 pm</FrTm>"), Malformed, "transaction 1: FrTm is \"6 pm\""),
+        (build_time_request("<RjctTm/>"), Malformed, "RjctTm is \"\""),
+        (build_time_request("<FrTm>10:00:00Z</FrTm><RjctTm>09:00:00Z</RjctTm>"), InconsistentTimes, "RjctTm"),
+        (insert_elements(VALUE_DATE, &VALUE_DATE.replace("11", "12")), InconsistentTimes, "separate files"),
+        (format!("{csv}B003ZZT0,EUR,1,,,2027-01-09\n"), InconsistentTimes, "row 3: value_date 2027-01-09"),
+        (format!("{csv}B003ZZT0,EUR,1,,,01/09/2027\n"), Malformed, "row 3: value_date \"01/09/2027\""),
+    ] {
+        assert_rejected(parse_xml(text), reason, cause);
+    }
+}

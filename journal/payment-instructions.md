@@ -1,0 +1,69 @@
+# No instruction in a payment file is ignored
+
+## The problem
+
+The parser read the elements that it needed and skipped the rest. So `FrTm`, `RjctTm`, `XpryDtTm`, a settlement account and a
+CSV's value date had no effect, and a payment dated 60 days ago settled. Adding those five would have left the next one open.
+
+## Elements
+
+| Option | Result |
+|---|---|
+| A list of refused elements | Open to every element that a later schema adds: pacs.008.001.13 added `XpryDtTm` in two positions, and `PmtSgntr` |
+| Validate against the XSDs | They cannot be distributed, and a valid element can still be ignored |
+| **One table of all elements; any other refuses the message** | Chosen. The 14 pacs schemas and 4 header schemas have 116 distinct paths at the levels that carry instructions, and a script found each name in the table. |
+
+The table also drives the times: an element that is classified as a time is collected by the same walk, so none can be listed and then left unread.
+
+Judgements that could have gone the other way:
+
+- `TillTm` is a deadline. T2 only warns when it passes, but the schema defines it as the time until which the payment may settle.
+- `SttlmTmIndctn` is descriptive. It says that a payment was booked, which suggests a refusal, but CBPR+ forwards it from an earlier leg.
+- `SttlmAcct` is refused with every method, also `CLRG`, where the message rules forbid it.
+- A time of day with an offset is read on the value date in that offset. Taking the occurrence inside the business day instead would read
+  `23:00-05:00` as 04:00 UTC, and refuse at noon a payment that has 16 hours left.
+- Two value dates refuse the file. Splitting it needs derived batch ids, and a retry through another client would have to derive the same.
+
+## CSV columns
+
+| Option | Result |
+|---|---|
+| Ignore and warn, as before | `status=cancelled` and `due date` pay at once |
+| Refuse cells that look like dates | Misses `status` and `hold` |
+| Refuse every unknown column | Breaks each export with a `Remarks` column |
+| **Refuse, unless the name ends in a descriptive word or the caller names it** | Chosen. Words, not suffixes: `paid` and `void` end in `id`. |
+
+## Retries across the upgrade
+
+A retry is recognized by its content hash, so a file must yield the batch that the first release made from it. Therefore leading zeros of
+a batch id stay, and the date stays that of `CreDtTm` unless the batch could not be ordered on its value date. A file that is now refused
+only for an instruction carries its batch in the rejection, so that the sender can report an earlier settlement and not RJCT.
+
+`MsgId` `NONREF` is the exception, because only one such message a week could settle. Its retry gets a new id, and is recognized by its UETR, which T2 requires.
+
+## Encodings
+
+RFC 7303 alone is not enough: `charset=ISO-8859-1` on UTF-8 bytes decodes without an error, into other text. Refusing every conflict between
+the header and the XML declaration would refuse correct files, and miss a CSV. So the stated encoding is used, and a file that is also valid
+non-ASCII UTF-8 is refused. Nothing is decoded by a guess.
+
+## Statements
+
+Five importers were run on one statement with five entries.
+
+| Importer | camt.053.001.08 | camt.053.001.02 |
+|---|---|---|
+| pycamt 1.1.1 | Whole | Whole |
+| iso20022.js 0.0.15 | All entries; the counterparty as account and agent only | Whole |
+| bankstatementparser 0.0.29 | All entries; no counterparty | Whole |
+| ofxstatement-iso20022 0.8.1 | All entries; no counterparty | Whole |
+| okane 0.5.0 | Reads only version 2 | All entries; no opening balance |
+
+The first guess was that adding `RltdPties` would show the counterparty. Three of them look for `Cdtr/Nm`, which version 8 forbids, hence
+the second format. Adding `DbtrAgt` with only a `BICFI` made iso20022.js throw, so each agent also has `Othr/Id`. ofxstatement needs
+its `iban` setting, fails without `CLBD`, so on an open period, and ignores the sign of a balance, so it refuses an overdrawn account.
+
+## Variants
+
+Of 174 saved variants of four samples, none was misread. Two ordinary ones are refused on purpose: amounts in scientific notation,
+which a spreadsheet may have rounded.
