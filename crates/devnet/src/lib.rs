@@ -8,6 +8,7 @@
 //! Every method blocks. In asynchronous code, call the slow ones (creation, waiting, disk copies)
 //! through `spawn_blocking`.
 
+mod clock;
 mod cluster;
 mod node;
 mod options;
@@ -16,6 +17,7 @@ mod process;
 mod setup;
 mod status;
 
+pub use clock::ShiftedClock;
 pub use cluster::*;
 pub use node::*;
 pub use options::*;

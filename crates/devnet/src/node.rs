@@ -21,7 +21,7 @@ use meridel_types::{
 };
 use rustix::process::Signal;
 
-use crate::{ports::PortReservation, process::Process, status};
+use crate::{ShiftedClock, ports::PortReservation, process::Process, status};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(crate) const STOP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,6 +31,7 @@ const LOG_TAIL_BYTES: u64 = 2000;
 struct ProcessState {
     program: Option<PathBuf>,
     extra_arguments: Vec<OsString>,
+    clock: Option<ShiftedClock>,
     process: Option<Process>,
 }
 
@@ -155,6 +156,11 @@ impl Node {
         self.lock_state().extra_arguments = arguments.into_iter().map(Into::into).collect();
     }
 
+    /// Sets the wall clock of later starts.
+    pub fn set_clock(&self, clock: &ShiftedClock) {
+        self.lock_state().clock = Some(clock.clone());
+    }
+
     /// Starts the process unless it is running. It does not wait for readiness.
     pub fn start(&self) -> Result<()> {
         let mut state = self.lock_state();
@@ -165,6 +171,7 @@ impl Node {
         let log_file = File::options().create(true).append(true).open(self.get_log_path())?;
         let mut command = Command::new(program);
         command.args(["node", "--config"]).arg(self.get_config_path()).args(&state.extra_arguments);
+        state.clock.iter().for_each(|clock| clock.apply_to_command(&mut command));
         // The backtrace of an ordinary error would push its cause out of the log tail.
         command.env("RUST_LIB_BACKTRACE", "0");
         command.stdin(Stdio::null()).stdout(log_file.try_clone()?).stderr(log_file);
