@@ -28,6 +28,8 @@ pub enum Retry {
     /// Repeats the request only if its node refuses it, is faulty or restarts. A correct node must
     /// carry it across leader changes and boundaries by itself.
     SameNode,
+    /// Like `SameNode`, but a refusal for overload is a result.
+    UntilOverloaded,
     /// Also tries another node every 500 ms, as the real client does.
     Failover,
 }
@@ -197,7 +199,7 @@ impl Cluster {
         let (node, retry) = (operation.node, operation.retry);
         let pending = operation.pending.filter(|&(_, run)| run == self.nodes[node].run);
         let is_answerable = self.is_answerable(&operation.request);
-        if is_answerable && retry == Retry::SameNode && pending.is_some() && !self.is_faulty(node) {
+        if is_answerable && retry != Retry::Failover && pending.is_some() && !self.is_faulty(node) {
             return self.set_client_timer(id, FAILOVER_DELAY_US);
         }
         if let Some((request_id, _)) = pending.filter(|_| !is_answerable || self.random.random()) {
@@ -213,7 +215,7 @@ impl Cluster {
 
     /// A random choice could name faulty nodes for longer than the progress limit, so it names none.
     fn choose_next_node(&mut self, node: NodeIndex, retry: Retry) -> NodeIndex {
-        if retry == Retry::SameNode && self.is_running(node) && !self.is_faulty(node) {
+        if retry != Retry::Failover && self.is_running(node) && !self.is_faulty(node) {
             return node;
         }
         let voter_count = self.config.voter_count;
@@ -269,7 +271,10 @@ impl Cluster {
         let is_stale = matches!((&operation.request, &response), (Request::Submit(Item::Batch(batch)), Response::Error(error))
             if error.code == ErrorCode::StaleUetrCheck && self.checker.model.has_stale_check(batch));
         self.checker.coverage.record_if(is_stale, Mark::StaleUetrCheckRefused);
-        if operation.retry == Retry::Never || !is_answerable || is_stale {
+        let is_excess = operation.retry == Retry::UntilOverloaded
+            && matches!(&response, Response::Error(error) if error.code == ErrorCode::Overloaded);
+        self.checker.coverage.record_if(is_excess, Mark::ExcessLoadRefused);
+        if operation.retry == Retry::Never || is_excess || !is_answerable || is_stale {
             return self.finish_operation(id, response);
         }
         self.clients.operations[id].pending = None;

@@ -3,11 +3,12 @@
 use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc};
 
 use meridel_replica::Settings;
-use meridel_types::{Genesis, Hash, SignatureScheme, api::NodeStatus, testing::TEST_TIME_MS};
+use meridel_types::{Entry, Genesis, Hash, SignatureScheme, api::NodeStatus, testing::TEST_TIME_MS};
 use rand::{RngExt, SeedableRng};
 
 use crate::{
-    Capacity, Check, Checker, MILLISECOND_US, NodeIndex, OperationId, Random, Trigger, Violation,
+    Capacity, Check, Checker, MILLISECOND_US, NodeIndex, OperationId, REQUIRED_SHARE_PERCENT, Random,
+    SECOND_US, Trigger, Violation,
     client::Clients,
     keys::get_genesis,
     network::Network,
@@ -236,7 +237,7 @@ impl Cluster {
     }
 
     fn check_event_rate(&mut self) -> Result<(), Violation> {
-        if self.now_us >= self.rate_window.0 + crate::SECOND_US {
+        if self.now_us >= self.rate_window.0 + SECOND_US {
             self.rate_window = (self.now_us, self.events.pushed_count);
         }
         let event_count = self.events.pushed_count - self.rate_window.1;
@@ -270,8 +271,24 @@ impl Cluster {
         }
     }
 
+    /// Returns the time that `entries` may take: at the required share of the rate that the links allow, and
+    /// with the blocks that `target_block_bytes` forces.
+    fn compute_transfer_time_us(&self, entries: &[Entry]) -> u64 {
+        let ClusterConfig { settings, max_latency_us, .. } = &self.config;
+        let block_us = 4 * max_latency_us + settings.block_interval_us.unwrap_or(0);
+        let required_bytes_per_s =
+            self.compute_allowed_bytes_per_s().map(|rate| rate * REQUIRED_SHARE_PERCENT / 100);
+        let compute_time_us = |entry| {
+            let byte_count =
+                borsh::object_length(entry).expect("an entry has fewer than 2^32 elements") as u64;
+            let link_us = required_bytes_per_s.map_or(0, |rate| byte_count * SECOND_US / rate);
+            link_us + block_us * byte_count / byte_count.max(settings.target_block_bytes as u64)
+        };
+        entries.iter().map(compute_time_us).sum()
+    }
+
     /// Runs until `find_obstacle` returns `None`. After `timeout_us` its result is the violation.
-    /// Throughput is not promised, so each earlier entry that a node gains meanwhile adds a block time.
+    /// Earlier entries that a node gains meanwhile add their transfer time, so a backlog must shrink at that rate.
     pub fn wait_until_clear(
         &mut self,
         timeout_us: u64,
@@ -280,11 +297,12 @@ impl Cluster {
         let (start_us, start_sizes) =
             (self.now_us, self.nodes.iter().map(Node::get_ledger_size).collect::<Vec<_>>());
         let backlog_limit = self.checker.get_entries().len() + self.clients.get_operation_count();
-        let block_us = 4 * self.config.max_latency_us + self.config.settings.block_interval_us.unwrap_or(0);
         while let Some(obstacle) = find_obstacle(self) {
-            let growths = std::iter::zip(&self.nodes, &start_sizes)
-                .map(|(node, size)| node.get_ledger_size().saturating_sub(*size));
-            let timeout_us = timeout_us + block_us * growths.max().unwrap_or(0).min(backlog_limit) as u64;
+            let ranges = std::iter::zip(&self.nodes, &start_sizes)
+                .map(|(node, &size)| size..node.get_ledger_size().clamp(size, size + backlog_limit));
+            let gained_entries =
+                &self.checker.get_entries()[ranges.max_by_key(|range| range.len()).unwrap_or_default()];
+            let timeout_us = timeout_us + self.compute_transfer_time_us(gained_entries);
             let elapsed_us = self.now_us - start_us;
             if elapsed_us >= timeout_us {
                 return Err(

@@ -29,8 +29,11 @@ define_marks! {
     // Clients
     RetryAnswered, ReceiptAcrossBoundary, ReadVerified, ReadInHalt, ReadAcrossBlocks, HistoryVerified,
     EpochLinksVerified, FalseAnswerRejected, FlagProven, FlagDismissed, InvalidItemRefused,
+    // Capacity
+    SlowNode, BurstOfExcessLoad, ExcessLoadRefused, SustainedOverload,
     // Configurations
-    HealingUnderLoad, Twins, MoreLiarsThanFaultBound, AtLeast31Voters, AtLeast151Voters,
+    HealingUnderLoad, Twins, MoreLiarsThanFaultBound, KnownLossBeyondLimit, LostDiskBetweenTwins,
+    AtLeast31Voters, AtLeast151Voters,
 }
 
 /// The counters of `NodeStatus` that a campaign must see.

@@ -1,6 +1,9 @@
 //! Counts the bytes that a node sends, by kind of message.
 
-use std::mem::{Discriminant, discriminant};
+use std::{
+    io::Write,
+    mem::{Discriminant, discriminant},
+};
 
 use meridel_replica::Message;
 
@@ -17,7 +20,11 @@ pub(crate) struct Traffic(Vec<KindTotal>);
 
 /// Names the variant, and the kind if that says more, as in `Relay(Proposal)`.
 fn build_name(message: &Message, kind: MessageKind) -> String {
-    let variant: String = format!("{message:?}").chars().take_while(char::is_ascii_alphanumeric).collect();
+    // Formatting fails at the end of the buffer, long before the end of a large block.
+    let mut prefix = [0; 32];
+    _ = write!(&mut prefix[..], "{message:?}");
+    let variant: String =
+        prefix.into_iter().map(char::from).take_while(char::is_ascii_alphanumeric).collect();
     match message {
         Message::Relay(_) | Message::Vote(_) | Message::Aggregate(_) | Message::Certificate(_) => {
             format!("{variant}({kind:?})")

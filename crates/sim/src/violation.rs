@@ -24,6 +24,7 @@ pub enum Check {
     Interface,
     Bounds,
     Progress,
+    Throughput,
     Fatal,
     Panic,
 }

@@ -5,8 +5,8 @@ use rand::{RngExt, seq::SliceRandom};
 
 use super::{Schedule, WeightedAction, plan::FaultModel};
 use crate::{
-    DiskFault, Envelope, LinkFaults, MILLISECOND_US, Mark, MessageKind, NodeIndex, RuleAction, RuleId,
-    Violation, trace::trace,
+    Capacity, DiskFault, Envelope, LinkFaults, MILLISECOND_US, Mark, MessageKind, NodeIndex, RuleAction,
+    RuleId, Violation, trace::trace,
 };
 
 pub(super) const FAULTS: &[WeightedAction] = &[
@@ -18,6 +18,7 @@ pub(super) const FAULTS: &[WeightedAction] = &[
     (Schedule::block_traffic, 3),
     (Schedule::block_message_kinds, 5),
     (Schedule::degrade_links, 2),
+    (Schedule::throttle_node, 2),
     (Schedule::skew_clock, 1),
     (Schedule::skip_days, 1),
     (Schedule::break_disk, 4),
@@ -43,11 +44,12 @@ pub(super) enum Repair {
     Reconnect(Vec<NodeIndex>),
     RemoveRule(RuleId),
     RestoreLinks,
+    RestoreCapacity(NodeIndex, Capacity),
     CorrectClock(NodeIndex),
 }
 
 impl Schedule {
-    fn add_repair(&mut self, repair: Repair) {
+    pub(super) fn add_repair(&mut self, repair: Repair) {
         let max_duration_us = self.plan.max_fault_duration_us;
         let max_duration_us = self.choose(&[max_duration_us / 20, max_duration_us, max_duration_us]);
         let time_us = self.cluster.now_us + self.cluster.draw_delay(max_duration_us);
@@ -68,6 +70,7 @@ impl Schedule {
                 Repair::Reconnect(side) => cluster.set_partition(&side, false),
                 Repair::RemoveRule(id) => cluster.remove_rule(id),
                 Repair::RestoreLinks => cluster.set_link_faults(None),
+                Repair::RestoreCapacity(node, capacity) => cluster.set_capacity(node, capacity),
                 Repair::CorrectClock(node) => cluster.set_clock_offset(node, 0),
             }
         }
@@ -75,7 +78,7 @@ impl Schedule {
     }
 
     /// Prefers the node that has just taken a protocol step, and the leader.
-    fn choose_target(&mut self) -> NodeIndex {
+    pub(super) fn choose_target(&mut self) -> NodeIndex {
         let preferred = match self.cluster.random.random_range(0..4) {
             0 | 1 => self.triggering_node,
             2 => self.find_leader().filter(|leader| self.started_nodes.contains(leader)),
@@ -214,8 +217,11 @@ impl Schedule {
                 DiskFault::Old(super::choose(&mut self.cluster.random, &backups).1.clone())
             }
         };
-        if self.cluster.is_faulty(node) || self.has_capacity_for_disk_loss(node) {
-            self.cluster.break_disk(node, fault);
+        if self.cluster.is_faulty(node)
+            || self.is_exempt_loss(&fault)
+            || self.has_capacity_for_disk_loss(node)
+        {
+            self.apply_disk_fault(node, fault);
             // The next batch moves the history out of the duplicate window, so a sync leaves a gap.
             if self.draw_bool(0.5) {
                 self.cluster.skip_time(8 * DAY_MS);
@@ -227,6 +233,31 @@ impl Schedule {
             self.add_repair(Repair::Restart(node));
         }
         Ok(())
+    }
+
+    /// A loss that the node knows of never endangers safety, whatever the number of liars and lost disks.
+    fn is_exempt_loss(&self, fault: &DiskFault) -> bool {
+        self.plan.fault_model == FaultModel::ExcessLiars && !matches!(fault, DiskFault::Old(_))
+    }
+
+    pub(super) fn apply_disk_fault(&mut self, node: NodeIndex, fault: DiskFault) {
+        let is_counted = self.list_counted_losses().contains(&node);
+        self.known_losses.retain(|&other| other != node);
+        if self.is_exempt_loss(&fault) && !is_counted && !self.cluster.is_faulty(node) {
+            self.known_losses.push(node);
+            self.cluster
+                .checker
+                .coverage
+                .record_if(self.plan.disk_loss_limit == 0, Mark::KnownLossBeyondLimit);
+        }
+        self.cluster.break_disk(node, fault);
+    }
+
+    /// Returns the correct nodes whose lost disks count against the limit.
+    fn list_counted_losses(&mut self) -> Vec<NodeIndex> {
+        let mut lost = self.cluster.list_lost_disks();
+        lost.retain(|node| !self.cluster.is_faulty(*node) && !self.known_losses.contains(node));
+        lost
     }
 
     /// Starts `node`, and crashes it shortly after its disk has a gap.
@@ -249,9 +280,7 @@ impl Schedule {
     }
 
     fn has_capacity_for_disk_loss(&mut self, node: NodeIndex) -> bool {
-        let mut lost = self.cluster.list_lost_disks();
-        lost.retain(|&other| other != node && !self.cluster.is_faulty(other));
-        lost.len() < self.plan.disk_loss_limit
+        self.list_counted_losses().iter().filter(|&&other| other != node).count() < self.plan.disk_loss_limit
     }
 
     pub(super) fn back_up_disks(&mut self) -> Result<(), Violation> {

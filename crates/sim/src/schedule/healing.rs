@@ -1,5 +1,6 @@
 //! The end of a schedule: all faults but the faulty voters stop, and progress must resume.
 
+use meridel_replica::Settings;
 use meridel_types::{
     Item, MotionAction, RecoveryOrder, SignedRecoveryOrder,
     api::{Request, Response},
@@ -37,9 +38,19 @@ impl Schedule {
         let batch = self.cluster.build_batch(node, "after-healing", 1);
         self.cluster.submit_item(node, self.cluster.sign_batch(batch));
         self.cluster.wait_for_responses()?;
+        if self.is_overload_checked() {
+            self.check_overload()?;
+        }
         self.check_final_reads()?;
         self.cluster.wait_for_convergence()?;
         self.cluster.check_statuses()
+    }
+
+    /// The required share holds for production settings. The check costs as much as ten schedules.
+    fn is_overload_checked(&self) -> bool {
+        self.cluster.config.settings == Settings::default()
+            && !self.cluster.checker.model.is_halted()
+            && self.plan.is_overload_checked
     }
 
     /// Returns a load that the drawn settings can sustain, in one schedule of ten that allow it.

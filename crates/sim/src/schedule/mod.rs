@@ -1,8 +1,10 @@
 //! One schedule: a seeded sequence of requests and faults, then healing and the checks on progress.
 
+mod capacity;
 mod faults;
 mod healing;
 mod plan;
+mod split;
 mod workload;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -36,12 +38,20 @@ pub struct ScheduleOptions {
     pub max_voter_count: usize,
     /// Real BLS signatures are too slow for more than a few schedules.
     pub allows_bls: bool,
+    /// Draws bursts and periods of excess load.
+    pub allows_overload: bool,
     pub is_traced: bool,
 }
 
 impl Default for ScheduleOptions {
     fn default() -> Self {
-        Self { voter_count: None, max_voter_count: 151, allows_bls: true, is_traced: false }
+        Self {
+            voter_count: None,
+            max_voter_count: 151,
+            allows_bls: true,
+            allows_overload: false,
+            is_traced: false,
+        }
     }
 }
 
@@ -68,6 +78,8 @@ struct Schedule {
     /// The ends of the faults in effect, each with its time.
     repairs: Vec<(u64, Repair)>,
     backups: Vec<(NodeIndex, Box<Disk>)>,
+    /// The nodes whose only loss is one that their disk reports.
+    known_losses: Vec<NodeIndex>,
     /// The node whose protocol step ended the last wait.
     triggering_node: Option<NodeIndex>,
     submitted: Vec<meridel_types::Item>,
@@ -94,7 +106,7 @@ impl Schedule {
         let mut random = Random::seed_from_u64(seed);
         let mut cluster = Cluster::new(plan::draw_config(&mut random, options), random.random());
         trace!(cluster, "{:?}", cluster.config);
-        let plan = Plan::draw(&mut cluster);
+        let plan = Plan::draw(&mut cluster, options);
         trace!(cluster, "{:?}, dead nodes {:?}", plan.fault_model, plan.dead_nodes);
         let is_in_genesis = |&node: &NodeIndex| cluster.nodes[node].bank_index < cluster.config.voter_count;
         Self {
@@ -103,6 +115,7 @@ impl Schedule {
             plan,
             repairs: Vec::new(),
             backups: Vec::new(),
+            known_losses: Vec::new(),
             triggering_node: None,
             submitted: Vec::new(),
             recovery_us: 0,
@@ -117,7 +130,10 @@ impl Schedule {
         if self.draw_bool(0.8) {
             self.cluster.run_until_trigger(Trigger::CommitVote, 1_000 * MILLISECOND_US)?;
         }
-        for _ in 0..self.plan.step_count {
+        for step in 0..self.plan.step_count {
+            if self.plan.split_step == Some(step) {
+                self.split_twins()?;
+            }
             self.choose(&requests)(self)?;
             self.wait_for_next_step()?;
             if self.triggering_node.is_some() || self.draw_bool(fault_probability) {

@@ -5,7 +5,11 @@ use meridel_replica::{Settings, VoteRouting};
 use meridel_types::{SignatureScheme, compute_default_fault_bound};
 use rand::{RngExt, seq::SliceRandom};
 
-use super::{ScheduleOptions, choose};
+use super::{
+    ScheduleOptions,
+    capacity::{draw_capacity, draw_slow_nodes},
+    choose,
+};
 use crate::{
     Cluster, ClusterConfig, MILLISECOND_US, Mark, MessageKind, NodeIndex, Random, RuleAction, get_bank,
     trace::trace,
@@ -16,7 +20,7 @@ use crate::{
 pub enum FaultModel {
     /// At most f voters are faulty, dead or without their disk. Every promise holds.
     WithinFaultBound,
-    /// Up to n - 2f - 1 liars and lost disks. Only safety is promised.
+    /// Up to n - 2f - 1 liars and old disks, and any number of empty or damaged disks. Only safety is promised.
     ExcessLiars,
     /// Up to n - 2f - 1 lost disks and no liar. Progress needs a recovery order.
     ExcessDiskLoss,
@@ -29,6 +33,11 @@ pub struct Plan {
     /// Faulty nodes that stay down once they have crashed.
     pub dead_nodes: Vec<NodeIndex>,
     pub step_count: usize,
+    /// The step before which the twins split the cluster. All liars are twins then.
+    pub split_step: Option<usize>,
+    /// Large batches are costly to simulate, so few schedules have them.
+    pub has_excess_load: bool,
+    pub is_overload_checked: bool,
     pub max_step_delay_us: u64,
     pub max_fault_duration_us: u64,
     /// The share of steps that wait for a protocol step instead of a duration.
@@ -49,6 +58,9 @@ fn draw_voter_count(random: &mut Random, max_voter_count: usize) -> usize {
 
 fn draw_settings(random: &mut Random, is_large: bool) -> Settings {
     let defaults = Settings::default();
+    if random.random_bool(0.15) {
+        return defaults;
+    }
     let routings = [None, Some(VoteRouting::Collector), Some(VoteRouting::Relays), Some(VoteRouting::All)];
     Settings {
         min_view_timeout_ms: choose(random, &[20, 50, defaults.min_view_timeout_ms]),
@@ -74,6 +86,7 @@ pub fn draw_config(random: &mut Random, options: &ScheduleOptions) -> ClusterCon
         signature_scheme: if uses_bls { SignatureScheme::Bls12381 } else { SignatureScheme::Ed25519 },
         spare_count: 2 + usize::from(fault_bound).min(6),
         settings: draw_settings(random, voter_count > 31),
+        capacity: draw_capacity(random),
         max_latency_us: choose(random, &[100, 1_000, 1_000, 5_000, 20_000]),
         max_sync_latency_us: choose(random, &[0, 1_000, 3_000, 20_000]),
         max_poll_delay_us: choose(random, &[0, 0, 1_000]),
@@ -130,30 +143,43 @@ fn add_omissions(cluster: &mut Cluster, node: NodeIndex) {
 
 impl Plan {
     /// Also makes nodes of `cluster` faulty.
-    pub fn draw(cluster: &mut Cluster) -> Self {
+    pub fn draw(cluster: &mut Cluster, options: &ScheduleOptions) -> Self {
         let (voter_count, fault_bound) =
             (cluster.config.voter_count, usize::from(cluster.config.fault_bound));
         let safety_limit = voter_count - 2 * fault_bound - 1;
         let random = &mut cluster.random;
         let (fault_model, faulty_count, limit) = match random.random_range(0..10) {
-            0 if safety_limit > fault_bound => {
-                (FaultModel::ExcessLiars, random.random_range(fault_bound..=safety_limit), safety_limit)
+            0 => {
+                let counts = [random.random_range(fault_bound..=safety_limit), safety_limit];
+                (FaultModel::ExcessLiars, choose(random, &counts), safety_limit)
             }
             1 | 2 if safety_limit > fault_bound => (FaultModel::ExcessDiskLoss, 0, safety_limit),
             _ => (FaultModel::WithinFaultBound, random.random_range(0..=fault_bound), fault_bound),
         };
+        let is_split =
+            fault_model == FaultModel::ExcessLiars && faulty_count == safety_limit && random.random_bool(0.3);
         let mut plan = Self {
             fault_model,
             disk_loss_limit: limit - faulty_count,
             dead_nodes: Vec::new(),
             step_count: if random.random_bool(0.02) { 200 } else { random.random_range(5..30) },
+            split_step: is_split.then(|| random.random_range(0..3)),
+            has_excess_load: random.random_bool(0.05) && options.allows_overload,
+            is_overload_checked: random.random_bool(0.15) && options.allows_overload,
             max_step_delay_us: choose(random, &[2, 10, 40, 150]) * MILLISECOND_US,
             max_fault_duration_us: choose(random, &[30, 200, 200, 1_000]) * MILLISECOND_US,
             trigger_probability: choose(random, &[0.0, 0.3, 0.7]),
         };
         let mut nodes: Vec<_> = (0..voter_count).collect();
         nodes.shuffle(random);
-        nodes[..faulty_count].iter().for_each(|&node| plan.make_faulty(cluster, node));
+        for &node in &nodes[..faulty_count] {
+            if is_split {
+                cluster.add_twin(node);
+            } else {
+                plan.make_faulty(cluster, node);
+            }
+        }
+        draw_slow_nodes(cluster);
         let coverage = &mut cluster.checker.coverage;
         coverage.record_if(faulty_count > fault_bound, Mark::MoreLiarsThanFaultBound);
         coverage.record_if(voter_count >= 31, Mark::AtLeast31Voters);

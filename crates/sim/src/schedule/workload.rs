@@ -16,6 +16,7 @@ use crate::{
 pub(super) const REQUESTS: &[WeightedAction] = &[
     (Schedule::submit_batch, 8),
     (Schedule::submit_burst, 1),
+    (Schedule::submit_excess_load, 2),
     (Schedule::repeat_submission, 3),
     (Schedule::submit_invalid_batch, 1),
     (Schedule::read_accounts, 4),
@@ -86,7 +87,7 @@ impl Schedule {
         self.draw_bool(0.4).then(|| UetrCheck { journal_id: self.choose(&[0, 1, 2]), ledger_size })
     }
 
-    fn submit_burst(&mut self) -> Result<(), Violation> {
+    pub(super) fn submit_burst(&mut self) -> Result<(), Violation> {
         (0..self.cluster.random.random_range(2..8)).try_for_each(|_| self.submit_batch())
     }
 
