@@ -1,14 +1,16 @@
 //! One direction of a node's link: a transmitter of a fixed rate behind a bounded queue.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering},
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
-use tokio::{
-    sync::Mutex,
-    time::{Instant, sleep_until},
-};
+use tokio::time::{Instant, sleep_until};
+
+use crate::timeline::lock;
 
 pub const PACKET_PAYLOAD_BYTES: usize = 1400;
 /// The Ethernet, IP and TCP headers of a packet, and its share of the acknowledgments.
@@ -20,7 +22,7 @@ const TIMER_LATENESS: Duration = Duration::from_millis(1);
 
 pub struct Shaper {
     bits_per_second: AtomicU64,
-    /// When the last queued byte has been sent. The lock is fair, so waiting connections take turns.
+    /// When the last queued byte has been sent.
     idle_time: Mutex<Instant>,
 }
 
@@ -51,12 +53,14 @@ impl Shaper {
     /// at which the last of them has been sent.
     pub async fn enqueue_bytes(&self, byte_count: usize, arrival_time: Instant) -> Instant {
         let wire_bytes = byte_count + byte_count.div_ceil(PACKET_PAYLOAD_BYTES) * PACKET_OVERHEAD_BYTES;
-        let mut idle_time = self.idle_time.lock().await;
-        if *idle_time > Instant::now() + QUEUE_DURATION {
-            sleep_until(*idle_time - QUEUE_DURATION).await;
-        }
         let nanoseconds = wire_bytes as u64 * 8_000_000_000 / self.bits_per_second.load(Ordering::Relaxed);
-        *idle_time = arrival_time.max(*idle_time) + Duration::from_nanos(nanoseconds);
-        *idle_time
+        let sent_time = {
+            let mut idle_time = lock(&self.idle_time);
+            *idle_time = arrival_time.max(*idle_time) + Duration::from_nanos(nanoseconds);
+            *idle_time
+        };
+        // A caller has one turn beyond the queue at most, so waiting connections are served in rotation.
+        wait_until_about(sent_time - QUEUE_DURATION).await;
+        sent_time
     }
 }
