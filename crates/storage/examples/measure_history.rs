@@ -2,11 +2,11 @@
 //!
 //!     cargo run --release -p meridel-storage --example measure_history -- DIRECTORY --gigabytes 3
 
+mod support;
+
 use std::{
-    fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    process::Command,
     time::{Duration, Instant},
 };
 
@@ -19,8 +19,8 @@ use meridel_types::{
     testing::{TEST_TIME_MS, get_euro},
     *,
 };
+use support::{CHAIN_ID, evict_page_cache, list_files, print_durations, read_peak_memory, run_and_reopen};
 
-const CHAIN_ID: Hash = Hash([1; 32]);
 const TRANSFER_COUNT: usize = 10;
 const BLOCK_ENTRY_COUNT: u64 = 100;
 
@@ -122,14 +122,6 @@ fn build_history(arguments: &Arguments) -> Result<u64> {
     Ok(size)
 }
 
-fn list_files(path: &Path) -> Result<Vec<PathBuf>> {
-    if !path.is_dir() {
-        return Ok(vec![path.into()]);
-    }
-    let lists = fs::read_dir(path)?.map(|entry| list_files(&entry?.path()));
-    Ok(lists.collect::<Result<Vec<_>>>()?.concat())
-}
-
 fn print_disk_use(directory: &Path, entry_count: u64) -> Result<()> {
     for name in ["history", "duplicates", "log", ""] {
         let files = list_files(&directory.join(name))?;
@@ -140,24 +132,6 @@ fn print_disk_use(directory: &Path, entry_count: u64) -> Result<()> {
         println!("{name}: {:.3} GB in {count} files, {per_transfer:.2} bytes per transfer", byte_count / 1e9);
     }
     Ok(())
-}
-
-fn evict_page_cache(directory: &Path) -> Result<()> {
-    for path in list_files(directory)? {
-        rustix::fs::fadvise(fs::File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?;
-    }
-    Ok(())
-}
-
-fn read_peak_memory() -> Result<String> {
-    let status = fs::read_to_string("/proc/self/status")?;
-    Ok(status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("no VmHWM")?.trim().into())
-}
-
-fn print_durations(name: &str, mut durations: Vec<Duration>) {
-    durations.sort();
-    let [p50, p99, max] = [50, 99, 100].map(|percent| durations[(durations.len() - 1) * percent / 100]);
-    println!("{name}: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}");
 }
 
 fn measure_receipt(store: &DiskStore, frontier: &Frontier) -> Result<Duration> {
@@ -200,15 +174,6 @@ fn measure_restart(arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
-fn run_measurements(arguments: &Arguments) -> Result<()> {
-    let entry_count = build_history(arguments)?;
-    print_disk_use(&arguments.directory, entry_count)?;
-    let status =
-        Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).arg("--reopen").status()?;
-    ensure!(status.success(), "the restart ended with {status}");
-    Ok(())
-}
-
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     if arguments.reopen {
@@ -218,10 +183,5 @@ fn main() -> Result<()> {
         arguments.gigabytes > 0.0 && arguments.batches_per_second > 0,
         "the size and the rate must be positive"
     );
-    let directory = &arguments.directory;
-    fs::create_dir(directory).with_context(|| format!("cannot create {}", directory.display()))?;
-    let result = DiskStore::create(directory, CHAIN_ID, BankId::from_devnet_index(0));
-    let result = result.map_err(Into::into).and_then(|()| run_measurements(&arguments));
-    fs::remove_dir_all(directory)?;
-    result
+    run_and_reopen(&arguments.directory, || print_disk_use(&arguments.directory, build_history(&arguments)?))
 }
