@@ -3,6 +3,9 @@
 //! A stream is one lane of one direction of a connection. Its bytes pass the sender's uplink, the
 //! latency, the recipient's downlink and its reads, and each stage serves the streams in turn.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 
 use meridel_replica::{Lane, Message};

@@ -31,6 +31,10 @@ fn is_receipt_for(receipt: &Receipt, item: &Item) -> bool {
 
 impl Checker {
     fn verify_commit(&self, certificate: &Arc<Certificate>) -> Result<(), Error> {
+        // The receipts of one block share a certificate.
+        if self.accepted_commit.as_ref().is_some_and(|accepted| accepted == certificate) {
+            return Ok(());
+        }
         let membership = self.memberships.get(certificate.header.epoch as usize);
         let membership = membership.ok_or_else(|| ErrorCode::UnknownEpoch.with("the epoch has not begun"))?;
         membership.verify_commit(certificate).map(drop)
@@ -116,6 +120,7 @@ impl Checker {
     fn observe_commit_certificate(&mut self, certificate: &Arc<Certificate>) -> Result<(), Violation> {
         let kind = certificate.kind;
         require!(kind == StatementKind::Commit, Receipt, "a client accepts a {kind:?} certificate");
+        self.accepted_commit = Some(Arc::clone(certificate));
         self.observe_certificate(certificate)
     }
 

@@ -39,6 +39,8 @@ pub struct Checker {
     /// Certified states that no node has appended yet.
     pending_commitments: Vec<LedgerCommitment>,
     verified_certificates: HashMap<(Hash, StatementKind), Vec<SignerSet>>,
+    /// The last commit certificate that a client has verified.
+    accepted_commit: Option<Arc<Certificate>>,
     /// The hash of the committed block at each epoch and height.
     committed_blocks: HashMap<(u64, u64), Hash>,
     blocks: HashMap<Hash, BlockRecord>,
@@ -65,6 +67,7 @@ impl Checker {
             closing_headers: Vec::new(),
             pending_commitments: Vec::new(),
             verified_certificates: HashMap::default(),
+            accepted_commit: None,
             committed_blocks: HashMap::default(),
             blocks: HashMap::default(),
             proposed_ranks: HashSet::default(),

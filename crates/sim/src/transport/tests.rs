@@ -1,0 +1,104 @@
+use meridel_replica::Progress;
+
+use super::*;
+use crate::{ClusterConfig, RuleAction, SECOND_US};
+
+const LATENCY_US: u64 = 400;
+const BULK_BYTES: u64 = 1_000 * PACKET_BYTES;
+/// A thousand packets of 1,500 bytes at 10 Mbit/s.
+const BULK_US: u64 = 1_200 * MILLISECOND_US;
+
+/// Returns paused nodes with the given uplinks and downlinks, so that only the test sends and nobody reads.
+fn build_cluster(rates_mbit_s: [(u64, u64); 4]) -> Cluster {
+    let config =
+        ClusterConfig { site_count: Some(4), max_latency_us: LATENCY_US, ..ClusterConfig::new(4, 1) };
+    let mut cluster = Cluster::new(config, 1);
+    cluster.add_rule(RuleAction::Drop, |_| true);
+    cluster.start().unwrap();
+    for (node, (uplink, downlink)) in rates_mbit_s.into_iter().enumerate() {
+        cluster.pause_node(node);
+        let (uplink_mbit_s, downlink_mbit_s) = (Some(uplink), Some(downlink));
+        cluster.set_capacity(node, Capacity { uplink_mbit_s, downlink_mbit_s, processor_cost_percent: 0 });
+    }
+    cluster
+}
+
+fn send_bytes(
+    cluster: &mut Cluster,
+    sender: NodeIndex,
+    recipient: NodeIndex,
+    lane: Lane,
+    byte_count: u64,
+) -> StreamId {
+    let message = Message::Ping { id: 0, progress: Progress::default() };
+    cluster.queue_frame(Envelope { sender, recipient, message }, Framing { lane, byte_count });
+    cluster.flush_streams(sender);
+    StreamId::new(sender, recipient, lane)
+}
+
+/// Asserts that all bytes of the stream have been received within 3 ms after `expected_us`, and not 2 ms before.
+#[track_caller]
+fn assert_reception_time(cluster: &mut Cluster, id: StreamId, expected_us: u64) {
+    for (time_us, is_complete) in
+        [(expected_us - 2 * MILLISECOND_US, false), (expected_us + 3 * MILLISECOND_US, true)]
+    {
+        cluster.run_for(time_us - cluster.now_us).unwrap();
+        let stream = cluster.get_stream(id);
+        assert_eq!(stream.received_offset == stream.queued_offset, is_complete, "at {time_us} us");
+    }
+}
+
+#[test]
+fn the_slower_link_sets_the_transfer_time() {
+    for (uplink, downlink) in [(10, 10), (10, 1_000), (1_000, 10)] {
+        let mut cluster = build_cluster([(uplink, downlink); 4]);
+        let id = send_bytes(&mut cluster, 0, 1, Lane::Payload, BULK_BYTES);
+        assert_reception_time(&mut cluster, id, BULK_US);
+        assert_eq!(
+            (cluster.get_usage(0).uplink_bytes, cluster.get_usage(1).downlink_bytes),
+            (1_500_000, 1_500_000)
+        );
+    }
+}
+
+#[test]
+fn streams_share_an_uplink_and_a_downlink_equally() {
+    for paths in [[(0, 1), (0, 2)], [(1, 0), (2, 0)]] {
+        let mut cluster = build_cluster([(10, 10), (1_000, 1_000), (1_000, 1_000), (1_000, 1_000)]);
+        let long = send_bytes(&mut cluster, paths[0].0, paths[0].1, Lane::Payload, 2 * BULK_BYTES);
+        let short = send_bytes(&mut cluster, paths[1].0, paths[1].1, Lane::Payload, BULK_BYTES);
+        assert_reception_time(&mut cluster, short, 2 * BULK_US);
+        assert_reception_time(&mut cluster, long, 3 * BULK_US);
+    }
+}
+
+#[test]
+fn a_control_message_waits_for_one_packet_of_the_payload_lane() {
+    let mut cluster = build_cluster([(10, 10); 4]);
+    send_bytes(&mut cluster, 0, 1, Lane::Payload, BULK_BYTES);
+    let id = send_bytes(&mut cluster, 0, 1, Lane::Control, 100);
+    assert_reception_time(&mut cluster, id, 2 * MILLISECOND_US);
+}
+
+#[test]
+fn a_recipient_that_does_not_read_fills_the_send_queue() {
+    let mut cluster = build_cluster([(1_000, 1_000); 4]);
+    for _ in 0..10 {
+        send_bytes(&mut cluster, 0, 1, Lane::Control, 256 << 10);
+        cluster.run_for(SECOND_US).unwrap();
+    }
+    assert_eq!(cluster.get_usage(0).dropped_count, 5);
+}
+
+#[test]
+fn a_closed_connection_delivers_only_messages_that_have_left() {
+    let mut cluster = build_cluster([(10, 10); 4]);
+    send_bytes(&mut cluster, 0, 1, Lane::Payload, 100);
+    let id = send_bytes(&mut cluster, 0, 1, Lane::Payload, BULK_BYTES);
+    cluster.set_partition(&[0], true);
+    cluster.run_for(2 * BULK_US).unwrap();
+    let mut inputs = Vec::new();
+    cluster.read_streams(1, &mut inputs);
+    assert_eq!((inputs.len(), cluster.get_stream(id).frames.len()), (1, 0));
+    assert!(cluster.get_usage(0).uplink_bytes < 2 * PACKET_BYTES);
+}
