@@ -277,7 +277,8 @@ components:
     MotionRejection:
       type: string
       enum: [unknown_bank, unknown_currency, not_a_voter, already_a_voter, already_a_member, already_refused,
-        no_such_refusal, key_already_used, alias_already_used, too_many_members, balance_out_of_range]
+        no_such_refusal, key_already_used, alias_already_used, too_many_members, balance_out_of_range,
+        no_such_key, time_mismatch]
     Decision:
       oneOf:
         - type: object
@@ -747,6 +748,50 @@ components:
                 bank: { $ref: "#/components/schemas/BankId" }
                 currency: { $ref: "#/components/schemas/Currency" }
                 credit_limit: { type: integer, minimum: 0 }
+        - type: object
+          required: [upgrade_rules]
+          maxProperties: 1
+          properties:
+            upgrade_rules:
+              type: object
+              additionalProperties: false
+              required: [version]
+              properties:
+                version: { type: integer, minimum: 0 }
+        - type: object
+          required: [change_allowance]
+          maxProperties: 1
+          properties:
+            change_allowance:
+              type: object
+              additionalProperties: false
+              required: [daily_bytes]
+              properties:
+                bank: { oneOf: [{ $ref: "#/components/schemas/BankId" }, { type: "null" }] }
+                daily_bytes: { type: integer, minimum: 0 }
+        - type: object
+          required: [declare_key_stolen]
+          maxProperties: 1
+          properties:
+            declare_key_stolen:
+              type: object
+              additionalProperties: false
+              required: [bank, key]
+              properties:
+                bank: { $ref: "#/components/schemas/BankId" }
+                key: { $ref: "#/components/schemas/VotingKey" }
+                replacement: { oneOf: [{ $ref: "#/components/schemas/ProvenVotingKey" }, { type: "null" }] }
+        - type: object
+          required: [reset_time]
+          maxProperties: 1
+          properties:
+            reset_time:
+              type: object
+              additionalProperties: false
+              required: [from_ms, to_ms]
+              properties:
+                from_ms: { type: integer, minimum: 0 }
+                to_ms: { type: integer, minimum: 0 }
     Motion:
       type: object
       additionalProperties: false

@@ -96,6 +96,23 @@ pub fn describe_action(genesis: &Genesis, action: &MotionAction) -> String {
         &MotionAction::ChangeLimit { bank, currency, credit_limit } => {
             format!("set the credit limit of {bank} to {}", format_money(genesis, currency, credit_limit))
         }
+        MotionAction::UpgradeRules { version } => format!("start version {version} of the ledger's rules"),
+        MotionAction::ChangeAllowance { bank, daily_bytes } => {
+            let owner = bank.map_or("every bank without its own".into(), |bank| bank.to_string());
+            format!("set the daily allowance of {owner} to {daily_bytes} bytes")
+        }
+        MotionAction::DeclareKeyStolen { bank, key, replacement } => {
+            let replacement = replacement.as_ref().map_or(String::new(), |replacement| {
+                format!(", and replace it with {}", hex::encode(replacement.key.as_bytes()))
+            });
+            let key = hex::encode(key.as_bytes());
+            format!(
+                "declare voting key {key} of {bank} stolen, which VOIDS every proof under it{replacement}"
+            )
+        }
+        &MotionAction::ResetTime { from_ms, to_ms } => {
+            format!("turn ledger time back from {} to {}", format_time(from_ms), format_time(to_ms))
+        }
     }
 }
 

@@ -105,11 +105,13 @@ pub fn build_motion(
     note: String,
     validity_ms: u64,
 ) -> Result<Motion> {
+    // A motion expires by ledger time.
+    let start_ms = if let MotionAction::ResetTime { from_ms, .. } = action { from_ms } else { get_unix_ms() };
     let motion = Motion {
         version: MOTION_VERSION,
         chain_id: genesis.compute_chain_id(),
         nonce: Nonce::generate(),
-        expires_at_ms: get_unix_ms() + validity_ms,
+        expires_at_ms: start_ms.saturating_add(validity_ms),
         note,
         action,
     };
@@ -249,6 +251,15 @@ async fn find_warning(client: &Client, read: &VerifiedRead, action: &MotionActio
         }
         MotionAction::Admit { member } => check_candidate(client, read, member.bank).await,
         MotionAction::Readmit { bank, .. } => check_candidate(client, read, *bank).await,
+        MotionAction::ResetTime { from_ms, .. } if *from_ms != read.ledger.time_ms => Some(format!(
+            "this reset will have no effect, because ledger time is {} ms, not {from_ms}", read.ledger.time_ms
+        )),
+        MotionAction::DeclareKeyStolen { bank, key, replacement } => {
+            let is_current = read.members.iter().any(|record| record.member.bank == *bank && record.member.voting_key.key == *key);
+            (is_current != replacement.is_some()).then(|| {
+                "this motion will have no effect: it needs a replacement exactly if the key is the current one".into()
+            })
+        }
         _ => None,
     }
 }

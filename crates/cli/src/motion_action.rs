@@ -1,12 +1,14 @@
 //! The arguments of each kind of motion.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
+use meridel_client::get_unix_ms;
 use meridel_iso20022::{Reason, parse_amount};
 use meridel_keystore::read_member;
-use meridel_types::{BankId, Currency, Genesis, MotionAction};
+use meridel_types::{BankId, Currency, Genesis, MotionAction, ProvenVotingKey};
+use serde_json::json;
 
 use crate::{
     connect::parse_currency,
@@ -55,6 +57,36 @@ pub enum ActionArguments {
     Fund(AccountArguments),
     /// Set the credit limit of an account, opening it if needed
     ChangeLimit(AccountArguments),
+    /// Set how many bytes of batches a bank may add to the history each day
+    ChangeAllowance {
+        /// Without it, the motion applies to every bank that has no allowance of its own
+        #[arg(long, value_name = "BIC", value_parser = BankId::normalize)]
+        bank: Option<BankId>,
+        /// In mebibytes. The default allowance is 4096
+        daily_mib: u32,
+    },
+    /// Void every proof under a voting key that somebody else may hold
+    DeclareKeyStolen {
+        #[command(flatten)]
+        bank: BankArgument,
+        /// The public voting key in hexadecimal, as in member.json or a file from `meridel keys rotate`
+        key: String,
+        /// A voting key from `meridel keys rotate`. Required if the stolen key is the current one
+        #[arg(long, value_name = "FILE")]
+        replacement: Option<PathBuf>,
+    },
+    /// Turn ledger time back to this machine's clock, after wrong clocks have left it ahead
+    ResetTime {
+        /// The ledger time that `meridel doctor` reports, in milliseconds since 1970
+        ledger_time_ms: u64,
+    },
+}
+
+fn read_voting_key(path: &Path) -> Result<(BankId, ProvenVotingKey)> {
+    match read_public_key_file(path)? {
+        (bank, NewKey::Voting(voting_key)) => Ok((bank, voting_key)),
+        _ => bail!("{} holds no voting key", path.display()),
+    }
 }
 
 /// Converts major units, which may be zero or negative, to minor units.
@@ -93,10 +125,10 @@ impl ActionArguments {
             Self::Admit { member_file } => {
                 MotionAction::Admit { member: Box::new(read_member(&member_file)?) }
             }
-            Self::Readmit { public_key_file } => match read_public_key_file(&public_key_file)? {
-                (bank, NewKey::Voting(voting_key)) => MotionAction::Readmit { bank, voting_key },
-                _ => bail!("{} holds no voting key", public_key_file.display()),
-            },
+            Self::Readmit { public_key_file } => {
+                let (bank, voting_key) = read_voting_key(&public_key_file)?;
+                MotionAction::Readmit { bank, voting_key }
+            }
             Self::ReplaceKey { public_key_file } => match read_public_key_file(&public_key_file)? {
                 (bank, NewKey::Voting(voting_key)) => MotionAction::ReplaceVotingKey { bank, voting_key },
                 (bank, NewKey::Other { role, key }) => MotionAction::ReplaceKey { bank, role, key },
@@ -118,6 +150,31 @@ impl ActionArguments {
                     .ok()
                     .context("a credit limit cannot be negative")?,
             },
+            Self::ChangeAllowance { bank, daily_mib } => {
+                MotionAction::ChangeAllowance { bank, daily_bytes: u64::from(daily_mib) << 20 }
+            }
+            Self::DeclareKeyStolen { bank: BankArgument { bank }, key, replacement } => {
+                let scheme = genesis.signature_scheme;
+                let key = serde_json::from_value(json!({ scheme.to_string(): key.to_ascii_lowercase() }))
+                    .with_context(|| format!("{key:?} is not a public {scheme} key"))?;
+                let replacement = replacement.as_deref().map(read_voting_key).transpose()?;
+                if let Some((owner, _)) = replacement {
+                    ensure!(owner == bank, "the replacement is a key of {owner}, expected one of {bank}");
+                }
+                MotionAction::DeclareKeyStolen {
+                    bank,
+                    key,
+                    replacement: replacement.map(|(_, key)| Box::new(key)),
+                }
+            }
+            Self::ResetTime { ledger_time_ms } => {
+                let to_ms = get_unix_ms();
+                ensure!(
+                    ledger_time_ms > to_ms,
+                    "ledger_time_ms is {ledger_time_ms}, which is not ahead of this machine's clock ({to_ms})"
+                );
+                MotionAction::ResetTime { from_ms: ledger_time_ms, to_ms }
+            }
         })
     }
 }

@@ -6,7 +6,9 @@ use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
 use meridel_client::Client;
 use meridel_keystore::read_genesis;
-use meridel_types::{BankId, EntryBody, EpochChain, EpochLink, EquivocationProof, MemberStatus, Statement};
+use meridel_types::{
+    BankId, DismissalReason, EntryBody, EpochChain, EpochLink, EquivocationProof, MemberStatus, Statement,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -25,7 +27,7 @@ const PROOF_FILE_VERSION: u8 = 1;
 pub struct ProofFile {
     version: u8,
     pub proof: EquivocationProof,
-    /// Lead from genesis to an epoch in which the offender votes with the key that signed.
+    /// Lead from genesis to an epoch in which the offender votes with the key that signed, or beyond it.
     #[serde(default)]
     epoch_links: Vec<EpochLink>,
 }
@@ -140,10 +142,18 @@ async fn export_proof(arguments: ExportArguments, output: &Output) -> Result<()>
 
 fn verify_proof(path: &Path, genesis_path: &Path, output: &Output) -> Result<()> {
     let file = read_proof_file(path)?;
-    let mut chain = EpochChain::new(&read_genesis(genesis_path)?)?;
+    let genesis = read_genesis(genesis_path)?;
+    let mut chain = EpochChain::new(&genesis)?;
     let context = || format!("{} is NOT a valid proof", path.display());
     chain.extend(&file.epoch_links).with_context(context)?;
-    file.proof.verify(chain.get_newest()).with_context(context)?;
+    file.proof.check_conflict(genesis.compute_chain_id()).with_context(context)?;
+    // The offender may have replaced the key since.
+    let first_membership = genesis.build_membership()?;
+    let added_voters = file.epoch_links.iter().flat_map(|link| &link.delta.added);
+    let mut voters = first_membership.get_voters().chain(added_voters);
+    if !voters.any(|voter| voter.bank == file.proof.offender && file.proof.is_signed_with(&voter.key)) {
+        return Err(DismissalReason::InvalidSignature).with_context(context);
+    }
     let report =
         json!({ "valid": true, "offender": file.proof.offender, "epoch": chain.get_newest().get_epoch() });
     output.print_result(&report, || format!("valid: {}", describe_proof(&file.proof)))

@@ -20,14 +20,17 @@ impl Client {
         .await
     }
 
-    /// Returns the receipt of this proof, or of another proof against the same voting key.
+    /// Returns the receipt of this proof, or of another proof that excluded the offender since.
     pub async fn submit_proof(&self, proof: &EquivocationProof) -> Result<Receipt, ClientError> {
         self.fetch_receipt(Request::Submit(Item::Proof(Box::new(proof.clone()))), |receipt| {
-            // A readmitted bank may have an old exclusion, which concerns its former key.
-            let membership = self.inner.verifier.get_membership(receipt.entry.epoch);
-            matches!(&receipt.entry.body, EntryBody::Proof { proof: ordered, .. }
-                if ordered.offender == proof.offender)
-                && membership.is_ok_and(|membership| proof.verify(&membership).is_ok())
+            let EntryBody::Proof { proof: ordered, .. } = &receipt.entry.body else { return false };
+            // A readmitted bank may have an old exclusion, from before it had the key of this proof.
+            let epochs = [receipt.entry.epoch, receipt.entry.epoch.min(proof.first.statement.epoch)];
+            let mut memberships =
+                epochs.into_iter().flat_map(|epoch| self.inner.verifier.get_membership(epoch));
+            **ordered == *proof
+                || (ordered.offender == proof.offender
+                    && memberships.any(|membership| proof.verify(&membership).is_ok()))
         })
         .await
     }

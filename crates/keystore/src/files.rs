@@ -64,7 +64,7 @@ pub(crate) fn read_public_file(path: &Path) -> Result<String, KeystoreError> {
 pub(crate) fn parse_versioned_json<T: DeserializeOwned>(
     path: &Path,
     text: &str,
-    expected_version: u8,
+    newest_version: u8,
 ) -> Result<T, KeystoreError> {
     #[derive(Deserialize)]
     struct Versioned {
@@ -73,8 +73,8 @@ pub(crate) fn parse_versioned_json<T: DeserializeOwned>(
 
     let convert_error = |error| KeystoreError::from_reason(path, error);
     let Versioned { version } = serde_json::from_str(text).map_err(convert_error)?;
-    if version != u64::from(expected_version) {
-        let reason = format!("version is {version}, expected {expected_version}");
+    if !(1..=u64::from(newest_version)).contains(&version) {
+        let reason = format!("version is {version}, expected {newest_version} or an older one");
         return Err(KeystoreError::from_reason(path, reason));
     }
     serde_json::from_str(text).map_err(convert_error)

@@ -1,19 +1,12 @@
 //! Which items can be ordered. A block that holds any other item is invalid.
 
 use meridel_types::{
-    Approval, BatchKey, BatchRecord, EquivocationProof, Error, ErrorCode, Hash, Item, KeyRole, MAX_AMOUNT,
-    MAX_MEMBER_COUNT, MAX_MOTION_NOTE_BYTES, MAX_MOTION_VALIDITY_MS, MOTION_VERSION, MemberStatus, Motion,
-    MotionAction, SignatureScheme, SignedBatch, SignedMotion,
+    Approval, BatchKey, BatchRecord, DismissalReason, EquivocationProof, Error, ErrorCode, Hash, Item,
+    KeyRole, MAX_AMOUNT, MAX_MEMBER_COUNT, MAX_MOTION_NOTE_BYTES, MAX_MOTION_VALIDITY_MS, MOTION_VERSION,
+    MemberStatus, Motion, MotionAction, SignatureScheme, SignedBatch, SignedMotion,
 };
 
-use crate::Ledger;
-
-/// The duplicate table as of the state that an item is checked against.
-pub trait BatchIndex {
-    type Error;
-
-    fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, Self::Error>;
-}
+use crate::{BatchIndex, Ledger};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Unorderable {
@@ -23,7 +16,31 @@ pub enum Unorderable {
     },
     /// A batch must wait for the end of the halt, or for the next epoch.
     Deferred,
+    /// A condition of a batch does not hold yet. Other batches can be ordered.
+    Waiting(Wait),
     Invalid(Error),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// For an entry with this id key.
+    Predecessor(BatchKey),
+    /// For this ledger time.
+    Time(u64),
+}
+
+impl Wait {
+    /// Returns the answer of a node that does not hold the batch any longer.
+    pub fn to_error(self) -> Error {
+        match self {
+            Self::Predecessor(_) => ErrorCode::PredecessorMissing.with(
+                "the batch's predecessor has not been ordered; submit it first, or sign the batch without it",
+            ),
+            Self::Time(time_ms) => {
+                ErrorCode::NotYetValid.with(format!("not_before_ms is {time_ms}, which is after ledger time"))
+            }
+        }
+    }
 }
 
 impl From<Error> for Unorderable {
@@ -45,7 +62,20 @@ pub fn validate_motion(motion: &Motion, scheme: SignatureScheme) -> Result<(), E
         format!("note exceeds {MAX_MOTION_NOTE_BYTES} bytes")
     })?;
     match &motion.action {
-        MotionAction::Exclude { .. } | MotionAction::WithdrawExclusion { .. } => Ok(()),
+        MotionAction::Exclude { .. }
+        | MotionAction::WithdrawExclusion { .. }
+        | MotionAction::ChangeAllowance { .. } => Ok(()),
+        MotionAction::UpgradeRules { .. } => {
+            Err(ErrorCode::InvalidMotion.with("only the nodes start a new version of the rules"))
+        }
+        MotionAction::DeclareKeyStolen { bank, replacement, .. } => {
+            replacement.as_ref().map_or(Ok(()), |voting_key| voting_key.verify(*bank, scheme))
+        }
+        MotionAction::ResetTime { from_ms, to_ms } => {
+            require(to_ms < from_ms, ErrorCode::InvalidMotion, || {
+                format!("to_ms is {to_ms}, expected a time before from_ms, which is {from_ms}")
+            })
+        }
         MotionAction::Register { member } | MotionAction::Admit { member } => member.verify(scheme),
         MotionAction::Readmit { bank, voting_key } | MotionAction::ReplaceVotingKey { bank, voting_key } => {
             voting_key.verify(*bank, scheme)
@@ -77,6 +107,8 @@ pub(crate) struct NewBatch {
 impl Ledger {
     /// Checks whether `item` can be ordered at `time_ms`. The caller verifies a batch's signature,
     /// against [`Ledger::find_payment_key`], so that it can verify many at once.
+    ///
+    /// A new block starts with any upgrade that is due, so the limits of older rules do not apply.
     pub fn check_item<I: BatchIndex>(
         &self,
         item: &Item,
@@ -106,10 +138,6 @@ impl Ledger {
         })
     }
 
-    pub fn validate_uetr_check(&self, batch: &SignedBatch) -> Result<(), Error> {
-        batch.uetr_check.map_or(Ok(()), |check| self.journals.validate_check(batch.debtor, check))
-    }
-
     /// Exactly once. Rule: docs/architecture.md#the-ledger. Test: tests/batches.rs.
     pub(crate) fn check_batch<I: BatchIndex>(
         &self,
@@ -128,19 +156,42 @@ impl Ledger {
             Some(record) if record.content_key != content_key => find_live_record(content_key)?,
             _ => id_record,
         };
-        Ok(if let Some(BatchRecord { position, .. }) = original {
-            Err(Unorderable::Duplicate { position })
-        } else if !batch.get_window_ms().contains(&time_ms) {
-            let message =
-                format!("date {} is more than 1 day ahead of ledger time or 5 days behind it", batch.date);
-            Err(ErrorCode::OutsideDateWindow.with(message).into())
-        } else if let Err(error) = self.validate_uetr_check(batch) {
-            Err(error.into())
-        } else if self.is_halted() || self.is_closing() {
-            Err(Unorderable::Deferred)
-        } else {
-            Ok(NewBatch { conflicting: id_record })
-        })
+        if let Some(BatchRecord { position, .. }) = original {
+            return Ok(Err(Unorderable::Duplicate { position }));
+        }
+        if let Err(reason) = self.check_new_batch(batch, time_ms) {
+            return Ok(Err(reason));
+        }
+        // An expired batch needs its predecessor too, or its own successor could overtake that.
+        if let Some(key) = batch.get_predecessor_key()
+            && find_live_record(key)?.is_none()
+        {
+            let wait = Wait::Predecessor(key);
+            let is_expired = time_ms > batch.expires_at_ms;
+            return Ok(Err(if is_expired { wait.to_error().into() } else { Unorderable::Waiting(wait) }));
+        }
+        Ok(Ok(NewBatch { conflicting: id_record }))
+    }
+
+    fn check_new_batch(&self, batch: &SignedBatch, time_ms: u64) -> Result<(), Unorderable> {
+        require(batch.get_window_ms().contains(&time_ms), ErrorCode::OutsideDateWindow, || {
+            format!("date {} is more than 1 day ahead of ledger time or 5 days behind it", batch.date)
+        })?;
+        if self.is_halted() || self.is_closing() {
+            return Err(Unorderable::Deferred);
+        }
+        if let Some((state, index)) =
+            self.rules.get_state().zip(self.registry.find_member_index(batch.debtor))
+        {
+            let daily_bytes = state.get_policy().get_daily_bytes(batch.debtor);
+            state.get_usage(index).check_allowance(batch, daily_bytes, time_ms)?;
+        }
+        match batch.not_before_ms {
+            Some(not_before_ms) if time_ms < not_before_ms => {
+                Err(Unorderable::Waiting(Wait::Time(not_before_ms)))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn check_proof(&self, proof: &EquivocationProof) -> Result<(), Unorderable> {
@@ -153,11 +204,26 @@ impl Ledger {
         if let Some(refusal) = self.registry.governance.find_refusal(proof.offender) {
             return Err(Unorderable::Duplicate { position: refusal.position });
         }
-        proof.verify(&self.membership).map_err(convert_reason)?;
+        Ok(self.verify_proof(proof).map_err(convert_reason)?)
+    }
+
+    /// Checks the conflict, and that a voter in force signed both statements with its current key or
+    /// with one that it has retired.
+    ///
+    /// Rule: docs/membership.md#flags-and-proofs. Test: tests/retired_keys.rs.
+    pub fn verify_proof(&self, proof: &EquivocationProof) -> Result<(), DismissalReason> {
+        proof.check_conflict(self.membership.get_chain_id())?;
+        let voter =
+            self.membership.find_index(proof.offender).and_then(|index| self.membership.get_voter(index));
+        let (voter, record) =
+            voter.zip(self.find_member(proof.offender)).ok_or(DismissalReason::NotAVoter)?;
         // An earlier motion of the closing block may have replaced the key that is in force.
-        let key = record.map(|record| record.member.voting_key.key);
-        let is_current = self.membership.get_voters().any(|voter| Some(voter.key) == key);
-        Ok(require(is_current, ErrorCode::InvalidEvidence, || "the voting key has been replaced".into())?)
+        if voter.key == record.member.voting_key.key && proof.verify(&self.membership).is_ok() {
+            return Ok(());
+        }
+        let epoch = proof.first.statement.epoch;
+        let retired_key = self.get_policy().and_then(|policy| policy.find_retired_key(proof.offender, epoch));
+        retired_key.filter(|key| proof.is_signed_with(key)).map(drop).ok_or(DismissalReason::InvalidSignature)
     }
 
     pub(crate) fn check_motion(&self, signed: &SignedMotion, time_ms: u64) -> Result<(), Unorderable> {
@@ -170,6 +236,12 @@ impl Ledger {
         let expires_at_ms = motion.expires_at_ms;
         require(time_ms <= expires_at_ms, ErrorCode::MotionExpired, || {
             format!("expires_at_ms is {expires_at_ms}, and ledger time is {time_ms}")
+        })?;
+        let min_expiry_ms = self.get_policy().map_or(0, |policy| policy.min_motion_expiry_ms);
+        require(expires_at_ms >= min_expiry_ms, ErrorCode::MotionExpired, || {
+            format!(
+                "expires_at_ms is {expires_at_ms}, expected at least {min_expiry_ms} after a reset of ledger time"
+            )
         })?;
         require(expires_at_ms - time_ms <= MAX_MOTION_VALIDITY_MS, ErrorCode::InvalidMotion, || {
             format!("expires_at_ms is more than {MAX_MOTION_VALIDITY_MS} ms after ledger time")

@@ -25,7 +25,7 @@ pub(crate) struct Governance {
     pub voters: Vec<Voter>,
     /// The hashes of all keys ever registered.
     pub used_keys: BTreeSet<Hash>,
-    /// The executed motions that had not expired when the last one executed.
+    /// Includes every executed motion that had not expired when the last one executed.
     pub executed_motions: BTreeMap<Hash, ExecutedMotion>,
     /// The ledger is halted while there is one.
     pub refusals: Vec<Refusal>,

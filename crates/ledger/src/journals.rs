@@ -1,14 +1,11 @@
-//! Keeps two journals of one bank from paying one UETR twice.
+//! The state behind `uetr_check` in rules version 1. It serves only to replay entries of those rules.
 //!
-//! A journal knows its own pending batches and the history that it has read. So its check misses only
-//! batches that another journal got ordered since, and any such batch makes the check stale.
-//!
-//! Rule: docs/payment-files.md#several-journals. Test: tests/batches.rs.
+//! A check was stale once another journal of the debtor had a batch at or after its `ledger_size`.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::{BankId, Error, ErrorCode, Hash, UetrCheck, encode};
+use meridel_types::{BankId, Error, ErrorCode, Hash, SignedBatch, UetrCheck, encode};
 
 /// A bank's newest batches with a UETR check.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,7 +27,11 @@ impl NewestBatches {
 pub(crate) struct Journals(BTreeMap<BankId, NewestBatches>);
 
 impl Journals {
-    /// A check that is stale stays stale in every later state.
+    /// Decodes the value whose leading count has been read.
+    pub fn read_after_count(count: u32, reader: &mut impl io::Read) -> io::Result<Self> {
+        Self::deserialize_reader(&mut io::Read::chain(&count.to_le_bytes()[..], reader))
+    }
+
     pub fn validate_check(&self, debtor: BankId, check: UetrCheck) -> Result<(), Error> {
         let required_size =
             self.0.get(&debtor).map_or(0, |newest| newest.get_required_size(check.journal_id));
@@ -44,8 +45,9 @@ impl Journals {
         )))
     }
 
-    pub fn record_batch(&mut self, debtor: BankId, journal_id: u32, position: u64) {
-        let newest = self.0.entry(debtor).or_default();
+    pub fn record_batch(&mut self, batch: &SignedBatch, position: u64) {
+        let Some(UetrCheck { journal_id, .. }) = batch.uetr_check else { return };
+        let newest = self.0.entry(batch.debtor).or_default();
         let other_size = newest.get_required_size(journal_id);
         *newest = NewestBatches { journal_id, own_size: position + 1, other_size };
     }

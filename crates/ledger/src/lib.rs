@@ -5,12 +5,19 @@
 
 mod accounts;
 mod admission;
+mod allowance;
+mod batches;
 mod execution;
 mod governance;
+mod index;
 mod journals;
 mod motions;
+mod policy;
+mod rules;
 mod state;
 
-pub use admission::{BatchIndex, Unorderable, validate_motion};
-pub use execution::{BatchRecords, ExecutedBlock, Execution};
+pub use admission::{Unorderable, Wait, validate_motion};
+pub use allowance::DEFAULT_DAILY_BYTES;
+pub use execution::{ExecutedBlock, Execution};
+pub use index::{BatchIndex, BatchRecords};
 pub use state::{Ledger, LedgerSnapshot};

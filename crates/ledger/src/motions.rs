@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use meridel_types::{
     BankId, Currency, Decision, ExclusionCause, Genesis, KeyRole, MAX_MEMBER_COUNT, Member, MemberRecord,
-    MemberStatus, MotionAction, MotionRejection, ProvenVotingKey,
+    MemberStatus, MotionAction, MotionRejection, ProvenVotingKey, VotingKey,
 };
 
 use crate::{
     accounts::Accounts,
     governance::{Governance, hash_key},
+    policy::{Policy, RetiredKey, TimeReset},
 };
 
 fn require(condition: bool, rejection: MotionRejection) -> Result<(), MotionRejection> {
@@ -19,8 +20,11 @@ fn require(condition: bool, rejection: MotionRejection) -> Result<(), MotionReje
 pub(crate) struct MotionExecutor<'a> {
     pub genesis: &'a Genesis,
     pub governance: &'a mut Governance,
+    pub policy: &'a mut Policy,
     pub accounts: &'a mut Accounts,
     pub position: u64,
+    pub epoch: u64,
+    pub time_ms: u64,
 }
 
 impl MotionExecutor<'_> {
@@ -41,7 +45,13 @@ impl MotionExecutor<'_> {
             MotionAction::Readmit { bank, voting_key } => self.readmit_member(*bank, voting_key)?,
             MotionAction::ReplaceVotingKey { bank, voting_key } => {
                 let index = self.require_unrefused_voter(*bank)?;
+                let key = self.governance.members[index].member.voting_key.key;
                 self.assign_voting_key(index, voting_key)?;
+                let retired = RetiredKey { key, last_epoch: self.epoch };
+                self.policy.retired_keys.entry(*bank).or_default().push(retired);
+            }
+            MotionAction::DeclareKeyStolen { bank, key, replacement } => {
+                self.declare_key_stolen(*bank, key, replacement.as_deref())?;
             }
             MotionAction::ReplaceKey { bank, role, key } => {
                 let index = self.find_member(*bank)?;
@@ -67,6 +77,15 @@ impl MotionExecutor<'_> {
                 let index = self.find_account_owner(bank, currency)?;
                 self.accounts.open_account(index, currency).credit_limit = credit_limit;
             }
+            &MotionAction::ChangeAllowance { bank: Some(bank), daily_bytes } => {
+                self.find_member(bank)?;
+                self.policy.daily_bytes.insert(bank, daily_bytes);
+            }
+            &MotionAction::ChangeAllowance { bank: None, daily_bytes } => {
+                self.policy.default_daily_bytes = daily_bytes;
+            }
+            &MotionAction::ResetTime { from_ms, to_ms } => self.reset_time(from_ms, to_ms)?,
+            MotionAction::UpgradeRules { .. } => unreachable!("execute_motion handles an upgrade"),
         }
         Ok(Decision::Applied { excluded: self.governance.apply_refused_exclusions(self.position) })
     }
@@ -148,6 +167,38 @@ impl MotionExecutor<'_> {
         }
         self.assign_voting_key(index, voting_key)?;
         self.governance.withdraw_refusal(bank);
+        // Otherwise the proof that excluded the bank would count again.
+        self.policy.retired_keys.remove(&bank);
+        Ok(())
+    }
+
+    fn declare_key_stolen(
+        &mut self,
+        bank: BankId,
+        key: &VotingKey,
+        replacement: Option<&ProvenVotingKey>,
+    ) -> Result<(), MotionRejection> {
+        if let Some(replacement) = replacement {
+            let index = self.require_unrefused_voter(bank)?;
+            require(
+                self.governance.members[index].member.voting_key.key == *key,
+                MotionRejection::NoSuchKey,
+            )?;
+            return self.assign_voting_key(index, replacement);
+        }
+        self.find_member(bank)?;
+        let keys = self.policy.retired_keys.get_mut(&bank).ok_or(MotionRejection::NoSuchKey)?;
+        keys.remove(keys.iter().position(|retired| retired.key == *key).ok_or(MotionRejection::NoSuchKey)?);
+        Ok(())
+    }
+
+    /// Ledger time stands still while it is ahead of the clocks. So `from_ms` matches only once they
+    /// are corrected, and a motion that was never submitted cannot turn back a correct time.
+    fn reset_time(&mut self, from_ms: u64, to_ms: u64) -> Result<(), MotionRejection> {
+        let is_new = self.policy.time_resets.iter().all(|reset| reset.from_ms != from_ms);
+        require(is_new && self.time_ms == from_ms, MotionRejection::TimeMismatch)?;
+        self.policy.time_resets.push(TimeReset { from_ms, to_ms, epoch: self.epoch });
+        self.governance.is_closing = true;
         Ok(())
     }
 }

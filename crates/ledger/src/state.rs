@@ -5,12 +5,18 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use meridel_types::{
-    BankAccounts, BankId, Error, ErrorCode, Genesis, Halt, Hash, LeafPath, LedgerCommitment, MemberRecord,
-    Membership, MembershipDelta, PreparedKey, PublicKey, StateSummary, Voter, compute_members_hash,
+    Allowance, BankAccounts, BankId, Error, ErrorCode, Genesis, Halt, Hash, LeafPath, LedgerCommitment,
+    MemberRecord, Membership, MembershipDelta, PreparedKey, PublicKey, StateSummary, Voter,
+    compute_members_hash,
     merkle::{self, Frontier},
 };
 
-use crate::{accounts::Accounts, governance::Governance, journals::Journals};
+use crate::{
+    accounts::Accounts,
+    governance::Governance,
+    policy::Policy,
+    rules::{Rules, State},
+};
 
 /// The governance state with what is derived from it. Only proofs and motions replace it.
 #[derive(Debug)]
@@ -61,7 +67,7 @@ pub struct Ledger {
     pub(crate) accounts: Arc<Accounts>,
     /// The tree over `accounts`. It is out of date only inside an `Execution`.
     pub(crate) account_tree: Arc<merkle::Tree>,
-    pub(crate) journals: Arc<Journals>,
+    pub(crate) rules: Arc<Rules>,
     pub(crate) frontier: Frontier,
     pub(crate) time_ms: u64,
 }
@@ -73,7 +79,7 @@ pub struct LedgerSnapshot {
     voters: Vec<Voter>,
     governance: Governance,
     accounts: Accounts,
-    journals: Journals,
+    rules: Rules,
     frontier: Frontier,
     time_ms: u64,
 }
@@ -82,14 +88,14 @@ impl LedgerSnapshot {
     /// Checks every field against `certified`, the state under a commit certificate of `membership`.
     /// A closing state is refused. Nothing is derived from a field before its hash has matched.
     pub fn verify(&self, membership: &Membership, certified: &LedgerCommitment) -> Result<(), Error> {
-        let Self { epoch, voters, governance, accounts, journals, frontier, time_ms } = self;
+        let Self { epoch, voters, governance, accounts, rules, frontier, time_ms } = self;
         frontier.validate()?;
         let summary = StateSummary {
             accounts_root: accounts.build_tree().compute_root(),
             member_count: governance.members.len() as u32,
             members_hash: compute_members_hash(&governance.members),
             governance_hash: governance.compute_hash(),
-            journals_hash: journals.compute_hash(),
+            rules_hash: rules.compute_hash(),
             halt: governance.get_halt(),
         };
         let commitment = LedgerCommitment {
@@ -123,7 +129,7 @@ impl Ledger {
             voters: membership.get_voters().copied().collect(),
             governance: Governance::new(&genesis, &membership),
             accounts,
-            journals: Journals::default(),
+            rules: Rules::new(genesis.version),
             frontier: Frontier::default(),
             time_ms: 0,
         };
@@ -131,7 +137,7 @@ impl Ledger {
     }
 
     pub fn from_snapshot(genesis: Arc<Genesis>, snapshot: LedgerSnapshot) -> Result<Self, Error> {
-        let LedgerSnapshot { epoch, voters, governance, accounts, journals, frontier, time_ms } = snapshot;
+        let LedgerSnapshot { epoch, voters, governance, accounts, rules, frontier, time_ms } = snapshot;
         let membership =
             Arc::new(Membership::new(genesis.compute_chain_id(), epoch, genesis.fault_bound, voters)?);
         let registry = Arc::new(Registry::new(governance, &membership, None));
@@ -142,7 +148,7 @@ impl Ledger {
             registry,
             accounts: Arc::new(accounts),
             account_tree,
-            journals: Arc::new(journals),
+            rules: Arc::new(rules),
             frontier,
             time_ms,
         })
@@ -154,7 +160,7 @@ impl Ledger {
             voters: self.membership.get_voters().copied().collect(),
             governance: self.registry.governance.clone(),
             accounts: Accounts::clone(&self.accounts),
-            journals: Journals::clone(&self.journals),
+            rules: Rules::clone(&self.rules),
             frontier: self.frontier.clone(),
             time_ms: self.time_ms,
         }
@@ -200,6 +206,21 @@ impl Ledger {
         self.time_ms
     }
 
+    pub(crate) fn get_policy(&self) -> Option<&Policy> {
+        self.rules.get_state().map(State::get_policy)
+    }
+
+    /// Returns each member's allowance, and what it has used of it on the day of `time_ms`.
+    pub fn list_allowances(&self, time_ms: u64) -> Vec<Allowance> {
+        let Some(state) = self.rules.get_state() else { return Vec::new() };
+        let build_allowance = |(index, record): (usize, &MemberRecord)| Allowance {
+            bank: record.member.bank,
+            daily_bytes: state.get_policy().get_daily_bytes(record.member.bank),
+            used_bytes: state.get_usage(index).get_used_bytes(time_ms),
+        };
+        self.get_members().iter().enumerate().map(build_allowance).collect()
+    }
+
     pub fn get_halt(&self) -> Option<Halt> {
         self.registry.governance.get_halt()
     }
@@ -218,7 +239,7 @@ impl Ledger {
             member_count: self.get_members().len() as u32,
             members_hash: self.registry.members_hash,
             governance_hash: self.registry.governance_hash,
-            journals_hash: self.journals.compute_hash(),
+            rules_hash: self.rules.compute_hash(),
             halt: self.get_halt(),
         }
     }
@@ -241,6 +262,9 @@ impl Ledger {
         let delta = governance.compute_delta(&self.membership);
         governance.is_closing = false;
         let registry = Arc::new(Registry::new(governance, &membership, Some(&self.registry)));
-        Some((Self { membership, registry, ..self.clone() }, delta))
+        let reset = self.get_policy().and_then(|policy| policy.time_resets.last());
+        let reset = reset.filter(|reset| reset.epoch == self.membership.get_epoch());
+        let time_ms = reset.map_or(self.time_ms, |reset| reset.to_ms);
+        Some((Self { membership, registry, time_ms, ..self.clone() }, delta))
     }
 }

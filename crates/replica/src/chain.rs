@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_consensus::{Basis, BlockRef};
 use meridel_ledger::{BatchIndex, ExecutedBlock, Ledger};
-use meridel_types::{BatchKey, BatchRecord, Certificate, Hash, Header, Verified};
+use meridel_types::{BankId, BatchKey, BatchRecord, Certificate, Hash, Header, Uetr, Verified};
 
 use crate::{Proposal, Store, StoreError};
 
@@ -177,5 +177,18 @@ impl<S: Store> BatchIndex for BranchIndex<'_, S> {
             Some(record) => Ok(Some(*record)),
             None => self.store.find_batch_record(key),
         }
+    }
+
+    fn find_settled_uetrs(
+        &self,
+        debtor: BankId,
+        uetrs: &[Uetr],
+        time_ms: u64,
+    ) -> Result<Vec<bool>, StoreError> {
+        let mut are_settled = self.store.find_settled_uetrs(debtor, uetrs, time_ms)?;
+        for block in &self.branch {
+            block.executed.records.mark_settled_uetrs(debtor, uetrs, time_ms, &mut are_settled);
+        }
+        Ok(are_settled)
     }
 }

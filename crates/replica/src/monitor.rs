@@ -166,7 +166,7 @@ impl<S: Store> Replica<S> {
                 return Err(DismissalReason::InvalidAccuser);
             }
         }
-        flag.proof.verify(&self.epoch.membership)
+        self.chain.ledger.verify_proof(&flag.proof)
     }
 
     /// Every voter that holds the proof watches it, so no leader can leave it out for long.

@@ -28,13 +28,14 @@ impl<S: Store> Replica<S> {
             key = next_key;
             let Some(block) = self.chain.find_block(key) else { break };
             let header = &block.proposal.header;
-            let Some((parent, _)) = self.chain.find_state(get_parent_key(header)) else { break };
+            let Some((parent, ledger)) = self.chain.find_state(get_parent_key(header)) else { break };
             // If the clocks were ahead and have been corrected, ledger time waits for them.
             let expected_ms = self.now.unix_ms.max(parent.get_ledger().time_ms);
             let is_timely = parent.get_ledger().is_closing()
                 || header.ledger.time_ms == expected_ms
                 || header.ledger.time_ms.abs_diff(self.now.unix_ms) <= MAX_CLOCK_SKEW_MS;
             if is_timely
+                && ledger.is_under_current_rules(&block.proposal.payload.items)
                 && header.get_rank() > self.epoch.signer.get_highest().get_rank()
                 && let Ok(signed) = self.epoch.signer.sign_prepare(header, parent, block.basis.as_ref())
             {

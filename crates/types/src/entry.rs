@@ -73,6 +73,10 @@ define_formats! {
         AliasAlreadyUsed,
         TooManyMembers,
         BalanceOutOfRange,
+        /// The key that is declared stolen is not the bank's current one, or not one that it retired.
+        NoSuchKey,
+        /// Ledger time is not the `from_ms` of the reset, or has been reset from that time before.
+        TimeMismatch,
     }
 
     /// The effect of a proof or a motion.

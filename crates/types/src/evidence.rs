@@ -1,6 +1,6 @@
 //! Flags, and the one kind of evidence that excludes a voter. See docs/membership.md.
 
-use crate::{BankId, Hash, Membership, SecretKey, Signature, Statement, VoteSignature};
+use crate::{BankId, Hash, Membership, SecretKey, Signature, Statement, VoteSignature, VotingKey};
 
 define_formats! {
     #[derive(Copy)]
@@ -48,7 +48,7 @@ define_formats! {
         DifferentKind,
         #[error("the accused bank is not a voter")]
         NotAVoter,
-        #[error("a statement is not signed with the current voting key of the accused bank")]
+        #[error("a statement is not signed with a voting key for which the accused bank answers")]
         InvalidSignature,
         #[error("the flag is not signed by its accuser")]
         InvalidAccuser,
@@ -70,6 +70,15 @@ impl EquivocationProof {
             (first.block_hash == second.block_hash, DismissalReason::IdenticalStatement),
         ];
         failures.into_iter().find(|(has_failed, _)| *has_failed).map_or(Ok(()), |(_, reason)| Err(reason))
+    }
+
+    /// Checks both signatures against a key that a quorum has certified.
+    pub fn is_signed_with(&self, key: &VotingKey) -> bool {
+        key.prepare().is_ok_and(|key| {
+            [self.first, self.second]
+                .iter()
+                .all(|signed| key.verify(&signed.statement.compute_digest(), &signed.signature))
+        })
     }
 
     /// Checks the conflict and both signatures, against the offender's key in `membership`.

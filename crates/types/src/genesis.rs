@@ -6,7 +6,10 @@ use crate::{
     BankId, Currency, Error, Hash, MAX_AMOUNT, MAX_MEMBER_COUNT, Member, Membership, SignatureScheme, Voter,
 };
 
-pub const GENESIS_VERSION: u8 = 1;
+/// The newest version of the ledger's rules. See docs/formats.md#rule-versions.
+pub const RULES_VERSION: u8 = 2;
+/// The version of a genesis is that of the rules under which its ledger starts.
+pub const GENESIS_VERSION: u8 = RULES_VERSION;
 const MAX_CURRENCY_COUNT: usize = 256;
 const MAX_EXPONENT: u8 = 9;
 
@@ -64,9 +67,9 @@ impl Genesis {
     /// Checks every rule, including the proofs of possession.
     pub fn verify(&self) -> Result<(), Error> {
         ensure!(
-            self.version == GENESIS_VERSION,
+            (1..=GENESIS_VERSION).contains(&self.version),
             UnsupportedVersion,
-            "genesis version is {}, expected {GENESIS_VERSION}",
+            "genesis version is {}, expected 1 to {GENESIS_VERSION}",
             self.version
         );
         let membership = self.build_membership()?;

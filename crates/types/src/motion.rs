@@ -2,7 +2,7 @@
 
 use crate::{
     Addresses, BankId, Currency, DAY_MS, Hash, KeyRole, Member, Nonce, ProvenKey, ProvenVotingKey, SecretKey,
-    Signature,
+    Signature, VotingKey,
 };
 
 pub const MOTION_VERSION: u8 = 1;
@@ -28,6 +28,14 @@ define_formats! {
         Fund { bank: BankId, currency: Currency, amount: i64 },
         /// Sets the credit limit, opening the account if needed.
         ChangeLimit { bank: BankId, currency: Currency, credit_limit: u64 },
+        /// Starts the next version of the ledger's rules. See [`SignedMotion::build_upgrade`].
+        UpgradeRules { version: u8 },
+        /// Sets the allowance of `bank`, or without one that of every bank that has none of its own.
+        ChangeAllowance { bank: Option<BankId>, daily_bytes: u64 },
+        /// Voids all proofs under a voting key: a retired one, or with a `replacement` the current one.
+        DeclareKeyStolen { bank: BankId, key: VotingKey, replacement: Option<Box<ProvenVotingKey>> },
+        /// Turns ledger time back from `from_ms`, where wrong clocks have left it, to `to_ms`.
+        ResetTime { from_ms: u64, to_ms: u64 },
     }
 
     pub struct Motion {
@@ -77,6 +85,21 @@ impl Approval {
 impl Motion {
     pub fn compute_digest(&self) -> Hash {
         Hash::digest_value("meridel/motion/1", self)
+    }
+}
+
+impl SignedMotion {
+    /// Builds the only motion that needs no approval: a voter votes for it if its program has these rules.
+    pub fn build_upgrade(chain_id: Hash, version: u8) -> Self {
+        let motion = Motion {
+            version: MOTION_VERSION,
+            chain_id,
+            nonce: Nonce([0; 16]),
+            expires_at_ms: 0,
+            note: String::new(),
+            action: MotionAction::UpgradeRules { version },
+        };
+        Self { motion, approvals: Vec::new() }
     }
 }
 

@@ -17,6 +17,14 @@ define_formats! {
         pub credit_limit: u64,
     }
 
+    /// The bytes of batches that a bank may add to the history on one day of ledger time.
+    #[derive(Copy)]
+    pub struct Allowance {
+        pub bank: BankId,
+        pub daily_bytes: u64,
+        pub used_bytes: u64,
+    }
+
     /// A leaf of the account tree: all accounts of one member.
     pub struct BankAccounts {
         pub bank: BankId,
@@ -30,8 +38,9 @@ define_formats! {
         pub members_hash: Hash,
         /// Covers the fault bound, the voter order, the retired keys and the executed motions.
         pub governance_hash: Hash,
-        /// Covers what decides whether a `UetrCheck` is stale.
-        pub journals_hash: Hash,
+        /// Covers the version of the rules and the state that only it has. JSON keeps the name of version 1.
+        #[serde(rename = "journals_hash")]
+        pub rules_hash: Hash,
         pub halt: Option<Halt>,
     }
 

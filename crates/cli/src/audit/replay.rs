@@ -64,7 +64,7 @@ impl Replay {
         self.check_conservation()?;
         let time_ms = self.ledger.get_time_ms();
         if time_ms / DAY_MS > previous_day {
-            self.records.retain(|_, record| record.is_live(time_ms));
+            self.records.delete_expired(time_ms);
         }
         if page.certificate.header.ledger.size == self.ledger.get_size() {
             self.check_commitment(&page.certificate.header.ledger)?;

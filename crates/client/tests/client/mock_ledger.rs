@@ -73,6 +73,7 @@ impl MockLedger {
         match result {
             Err(Unorderable::Duplicate { position }) => return self.build_receipt(position),
             Err(Unorderable::Deferred) => return Err(ErrorCode::Halted.with("the ledger is halted")),
+            Err(Unorderable::Waiting(wait)) => return Err(wait.to_error()),
             Err(Unorderable::Invalid(error)) => return Err(error),
             Ok(()) => {}
         }

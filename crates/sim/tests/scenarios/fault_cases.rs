@@ -472,38 +472,3 @@ fn a_key_without_proof_of_possession_is_never_admitted() -> TestResult {
     assert_eq!(cluster.get_ledger_size(), 0);
     Ok(())
 }
-
-#[test]
-fn a_batch_that_becomes_stale_is_refused_before_it_is_overdue() -> TestResult {
-    let mut cluster = start_cluster(4, 1)?;
-    let (leader, follower) = (cluster.get_leader(), cluster.list_followers()[0]);
-    cluster.block_kinds(RuleAction::Drop, &[MessageKind::Forward], &[leader]);
-    let [stale, ordered] = [(follower, 1), (leader, 2)].map(|(node, journal_id)| {
-        let mut batch = cluster.build_batch(follower, &format!("b{journal_id}"), 1);
-        batch.uetr_check = Some(meridel_types::UetrCheck { journal_id, ledger_size: 0 });
-        cluster.send_request(node, Request::Submit(cluster.sign_batch(batch)), Retry::Never)
-    });
-    cluster.run_for(cluster.config.settings.min_view_timeout_ms * MILLISECOND_US / 2)?;
-    assert_eq!(cluster.get_receipt(ordered).position, 0);
-    assert_eq!(find_error_code(&cluster, stale), Some(ErrorCode::StaleUetrCheck));
-    Ok(())
-}
-
-#[test]
-fn a_copy_that_becomes_stale_at_the_leader_does_not_hide_a_forwarded_one() -> TestResult {
-    let mut config = build_config(4, 1);
-    config.settings.block_interval_us = Some(20 * MILLISECOND_US);
-    let mut cluster = Cluster::new(config, 1);
-    cluster.start_and_settle()?;
-    let (leader, follower) = (cluster.get_leader(), cluster.list_followers()[0]);
-    cluster.commit_batch(leader, "starts the interval")?;
-    let copies = [(leader, "first", 1), (leader, "copied", 2), (follower, "copied", 1)];
-    let [_, _, forwarded] = copies.map(|(node, batch_id, journal_id)| {
-        let mut batch = cluster.build_batch(follower, batch_id, 1);
-        batch.uetr_check = Some(meridel_types::UetrCheck { journal_id, ledger_size: 0 });
-        cluster.send_request(node, Request::Submit(cluster.sign_batch(batch)), Retry::Never)
-    });
-    cluster.run_for(cluster.config.settings.min_view_timeout_ms * MILLISECOND_US / 2)?;
-    assert_eq!(cluster.get_receipt(forwarded).position, 2);
-    cluster.settle()
-}

@@ -164,7 +164,7 @@ impl TestLedger {
             accounts_root: account_tree.compute_root(),
             member_count: 5,
             members_hash: compute_members_hash(&members),
-            journals_hash: Hash([9; 32]),
+            rules_hash: Hash([9; 32]),
             governance_hash: hash_label("governance"),
             halt,
         };

@@ -1,0 +1,99 @@
+//! The execution of a batch's transfers. Rule: docs/architecture.md#the-ledger. Test: tests/batches.rs.
+
+use std::sync::Arc;
+
+use meridel_types::{BatchResult, Outcome, SignedBatch, Transfer, compute_uetr_end_day};
+
+use crate::{BatchIndex, BatchRecords, Ledger, index::Overlay, rules::Rules};
+
+impl Ledger {
+    /// Executes a batch that passed `check_batch`, and adds the UETRs that it settles to `records`.
+    pub(crate) fn execute_batch<I: BatchIndex>(
+        &mut self,
+        batch: &SignedBatch,
+        is_conflict: bool,
+        records: &mut BatchRecords,
+        index: &I,
+    ) -> Result<BatchResult, I::Error> {
+        let debtor = self.registry.find_member_index(batch.debtor).expect("check_batch has found the debtor");
+        let result = if is_conflict {
+            BatchResult::Conflict
+        } else if self.time_ms > batch.expires_at_ms {
+            BatchResult::Expired
+        } else {
+            BatchResult::Executed(self.execute_transfers(batch, debtor, records, index)?)
+        };
+        match Arc::make_mut(&mut self.rules) {
+            Rules::Version1(journals) => journals.record_batch(batch, self.frontier.get_size()),
+            Rules::Version2(state) => state.edit_usage(debtor).charge_batch(batch, &result, self.time_ms),
+        }
+        Ok(result)
+    }
+
+    fn execute_transfers<I: BatchIndex>(
+        &mut self,
+        batch: &SignedBatch,
+        debtor: usize,
+        records: &mut BatchRecords,
+        index: &I,
+    ) -> Result<Vec<Outcome>, I::Error> {
+        // Rules version 1 checks no UETR, but those that it settles are taken under later rules.
+        let is_checked = self.rules.get_state().is_some();
+        let uetrs = Vec::from_iter(batch.transfers.iter().filter_map(|transfer| transfer.uetr));
+        let mut were_settled = if is_checked && !uetrs.is_empty() {
+            Overlay(records, index).find_settled_uetrs(batch.debtor, &uetrs, self.time_ms)?.into_iter()
+        } else {
+            Vec::new().into_iter()
+        };
+        let (accounts, end_day) = (Arc::make_mut(&mut self.accounts), compute_uetr_end_day(self.time_ms));
+        let (mut outcomes, mut replaced) = (Vec::with_capacity(batch.transfers.len()), Vec::new());
+        for transfer in &batch.transfers {
+            let outcome = match (transfer.uetr, self.registry.find_member_index(transfer.creditor)) {
+                (Some(_), _) if were_settled.next() == Some(true) => Outcome::DuplicateUetr,
+                // Only this batch can have added the record.
+                (Some(uetr), _)
+                    if is_checked && records.has_settled_uetr(batch.debtor, uetr, self.time_ms) =>
+                {
+                    if batch.atomic { Outcome::RepeatedUetr } else { Outcome::DuplicateUetr }
+                }
+                (_, None) => Outcome::UnknownCreditor,
+                (_, Some(creditor)) => {
+                    match accounts.apply_transfer(debtor, creditor, transfer.currency, transfer.amount) {
+                        Outcome::UnknownAccount
+                            if self.genesis.find_exponent(transfer.currency).is_none() =>
+                        {
+                            Outcome::UnknownCurrency
+                        }
+                        outcome => outcome,
+                    }
+                }
+            };
+            if let (Some(uetr), Outcome::Settled) = (transfer.uetr, outcome) {
+                let previous = records.uetrs.insert((batch.debtor, uetr), end_day);
+                replaced.extend(batch.atomic.then_some(((batch.debtor, uetr), previous)));
+            }
+            outcomes.push(outcome);
+        }
+        if batch.atomic && outcomes.iter().any(|outcome| *outcome != Outcome::Settled) {
+            self.revert_transfers(debtor, &batch.transfers, &mut outcomes);
+            for (key, previous) in replaced.into_iter().rev() {
+                match previous {
+                    Some(end_day) => records.uetrs.insert(key, end_day),
+                    None => records.uetrs.remove(&key),
+                };
+            }
+        }
+        Ok(outcomes)
+    }
+
+    fn revert_transfers(&mut self, debtor: usize, transfers: &[Transfer], outcomes: &mut [Outcome]) {
+        let accounts = Arc::make_mut(&mut self.accounts);
+        for (transfer, outcome) in std::iter::zip(transfers, outcomes).rev() {
+            if *outcome == Outcome::Settled {
+                let creditor = self.registry.find_member_index(transfer.creditor).expect("it was credited");
+                accounts.revert_transfer(debtor, creditor, transfer.currency, transfer.amount);
+                *outcome = Outcome::AtomicBatchRejected;
+            }
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! What the motions of rules version 2 change besides the members and the accounts.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridel_types::{BankId, Hash, VotingKey};
+
+use crate::{DEFAULT_DAILY_BYTES, governance::ExecutedMotion};
+
+/// An expired motion is kept, because a reset of ledger time can make it current again.
+const KEPT_MOTION_COUNT: usize = 1024;
+
+/// A replaced voting key, for whose statements the bank still answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RetiredKey {
+    pub key: VotingKey,
+    pub last_epoch: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TimeReset {
+    pub from_ms: u64,
+    pub to_ms: u64,
+    /// The epoch that the reset closes.
+    pub epoch: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Policy {
+    pub default_daily_bytes: u64,
+    pub daily_bytes: BTreeMap<BankId, u64>,
+    /// The oldest first.
+    pub retired_keys: BTreeMap<BankId, Vec<RetiredKey>>,
+    /// The oldest first.
+    pub time_resets: Vec<TimeReset>,
+    /// A motion that expires before this time may have executed, although its record is deleted.
+    pub min_motion_expiry_ms: u64,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self {
+            default_daily_bytes: DEFAULT_DAILY_BYTES,
+            daily_bytes: BTreeMap::new(),
+            retired_keys: BTreeMap::new(),
+            time_resets: Vec::new(),
+            min_motion_expiry_ms: 0,
+        }
+    }
+}
+
+impl Policy {
+    pub fn get_daily_bytes(&self, bank: BankId) -> u64 {
+        self.daily_bytes.get(&bank).copied().unwrap_or(self.default_daily_bytes)
+    }
+
+    /// Returns one key at most, so that a forged proof costs the same however many there are.
+    pub fn find_retired_key(&self, bank: BankId, epoch: u64) -> Option<VotingKey> {
+        let keys = self.retired_keys.get(&bank)?;
+        keys.get(keys.partition_point(|retired| retired.last_epoch < epoch)).map(|retired| retired.key)
+    }
+
+    /// Deletes the records of expired motions beyond `KEPT_MOTION_COUNT`, in order of expiry.
+    pub fn delete_expired_motions(&mut self, motions: &mut BTreeMap<Hash, ExecutedMotion>, time_ms: u64) {
+        while motions.len() > KEPT_MOTION_COUNT
+            && let Some((&digest, oldest)) = motions.iter().min_by_key(|(_, motion)| motion.expires_at_ms)
+            && oldest.expires_at_ms < time_ms
+        {
+            self.min_motion_expiry_ms = self.min_motion_expiry_ms.max(oldest.expires_at_ms + 1);
+            motions.remove(&digest);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! The version of the rules in force, and the state that only that version has.
+//!
+//! Rule: docs/formats.md#rule-versions. Test: tests/upgrade.rs.
+
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridel_types::{Error, ErrorCode, Hash, Item, MotionAction, RULES_VERSION, SignedMotion};
+
+use crate::{Ledger, allowance::Usage, journals::Journals, policy::Policy};
+
+/// Version 1 is encoded without a version, as its journals. No count of journals has this value.
+const VERSION_MARKER: u32 = u32::MAX;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Rules {
+    Version1(Journals),
+    Version2(State),
+}
+
+/// The state of rules version 2.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(init = update_policy_hash)]
+pub(crate) struct State {
+    policy: Arc<Policy>,
+    #[borsh(skip)]
+    policy_hash: Option<Hash>,
+    /// By member index, up to the last member that has had a batch ordered.
+    usages: Vec<Usage>,
+}
+
+impl State {
+    fn new() -> Self {
+        let mut state = Self { policy: Arc::default(), policy_hash: None, usages: Vec::new() };
+        state.update_policy_hash();
+        state
+    }
+
+    fn update_policy_hash(&mut self) {
+        self.policy_hash = Some(Hash::digest_value("meridel/policy/1", &self.policy));
+    }
+
+    pub fn get_policy(&self) -> &Policy {
+        &self.policy
+    }
+
+    pub fn set_policy(&mut self, policy: Policy) {
+        self.policy = Arc::new(policy);
+        self.update_policy_hash();
+    }
+
+    pub fn get_usage(&self, member_index: usize) -> Usage {
+        self.usages.get(member_index).copied().unwrap_or_default()
+    }
+
+    pub fn edit_usage(&mut self, member_index: usize) -> &mut Usage {
+        self.usages.resize(self.usages.len().max(member_index + 1), Usage::default());
+        &mut self.usages[member_index]
+    }
+}
+
+impl Rules {
+    /// Returns the first state of `version`, which is at most `RULES_VERSION`.
+    pub fn new(version: u8) -> Self {
+        if version == 1 { Self::Version1(Journals::default()) } else { Self::Version2(State::new()) }
+    }
+
+    pub fn get_version(&self) -> u8 {
+        match self {
+            Self::Version1(_) => 1,
+            Self::Version2(_) => 2,
+        }
+    }
+
+    pub fn get_state(&self) -> Option<&State> {
+        match self {
+            Self::Version1(_) => None,
+            Self::Version2(state) => Some(state),
+        }
+    }
+
+    pub fn compute_hash(&self) -> Hash {
+        match self {
+            Self::Version1(journals) => journals.compute_hash(),
+            Self::Version2(state) => {
+                Hash::digest_value("meridel/rules/2", &(state.policy_hash, &state.usages))
+            }
+        }
+    }
+
+    /// Refuses what only the rules of an older version refuse.
+    pub fn check_item(&self, item: &Item) -> Result<(), Error> {
+        let Self::Version1(journals) = self else { return Ok(()) };
+        let needs_upgrade = match item {
+            Item::Batch(batch) => {
+                batch.uetr_check.map_or(Ok(()), |check| journals.validate_check(batch.debtor, check))?;
+                batch.predecessor.is_some() || batch.not_before_ms.is_some()
+            }
+            Item::Proof(_) => false,
+            Item::Motion(signed) => matches!(
+                signed.motion.action,
+                MotionAction::ChangeAllowance { .. }
+                    | MotionAction::DeclareKeyStolen { .. }
+                    | MotionAction::ResetTime { .. }
+            ),
+        };
+        if needs_upgrade {
+            return Err(
+                ErrorCode::UnsupportedVersion.with("the item needs rules version 2, and 1 is in force")
+            );
+        }
+        Ok(())
+    }
+}
+
+impl BorshSerialize for Rules {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Version1(journals) => journals.serialize(writer),
+            Self::Version2(state) => (VERSION_MARKER, self.get_version(), state).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Rules {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let marker = u32::deserialize_reader(reader)?;
+        if marker != VERSION_MARKER {
+            return Journals::read_after_count(marker, reader).map(Self::Version1);
+        }
+        match u8::deserialize_reader(reader)? {
+            2 => State::deserialize_reader(reader).map(Self::Version2),
+            version => Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!("the rules version is {version}, expected at most {RULES_VERSION}; upgrade meridel"),
+            )),
+        }
+    }
+}
+
+impl Ledger {
+    pub fn get_rules_version(&self) -> u8 {
+        self.rules.get_version()
+    }
+
+    /// Returns the item that starts the next version of the rules, if this program has one.
+    pub fn build_due_upgrade(&self) -> Option<Item> {
+        let version = self.get_rules_version();
+        let build_upgrade = || SignedMotion::build_upgrade(self.membership.get_chain_id(), version + 1);
+        (version < RULES_VERSION).then(|| Item::Motion(Box::new(build_upgrade())))
+    }
+
+    /// Returns true if no item of a child block with `items` executes under outdated rules. A voter
+    /// votes for no other new block, but follows one that is certified.
+    pub fn is_under_current_rules(&self, items: &[Item]) -> bool {
+        let versions = (self.get_rules_version()..RULES_VERSION).map(|version| version + 1);
+        std::iter::zip(versions, items).all(|(version, item)| {
+            matches!(item, Item::Motion(signed) if signed.motion.action == MotionAction::UpgradeRules { version })
+        })
+    }
+}
