@@ -6,7 +6,7 @@ import secrets
 import time
 import tomllib
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import TypeVar
 from urllib.parse import urlencode
@@ -190,14 +190,21 @@ class Client:
         *,
         atomic: bool = False,
         expires_at_ms: int | None = None,
+        predecessor: str | None = None,
+        not_before_ms: int | None = None,
     ) -> SignedBatch:
-        """A retry must repeat every argument except `expires_at_ms`, whose default is in an hour."""
+        """A retry must repeat every argument up to `atomic`. The default expiry is in an hour.
+
+        The ledger orders the batch only after this bank's batch with the id `predecessor`, and only from
+        the ledger time `not_before_ms` on.
+        """
         if self._payment_key is None:
             raise InvalidDataError("invalid_key", "the client has no payment_key")
         if expires_at_ms is None:
             expires_at_ms = time.time_ns() // 1_000_000 + DEFAULT_VALIDITY_MS
         chain_id = self.epoch_chain.get_newest().chain_id
         batch = Batch(1, chain_id, self.bank, batch_id, date, atomic, tuple(transfers), expires_at_ms)
+        batch = replace(batch, predecessor=predecessor, not_before_ms=not_before_ms)
         return sign_batch(batch, self._payment_key)
 
     def submit_batch(self, signed: SignedBatch) -> BatchReceipt:

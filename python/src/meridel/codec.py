@@ -42,6 +42,10 @@ class LengthPrefixed:
     """Marks a struct whose binary form starts with its length."""
 
 
+class FlaggedOptions:
+    """Marks a struct whose optional fields come last, and share one byte of flags instead of a tag each."""
+
+
 class _TupleCodec(Codec):
     def __init__(self, elements: list[Codec]) -> None:
         self.elements = elements
@@ -101,6 +105,30 @@ class _StructCodec(Codec):
             except InvalidDataError as error:
                 raise self._locate_error(name, error) from None
         return self.struct(**arguments)
+
+
+class _FlaggedStructCodec(_StructCodec):
+    def __init__(self, struct: Any) -> None:
+        super().__init__(struct)
+        self.optional_names = [name for name in self.fields if name not in self.required_names]
+        self.options = [cast(OptionCodec, self.fields[name]) for name in self.optional_names]
+
+    def encode_options(self, value: Any) -> bytes:
+        parts = [self.fields[name].encode(getattr(value, name)) for name in self.optional_names]
+        flags = sum(part[0] << index for index, part in enumerate(parts))
+        return bytes([flags]) + b"".join(part[1:] for part in parts)
+
+    def encode(self, value: Any) -> bytes:
+        encoded = super().encode(value)
+        length = sum(len(self.fields[name].encode(getattr(value, name))) for name in self.optional_names)
+        return encoded[:-length] + self.encode_options(value)
+
+    def decode(self, reader: Reader) -> Any:
+        values = [codec.decode(reader) for name, codec in self.fields.items() if name in self.required_names]
+        flags = reader.read_tag(1 << len(self.options))
+        for index, option in enumerate(self.options):
+            values.append(option.inner.decode(reader) if flags >> index & 1 else None)
+        return self.struct(*values)
 
 
 class _NameCodec(Codec):
@@ -173,6 +201,8 @@ def _derive_codec(annotation: Any) -> Codec:
         return _NameCodec(annotation)
     if issubclass(annotation, Variant):
         return _VariantCodec(annotation)
+    if issubclass(annotation, FlaggedOptions):
+        return _FlaggedStructCodec(annotation)
     codec = _StructCodec(annotation)
     return SizedCodec(codec) if issubclass(annotation, LengthPrefixed) else codec
 
@@ -180,6 +210,11 @@ def _derive_codec(annotation: Any) -> Codec:
 def encode(annotation: Any, value: object) -> bytes:
     """Returns the binary form, and raises InvalidDataError if `value` is not of that type."""
     return build_codec(annotation).encode(value)
+
+
+def encode_options(value: FlaggedOptions) -> bytes:
+    """Returns the end of the binary form: the flags, and the optional fields that are present."""
+    return cast(_FlaggedStructCodec, build_codec(type(value))).encode_options(value)
 
 
 def decode(annotation: type[T], data: bytes) -> T:

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from enum import StrEnum
 
-from .codec import LengthPrefixed, Variant, compute_digest, encode
+from .codec import FlaggedOptions, LengthPrefixed, Variant, compute_digest, encode, encode_options
 from .primitives import (
     I64,
     U8,
@@ -154,14 +154,16 @@ class Transfer:
 
 @dataclass(frozen=True)
 class UetrCheck:
-    """The journal that checked a batch's UETRs, and how many entries of the history it had read."""
+    """A condition of rules version 1, which later rules ignore. Old entries and receipts hold it."""
 
     journal_id: U32
     ledger_size: U64
 
 
 @dataclass(frozen=True)
-class Batch:
+class Batch(FlaggedOptions):
+    """The fields from `expires_at_ms` on are conditions: signed, but not content."""
+
     version: U8
     chain_id: Hash
     debtor: BankId
@@ -171,12 +173,14 @@ class Batch:
     transfers: tuple[Transfer, ...]
     expires_at_ms: U64
     uetr_check: UetrCheck | None = None
+    predecessor: str | None = None
+    not_before_ms: U64 | None = None
 
     def _encode_conditions(self) -> bytes:
-        return encode(U64, self.expires_at_ms) + encode(UetrCheck | None, self.uetr_check)
+        return encode(U64, self.expires_at_ms) + encode_options(self)
 
     def compute_content_hash(self) -> bytes:
-        """Covers every field except `expires_at_ms` and `uetr_check`. Equal hashes mean a retry."""
+        """Covers every field except the conditions. Equal hashes mean a retry."""
         content = encode(Batch, self).removesuffix(self._encode_conditions())
         return compute_digest("meridel/batch-content/1", content)
 
@@ -344,6 +348,30 @@ class ChangeLimit(MotionAction, tag="change_limit"):
 
 
 @dataclass(frozen=True)
+class UpgradeRules(MotionAction, tag="upgrade_rules"):
+    version: U8
+
+
+@dataclass(frozen=True)
+class ChangeAllowance(MotionAction, tag="change_allowance"):
+    bank: BankId | None
+    daily_bytes: U64
+
+
+@dataclass(frozen=True)
+class DeclareKeyStolen(MotionAction, tag="declare_key_stolen"):
+    bank: BankId
+    key: VotingKey
+    replacement: ProvenVotingKey | None = None
+
+
+@dataclass(frozen=True)
+class ResetTime(MotionAction, tag="reset_time"):
+    from_ms: U64
+    to_ms: U64
+
+
+@dataclass(frozen=True)
 class Motion:
     version: U8
     chain_id: Hash
@@ -400,6 +428,8 @@ class MotionRejection(StrEnum):
     ALIAS_ALREADY_USED = "alias_already_used"
     TOO_MANY_MEMBERS = "too_many_members"
     BALANCE_OUT_OF_RANGE = "balance_out_of_range"
+    NO_SUCH_KEY = "no_such_key"
+    TIME_MISMATCH = "time_mismatch"
 
 
 class Decision(Variant):
@@ -429,6 +459,8 @@ class Outcome(StrEnum):
     UNKNOWN_ACCOUNT = "unknown_account"
     BALANCE_OVERFLOW = "balance_overflow"
     ATOMIC_BATCH_REJECTED = "atomic_batch_rejected"
+    DUPLICATE_UETR = "duplicate_uetr"
+    REPEATED_UETR = "repeated_uetr"
 
 
 class BatchResult(Variant):

@@ -23,6 +23,7 @@ from .formats import (
 from .primitives import MAX_VOTER_COUNT, BankId, add_length
 from .signatures import is_strong_key, verify_vote
 
+RULES_VERSION = 2
 MAX_AMOUNT = 10**18 - 1
 MAX_TRANSFER_COUNT = 10_000
 MAX_BATCH_ID_CHARACTERS = 35
@@ -96,7 +97,8 @@ def _check_accounts(genesis: Genesis) -> None:
 
 def verify_genesis(genesis: Genesis) -> None:
     """Checks every rule, including the proofs of possession."""
-    require(genesis.version == 1, "unsupported_version", f"genesis version is {genesis.version}, expected 1")
+    message = f"genesis version is {genesis.version}, expected 1 to {RULES_VERSION}"
+    require(1 <= genesis.version <= RULES_VERSION, "unsupported_version", message)
     check_voters([member.bank for member in genesis.members], genesis.fault_bound, "invalid_genesis")
     for member in genesis.members:
         _verify_member(member, genesis.signature_scheme)
@@ -114,15 +116,20 @@ def read_genesis(path: str | os.PathLike[str]) -> Genesis:
     return genesis
 
 
+def _is_valid_batch_id(batch_id: str) -> bool:
+    has_control = any(unicodedata.category(character) == "Cc" for character in batch_id)
+    return 1 <= len(batch_id) <= MAX_BATCH_ID_CHARACTERS and not has_control
+
+
 def validate_batch(batch: Batch) -> None:
     """Checks the types and the limits."""
     encode(Batch, batch)
     require(batch.version == 1, "unsupported_version", f"batch version is {batch.version}, expected 1")
-    has_control = any(unicodedata.category(character) == "Cc" for character in batch.batch_id)
     message = f"batch_id must have 1 to {MAX_BATCH_ID_CHARACTERS} characters and no control character"
-    require(
-        1 <= len(batch.batch_id) <= MAX_BATCH_ID_CHARACTERS and not has_control, "invalid_batch_id", message
-    )
+    require(_is_valid_batch_id(batch.batch_id), "invalid_batch_id", message)
+    if batch.predecessor is not None:
+        is_valid = _is_valid_batch_id(batch.predecessor) and batch.predecessor != batch.batch_id
+        require(is_valid, "invalid_batch_id", "predecessor must be the batch_id of another batch")
     require(batch.transfers, "empty_batch", "the batch has no transfer")
     message = f"the batch has {len(batch.transfers)} transfers; the limit is {MAX_TRANSFER_COUNT}"
     require(len(batch.transfers) <= MAX_TRANSFER_COUNT, "too_many_transfers", message)

@@ -200,6 +200,7 @@ pub fn build_full_batch(consortium: &TestConsortium) -> SignedBatch {
     batch.transfers[0].uetr = Some("8a562c67-ca16-48ba-b074-65581be6f011".parse().unwrap());
     batch.transfers[2].creditor = "ABCDDEFF500".parse().unwrap();
     batch.uetr_check = Some(meridel_types::UetrCheck { journal_id: 0xfedc_ba98, ledger_size: 1 });
+    (batch.predecessor, batch.not_before_ms) = (Some("Überweisung-0".into()), Some(TEST_TIME_MS - 1));
     batch.sign(&consortium.secrets[1].payment_key)
 }
 
@@ -244,7 +245,7 @@ fn build_bodies(
                 MotionAction::Fund { bank, currency: "CHF".parse().unwrap(), amount: -5 },
                 Decision::Rejected(MotionRejection::UnknownCurrency),
             ),
-            build_settled("d"),
+            build_payment("d", 100, BatchResult::Executed(vec![Outcome::DuplicateUetr])),
             build_settled("e"),
         ],
     ]

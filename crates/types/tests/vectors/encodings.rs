@@ -12,7 +12,7 @@ fn build_case<T: Serialize + BorshSerialize>(type_name: &str, value: &T, digests
     json!({"type": type_name, "json": value, "binary": hex::encode(encode(value)), "digests": digests})
 }
 
-fn list_motion_actions(ledger: &TestLedger) -> [MotionAction; 10] {
+fn list_motion_actions(ledger: &TestLedger) -> [MotionAction; 16] {
     let member = Box::new(ledger.consortium.genesis.members[0].clone());
     let (bank, currency) = (member.bank, get_euro());
     [
@@ -26,6 +26,16 @@ fn list_motion_actions(ledger: &TestLedger) -> [MotionAction; 10] {
         MotionAction::ChangeAddresses { bank, addresses: member.addresses.clone() },
         MotionAction::Fund { bank, currency, amount: i64::MIN },
         MotionAction::ChangeLimit { bank, currency, credit_limit: u64::MAX },
+        MotionAction::UpgradeRules { version: 2 },
+        MotionAction::ChangeAllowance { bank: Some(bank), daily_bytes: u64::MAX },
+        MotionAction::ChangeAllowance { bank: None, daily_bytes: 0 },
+        MotionAction::DeclareKeyStolen { bank, key: member.voting_key.key, replacement: None },
+        MotionAction::DeclareKeyStolen {
+            bank,
+            key: member.voting_key.key,
+            replacement: Some(Box::new(member.voting_key.clone())),
+        },
+        MotionAction::ResetTime { from_ms: u64::MAX, to_ms: 1 },
     ]
 }
 
@@ -48,11 +58,23 @@ fn generate_valid_cases() -> Vec<Value> {
         build_case("Header", &header, json!({"block_hash": header.compute_hash()})),
         build_case("Statement", &statement, json!({"statement_digest": statement.compute_digest()})),
     ];
+    // Each condition alone. The content hash is the same as with all of them.
+    let plain = Batch { uetr_check: None, predecessor: None, not_before_ms: None, ..Batch::clone(&batch) };
+    for variant in [
+        Batch { uetr_check: batch.uetr_check, ..plain.clone() },
+        Batch { predecessor: batch.predecessor.clone(), ..plain.clone() },
+        Batch { not_before_ms: batch.not_before_ms, ..plain.clone() },
+        plain,
+    ] {
+        let signed = variant.sign(&consortium.secrets[1].payment_key);
+        let digests = json!({"content_hash": batch.get_content_hash(), "batch_digest": signed.compute_signing_digest()});
+        cases.push(build_case("SignedBatch", &signed, digests));
+    }
     for action in list_motion_actions(&ledgers[0]) {
         let motion = consortium.approve_motion(action, 1).motion;
         cases.push(build_case("Motion", &motion, json!({"motion_digest": motion.compute_digest()})));
     }
-    for position in [1, 2, 5, 6, 8] {
+    for position in [1, 2, 5, 6, 8, 9] {
         let entry = &ledgers[0].entries[position];
         cases.push(build_case("Entry", entry, json!({"leaf_hash": entry.compute_leaf_hash()})));
     }
@@ -65,6 +87,9 @@ fn generate_vectors() -> Value {
     let transfer = format!("{}455552{}", encode_text("B001ZZT0"), "01".repeat(8));
     let mut padded_batch = encode(&build_full_batch(&testing::TestConsortium::new(5, 1)))[4..].to_vec();
     padded_batch.push(0);
+    let mut flagged_batch = encode(&testing::TestConsortium::new(5, 1).sign_batch(0, "a", &[(1, 1)]));
+    let flags_index = flagged_batch.len() - 65;
+    flagged_batch[flags_index] = 8;
     let invalid_binary = [
         ("BankId", "lower case", encode_text("b001zzt0")),
         ("BankId", "nine characters", encode_text("B001ZZT00")),
@@ -79,6 +104,7 @@ fn generate_vectors() -> Value {
         ("Transfer", "option tag 2", format!("{transfer}0200")),
         ("Transfer", "invalid UTF-8", format!("{transfer}0101000000ff00")),
         ("SignedBatch", "trailing byte inside the length", hex::encode(encode(&padded_batch))),
+        ("SignedBatch", "unknown condition flag", hex::encode(flagged_batch)),
         ("Entry", "unknown variant", format!("{}03", "00".repeat(16))),
     ];
     let build_transfer = |fields: &str| format!(r#"{{"creditor":"B001ZZT0","currency":"EUR",{fields}}}"#);

@@ -58,7 +58,8 @@ fn damage_genesis(ledger: &TestLedger, mut damages: Damages<'_>) {
     let TestConsortium { genesis, secrets, .. } = &ledger.consortium;
     let (first, second) = (&genesis.members[0], &genesis.members[1]);
     let other_scheme = SCHEMES.into_iter().find(|scheme| *scheme != genesis.signature_scheme);
-    damages.add("version 2", "/version", 2, UnsupportedVersion);
+    damages.add("version 0", "/version", 0, UnsupportedVersion);
+    damages.add("version 3", "/version", 3, UnsupportedVersion);
     damages.add("fewer than 3f + 1 voters", "/fault_bound", 2, InvalidGenesis);
     damages.add("keys of another scheme", "/signature_scheme", other_scheme, InvalidKey);
     damages.add("repeated member", "/members/1", first, InvalidGenesis);
@@ -87,6 +88,12 @@ fn damage_batch(ledger: &TestLedger, mut damages: Damages<'_>) {
     add_signed("another chain", |batch| batch.chain_id = Hash::ZERO, WrongChain);
     add_signed("batch_id of 36 characters", |batch| batch.batch_id = "x".repeat(36), InvalidBatchId);
     add_signed("control character in batch_id", |batch| batch.batch_id = "a\u{85}".into(), InvalidBatchId);
+    add_signed("empty predecessor", |batch| batch.predecessor = Some(String::new()), InvalidBatchId);
+    add_signed(
+        "its own predecessor",
+        |batch| batch.predecessor = Some(batch.batch_id.clone()),
+        InvalidBatchId,
+    );
     add_signed("no transfer", |batch| batch.transfers.clear(), EmptyBatch);
     add_signed("amount 0", |batch| batch.transfers[0].amount = 0, InvalidAmount);
     add_signed("amount 10^18", |batch| batch.transfers[0].amount = MAX_AMOUNT + 1, InvalidAmount);
@@ -98,6 +105,9 @@ fn damage_batch(ledger: &TestLedger, mut damages: Damages<'_>) {
     damages.add("changed expiry", "/batch/expires_at_ms", 1, InvalidSignature);
     damages.add("changed UETR check", "/batch/uetr_check/ledger_size", 2, InvalidSignature);
     damages.add("removed UETR check", "/batch/uetr_check", (), InvalidSignature);
+    damages.add("changed predecessor", "/batch/predecessor", "other", InvalidSignature);
+    damages.add("removed predecessor", "/batch/predecessor", (), InvalidSignature);
+    damages.add("removed not-before time", "/batch/not_before_ms", (), InvalidSignature);
     damages.add("changed amount", "/batch/transfers/1/amount", MAX_AMOUNT - 1, InvalidSignature);
 }
 
