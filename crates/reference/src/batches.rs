@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use meridel_types::{BankId, BatchResult, DAY_MS, Outcome, SignedBatch};
+use meridel_types::{BankId, BatchResult, DAY_MS, SignedBatch};
 
 use crate::{BatchSignature, Event, Findings, Key, KeyUse, Reference, keys::UseKind, require};
 
-fn get_day(time_ms: u64) -> u32 {
+pub fn get_day(time_ms: u64) -> u32 {
     (time_ms / DAY_MS) as u32
 }
 
@@ -24,7 +24,9 @@ impl Reference {
         findings: &mut Findings,
     ) {
         let (position, debtor, day) = (self.size, batch.debtor, get_day(time_ms));
-        let is_well_formed = batch.chain_id == self.chain_id && batch.validate().is_ok();
+        let is_well_formed = batch.chain_id == self.chain_id
+            && batch.validate().is_ok()
+            && (self.rules_version >= 2 || (batch.predecessor.is_none() && batch.not_before_ms.is_none()));
         require!(findings, is_well_formed, Admission, "the batch at position {position} is malformed");
         require!(
             findings,
@@ -42,7 +44,7 @@ impl Reference {
 
     /// Returns true if another journal of the debtor has a batch that the UETR check did not see.
     pub fn has_stale_check(&self, batch: &SignedBatch) -> bool {
-        let Some(check) = batch.uetr_check else { return false };
+        let Some(check) = batch.uetr_check.filter(|_| self.rules_version == 1) else { return false };
         self.journal_positions.iter().any(|(&(bank, journal_id), &position): (&(BankId, u32), &u64)| {
             bank == batch.debtor && journal_id != check.journal_id && position >= check.ledger_size
         })
@@ -74,7 +76,11 @@ impl Reference {
             ),
         ];
         findings.key_uses.extend(uses.map(|(key, kind)| KeyUse { key, position, kind }));
-        self.apply_uetr_check(batch, findings);
+        if self.rules_version == 1 {
+            self.apply_uetr_check(batch, findings);
+        } else {
+            self.apply_conditions(batch, result, findings);
+        }
         let expected = if is_conflict {
             findings.events.push(Event::BatchConflict);
             BatchResult::Conflict
@@ -82,7 +88,7 @@ impl Reference {
             findings.events.push(Event::BatchExpired);
             BatchResult::Expired
         } else {
-            BatchResult::Executed(self.execute_transfers(batch, findings))
+            BatchResult::Executed(self.execute_transfers(batch, result, findings))
         };
         require!(
             findings,
@@ -92,6 +98,25 @@ impl Reference {
             format!("{result:?}"),
             format!("{expected:?}")
         );
+    }
+
+    pub fn is_allowance_used_up(&self, bank: BankId, time_ms: u64) -> bool {
+        self.rules_version >= 2 && self.allowances.is_used_up(bank, time_ms)
+    }
+
+    fn apply_conditions(&mut self, batch: &SignedBatch, result: &BatchResult, findings: &mut Findings) {
+        let (position, debtor, time_ms) = (self.size, batch.debtor, self.time_ms);
+        let is_allowed = !self.is_allowance_used_up(debtor, time_ms);
+        require!(findings, is_allowed, Admission, "position {position} exceeds the allowance of {debtor}");
+        self.allowances.charge_batch(batch, result, time_ms);
+        findings.record_if(self.is_allowance_used_up(debtor, time_ms), Event::AllowanceUsedUp);
+        let is_due = batch.not_before_ms.is_none_or(|not_before_ms| not_before_ms <= time_ms);
+        require!(findings, is_due, LedgerTime, "position {position} is ordered before its not_before_ms");
+        findings.key_uses.extend(batch.predecessor.as_deref().map(|batch_id| KeyUse {
+            key: Key::from_batch_id(debtor, batch_id),
+            position,
+            kind: UseKind::Predecessor { day: get_day(time_ms) },
+        }));
     }
 
     fn apply_uetr_check(&mut self, batch: &SignedBatch, findings: &mut Findings) {
@@ -105,30 +130,5 @@ impl Reference {
         self.journal_positions.insert((batch.debtor, check.journal_id), position);
         let journal_count = self.journal_positions.keys().filter(|(bank, _)| *bank == batch.debtor).count();
         findings.record_if(journal_count > 1, Event::JournalChanged);
-    }
-
-    fn execute_transfers(&mut self, batch: &SignedBatch, findings: &mut Findings) -> Vec<Outcome> {
-        let accounts = &mut self.state.accounts;
-        let mut outcomes = Vec::with_capacity(batch.transfers.len());
-        for transfer in &batch.transfers {
-            let outcome =
-                accounts.decide_transfer(batch.debtor, transfer, |bank| self.members.contains_key(&bank));
-            outcomes.push(outcome);
-            if outcome == Outcome::Settled {
-                accounts.move_amount(batch.debtor, transfer.creditor, transfer);
-            }
-        }
-        let has_rejection = outcomes.iter().any(|outcome| *outcome != Outcome::Settled);
-        findings.events.push(if has_rejection { Event::TransferRejected } else { Event::TransferSettled });
-        if batch.atomic && has_rejection {
-            for (transfer, outcome) in std::iter::zip(&batch.transfers, &mut outcomes) {
-                if *outcome == Outcome::Settled {
-                    accounts.move_amount(transfer.creditor, batch.debtor, transfer);
-                    findings.events.push(Event::AtomicBatchRejected);
-                    *outcome = Outcome::AtomicBatchRejected;
-                }
-            }
-        }
-        outcomes
     }
 }

@@ -10,7 +10,7 @@ pub enum Rule {
     LedgerTime,
     /// An item is malformed, or lacks its signature, its approvals or another precondition.
     Admission,
-    /// An item or an exclusion is ordered twice, or a conflict is missing or has no cause.
+    /// An item, an exclusion or a UETR takes effect twice, or a conflict or a duplicate has no cause.
     ExactlyOnce,
     /// A batch's result differs from the replay.
     Outcome,
@@ -38,6 +38,15 @@ pub enum Event {
     BatchExpired,
     BatchIdReused,
     JournalChanged,
+    DuplicateUetr,
+    RepeatedUetr,
+    UetrReused,
+    PredecessorFollowed,
+    RulesUpgraded,
+    AllowanceUsedUp,
+    ProofByRetiredKey,
+    KeyDeclaredStolen,
+    TimeReset,
     ExclusionByProof,
     ExclusionByMotion,
     ExclusionRefused,

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use meridel_types::{
-    BankId, Decision, EquivocationProof, ExclusionCause, KeyRole, Member, MotionAction, Refusal,
-    SignedMotion, SignedStatement, Statement, VotingKey,
+    BankId, Decision, EquivocationProof, ExclusionCause, KeyRole, Member, Motion, MotionAction, Nonce,
+    ProvenVotingKey, Refusal, SignedMotion, SignedStatement, Statement, VotingKey,
 };
 
 use crate::{Event, Findings, Key, KeyUse, Reference, keys::UseKind, require};
@@ -20,10 +20,24 @@ impl Reference {
                 is_signed(&proof.first) && is_signed(&proof.second)
             })
         };
+        let current_key = self.members.get(&proof.offender).map(|member| &member.voting_key.key);
+        let key_in_force = self.voters_in_force.get(&proof.offender);
+        let has_key = if self.rules_version == 1 {
+            key_in_force.is_some_and(is_signed_with)
+        } else {
+            let retired = self
+                .retired_keys
+                .iter()
+                .find(|(bank, _, last_epoch)| *bank == proof.offender && *last_epoch >= first.epoch);
+            let is_retired = retired.is_some_and(|(_, key, _)| is_signed_with(key));
+            findings.record_if(is_retired, Event::ProofByRetiredKey);
+            (key_in_force.is_some() || self.next_voters.contains(&proof.offender))
+                && (is_retired || current_key.is_some_and(is_signed_with))
+        };
         let is_valid = first.chain_id == self.chain_id
             && first.block_hash != second.block_hash
             && first == Statement { block_hash: first.block_hash, ..second }
-            && self.voters_in_force.get(&proof.offender).is_some_and(is_signed_with);
+            && has_key;
         require!(
             findings,
             is_valid,
@@ -36,6 +50,36 @@ impl Reference {
 
     pub(crate) fn check_motion(&self, signed: &SignedMotion, time_ms: u64, findings: &mut Findings) {
         let (position, digest) = (self.size, signed.motion.compute_digest());
+        if let MotionAction::UpgradeRules { .. } = signed.motion.action {
+            let motion = Motion {
+                version: 1,
+                chain_id: self.chain_id,
+                nonce: Nonce([0; 16]),
+                expires_at_ms: 0,
+                note: String::new(),
+                action: MotionAction::UpgradeRules { version: 2 },
+            };
+            let is_valid =
+                self.rules_version == 1 && *signed == SignedMotion { motion, approvals: Vec::new() };
+            return require!(
+                findings,
+                is_valid,
+                Admission,
+                "position {position} holds an invalid upgrade of the rules"
+            );
+        }
+        let needs_rules_2 = matches!(
+            signed.motion.action,
+            MotionAction::ChangeAllowance { .. }
+                | MotionAction::DeclareKeyStolen { .. }
+                | MotionAction::ResetTime { .. }
+        );
+        require!(
+            findings,
+            self.rules_version >= 2 || !needs_rules_2,
+            Admission,
+            "the motion at position {position} needs rules 2"
+        );
         let valid_approvals = signed.approvals.iter().filter(|approval| {
             self.voters_in_force.contains_key(&approval.bank)
                 && self.members[&approval.bank].governance_key.key.verify(&digest, &approval.signature)
@@ -74,7 +118,8 @@ impl Reference {
         let (position, action) = (self.size, &signed.motion.action);
         let key = Key::from_hash(signed.motion.compute_digest());
         findings.key_uses.push(KeyUse { key, position, kind: UseKind::Item });
-        let is_rejected = matches!(decision, Decision::Rejected(_));
+        let is_rejected =
+            matches!(decision, Decision::Rejected(_)) && !matches!(action, MotionAction::UpgradeRules { .. });
         if let &MotionAction::Exclude { bank } = action
             && (self.is_unrefused_voter(bank) || !is_rejected)
         {
@@ -181,6 +226,25 @@ impl Reference {
         self.mark_closing();
     }
 
+    /// Returns the old key.
+    fn replace_voting_key(
+        &mut self,
+        bank: BankId,
+        voting_key: ProvenVotingKey,
+        findings: &mut Findings,
+    ) -> Option<VotingKey> {
+        require!(
+            findings,
+            self.is_unrefused_voter(bank),
+            Exclusion,
+            "position {} replaces the voting key of {bank}, which is refused or no voter",
+            self.size
+        );
+        let old_key = self.members.get(&bank).map(|member| member.voting_key.key);
+        self.edit_member(bank, |member| member.voting_key = voting_key);
+        old_key
+    }
+
     fn apply_action(&mut self, action: &MotionAction, findings: &mut Findings) {
         let position = self.size;
         match action.clone() {
@@ -202,18 +266,54 @@ impl Reference {
                     "position {position} readmits {bank}, which is no member"
                 );
                 self.edit_member(bank, |member| member.voting_key = voting_key);
+                self.retired_keys.retain(|(owner, ..)| *owner != bank);
                 self.state.refused.retain(|refused| *refused != bank);
                 self.next_voters.extend(is_member.then_some(bank));
             }
             MotionAction::ReplaceVotingKey { bank, voting_key } => {
                 findings.events.push(Event::VotingKeyReplaced);
+                let old_key = self.replace_voting_key(bank, voting_key, findings);
+                if let Some(key) = old_key.filter(|_| self.rules_version >= 2) {
+                    self.retired_keys.push((bank, key, self.epoch));
+                }
+            }
+            MotionAction::DeclareKeyStolen { bank, key, replacement } => {
+                findings.events.push(Event::KeyDeclaredStolen);
+                let is_known = match replacement {
+                    Some(voting_key) => self.replace_voting_key(bank, *voting_key, findings) == Some(key),
+                    None => {
+                        self.retired_keys
+                            .extract_if(.., |retired| (retired.0, retired.1) == (bank, key))
+                            .count()
+                            > 0
+                    }
+                };
                 require!(
                     findings,
-                    self.is_unrefused_voter(bank),
+                    is_known,
                     Exclusion,
-                    "position {position} replaces the voting key of {bank}, which is refused or no voter"
+                    "position {position} declares stolen no key of {bank}"
                 );
-                self.edit_member(bank, |member| member.voting_key = voting_key);
+            }
+            MotionAction::UpgradeRules { version } => {
+                findings.events.push(Event::RulesUpgraded);
+                self.rules_version = version;
+            }
+            MotionAction::ChangeAllowance { bank, daily_bytes } => {
+                self.allowances.set_daily_bytes(bank, daily_bytes)
+            }
+            MotionAction::ResetTime { from_ms, to_ms } => {
+                findings.events.push(Event::TimeReset);
+                let is_valid =
+                    to_ms < from_ms && from_ms == self.time_ms && self.reset_origins.insert(from_ms);
+                require!(
+                    findings,
+                    is_valid,
+                    LedgerTime,
+                    "position {position} resets time from {from_ms} to {to_ms}"
+                );
+                self.reset_time_ms = Some(to_ms);
+                self.mark_closing();
             }
             MotionAction::ReplaceKey { bank, role, key } => {
                 findings.record_if(role == KeyRole::Payment, Event::PaymentKeyReplaced);

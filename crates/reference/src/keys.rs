@@ -2,9 +2,12 @@
 //! with a map in memory, or after an external sort.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::{BankId, Hash};
+use meridel_types::{BankId, Hash, Uetr};
 
 use crate::{Event, Findings, require};
+
+/// The number of days, that of the settlement included, on which a UETR is taken.
+const UETR_DAY_COUNT: u32 = 7;
 
 /// The first half of a hash.
 #[derive(
@@ -18,8 +21,12 @@ impl Key {
         Self(std::array::from_fn(|index| hash.0[index]))
     }
 
-    pub(crate) fn from_batch_id(debtor: BankId, batch_id: &str) -> Self {
+    pub fn from_batch_id(debtor: BankId, batch_id: &str) -> Self {
         Self::from_hash(Hash::digest_value("reference/batch-id", &(debtor, batch_id)))
+    }
+
+    pub(crate) fn from_uetr(debtor: BankId, uetr: Uetr) -> Self {
+        Self::from_hash(Hash::digest_parts(&[b"reference/uetr", &uetr.0, debtor.as_bytes()]))
     }
 }
 
@@ -30,8 +37,14 @@ pub(crate) enum UseKind {
     Absent,
     /// The entry holds the batch content or the motion.
     Item,
+    /// The entry of `day` names the batch id as its predecessor.
+    Predecessor { day: u32 },
     /// The entry of `day` bears the batch id, and its date window ends with the start of `end_day`.
     BatchId { is_conflict: bool, day: u32, end_day: u32 },
+    /// A transfer with the UETR did not settle on `day`. `is_duplicate` names an earlier entry as the cause.
+    UnsettledUetr { is_duplicate: bool, day: u32 },
+    /// A transfer with the UETR settled on `day`. Rules 1 do not check it.
+    SettledUetr { is_checked: bool, day: u32 },
 }
 
 /// Sorts by key, and then in ledger order.
@@ -59,6 +72,11 @@ pub struct KeyState {
 }
 
 impl KeyState {
+    /// Returns true if the batch id or the UETR is in use on `day`.
+    pub fn is_live(&self, day: u32) -> bool {
+        day < self.end_day
+    }
+
     /// Checks the key's next use in ledger order.
     pub fn apply_use(&mut self, key_use: &KeyUse, findings: &mut Findings) {
         let (position, holder) = (key_use.position, self.holder);
@@ -77,6 +95,34 @@ impl KeyState {
                     "position {position} repeats position {holder:?}"
                 );
                 self.holder = Some(position);
+            }
+            UseKind::Predecessor { day } => {
+                require!(
+                    findings,
+                    day < self.end_day,
+                    Admission,
+                    "position {position} has no live predecessor"
+                );
+                findings.events.push(Event::PredecessorFollowed);
+            }
+            UseKind::UnsettledUetr { is_duplicate, day } => require!(
+                findings,
+                is_duplicate == (day < self.end_day),
+                ExactlyOnce,
+                "position {position} on day {day} has duplicate = {is_duplicate}, and position {holder:?} \
+                 takes its UETR until day {}",
+                self.end_day
+            ),
+            UseKind::SettledUetr { is_checked, day } => {
+                let is_free = day >= self.end_day;
+                require!(
+                    findings,
+                    is_free || !is_checked,
+                    ExactlyOnce,
+                    "position {position} settles a UETR that position {holder:?} has settled"
+                );
+                findings.record_if(is_free && holder.is_some(), Event::UetrReused);
+                *self = Self { holder: Some(position), end_day: self.end_day.max(day + UETR_DAY_COUNT) };
             }
             UseKind::BatchId { is_conflict, day, end_day } => {
                 let is_reserved = day < self.end_day;

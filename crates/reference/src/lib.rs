@@ -5,16 +5,20 @@
 //! After a violation it follows the recorded result, so that one fault is reported once.
 
 mod accounts;
+mod allowances;
 mod batches;
 mod findings;
 mod governance;
 mod keys;
+mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use meridel_types::{BankId, Entry, EntryBody, Genesis, Hash, Item, Member, VotingKey};
 
 pub use accounts::Accounts;
+use allowances::Allowances;
+pub use batches::get_day;
 use findings::require;
 pub use findings::{Event, Findings, Rule, Violation};
 pub use keys::{Key, KeyState, KeyUse};
@@ -39,6 +43,7 @@ pub enum BatchSignature {
 pub struct Reference {
     chain_id: Hash,
     pub fault_bound: usize,
+    pub rules_version: u8,
     pub size: u64,
     pub time_ms: u64,
     pub epoch: u64,
@@ -51,7 +56,14 @@ pub struct Reference {
     closing_time_ms: Option<u64>,
     /// The number of exclusions in this epoch.
     exclusion_count: usize,
-    /// The position of each journal's newest batch.
+    /// The time at which the next epoch starts, if a motion has reset it.
+    reset_time_ms: Option<u64>,
+    /// The times from which motions have turned ledger time back.
+    reset_origins: BTreeSet<u64>,
+    /// The replaced keys that can still convict their bank, the oldest first, each with its last epoch.
+    pub retired_keys: Vec<(BankId, VotingKey, u64)>,
+    allowances: Allowances,
+    /// The position of each journal's newest batch, under rules 1.
     journal_positions: BTreeMap<(BankId, u32), u64>,
 }
 
@@ -61,6 +73,7 @@ impl Reference {
         Self {
             chain_id: genesis.compute_chain_id(),
             fault_bound: genesis.fault_bound.into(),
+            rules_version: genesis.version,
             size: 0,
             time_ms: 0,
             epoch: 0,
@@ -70,6 +83,10 @@ impl Reference {
             next_voters: members.map(|member| member.bank).collect(),
             closing_time_ms: None,
             exclusion_count: 0,
+            reset_time_ms: None,
+            reset_origins: BTreeSet::new(),
+            retired_keys: Vec::new(),
+            allowances: Allowances::default(),
             journal_positions: BTreeMap::new(),
         }
     }
@@ -82,7 +99,8 @@ impl Reference {
         self.closing_time_ms.is_some()
     }
 
-    /// Returns true if `item` is authorized at `time_ms`, whether or not it has been ordered.
+    /// Returns true if `item` is authorized at `time_ms`, whether or not it has been ordered. A batch
+    /// may still have to wait, or exceed its allowance.
     pub fn is_valid(&self, item: &Item, time_ms: u64) -> bool {
         let mut findings = Findings::default();
         match item {
@@ -99,6 +117,7 @@ impl Reference {
         findings.record_if(self.exclusion_count > 1, Event::SeveralExclusionsInOneEpoch);
         self.voters_in_force =
             self.next_voters.iter().map(|bank| (*bank, self.members[bank].voting_key.key)).collect();
+        self.time_ms = self.reset_time_ms.take().unwrap_or(self.time_ms);
         (self.epoch, self.closing_time_ms, self.exclusion_count) = (self.epoch + 1, None, 0);
     }
 

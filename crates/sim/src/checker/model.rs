@@ -37,9 +37,9 @@ fn convert_rule(rule: Rule) -> Check {
     }
 }
 
-fn convert_event(event: Event) -> Mark {
+fn convert_event(event: Event) -> Option<Mark> {
     macro_rules! convert {
-        ($($name:ident),* $(,)?) => { match event { $(Event::$name => Mark::$name),* } };
+        ($($name:ident),* $(,)?) => { match event { $(Event::$name => Some(Mark::$name),)* _ => None } };
     }
     convert! {
         TransferSettled, TransferRejected, AtomicBatchRejected, BatchConflict, BatchExpired, BatchIdReused,
@@ -51,7 +51,7 @@ fn convert_event(event: Event) -> Mark {
 
 /// Records the events, and returns the first violation.
 fn report_findings(findings: Findings, coverage: &mut Coverage) -> Result<(), Violation> {
-    findings.events.into_iter().for_each(|event| coverage.record(convert_event(event)));
+    findings.events.into_iter().filter_map(convert_event).for_each(|mark| coverage.record(mark));
     let first = findings.violations.into_iter().next();
     first.map_or(Ok(()), |violation| Err(convert_rule(violation.rule).with(violation.message)))
 }
@@ -93,7 +93,12 @@ impl Model {
         );
         if let EntryBody::Proof { proof, decision } = &entry.body {
             let offender = proof.offender;
-            require!(self.is_guilty(offender), Exclusion, "honest voter {offender} is convicted: {proof:?}");
+            let is_guilty = self.is_guilty(offender)
+                || self
+                    .retired_keys
+                    .iter()
+                    .any(|(bank, key, _)| *bank == offender && self.guilty_keys.contains(key));
+            require!(is_guilty, Exclusion, "honest voter {offender} is convicted: {proof:?}");
             let is_applied = matches!(decision, Decision::Applied { .. });
             coverage.record_if(is_applied && self.faulty_banks.contains(&offender), Mark::ExclusionOfLiar);
         }
