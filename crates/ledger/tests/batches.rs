@@ -4,7 +4,7 @@ use meridel_ledger::{Ledger, Unorderable};
 use meridel_types::{
     BatchResult, DAY_MS, Date, ErrorCode, Hash, MAX_AMOUNT, MotionAction,
     Outcome::{self, *},
-    UetrCheck, decode, encode,
+    decode, encode,
     testing::{TEST_BALANCE, TEST_TIME_MS, get_euro},
 };
 use proptest::prelude::*;
@@ -108,26 +108,6 @@ fn a_conflict_cannot_settle_after_the_original_leaves_the_table() {
     assert_eq!(get_error_code(fixture.apply_batch(later.sign(&key))), ErrorCode::OutsideDateWindow);
     assert_eq!(get_error_code(fixture.apply_batch(original)), ErrorCode::OutsideDateWindow);
     assert_eq!(fixture.get_balances()[0], TEST_BALANCE - 5);
-}
-
-#[test]
-fn a_uetr_check_is_stale_once_another_journal_of_the_debtor_has_a_later_batch() {
-    let mut fixture = Fixture::new(4, 1);
-    let mut apply_batch = |debtor: usize, batch_id: &str, journal_id, ledger_size| {
-        let mut batch = fixture.consortium.build_batch(debtor, batch_id, &[(2, 1)]);
-        batch.uetr_check = Some(UetrCheck { journal_id, ledger_size });
-        fixture.apply_batch(batch.sign(&fixture.consortium.secrets[debtor].payment_key))
-    };
-    let settled = Ok(BatchResult::Executed(vec![Settled]));
-    assert_eq!(apply_batch(0, "a", 7, 0), settled);
-    assert_eq!(apply_batch(0, "b", 7, 0), settled, "a journal knows its own batches");
-    assert_eq!(get_error_code(apply_batch(0, "c", 8, 1)), ErrorCode::StaleUetrCheck);
-    assert_eq!(apply_batch(0, "c", 8, 2), settled, "a refusal leaves the id free");
-    assert_eq!(apply_batch(0, "d", 8, 2), settled);
-    assert_eq!(get_error_code(apply_batch(0, "e", 8, 1)), ErrorCode::StaleUetrCheck, "it has missed b");
-    assert_eq!(get_error_code(apply_batch(0, "e", 7, 3)), ErrorCode::StaleUetrCheck);
-    assert_eq!(apply_batch(0, "b", 7, 0), Err(Unorderable::Duplicate { position: 1 }));
-    assert_eq!(apply_batch(1, "a", 9, 0), settled, "other banks are not affected");
 }
 
 #[test]

@@ -173,7 +173,11 @@ impl<S: Store> Replica<S> {
             self.respond(id, Response::Error(error));
         } else if !matches!(
             error.code,
-            ErrorCode::OutsideDateWindow | ErrorCode::StaleUetrCheck | ErrorCode::MotionExpired
+            ErrorCode::OutsideDateWindow
+                | ErrorCode::MotionExpired
+                | ErrorCode::PredecessorMissing
+                | ErrorCode::NotYetValid
+                | ErrorCode::AllowanceExceeded
         ) && let Some(peer) = self.peers.by_bank.get_mut(&submission.source.bank)
         {
             peer.forwards_muted_until_us[submission.get_class() as usize] =
@@ -184,6 +188,7 @@ impl<S: Store> Replica<S> {
     fn admit_submission(&mut self, submission: Submission) -> Fallible {
         match self.check_item(&submission.item)? {
             Err(Unorderable::Invalid(error)) => self.refuse_submission(&submission, error),
+            Err(Unorderable::Waiting(wait)) => self.refuse_submission(&submission, wait.to_error()),
             Err(Unorderable::Duplicate { position }) => {
                 submission
                     .request_id
@@ -215,14 +220,13 @@ impl<S: Store> Replica<S> {
         Ok(self.check_item(item)?.map_err(|reason| self.resolve_item(&item.compute_key(), reason)).is_ok())
     }
 
-    /// A leader drops a batch with a stale UETR check silently. Held here, it would become overdue, and
-    /// hide a copy with a newer check. Only the first of a queue can be overdue, which bounds the cost.
+    /// A leader drops a batch that has become unorderable silently. Held here, it would become overdue.
+    /// Only the first of a queue can be overdue, which bounds the cost.
     pub(crate) fn drop_stale_batches(&mut self) -> Fallible {
         loop {
-            let is_stale = |batch: &&SignedBatch| self.chain.ledger.validate_uetr_check(batch).is_err();
-            let stale: Vec<_> = self.mempool.get_first_watched_batches().filter(is_stale).cloned().collect();
+            let batches: Vec<_> = self.mempool.get_first_watched_batches().cloned().collect();
             let held_count = self.mempool.get_count();
-            for batch in stale {
+            for batch in batches {
                 self.recheck_item(&Item::Batch(batch))?;
             }
             if self.mempool.get_count() == held_count {
@@ -234,6 +238,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn resolve_item(&mut self, key: &Hash, reason: Unorderable) {
         match reason {
             Unorderable::Deferred => return,
+            Unorderable::Waiting(wait) => return self.resolve_item(key, wait.to_error().into()),
             Unorderable::Duplicate { position } => self.requests.complete_waiters(key, position, None),
             Unorderable::Invalid(error) => {
                 for id in self.requests.take_waiters(key) {

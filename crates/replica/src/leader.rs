@@ -172,6 +172,11 @@ impl<S: Store> Replica<S> {
         let has_capacity = self.has_capacity_for_work(parent_key) && !is_sent_directly;
         let batch_bytes = if ledger.is_halted() { 0 } else { self.choose_batch_bytes() };
         let index = self.chain.build_index(parent_key, &self.store);
+        if let Some(upgrade) = ledger.build_due_upgrade()
+            && execution.apply_item(&upgrade, &index)?.is_ok()
+        {
+            payload.items.push(upgrade);
+        }
         let mut unorderable = Vec::new();
         // Batches go first, because none may follow an entry that halts the ledger or closes the epoch.
         for (class, max_bytes) in [(Class::Batch, batch_bytes), (Class::Control, MAX_CONTROL_BYTES)] {
