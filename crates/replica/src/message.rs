@@ -232,6 +232,8 @@ pub enum Message {
     RecoveryRequest {
         nonce: Nonce,
         progress: Progress,
+        /// Witnesses are large, so they are requested only while they can reveal something.
+        needs_witnesses: bool,
     },
     RecoveryAnswer(Box<RecoveryAnswer>),
     Relay(Box<Relay>),

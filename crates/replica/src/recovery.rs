@@ -9,7 +9,12 @@ use meridel_types::{
     VoterIndex,
 };
 
-use crate::{Fallible, Message, Progress, RecoveryAnswer, Replica, Store, log::Record};
+use crate::{
+    Fallible, Message, Progress, RecoveryAnswer, Replica, Store, log::Record, rate_limit::RateLimit,
+};
+
+/// How often one voter gets witnesses, which are up to 200 times as large as its request.
+const WITNESS_INTERVAL_US: u64 = 500_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Recovery {
@@ -24,6 +29,7 @@ pub(crate) struct Recovery {
     answers: BTreeMap<BankId, Progress>,
     is_loss_witnessed: bool,
     next_request_us: u64,
+    witness_limits: BTreeMap<BankId, RateLimit>,
 }
 
 impl<S: Store> Replica<S> {
@@ -56,12 +62,22 @@ impl<S: Store> Replica<S> {
             let is_missing = |bank: &BankId| {
                 self.epoch.membership.find_index(*bank).is_some() && !self.has_counted_answer(*bank)
             };
-            let recipients = banks.iter().copied().filter(is_missing).collect();
-            self.send_message(recipients, Message::RecoveryRequest { nonce, progress: self.get_progress() });
+            let (progress, can_detect_loss) = (self.get_progress(), self.find_unverified_index().is_some());
+            let (first_time, others) = (banks.iter().copied().filter(is_missing))
+                .partition(|bank| can_detect_loss && !self.recovery.answers.contains_key(bank));
+            for (recipients, needs_witnesses) in [(first_time, true), (others, false)] {
+                self.send_message(recipients, Message::RecoveryRequest { nonce, progress, needs_witnesses });
+            }
         }
     }
 
-    pub(crate) fn handle_recovery_request(&mut self, sender: BankId, nonce: Nonce, progress: Progress) {
+    pub(crate) fn handle_recovery_request(
+        &mut self,
+        sender: BankId,
+        nonce: Nonce,
+        progress: Progress,
+        needs_witnesses: bool,
+    ) {
         self.record_progress(sender, progress);
         // The sender repeats the request until it has caught up.
         let until_us = self.now.monotonic_us + 3 * self.compute_resend_interval_us();
@@ -73,7 +89,20 @@ impl<S: Store> Replica<S> {
         if self.epoch.signer.has_lost_data() {
             return;
         }
-        let voter = self.epoch.membership.find_index(sender);
+        let membership = &self.epoch.membership;
+        let voter = membership
+            .find_index(sender)
+            .filter(|_| needs_witnesses && progress.epoch == membership.get_epoch());
+        // An answer without the witnesses would count too, so there is none.
+        if voter.is_some()
+            && !self.recovery.witness_limits.entry(sender).or_default().try_acquire(
+                self.now.monotonic_us,
+                WITNESS_INTERVAL_US,
+                2,
+            )
+        {
+            return;
+        }
         let witnesses =
             voter.map(|voter| self.epoch.witnesses[usize::from(voter)].clone()).unwrap_or_default();
         let answer = RecoveryAnswer {

@@ -237,8 +237,8 @@ impl<S: Store> Replica<S> {
             Message::SyncResponse(response) => self.handle_sync_response(sender, response)?,
             &Message::EntryRequest(request) => self.serving.enqueue_entry_request(sender, request),
             Message::EntryResponse(range) => self.handle_entry_response(sender, range)?,
-            &Message::RecoveryRequest { nonce, progress } => {
-                self.handle_recovery_request(sender, nonce, progress)
+            &Message::RecoveryRequest { nonce, progress, needs_witnesses } => {
+                self.handle_recovery_request(sender, nonce, progress, needs_witnesses)
             }
             Message::RecoveryAnswer(answer) => self.handle_recovery_answer(sender, answer),
         }
