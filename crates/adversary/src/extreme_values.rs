@@ -143,7 +143,7 @@ impl ExtremeValues {
         }
     }
 
-    fn mutate_message(&mut self, message: &mut Message) {
+    pub fn mutate_message(&mut self, message: &mut Message) {
         match message {
             Message::Relay(relay) => match (self.context.random.random_bool(0.3), &mut relay.message) {
                 (true, _) => {

@@ -15,6 +15,7 @@ mod proposal_tamperer;
 mod relay_dropper;
 mod silent_once_flagged;
 mod slow_leader;
+pub mod strategy;
 mod vote_withholder;
 
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! The commands `bench`, `run`, `create` and `merge`.
+//! The commands `bench`, `run`, `create`, `strategy` and `merge`.
 
 use std::{
     collections::BTreeSet,
@@ -15,7 +15,7 @@ use meridel_client::get_unix_ms;
 use meridel_types::MAX_MEMBER_COUNT;
 
 use crate::{
-    cluster::{Cluster, ClusterOptions, ClusterPlan},
+    cluster::{Cluster, ClusterOptions, ClusterPlan, read_strategy},
     load::{GRACE_US, HaltPolicy, Schedule, Workload, WorkloadOptions},
     report::Record,
     scenario::{Fault, Scenario, parse_seconds, validate_faults},
@@ -321,6 +321,51 @@ pub fn create_cluster(arguments: CreateArguments) -> Result<CreatedCluster> {
         CreatedNode { bank: index, host, config: node.get_config_path() }
     };
     Ok(CreatedCluster { nodes: devnet.get_nodes().iter().enumerate().map(describe_node).collect() })
+}
+
+#[derive(Debug, clap::Args)]
+pub struct StrategyArguments {
+    file: PathBuf,
+    #[arg(long, value_name = "DIRECTORY")]
+    cluster: PathBuf,
+    /// The index of the bank that leads at the start. The placement is relative to it.
+    #[arg(long)]
+    leader: usize,
+    /// When the rules start to apply, in Unix milliseconds [default: now].
+    #[arg(long)]
+    start_at_ms: Option<u64>,
+    /// How long the rules apply.
+    #[arg(long, value_parser = parse_seconds)]
+    duration_s: Duration,
+}
+
+/// Bank indexes. The text form has one line for each field.
+#[derive(serde::Serialize)]
+pub struct PlacedCoalition {
+    faulty_voters: Vec<usize>,
+    to_exclude: Vec<usize>,
+    honest: Vec<usize>,
+}
+
+impl fmt::Display for PlacedCoalition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [faulty_voters, to_exclude, honest] =
+            [&self.faulty_voters, &self.to_exclude, &self.honest].map(|banks| banks.iter().join(","));
+        write!(formatter, "faulty_voters {faulty_voters}\nto_exclude {to_exclude}\nhonest {honest}")
+    }
+}
+
+pub fn schedule_strategy(arguments: &StrategyArguments) -> Result<PlacedCoalition> {
+    let (strategy, cluster) = (read_strategy(&arguments.file)?, Cluster::open(&arguments.cluster, None)?);
+    let coalition = cluster.place_coalition(&strategy, arguments.leader)?;
+    let start_ms = arguments.start_at_ms.unwrap_or_else(get_unix_ms);
+    let end_ms = start_ms.saturating_add(arguments.duration_s.as_millis() as u64);
+    cluster.schedule_strategy(&strategy, &coalition, start_ms..end_ms)?;
+    Ok(PlacedCoalition {
+        faulty_voters: cluster.find_indexes(&coalition.voters),
+        to_exclude: cluster.find_indexes(&coalition.excluded),
+        honest: cluster.list_honest_banks(&coalition),
+    })
 }
 
 #[derive(Debug, clap::Args)]

@@ -29,6 +29,8 @@ enum Command {
     Drill(drill::DrillArguments),
     /// Writes a cluster directory for a list of hosts, and starts nothing.
     Create(command::CreateArguments),
+    /// Writes a strategy into a cluster directory, for the faulty nodes that run with --link-proxy.
+    Strategy(command::StrategyArguments),
     /// Combines and cross-checks the records of several load processes.
     Merge(command::MergeArguments),
     /// Runs one node.
@@ -59,6 +61,7 @@ fn run_command(Arguments { json, command }: Arguments) -> Result<()> {
         Command::Run(arguments) => print_output(&Report::from(command::run_scenario(arguments)?), json),
         Command::Merge(arguments) => print_report(&command::merge_records(&arguments)?.into(), json),
         Command::Create(arguments) => print_output(&command::create_cluster(arguments)?, json),
+        Command::Strategy(arguments) => print_output(&command::schedule_strategy(&arguments)?, json),
         Command::Drill(arguments) => {
             let report = drill::run_drill(arguments)?;
             print_output(&report, json)?;

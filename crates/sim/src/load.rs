@@ -103,6 +103,11 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport, Violation> {
 }
 
 impl Cluster {
+    pub fn start_and_warm_up(&mut self) -> Result<(), Violation> {
+        self.start()?;
+        self.run_for(WARMUP_US)
+    }
+
     /// Starts the nodes unless they have run, and runs the load. It calls `before_second` with the index of
     /// each second. Each bank submits each batch once, at its own node.
     pub fn run_load(
@@ -111,8 +116,7 @@ impl Cluster {
         mut before_second: impl FnMut(&mut Self, u64) -> Result<(), Violation>,
     ) -> Result<LoadReport, Violation> {
         if self.now_us == 0 {
-            self.start()?;
-            self.run_for(WARMUP_US)?;
+            self.start_and_warm_up()?;
         }
         options.dead_nodes.iter().for_each(|&node| self.crash_node(node));
         let is_sender = |&node: &NodeIndex| self.is_running(node) && !self.is_faulty(node);

@@ -1,5 +1,7 @@
 //! The command line of the simulator. `crates/sim/run` builds it with simulated signatures.
 
+mod search_command;
+
 use std::{num::NonZero, process::ExitCode, time::Instant};
 
 use clap::{Args, Parser, builder::RangedU64ValueParser};
@@ -22,6 +24,10 @@ enum Command {
     Campaign(CampaignArguments),
     /// Runs open-loop load with production settings on limited links, and prints measurements.
     Load(LoadArguments),
+    /// Searches for the strategies of faulty members that cost honest banks most. Fails on a violation.
+    Search(search_command::SearchArguments),
+    /// Runs strategy files under load. Fails if honest banks lose a tenth of it, or their p99 triples.
+    Strategy(search_command::StrategyArguments),
     /// Runs one schedule and prints every event.
     Replay {
         seed: u64,
@@ -191,10 +197,16 @@ fn run_load_command(arguments: LoadArguments) -> bool {
     report.inspect(|report| print!("{report}")).inspect_err(|error| println!("FAILED: {error}")).is_ok()
 }
 
+fn report_error(result: Result<bool, Box<dyn std::error::Error>>) -> bool {
+    result.inspect_err(|error| println!("FAILED: {error}")).unwrap_or(false)
+}
+
 fn main() -> ExitCode {
     let has_passed = match Command::parse() {
         Command::Campaign(arguments) => run_campaign_command(&arguments),
         Command::Load(arguments) => run_load_command(arguments),
+        Command::Search(arguments) => report_error(search_command::run_search_command(arguments)),
+        Command::Strategy(arguments) => report_error(search_command::run_strategy_command(arguments)),
         Command::Replay { seed, schedule } => replay_schedule(seed, &schedule),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

@@ -42,6 +42,15 @@ impl Check {
     }
 }
 
+/// Turns a panic of `run` into a violation.
+pub(crate) fn catch_panic<T>(run: impl FnOnce() -> T) -> Result<T, Violation> {
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(run)).map_err(|payload| {
+        let message =
+            payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
+        Check::Panic.with(message.unwrap_or_default())
+    })
+}
+
 /// Returns a violation of the given check unless the condition holds.
 macro_rules! require {
     ($condition:expr, $check:ident, $($message:tt)+) => {

@@ -6,6 +6,7 @@ mod faults;
 mod governance;
 mod options;
 mod resources;
+mod strategy;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,7 +26,7 @@ use meridel_types::{
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
-pub use self::{faults::*, governance::*, options::*, resources::*};
+pub use self::{faults::*, governance::*, options::*, resources::*, strategy::read_strategy};
 use crate::{
     link::{LINK_FAULTS_FILE_NAME, LinkFaults, ShapedNetwork},
     load::BatchSigner,
@@ -257,7 +258,7 @@ impl Cluster {
         let (path, mut liars) = (self.get_link_faults_path(index), lock(&self.liars));
         let mut faults = LinkFaults::read(&path)?;
         update(&mut faults);
-        if faults.behavior.is_some() {
+        if faults.behavior.is_some() || faults.strategy.is_some() {
             liars.insert(index)
         } else {
             liars.remove(&index)

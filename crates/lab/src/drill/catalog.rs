@@ -11,6 +11,7 @@ use super::{
     floor::{self, Resolution},
     liars, limited_links, outages,
     storm::{self, Variant},
+    strategy,
 };
 use crate::{
     cluster::{ClusterOptions, ClusterPlan},
@@ -86,13 +87,15 @@ pub enum DrillName {
     LyingServer,
     /// f voters send signed messages with extreme values.
     ExtremeValues,
+    /// A coalition follows the rules of --strategy, while the honest banks send their load.
+    Strategy,
 }
 
 impl DrillName {
     pub fn get_default_duration(self) -> Duration {
         Duration::from_secs(match self {
             FlakyLinks => 600,
-            LimitedLinks => 90,
+            LimitedLinks | Strategy => 90,
             SaturatedLinks | SlowSite => 20,
             _ => 5,
         })
@@ -186,6 +189,7 @@ impl DrillName {
             RelayDropper => liars::drop_relayed_blocks(drill),
             LyingServer => liars::serve_lies(drill),
             ExtremeValues => liars::send_extreme_values(drill),
+            Strategy => strategy::follow_strategy(drill),
         }
     }
 }

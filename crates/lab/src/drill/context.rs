@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use meridel_adversary::strategy::Coalition;
 use meridel_client::VerifiedRead;
 use meridel_types::api::{FlagList, NodePhase};
 use serde::Serialize;
@@ -53,6 +54,8 @@ pub struct Findings {
     pub guilty: BTreeSet<usize>,
     /// Liars that can, but need not, leave proof behind.
     pub suspects: BTreeSet<usize>,
+    /// Faulty nodes may have ordered batches of their own, for which no client has a receipt.
+    pub has_foreign_batches: bool,
 }
 
 pub struct Drill<'a> {
@@ -60,6 +63,8 @@ pub struct Drill<'a> {
     pub events: &'a EventLog,
     pub load: &'a Load,
     pub options: &'a DrillOptions,
+    /// The members that follow `--strategy`, and send no load.
+    pub coalition: &'a Coalition,
     /// How long each state is held.
     pub duration: Duration,
     pub findings: RefCell<Findings>,

@@ -9,16 +9,18 @@ mod liars;
 mod limited_links;
 mod outages;
 mod storm;
+mod strategy;
 
 use std::{collections::BTreeMap, fmt, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
+use meridel_adversary::strategy::{Coalition, Strategy};
 use serde::Serialize;
 
 pub use self::catalog::DrillName;
 use self::context::{Condition, Drill, Findings, Target, select_seconds};
 use crate::{
-    cluster::{Cluster, ClusterOptions, Labels},
+    cluster::{Cluster, ClusterOptions, Labels, read_strategy},
     command::READY_TIMEOUT,
     load::{HaltPolicy, Workload, WorkloadOptions},
     report::{Record, Report, round_figure},
@@ -38,7 +40,7 @@ pub struct DrillArguments {
 
 #[derive(Debug, clap::Args)]
 pub struct DrillOptions {
-    /// How long each state is held [default: 5; flaky-links: 600; limited-links: 90; saturated-links, slow-site: 20].
+    /// How long each state is held [default: 5; flaky-links: 600; limited-links, strategy: 90; saturated-links, slow-site: 20].
     #[arg(long, value_parser = parse_seconds)]
     duration_s: Option<Duration>,
     /// The fault-free time before the first fault.
@@ -65,10 +67,17 @@ pub struct DrillOptions {
     /// Churn: the epoch changes that the node misses.
     #[arg(long, default_value_t = 100, value_parser = clap::builder::RangedU64ValueParser::<usize>::from(2..=100_000))]
     epochs: usize,
+    /// Strategy: the file with the rules and the placement of the faulty members.
+    #[arg(long, value_name = "FILE", required_if_eq("name", "strategy"), value_parser = parse_strategy)]
+    strategy: Option<Strategy>,
     #[command(flatten)]
     workload: WorkloadOptions,
     #[command(flatten)]
     new_cluster: ClusterOptions,
+}
+
+fn parse_strategy(path: &str) -> Result<Strategy, String> {
+    read_strategy(path.as_ref()).map_err(|error| format!("{error:#}"))
 }
 
 #[derive(Debug, Serialize)]
@@ -82,7 +91,7 @@ pub struct DrillReport {
     pub report: Report,
 }
 
-fn start_session(name: DrillName, options: &DrillOptions) -> Result<Session> {
+fn start_session(name: DrillName, options: &DrillOptions) -> Result<(Session, Coalition)> {
     let mut workload = options.workload.clone();
     ensure!(workload.rate > 0.0, "a drill needs a --rate above 0");
     workload.read_rate.get_or_insert(workload.rate / 10.0);
@@ -92,9 +101,15 @@ fn start_session(name: DrillName, options: &DrillOptions) -> Result<Session> {
     ensure!(cluster.get_fault_bound() > 0, "a drill needs a --fault-bound above 0");
     let (duration_us, drops_refused) =
         (MAX_TIME_US, workload.drop_refused || name == DrillName::SaturatedLinks);
-    let workload = Workload::new(workload, cluster.get_genesis(), cluster.build_signer(duration_us)?)?;
-    let schedule = workload.into_schedule(duration_us, LOOKAHEAD_BYTES);
+    workload.validate(cluster.get_voter_count())?;
     cluster.start(READY_TIMEOUT)?;
+    let (mut coalition, mut signer) = (Coalition::default(), cluster.build_signer(duration_us)?);
+    if name == DrillName::Strategy {
+        coalition = strategy::prepare_coalition(&cluster, options)?;
+        signer.retain_banks(&cluster.list_honest_banks(&coalition));
+    }
+    let schedule =
+        Workload::new(workload, cluster.get_genesis(), signer)?.into_schedule(duration_us, LOOKAHEAD_BYTES);
     let options = SessionOptions {
         duration_us,
         halt_policy: HaltPolicy::Wait,
@@ -102,14 +117,15 @@ fn start_session(name: DrillName, options: &DrillOptions) -> Result<Session> {
         history_path: None,
         start_unix_ms: None,
     };
-    Session::start(cluster, schedule, &options)
+    Ok((Session::start(cluster, schedule, &options)?, coalition))
 }
 
 pub fn run_drill(DrillArguments { name, mut options }: DrillArguments) -> Result<DrillReport> {
+    ensure!(name == DrillName::Strategy || options.strategy.is_none(), "--strategy needs the drill strategy");
     name.set_default_links(&mut options.new_cluster);
-    let mut session = start_session(name, &options)?;
+    let (mut session, coalition) = start_session(name, &options)?;
     let cluster = Arc::clone(&session.cluster);
-    let mut findings = run_script(name, &options, &session);
+    let mut findings = run_script(name, &options, &session, &coalition);
     session.stop_scheduling();
     let drained = session.drain_load()?;
     let mut targets = Vec::new();
@@ -138,10 +154,10 @@ pub fn run_drill(DrillArguments { name, mut options }: DrillArguments) -> Result
 }
 
 /// A script that cannot go on is a failed condition, and the history is still checked.
-fn run_script(name: DrillName, options: &DrillOptions, session: &Session) -> Findings {
+fn run_script(name: DrillName, options: &DrillOptions, session: &Session, coalition: &Coalition) -> Findings {
     let Session { cluster, events, load, .. } = session;
     let duration = options.duration_s.unwrap_or(name.get_default_duration());
-    let drill = Drill { cluster, events, load, options, duration, findings: Default::default() };
+    let drill = Drill { cluster, events, load, options, coalition, duration, findings: Default::default() };
     let (voter_count, fault_bound) = (cluster.get_voter_count(), cluster.get_fault_bound());
     events.add_event(format!(
         "{} batches/s on {voter_count} voters, fault bound {fault_bound}",
@@ -171,7 +187,8 @@ fn list_final_conditions(cluster: &Cluster, record: &Record, findings: &Findings
         (check.is_conservation_checked, "the final balances are read and checked".into()),
         (statistics.sum_classes(|totals| totals.unanswered_count) == 0, "every operation is answered".into()),
         (
-            receipt_count == check.batch_count,
+            receipt_count == check.batch_count
+                || (findings.has_foreign_batches && receipt_count < check.batch_count),
             format!("{receipt_count} receipts for {} batches in the history", check.batch_count),
         ),
         (is_exclusion_exact, format!("exactly the guilty are excluded: {:?}", ledger.excluded)),

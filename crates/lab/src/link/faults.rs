@@ -1,7 +1,8 @@
 //! What a node's link proxy does to its messages. A drill changes it while the node runs.
 
-use std::{collections::BTreeSet, fs, io, path::Path, sync::Arc};
+use std::{collections::BTreeSet, fs, io, ops::Range, path::Path, sync::Arc};
 
+use meridel_adversary::strategy::{Coalition, Strategy};
 use meridel_types::{BankId, Certificate, Hash};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,15 @@ impl ChainDamage {
     }
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ScheduledStrategy {
+    pub strategy: Strategy,
+    pub coalition: Coalition,
+    /// The times of the wall clock at which the rules apply.
+    pub unix_ms: Range<u64>,
+}
+
 /// Each percentage is drawn for each incoming message.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -54,6 +64,8 @@ pub struct LinkFaults {
     pub chain_damage: Option<ChainDamage>,
     /// The lying behavior of the node, in the text form of `meridel_adversary::Behavior`.
     pub behavior: Option<String>,
+    /// Takes precedence over `behavior`.
+    pub strategy: Option<ScheduledStrategy>,
 }
 
 impl LinkFaults {

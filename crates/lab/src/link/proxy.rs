@@ -24,9 +24,10 @@ pub const LIAR_PROPOSAL_COUNTER: &str = "link_liar_proposals";
 /// The votes that a liar's replica cast, and those that its interceptor sent, once per recipient.
 pub const LIAR_CAST_VOTE_COUNTER: &str = "link_liar_cast_votes";
 pub const LIAR_SENT_VOTE_COUNTER: &str = "link_liar_sent_votes";
+pub const STRATEGY_COUNTER: &str = "link_started_strategies";
 pub const DAMAGE_COUNTER: &str = "link_damaged_chains";
 
-pub type LiarFactory = Box<dyn Fn(&str) -> Result<Box<dyn Interceptor>> + Send>;
+pub type LiarFactory = Box<dyn Fn(&LinkFaults) -> Result<Option<Box<dyn Interceptor>>> + Send>;
 
 pub struct LinkProxy {
     control_path: PathBuf,
@@ -77,16 +78,25 @@ impl LinkProxy {
             return;
         }
         self.reload_us = now.monotonic_us + RELOAD_INTERVAL_US;
-        if let Err(error) = self.read_faults() {
+        if let Err(error) = self.read_faults(now) {
             eprintln!("cannot apply {}; the faults stay as they are: {error:#}", self.control_path.display());
             self.reload_us += 1_000_000;
         }
     }
 
-    fn read_faults(&mut self) -> Result<()> {
-        let faults = LinkFaults::read(&self.control_path)?;
-        if faults.behavior != self.faults.behavior {
-            self.liar = faults.behavior.as_deref().map(&self.build_liar).transpose()?;
+    fn read_faults(&mut self, now: Now) -> Result<()> {
+        let mut faults = LinkFaults::read(&self.control_path)?;
+        // The interceptor outlasts the rules, so that the replica does not report what they signed.
+        if let Some(scheduled) =
+            faults.strategy.as_mut().filter(|scheduled| !scheduled.unix_ms.contains(&now.unix_ms))
+        {
+            scheduled.strategy.rules.clear();
+        }
+        if (&faults.behavior, &faults.strategy) != (&self.faults.behavior, &self.faults.strategy) {
+            self.liar = (self.build_liar)(&faults)?;
+            if faults.strategy.as_ref().is_some_and(|scheduled| !scheduled.strategy.rules.is_empty()) {
+                *self.counters.entry(STRATEGY_COUNTER).or_default() += 1;
+            }
         }
         self.faults = faults;
         Ok(())

@@ -33,6 +33,10 @@ impl BatchSigner {
         self.payment_keys.keys().copied().collect()
     }
 
+    pub fn retain_banks(&mut self, banks: &[usize]) {
+        self.payment_keys.retain(|bank, _| banks.contains(bank));
+    }
+
     /// An `index` beyond genesis names a bank that is no member.
     pub fn get_bank_id(&self, index: usize) -> BankId {
         self.bank_ids.get(index).copied().unwrap_or_else(|| BankId::from_devnet_index(index))

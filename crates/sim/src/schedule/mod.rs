@@ -7,12 +7,11 @@ mod plan;
 mod split;
 mod workload;
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
 use rand::{RngExt, SeedableRng};
 
 use crate::{
-    Check, Cluster, Coverage, Disk, MILLISECOND_US, NodeIndex, Random, Trigger, Violation, trace::trace,
+    Cluster, Coverage, Disk, MILLISECOND_US, NodeIndex, Random, Trigger, Violation, trace::trace,
+    violation::catch_panic,
 };
 use faults::{FAULTS, Repair};
 use plan::Plan;
@@ -207,12 +206,8 @@ pub fn run_schedule(seed: u64, options: &ScheduleOptions) -> ScheduleReport {
         }
         schedule.build_report(violation)
     };
-    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|payload| {
-        let message =
-            payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
-        ScheduleReport {
-            violation: Some(Check::Panic.with(message.unwrap_or_default())),
-            ..ScheduleReport::default()
-        }
+    catch_panic(run).unwrap_or_else(|violation| ScheduleReport {
+        violation: Some(violation),
+        ..ScheduleReport::default()
     })
 }

@@ -1,0 +1,398 @@
+//! Strategies: lists of generic rules that a coalition of faulty members follows. A strategy is a
+//! value, so that a search can generate it and a file can hold it. See docs/simulation.md.
+
+mod filters;
+mod generation;
+mod interceptor;
+mod observer;
+mod synthesis;
+
+use std::{fmt, num::NonZero};
+
+use meridel_replica::{Message, VoteRouting};
+use meridel_types::{BankId, Genesis, StatementKind};
+use serde::{Deserialize, Serialize};
+
+pub use self::interceptor::build_strategy_interceptor;
+
+/// What honest banks must keep against any strategy, relative to a fault-free run.
+pub const MIN_COMMITTED_SHARE: f64 = 0.9;
+pub const MAX_P99_RATIO: f64 = 3.0;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Strategy {
+    #[serde(default)]
+    pub description: String,
+    pub placement: Placement,
+    /// The most that the rules add to the traffic of each member.
+    pub budget_mbit_s: NonZero<u16>,
+    /// A message passes the filters in this order.
+    pub rules: Vec<Rule>,
+}
+
+/// Which members are faulty, in terms that fit a cluster of any size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Placement {
+    /// The faulty voters as a share of f, rounded up.
+    pub voter_percent: u8,
+    /// The number of views from the leader at the start to the first faulty voter.
+    pub first_offset: u8,
+    /// The number of views from one faulty voter to the next.
+    pub stride: NonZero<u8>,
+    /// The faulty members without a vote as a share of the exclusions that fit, rounded down.
+    pub excluded_percent: u8,
+}
+
+/// The faulty members. They coordinate through this list, the view and their wall clocks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Coalition {
+    pub voters: Vec<BankId>,
+    pub excluded: Vec<BankId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rule {
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub actors: Actors,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub condition: Condition,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub window: Window,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub peers: Peers,
+    pub action: Action,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// The faulty members that follow a rule.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Actors {
+    #[default]
+    All,
+    First,
+    AllButFirst,
+    Excluded,
+    /// One faulty voter in each view, in turn.
+    Rotating,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    #[default]
+    Always,
+    Leading,
+    Following,
+    FaultyLeader,
+    HonestLeader,
+}
+
+/// The times at which a rule applies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Window {
+    #[default]
+    Always,
+    /// The start of each period of the wall clock.
+    Periodic {
+        period_ms: NonZero<u32>,
+        percent: u8,
+    },
+    EarlyInView {
+        until_ms: u32,
+    },
+    LateInView {
+        from_ms: u32,
+    },
+}
+
+/// The senders or recipients to which a rule applies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Peers {
+    #[default]
+    All,
+    Leader,
+    NextLeader,
+    /// The leaders of this view and of the next f + 1.
+    UpcomingLeaders,
+    /// The first honest voters, rounded up.
+    Honest {
+        percent: u8,
+    },
+    /// The honest voters that `Honest` leaves out.
+    OtherHonest {
+        percent: u8,
+    },
+    /// The member's own replica, which takes the message as one from a peer.
+    OwnReplica,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Action {
+    Incoming { kind: MessageKind, filter: Filter },
+    Outgoing { kind: MessageKind, filter: Filter },
+    Send { trigger: Trigger, message: Template, count: u16 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+#[derive(strum::IntoStaticStr)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Filter {
+    Drop {
+        percent: u8,
+    },
+    Delay {
+        delay_ms: u32,
+    },
+    /// Passes `count` messages of each peer at each interval. Each item of a forward counts as one.
+    Throttle {
+        interval_ms: NonZero<u32>,
+        count: NonZero<u16>,
+    },
+    Repeat {
+        count: u16,
+    },
+    /// Adds read markers to a forward, or to an own block, which stays valid.
+    Pad {
+        bytes: u32,
+    },
+    /// Replaces the vote routing of a block.
+    Route(VoteRouting),
+    /// Replaces the progress that a message claims.
+    Claim(Claim),
+    /// Replaces the signature of a vote or a timeout with an invalid one.
+    Forge,
+    /// Gives fields extreme values, and signs again.
+    Distort,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Trigger {
+    ViewChange {
+        delay_ms: u32,
+    },
+    Timer {
+        interval_ms: NonZero<u32>,
+    },
+    /// A message of this kind arrives from an honest member.
+    Received(MessageKind),
+}
+
+/// A message whose fields are relative to the current state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+#[derive(strum::IntoStaticStr)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Template {
+    /// A valid block of read markers. It replaces the replica's blocks for the rest of the view.
+    Proposal {
+        bytes: u32,
+    },
+    /// A vote on a block that does not exist.
+    Vote {
+        view_offset: i16,
+        height_offset: i16,
+        is_commit: bool,
+    },
+    Complaint {
+        view_offset: i16,
+    },
+    Timeout {
+        view_offset: i16,
+        claim: Claim,
+    },
+    HandoverRequest {
+        view_offset: i16,
+    },
+    Forward {
+        work: WorkKind,
+        bytes: u32,
+        is_overdue: bool,
+    },
+    /// An accusation with forged evidence.
+    Flag,
+    Ping {
+        claim: Claim,
+    },
+    SyncRequest {
+        claim: Claim,
+        accepts_snapshot: bool,
+    },
+    EntryRequest {
+        entry_count: u32,
+    },
+    RecoveryRequest {
+        claim: Claim,
+    },
+    /// The newest block, with a request to pass it on to every voter.
+    Relay,
+    /// The newest message of this kind that the member has sent or received.
+    Replay(MessageKind),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[derive(strum::IntoStaticStr, strum::VariantArray)]
+#[strum(serialize_all = "kebab-case")]
+pub enum WorkKind {
+    ReadMarkers,
+    /// Valid batches of the faulty bank, with one transfer each.
+    SmallBatches,
+    /// One valid batch of the faulty bank.
+    LargeBatch,
+    ForgedBatches,
+    /// The newest batches that the member has seen.
+    RecentBatches,
+    /// The first batches that the member has seen, which are committed.
+    OldBatches,
+}
+
+/// A claim of progress, relative to the true one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Claim {
+    Current,
+    Nothing,
+    Behind(u32),
+    Ahead(u32),
+    NextView,
+    NextEpoch,
+}
+
+/// A message in a relay request has the kind of its content, and also the kind `Relay`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::VariantArray)]
+#[serde(rename_all = "snake_case")]
+#[derive(strum::IntoStaticStr)]
+#[strum(serialize_all = "kebab-case")]
+pub enum MessageKind {
+    Any,
+    Proposal,
+    PrepareVote,
+    CommitVote,
+    Aggregate,
+    Certificate,
+    Relay,
+    Complaint,
+    Timeout,
+    ViewOpener,
+    HandoverRequest,
+    Forward,
+    OverdueForward,
+    Flag,
+    Ping,
+    Pong,
+    SyncRequest,
+    SyncResponse,
+    EntryRequest,
+    EntryResponse,
+    RecoveryRequest,
+    RecoveryAnswer,
+}
+
+impl MessageKind {
+    fn from_message(message: &Message) -> Self {
+        match message {
+            Message::Proposal(_) => Self::Proposal,
+            Message::Vote(vote) if vote.statement.kind == StatementKind::Commit => Self::CommitVote,
+            Message::Vote(_) => Self::PrepareVote,
+            Message::Aggregate(_) => Self::Aggregate,
+            Message::Certificate(_) => Self::Certificate,
+            Message::Relay(relay) => Self::from_message(&relay.message.to_message()),
+            Message::Complaint { .. } => Self::Complaint,
+            Message::Timeout(_) => Self::Timeout,
+            Message::ViewOpener(_) => Self::ViewOpener,
+            Message::HandoverRequest { .. } => Self::HandoverRequest,
+            Message::Forward { is_overdue: false, .. } => Self::Forward,
+            Message::Forward { is_overdue: true, .. } => Self::OverdueForward,
+            Message::Flag(_) => Self::Flag,
+            Message::Ping { .. } => Self::Ping,
+            Message::Pong { .. } => Self::Pong,
+            Message::SyncRequest(_) => Self::SyncRequest,
+            Message::SyncResponse(_) => Self::SyncResponse,
+            Message::EntryRequest(_) => Self::EntryRequest,
+            Message::EntryResponse(_) => Self::EntryResponse,
+            Message::RecoveryRequest { .. } => Self::RecoveryRequest,
+            Message::RecoveryAnswer(_) => Self::RecoveryAnswer,
+        }
+    }
+
+    fn matches_message(self, message: &Message) -> bool {
+        match (self, message) {
+            (Self::Any, _) | (Self::Relay, Message::Relay(_)) | (Self::Forward, Message::Forward { .. }) => {
+                true
+            }
+            _ => self == Self::from_message(message),
+        }
+    }
+}
+
+fn compute_share(count: usize, percent: u8) -> usize {
+    (count * usize::from(percent.min(100))).div_ceil(100)
+}
+
+impl Placement {
+    /// Returns the banks to exclude before the strategy starts: the last of genesis.
+    pub fn select_excluded(&self, genesis: &Genesis) -> Vec<BankId> {
+        let members = &genesis.members;
+        let exclusions_left = members.len().saturating_sub(3 * usize::from(genesis.fault_bound) + 1);
+        let count = exclusions_left * usize::from(self.excluded_percent.min(100)) / 100;
+        members[members.len() - count..].iter().map(|member| member.bank).collect()
+    }
+
+    /// `leader` leads after the exclusions.
+    pub fn select_coalition(&self, genesis: &Genesis, leader: BankId) -> Coalition {
+        let excluded = self.select_excluded(genesis);
+        let members = &genesis.members[..genesis.members.len() - excluded.len()];
+        let count = compute_share(genesis.fault_bound.into(), self.voter_percent);
+        let stride = usize::from(self.stride.get()).min(members.len() / count.max(1));
+        let leader_index = members.iter().position(|member| member.bank == leader).unwrap_or(0);
+        let leaders = members.iter().cycle().skip(leader_index + usize::from(self.first_offset));
+        Coalition {
+            voters: leaders.step_by(stride).take(count).map(|member| member.bank).collect(),
+            excluded,
+        }
+    }
+}
+
+impl Coalition {
+    pub fn list_members(&self) -> Vec<BankId> {
+        [&self.voters[..], &self.excluded].concat()
+    }
+
+    pub fn contains_bank(&self, bank: BankId) -> bool {
+        self.voters.contains(&bank) || self.excluded.contains(&bank)
+    }
+}
+
+impl Strategy {
+    pub fn read(path: &std::path::Path) -> std::io::Result<Self> {
+        Ok(serde_json::from_slice(&std::fs::read(path)?)?)
+    }
+}
+
+fn format_json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("a strategy has no map with other keys than strings")
+}
+
+/// The content of a strategy file: JSON with one rule on each line.
+impl fmt::Display for Strategy {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rules = Vec::from_iter(self.rules.iter().map(|rule| format!("\n    {}", format_json(rule))));
+        writeln!(formatter, "{{\n  \"description\": {},", format_json(&self.description))?;
+        writeln!(formatter, "  \"placement\": {},", format_json(&self.placement))?;
+        writeln!(formatter, "  \"budget_mbit_s\": {},", self.budget_mbit_s)?;
+        writeln!(formatter, "  \"rules\": [{}\n  ]\n}}", rules.join(","))
+    }
+}

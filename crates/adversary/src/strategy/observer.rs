@@ -1,0 +1,229 @@
+//! What a faulty member knows of the cluster, from its replica's status and from its traffic.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use meridel_replica::{Message, Now, Progress, Proposal, Routed, Work};
+use meridel_types::{BankId, Item, SignedBatch, api::NodeStatus};
+
+use super::{Actors, Claim, Coalition, Condition, MessageKind, Peers, Rule, Window, compute_share};
+use crate::context::unwrap_relay;
+
+/// A status is costly to build, and messages show a new view sooner.
+const STATUS_INTERVAL_US: u64 = 10_000;
+const KEPT_BATCH_COUNT: usize = 2048;
+
+pub struct Observer {
+    pub bank: BankId,
+    pub coalition: Coalition,
+    /// The members of genesis, in the order in which they lead.
+    members: Vec<BankId>,
+    pub voters: Vec<BankId>,
+    pub honest_voters: Vec<BankId>,
+    fault_bound: usize,
+    /// The view may be ahead of the replica's, which lacks the blocks that a rule has changed.
+    pub progress: Progress,
+    pub view_start_us: u64,
+    /// The index in `voters` of the leader of view 0.
+    first_leader_index: u64,
+    timeout_senders: BTreeMap<u64, BTreeSet<BankId>>,
+    next_status_us: u64,
+    pub newest_messages: BTreeMap<MessageKind, Message>,
+    pub newest_proposal: Option<Arc<Proposal>>,
+    pub old_batches: Vec<SignedBatch>,
+    pub recent_batches: VecDeque<SignedBatch>,
+}
+
+impl Observer {
+    pub fn new(bank: BankId, members: Vec<BankId>, coalition: Coalition) -> Self {
+        Self {
+            bank,
+            coalition,
+            members,
+            voters: Vec::new(),
+            honest_voters: Vec::new(),
+            fault_bound: 0,
+            progress: Progress::default(),
+            view_start_us: 0,
+            first_leader_index: 0,
+            timeout_senders: BTreeMap::new(),
+            next_status_us: 0,
+            newest_messages: BTreeMap::new(),
+            newest_proposal: None,
+            old_batches: Vec::new(),
+            recent_batches: VecDeque::new(),
+        }
+    }
+
+    pub fn refresh_status(&mut self, now: Now, get_status: &dyn Fn() -> NodeStatus) {
+        if now.monotonic_us < self.next_status_us {
+            return;
+        }
+        self.next_status_us = now.monotonic_us + STATUS_INTERVAL_US;
+        let status = get_status();
+        if status.epoch != self.progress.epoch || self.voters.is_empty() {
+            self.voters =
+                self.members.iter().copied().filter(|bank| !status.excluded.contains(bank)).collect();
+            self.honest_voters =
+                self.voters.iter().copied().filter(|bank| !self.coalition.contains_bank(*bank)).collect();
+            self.progress = Progress { epoch: status.epoch, ..Progress::default() };
+            (self.fault_bound, self.view_start_us) = (status.fault_bound.into(), now.monotonic_us);
+            self.timeout_senders.clear();
+        }
+        let voter_count = self.voters.len() as u64;
+        let leader_index = self.voters.iter().position(|bank| *bank == status.leader).unwrap_or(0) as u64;
+        self.first_leader_index = leader_index + voter_count - status.view % voter_count;
+        (self.progress.ledger_size, self.progress.committed_rank) =
+            (status.ledger_size, status.committed_rank);
+        self.enter_view(now, status.epoch, status.view);
+    }
+
+    fn enter_view(&mut self, now: Now, epoch: u64, view: u64) {
+        if epoch == self.progress.epoch && view > self.progress.view {
+            (self.progress.view, self.view_start_us) = (view, now.monotonic_us);
+            self.timeout_senders.retain(|timed_out_view, _| *timed_out_view >= view);
+        }
+    }
+
+    /// Learns from the messages of the own replica and of honest members.
+    pub fn observe_message(&mut self, now: Now, routed: &Routed) {
+        let (sender, message) = match routed {
+            Routed::Incoming { sender, .. } if self.coalition.contains_bank(*sender) => return,
+            Routed::Incoming { sender, message } => (*sender, message),
+            Routed::Outgoing { message, .. } => (self.bank, message),
+        };
+        match &*unwrap_relay(message) {
+            Message::Proposal(proposal) => self.observe_proposal(now, proposal),
+            Message::ViewOpener(timeouts) => self.enter_view(now, timeouts.epoch, timeouts.view + 1),
+            Message::Timeout(timeout) if timeout.statement.epoch == self.progress.epoch => {
+                let senders = self.timeout_senders.entry(timeout.statement.view).or_default();
+                senders.insert(sender);
+                if senders.len() >= self.honest_voters.len() {
+                    self.enter_view(now, timeout.statement.epoch, timeout.statement.view + 1);
+                }
+            }
+            Message::Ping { progress, .. } | Message::Pong { progress, .. } if sender == self.bank => {
+                self.progress.highest_rank = progress.highest_rank;
+            }
+            _ => {}
+        }
+        self.newest_messages.insert(MessageKind::from_message(message), message.clone());
+    }
+
+    fn observe_proposal(&mut self, now: Now, proposal: &Arc<Proposal>) {
+        self.enter_view(now, proposal.header.epoch, proposal.header.view);
+        if self
+            .newest_proposal
+            .replace(Arc::clone(proposal))
+            .is_some_and(|last| last.header == proposal.header)
+        {
+            return;
+        }
+        for item in &proposal.payload.items {
+            let Item::Batch(batch) = item else { continue };
+            if self.old_batches.len() < KEPT_BATCH_COUNT {
+                self.old_batches.push(batch.clone());
+            }
+            self.recent_batches.push_front(batch.clone());
+        }
+        self.recent_batches.truncate(KEPT_BATCH_COUNT);
+    }
+
+    /// Returns true if the message would get a member of the coalition excluded.
+    pub fn is_self_accusation(&self, message: &Message) -> bool {
+        let is_accusation =
+            |item: &Item| matches!(item, Item::Proof(proof) if self.coalition.contains_bank(proof.offender));
+        match &*unwrap_relay(message) {
+            Message::Flag(flag) => self.coalition.contains_bank(flag.accusation.accused),
+            Message::Forward { work, .. } => {
+                work.iter().any(|work| matches!(work, Work::Item(item) if is_accusation(item)))
+            }
+            Message::Proposal(proposal) => proposal.payload.items.iter().any(is_accusation),
+            _ => false,
+        }
+    }
+
+    fn find_leader(&self, view_offset: usize) -> BankId {
+        let index = self.first_leader_index + self.progress.view + view_offset as u64;
+        self.voters[(index % self.voters.len() as u64) as usize]
+    }
+
+    pub fn is_leader_of(&self, epoch: u64, view: u64) -> bool {
+        let index = self.first_leader_index.wrapping_add(view).checked_rem(self.voters.len() as u64);
+        epoch == self.progress.epoch && index.is_some_and(|index| self.voters[index as usize] == self.bank)
+    }
+
+    /// No rule is active before the first status.
+    pub fn is_active(&self, now: Now, rule: &Rule) -> bool {
+        if self.voters.is_empty() {
+            return false;
+        }
+        let (faulty_voters, leader) = (&self.coalition.voters, self.find_leader(0));
+        let is_first = faulty_voters.first() == Some(&self.bank);
+        let is_actor = match rule.actors {
+            Actors::All => true,
+            Actors::First => is_first,
+            Actors::AllButFirst => !is_first,
+            Actors::Excluded => self.coalition.excluded.contains(&self.bank),
+            Actors::Rotating => {
+                faulty_voters.get(self.progress.view as usize % faulty_voters.len().max(1))
+                    == Some(&self.bank)
+            }
+        };
+        let is_condition_met = match rule.condition {
+            Condition::Always => true,
+            Condition::Leading => leader == self.bank,
+            Condition::Following => leader != self.bank,
+            Condition::FaultyLeader => faulty_voters.contains(&leader),
+            Condition::HonestLeader => !faulty_voters.contains(&leader),
+        };
+        let view_age_ms = (now.monotonic_us - self.view_start_us) / 1000;
+        let is_in_window = match rule.window {
+            Window::Always => true,
+            Window::Periodic { period_ms, percent } => {
+                let period_ms = u64::from(period_ms.get());
+                100 * (now.unix_ms % period_ms) < period_ms * u64::from(percent)
+            }
+            Window::EarlyInView { until_ms } => view_age_ms < until_ms.into(),
+            Window::LateInView { from_ms } => view_age_ms >= from_ms.into(),
+        };
+        is_actor && is_condition_met && is_in_window
+    }
+
+    pub fn is_selected(&self, peers: Peers, bank: BankId) -> bool {
+        let split_honest =
+            |percent| self.honest_voters.split_at(compute_share(self.honest_voters.len(), percent));
+        match peers {
+            Peers::All => true,
+            Peers::Leader => bank == self.find_leader(0),
+            Peers::NextLeader => bank == self.find_leader(1),
+            Peers::UpcomingLeaders => {
+                (0..self.fault_bound + 2).any(|offset| bank == self.find_leader(offset))
+            }
+            Peers::Honest { percent } => split_honest(percent).0.contains(&bank),
+            Peers::OtherHonest { percent } => split_honest(percent).1.contains(&bank),
+            Peers::OwnReplica => false,
+        }
+    }
+
+    pub fn build_claim(&self, claim: Claim) -> Progress {
+        let shift_progress = |distance: i64| {
+            let mut progress = self.progress;
+            let Progress { highest_rank, committed_rank, ledger_size, .. } = &mut progress;
+            for field in [&mut highest_rank.height, &mut committed_rank.height, ledger_size] {
+                *field = field.saturating_add_signed(distance);
+            }
+            progress
+        };
+        match claim {
+            Claim::Current => self.progress,
+            Claim::Nothing => Progress::default(),
+            Claim::Behind(distance) => shift_progress(-i64::from(distance)),
+            Claim::Ahead(distance) => shift_progress(distance.into()),
+            Claim::NextView => Progress { view: self.progress.view + 1, ..self.progress },
+            Claim::NextEpoch => Progress { epoch: self.progress.epoch + 1, ..self.progress },
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Builds the message that a template describes.
+
+use std::sync::Arc;
+
+use meridel_replica::{
+    EntryRequest, Message, Now, Proposal, Relay, Relayed, SyncRequest, Timeout, VoteRouting, Work,
+};
+use meridel_types::{
+    Accusation, Batch, Hash, Header, Item, MAX_AMOUNT, MAX_TRANSFER_COUNT, Nonce, Payload, SecretKey,
+    SignedBatch, Statement, StatementKind, TimeoutStatement, Transfer, encode,
+};
+use rand::RngExt;
+
+use super::{Template, WorkKind, observer::Observer};
+use crate::context::Context;
+
+const MARKER_BYTES: usize = size_of::<Hash>();
+
+pub struct Synthesizer {
+    pub context: Context,
+    pub payment_key: SecretKey,
+    /// The newest own block that has left this member.
+    pub last_block: Option<Header>,
+    /// The epoch and view in which synthesized blocks replace those of the replica.
+    pub synthesized_view: Option<(u64, u64)>,
+}
+
+impl Synthesizer {
+    pub fn generate_markers(&mut self, byte_count: u32) -> impl Iterator<Item = Hash> {
+        (0..(byte_count as usize).div_ceil(MARKER_BYTES)).map(|_| self.context.generate_hash())
+    }
+
+    /// Adds read markers, which leave the execution as it is, and signs the block again.
+    pub fn pad_block(&mut self, mut proposal: Proposal, byte_count: u32) -> Arc<Proposal> {
+        proposal.payload.read_markers.extend(self.generate_markers(byte_count));
+        proposal.header.read_root = proposal.payload.build_read_tree().compute_root();
+        proposal.header.read_count = proposal.payload.read_markers.len() as u32;
+        proposal.signature = self.context.sign_header(&proposal.header);
+        Arc::new(proposal)
+    }
+
+    fn build_block(&mut self, observer: &Observer, byte_count: u32) -> Option<Message> {
+        let view = (observer.progress.epoch, observer.progress.view);
+        let parent = self.last_block.filter(|parent| (parent.epoch, parent.view) == view)?;
+        let payload = Payload::default();
+        let (parent_hash, payload_hash) = (parent.compute_hash(), payload.compute_hash());
+        let header = Header { height: parent.height + 1, parent_hash, payload_hash, ..parent };
+        // The voters then certify the block without the replica, which does not hold it.
+        let routing = VoteRouting::All;
+        let newest = observer.newest_proposal.as_deref()?;
+        let block =
+            self.pad_block(Proposal { header, routing, justification: None, payload, ..*newest }, byte_count);
+        (self.last_block, self.synthesized_view) = (Some(block.header), Some(view));
+        Some(Message::Proposal(block))
+    }
+
+    /// Returns a batch of this bank with the date of `model`. Its transfers exceed every balance.
+    fn build_batch(&mut self, model: &SignedBatch, transfer_count: usize) -> Batch {
+        let transfer = Transfer {
+            creditor: self.context.choose_peer(),
+            amount: MAX_AMOUNT,
+            uetr: None,
+            ..model.transfers[0].clone()
+        };
+        Batch {
+            debtor: self.context.bank,
+            batch_id: format!("{:x}", self.context.random.random::<u128>()),
+            transfers: vec![transfer; transfer_count.clamp(1, MAX_TRANSFER_COUNT)],
+            predecessor: None,
+            ..Batch::clone(model)
+        }
+    }
+
+    fn build_work(&mut self, observer: &Observer, kind: WorkKind, byte_count: u32) -> Option<Vec<Work>> {
+        if kind == WorkKind::ReadMarkers {
+            return Some(self.generate_markers(byte_count).map(Work::ReadMarker).collect());
+        }
+        let model = observer.recent_batches.front()?;
+        let build_item = |index: usize| {
+            Item::Batch(match kind {
+                WorkKind::RecentBatches => {
+                    observer.recent_batches[index % observer.recent_batches.len()].clone()
+                }
+                WorkKind::OldBatches => observer.old_batches[index % observer.old_batches.len()].clone(),
+                WorkKind::ForgedBatches => {
+                    SignedBatch::new(self.build_batch(model, 1), *model.get_signature())
+                }
+                WorkKind::LargeBatch => {
+                    let transfer_bytes = encode(&self.build_batch(model, 1).transfers[0]).len();
+                    self.build_batch(model, (byte_count as usize).div_ceil(transfer_bytes))
+                        .sign(&self.payment_key)
+                }
+                WorkKind::SmallBatches | WorkKind::ReadMarkers => {
+                    self.build_batch(model, 1).sign(&self.payment_key)
+                }
+            })
+        };
+        let (mut items, mut work, mut total_bytes) = ((0..).map(build_item), Vec::new(), 0);
+        while total_bytes < byte_count as usize {
+            let item = items.next()?;
+            total_bytes += item.compute_encoded_length();
+            work.push(Work::Item(item));
+        }
+        Some(work)
+    }
+
+    /// Returns `None` if the member has not yet seen what the message needs.
+    pub fn build_message(&mut self, now: Now, observer: &Observer, template: Template) -> Option<Message> {
+        let (progress, chain_id) = (observer.progress, self.context.chain_id);
+        let (epoch, get_view) =
+            (progress.epoch, |offset: i16| progress.view.saturating_add_signed(offset.into()));
+        let build_statement =
+            |view, height, kind, block_hash| Statement { chain_id, epoch, view, height, kind, block_hash };
+        Some(match template {
+            Template::Proposal { bytes } => self.build_block(observer, bytes)?,
+            Template::Vote { view_offset, height_offset, is_commit } => {
+                let newest = observer.newest_proposal.as_ref()?;
+                let height = newest.header.height.saturating_add_signed(height_offset.into());
+                let kind = if is_commit { StatementKind::Commit } else { StatementKind::Prepare };
+                self.context.build_vote(
+                    build_statement(get_view(view_offset), height, kind, chain_id),
+                    newest.signature,
+                )
+            }
+            Template::Complaint { view_offset } => {
+                Message::Complaint { epoch, through_view: get_view(view_offset) }
+            }
+            Template::Timeout { view_offset, claim } => {
+                let highest_rank = observer.build_claim(claim).highest_rank;
+                let statement = TimeoutStatement { epoch, view: get_view(view_offset), highest_rank };
+                let signature = self.context.voting_key.sign(&statement.compute_digest(chain_id));
+                Message::Timeout(Timeout { statement, signature })
+            }
+            Template::HandoverRequest { view_offset } => {
+                Message::HandoverRequest { epoch, fence: get_view(view_offset) }
+            }
+            Template::Forward { work, bytes, is_overdue } => {
+                Message::Forward { work: self.build_work(observer, work, bytes)?, is_overdue }
+            }
+            Template::Flag => {
+                let evidence = [(); 2].map(|()| {
+                    let block_hash = self.context.generate_hash();
+                    self.context.sign_statement(build_statement(
+                        progress.view,
+                        1,
+                        StatementKind::Prepare,
+                        block_hash,
+                    ))
+                });
+                let accused = *observer.honest_voters.first()?;
+                let accusation = Accusation { accused, evidence: Some(evidence) };
+                Message::Flag(Box::new(accusation.sign(chain_id, observer.bank, &self.context.transport_key)))
+            }
+            Template::Ping { claim } => {
+                Message::Ping { id: now.monotonic_us, progress: observer.build_claim(claim) }
+            }
+            Template::SyncRequest { claim, accepts_snapshot } => Message::SyncRequest(SyncRequest {
+                id: self.context.random.random(),
+                progress: observer.build_claim(claim),
+                held_blocks: Vec::new(),
+                awaited_markers: Vec::new(),
+                first_link_epoch: accepts_snapshot.then_some(0),
+            }),
+            Template::EntryRequest { entry_count } => {
+                let size = progress.ledger_size;
+                Message::EntryRequest(EntryRequest {
+                    start: size.saturating_sub(entry_count.into()),
+                    end: size,
+                    size,
+                })
+            }
+            Template::RecoveryRequest { claim } => Message::RecoveryRequest {
+                nonce: Nonce(self.context.random.random()),
+                progress: observer.build_claim(claim),
+            },
+            Template::Relay => {
+                let message = Relayed::Proposal(observer.newest_proposal.clone()?);
+                Message::Relay(Box::new(Relay { message, recipients: observer.honest_voters.clone() }))
+            }
+            Template::Replay(kind) => {
+                observer.newest_messages.values().find(|message| kind.matches_message(message))?.clone()
+            }
+        })
+    }
+}
