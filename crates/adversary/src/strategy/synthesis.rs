@@ -171,6 +171,7 @@ impl Synthesizer {
             }
             Template::RecoveryRequest { claim } => Message::RecoveryRequest {
                 nonce: Nonce(self.context.random.random()),
+                needs_witnesses: true,
                 progress: observer.build_claim(claim),
             },
             Template::Relay => {
