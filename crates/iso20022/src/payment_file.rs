@@ -60,11 +60,12 @@ pub struct OriginalTransaction {
 impl OriginalTransaction {
     /// Returns the sender's own name of the payment: `TxId`, else `InstrId` with `EndToEndId`. Senders
     /// reuse such names, so only one with the same creditor, amount and date marks a repeated payment.
+    /// UETRs in the ledger are derived from this text, so it must never change.
     pub fn get_payment_id(&self) -> Option<String> {
         let select = |identifier: &Option<String>| identifier.clone().filter(|text| !is_placeholder(text));
-        select(&self.transaction_id).map(|identifier| format!("TxId {identifier:?}")).or_else(|| {
+        select(&self.transaction_id).map(|identifier| format!("TxId \"{identifier}\"")).or_else(|| {
             let end_to_end_id = select(&self.end_to_end_id).unwrap_or_default();
-            Some(format!("InstrId {:?} with EndToEndId {end_to_end_id:?}", select(&self.instruction_id)?))
+            Some(format!("InstrId \"{}\" with EndToEndId \"{end_to_end_id}\"", select(&self.instruction_id)?))
         })
     }
 }
