@@ -16,7 +16,7 @@ use meridel_types::{
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::{Notify, oneshot},
-    time::Instant,
+    time::{Instant, sleep},
 };
 
 use crate::NodeFailure;
@@ -24,6 +24,13 @@ use crate::NodeFailure;
 /// A node that stops reading costs at most about twice this much memory.
 const MAX_UNSENT_BYTES: usize = 32 << 20;
 const READ_BUFFER_BYTES: usize = 64 << 10;
+/// An idle connection is pinged this often, which also keeps it in the tables of NATs and proxies.
+const KEEPALIVE_INTERVAL_S: usize = 15;
+/// A connection is dead if no byte arrives for this long after a ping. A NAT or proxy that has dropped
+/// it may send neither FIN nor RST, and may even acknowledge its bytes.
+const PING_TIMEOUT_S: usize = 4;
+/// A ping can wait behind a large request, which gets its transfer time at this rate.
+const MIN_BYTES_PER_SECOND: usize = 128 << 10;
 
 /// The cheapest request that passes through the replica's thread. Its response is an empty list.
 pub const PING_REQUEST: Request = Request::GetEpochLinks { first_epoch: u64::MAX };
@@ -46,6 +53,8 @@ struct State {
     receive_time: Option<Instant>,
     /// Cleared by any received bytes.
     ping_time: Option<Instant>,
+    /// The largest request since no call was waiting.
+    largest_request_bytes: usize,
 }
 
 impl State {
@@ -122,11 +131,13 @@ impl Connection {
         if state.unsent.len() > MAX_UNSENT_BYTES {
             return Err(NodeFailure::Connection(format!("more than {MAX_UNSENT_BYTES} bytes are unsent")));
         }
-        let was_idle = state.unsent.is_empty();
+        let (unsent_bytes, is_first) = (state.unsent.len(), state.waiters.is_empty());
         let id = state.push_request(request.clone());
+        let earlier_bytes = if is_first { 0 } else { state.largest_request_bytes };
+        state.largest_request_bytes = earlier_bytes.max(state.unsent.len() - unsent_bytes);
         state.waiters.insert(id, sender);
         drop(state);
-        if was_idle {
+        if unsent_bytes == 0 {
             self.has_unsent.notify_one();
         }
         Ok(id)
@@ -139,12 +150,40 @@ impl Connection {
             return Liveness::Silent;
         }
         let idle_duration = state.receive_time.map_or(Duration::MAX, |time| now - time);
-        if idle_duration >= interval && state.ping_time.is_none() {
+        if idle_duration >= interval {
+            self.send_ping(&mut state, now);
+        }
+        if idle_duration < 2 * interval { Liveness::Responsive } else { Liveness::Unknown }
+    }
+
+    fn send_ping(&self, state: &mut State, now: Instant) {
+        if state.ping_time.is_none() {
             state.ping_time = Some(now);
             state.push_request(PING_REQUEST);
             self.has_unsent.notify_one();
         }
-        if idle_duration < 2 * interval { Liveness::Responsive } else { Liveness::Unknown }
+    }
+
+    /// Returns once the connection is dead. It counts its own wake-ups instead of the time, so that a
+    /// pause of this process is not blamed on the connection.
+    async fn detect_silence(&self) -> io::Result<std::convert::Infallible> {
+        let (mut receive_time, mut silent_seconds, mut ping_seconds) = (None, 0, 0);
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            let mut state = self.lock_state();
+            if std::mem::replace(&mut receive_time, state.receive_time) != state.receive_time {
+                (silent_seconds, ping_seconds) = (0, 0);
+                continue;
+            }
+            silent_seconds += 1;
+            ping_seconds += usize::from(state.ping_time.is_some());
+            if ping_seconds >= PING_TIMEOUT_S + state.largest_request_bytes / MIN_BYTES_PER_SECOND {
+                return Err(io::Error::other(format!("no answer to a ping within {ping_seconds} s")));
+            }
+            if !state.waiters.is_empty() || silent_seconds >= KEEPALIVE_INTERVAL_S {
+                self.send_ping(&mut state, Instant::now());
+            }
+        }
     }
 
     /// Moves frames in both directions, and returns the error that ended the stream.
@@ -152,6 +191,7 @@ impl Connection {
         let Err(error) = tokio::select! {
             result = self.read_frames(reader) => result,
             result = self.write_frames(writer) => result,
+            result = self.detect_silence() => result,
         };
         error
     }

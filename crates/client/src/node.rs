@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    net::SocketAddr,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering},
@@ -9,20 +10,27 @@ use std::{
     time::Duration,
 };
 
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use meridel_network::tls;
 use meridel_types::{
     BankId, PublicKey, SecretKey,
     api::{Request, Response},
 };
-use tokio::{net::TcpStream, task::AbortHandle, time::Instant};
-use tokio_rustls::TlsConnector;
+use tokio::{
+    net::{TcpStream, lookup_host},
+    task::AbortHandle,
+    time::{Instant, timeout},
+};
+use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::{
     NodeFailure,
     connection::{Connection, Liveness},
 };
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// For the name lookup, TCP and TLS together.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 /// The least time between two connection attempts. Requests in between fail at once.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -40,7 +48,7 @@ pub(crate) struct Target {
 /// Any other host name gets TLS even if it resolves to loopback, as a machine's own name often does.
 pub(crate) fn is_loopback_address(address: &str) -> bool {
     address.starts_with("localhost:")
-        || address.parse::<std::net::SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
+        || address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
 }
 
 struct OpenConnection {
@@ -131,21 +139,80 @@ async fn connect_and_run(
     target: &Target,
     access_key: Option<&SecretKey>,
 ) -> io::Result<std::convert::Infallible> {
-    let mut socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(&target.address)).await??;
+    let stream = timeout(CONNECT_TIMEOUT, async {
+        let addresses = lookup_host(&target.address).await?;
+        race_addresses(addresses, |address| open_stream(address, target, access_key)).await
+    });
+    Err(match stream.await?? {
+        Stream::Plain(mut socket) => {
+            let (reader, writer) = socket.split();
+            connection.run(reader, writer).await
+        }
+        Stream::Tls(stream) => {
+            let (reader, writer) = tokio::io::split(stream);
+            connection.run(reader, writer).await
+        }
+    })
+}
+
+enum Stream {
+    Plain(TcpStream),
+    Tls(Box<TlsStream<TcpStream>>),
+}
+
+async fn open_stream(
+    address: SocketAddr,
+    target: &Target,
+    access_key: Option<&SecretKey>,
+) -> io::Result<Stream> {
+    let socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
-    if !target.protect_loopback
-        && is_loopback_address(&target.address)
-        && socket.peer_addr()?.ip().is_loopback()
-    {
-        let (reader, writer) = socket.split();
-        return Err(connection.run(reader, writer).await);
+    if !target.protect_loopback && is_loopback_address(&target.address) && address.ip().is_loopback() {
+        return Ok(Stream::Plain(socket));
     }
     let transport_key = target.transport_key.ok_or_else(|| {
         io::Error::other(format!("no verified member list has the transport key of {}", target.bank))
     })?;
     let access_key = access_key.ok_or_else(|| io::Error::other("access_key is required for TLS"))?;
     let config = tls::build_client_config(Some(&tls::Identity::new(access_key)), transport_key);
-    let handshake = TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), socket);
-    let (reader, writer) = tokio::io::split(tokio::time::timeout(CONNECT_TIMEOUT, handshake).await??);
-    Err(connection.run(reader, writer).await)
+    let stream = TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), socket).await?;
+    Ok(Stream::Tls(Box::new(stream)))
+}
+
+/// Returns the first stream that opens. The next address is tried as soon as one fails or is slow, so
+/// that an address without an answer, or with another server, hides no other (RFC 8305).
+async fn race_addresses<T, F: Future<Output = io::Result<T>>>(
+    addresses: impl Iterator<Item = SocketAddr>,
+    open: impl Fn(SocketAddr) -> F,
+) -> io::Result<T> {
+    let (mut addresses, mut attempts) = (addresses.fuse(), FuturesUnordered::new());
+    let mut last_error = io::Error::other("the name has no address");
+    loop {
+        attempts.extend(addresses.next().map(&open));
+        match timeout(NEXT_ADDRESS_DELAY, attempts.next()).await {
+            Ok(Some(Ok(stream))) => return Ok(stream),
+            Ok(Some(Err(error))) => last_error = error,
+            Ok(None) => return Err(last_error),
+            Err(_) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn silent_and_failing_addresses_hide_no_later_one() {
+        let open = async |address: SocketAddr| match address.port() {
+            1 => std::future::pending().await,
+            2 => Err(io::Error::other("another server")),
+            port => Ok(port),
+        };
+        let race = |ports: &'static [u16]| {
+            race_addresses(ports.iter().map(|&port| ([127, 0, 0, 1], port).into()), open)
+        };
+        assert_eq!(race(&[1, 2, 1, 3, 4]).await.unwrap(), 3);
+        assert_eq!(race(&[2, 2]).await.unwrap_err().to_string(), "another server");
+    }
 }

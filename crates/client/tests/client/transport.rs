@@ -3,7 +3,11 @@ use std::sync::Arc;
 use meridel_client::{Client, ClientOptions, NodeEndpoint, Verifier};
 use meridel_network::tls;
 use meridel_types::{Addresses, MotionAction, api::ClientFrame};
-use tokio::net::TcpListener;
+use tokio::{
+    io,
+    net::{TcpListener, TcpStream},
+    sync::watch,
+};
 
 use crate::mock_node::{MockCluster, get_bank, wait_until};
 
@@ -79,4 +83,37 @@ async fn changed_address_is_followed_and_kept() {
     client.get_status().await.unwrap();
     wait_until(|| client.list_nodes()[0].stream == stream).await;
     assert_eq!(open_client().list_nodes()[0].stream, stream);
+}
+
+/// Forwards to `target`. Once `generation` changes, the earlier connections discard all data.
+async fn start_dropping_proxy(target: String, generation: watch::Receiver<u32>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let (mut server, mut generation) =
+                (TcpStream::connect(&target).await.unwrap(), generation.clone());
+            generation.mark_unchanged();
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = generation.changed() => drop(io::copy(&mut client, &mut io::sink()).await),
+                    _ = io::copy_bidirectional(&mut client, &mut server) => {}
+                }
+            });
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn connection_that_a_proxy_dropped_silently_is_replaced() {
+    let cluster = MockCluster::start(4).await;
+    let generation = watch::Sender::new(0);
+    let stream = start_dropping_proxy(cluster.endpoints[0].stream.clone(), generation.subscribe()).await;
+    let nodes = vec![NodeEndpoint { bank: get_bank(0), stream }];
+    let client = Client::new(ClientOptions { nodes, ..cluster.build_options() }).unwrap();
+    client.submit_batch(&cluster.sign_batch("before")).await.unwrap();
+    generation.send_replace(1);
+    assert_eq!(client.submit_batch(&cluster.sign_batch("after")).await.unwrap().position, 1);
 }
