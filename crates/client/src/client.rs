@@ -17,6 +17,7 @@ use meridel_types::{
 
 use crate::{
     ClientConfig, ClientError, NodeEndpoint, NodeFailure, Verifier,
+    failover_window::FailoverWindow,
     hedging::{CallKind, Hedging},
     node::Node,
     node_table::NodeTable,
@@ -70,6 +71,7 @@ pub(crate) struct ClientInner {
     pub nodes: NodeTable,
     /// By `CallKind`.
     pub hedging: [Hedging; 3],
+    pub failover_window: FailoverWindow,
     bank: BankId,
     payment_key: Option<SecretKey>,
     is_refreshing_members: AtomicBool,
@@ -88,10 +90,12 @@ impl Client {
     /// Opens no connection: each node is connected when it is first asked.
     pub fn new(options: ClientOptions) -> Result<Self, ClientError> {
         let voter_count = options.verifier.get_newest_membership().get_voter_count();
+        let hedging = std::array::from_fn(|_| Hedging::new(options.hedge_delay, voter_count));
         let inner = ClientInner {
             nodes: NodeTable::new(&options)?,
             verifier: options.verifier,
-            hedging: std::array::from_fn(|_| Hedging::new(options.hedge_delay, voter_count)),
+            failover_window: FailoverWindow::new(hedging[CallKind::Batch as usize].compute_delay()),
+            hedging,
             bank: options.bank,
             payment_key: options.payment_key,
             is_refreshing_members: AtomicBool::new(false),

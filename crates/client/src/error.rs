@@ -15,7 +15,8 @@ pub enum ClientError {
     #[error("cannot write the statement: {0}")]
     Output(String),
     /// More than f voters gave the same refusal, so at least one honest voter did. For a request
-    /// to a single node, that node refused. An earlier copy of a batch may have settled.
+    /// to a single node, that node refused. One node's `overloaded` suffices for a batch while the
+    /// client's other batches find the cluster congested. An earlier copy of a batch may have settled.
     #[error("refused by {} ({}): {error}", format_banks(banks), format_code(error.code))]
     Refused { error: Error, banks: Vec<BankId> },
     /// No verified answer arrived. A submitted item may still be ordered.

@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     Client, ClientError, NodeFailure,
     connection::Liveness,
+    failover_window::{Admission, FailoverPermit, FailoverWindow},
     hedging::{CallKind, HedgeTimer},
     node::Node,
 };
@@ -34,6 +35,40 @@ struct Schedule<'a> {
     first_index: usize,
     /// In the order of the first attempts.
     attempts: Vec<NodeAttempts>,
+}
+
+/// A call's claim on the failover window. Only batches have a window.
+struct Gate<'a> {
+    window: Option<&'a FailoverWindow>,
+    permit: Option<FailoverPermit<'a>>,
+    is_congested: bool,
+}
+
+impl Gate<'_> {
+    /// Returns true if the call may ask a further node although its nodes are responsive.
+    fn try_open(&mut self, now: Instant) -> bool {
+        let Some(window) = self.window.filter(|_| self.permit.is_none()) else { return true };
+        match window.request_permit(now) {
+            Admission::Granted(permit) => self.permit = Some(permit),
+            denial => self.is_congested = matches!(denial, Admission::Congested),
+        }
+        self.permit.is_some()
+    }
+
+    /// Returns the node that the window proposes, once.
+    fn take_node_index(&mut self, schedule: &Schedule<'_>) -> Option<usize> {
+        let index = self.permit.as_mut()?.node_index.take()? % schedule.nodes.len();
+        schedule.is_untried(index).then_some(index)
+    }
+
+    fn record_answer(&self, node_index: Option<usize>, last_attempt_time: Instant) {
+        let now = Instant::now();
+        match (&self.permit, self.window) {
+            (Some(permit), _) => permit.record_answer(now, node_index, now - last_attempt_time),
+            (None, Some(window)) => window.record_direct_answer(now),
+            (None, None) => {}
+        }
+    }
 }
 
 /// Returns true if the same request can succeed later on the same node.
@@ -120,6 +155,13 @@ impl<'a> Schedule<'a> {
         })
     }
 
+    /// Returns the `overloaded` refusal and the nodes that gave it, if any did.
+    fn find_overload(&self) -> Option<ClientError> {
+        let refusals = || self.list_refusals().filter(|(_, error)| error.code == ErrorCode::Overloaded);
+        let error = refusals().next()?.1.clone();
+        Some(ClientError::Refused { error, banks: refusals().map(|(bank, _)| bank).collect() })
+    }
+
     fn has_every_node_refused(&self) -> bool {
         self.list_refusals().filter(|(_, error)| !is_transient(error.code)).count() == self.nodes.len()
     }
@@ -134,6 +176,9 @@ impl Client {
     /// Runs `attempt` on the entry node. It adds the next node at once when an attempt fails, when
     /// the awaited nodes are silent, and when [`HedgeTimer`] says so. `attempt` includes the
     /// verification, so a node that stalls it delays no other node's answer.
+    ///
+    /// A batch that a responsive node delays or refuses as overloaded needs a permit of the
+    /// [`FailoverWindow`] to go further. If no node holds it, congestion ends the call with that refusal.
     pub(crate) async fn call_with_failover<T, F>(
         &self,
         kind: CallKind,
@@ -158,33 +203,50 @@ impl Client {
             let age = hedging.compute_forced_age(self.timeout, schedule.attempts.len(), fault_bound);
             age.filter(|_| schedule.has_untried_node()).map_or(deadline, |age| start_time + age)
         };
+        let window = matches!(kind, CallKind::Batch).then_some(&self.inner.failover_window);
+        let (mut gate, mut last_attempt_time) = (Gate { window, permit: None, is_congested: false }, now);
         loop {
             let delay = hedging.compute_delay();
             let tick = delay / TICKS_PER_DELAY;
             let mut started = None;
-            if retry_time.take_if(|time| now >= *time).is_some() || now >= find_forced_time(&schedule) {
-                started = schedule.start_attempt(None, now);
+            let (overload, is_forced) = (schedule.find_overload(), now >= find_forced_time(&schedule));
+            if overload.is_some() && !gate.try_open(now) {
+                if let Some(overload) = overload.filter(|_| gate.is_congested && running.is_empty()) {
+                    return Err(overload);
+                }
+                tick_time = compute_tick_time(now - start_time, delay, now);
+                retry_time = Some(tick_time);
+            } else if retry_time.take_if(|time| now >= *time).is_some() || (is_forced && gate.try_open(now)) {
+                started = schedule.start_attempt(gate.take_node_index(&schedule), now);
             } else if now >= tick_time {
                 let fallback_index =
                     hedging.get_fallback_node().and_then(|bank| schedule.find_untried_index(bank));
                 if let Some(index) = schedule.find_substitute_index(fallback_index, now, tick) {
                     started = schedule.start_attempt(Some(index), now);
-                } else if timer.try_hedge(now, delay, fallback_index.is_some() || running.is_empty()) {
-                    started = schedule.start_attempt(fallback_index, now);
+                } else if timer.is_hedge_due(now, delay, fallback_index.is_some() || running.is_empty())
+                    && gate.try_open(now)
+                {
+                    timer.count_hedge();
+                    started = schedule.start_attempt(gate.take_node_index(&schedule).or(fallback_index), now);
                 }
-                // Old calls tick less often, so that a long backlog costs little processor time.
-                tick_time = now + ((now - start_time) / TICKS_PER_DELAY).clamp(tick, delay);
+                tick_time = compute_tick_time(now - start_time, delay, now);
             }
             if let Some((slot, node)) = started {
                 timer.record_attempt(now);
+                last_attempt_time = now;
                 tick_time = if node.was_silent() { now } else { now + tick };
                 running.push(async move { (slot, node, now, attempt(Arc::clone(node)).await) });
             }
-            let wake_time = retry_time.unwrap_or(deadline).min(tick_time).min(find_forced_time(&schedule));
+            // A call that is overdue without a permit asks again at its next tick.
+            let forced_time =
+                Some(find_forced_time(&schedule)).filter(|time| *time > now || started.is_some());
+            let wake_time =
+                [retry_time, forced_time].into_iter().flatten().fold(tick_time.min(deadline), Instant::min);
             tokio::select! {
                 biased;
                 Some((slot, node, attempt_time, result)) = running.next() => match result {
                     Ok(answer) => {
+                        gate.record_answer((slot > 0).then(|| schedule.attempts[slot].index), last_attempt_time);
                         if slot == 0 {
                             hedging.record_entry_answer(attempt_time, Instant::now());
                         } else {
@@ -197,6 +259,12 @@ impl Client {
                         now = Instant::now();
                         schedule.record_failure(slot, failure, now);
                         let delay = self.judge_failure(&schedule, slot)?;
+                        if let (None, Some(_)) = (delay, window) {
+                            gate.permit.iter().for_each(|permit| permit.record_congestion(now));
+                            if let Some(overload) = schedule.find_overload().filter(|_| running.is_empty()) {
+                                return Err(overload);
+                            }
+                        }
                         retry_time = retry_time.or(delay.map(|delay| now + delay));
                     }
                 },
@@ -208,7 +276,7 @@ impl Client {
         }
     }
 
-    /// Returns the delay before the next attempt, `None` to leave that to the hedge timer, or the
+    /// Returns the delay before the next attempt, `None` if the cluster is overloaded, or the
     /// refusal that more than f voters share.
     fn judge_failure(&self, schedule: &Schedule<'_>, slot: usize) -> Result<Option<Duration>, ClientError> {
         let delay = Some(if schedule.has_untried_node() { Duration::ZERO } else { RETRY_DELAY });
@@ -226,8 +294,14 @@ impl Client {
             return Err(ClientError::Refused { error: error.clone(), banks });
         }
         // Asking every node at once would multiply the load of an overloaded cluster.
-        Ok(if is_confirmed && error.code == ErrorCode::Overloaded { None } else { delay })
+        let is_last = is_confirmed || !schedule.has_untried_node();
+        Ok(if is_last && error.code == ErrorCode::Overloaded { None } else { delay })
     }
+}
+
+/// Old calls tick less often, so that a long backlog costs little processor time.
+fn compute_tick_time(age: Duration, delay: Duration, now: Instant) -> Instant {
+    now + (age / TICKS_PER_DELAY).clamp(delay / TICKS_PER_DELAY, delay)
 }
 
 async fn call_once<T>(

@@ -145,16 +145,18 @@ impl<'a> HedgeTimer<'a> {
         self.attempt_time + delay * interval
     }
 
-    /// Returns true if the call asks one more node now. The caller sets `has_cause` if the fallback node
+    /// Returns true if the call should ask one more node now. The caller sets `has_cause` if the fallback node
     /// is untried, or if no attempt is running.
-    pub fn try_hedge(&mut self, now: Instant, delay: Duration, has_cause: bool) -> bool {
-        let is_due = now >= self.compute_due_time(delay)
+    pub fn is_hedge_due(&mut self, now: Instant, delay: Duration, has_cause: bool) -> bool {
+        now >= self.compute_due_time(delay)
             && (has_cause
                 || now >= self.attempt_time + delay * MAX_INTERVAL
                 || self.hedging.has_answer_after(self.attempt_time + delay / 2)
-                || self.try_become_probe());
-        self.hedge_count += u32::from(is_due);
-        is_due
+                || self.try_become_probe())
+    }
+
+    pub fn count_hedge(&mut self) {
+        self.hedge_count += 1;
     }
 
     fn try_become_probe(&mut self) -> bool {
@@ -174,7 +176,12 @@ mod tests {
         let start_time = timer.attempt_time;
         let is_hedge = |&count: &u32| {
             let now = start_time + DELAY * count;
-            timer.try_hedge(now, DELAY, false).then(|| timer.record_attempt(now)).is_some()
+            let is_due = timer.is_hedge_due(now, DELAY, false);
+            if is_due {
+                timer.count_hedge();
+                timer.record_attempt(now);
+            }
+            is_due
         };
         (1..=20).filter(is_hedge).collect()
     }

@@ -17,6 +17,7 @@ mod connection;
 mod epoch_store;
 mod error;
 mod failover;
+mod failover_window;
 mod feed;
 mod hedging;
 mod history;

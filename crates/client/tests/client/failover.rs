@@ -144,10 +144,9 @@ async fn overloaded_cluster_is_not_asked_node_by_node() {
     for index in 0..4 {
         cluster.set_behavior(index, |_, _| refuse_with(ErrorCode::Overloaded));
     }
-    let client = cluster.build_client().with_timeout(Duration::from_millis(500));
-    assert!(matches!(client.submit_batch(&cluster.sign_batch("b")).await, Err(ClientError::Unknown { .. })));
-    wait_until(|| !cluster.list_asked_nodes().is_empty()).await;
-    assert!(cluster.list_asked_nodes().len() <= 2);
+    let error = cluster.build_client().submit_batch(&cluster.sign_batch("b")).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Overloaded));
+    assert_eq!(cluster.list_asked_nodes(), [0, 1]);
 }
 
 #[tokio::test]

@@ -6,4 +6,5 @@ mod feed;
 mod lies;
 mod mock_ledger;
 mod mock_node;
+mod overload;
 mod transport;

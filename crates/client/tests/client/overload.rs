@@ -1,0 +1,76 @@
+//! Many batches at once, against nodes that are overloaded or only say so.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use meridel_client::{Client, ClientError, ClientOptions};
+use meridel_types::{ErrorCode, Receipt, api::Response};
+
+use crate::mock_node::{MockCluster, Reply};
+
+const BATCH_COUNT: usize = 200;
+
+fn refuse_as_overloaded() -> Reply {
+    Reply::Respond(Response::Error(ErrorCode::Overloaded.with("refused by the mock")))
+}
+
+fn build_client(cluster: &MockCluster, hedge_delay_ms: u64) -> Client {
+    let hedge_delay = Duration::from_millis(hedge_delay_ms);
+    Client::new(ClientOptions { hedge_delay, ..cluster.build_options() }).unwrap()
+}
+
+async fn submit_batches(cluster: &MockCluster, client: &Client) -> Vec<Result<Receipt, ClientError>> {
+    let batches: Vec<_> = (0..BATCH_COUNT).map(|index| cluster.sign_batch(&format!("b-{index}"))).collect();
+    join_all(batches.iter().map(|batch| client.submit_batch(batch))).await
+}
+
+fn count_copies(cluster: &MockCluster) -> usize {
+    cluster.list_asked_nodes().into_iter().filter(|&index| index != 0).count()
+}
+
+#[tokio::test]
+async fn saturated_cluster_refuses_each_batch_and_gets_few_copies() {
+    let cluster = MockCluster::start(4).await;
+    (0..4).for_each(|index| cluster.set_behavior(index, |_, _| refuse_as_overloaded()));
+    for result in submit_batches(&cluster, &build_client(&cluster, 4000)).await {
+        assert_eq!(result.unwrap_err().get_code(), Some(ErrorCode::Overloaded));
+    }
+    assert!((1..=4).contains(&count_copies(&cluster)), "{}", count_copies(&cluster));
+}
+
+#[tokio::test]
+async fn stalled_cluster_gets_few_copies_until_the_timeout() {
+    let cluster = MockCluster::start(4).await;
+    (0..4).for_each(|index| cluster.set_behavior(index, |_, _| Reply::Ignore));
+    // The timeout is long enough for every call to be due for a copy.
+    let client = build_client(&cluster, 1000).with_timeout(Duration::from_millis(4500));
+    assert!(submit_batches(&cluster, &client).await.iter().all(Result::is_err));
+    assert!((1..=12).contains(&count_copies(&cluster)), "{}", count_copies(&cluster));
+}
+
+#[tokio::test]
+async fn node_that_falsely_refuses_most_batches_stops_none() {
+    let cluster = MockCluster::start(4).await;
+    let mut request_count = 0;
+    cluster.set_behavior(0, move |ledger, request| {
+        request_count += 1;
+        if request_count % 20 == 0 {
+            Reply::Respond(ledger.answer_request(request))
+        } else {
+            refuse_as_overloaded()
+        }
+    });
+    for result in submit_batches(&cluster, &build_client(&cluster, 4000)).await {
+        result.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn dead_node_costs_no_batch_while_one_other_is_overloaded() {
+    let cluster = MockCluster::start(4).await;
+    cluster.set_behavior(0, |_, _| Reply::Disconnect);
+    cluster.set_behavior(1, |_, _| refuse_as_overloaded());
+    for result in submit_batches(&cluster, &build_client(&cluster, 4000)).await {
+        result.unwrap();
+    }
+}
