@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use meridel_replica::{
-    FatalError, Interceptor, Message, Now, Output, Replica, ReplicaConfig, RequestId, Routed, SyncId,
+    FatalError, Interceptor, Message, Now, Output, Replica, ReplicaConfig, RequestId, Routed, Settings,
+    SyncId,
 };
 use meridel_types::{BankId, api::Request};
 use rand::RngExt;
@@ -80,6 +81,8 @@ pub(crate) struct Node {
     /// Increases at each start and each stop.
     pub run: u32,
     pub clock_offset_ms: i64,
+    /// They apply at the next start.
+    pub settings: Settings,
     pub capacity: Capacity,
     pub usage: Usage,
     /// Recorded only for load runs.
@@ -110,6 +113,7 @@ impl Cluster {
             interceptor: None,
             run: 0,
             clock_offset_ms: 0,
+            settings: self.config.settings.clone(),
             capacity: self.config.capacity,
             usage: Usage::default(),
             traffic: None,
@@ -134,7 +138,8 @@ impl Cluster {
         Now { monotonic_us: self.now_us, unix_ms }
     }
 
-    fn build_replica_config(&mut self, bank_index: usize) -> ReplicaConfig {
+    fn build_replica_config(&mut self, node: NodeIndex) -> ReplicaConfig {
+        let bank_index = self.nodes[node].bank_index;
         let scheme = self.config.signature_scheme;
         let get_voting_key = |generation| get_secrets(bank_index, generation, scheme).voting_key.clone();
         ReplicaConfig {
@@ -143,7 +148,7 @@ impl Cluster {
             voting_keys: (0..KEY_GENERATION_COUNT).map(get_voting_key).collect(),
             transport_key: get_secrets(bank_index, 0, scheme).transport_key.clone(),
             random_seed: self.random.random(),
-            settings: self.config.settings.clone(),
+            settings: self.nodes[node].settings.clone(),
         }
     }
 
@@ -174,7 +179,7 @@ impl Cluster {
             self.checker.get_membership().get_epoch().min(epoch) as usize,
         );
         self.nodes[node].run += 1;
-        let config = self.build_replica_config(bank_index);
+        let config = self.build_replica_config(node);
         let replica = match Replica::new(config, store, recovered, self.get_clock(node)) {
             Ok(replica) => replica,
             Err(error) => return self.handle_fatal_error(node, &error),

@@ -120,7 +120,7 @@ impl Schedule {
     /// Readmits correct banks and replaces faulty ones, so that the waiting batches must settle.
     fn end_halts(&mut self) -> Result<(), Violation> {
         let config = &self.cluster.config;
-        let mut spares = config.voter_count + RANDOM_SPARE_COUNT..config.get_bank_count();
+        let mut spares = config.voter_count + RANDOM_SPARE_COUNT..self.plan.hostile_members.start;
         while let Some(&bank) = self.cluster.checker.model.state.refused.first() {
             let mut refused = self.cluster.checker.model.state.refused.iter().copied();
             let bank =

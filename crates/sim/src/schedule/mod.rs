@@ -3,6 +3,7 @@
 mod capacity;
 mod faults;
 mod healing;
+mod members;
 mod plan;
 mod split;
 mod workload;
@@ -126,6 +127,7 @@ impl Schedule {
         let faults = draw_mix(&mut self.cluster.random, FAULTS);
         let fault_probability = self.choose(&[0.1, 0.3, 0.6]);
         self.cluster.start()?;
+        self.register_hostile_members()?;
         if self.draw_bool(0.8) {
             self.cluster.run_until_trigger(Trigger::CommitVote, 1_000 * MILLISECOND_US)?;
         }

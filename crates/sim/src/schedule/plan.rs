@@ -1,5 +1,7 @@
 //! Draws the cluster, the faulty voters and the mix of faults for one schedule.
 
+use std::ops::Range;
+
 use meridel_adversary::Behavior;
 use meridel_replica::{Settings, VoteRouting};
 use meridel_types::{SignatureScheme, compute_default_fault_bound};
@@ -32,6 +34,8 @@ pub struct Plan {
     pub disk_loss_limit: usize,
     /// Faulty nodes that stay down once they have crashed.
     pub dead_nodes: Vec<NodeIndex>,
+    /// The bank indexes of the faulty members that never vote. They follow the correct spares.
+    pub hostile_members: Range<usize>,
     pub step_count: usize,
     /// The step before which the twins split the cluster. All liars are twins then.
     pub split_step: Option<usize>,
@@ -75,6 +79,23 @@ fn draw_settings(random: &mut Random, is_large: bool) -> Settings {
     }
 }
 
+fn count_correct_spares(fault_bound: u16) -> usize {
+    2 + usize::from(fault_bound).min(6)
+}
+
+/// In one schedule of ten, gives each node its own sizes for blocks and for catch-up.
+fn draw_node_settings(cluster: &mut Cluster) {
+    if cluster.config.settings == Settings::default() || !cluster.random.random_bool(0.1) {
+        return;
+    }
+    for node in &mut cluster.nodes {
+        let drawn = draw_settings(&mut cluster.random, false);
+        // The time for a backlog assumes the cluster's block size, so none is smaller.
+        node.settings.target_block_bytes = node.settings.target_block_bytes.max(drawn.target_block_bytes);
+        node.settings.snapshot_distance = drawn.snapshot_distance;
+    }
+}
+
 pub fn draw_config(random: &mut Random, options: &ScheduleOptions) -> ClusterConfig {
     let drawn_count = draw_voter_count(random, options.max_voter_count);
     let voter_count = options.voter_count.unwrap_or(drawn_count);
@@ -82,9 +103,14 @@ pub fn draw_config(random: &mut Random, options: &ScheduleOptions) -> ClusterCon
     let fault_bounds = [max_fault_bound, compute_default_fault_bound(voter_count)];
     let fault_bound = choose(random, &fault_bounds);
     let uses_bls = random.random_bool(0.3) && options.allows_bls;
+    let hostile_count = if random.random_bool(0.05) {
+        (usize::from(fault_bound) + random.random_range(1..=2)).min(12)
+    } else {
+        0
+    };
     ClusterConfig {
         signature_scheme: if uses_bls { SignatureScheme::Bls12381 } else { SignatureScheme::Ed25519 },
-        spare_count: 2 + usize::from(fault_bound).min(6),
+        spare_count: count_correct_spares(fault_bound) + hostile_count,
         settings: draw_settings(random, voter_count > 31),
         capacity: draw_capacity(random),
         max_latency_us: choose(random, &[100, 1_000, 1_000, 5_000, 20_000]),
@@ -147,6 +173,8 @@ impl Plan {
         let (voter_count, fault_bound) =
             (cluster.config.voter_count, usize::from(cluster.config.fault_bound));
         let safety_limit = voter_count - 2 * fault_bound - 1;
+        let hostile_members =
+            voter_count + count_correct_spares(cluster.config.fault_bound)..cluster.config.get_bank_count();
         let random = &mut cluster.random;
         let (fault_model, faulty_count, limit) = match random.random_range(0..10) {
             0 => {
@@ -162,6 +190,7 @@ impl Plan {
             fault_model,
             disk_loss_limit: limit - faulty_count,
             dead_nodes: Vec::new(),
+            hostile_members,
             step_count: if random.random_bool(0.02) { 200 } else { random.random_range(5..30) },
             split_step: is_split.then(|| random.random_range(0..3)),
             has_excess_load: random.random_bool(0.05) && options.allows_overload,
@@ -179,6 +208,11 @@ impl Plan {
                 plan.make_faulty(cluster, node);
             }
         }
+        // They share one behavior, so that their claims agree.
+        let drawn = draw_behavior(&mut cluster.random, voter_count);
+        let behavior = choose(&mut cluster.random, &[Behavior::LyingServer, drawn]);
+        plan.hostile_members.clone().for_each(|node| cluster.set_behavior(node, behavior.clone()));
+        draw_node_settings(cluster);
         draw_slow_nodes(cluster);
         let coverage = &mut cluster.checker.coverage;
         coverage.record_if(faulty_count > fault_bound, Mark::MoreLiarsThanFaultBound);
