@@ -176,7 +176,7 @@ impl Checker {
                         || format!("{bank} {currency} at {key} is {balance:?}, expected {expected:?}"),
                     );
                 }
-                Claim::Halted { content, .. } => {
+                Claim::Halted { content } => {
                     violations.require(reference.is_halted(), ViolationKind::Halt, || {
                         format!("a halt was reported at {key} without a refused exclusion")
                     });
@@ -224,7 +224,7 @@ impl Checker {
         let (mut key, mut key_state) = (None, KeyState::default());
         for key_use in self.key_uses.into_sorted()? {
             let key_use = key_use?;
-            if key.replace(key_use.key) != key {
+            if key.replace(key_use.key) != Some(key_use.key) {
                 key_state = KeyState::default();
             }
             key_state.apply_use(&key_use, &mut self.findings);

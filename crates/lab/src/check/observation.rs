@@ -92,7 +92,7 @@ pub enum Claim {
         balance: Option<i64>,
     },
     /// The ledger is halted and holds no entry for the batch.
-    Halted { id_key: BatchKey, content: BatchKey },
+    Halted { content: BatchKey },
     /// The sum of the verified balances of all banks.
     Supply { currency: Currency, total: i128 },
     /// The verified voters, in ascending order, once a pending boundary has passed.

@@ -9,7 +9,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 
-const DEFAULT_RUN_LENGTH: usize = 1 << 18;
+/// Each run keeps a file open. An hour at peak load has about 90 million key uses, in fewer than 70 runs.
+const RUN_BYTES: usize = 64 << 20;
 
 /// Collects values in sorted runs, in unlinked files.
 pub struct Spool<T> {
@@ -25,7 +26,7 @@ impl<T: Ord + BorshSerialize + BorshDeserialize + Send + 'static> Spool<T> {
     pub fn new(directory: &Path) -> Self {
         Self {
             directory: directory.into(),
-            run_length: DEFAULT_RUN_LENGTH,
+            run_length: RUN_BYTES / size_of::<T>(),
             buffer: Vec::new(),
             runs: Vec::new(),
         }

@@ -298,6 +298,20 @@ fn refuses_a_second_use_of_a_batch_id() {
 }
 
 #[test]
+fn refuses_a_uetr_that_settles_twice() {
+    for (outcome, expected) in [(Outcome::DuplicateUetr, &[][..]), (Outcome::Settled, &[ExactlyOnce])] {
+        assert_planted(expected, |fixture| {
+            for (batch_id, outcome) in [("c", Outcome::Settled), ("d", outcome)] {
+                let mut batch = fixture.consortium.build_batch(0, batch_id, &[(1, 1)]);
+                batch.transfers[0].uetr = Some(meridel_types::Uetr([1; 16]));
+                let batch = batch.sign(&fixture.consortium.secrets[0].payment_key);
+                fixture.commit(batch, BatchResult::Executed(vec![outcome]));
+            }
+        });
+    }
+}
+
+#[test]
 fn refuses_a_conflict_without_cause() {
     for batch_id in ["a", "new"] {
         assert_planted(&[ExactlyOnce], |fixture| {
@@ -385,7 +399,7 @@ fn refuses_a_missing_broken_or_baseless_halt() {
         fixture.exclude(4);
         fixture.refuse(3);
         let batch = fixture.consortium.sign_batch(0, "a", &[(1, 10)]);
-        fixture.claim(Claim::Halted { id_key: batch.get_id_key(), content: BatchKey::from_content(&batch) });
+        fixture.claim(Claim::Halted { content: BatchKey::from_content(&batch) });
     });
 }
 

@@ -118,7 +118,7 @@ impl Caller {
             finding = self.halt_watch.wait_for_halt(&client, batch, operation.node) => match finding {
                 HaltFinding::Ordered(receipt) => Ok(*receipt),
                 HaltFinding::Absent { ledger_size } => {
-                    let claim = Claim::Halted { id_key: batch.get_id_key(), content: BatchKey::from_content(batch) };
+                    let claim = Claim::Halted { content: BatchKey::from_content(batch) };
                     return Ok((Answer::Halted, Some(Observation::from_state(ledger_size, claim))));
                 }
             },

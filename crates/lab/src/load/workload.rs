@@ -44,6 +44,9 @@ pub struct WorkloadOptions {
     /// Gives up on a batch that the cluster refuses as overloaded, instead of repeating it.
     #[arg(long)]
     pub drop_refused: bool,
+    /// The share of transfers that take their UETR from a small set, so that most are duplicates.
+    #[arg(long, default_value_t = 0.001)]
+    pub repeated_uetr_share: f64,
     /// The exponent of the Zipf distribution; 0 is uniform.
     #[arg(long, default_value_t = 1.0)]
     pub skew: f64,
@@ -71,6 +74,8 @@ impl WorkloadOptions {
         }
         ensure!(bank_count >= 2, "transfers need at least 2 banks, found {bank_count}");
         ensure!((0.0..=4.0).contains(&self.skew), "--skew is {}, expected 0 to 4", self.skew);
+        let share = self.repeated_uetr_share;
+        ensure!((0.0..=1.0).contains(&share), "--repeated-uetr-share is {share}, expected 0 to 1");
         ensure!(self.overload_bank < bank_count, "--overload-bank must be below {bank_count}");
         Ok(())
     }
@@ -89,7 +94,7 @@ pub struct Workload {
     /// The fraction of all arrivals that belongs to `debtors`.
     share: f64,
     large_batch_bank: usize,
-    /// Keeps the batch ids of several runs on one cluster apart.
+    /// Keeps the batch ids and the UETRs of several runs on one cluster apart.
     run_id: u32,
 }
 
@@ -181,7 +186,8 @@ impl Workload {
             let node = if options.read_any_node { rng.random_range(0..self.bank_count) } else { bank };
             (node, Call::Read(self.draw_currency(rng).code))
         } else {
-            let transfers = (0..transfer_count).map(|_| self.draw_transfer(bank, rng)).collect();
+            let transfers =
+                (0..transfer_count).map(|_| self.draw_transfer(bank, scheduled_us, rng)).collect();
             (bank, Call::Submit(self.signer.sign_batch(bank, batch_id, false, transfers)))
         };
         Operation { line: 0, class, scheduled_us, first_attempt_us: None, bank, node, call }
@@ -191,20 +197,28 @@ impl Workload {
         *self.currencies.choose(rng).expect("a valid genesis has a currency")
     }
 
-    fn draw_transfer(&self, debtor: usize, rng: &mut SmallRng) -> Transfer {
+    fn draw_uetr(&self, scheduled_us: u64, rng: &mut SmallRng) -> Uetr {
+        // The set is common to all debtors and gains one UETR each second, so that repeats have every age.
+        let is_repeated = rng.random_bool(self.options.repeated_uetr_share);
+        let number: u128 =
+            if is_repeated { rng.random_range(0..=scheduled_us / 1_000_000).into() } else { rng.random() };
+        let mut uetr = (number ^ u128::from(self.run_id) << 96).to_be_bytes();
+        // The version and variant bits of a version 4 UUID.
+        (uetr[6], uetr[8]) = (uetr[6] & 0x0f | 0x40, uetr[8] & 0x3f | 0x80);
+        Uetr(uetr)
+    }
+
+    fn draw_transfer(&self, debtor: usize, scheduled_us: u64, rng: &mut SmallRng) -> Transfer {
         let creditor =
             (&self.creditor_distribution).sample_iter(&mut *rng).find(|&creditor| creditor != debtor);
         let currency = self.draw_currency(rng);
         let major_units = MAX_MAJOR_UNITS.powf(rng.random());
-        let mut uetr: [u8; 16] = rng.random();
-        // The version and variant bits of a version 4 UUID.
-        (uetr[6], uetr[8]) = (uetr[6] & 0x0f | 0x40, uetr[8] & 0x3f | 0x80);
         Transfer {
             creditor: self.signer.get_bank_id(creditor.expect("the samples never end")),
             currency: currency.code,
             amount: (major_units * 10_f64.powi(currency.exponent.into())) as u64,
             reference: None,
-            uetr: Some(Uetr(uetr)),
+            uetr: Some(self.draw_uetr(scheduled_us, rng)),
         }
     }
 }
@@ -258,7 +272,14 @@ mod tests {
         });
         assert!(batches.clone().map(|batch| batch.get_id_key()).all_unique());
         assert!(batches.clone().all(|batch| batch.validate().is_ok() && batch.transfers.len() == 10));
-        assert!(batches.flat_map(|batch| &batch.transfers).map(|transfer| transfer.uetr).all_unique());
+        let uetrs: Vec<_> =
+            batches.flat_map(|batch| &batch.transfers).map(|transfer| transfer.uetr).collect();
+        let repeat_count = uetrs.len() - uetrs.iter().unique().count();
+        assert!(
+            (uetrs.len() / 2000..uetrs.len() / 500).contains(&repeat_count),
+            "{repeat_count} of {}",
+            uetrs.len()
+        );
     }
 
     #[test]

@@ -1,0 +1,222 @@
+//! Each test builds short histories under rules 2, and expects exactly the planted violations.
+//! `crates/lab/src/check/tests.rs` does so for the other rules.
+
+use std::collections::HashMap;
+
+use meridel_reference::{BatchSignature, Findings, Key, KeyState, Reference, Rule};
+use meridel_types::{
+    Outcome::{AtomicBatchRejected, DuplicateUetr, InsufficientFunds, RepeatedUetr, Settled},
+    testing::{TEST_TIME_MS, TestConsortium, build_test_member, derive_secrets},
+    *,
+};
+
+const TOO_MUCH: u64 = 1 << 40;
+
+struct History {
+    consortium: TestConsortium,
+    reference: Reference,
+    key_states: HashMap<Key, KeyState>,
+    time_ms: u64,
+}
+
+impl History {
+    fn new(rules_version: u8) -> Self {
+        let mut consortium = TestConsortium::new(5, 1);
+        std::sync::Arc::make_mut(&mut consortium.genesis).version = rules_version;
+        consortium.chain_id = consortium.genesis.compute_chain_id();
+        let reference = Reference::new(&consortium.genesis);
+        Self { consortium, reference, key_states: HashMap::new(), time_ms: TEST_TIME_MS }
+    }
+
+    /// Appends an entry to the newest epoch, and returns the rules that it breaks.
+    fn append(&mut self, body: EntryBody) -> Vec<Rule> {
+        let epoch = self.reference.epoch + u64::from(self.reference.is_closing());
+        let (entry, mut findings) = (Entry { epoch, time_ms: self.time_ms, body }, Findings::default());
+        self.reference.enter_entry(&entry, &mut findings);
+        self.reference.apply_entry(&entry, BatchSignature::Verify, &mut findings);
+        // The order in which an external sort yields them.
+        findings.key_uses.sort();
+        for key_use in std::mem::take(&mut findings.key_uses) {
+            self.key_states.entry(key_use.key).or_default().apply_use(&key_use, &mut findings);
+        }
+        findings.violations.into_iter().map(|violation| violation.rule).collect()
+    }
+
+    /// Appends a batch whose id is its position, and whose transfers all have one UETR.
+    fn pay_with(
+        &mut self,
+        debtor: usize,
+        transfers: &[(u64, Outcome)],
+        edit: impl FnOnce(&mut Batch),
+    ) -> Vec<Rule> {
+        let payments: Vec<_> = transfers.iter().map(|transfer| (4, transfer.0)).collect();
+        let mut batch = self.consortium.build_batch(debtor, &self.reference.size.to_string(), &payments);
+        (batch.date, batch.expires_at_ms) = (Date::from_unix_ms(self.time_ms), self.time_ms);
+        batch.transfers.iter_mut().for_each(|transfer| transfer.uetr = Some(Uetr([1; 16])));
+        edit(&mut batch);
+        let result = BatchResult::Executed(transfers.iter().map(|transfer| transfer.1).collect());
+        self.append(EntryBody::Batch {
+            batch: batch.sign(&self.consortium.secrets[debtor].payment_key),
+            result,
+        })
+    }
+
+    fn pay(&mut self, outcome: Outcome) -> Vec<Rule> {
+        self.pay_with(0, &[(1, outcome)], |_| ())
+    }
+
+    fn append_motion(&mut self, motion: SignedMotion) -> Vec<Rule> {
+        self.append(EntryBody::Motion {
+            motion: Box::new(motion),
+            decision: Decision::Applied { excluded: Vec::new() },
+        })
+    }
+
+    fn pass(&mut self, action: MotionAction) -> Vec<Rule> {
+        let mut motion = self.consortium.approve_motion(action, self.reference.size.into()).motion;
+        motion.expires_at_ms = self.time_ms;
+        let digest = motion.compute_digest();
+        let approve = |secrets: &MemberSecrets| Approval::new(secrets.bank, &secrets.governance_key, &digest);
+        let approvals = self.consortium.secrets.iter().map(approve).collect();
+        self.append_motion(SignedMotion { motion, approvals })
+    }
+
+    fn upgrade(&mut self) -> Vec<Rule> {
+        self.append_motion(SignedMotion::build_upgrade(self.consortium.chain_id, 2))
+    }
+}
+
+fn get_bank(index: usize) -> BankId {
+    BankId::from_devnet_index(index)
+}
+
+#[test]
+fn a_uetr_is_taken_for_seven_days_and_for_its_debtor_only() {
+    let last_ms = (TEST_TIME_MS / DAY_MS + 7) * DAY_MS - 1;
+    let cases = [
+        (0, last_ms, DuplicateUetr, Settled),
+        (0, last_ms + 1, Settled, DuplicateUetr),
+        (1, TEST_TIME_MS, Settled, DuplicateUetr),
+    ];
+    for (debtor, time_ms, right, wrong) in cases {
+        for (outcome, expected) in [(right, &[][..]), (wrong, &[Rule::ExactlyOnce])] {
+            let mut history = History::new(2);
+            assert_eq!(history.pay(Settled), []);
+            history.time_ms = time_ms;
+            assert_eq!(
+                history.pay_with(debtor, &[(1, outcome)], |_| ()),
+                expected,
+                "{outcome:?} at {time_ms}"
+            );
+        }
+    }
+}
+
+#[test]
+fn only_a_settled_transfer_takes_its_uetr() {
+    let cases: [(bool, &[(u64, Outcome)], &[Rule]); 7] = [
+        (false, &[(TOO_MUCH, InsufficientFunds), (1, Settled), (TOO_MUCH, DuplicateUetr)], &[]),
+        (false, &[(1, Settled), (1, Settled)], &[Rule::Outcome]),
+        (false, &[(1, DuplicateUetr), (1, Settled)], &[Rule::ExactlyOnce]),
+        (false, &[(1, Settled), (1, RepeatedUetr)], &[Rule::Outcome]),
+        (true, &[(1, AtomicBatchRejected), (1, RepeatedUetr)], &[]),
+        (true, &[(1, AtomicBatchRejected), (1, DuplicateUetr)], &[Rule::Outcome]),
+        (true, &[(1, Settled), (1, DuplicateUetr)], &[Rule::Outcome]),
+    ];
+    for (atomic, transfers, expected) in cases {
+        let mut history = History::new(2);
+        assert_eq!(history.pay_with(0, transfers, |batch| batch.atomic = atomic), expected, "{transfers:?}");
+        assert_eq!(history.pay(if atomic { Settled } else { DuplicateUetr }), [], "{transfers:?}");
+    }
+}
+
+#[test]
+fn rules_2_start_with_one_upgrade_entry_and_know_earlier_uetrs() {
+    let mut history = History::new(1);
+    assert_eq!([history.pay(Settled), history.pay(Settled)], [[], []]);
+    assert_eq!(history.pay(DuplicateUetr), [Rule::Outcome]);
+    assert_eq!(
+        history.pay_with(0, &[(1, Settled)], |batch| batch.not_before_ms = Some(0)),
+        [Rule::Admission]
+    );
+    assert_eq!(
+        history.pass(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 << 30 }),
+        [Rule::Admission]
+    );
+    assert_eq!(history.upgrade(), []);
+    assert_eq!(history.pay(Settled), [Rule::ExactlyOnce]);
+    assert_eq!(history.upgrade(), [Rule::Admission, Rule::ExactlyOnce]);
+    assert_eq!(History::new(1).pass(MotionAction::UpgradeRules { version: 2 }), [Rule::Admission]);
+}
+
+#[test]
+fn a_batch_follows_its_predecessor_and_its_earliest_time() {
+    let mut history = History::new(2);
+    assert_eq!(history.pay(Settled), []);
+    let mut follow = |debtor, outcome, batch_id: &str, not_before_ms| {
+        history.pay_with(debtor, &[(1, outcome)], |batch| {
+            (batch.predecessor, batch.not_before_ms) = (Some(batch_id.into()), Some(not_before_ms));
+        })
+    };
+    assert_eq!(follow(0, DuplicateUetr, "0", TEST_TIME_MS), []);
+    assert_eq!(follow(0, DuplicateUetr, "0", TEST_TIME_MS + 1), [Rule::LedgerTime]);
+    assert_eq!(follow(0, DuplicateUetr, "9", 0), [Rule::Admission]);
+    assert_eq!(follow(1, Settled, "0", 0), [Rule::Admission]);
+}
+
+#[test]
+fn an_allowance_limits_a_day_and_what_does_not_settle_in_a_minute() {
+    let mut history = History::new(2);
+    let pay_without_uetr = |history: &mut History, debtor| {
+        history.pay_with(debtor, &[(1, Settled)], |batch| batch.transfers[0].uetr = None)
+    };
+    assert_eq!(history.pass(MotionAction::ChangeAllowance { bank: None, daily_bytes: 6_400 }), []);
+    assert_eq!(history.pass(MotionAction::ChangeAllowance { bank: Some(get_bank(1)), daily_bytes: 1 }), []);
+    assert_eq!(pay_without_uetr(&mut history, 1), []);
+    assert_eq!(pay_without_uetr(&mut history, 1), [Rule::Admission]);
+    assert_eq!([history.pay(Settled), history.pay(DuplicateUetr)], [[], []]);
+    assert_eq!(pay_without_uetr(&mut history, 0), [Rule::Admission]);
+    history.time_ms += 60_000;
+    assert_eq!(pay_without_uetr(&mut history, 0), []);
+    assert_eq!(pay_without_uetr(&mut history, 1), [Rule::Admission]);
+    history.time_ms += DAY_MS;
+    assert_eq!(pay_without_uetr(&mut history, 1), []);
+}
+
+#[test]
+fn a_replaced_key_convicts_unless_it_was_declared_stolen_or_replaced_under_rules_1() {
+    for (rules_version, is_stolen, expected) in
+        [(2, false, &[][..]), (2, true, &[Rule::Exclusion]), (1, false, &[Rule::Exclusion])]
+    {
+        let (mut history, bank) = (History::new(rules_version), get_bank(4));
+        let key = history.consortium.secrets[4].voting_key.get_public_key();
+        let voting_key = build_test_member(&derive_secrets(4, 1, SignatureScheme::Ed25519)).voting_key;
+        assert_eq!(history.pass(MotionAction::ReplaceVotingKey { bank, voting_key }), []);
+        if rules_version == 1 {
+            assert_eq!(history.upgrade(), []);
+        }
+        if is_stolen {
+            assert_eq!(history.pass(MotionAction::DeclareKeyStolen { bank, key, replacement: None }), []);
+        }
+        let (proof, decision) =
+            (Box::new(history.consortium.build_proof(4)), Decision::Applied { excluded: vec![bank] });
+        assert_eq!(history.append(EntryBody::Proof { proof, decision }), expected);
+    }
+}
+
+#[test]
+fn time_goes_back_only_by_a_reset_and_no_uetr_is_forgotten() {
+    let from_ms = TEST_TIME_MS + 365 * DAY_MS;
+    for (to_ms, expected) in [(TEST_TIME_MS, &[][..]), (TEST_TIME_MS + 1, &[Rule::LedgerTime])] {
+        let mut history = History::new(2);
+        assert_eq!(history.pay(Settled), []);
+        history.time_ms = from_ms;
+        assert_eq!(history.pay_with(1, &[(1, Settled)], |_| ()), []);
+        assert_eq!(history.pass(MotionAction::ResetTime { from_ms, to_ms }), []);
+        history.time_ms = TEST_TIME_MS;
+        assert_eq!(history.pay(DuplicateUetr), expected);
+        assert_eq!(history.pay(Settled), [Rule::ExactlyOnce]);
+        assert_eq!(history.pay_with(1, &[(1, Settled)], |_| ()), [Rule::ExactlyOnce]);
+        assert_eq!(history.pass(MotionAction::ResetTime { from_ms, to_ms }), [Rule::LedgerTime]);
+    }
+}
