@@ -114,7 +114,7 @@ fn a_uetr_is_taken_for_seven_days_and_for_its_debtor_only() {
 
 #[test]
 fn only_a_settled_transfer_takes_its_uetr() {
-    let cases: [(bool, &[(u64, Outcome)], &[Rule]); 7] = [
+    let cases: [(bool, &[_], &[Rule]); 7] = [
         (false, &[(TOO_MUCH, InsufficientFunds), (1, Settled), (TOO_MUCH, DuplicateUetr)], &[]),
         (false, &[(1, Settled), (1, Settled)], &[Rule::Outcome]),
         (false, &[(1, DuplicateUetr), (1, Settled)], &[Rule::ExactlyOnce]),

@@ -103,6 +103,11 @@ pub trait Store: ProofSource<Error = StoreError> {
         time_ms: u64,
     ) -> Result<Vec<bool>, StoreError>;
 
+    /// Follows a reset of ledger time to `time_ms`, which then counts as the time of the newest entry.
+    /// Restores the records and UETRs of the entries from `first_position` on, which must be readable.
+    /// It blocks while it reads them. The result is durable with the next checkpoint.
+    fn restore_records(&mut self, first_position: u64, time_ms: u64) -> Result<(), StoreError>;
+
     /// Appends the link that closes the next epoch, starting with epoch 0.
     fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError>;
 

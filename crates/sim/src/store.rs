@@ -1,16 +1,17 @@
 //! A [`Store`] in memory that keeps exactly what the contract promises across a crash, and no more.
 
+mod table;
+
 use std::{cell::RefCell, ops::Range, rc::Rc};
 
-use foldhash::HashMap;
 use meridel_replica::{Checkpoint, Recovered, Store, StoreError, SyncId};
 use meridel_types::{
-    BankId, BatchKey, BatchRecord, DAY_MS, Entry, EpochLink, ExecutedEntry, Hash, Uetr, compute_uetr_end_day,
-    list_settled_uetrs,
+    BankId, BatchKey, BatchRecord, DAY_MS, Entry, EpochLink, ExecutedEntry, Hash, Uetr,
     merkle::{self, Frontier, ProofSource, Tree},
 };
 use rand::RngExt;
 
+use self::table::Table;
 use crate::{Coverage, Mark, Random};
 
 const MAX_RECORD_BYTES: usize = 16 << 20;
@@ -39,9 +40,7 @@ pub struct Disk {
     pub(crate) links: Vec<EpochLink>,
     /// The tree of the entries before the gap.
     tree: Tree,
-    batch_records: HashMap<BatchKey, BatchRecord>,
-    /// The position and the end day of each UETR's settlements, in ledger order.
-    settled_uetrs: HashMap<(BankId, Uetr), Vec<(usize, u32)>>,
+    table: Table,
     checkpoint: Option<Checkpoint>,
     checkpoint_gap: Gap,
     /// A checkpoint that is not yet durable, with the number of records before it.
@@ -94,10 +93,6 @@ impl Disk {
         })
     }
 
-    fn get_time_ms(&self) -> u64 {
-        self.entries.last().and_then(Option::as_ref).map_or(0, |executed| executed.entry.time_ms)
-    }
-
     fn get_record_count(&self) -> usize {
         self.discarded_count + self.records.len()
     }
@@ -109,6 +104,7 @@ impl Disk {
     pub(crate) fn complete_checkpoint(&mut self) {
         if let Some((checkpoint, gap, record_count)) = self.pending_checkpoint.take() {
             self.checkpoint_gap = gap;
+            self.table.complete_checkpoint();
             self.records.drain(..record_count - self.discarded_count);
             (self.checkpoint, self.discarded_count, self.has_lost_data) =
                 (Some(checkpoint), record_count, false);
@@ -157,11 +153,7 @@ impl Disk {
             .for_each(|position| self.entries[position as usize] = None);
         self.extend_tree();
         self.has_had_gap = self.has_gap();
-        self.batch_records =
-            self.entries.iter().flatten().flat_map(|executed| executed.index_updates).flatten().collect();
-        for settlements in self.settled_uetrs.values_mut() {
-            settlements.retain(|(position, _)| *position < self.entries.len());
-        }
+        self.table.recover(&self.entries);
         Recovered {
             checkpoint: self.checkpoint.clone(),
             records: self.records.clone(),
@@ -251,6 +243,7 @@ impl Store for MemoryStore {
                 checkpoint.ledger_size, checkpoint.epoch
             )
         })?;
+        disk.table.begin_checkpoint();
         if disk.pending_checkpoint.replace((checkpoint, disk.gap.clone(), disk.get_record_count())).is_none()
         {
             pending_writes.push(PendingWrite::Checkpoint);
@@ -261,11 +254,7 @@ impl Store for MemoryStore {
     fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError> {
         let disk = &mut self.begin_write()?.disk;
         for executed in entries {
-            disk.batch_records.extend(executed.index_updates.into_iter().flatten());
-            let settlement = (disk.entries.len(), compute_uetr_end_day(executed.entry.time_ms));
-            for key in list_settled_uetrs(&executed.entry) {
-                disk.settled_uetrs.entry(key).or_default().push(settlement);
-            }
+            disk.table.append_entry(executed);
             disk.entries.push(Some(executed.clone()));
         }
         disk.extend_tree();
@@ -328,9 +317,12 @@ impl Store for MemoryStore {
 
     fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError> {
         let StoreState { disk, is_deleting_expired_records, .. } = &*self.0.borrow();
-        let time_ms = disk.get_time_ms();
-        let is_kept = |record: &BatchRecord| !is_deleting_expired_records || record.is_live(time_ms);
-        Ok(disk.batch_records.get(key).copied().filter(is_kept))
+        let dead_record = disk
+            .table
+            .dead_batch_records
+            .get(key)
+            .filter(|record| !is_deleting_expired_records && !record.is_live(disk.table.time_ms));
+        Ok(disk.table.batch_records.get(key).or(dead_record).copied())
     }
 
     fn find_settled_uetrs(
@@ -340,14 +332,22 @@ impl Store for MemoryStore {
         time_ms: u64,
     ) -> Result<Vec<bool>, StoreError> {
         let disk = &self.0.borrow().disk;
-        check_contract(disk.get_time_ms() <= time_ms, || {
+        check_contract(disk.table.time_ms <= time_ms, || {
             format!("time_ms {time_ms} precedes the newest entry")
         })?;
         let is_settled = |uetr: &Uetr| {
-            let newest = disk.settled_uetrs.get(&(debtor, *uetr)).and_then(|settlements| settlements.last());
-            newest.is_some_and(|(_, end_day)| time_ms / DAY_MS < u64::from(*end_day))
+            let end_day = disk.table.uetr_end_days.get(&(debtor, *uetr));
+            end_day.is_some_and(|end_day| time_ms / DAY_MS < u64::from(*end_day))
         };
         Ok(uetrs.iter().map(is_settled).collect())
+    }
+
+    fn restore_records(&mut self, first_position: u64, time_ms: u64) -> Result<(), StoreError> {
+        let Disk { table, entries, .. } = &mut self.begin_write()?.disk;
+        let is_readable = entries.iter().skip(first_position as usize).all(Option::is_some);
+        check_contract(is_readable, || format!("the entries from {first_position} on meet the gap"))?;
+        table.restore_records(entries, first_position as usize, time_ms);
+        Ok(())
     }
 
     fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError> {

@@ -12,7 +12,7 @@ use crate::{
     log::{GroupWriter, LogStart, Segments},
     manifest::Manifest,
     snapshot::Snapshot,
-    table::{Run, RunBuilder, TABLE_DIRECTORY},
+    table::{Run, RunBuilder, RunInfo, TABLE_DIRECTORY},
 };
 
 /// Copies the store in `directory`, whether or not a node is using it, to the missing or empty
@@ -85,9 +85,12 @@ fn copy_history(snapshot: &Snapshot, output: &Directory, add_progress: &mut impl
 }
 
 fn copy_run(run: &Run, output: &Directory) -> Result<Run> {
-    let mut builder = RunBuilder::new(output, run.info.id, run.info.record_count, 0)?;
+    let RunInfo { id, kind, record_count, .. } = run.info;
+    let mut builder = RunBuilder::new(output, id, kind, record_count)?;
     for buckets in run.split_buckets() {
-        run.read_buckets(buckets)?.iter().try_for_each(|(key, record)| builder.push(*key, record))?;
+        run.read_records(buckets)?
+            .chunks_exact(kind.get_record_bytes())
+            .try_for_each(|record| builder.push(record))?;
     }
     builder.finish()
 }

@@ -48,6 +48,8 @@ pub trait RawFile: Send + Sync {
     fn truncate(&self, length: u64) -> io::Result<()>;
     /// A hint that the range should go to the device now, so that a later sync is short.
     fn start_writeback(&self, _offset: u64, _length: u64) {}
+    /// A hint that the range will be read soon.
+    fn prefetch(&self, _offset: u64, _length: u64) {}
 }
 
 pub struct OsFileSystem;
@@ -132,6 +134,10 @@ impl RawFile for fs::File {
     fn start_writeback(&self, offset: u64, length: u64) {
         let _ = rustix::fs::fadvise(self, offset, NonZeroU64::new(length), Advice::DontNeed);
     }
+
+    fn prefetch(&self, offset: u64, length: u64) {
+        let _ = rustix::fs::fadvise(self, offset, NonZeroU64::new(length), Advice::WillNeed);
+    }
 }
 
 fn add_context<T>(result: io::Result<T>, action: &str, path: &Path) -> Result<T> {
@@ -156,6 +162,10 @@ impl File {
     pub fn try_read(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
         let result = allow_error(self.raw.read(offset, buffer), io::ErrorKind::UnexpectedEof);
         Ok(add_context(result, "read", &self.path)?.is_some())
+    }
+
+    pub fn prefetch(&self, offset: u64, length: u64) {
+        self.raw.prefetch(offset, length);
     }
 
     pub fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {

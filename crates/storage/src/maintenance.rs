@@ -35,6 +35,8 @@ pub struct CheckpointJob {
 pub enum Job {
     Write(Arc<Chunk>),
     Checkpoint(Box<CheckpointJob>),
+    /// Writes records without a checkpoint, and then drops the sender.
+    Flush(Frozen, mpsc::Sender<()>),
 }
 
 pub struct Maintenance {
@@ -68,6 +70,10 @@ impl Maintenance {
                 self.health.release_backlog(chunk.data.len());
                 Ok(())
             }
+            Job::Flush(records, _sender) => {
+                self.table.flush(records)?;
+                self.table.collect_garbage()
+            }
             Job::Checkpoint(job) => self.complete_checkpoint(job),
         }
     }
@@ -87,6 +93,7 @@ impl Maintenance {
         };
         manifest.write(&self.root)?;
         self.releaser.release_before(manifest.log_start);
+        self.table.mark_durable();
         self.table.collect_garbage()?;
         if job.is_suffix_obsolete {
             StreamKind::SUFFIX.iter().try_for_each(|kind| self.streams[*kind as usize].files.truncate(0))?;

@@ -13,7 +13,7 @@ pub struct StoreOptions {
     /// A checkpoint is due once the log or the history has grown by at most this much. It bounds
     /// the size of the log and the work of a restart.
     pub checkpoint_interval_bytes: u64,
-    /// The memory for the duplicate table's filters, which take 2 bytes for each record. Filters
+    /// The memory for the duplicate table's filters, which take 2.75 bytes for each batch and UETR. Filters
     /// that do not fit are read from their files.
     pub filter_memory_bytes: u64,
     /// If set, sealed history segments move to this directory, and are read from there.
@@ -41,7 +41,7 @@ impl Default for StoreOptions {
     fn default() -> Self {
         Self {
             checkpoint_interval_bytes: 16 << 20,
-            filter_memory_bytes: 128 << 20,
+            filter_memory_bytes: 512 << 20,
             archive_directory: None,
             local_segment_count: 16,
         }

@@ -13,7 +13,7 @@ use crate::{
     history::{HISTORY_DIRECTORY, History, Patch, StreamKind},
     log::{LOG_DIRECTORY, LogScan, Segments, scan_log},
     manifest::{Identity, MANIFEST_NAME, Manifest},
-    table::{TABLE_DIRECTORY, Table, TableState, TableWriter},
+    table::{TABLE_DIRECTORY, Table, TableState, TableWriter, Window},
     upgrade::upgrade_table,
 };
 
@@ -221,12 +221,13 @@ fn repair(
 ) -> Result<()> {
     write_damage_marker(root, location)?;
     match location {
-        // The upgrade builds the table.
-        Location::Table if manifest.table.is_none() => {}
         Location::Table => {
-            tracing::warn!("rebuilding the duplicate table from the history");
-            move_aside(root, &[TABLE_DIRECTORY])?;
-            rebuild_table(root, manifest, &History::new(root, manifest, options)?, options)?;
+            // Without a table, the upgrade builds it.
+            if let Some(TableState { window, .. }) = manifest.table.clone() {
+                tracing::warn!("rebuilding the duplicate table from the history");
+                move_aside(root, &[TABLE_DIRECTORY])?;
+                rebuild_table(root, manifest, &History::new(root, manifest, options)?, &window, options)?;
+            }
         }
         Location::Page(StreamKind::Tree, _) => {
             tracing::warn!("rebuilding the Merkle tree from the entries");
@@ -245,10 +246,11 @@ pub fn rebuild_table(
     root: &Directory,
     manifest: &mut Manifest,
     history: &History,
+    window: &Window,
     options: &StoreOptions,
 ) -> Result<TableState> {
     let (mut table, mut writer) = TableWriter::recover(root, &TableState::generate(), options)?;
-    let state = table.rebuild(&mut writer, history)?;
+    let state = table.rebuild(&mut writer, history, window)?;
     manifest.table = Some(state.clone());
     manifest.write(root)?;
     Ok(state)

@@ -51,11 +51,8 @@ impl Snapshot {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let (manifest, is_manifest_intact) = read_manifest(root)?;
             let directory = root.join(TABLE_DIRECTORY);
-            let runs = manifest
-                .get_runs()
-                .iter()
-                .map(|info| Run::open(&directory, *info, 0).map(Arc::new))
-                .collect();
+            let runs =
+                manifest.get_runs().iter().map(|info| Run::open(&directory, *info).map(Arc::new)).collect();
             let log = scan_log(&Segments::new(root, &manifest.identity), manifest.log_start)?;
             if read_manifest(root)?.0 != manifest {
                 continue;

@@ -22,7 +22,7 @@ use crate::{
     maintenance::{CheckpointJob, Job, Maintenance},
     manifest::{Identity, MANIFEST_NAME},
     recovery::{Recovery, initialize_store, recover_store, remove_damage_marker},
-    table::Table,
+    table::{Table, get_day},
 };
 
 /// The history goes to its files in parts of about this size.
@@ -232,8 +232,8 @@ impl Store for DiskStore {
     fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError> {
         self.health.check()?;
         for entry in entries {
+            self.table.apply(self.history.get_size(), &entry.entry, &entry.index_updates);
             self.history.append_entry(entry);
-            self.table.apply(&entry.entry, &entry.index_updates);
         }
         let byte_count: usize = entries.iter().map(|entry| entry.encoded.len()).sum();
         let result = self.history.absorb_suffix((ABSORB_BYTES + 2 * byte_count) as u64);
@@ -300,6 +300,19 @@ impl Store for DiskStore {
         time_ms: u64,
     ) -> Result<Vec<bool>, StoreError> {
         self.run_read(|| self.table.find_uetrs(debtor, uetrs, time_ms))
+    }
+
+    fn restore_records(&mut self, first_position: u64, time_ms: u64) -> Result<(), StoreError> {
+        self.health.check()?;
+        let result = self.table.restore_records(&self.history, first_position, get_day(time_ms), |records| {
+            // Waiting for each flush bounds the memory.
+            let (sender, receiver) = mpsc::channel();
+            let _ = self.jobs.send(Job::Flush(records, sender));
+            let _ = receiver.recv();
+            self.health.check().map_err(|error| Error::Failed(error.to_string()))
+        });
+        // A table that lacks records must give no answer.
+        result.map_err(|error| self.health.fail(error))
     }
 
     fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError> {

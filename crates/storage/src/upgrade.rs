@@ -7,7 +7,7 @@ use crate::{
     history::History,
     manifest::Manifest,
     recovery::rebuild_table,
-    table::{TableState, find_window_start},
+    table::{TableState, find_window},
 };
 
 /// Builds the duplicate table from the entries of the duplicate window.
@@ -21,9 +21,12 @@ pub fn upgrade_table(
     options: &StoreOptions,
 ) -> Result<TableState> {
     tracing::info!("upgrading the data directory: reading the last 168 hours of entries for their UETRs");
-    let scan = find_window_start(history)
-        .and_then(|start| history.scan_entries(start..history.get_size(), |_, _| Ok(())));
-    scan.and_then(|()| rebuild_table(root, manifest, history, options)).map_err(|error| match error {
+    let result = find_window(history).and_then(|window| {
+        let positions = window.get_first_position().unwrap_or(history.get_size())..history.get_size();
+        history.scan_entries(positions, |_, _| Ok(()))?;
+        rebuild_table(root, manifest, history, &window, options)
+    });
+    result.map_err(|error| match error {
         Error::Damaged(_, damage) => Error::Failed(format!(
             "cannot upgrade {}: {damage}; replace that file with the copy of a backup or of another member, \
              or start with an empty data directory once the other nodes run",

@@ -50,7 +50,7 @@ pub fn verify_directory(
     };
     let mut errors = verify_checksums(&snapshot, &mut add_progress);
     if errors.is_empty() {
-        errors.extend(verify_indexes(&snapshot, &mut add_progress).err());
+        errors.extend(verify_indexes(&snapshot, options, &mut add_progress).err());
     }
     add_progress(total_bytes);
     let mut problems: Vec<_> = errors.iter().map(Error::to_string).chain(snapshot.log.damage).collect();
@@ -74,28 +74,29 @@ fn verify_checksums(snapshot: &Snapshot, add_progress: &mut impl FnMut(u64)) -> 
     for run in &snapshot.runs {
         let result = run.clone().and_then(|run| {
             add_progress(run.info.get_file_length());
-            run.split_buckets().try_for_each(|buckets| run.read_buckets(buckets).map(drop))
+            run.scan_fingerprints(|_| ())?;
+            run.split_buckets().try_for_each(|buckets| run.read_records(buckets).map(drop))
         });
         errors.extend(result.err());
     }
     errors
 }
 
-fn verify_indexes(snapshot: &Snapshot, add_progress: &mut impl FnMut(u64)) -> Result<()> {
+fn verify_indexes(
+    snapshot: &Snapshot,
+    options: &StoreOptions,
+    add_progress: &mut impl FnMut(u64),
+) -> Result<()> {
     let history = &snapshot.history;
     (0..history.get_link_count()).try_for_each(|epoch| history.read_link(epoch).map(drop))?;
-    let Some(last_part) = history.get_parts().into_iter().rfind(|part| part.get_start() < part.get_end())
-    else {
-        return Ok(());
-    };
-    let time_ms = last_part.read_entry(last_part.get_end() - 1)?.time_ms;
-    let runs = snapshot.runs.iter().cloned().collect::<Result<_>>()?;
-    let table = snapshot.manifest.table.as_ref().map(|state| Table::new(state, runs));
+    let runs: Vec<_> = snapshot.runs.iter().cloned().collect::<Result<_>>()?;
+    let table =
+        snapshot.manifest.table.as_ref().map(|state| Table::open(state, &runs, options)).transpose()?;
     // Entries before the end of a gap are older than the duplicate window, and need no record.
     let first_indexed = history.get_complete_start();
     history.get_parts().into_iter().try_for_each(|part| {
         verify_part(part, add_progress, |position, entry| match &table {
-            Some(table) if position >= first_indexed => verify_records(table, entry, position, time_ms),
+            Some(table) if position >= first_indexed => verify_records(table, entry, position),
             _ => Ok(()),
         })
     })
@@ -130,7 +131,8 @@ fn verify_part(
 }
 
 /// Checks that each key of the entry is reserved for as long as the entry requires.
-fn verify_records(table: &Table, entry: &Entry, position: u64, time_ms: u64) -> Result<()> {
+fn verify_records(table: &Table, entry: &Entry, position: u64) -> Result<()> {
+    let time_ms = u64::from(table.get_day()) * DAY_MS;
     for (key, record) in derive_index_updates(entry, position, None).into_iter().flatten() {
         if record.is_live(time_ms) && table.find(&key)?.is_none_or(|found| found.end_day < record.end_day) {
             return Err(Error::Failed(format!("the duplicate table lacks the record of entry {position}")));

@@ -1,8 +1,11 @@
-//! The duplicate table: the records since the last checkpoint in memory, and the rest in runs.
+//! The duplicate table: the batches and the UETRs since the last checkpoint in memory, and the rest in runs.
 //!
 //! A record is replaced only once it is dead, or by one that lives at least as long. So deleting
 //! a dead record never exposes a live one, and no tombstone is needed.
 
+mod filter;
+mod keys;
+mod lookup;
 mod merge;
 mod run;
 mod writer;
@@ -14,51 +17,128 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use keys::{Key, KeyHasher};
+use lookup::{IndexedRun, load_filters, visit_records};
 use meridel_types::{
-    BankId, BatchKey, BatchRecord, DAY_MS, DUPLICATE_WINDOW_MS, Entry, Hash, IndexUpdates, Uetr,
-    compute_uetr_end_day, derive_index_updates, list_settled_uetrs,
+    BankId, BatchKey, BatchRecord, BatchResult, DAY_MS, DUPLICATE_WINDOW_MS, Entry, EntryBody, IndexUpdates,
+    Uetr, compute_uetr_end_day, derive_index_updates, list_settled_uetrs,
 };
-use run::{Filter, Key};
+use run::{Kind, get_end_day};
 pub use run::{Run, RunBuilder, RunInfo};
 pub use writer::TableWriter;
 
 use crate::{
+    StoreOptions,
+    checksum::get_array,
     error::Result,
     history::{History, decode_entry},
 };
 
 pub const TABLE_DIRECTORY: &str = "duplicates";
 /// The number of records that a rebuild holds in memory.
-const REBUILD_RECORD_COUNT: usize = if cfg!(test) { 64 } else { 400_000 };
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct TableState {
-    /// A random odd factor of all keys, so that no bank can choose batch ids that share a bucket.
-    multiplier: u128,
-    /// The day of the newest entry.
-    day: u32,
-    next_run_id: u64,
-    /// The oldest first.
-    pub runs: Vec<RunInfo>,
-}
+const REBUILD_RECORD_COUNT: usize = if cfg!(test) { 200 } else { 400_000 };
 
 /// The encoding of `TableState` in format version 1, whose runs hold no UETRs.
 pub type Version1TableState = (u128, u32, u64, Vec<(u64, u64, u64, u32)>);
 
-impl TableState {
-    pub fn generate() -> Self {
-        Self { multiplier: rand::random::<u128>() | 1, day: 0, next_run_id: 0, runs: Vec::new() }
+pub fn get_day(time_ms: u64) -> u32 {
+    u32::try_from(time_ms / DAY_MS).unwrap_or(u32::MAX)
+}
+
+/// Which records are live, and which entries they derive from. Ledger time can be turned back, so
+/// no search of the history could tell.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Window {
+    /// The day of the newest entry, or the day to which time was reset since.
+    pub day: u32,
+    /// The first position of each day of entries that has live records, with the day on which all are dead.
+    starts: Vec<(u64, u32)>,
+}
+
+impl Window {
+    fn record_entry(&mut self, position: u64, time_ms: u64, day: u32) {
+        let end_day = compute_uetr_end_day(time_ms);
+        if self.starts.last().is_none_or(|last| last.1 != end_day) {
+            self.starts.push((position, end_day));
+        }
+        self.set_day(day);
+    }
+
+    fn set_day(&mut self, day: u32) {
+        self.day = day;
+        self.starts.retain(|start| day < start.1);
+    }
+
+    pub fn get_first_position(&self) -> Option<u64> {
+        self.starts.first().map(|start| start.0)
     }
 }
 
-type Memtable = foldhash::HashMap<Key, BatchRecord>;
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TableState {
+    secret: [u8; 16],
+    pub window: Window,
+    next_run_id: u64,
+    /// Within each kind, the oldest first.
+    pub runs: Vec<RunInfo>,
+}
+
+impl TableState {
+    pub fn generate() -> Self {
+        Self { secret: rand::random(), window: Window::default(), next_run_id: 0, runs: Vec::new() }
+    }
+}
+
+#[derive(Default)]
+struct Memtable {
+    batches: HashMap<Key, BatchRecord>,
+    /// The end days. The alignment of a `Key` would add 12 bytes to each.
+    uetrs: HashMap<[u8; 16], u32>,
+}
+
+impl Memtable {
+    /// Returns an empty one with room for more than this one, since growing stalls the caller.
+    fn build_successor(&self) -> Self {
+        let mut next = Self::default();
+        next.batches.reserve(self.batches.len() * 3 / 2);
+        next.uetrs.reserve(self.uetrs.len() * 3 / 2);
+        next
+    }
+
+    /// Returns the records of `kind` in the format of a run, in no order.
+    fn encode_records(&self, kind: Kind) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        match kind {
+            Kind::Batch => self.batches.iter().for_each(|(key, record)| {
+                bytes.extend(key.to_le_bytes());
+                bytes.extend(record.end_day.to_le_bytes());
+                bytes.extend(record.content_key.0);
+                bytes.extend(record.position.to_le_bytes());
+            }),
+            Kind::Uetr => self.uetrs.iter().for_each(|(key, end_day)| {
+                bytes.extend(key);
+                bytes.extend(end_day.to_le_bytes());
+            }),
+        }
+        bytes
+    }
+}
+
+fn decode_batch_record(record: &[u8]) -> BatchRecord {
+    BatchRecord {
+        end_day: get_end_day(record),
+        content_key: BatchKey(get_array(record, 20)),
+        position: u64::from_le_bytes(get_array(record, 36)),
+    }
+}
 
 /// Everything but the active memtable, the oldest first. The writer holds the lock only to swap
 /// pointers, and frees what it replaced afterwards.
 #[derive(Default)]
 struct View {
     frozen: VecDeque<Arc<Memtable>>,
-    runs: Vec<Arc<Run>>,
+    runs: Vec<IndexedRun>,
 }
 
 #[derive(Clone, Default)]
@@ -73,110 +153,143 @@ impl SharedView {
 /// The records of one checkpoint interval, on their way to [`TableWriter::flush`].
 pub struct Frozen {
     records: Arc<Memtable>,
-    day: u32,
+    window: Window,
 }
 
 pub struct Table {
-    multiplier: u128,
-    day: u32,
+    hasher: KeyHasher,
+    window: Window,
     memtable: Memtable,
     view: SharedView,
 }
 
 impl Table {
-    pub fn new(state: &TableState, runs: Vec<Arc<Run>>) -> Self {
+    pub fn open(state: &TableState, runs: &[Arc<Run>], options: &StoreOptions) -> Result<Self> {
+        let runs = load_filters(runs, &[], options.filter_memory_bytes)?;
         let view = SharedView(Arc::new(Mutex::new(View { frozen: VecDeque::new(), runs })));
-        Self { multiplier: state.multiplier, day: state.day, memtable: Memtable::default(), view }
+        let (hasher, window) = (KeyHasher::new(&state.secret), state.window.clone());
+        Ok(Self { hasher, window, memtable: Memtable::default(), view })
     }
 
-    fn permute_key(&self, key: &BatchKey) -> Key {
-        u128::from_le_bytes(key.0).wrapping_mul(self.multiplier)
+    pub fn get_day(&self) -> u32 {
+        self.window.day
     }
 
-    /// Applies the updates of `entry`, and records its settled UETRs.
-    pub fn apply(&mut self, entry: &Entry, updates: &IndexUpdates) {
-        self.day = u32::try_from(entry.time_ms / DAY_MS).unwrap_or(u32::MAX);
-        let record = BatchRecord {
-            content_key: BatchKey([0; 16]),
-            position: 0,
-            end_day: compute_uetr_end_day(entry.time_ms),
-        };
-        for (debtor, uetr) in list_settled_uetrs(entry) {
-            self.memtable.insert(self.derive_uetr_key(debtor, &uetr), record);
-        }
+    /// Applies the updates of the newest entry, and records its settled UETRs.
+    pub fn apply(&mut self, position: u64, entry: &Entry, updates: &IndexUpdates) {
+        self.window.record_entry(position, entry.time_ms, get_day(entry.time_ms));
+        self.insert_records(entry, updates);
+    }
+
+    fn insert_records(&mut self, entry: &Entry, updates: &IndexUpdates) {
         for (key, record) in updates.iter().flatten() {
-            self.memtable.insert(self.permute_key(key), *record);
+            self.memtable.batches.insert(self.hasher.derive_batch_key(key), *record);
+        }
+        let end_day = compute_uetr_end_day(entry.time_ms);
+        for (debtor, uetr) in list_settled_uetrs(entry) {
+            self.memtable.uetrs.insert(self.hasher.derive_uetr_key(debtor, uetr).to_le_bytes(), end_day);
         }
     }
 
     /// Returns only a live record, so that the result does not depend on the progress of merges.
     pub fn find(&self, key: &BatchKey) -> Result<Option<BatchRecord>> {
-        Ok(self.find_newest(self.permute_key(key))?.filter(|record| self.day < record.end_day))
-    }
-
-    fn derive_uetr_key(&self, debtor: BankId, uetr: &Uetr) -> Key {
-        let hash = Hash::digest_parts(&[&self.multiplier.to_le_bytes(), &uetr.0, debtor.as_bytes()]);
-        Key::from_le_bytes(crate::checksum::get_array(&hash.0, 0))
+        let (key, view) = (self.hasher.derive_batch_key(key), self.view.lock());
+        let mut newest = self.list_memtables(&view).find_map(|memtable| memtable.batches.get(&key)).copied();
+        if newest.is_none() {
+            let runs = view.runs.iter().filter(|run| run.run.info.kind == Kind::Batch);
+            visit_records(runs, &[key], |_, record| newest = Some(decode_batch_record(record)))?;
+        }
+        Ok(newest.filter(|record| self.window.day < record.end_day))
     }
 
     pub fn find_uetrs(&self, debtor: BankId, uetrs: &[Uetr], time_ms: u64) -> Result<Vec<bool>> {
-        let find = |uetr| self.find_newest(self.derive_uetr_key(debtor, uetr));
-        uetrs.iter().map(|uetr| Ok(find(uetr)?.is_some_and(|record| record.is_live(time_ms)))).collect()
-    }
-
-    fn find_newest(&self, key: Key) -> Result<Option<BatchRecord>> {
-        let view = self.view.lock();
-        let mut memtables = std::iter::once(&self.memtable).chain(view.frozen.iter().rev().map(Arc::as_ref));
-        if let Some(record) = memtables.find_map(|memtable| memtable.get(&key)) {
-            return Ok(Some(*record));
-        }
-        let bits = Filter::from_key(key);
-        for run in view.runs.iter().rev().filter(|run| run.may_contain(key, &bits)) {
-            if let Some(record) = run.find(key, &bits)? {
-                return Ok(Some(record));
+        let keys: Vec<_> = uetrs.iter().map(|uetr| self.hasher.derive_uetr_key(debtor, *uetr)).collect();
+        let (day, view, mut answers) = (get_day(time_ms), self.view.lock(), vec![false; keys.len()]);
+        for memtable in self.list_memtables(&view) {
+            for (key, is_live) in std::iter::zip(&keys, &mut answers) {
+                *is_live |= memtable.uetrs.get(&key.to_le_bytes()).is_some_and(|end_day| day < *end_day);
             }
         }
-        Ok(None)
+        let runs =
+            view.runs.iter().filter(|run| run.run.info.kind == Kind::Uetr && day < run.run.info.end_day);
+        visit_records(runs, &keys, |index, record| answers[index] |= day < get_end_day(record))?;
+        Ok(answers)
+    }
+
+    /// Returns the newest first.
+    fn list_memtables<'a>(&'a self, view: &'a View) -> impl Iterator<Item = &'a Memtable> {
+        std::iter::once(&self.memtable).chain(view.frozen.iter().rev().map(Arc::as_ref))
     }
 
     pub fn freeze(&mut self) -> Frozen {
-        // Sized like the last one, since growing a large table stalls the caller.
-        let next = Memtable::with_capacity_and_hasher(self.memtable.len(), Default::default());
+        let next = self.memtable.build_successor();
         let records = Arc::new(mem::replace(&mut self.memtable, next));
         self.view.lock().frozen.push_back(records.clone());
-        Frozen { records, day: self.day }
+        Frozen { records, window: self.window.clone() }
     }
 
-    /// Fills an empty table from the entries of the duplicate window.
-    pub fn rebuild(&mut self, writer: &mut TableWriter, history: &History) -> Result<TableState> {
-        history.scan_entries(find_window_start(history)?..history.get_size(), |position, encoded| {
+    /// Makes `day` the current day, and records the entries from `first_position` on, whether or not
+    /// the table has them. `flush` must pass its argument to [`TableWriter::flush`].
+    pub fn restore_records(
+        &mut self,
+        history: &History,
+        first_position: u64,
+        day: u32,
+        mut flush: impl FnMut(Frozen) -> Result<()>,
+    ) -> Result<()> {
+        self.window.starts.retain(|start| start.0 < first_position);
+        history.scan_entries(first_position..history.get_size(), |position, encoded| {
             let entry = decode_entry(encoded)?;
-            let mut updates = derive_index_updates(&entry, position, None);
-            // Only a conflict has two updates, and only it depends on the previous record.
-            if let [Some((id_key, _)), Some(_)] = updates {
-                updates = derive_index_updates(&entry, position, self.find(&id_key)?);
-            }
-            self.apply(&entry, &updates);
-            if self.memtable.len() >= REBUILD_RECORD_COUNT {
-                writer.flush(&self.freeze())?;
-                writer.collect_garbage()?;
+            self.window.record_entry(position, entry.time_ms, day.min(get_day(entry.time_ms)));
+            // Only a conflict depends on the previous record.
+            let previous = match &entry.body {
+                EntryBody::Batch { batch, result: BatchResult::Conflict } => {
+                    self.find(&batch.get_id_key())?
+                }
+                _ => None,
+            };
+            self.insert_records(&entry, &derive_index_updates(&entry, position, previous));
+            if self.memtable.batches.len() + self.memtable.uetrs.len() >= REBUILD_RECORD_COUNT {
+                flush(self.freeze())?;
             }
             Ok(())
         })?;
+        self.window.set_day(day);
+        Ok(())
+    }
+
+    /// Fills an empty table from the entries of `window`.
+    pub fn rebuild(
+        &mut self,
+        writer: &mut TableWriter,
+        history: &History,
+        window: &Window,
+    ) -> Result<TableState> {
+        let first_position = window.get_first_position().unwrap_or(history.get_size());
+        self.restore_records(
+            history,
+            first_position.max(history.get_complete_start()),
+            window.day,
+            |frozen| {
+                writer.flush(&frozen)?;
+                writer.collect_garbage()
+            },
+        )?;
         writer.flush(&self.freeze())
     }
 }
 
-/// Returns the first position whose records can be live at the time of the newest entry.
-pub fn find_window_start(history: &History) -> Result<u64> {
+/// Returns the window of a history in which time never decreases. It has only its first start.
+pub fn find_window(history: &History) -> Result<Window> {
     let mut low = history.get_complete_start();
     let Some(mut high) = history.get_size().checked_sub(1).filter(|last| *last >= low) else {
-        return Ok(low);
+        return Ok(Window::default());
     };
-    let start_ms = history.read_entry(high)?.time_ms.saturating_sub(DUPLICATE_WINDOW_MS);
+    let time_ms = history.read_entry(high)?.time_ms;
+    let start_ms = time_ms.saturating_sub(DUPLICATE_WINDOW_MS);
     while low < high {
         let middle = low.midpoint(high);
         if history.read_entry(middle)?.time_ms < start_ms { low = middle + 1 } else { high = middle }
     }
-    Ok(low)
+    Ok(Window { day: get_day(time_ms), starts: vec![(low, compute_uetr_end_day(time_ms))] })
 }

@@ -1,38 +1,63 @@
 //! An immutable file of records, sorted by key.
 //!
-//! The keys are uniform, so a key's top bits select its bucket and no search is needed. The file
-//! has one descriptor for each bucket, which includes a Bloom filter, and then the records.
+//! The keys are uniform, so a key's top bits select its bucket and no search is needed. The file has
+//! the buckets' descriptors, the records' fingerprints, and the records. The first two are its filter.
 
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::{BatchKey, BatchRecord};
 
+use super::{
+    filter::{Address, Bucket, Filter, RECORDS_PER_BUCKET, get_fingerprint},
+    keys::Key,
+};
 use crate::{
-    checksum::{CHECKSUM_BYTES, compute_checksum, get_array, seal_block, verify_block},
+    checksum::{CHECKSUM_BYTES, get_array, seal_block, verify_block},
     error::{Error, Location, Result},
     file_system::{Directory, File, Mode, format_numbered_name},
 };
 
 pub const RUN_PREFIX: &str = "run";
-/// 16 filter bits for each record, which give about 0.1% false positives.
-const RECORDS_PER_BUCKET: u64 = 32;
-const FILTER_BYTES: usize = 64;
-/// The filter, the first record's index, the record count, the records' checksum and its own.
-const DESCRIPTOR_BYTES: usize = FILTER_BYTES + 4 + 4 + 4 + CHECKSUM_BYTES;
-/// The key, the content key, the position and the end day.
-const RECORD_BYTES: usize = 16 + 16 + 8 + 4;
+/// The occupancy, the first record's index, the record count and a checksum.
+const DESCRIPTOR_BYTES: usize = 16 + 4 + 4 + CHECKSUM_BYTES;
 /// The number of buckets in one sequential read or write.
-const STEP_BUCKETS: u64 = 256;
+const STEP_BUCKETS: usize = if cfg!(test) { 8 } else { 1024 };
+/// The number of fingerprints under one checksum.
+const BLOCK_FINGERPRINTS: u64 = if cfg!(test) { 300 } else { 1 << 16 };
 
-/// A [`BatchKey`] under the table's secret permutation.
-pub type Key = u128;
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Kind {
+    Batch,
+    Uetr,
+}
+
+impl Kind {
+    pub const ALL: [Self; 2] = [Self::Batch, Self::Uetr];
+
+    /// A record starts with its key and its end day. A batch's continues with its content key and position.
+    pub const fn get_record_bytes(self) -> usize {
+        match self {
+            Self::Batch => 16 + 4 + 16 + 8,
+            Self::Uetr => 16 + 4,
+        }
+    }
+}
+
+pub fn get_key(record: &[u8]) -> Key {
+    Key::from_le_bytes(get_array(record, 0))
+}
+
+pub fn get_end_day(record: &[u8]) -> u32 {
+    u32::from_le_bytes(get_array(record, 16))
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RunInfo {
     pub id: u64,
+    pub kind: Kind,
     pub record_count: u64,
-    pub bucket_count: u64,
+    /// The number of records that the filter has room for. A merge knows only this bound in advance.
+    capacity: u64,
     /// The first day on which no record is live.
     pub end_day: u32,
 }
@@ -42,80 +67,64 @@ impl RunInfo {
         format_numbered_name(RUN_PREFIX, self.id)
     }
 
-    fn get_bucket(&self, key: Key) -> u64 {
-        (((key >> 64) * u128::from(self.bucket_count)) >> 64) as u64
+    fn get_bucket_count(&self) -> u64 {
+        self.capacity.div_ceil(RECORDS_PER_BUCKET).max(1)
     }
 
-    fn get_address(&self, bucket: u64) -> u64 {
-        self.id << 32 | bucket
+    #[inline]
+    pub fn get_address(&self, key: Key) -> Address {
+        Address::new(key, self.get_bucket_count())
     }
 
-    fn get_record_offset(&self, index: u64) -> u64 {
-        self.bucket_count * DESCRIPTOR_BYTES as u64 + index * RECORD_BYTES as u64
+    /// Makes a block invalid in any other run and at any other offset.
+    fn get_checksum_address(&self, offset: u64) -> u64 {
+        self.id.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ offset
+    }
+
+    /// `index` is the first of a block, or `capacity`.
+    fn get_fingerprint_offset(&self, index: u64) -> u64 {
+        self.get_bucket_count() * DESCRIPTOR_BYTES as u64
+            + 2 * index
+            + index.div_ceil(BLOCK_FINGERPRINTS) * CHECKSUM_BYTES as u64
+    }
+
+    /// A checksum follows the records of each bucket.
+    fn get_record_offset(&self, bucket: u64, record_index: u64) -> u64 {
+        self.get_fingerprint_offset(self.capacity)
+            + record_index * self.kind.get_record_bytes() as u64
+            + bucket * CHECKSUM_BYTES as u64
+    }
+
+    /// Returns the offsets of a bucket's records and their checksum.
+    pub fn get_extent(&self, index: usize, bucket: &Bucket) -> Range<u64> {
+        let (index, first) = (index as u64, u64::from(bucket.first_record));
+        self.get_record_offset(index, first)
+            ..self.get_record_offset(index + 1, first + u64::from(bucket.record_count))
     }
 
     pub fn get_file_length(&self) -> u64 {
-        self.get_record_offset(self.record_count)
+        self.get_record_offset(self.get_bucket_count(), self.record_count)
     }
 
-    fn is_filter_resident(&self, max_filter_bytes: u64) -> bool {
-        self.bucket_count * FILTER_BYTES as u64 <= max_filter_bytes
+    pub fn get_filter_bytes(&self) -> u64 {
+        Filter::compute_byte_count(self.get_bucket_count(), self.record_count)
     }
-}
-
-/// A Bloom filter in one cache line. A key sets one bit in each word.
-#[derive(Clone, Copy, Default)]
-#[repr(align(64))]
-pub struct Filter([u64; 8]);
-
-impl Filter {
-    pub fn from_key(key: Key) -> Self {
-        Self(std::array::from_fn(|word| 1 << ((key as u64) >> (16 + 6 * word) & 63)))
-    }
-
-    fn contains(&self, other: &Self) -> bool {
-        self.0.iter().zip(other.0).fold(0, |missing, (word, bits)| missing | (bits & !word)) == 0
-    }
-}
-
-struct Descriptor {
-    filter: Filter,
-    records: Range<u64>,
-    records_checksum: u32,
-}
-
-fn decode_record(bytes: &[u8]) -> (Key, BatchRecord) {
-    let record = BatchRecord {
-        content_key: BatchKey(get_array(bytes, 16)),
-        position: u64::from_le_bytes(get_array(bytes, 32)),
-        end_day: u32::from_le_bytes(get_array(bytes, 40)),
-    };
-    (Key::from_le_bytes(get_array(bytes, 0)), record)
 }
 
 pub struct Run {
     pub info: RunInfo,
     file: File,
-    /// Empty if the filters are read from the file.
-    filters: Vec<Filter>,
 }
 
 impl Run {
-    /// Loads the filters if they take at most `max_filter_bytes`.
-    pub fn open(directory: &Directory, info: RunInfo, max_filter_bytes: u64) -> Result<Self> {
+    pub fn open(directory: &Directory, info: RunInfo) -> Result<Self> {
         let name = info.format_name();
         let file = directory.try_open(&name, Mode::Read)?.ok_or_else(|| {
             Error::Damaged(Location::Table, format!("{name} is missing from {}", directory.path.display()))
         })?;
-        let mut run = Self { info, file, filters: Vec::new() };
+        let run = Self { info, file };
         if run.file.get_length()? != info.get_file_length() {
             return Err(run.build_damage("a wrong length"));
-        }
-        if info.is_filter_resident(max_filter_bytes) {
-            run.filters.reserve_exact(info.bucket_count as usize);
-            for buckets in run.split_buckets() {
-                run.filters.extend(run.read_descriptors(buckets)?.iter().map(|descriptor| descriptor.filter));
-            }
         }
         Ok(run)
     }
@@ -124,145 +133,213 @@ impl Run {
         Error::Damaged(Location::Table, format!("{} has {defect}", self.file.path.display()))
     }
 
-    fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
-        if self.file.try_read(offset, buffer)? { Ok(()) } else { Err(self.build_damage("a wrong length")) }
+    fn read(&self, extent: &Range<u64>) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; (extent.end - extent.start) as usize];
+        if self.file.try_read(extent.start, &mut bytes)? {
+            Ok(bytes)
+        } else {
+            Err(self.build_damage("a wrong length"))
+        }
+    }
+
+    fn verify<'a>(&self, offset: u64, block: &'a [u8]) -> Result<&'a [u8]> {
+        verify_block(self.info.get_checksum_address(offset), block)
+            .ok_or_else(|| self.build_damage(&format!("a wrong checksum in the block at offset {offset}")))
     }
 
     /// Returns the ranges of buckets for reading the run in order.
-    pub fn split_buckets(&self) -> impl Iterator<Item = Range<u64>> + use<> {
-        let count = self.info.bucket_count;
-        (0..count).step_by(STEP_BUCKETS as usize).map(move |start| start..count.min(start + STEP_BUCKETS))
+    pub fn split_buckets(&self) -> impl Iterator<Item = Range<usize>> + use<> {
+        let count = self.info.get_bucket_count() as usize;
+        (0..count).step_by(STEP_BUCKETS).map(move |start| start..count.min(start + STEP_BUCKETS))
     }
 
-    fn decode_descriptor(&self, bucket: u64, block: &[u8]) -> Result<Descriptor> {
-        let content = verify_block(self.info.get_address(bucket), block).ok_or_else(|| {
-            self.build_damage(&format!("a wrong checksum in the descriptor of bucket {bucket}"))
+    fn get_descriptor_extent(buckets: Range<usize>) -> Range<u64> {
+        (buckets.start * DESCRIPTOR_BYTES) as u64..(buckets.end * DESCRIPTOR_BYTES) as u64
+    }
+
+    pub fn read_descriptors(&self, buckets: Range<usize>) -> Result<Vec<Bucket>> {
+        let extent = Self::get_descriptor_extent(buckets);
+        let decode_descriptor = |(offset, block)| {
+            let content = self.verify(offset, block)?;
+            let [first_record, record_count] =
+                [16, 20].map(|offset| u32::from_le_bytes(get_array(content, offset)));
+            let occupancy = [0, 8].map(|offset| u64::from_le_bytes(get_array(content, offset)));
+            Ok(Bucket { occupancy, first_record, record_count })
+        };
+        let bytes = self.read(&extent)?;
+        extent
+            .step_by(DESCRIPTOR_BYTES)
+            .zip(bytes.chunks_exact(DESCRIPTOR_BYTES))
+            .map(decode_descriptor)
+            .collect()
+    }
+
+    /// Passes the fingerprints to `visit` in parts, with the padding up to the capacity.
+    pub fn scan_fingerprints(&self, mut visit: impl FnMut(&[[u8; 2]])) -> Result<()> {
+        for start in (0..self.info.capacity).step_by(BLOCK_FINGERPRINTS as usize) {
+            let end = self.info.capacity.min(start + BLOCK_FINGERPRINTS);
+            let extent = self.info.get_fingerprint_offset(start)..self.info.get_fingerprint_offset(end);
+            visit(self.verify(extent.start, &self.read(&extent)?)?.as_chunks().0);
+        }
+        Ok(())
+    }
+
+    pub fn load_filter(&self) -> Result<Filter> {
+        let (bucket_count, record_count) =
+            (self.info.get_bucket_count() as usize, self.info.record_count as usize);
+        let (mut buckets, mut fingerprints) =
+            (Vec::with_capacity(bucket_count), Vec::with_capacity(record_count));
+        for range in self.split_buckets() {
+            buckets.extend(self.read_descriptors(range)?);
+        }
+        self.scan_fingerprints(|part| {
+            let missing_count = record_count - fingerprints.len();
+            fingerprints.extend(part.iter().take(missing_count).map(|bytes| u16::from_le_bytes(*bytes)));
         })?;
-        let get_field = |index: usize| u32::from_le_bytes(get_array(content, FILTER_BYTES + 4 * index));
-        let start = u64::from(get_field(0));
-        Ok(Descriptor {
-            filter: Filter(std::array::from_fn(|word| u64::from_le_bytes(get_array(content, 8 * word)))),
-            records: start..start + u64::from(get_field(1)),
-            records_checksum: get_field(2),
-        })
+        Ok(Filter { buckets, fingerprints })
     }
 
-    fn read_descriptors(&self, buckets: Range<u64>) -> Result<Vec<Descriptor>> {
-        let mut bytes = vec![0; (buckets.end - buckets.start) as usize * DESCRIPTOR_BYTES];
-        self.read(buckets.start * DESCRIPTOR_BYTES as u64, &mut bytes)?;
-        let blocks = buckets.zip(bytes.chunks_exact(DESCRIPTOR_BYTES));
-        blocks.map(|(bucket, block)| self.decode_descriptor(bucket, block)).collect()
-    }
-
-    /// Reads the records of a non-empty sequence of adjacent buckets.
-    fn read_records(&self, descriptors: &[Descriptor]) -> Result<Vec<(Key, BatchRecord)>> {
-        let (start, end) = (descriptors[0].records.start, descriptors[descriptors.len() - 1].records.end);
-        let get_offset = |index: u64| (index - start) as usize * RECORD_BYTES;
-        let mut bytes = vec![0; get_offset(end)];
-        self.read(self.info.get_record_offset(start), &mut bytes)?;
-        for Descriptor { records, records_checksum, .. } in descriptors {
-            if compute_checksum(0, &bytes[get_offset(records.start)..get_offset(records.end)])
-                != *records_checksum
-            {
-                return Err(self.build_damage(&format!("a wrong checksum in records {records:?}")));
-            }
+    /// Returns the records of a non-empty range of buckets, one after another.
+    pub fn read_records(&self, buckets: Range<usize>) -> Result<Vec<u8>> {
+        let descriptors = buckets.clone().zip(self.read_descriptors(buckets)?);
+        let extents: Vec<_> =
+            descriptors.map(|(index, bucket)| self.info.get_extent(index, &bucket)).collect();
+        let start = extents[0].start;
+        let (mut bytes, mut length) = (self.read(&(start..extents[extents.len() - 1].end))?, 0);
+        for extent in extents {
+            let offset = (extent.start - start) as usize;
+            let byte_count = self.verify(extent.start, &bytes[offset..(extent.end - start) as usize])?.len();
+            bytes.copy_within(offset..offset + byte_count, length);
+            length += byte_count;
         }
-        Ok(bytes.chunks_exact(RECORD_BYTES).map(decode_record).collect())
+        bytes.truncate(length);
+        Ok(bytes)
     }
 
-    pub fn read_buckets(&self, buckets: Range<u64>) -> Result<Vec<(Key, BatchRecord)>> {
-        self.read_records(&self.read_descriptors(buckets)?)
+    /// Starts to read `extent` from the device, and does not wait for it.
+    pub fn prefetch(&self, extent: &Range<u64>) {
+        self.file.prefetch(extent.start, extent.end - extent.start);
     }
 
-    /// Returns false if the filter in memory rules `key` out. `bits` is `Filter::from_key(key)`.
-    #[inline]
-    pub fn may_contain(&self, key: Key, bits: &Filter) -> bool {
-        self.filters.get(self.info.get_bucket(key) as usize).is_none_or(|filter| filter.contains(bits))
+    pub fn prefetch_descriptor(&self, bucket: usize) {
+        self.prefetch(&Self::get_descriptor_extent(bucket..bucket + 1));
     }
 
-    pub fn find(&self, key: Key, bits: &Filter) -> Result<Option<BatchRecord>> {
-        let (bucket, mut block) = (self.info.get_bucket(key), [0; DESCRIPTOR_BYTES]);
-        self.read(bucket * DESCRIPTOR_BYTES as u64, &mut block)?;
-        let descriptor = self.decode_descriptor(bucket, &block)?;
-        if !descriptor.filter.contains(bits) {
-            return Ok(None);
-        }
-        Ok(self.read_records(&[descriptor])?.into_iter().find(|pair| pair.0 == key).map(|pair| pair.1))
+    /// Returns the record of `key` in the bucket at `extent`.
+    pub fn find_record(&self, extent: &Range<u64>, key: Key) -> Result<Option<Vec<u8>>> {
+        let block = self.read(extent)?;
+        let mut records = self.verify(extent.start, &block)?.chunks_exact(self.info.kind.get_record_bytes());
+        Ok(records.find(|record| get_key(record) == key).map(<[u8]>::to_vec))
+    }
+}
+
+/// The next bytes of one part of a run's file.
+struct Section {
+    offset: u64,
+    bytes: Vec<u8>,
+    /// The length of the blocks in `bytes` that have their checksum.
+    sealed_length: usize,
+}
+
+impl Section {
+    fn new(offset: u64) -> Self {
+        Self { offset, bytes: Vec::new(), sealed_length: 0 }
+    }
+
+    fn seal_block(&mut self, info: &RunInfo) {
+        self.bytes.extend([0; CHECKSUM_BYTES]);
+        let address = info.get_checksum_address(self.offset + self.sealed_length as u64);
+        seal_block(address, &mut self.bytes[self.sealed_length..]);
+        self.sealed_length = self.bytes.len();
+    }
+
+    /// Writes the blocks, all of which must be sealed.
+    fn write_blocks(&mut self, file: &File) -> Result<()> {
+        file.write_through(self.offset, &self.bytes)?;
+        (self.offset, self.sealed_length) = (self.offset + self.bytes.len() as u64, 0);
+        self.bytes.clear();
+        Ok(())
     }
 }
 
 /// Writes a run from records in ascending order of key.
 pub struct RunBuilder {
     run: Run,
-    has_resident_filters: bool,
-    bucket: u64,
-    bucket_start: u64,
-    filter: Filter,
-    /// The bytes that are not written yet.
-    descriptors: Vec<u8>,
-    records: Vec<u8>,
+    bucket_index: usize,
+    bucket: Bucket,
+    fingerprint_count: u64,
+    descriptors: Section,
+    fingerprints: Section,
+    records: Section,
 }
 
 impl RunBuilder {
-    /// `max_record_count` must be below 2^32.
-    pub fn new(directory: &Directory, id: u64, max_record_count: u64, max_filter_bytes: u64) -> Result<Self> {
-        let bucket_count = max_record_count.div_ceil(RECORDS_PER_BUCKET).max(1);
-        let info = RunInfo { id, record_count: 0, bucket_count, end_day: 0 };
-        let has_resident_filters = info.is_filter_resident(max_filter_bytes);
-        let filters = Vec::with_capacity(if has_resident_filters { bucket_count as usize } else { 0 });
+    /// `capacity` bounds the number of records, and must be below 2^32.
+    pub fn new(directory: &Directory, id: u64, kind: Kind, capacity: u64) -> Result<Self> {
+        let info = RunInfo { id, kind, record_count: 0, capacity, end_day: 0 };
         Ok(Self {
-            run: Run { info, file: directory.create_file(&info.format_name())?, filters },
-            has_resident_filters,
-            bucket: 0,
-            bucket_start: 0,
-            filter: Filter::default(),
-            descriptors: Vec::new(),
-            records: Vec::new(),
+            run: Run { info, file: directory.create_file(&info.format_name())? },
+            bucket_index: 0,
+            bucket: Bucket::default(),
+            fingerprint_count: 0,
+            descriptors: Section::new(0),
+            fingerprints: Section::new(info.get_fingerprint_offset(0)),
+            records: Section::new(info.get_record_offset(0, 0)),
         })
     }
 
-    pub fn push(&mut self, key: Key, record: &BatchRecord) -> Result<()> {
-        while self.bucket < self.run.info.get_bucket(key) {
+    #[inline]
+    pub fn push(&mut self, record: &[u8]) -> Result<()> {
+        let key = get_key(record);
+        let address = self.run.info.get_address(key);
+        while self.bucket_index < address.bucket {
             self.finish_bucket()?;
         }
-        self.filter.0.iter_mut().zip(Filter::from_key(key).0).for_each(|(word, bits)| *word |= bits);
-        self.records.extend_from_slice(&key.to_le_bytes());
-        self.records.extend_from_slice(&record.content_key.0);
-        self.records.extend_from_slice(&record.position.to_le_bytes());
-        self.records.extend_from_slice(&record.end_day.to_le_bytes());
+        self.bucket.insert(address);
+        self.records.bytes.extend_from_slice(record);
         self.run.info.record_count += 1;
-        self.run.info.end_day = self.run.info.end_day.max(record.end_day);
+        self.run.info.end_day = self.run.info.end_day.max(get_end_day(record));
+        self.push_fingerprint(get_fingerprint(key))
+    }
+
+    #[inline]
+    fn push_fingerprint(&mut self, fingerprint: u16) -> Result<()> {
+        self.fingerprints.bytes.extend(fingerprint.to_le_bytes());
+        self.fingerprint_count += 1;
+        if self.fingerprint_count.is_multiple_of(BLOCK_FINGERPRINTS)
+            || self.fingerprint_count == self.run.info.capacity
+        {
+            self.fingerprints.seal_block(&self.run.info);
+            self.fingerprints.write_blocks(&self.run.file)?;
+        }
         Ok(())
     }
 
     fn finish_bucket(&mut self) -> Result<()> {
-        let (info, filter) = (self.run.info, std::mem::take(&mut self.filter));
-        let count = info.record_count - self.bucket_start;
-        let checksum =
-            compute_checksum(0, &self.records[self.records.len() - count as usize * RECORD_BYTES..]);
-        let start = self.descriptors.len();
-        self.descriptors.extend(filter.0.map(u64::to_le_bytes).as_flattened());
-        let fields = [self.bucket_start as u32, count as u32, checksum, 0];
-        self.descriptors.extend(fields.map(u32::to_le_bytes).as_flattened());
-        seal_block(info.get_address(self.bucket), &mut self.descriptors[start..]);
-        if self.has_resident_filters {
-            self.run.filters.push(filter);
-        }
-        (self.bucket, self.bucket_start) = (self.bucket + 1, info.record_count);
-        if self.bucket.is_multiple_of(STEP_BUCKETS) || self.bucket == info.bucket_count {
-            let descriptor_offset = self.bucket * DESCRIPTOR_BYTES as u64 - self.descriptors.len() as u64;
-            self.run.file.write_through(descriptor_offset, &self.descriptors)?;
-            self.run.file.write_through(info.get_file_length() - self.records.len() as u64, &self.records)?;
-            self.descriptors.clear();
-            self.records.clear();
+        let Run { info, file } = &self.run;
+        let next = Bucket { first_record: info.record_count as u32, ..Bucket::default() };
+        let Bucket { occupancy, first_record, record_count } = std::mem::replace(&mut self.bucket, next);
+        self.descriptors.bytes.extend(occupancy.map(u64::to_le_bytes).as_flattened());
+        self.descriptors.bytes.extend([first_record, record_count].map(u32::to_le_bytes).as_flattened());
+        self.bucket_index += 1;
+        for section in [&mut self.descriptors, &mut self.records] {
+            section.seal_block(info);
+            if self.bucket_index.is_multiple_of(STEP_BUCKETS)
+                || self.bucket_index as u64 == info.get_bucket_count()
+            {
+                section.write_blocks(file)?;
+            }
         }
         Ok(())
     }
 
     /// Syncs the file, but not its directory.
     pub fn finish(mut self) -> Result<Run> {
-        while self.bucket < self.run.info.bucket_count {
+        while (self.bucket_index as u64) < self.run.info.get_bucket_count() {
             self.finish_bucket()?;
+        }
+        while self.fingerprint_count < self.run.info.capacity {
+            self.push_fingerprint(0)?;
         }
         self.run.file.sync()?;
         Ok(self.run)

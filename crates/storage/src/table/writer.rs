@@ -1,4 +1,4 @@
-//! Turns memtables into runs, and schedules merges. The set of runs changes only at a checkpoint.
+//! Turns memtables into runs, and schedules merges.
 
 use std::{
     mem,
@@ -10,8 +10,9 @@ use std::{
 
 use super::{
     Frozen, SharedView, TABLE_DIRECTORY, Table, TableState,
+    lookup::load_filters,
     merge::{merge_runs, select_merge_start},
-    run::{RUN_PREFIX, Run, RunBuilder},
+    run::{Kind, RUN_PREFIX, Run, RunBuilder, RunInfo, get_key},
 };
 use crate::{
     StoreOptions,
@@ -28,13 +29,22 @@ struct Merge {
 pub struct TableWriter {
     directory: Directory,
     state: TableState,
-    max_filter_bytes: u64,
+    filter_memory_bytes: u64,
     view: SharedView,
     runs: Vec<Arc<Run>>,
-    /// Runs that the durable manifest may still name.
+    /// The runs that the durable manifest names.
+    durable_runs: Vec<RunInfo>,
+    /// Runs that are replaced or dead, and not yet deleted.
     obsolete_runs: Vec<Arc<Run>>,
     merges: Vec<Merge>,
     is_stopping: Arc<AtomicBool>,
+}
+
+fn build_run<const N: usize>(records: &mut [u8], mut builder: RunBuilder) -> Result<Run> {
+    let records = records.as_chunks_mut::<N>().0;
+    records.sort_unstable_by_key(|record| get_key(record));
+    records.iter().try_for_each(|record| builder.push(record))?;
+    builder.finish()
 }
 
 impl TableWriter {
@@ -47,17 +57,16 @@ impl TableWriter {
                 directory.remove(&format_numbered_name(RUN_PREFIX, id))?;
             }
         }
-        // The runs newer than any one are at most twice its size, and a merge builds one more.
-        let max_filter_bytes = options.filter_memory_bytes / 4;
-        let open_run = |info: &_| Run::open(&directory, *info, max_filter_bytes).map(Arc::new);
+        let open_run = |info: &_| Run::open(&directory, *info).map(Arc::new);
         let runs = state.runs.iter().map(open_run).collect::<Result<Vec<_>>>()?;
-        let table = Table::new(state, runs.clone());
+        let table = Table::open(state, &runs, options)?;
         let writer = Self {
             directory,
             state: state.clone(),
-            max_filter_bytes,
+            filter_memory_bytes: options.filter_memory_bytes,
             view: table.view.clone(),
             runs,
+            durable_runs: state.runs.clone(),
             obsolete_runs: Vec::new(),
             merges: Vec::new(),
             is_stopping: Arc::default(),
@@ -65,10 +74,10 @@ impl TableWriter {
         Ok((table, writer))
     }
 
-    fn create_builder(&mut self, max_record_count: u64) -> Result<RunBuilder> {
+    fn create_builder(&mut self, kind: Kind, capacity: u64) -> Result<RunBuilder> {
         let id = self.state.next_run_id;
         self.state.next_run_id += 1;
-        RunBuilder::new(&self.directory, id, max_record_count, self.max_filter_bytes)
+        RunBuilder::new(&self.directory, id, kind, capacity)
     }
 
     fn is_merging(&self, run: &Run) -> bool {
@@ -77,16 +86,19 @@ impl TableWriter {
 
     /// Writes the oldest frozen memtable, adopts finished merges, and returns a durable state.
     pub fn flush(&mut self, frozen: &Frozen) -> Result<TableState> {
-        self.state.day = frozen.day;
+        self.state.window.clone_from(&frozen.window);
         self.adopt_merges()?;
-        if !frozen.records.is_empty() {
-            let mut records: Vec<_> = frozen.records.iter().map(|(key, record)| (*key, record)).collect();
-            records.sort_unstable_by_key(|pair| pair.0);
-            let mut builder = self.create_builder(records.len() as u64)?;
-            records.into_iter().try_for_each(|(key, record)| builder.push(key, record))?;
-            self.runs.push(Arc::new(builder.finish()?));
+        for kind in Kind::ALL {
+            let mut records = frozen.records.encode_records(kind);
+            if !records.is_empty() {
+                let builder = self.create_builder(kind, (records.len() / kind.get_record_bytes()) as u64)?;
+                self.runs.push(Arc::new(match kind {
+                    Kind::Batch => build_run::<{ Kind::Batch.get_record_bytes() }>(&mut records, builder)?,
+                    Kind::Uetr => build_run::<{ Kind::Uetr.get_record_bytes() }>(&mut records, builder)?,
+                }));
+            }
         }
-        let is_needed = |run: &Arc<Run>| frozen.day < run.info.end_day || self.is_merging(run);
+        let is_needed = |run: &Arc<Run>| frozen.window.day < run.info.end_day || self.is_merging(run);
         let (needed, dead): (Vec<_>, Vec<_>) = self.runs.iter().cloned().partition(is_needed);
         self.runs = needed;
         self.obsolete_runs.extend(dead);
@@ -94,9 +106,13 @@ impl TableWriter {
         if mem::replace(&mut self.state.runs, infos) != self.state.runs {
             self.directory.sync()?;
         }
-        let mut view = self.view.lock();
-        view.runs.clone_from(&self.runs);
-        view.frozen.pop_front();
+        let loaded = self.view.lock().runs.clone();
+        let mut runs = load_filters(&self.runs, &loaded, self.filter_memory_bytes)?;
+        {
+            let mut view = self.view.lock();
+            mem::swap(&mut view.runs, &mut runs);
+            view.frozen.pop_front();
+        }
         Ok(self.state.clone())
     }
 
@@ -104,25 +120,37 @@ impl TableWriter {
         for Merge { input_ids, worker } in self.merges.extract_if(.., |merge| merge.worker.is_finished()) {
             let output = Arc::new(worker.join()??);
             let start = self.runs.iter().take_while(|run| run.info.id != input_ids[0]).count();
-            self.obsolete_runs.extend(self.runs.splice(start..start + input_ids.len(), [output]));
+            self.obsolete_runs.extend(self.runs.extract_if(.., |run| input_ids.contains(&run.info.id)));
+            self.runs.insert(start, output);
         }
         Ok(())
     }
 
-    /// Deletes the runs that the last flush replaced, and starts a merge if one is due. No durable
-    /// manifest may name those runs any more.
+    /// Notes that the durable manifest holds the state of the last flush.
+    pub fn mark_durable(&mut self) {
+        self.durable_runs.clone_from(&self.state.runs);
+    }
+
+    /// Deletes the obsolete runs that the durable manifest does not name, and starts the merges that are due.
     pub fn collect_garbage(&mut self) -> Result<()> {
-        for run in self.obsolete_runs.drain(..) {
+        for run in self.obsolete_runs.extract_if(.., |run| !self.durable_runs.contains(&run.info)) {
             self.directory.remove(&run.info.format_name())?;
         }
+        Kind::ALL.into_iter().try_for_each(|kind| self.start_merge(kind))
+    }
+
+    fn start_merge(&mut self, kind: Kind) -> Result<()> {
+        let mut inputs: Vec<_> = self.runs.iter().filter(|run| run.info.kind == kind).cloned().collect();
+        let counts: Vec<_> = inputs.iter().map(|run| run.info.record_count).collect();
         // Runs newer than a long merge are merged among themselves meanwhile.
-        let idle_start = self.runs.iter().rposition(|run| self.is_merging(run)).map_or(0, |index| index + 1);
-        let counts: Vec<_> = self.runs[idle_start..].iter().map(|run| run.info.record_count).collect();
-        let Some(start) = select_merge_start(&counts) else { return Ok(()) };
-        let inputs = self.runs[idle_start + start..].to_vec();
+        let idle_start = inputs.iter().rposition(|run| self.is_merging(run)).map_or(0, |index| index + 1);
+        let Some(start) = select_merge_start(&counts[idle_start..], counts.iter().sum()) else {
+            return Ok(());
+        };
+        inputs.drain(..idle_start + start);
         let input_ids = inputs.iter().map(|run| run.info.id).collect();
-        let output = self.create_builder(counts[start..].iter().sum())?;
-        let (day, is_stopping) = (self.state.day, self.is_stopping.clone());
+        let output = self.create_builder(kind, counts[idle_start + start..].iter().sum())?;
+        let (day, is_stopping) = (self.state.window.day, self.is_stopping.clone());
         let worker =
             Worker::spawn_background("store-merge", move || merge_runs(&inputs, output, day, &is_stopping))?;
         self.merges.push(Merge { input_ids, worker });

@@ -102,6 +102,8 @@ pub struct Reference {
     pub entries: Vec<ExecutedEntry>,
     links: Vec<EpochLink>,
     table: HashMap<BatchKey, BatchRecord>,
+    /// The latest time at which each UETR was drawn.
+    uetr_times: HashMap<Option<Uetr>, u64>,
     /// Each checkpoint with the number of records that it replaces.
     checkpoints: Vec<(Checkpoint, usize)>,
     durable_record_count: usize,
@@ -120,7 +122,7 @@ pub struct Harness {
     pub reference: Reference,
     pub random: StdRng,
     pub store: Option<DiskStore>,
-    time_ms: u64,
+    pub time_ms: u64,
     reports: Arc<Mutex<Reports>>,
     /// Each sync id with the number of records that it covers.
     syncs: Vec<(SyncId, usize)>,
@@ -311,7 +313,10 @@ impl Harness {
         let mut outcomes = vec![Outcome::Settled; transfer_count];
         for (transfer, outcome) in std::iter::zip(&mut batch.transfers, &mut outcomes).take(2) {
             transfer.uetr = Some(build_uetr(self.random.random_range(0..UETR_COUNT)));
-            if self.random.random_ratio(1, 4) {
+            // After a reset of time, a settlement must not shorten the life of a record.
+            let latest_ms = self.reference.uetr_times.entry(transfer.uetr).or_default();
+            *latest_ms = self.time_ms.max(*latest_ms);
+            if self.random.random_ratio(1, 4) || *latest_ms > self.time_ms {
                 *outcome = Outcome::InsufficientFunds;
             }
         }

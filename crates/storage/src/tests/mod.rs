@@ -7,4 +7,5 @@ mod gaps;
 mod harness;
 mod model;
 mod simulated_disk;
+mod time_reset;
 mod upgrade;
