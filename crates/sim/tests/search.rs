@@ -63,10 +63,13 @@ fn the_search_finds_damage_and_does_not_depend_on_the_thread_count() {
     let evaluator = Evaluator::new(LoadOptions { batches_per_s: 20, drain_s: 1, ..build_options() }).unwrap();
     let run_search = |thread_count| {
         // Floods would take most of the time.
-        let mut search =
-            Search::new(&evaluator, 1, ["send", "replay", "repeat", "pad"].map(String::from).into());
+        let mut search = Search::new(
+            &evaluator,
+            1,
+            ["send", "replay", "repeat", "pad", "claim", "route"].map(String::from).into(),
+        );
         let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
-        pool.install(|| (0..2).for_each(|_| search.run_generation(12)));
+        pool.install(|| (0..2).for_each(|_| search.run_generation(24)));
         Vec::from_iter(search.list_findings().into_iter().cloned())
     };
     let findings = run_search(1);

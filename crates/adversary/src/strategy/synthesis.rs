@@ -44,7 +44,7 @@ impl Synthesizer {
         let parent = self.last_block.filter(|parent| (parent.epoch, parent.view) == view)?;
         let payload = Payload::default();
         let (parent_hash, payload_hash) = (parent.compute_hash(), payload.compute_hash());
-        let header = Header { height: parent.height + 1, parent_hash, payload_hash, ..parent };
+        let header = Header { height: parent.height.checked_add(1)?, parent_hash, payload_hash, ..parent };
         // The voters then certify the block without the replica, which does not hold it.
         let routing = VoteRouting::All;
         let newest = observer.newest_proposal.as_deref()?;
