@@ -2,18 +2,23 @@
 
 use std::{
     path::{Path, PathBuf},
-    time::Duration,
+    sync::Arc,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use meridel_client::{Client, ClientConfig, ClientError, get_unix_ms};
-use meridel_gateway::journal::{Duplicate, Journal, Withheld, has_uetrs, reject_duplicates};
-use meridel_iso20022::{
-    Directory, FileFormat, MAX_FILE_BYTES, ParseOptions, PaymentFile, Reason, Rejection, StatusReport,
-    format_amount, parse_payment_file,
+use meridel_gateway::{
+    journal::{Finding, Journal, Verdict},
+    message::{Message, Payment, needs_member_list, parse_file_message},
+    result::{PaymentResult, Refusal},
 };
-use meridel_types::{Batch, BatchResult, Date, EntryBody, ErrorCode, Halt, Outcome, Receipt, SignedBatch};
+use meridel_iso20022::{
+    Directory, MAX_FILE_BYTES, ParseOptions, Reason, Rejection, StatusReport, TextEncoding, format_amount,
+    parse_payment_file,
+};
+use meridel_types::{Batch, BatchResult, Date, EntryBody, ErrorCode, Halt, Outcome, Receipt};
 use serde_json::json;
 
 use crate::{
@@ -27,8 +32,6 @@ use crate::{
 
 /// How often a submission without an answer checks whether the ledger is halted.
 const HALT_POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// Each further check follows a batch from another journal of the bank.
-const MAX_UETR_CHECK_COUNT: u32 = 32;
 
 #[derive(Args)]
 pub struct SubmitArguments {
@@ -37,7 +40,7 @@ pub struct SubmitArguments {
     /// The bank's client.toml
     #[arg(long, value_name = "FILE", env = CONFIG_VARIABLE, required_unless_present = "dry_run")]
     config: Option<PathBuf>,
-    /// The batch id, unless the file states it. The same id, date and content settle at most once
+    /// The batch id, unless the file states it. The same id settles at most once
     #[arg(long, value_name = "ID")]
     batch_id: Option<String>,
     /// The batch date, unless the file states it
@@ -46,6 +49,12 @@ pub struct SubmitArguments {
     /// Reject every transfer if one fails
     #[arg(long)]
     atomic: bool,
+    /// The encoding of the file, such as windows-1252 [default: its own declaration, else UTF-8]
+    #[arg(long, value_name = "LABEL")]
+    encoding: Option<TextEncoding>,
+    /// A CSV column that holds no instruction and is ignored; may be repeated
+    #[arg(long, value_name = "NAME")]
+    ignore_column: Vec<String>,
     /// Write the receipt to this file
     #[arg(long, value_name = "OUT")]
     receipt: Option<PathBuf>,
@@ -55,7 +64,7 @@ pub struct SubmitArguments {
     /// Write a pacs.002 status report to this file
     #[arg(long, value_name = "OUT")]
     pacs002: Option<PathBuf>,
-    /// The time after signing from which the batch is recorded as expired
+    /// The time after the start of the command from which the batch is recorded as expired
     #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
     expires_in_s: u32,
     /// Print the parsed file, and sign and send nothing
@@ -66,17 +75,24 @@ pub struct SubmitArguments {
 }
 
 pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<()> {
-    let bytes = read_bounded(&arguments.file, MAX_FILE_BYTES)?;
+    let (start, bytes) = (Instant::now(), read_bounded(&arguments.file, MAX_FILE_BYTES)?);
+    let config = arguments.config.as_deref().map(ClientConfig::read).transpose()?;
     let options = ParseOptions {
         batch_id: arguments.batch_id.clone(),
         date: arguments.date,
         atomic: arguments.atomic,
-        ..ParseOptions::default()
+        encoding: arguments.encoding,
+        business_time_zone: config
+            .as_ref()
+            .and_then(|config| config.business_time_zone.clone())
+            .unwrap_or_default(),
+        ignored_columns: arguments.ignore_column.clone(),
     };
-    let Some(config_path) = arguments.config.as_deref().filter(|_| !arguments.dry_run) else {
+    let Some(config) = config.filter(|_| !arguments.dry_run) else {
         return print_dry_run(&arguments.file, &bytes, &options, output);
     };
-    let client = arguments.call.open_client(&ClientConfig::read(config_path)?)?;
+    let client = arguments.call.open_client(&config)?;
+    ensure!(config.payment_key.is_some(), "payment_key is not configured; nothing was submitted");
     if let Some(bank) = arguments.call.node {
         let is_known = client.list_nodes().iter().any(|endpoint| endpoint.bank == bank);
         ensure!(is_known, "--node is {bank}, but the client knows no such node; nothing was submitted");
@@ -93,38 +109,45 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
     };
 
     let refusal_context = || format!("nothing from {} was submitted", arguments.file.display());
-    let (file, batch) = match prepare_payment(&client, &bytes, &options, arguments.expires_in_s).await {
-        Ok(payment) => payment,
-        Err(error) => {
-            error.downcast_ref().map(StatusReport::from_rejection).map_or(Ok(()), write_report)?;
-            return Err(error.context(refusal_context()));
+    let message = parse_for_ledger(&client, &bytes, &options).await.with_context(refusal_context)?;
+    let (journal_path, _temporary_directory) = locate_journal(&client)?;
+    let (journal, journal_exit) = Journal::open(&client, &journal_path).with_context(refusal_context)?;
+    let validity_ms = 1000 * u64::from(arguments.expires_in_s);
+    let (original, answer) = match message {
+        Ok(Message { payment, ignored_columns, .. }) => {
+            warn_about_ignored_columns(&ignored_columns);
+            let payment = Arc::new(payment);
+            (payment.original.clone(), submit_payment(&client, &journal, &payment, start, validity_ms).await)
+        }
+        Err(rejection) => {
+            let (original, cause) =
+                (StatusReport::from_rejection(&rejection).original, rejection.to_string());
+            let answer =
+                journal.resolve_rejection(rejection).await.context(cause).map_err(MissingReceipt::from);
+            (original, answer.map(|(result, report)| Answer { result, report }))
         }
     };
-    let PaymentFile { original, format, .. } = file;
-    let journal =
-        has_uetrs(&batch).then(|| Journal::open(&client)).transpose().with_context(refusal_context)?;
-    let journal = journal.map(|(journal, _exit)| journal);
-    let result = match &journal {
-        Some(journal) => submit_through_journal(&client, journal, &batch, format).await,
-        None => wait_for_receipt(&client, &batch).await.map(Ok),
-    };
-    let receipt = match result {
-        Ok(Ok(receipt)) => receipt,
-        Ok(Err(duplicates)) => {
-            let (rejection, report) = reject_duplicates(original, &duplicates);
-            write_report(report)?;
-            return Err(rejection).with_context(refusal_context);
-        }
-        Err(missing) => {
+    // The failure of the journal is the cause of a missing answer, and does not change a present one.
+    let closure = journal.close(journal_exit).await;
+    let Answer { result, report } = match answer {
+        Ok(answer) => answer,
+        Err(mut missing) => {
+            missing.cause = closure.err().map_or(missing.cause, |error| format!("{error:#}"));
+            let batch_id = original.message_id.clone();
             warn_on_error(write_report(StatusReport::from_pending(original, &missing.cause)));
-            return missing.report(&batch, output);
+            return missing.report(&batch_id, output);
         }
     };
-    if let Some(journal) = journal {
-        warn_on_error(journal.record_receipt(&receipt).await.map_err(Into::into));
-    }
+    warn_on_error(closure);
+    let receipt = match result {
+        PaymentResult::Ordered(receipt) => receipt,
+        PaymentResult::Refused(refusal) => {
+            write_report(report)?;
+            return Err(convert_refusal(&refusal)).with_context(refusal_context);
+        }
+    };
     let outcome = report_receipt(&client, &receipt, output);
-    write_report(StatusReport::from_entry(original, receipt.position, &receipt.entry))
+    write_report(report)
         .and(write_receipt(&client, receipt_file, &receipt, arguments.omit_epoch_links).await)
         .context("the batch has a receipt, which submitting the same file again returns")?;
     refresh_members(&client).await;
@@ -138,9 +161,9 @@ fn warn_on_error(result: Result<()>) {
     }
 }
 
-fn warn_about_ignored_columns(file: &PaymentFile) {
-    if !file.ignored_columns.is_empty() {
-        print_note(&format!("warning: these columns are ignored: {:?}", file.ignored_columns));
+fn warn_about_ignored_columns(columns: &[String]) {
+    if !columns.is_empty() {
+        print_note(&format!("warning: these columns are ignored: {columns:?}"));
     }
 }
 
@@ -148,7 +171,7 @@ fn print_dry_run(path: &Path, bytes: &[u8], options: &ParseOptions, output: &Out
     let directory = Directory::without_ledger();
     let file = parse_payment_file(bytes, options, &directory)
         .with_context(|| format!("{} is refused", path.display()))?;
-    warn_about_ignored_columns(&file);
+    warn_about_ignored_columns(&file.ignored_columns);
     output.print_result(&file, || {
         let debtor = file.debtor.as_ref().map_or("the signing bank".into(), ToString::to_string);
         let mut text = format!("batch {:?} of {debtor}, dated {} (not submitted)", file.batch_id, file.date);
@@ -163,34 +186,46 @@ fn print_dry_run(path: &Path, bytes: &[u8], options: &ParseOptions, output: &Out
 }
 
 /// Asks for the member list only if the file names a bank that genesis does not know.
-async fn parse_for_ledger(client: &Client, bytes: &[u8], options: &ParseOptions) -> Result<PaymentFile> {
-    let directory = Directory::from_genesis(client.get_genesis(), client.get_bank());
-    match parse_payment_file(bytes, options, &directory) {
-        Err(rejection @ Rejection { reason: Reason::UnknownCreditor | Reason::UnknownDebtor, .. }) => {
-            let members = client.get_members().await.with_context(|| {
-                format!("by genesis, {rejection}, and the current member list is unavailable")
-            })?;
-            Ok(parse_payment_file(bytes, options, &directory.with_members(&members))?)
-        }
-        result => Ok(result?),
-    }
-}
-
-async fn prepare_payment(
+async fn parse_for_ledger(
     client: &Client,
     bytes: &[u8],
     options: &ParseOptions,
-    expires_in_s: u32,
-) -> Result<(PaymentFile, SignedBatch)> {
-    let file = parse_for_ledger(client, bytes, options).await?;
-    file.check_settlement_date(get_unix_ms())?;
-    warn_about_ignored_columns(&file);
-    let expires_at_ms = get_unix_ms() + 1000 * u64::from(expires_in_s);
-    let batch = file.build_batch(client.get_verifier().get_chain_id(), client.get_bank(), expires_at_ms)?;
-    Ok((file, client.sign_batch(batch)?))
+) -> Result<Result<Message, Rejection>> {
+    let directory = Directory::from_genesis(client.get_genesis(), client.get_bank());
+    let result = parse_file_message(client, bytes, options, &directory);
+    if !needs_member_list(&result) {
+        return Ok(result);
+    }
+    let cause = result.err().map_or("a creditor is no member".into(), |rejection| rejection.message);
+    let members = client.get_members().await;
+    let members = members
+        .with_context(|| format!("by genesis, {cause}, and the current member list is unavailable"))?;
+    Ok(parse_file_message(client, bytes, options, &directory.with_members(&members)))
 }
 
-/// Why a signed batch has no receipt.
+/// Without a `state_directory`, each run reads the history into a temporary journal.
+fn locate_journal(client: &Client) -> Result<(PathBuf, Option<tempfile::TempDir>)> {
+    if let Ok(path) = Journal::get_path(client) {
+        return Ok((path, None));
+    }
+    let directory = tempfile::tempdir().context("cannot create a temporary journal")?;
+    Ok((directory.path().join("journal.sqlite"), Some(directory)))
+}
+
+fn convert_refusal(refusal: &Refusal) -> anyhow::Error {
+    match refusal.reason {
+        Reason::DuplicateMessage => SubmitFailure::Conflict(refusal.message.clone()).into(),
+        Reason::Expired => SubmitFailure::Expired(refusal.message.clone()).into(),
+        _ => refusal.to_rejection().into(),
+    }
+}
+
+struct Answer {
+    result: PaymentResult,
+    report: StatusReport,
+}
+
+/// Why the result of a payment is unknown.
 struct MissingReceipt {
     cause: String,
     /// The refusal of more than f voters.
@@ -203,34 +238,66 @@ async fn find_halt(client: &Client) -> Option<Halt> {
     client.get_status().await.ok()?.halt
 }
 
-async fn submit_through_journal(
-    client: &Client,
-    journal: &Journal,
-    batch: &Batch,
-    format: FileFormat,
-) -> Result<Result<Receipt, Vec<Duplicate>>, MissingReceipt> {
-    // This attempt sent nothing, but an earlier one may have.
-    let convert_error = |error: anyhow::Error| {
-        let cause = format!("{error:#}");
-        let halt = if let Ok(Withheld::Halted(halt)) = error.downcast() { Some(halt) } else { None };
-        MissingReceipt { cause, refusal: None, halt }
-    };
-    let mut check_count = 0;
-    loop {
-        let signed = match journal.sign_batch(batch, Some(format)).await.map_err(convert_error)? {
-            Ok(signed) => signed,
-            Err(duplicates) => return Ok(Err(duplicates)),
-        };
-        check_count += 1;
-        match wait_for_receipt(client, &signed).await {
-            Err(MissingReceipt { refusal: Some(ErrorCode::StaleUetrCheck), .. })
-                if check_count < MAX_UETR_CHECK_COUNT => {}
-            result => return result.map(Ok),
-        }
+/// This attempt may have sent nothing, but an earlier one may have.
+impl<E: Into<anyhow::Error>> From<E> for MissingReceipt {
+    fn from(error: E) -> Self {
+        Self { cause: format!("{:#}", error.into()), refusal: None, halt: None }
     }
 }
 
-async fn wait_for_receipt(client: &Client, batch: &SignedBatch) -> Result<Receipt, MissingReceipt> {
+async fn submit_payment(
+    client: &Client,
+    journal: &Journal,
+    payment: &Arc<Payment>,
+    start: Instant,
+    validity_ms: u64,
+) -> Result<Answer, MissingReceipt> {
+    let build_batch = |expires_at_ms| Batch { expires_at_ms, ..payment.batch.clone() };
+    let mut conflict_receipt = None;
+    let mut result = journal.find_complete_receipt(payment).await?.map(PaymentResult::Ordered);
+    let result = loop {
+        if let Some(result) = result {
+            break result;
+        }
+        let ledger = journal.read_ledger().await?;
+        let accepted_at_ms = ledger.time_ms.saturating_sub(1 + start.elapsed().as_millis() as u64);
+        let expires_at_ms = payment.compute_expiry_ms(accepted_at_ms, validity_ms);
+        journal.prune_history(ledger.time_ms).await?;
+        journal.index_history(ledger).await?;
+        result = match journal.check_payment(payment, ledger.time_ms, expires_at_ms).await? {
+            Verdict::Sign => {
+                journal.resolve_receipt(wait_for_receipt(client, build_batch(expires_at_ms)).await?).await?
+            }
+            Verdict::Hold(rejection) => {
+                let message =
+                    format!("{rejection}; submit it then, or send it to the gateway, which holds it");
+                Some(PaymentResult::Refused(Refusal::from_rejection(rejection.reason.with(message))))
+            }
+            Verdict::Stop(finding) => {
+                if matches!(finding, Finding::Conflict { reserved_until_ms, .. } if ledger.time_ms < reserved_until_ms)
+                {
+                    // The copy has expired, so it cannot settle. It only obtains a receipt for the conflict.
+                    conflict_receipt = wait_for_receipt(client, build_batch(0)).await.ok();
+                }
+                Some(journal.resolve_finding(payment, finding, ledger).await?)
+            }
+        };
+    };
+    if let PaymentResult::Ordered(Receipt { entry, .. }) = &result
+        && let EntryBody::Batch { batch, .. } = &entry.body
+        && (&batch.batch_id, batch.date) != (&payment.batch.batch_id, payment.batch.date)
+    {
+        let (batch_id, date) = (&batch.batch_id, batch.date);
+        print_note(&format!(
+            "note: nothing new was paid; this file repeats batch {batch_id:?}, dated {date}"
+        ));
+    }
+    let report = journal.build_report(&payment.original, Some(payment), &result).await?;
+    Ok(Answer { result: conflict_receipt.map_or(result, PaymentResult::Ordered), report })
+}
+
+async fn wait_for_receipt(client: &Client, batch: Batch) -> Result<Receipt, MissingReceipt> {
+    let batch = &client.sign_batch(batch)?;
     let wait_for_halt = async {
         loop {
             tokio::time::sleep(HALT_POLL_INTERVAL).await;
@@ -254,11 +321,11 @@ async fn wait_for_receipt(client: &Client, batch: &SignedBatch) -> Result<Receip
 }
 
 impl MissingReceipt {
-    fn report(self, batch: &SignedBatch, output: &Output) -> Result<()> {
+    fn report(self, batch_id: &str, output: &Output) -> Result<()> {
         let Self { cause, refusal, halt } = self;
         let summary = json!({
             "result": "unknown",
-            "batch_id": batch.batch_id,
+            "batch_id": batch_id,
             "position": null,
             "epoch": null,
             "outcomes": null,
@@ -267,16 +334,10 @@ impl MissingReceipt {
             "halted": halt.is_some(),
             "halt_reason": halt.as_ref().map(Halt::to_string),
         });
-        output.print_result(&summary, || format!("batch {:?}: unknown", batch.batch_id))?;
+        output.print_result(&summary, || format!("batch {batch_id:?}: unknown"))?;
         let halt = halt.map_or(String::new(), |halt| describe_halt(&halt) + "\n");
-        let advice = match refusal {
-            Some(ErrorCode::OutsideDateWindow) => {
-                "If an earlier copy was submitted, look for it with `meridel feed` before you pay again."
-            }
-            _ => {
-                "The batch may still settle. Submit the same file, batch id and date again: it settles at most once."
-            }
-        };
+        let advice =
+            "The batch may still settle. Submit the same file and batch id again: it settles at most once.";
         Err(SubmitFailure::Unknown(format!("{cause}\n{halt}{advice}")).into())
     }
 }
@@ -288,7 +349,7 @@ fn report_receipt(client: &Client, receipt: &Receipt, output: &Output) -> Result
     })?;
     match &receipt.entry.body {
         EntryBody::Batch { batch, result: BatchResult::Conflict } => Err(SubmitFailure::Conflict(format!(
-            "batch id {:?} was already used with another date or content; nothing from this file settled",
+            "batch id {:?} was already used with other content; nothing from this file settled",
             batch.batch_id
         )))?,
         EntryBody::Batch { result: BatchResult::Expired, .. } => Err(SubmitFailure::Expired(

@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use meridel_iso20022::BusinessTimeZone;
 use meridel_keystore::{KeyFile, KeystoreError, read_genesis, read_token};
 use meridel_types::{BankId, KeyRole};
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,8 @@ pub struct ClientConfig {
     /// It is sent only to the node of `bank`.
     pub operator_token: Option<PathBuf>,
     pub state_directory: Option<PathBuf>,
+    /// The zone of the value dates in payment files. The default is UTC.
+    pub business_time_zone: Option<BusinessTimeZone>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub protect_loopback: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

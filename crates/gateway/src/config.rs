@@ -7,6 +7,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meridel_api::CertificateFiles;
+use meridel_client::ClientConfig;
+use meridel_iso20022::BusinessTimeZone;
 use serde::Deserialize;
 
 /// A record must outlive the seven days in which the ledger can order its batch.
@@ -24,6 +26,8 @@ pub(crate) struct GatewayConfig {
     /// Files with bearer tokens that may only read.
     pub read_tokens: Vec<PathBuf>,
     pub certificate: Option<CertificateFiles>,
+    /// For a gateway whose client.toml does not state it.
+    business_time_zone: Option<BusinessTimeZone>,
     /// The time after acceptance from which the ledger records a batch as expired.
     pub expires_in_s: u32,
     /// How long the batch id and the report of a finished payment are remembered.
@@ -40,6 +44,7 @@ impl Default for GatewayConfig {
             tokens: Vec::new(),
             read_tokens: Vec::new(),
             certificate: None,
+            business_time_zone: None,
             expires_in_s: 86_400,
             retention_days: 90,
             max_pending_payments: 10_000,
@@ -60,6 +65,18 @@ impl GatewayConfig {
             *relative = path.parent().unwrap_or(Path::new("")).join(&relative);
         }
         Ok(config)
+    }
+
+    pub fn select_time_zone(&self, client: &ClientConfig) -> Result<BusinessTimeZone> {
+        if let (Some(own), Some(other)) = (&self.business_time_zone, &client.business_time_zone) {
+            ensure!(own == other, "business_time_zone is {own}, but {other} in {}", self.client.display());
+        }
+        Ok(self
+            .business_time_zone
+            .as_ref()
+            .or(client.business_time_zone.as_ref())
+            .cloned()
+            .unwrap_or_default())
     }
 
     fn validate(self) -> Result<Self> {

@@ -5,16 +5,17 @@
 //! ledger settles equal content at most once, so a crash at any point neither loses nor repeats it.
 
 mod config;
-mod database;
+mod identity;
 pub mod journal;
 pub mod lookup;
-mod message;
+pub mod message;
 mod payments;
 mod queries;
+mod queue;
 mod report;
+pub mod result;
 mod routes;
 mod submitter;
-mod uetrs;
 
 use std::{
     fs::{File, TryLockError},
@@ -23,13 +24,13 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use meridel_api::{
     Limits,
     web::{HttpServer, TokenDigest, load_certificate},
 };
-use meridel_client::{Client, ClientConfig, get_unix_ms};
-use meridel_iso20022::{Directory, MAX_FILE_BYTES};
+use meridel_client::{Client, ClientConfig};
+use meridel_iso20022::{BusinessTimeZone, Directory, MAX_FILE_BYTES};
 use meridel_types::DAY_MS;
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -37,8 +38,11 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-pub use crate::submitter::search_date_window;
-use crate::{config::GatewayConfig, journal::Journal, submitter::Submitter};
+use crate::{
+    config::GatewayConfig,
+    journal::Journal,
+    submitter::{LedgerClock, Submitter},
+};
 
 const WORKER_THREAD_COUNT: usize = 4;
 /// Parsing takes several times the size of a file in memory.
@@ -46,8 +50,6 @@ const MAX_PARSER_COUNT: usize = 4;
 /// Requests that read the history at the same time.
 const MAX_SCAN_COUNT: usize = 8;
 const PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
-/// Bounds the history that a payment must scan before it is signed.
-const SCAN_INTERVAL: Duration = Duration::from_secs(10);
 /// The time that a killed predecessor gets to release the journal.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -58,8 +60,9 @@ struct Gateway {
     client: Client,
     genesis_directory: Arc<Directory>,
     journal: Journal,
-    submitter: Submitter,
-    parser_permits: Semaphore,
+    submitter: Arc<Submitter>,
+    business_time_zone: BusinessTimeZone,
+    parser_permits: Arc<Semaphore>,
     scan_permits: Semaphore,
 }
 
@@ -79,22 +82,28 @@ pub fn run_gateway(config_path: &Path) -> Result<()> {
 async fn serve_gateway(config: GatewayConfig) -> Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let (tokens, read_tokens) = (read_tokens(&config.tokens)?, read_tokens(&config.read_tokens)?);
-    let client = open_client(&config.client)?;
-    let (journal, journal_exit) = Journal::open(&client)?;
-    let _lock = lock_journal(&client).await?;
+    let client_config = ClientConfig { operator_token: None, ..ClientConfig::read(&config.client)? };
+    let business_time_zone = config.select_time_zone(&client_config)?;
+    let client = Client::new(client_config.load_options(client_config.load_verifier()?)?)?;
+    // The lock comes first, so that the journal is not converted under an older gateway.
+    let journal_path = Journal::get_path(&client)?;
+    let _lock = lock_journal(&journal_path).await?;
+    let (journal, journal_exit) = Journal::open(&client, &journal_path)?;
     let server = bind_server(&config)?;
-    let submitter = Submitter::new(client.clone(), journal.clone());
-    for batch in journal.list_pending_batches().await? {
-        submitter.track_batch(&batch);
-    }
+    let validity_ms = 1000 * u64::from(config.expires_in_s);
+    let submitter =
+        match Submitter::start(client.clone(), config.client.clone(), journal.clone(), validity_ms).await {
+            Ok(submitter) => submitter,
+            Err(error) => return Err(journal.close(journal_exit).await.err().unwrap_or(error)),
+        };
     tracing::info!(pending_payments = submitter.get_backlog().payment_count, "opened the journal");
-    tokio::spawn(prune_periodically(journal.clone(), config.retention_days));
-    tokio::spawn(scan_periodically(journal.clone()));
+    tokio::spawn(prune_periodically(journal.clone(), Arc::clone(&submitter), config.retention_days));
     let scheme = if config.certificate.is_some() { "https" } else { "http" };
     println!("ready {scheme}://{}", server.get_address()?);
     let gateway = Gateway {
         genesis_directory: Arc::new(Directory::from_genesis(client.get_genesis(), client.get_bank())),
-        parser_permits: Semaphore::new(MAX_PARSER_COUNT),
+        parser_permits: Arc::new(Semaphore::new(MAX_PARSER_COUNT)),
+        business_time_zone,
         scan_permits: Semaphore::new(MAX_SCAN_COUNT),
         config,
         tokens,
@@ -105,15 +114,16 @@ async fn serve_gateway(config: GatewayConfig) -> Result<()> {
     };
     tokio::select! {
         () = server.serve(routes::build_router(Arc::new(gateway))) => Ok(()),
-        result = journal_exit => result?.context("the journal failed"),
+        result = journal_exit => result?,
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
     }
 }
 
 /// Keeps a second gateway from submitting the same journal. `meridel submit` needs no lock.
-async fn lock_journal(client: &Client) -> Result<File> {
-    let path = Journal::get_path(client)?.with_extension("lock");
+async fn lock_journal(journal_path: &Path) -> Result<File> {
+    let path = journal_path.with_extension("lock");
+    meridel_keystore::create_private_directory(path.parent().unwrap_or(Path::new(".")))?;
     let file = File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
     let deadline = Instant::now() + LOCK_TIMEOUT;
     loop {
@@ -130,13 +140,6 @@ fn read_tokens(paths: &[PathBuf]) -> Result<Vec<TokenDigest>> {
     paths.iter().map(|path| TokenDigest::read(path)).collect()
 }
 
-fn open_client(path: &Path) -> Result<Client> {
-    let mut config = ClientConfig::read(path)?;
-    ensure!(config.payment_key.is_some(), "{} names no payment_key", path.display());
-    config.operator_token = None;
-    Ok(Client::new(config.load_options(config.load_verifier()?)?)?)
-}
-
 fn bind_server(config: &GatewayConfig) -> Result<HttpServer> {
     let limits = Limits {
         // One core banking system may be the only client.
@@ -148,18 +151,19 @@ fn bind_server(config: &GatewayConfig) -> Result<HttpServer> {
     HttpServer::bind(config.listen, config.certificate.as_ref().map(load_certificate).transpose()?, limits)
 }
 
-async fn prune_periodically(journal: Journal, retention_days: u32) {
-    let retention_ms = u64::from(retention_days) * DAY_MS;
-    while journal.prune_payments(get_unix_ms().saturating_sub(retention_ms)).await.is_ok() {
-        sleep(PRUNE_INTERVAL).await;
-    }
-}
-
-async fn scan_periodically(journal: Journal) {
+/// Prunes by verified ledger time, so a wrong local clock deletes nothing.
+async fn prune_periodically(journal: Journal, submitter: Arc<Submitter>, retention_days: u32) {
+    let mut clock = submitter.clock.subscribe();
     loop {
-        if let Err(error) = journal.scan_history().await {
-            tracing::warn!(reason = ?error.to_string(), "cannot scan the history");
+        let Ok(Some(LedgerClock { time_ms, .. })) = clock.wait_for(Option::is_some).await.map(|clock| *clock)
+        else {
+            return;
+        };
+        let cutoff_ms = time_ms.saturating_sub(u64::from(retention_days) * DAY_MS);
+        if let Err(error) = journal.prune_history(time_ms).await.and(journal.prune_payments(cutoff_ms).await)
+        {
+            tracing::warn!(reason = ?error.message, "cannot prune the journal");
         }
-        sleep(SCAN_INTERVAL).await;
+        sleep(PRUNE_INTERVAL).await;
     }
 }

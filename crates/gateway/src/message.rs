@@ -1,21 +1,58 @@
-//! From the body of a request to a payment.
+//! From the bytes of a request or a file to a payment.
 
 use std::collections::HashSet;
 
 use meridel_api::web::parse_json;
-use meridel_client::{Client, get_unix_ms};
+use meridel_client::Client;
 use meridel_iso20022::{
-    Directory, FileFormat, OriginalMessage, ParseOptions, Reason, Rejection, parse_payment_file,
+    Directory, FileFormat, OriginalMessage, ParseOptions, PaymentFile, Reason, Rejection, SettlementWindow,
+    decode_text, parse_payment_file,
 };
 use meridel_types::{BankId, Batch, Currency, Date, ErrorCode, Transfer, Uetr};
 use serde::{Deserialize, Deserializer};
 
-use crate::journal::Payment;
+use crate::identity::{Fingerprint, RowUetrs, derive_transaction_uetr};
 
-pub(crate) struct Message {
+/// One message of the core banking system.
+#[derive(Clone, Debug)]
+pub struct Payment {
+    /// Its expiry and its predecessor are set each time that it is signed.
+    pub batch: Batch,
+    pub original: OriginalMessage,
+    pub window: SettlementWindow,
+    pub(crate) fingerprint: Fingerprint,
+}
+
+pub struct Message {
     pub payment: Payment,
-    pub format: FileFormat,
     pub ignored_columns: Vec<String>,
+    has_unknown_bank: bool,
+}
+
+impl Payment {
+    pub fn new(batch: Batch, original: OriginalMessage, window: SettlementWindow) -> Self {
+        Self { fingerprint: Fingerprint::from_batch(&batch), batch, original, window }
+    }
+
+    /// Gives a derived UETR to each transfer that has none but can be recognized in another batch.
+    pub(crate) fn from_file(client: &Client, file: &PaymentFile) -> Result<Self, Rejection> {
+        let mut batch =
+            file.build_batch(client.get_verifier().get_chain_id(), client.get_bank(), u64::MAX)?;
+        batch.validate().map_err(convert_error)?;
+        let mut row_uetrs = (file.format == FileFormat::Csv).then(RowUetrs::default);
+        for (transfer, transaction) in std::iter::zip(&mut batch.transfers, &file.original.transactions) {
+            transfer.uetr = (transfer.uetr)
+                .or_else(|| derive_transaction_uetr(transaction, file.window.value_date, transfer))
+                .or_else(|| row_uetrs.as_mut()?.derive_uetr(&file.batch_id, transfer));
+        }
+        Ok(Self::new(batch, file.original.clone(), file.window.clone()))
+    }
+
+    /// Returns the last ledger time at which the payment may settle, if it has been due for
+    /// `validity_ms` by then.
+    pub fn compute_expiry_ms(&self, accepted_at_ms: u64, validity_ms: u64) -> u64 {
+        (accepted_at_ms.max(self.window.get_earliest_ms()) + validity_ms).min(self.window.get_latest_ms())
+    }
 }
 
 #[derive(Deserialize)]
@@ -47,40 +84,52 @@ fn deserialize_bic<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BankId,
 pub(crate) fn parse_json_message(
     client: &Client,
     bytes: &[u8],
-    expires_at_ms: u64,
+    options: &ParseOptions,
 ) -> Result<Message, Rejection> {
-    let JsonPayment { batch_id, date, atomic, transfers } = parse_json(bytes).map_err(convert_error)?;
+    let text = decode_text(bytes, options.encoding)?;
+    let JsonPayment { batch_id, date, atomic, transfers } =
+        parse_json(text.as_bytes()).map_err(convert_error)?;
     let mut uetrs = HashSet::new();
     let convert_transfer = |(index, JsonTransfer { creditor, currency, amount, reference, uetr })| {
         let uetr: Option<Uetr> = uetr
             .map(|text| text.to_ascii_lowercase().parse())
             .transpose()
             .map_err(|error| Reason::Malformed.with(format!("transfers[{index}].uetr: {error}")))?;
-        if let Some(uetr) = uetr.filter(|&uetr| !uetrs.insert(uetr)) {
-            return Err(Reason::DuplicateTransfer.with(format!("transfers[{index}] repeats UETR {uetr}")));
-        }
         Ok(Transfer { creditor, currency, amount, reference, uetr })
     };
-    let transfers = transfers.into_iter().enumerate().map(convert_transfer).collect::<Result<_, _>>()?;
-    let batch = Batch { expires_at_ms, ..client.build_batch(&batch_id, date, atomic, transfers) };
+    let transfers =
+        transfers.into_iter().enumerate().map(convert_transfer).collect::<Result<_, Rejection>>()?;
+    let batch = client.build_batch(&batch_id, date, atomic, transfers);
     batch.validate().map_err(convert_error)?;
-    let payment = Payment { original: OriginalMessage::from_batch(&batch), batch, result: None };
-    Ok(Message { payment, format: FileFormat::Csv, ignored_columns: Vec::new() })
+    let original = OriginalMessage::from_batch(&batch);
+    for (index, transfer) in batch.transfers.iter().enumerate() {
+        if let Some(uetr) = transfer.uetr.filter(|&uetr| !uetrs.insert(uetr)) {
+            let rejection =
+                Reason::RepeatedIdentifier.with(format!("transfers[{index}] repeats UETR {uetr}"));
+            return Err(Rejection { original: Some(Box::new(original)), ..rejection });
+        }
+    }
+    let payment = Payment::new(batch, original, SettlementWindow::default());
+    Ok(Message { payment, ignored_columns: Vec::new(), has_unknown_bank: false })
 }
 
-pub(crate) fn parse_file_message(
+pub fn parse_file_message(
     client: &Client,
     bytes: &[u8],
     options: &ParseOptions,
     directory: &Directory,
-    expires_at_ms: u64,
 ) -> Result<Message, Rejection> {
     let file = parse_payment_file(bytes, options, directory)?;
-    file.check_settlement_date(get_unix_ms())?;
-    let batch = file.build_batch(client.get_verifier().get_chain_id(), client.get_bank(), expires_at_ms)?;
-    batch.validate().map_err(convert_error)?;
-    let payment = Payment { batch, original: file.original, result: None };
-    Ok(Message { payment, format: file.format, ignored_columns: file.ignored_columns })
+    let (payment, has_unknown_bank) = (Payment::from_file(client, &file)?, !directory.knows_all_banks(&file));
+    Ok(Message { payment, ignored_columns: file.ignored_columns, has_unknown_bank })
+}
+
+/// Whether the message must be parsed again with the current members, since genesis lacks a bank in it.
+pub fn needs_member_list(result: &Result<Message, Rejection>) -> bool {
+    match result {
+        Ok(message) => message.has_unknown_bank,
+        Err(rejection) => matches!(rejection.reason, Reason::UnknownCreditor | Reason::UnknownDebtor),
+    }
 }
 
 fn convert_error(error: meridel_types::Error) -> Rejection {

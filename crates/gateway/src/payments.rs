@@ -10,19 +10,20 @@ use axum::{
 };
 use bytes::Bytes;
 use meridel_api::web::{HttpError, LimitedBody};
-use meridel_client::get_unix_ms;
-use meridel_iso20022::{Directory, MAX_FILE_BYTES, OriginalMessage, ParseOptions, Reason, Rejection};
+use meridel_iso20022::{Directory, MAX_FILE_BYTES, ParseOptions, Rejection};
 use meridel_types::{Date, Error, ErrorCode, ReceiptFile};
+use mime::Mime;
 use serde::Deserialize;
 use tokio::sync::watch;
 
 use crate::{
     Gateway,
-    journal::{Admission, Payment, PaymentResult},
-    message::{Message, parse_file_message, parse_json_message},
+    journal::{Admission, StoredPayment},
+    message::{Message, Payment, needs_member_list, parse_file_message, parse_json_message},
+    queue::Progress,
     report::{Report, ReportFormat},
+    result::PaymentResult,
     routes::{HttpResult, convert_client_error},
-    submitter::Progress,
 };
 
 const DEFAULT_WAIT_MS: u64 = 30_000;
@@ -34,6 +35,8 @@ pub(crate) struct SubmitQuery {
     batch_id: Option<String>,
     date: Option<Date>,
     atomic: Option<bool>,
+    /// Separated by commas.
+    ignore_columns: Option<String>,
     format: Option<ReportFormat>,
     wait_ms: Option<u64>,
 }
@@ -46,10 +49,10 @@ pub(crate) struct ReportQuery {
 }
 
 /// How a body is read.
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 enum BodyType {
     Json,
-    File(ParseOptions),
+    File,
 }
 
 pub(crate) async fn submit_payment(
@@ -59,21 +62,17 @@ pub(crate) async fn submit_payment(
     LimitedBody(body): LimitedBody<MAX_FILE_BYTES>,
 ) -> HttpResult<Response> {
     let wait = convert_wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
-    let (body_type, default_format) = select_body_type(&headers, &query)?;
-    let format = query.format.unwrap_or(default_format);
-    let mut message = match parse_message(&gateway, body, body_type).await? {
-        Ok(message) => message,
-        Err(rejection) => return Ok(Report::from_rejection(&rejection).to_response(format)),
+    let (body_type, options, default_format) = select_body_type(&gateway, &headers, &query)?;
+    let report = match parse_message(&gateway, &body, body_type, options).await? {
+        Ok(Message { payment, ignored_columns, .. }) => {
+            let mut report =
+                admit_payment(&gateway, payment, body).await?.wait_for_report(&gateway, wait).await?;
+            report.ignored_columns = ignored_columns;
+            report
+        }
+        Err(rejection) => answer_rejection(&gateway, rejection, wait).await?,
     };
-    let ignored_columns = std::mem::take(&mut message.ignored_columns);
-    // A task of its own, so that a caller's disconnect cannot fall between journal and submission.
-    let admission = tokio::spawn(admit_message(Arc::clone(&gateway), message));
-    let mut report = match admission.await.map_err(convert_join_error)?? {
-        Ok(tracked) => tracked.wait_for_report(wait).await,
-        Err(refusal) => refusal,
-    };
-    report.ignored_columns = ignored_columns;
-    Ok(report.to_response(format))
+    Ok(report.to_response(query.format.unwrap_or(default_format)))
 }
 
 pub(crate) async fn get_payment(
@@ -82,17 +81,17 @@ pub(crate) async fn get_payment(
     Query(query): Query<ReportQuery>,
 ) -> HttpResult<Response> {
     let wait = convert_wait(query.wait_ms)?;
-    let payment = find_payment(&gateway, batch_id).await?;
-    Ok(TrackedPayment::new(&gateway, payment).wait_for_report(wait).await.to_response(query.format))
+    let payment = get_tracked_payment(&gateway, batch_id).await?;
+    Ok(payment.wait_for_report(&gateway, wait).await?.to_response(query.format))
 }
 
 pub(crate) async fn get_receipt_file(
     State(gateway): State<Arc<Gateway>>,
     Path(batch_id): Path<String>,
 ) -> HttpResult<Json<ReceiptFile>> {
-    let Payment { batch, result, .. } = find_payment(&gateway, batch_id).await?;
-    let Some(PaymentResult::Ordered(receipt)) = result else {
-        return Err(ErrorCode::NotFound.with(format!("batch {:?} has no receipt", batch.batch_id)).into());
+    let progress = get_tracked_payment(&gateway, batch_id.clone()).await?.progress.borrow().clone();
+    let Progress::Finished(PaymentResult::Ordered(receipt)) = progress else {
+        return Err(ErrorCode::NotFound.with(format!("batch {batch_id:?} has no receipt")).into());
     };
     let client = &gateway.client;
     client.fetch_membership(receipt.entry.epoch).await.map_err(convert_client_error)?;
@@ -100,9 +99,18 @@ pub(crate) async fn get_receipt_file(
     Ok(Json(client.get_verifier().build_receipt_file(receipt)))
 }
 
-async fn find_payment(gateway: &Gateway, batch_id: String) -> Result<Payment, Error> {
+async fn find_tracked_payment(gateway: &Gateway, batch_id: String) -> Result<Option<TrackedPayment>, Error> {
+    let submitter = Arc::clone(&gateway.submitter);
+    let track = move |stored: StoredPayment| TrackedPayment {
+        payment: Arc::clone(&stored.payment),
+        progress: submitter.track_payment(stored),
+    };
+    gateway.journal.find_payment(batch_id, track).await
+}
+
+async fn get_tracked_payment(gateway: &Gateway, batch_id: String) -> Result<TrackedPayment, Error> {
     let error = ErrorCode::NotFound.with(format!("the journal has no batch {batch_id:?}"));
-    gateway.journal.find_payment(batch_id).await?.ok_or(error)
+    find_tracked_payment(gateway, batch_id).await?.ok_or(error)
 }
 
 fn convert_wait(wait_ms: u64) -> Result<Duration, Error> {
@@ -116,125 +124,125 @@ fn convert_join_error(error: tokio::task::JoinError) -> Error {
     ErrorCode::Unavailable.with(format!("the request was interrupted ({error}); send it again"))
 }
 
-fn select_body_type(headers: &HeaderMap, query: &SubmitQuery) -> HttpResult<(BodyType, ReportFormat)> {
+fn select_body_type(
+    gateway: &Gateway,
+    headers: &HeaderMap,
+    query: &SubmitQuery,
+) -> HttpResult<(BodyType, ParseOptions, ReportFormat)> {
     let content_type = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
-    let media_type = content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase();
-    let (batch_id, date, atomic) = (query.batch_id.clone(), query.date, query.atomic);
-    let has_options = batch_id.is_some() || date.is_some() || atomic.is_some();
-    let file = BodyType::File(ParseOptions {
-        batch_id,
-        date,
-        atomic: atomic.unwrap_or(false),
-        ..ParseOptions::default()
-    });
-    match media_type.as_str() {
-        "application/json" if has_options => {
+    let refuse_type = |cause: &str| HttpError {
+        status: StatusCode::UNSUPPORTED_MEDIA_TYPE,
+        error: ErrorCode::Malformed.with(format!("Content-Type is {content_type:?}: {cause}")),
+    };
+    let expectation = "expected application/json, application/xml or text/csv";
+    let media_type: Mime = content_type.parse().map_err(|_| refuse_type(expectation))?;
+    let encoding = media_type.get_param(mime::CHARSET).map(|label| label.as_str().parse()).transpose();
+    let columns = query.ignore_columns.iter().flat_map(|names| names.split(','));
+    let options = ParseOptions {
+        batch_id: query.batch_id.clone(),
+        date: query.date,
+        atomic: query.atomic.unwrap_or(false),
+        encoding: encoding.map_err(|rejection: Rejection| refuse_type(&rejection.message))?,
+        business_time_zone: gateway.business_time_zone.clone(),
+        ignored_columns: columns.map(str::to_owned).collect(),
+    };
+    let has_file_options = query.batch_id.is_some() || query.date.is_some() || query.atomic.is_some();
+    match media_type.essence_str() {
+        "application/json" if has_file_options => {
             Err(ErrorCode::Malformed.with("with JSON, batch_id, date and atomic belong in the body").into())
         }
-        "application/json" => Ok((BodyType::Json, ReportFormat::Json)),
-        "text/csv" => Ok((file, ReportFormat::Json)),
-        "application/xml" | "text/xml" => Ok((file, ReportFormat::Pacs002)),
-        _ => {
-            let message = format!(
-                "Content-Type is {content_type:?}, expected application/json, application/xml or text/csv"
-            );
-            Err(HttpError {
-                status: StatusCode::UNSUPPORTED_MEDIA_TYPE,
-                error: ErrorCode::Malformed.with(message),
-            })
-        }
+        "application/json" => Ok((BodyType::Json, options, ReportFormat::Json)),
+        "text/csv" => Ok((BodyType::File, options, ReportFormat::Json)),
+        "application/xml" | "text/xml" => Ok((BodyType::File, options, ReportFormat::Pacs002)),
+        _ => Err(refuse_type(expectation)),
     }
 }
 
-/// Asks for the member list only if the message names a bank that genesis does not know.
 async fn parse_message(
     gateway: &Gateway,
-    body: Bytes,
+    body: &Bytes,
     body_type: BodyType,
+    options: ParseOptions,
 ) -> Result<Result<Message, Rejection>, Error> {
-    let client = &gateway.client;
-    let expires_at_ms = get_unix_ms() + 1000 * u64::from(gateway.config.expires_in_s);
     let parse = |directory: Arc<Directory>| {
-        let (client, body, body_type) = (client.clone(), body.clone(), body_type.clone());
+        let (client, body, options) = (gateway.client.clone(), body.clone(), options.clone());
         async move {
-            let _permit = gateway.parser_permits.acquire().await;
-            let task = tokio::task::spawn_blocking(move || match body_type {
-                BodyType::Json => parse_json_message(&client, &body, expires_at_ms),
-                BodyType::File(options) => {
-                    parse_file_message(&client, &body, &options, &directory, expires_at_ms)
+            // The parser keeps its permit if the caller disconnects.
+            let permit = Arc::clone(&gateway.parser_permits).acquire_owned().await;
+            let task = tokio::task::spawn_blocking(move || {
+                let _permit = permit;
+                match body_type {
+                    BodyType::Json => parse_json_message(&client, &body, &options),
+                    BodyType::File => parse_file_message(&client, &body, &options, &directory),
                 }
             });
             task.await.map_err(convert_join_error)
         }
     };
-    match parse(Arc::clone(&gateway.genesis_directory)).await? {
-        Err(Rejection { reason: Reason::UnknownCreditor | Reason::UnknownDebtor, .. }) => {
-            let members = client.get_members().await.map_err(convert_client_error)?;
-            parse(Arc::new(Directory::clone(&gateway.genesis_directory).with_members(&members))).await
-        }
-        result => Ok(result),
+    let result = parse(Arc::clone(&gateway.genesis_directory)).await?;
+    if !needs_member_list(&result) {
+        return Ok(result);
     }
+    let members = gateway.client.get_members().await.map_err(convert_client_error)?;
+    parse(Arc::new(Directory::clone(&gateway.genesis_directory).with_members(&members))).await
 }
 
-/// Journals and submits the payment, or returns the report of its refusal.
-async fn admit_message(
-    gateway: Arc<Gateway>,
-    message: Message,
-) -> Result<Result<TrackedPayment, Report>, Error> {
-    let (batch, config, backlog) = (&message.payment.batch, &gateway.config, gateway.submitter.get_backlog());
-    let is_in_window = batch.get_window_ms().contains(&get_unix_ms());
-    let has_capacity = backlog.payment_count < config.max_pending_payments
-        && backlog.transfer_count < config.max_pending_transfers;
-    let refusal = match gateway
-        .journal
-        .admit_payment(message.payment, message.format, is_in_window && has_capacity)
-        .await?
+/// A message that the parser refuses may be in the journal, if an earlier version accepted it.
+async fn answer_rejection(gateway: &Gateway, rejection: Rejection, wait: Duration) -> Result<Report, Error> {
+    if let Some(Ok(payment)) = rejection.file.as_ref().map(|file| Payment::from_file(&gateway.client, file))
+        && let Some(tracked) = find_tracked_payment(gateway, payment.batch.batch_id.clone()).await?
+        && tracked.payment.fingerprint.is_same_payment(&payment.fingerprint)
+        && !tracked.progress.borrow().is_finished()
     {
-        Admission::Accepted(payment) => return Ok(Ok(TrackedPayment::new(&gateway, payment))),
-        Admission::Duplicates(payment, duplicates) => Report::from_duplicates(payment.original, &duplicates),
-        Admission::Conflict(Payment { batch, original, .. }) => {
-            let message = format!(
-                "batch id {:?} was already used with another date or other transfers",
-                batch.batch_id
-            );
-            Report::from_refusal(original, Reason::DuplicateMessage, message)
-        }
-        Admission::Declined(Payment { batch, original, .. }) if !is_in_window => {
-            let message =
-                format!("the date is {}, expected a date from five days ago to tomorrow (UTC)", batch.date);
-            Report::from_refusal(original, Reason::Expired, message)
-        }
-        Admission::Declined(_) => {
-            return Err(ErrorCode::Overloaded.with(format!(
+        return tracked.wait_for_report(gateway, wait).await;
+    }
+    let resolution = gateway.journal.resolve_rejection(rejection).await;
+    let (result, report) = resolution.map_err(|error| ErrorCode::Unavailable.with(format!("{error:#}")))?;
+    Ok(Report::from_result(&result, report))
+}
+
+/// `body` holds the memory reservation of the request until the journal has the payment.
+async fn admit_payment(gateway: &Gateway, payment: Payment, body: Bytes) -> Result<TrackedPayment, Error> {
+    let (payment, submitter) = (Arc::new(payment), Arc::clone(&gateway.submitter));
+    let (backlog, expires_at_ms) = (submitter.get_backlog(), submitter.estimate_expiry_ms(&payment));
+    let has_capacity = backlog.payment_count < gateway.config.max_pending_payments
+        && backlog.transfer_count < gateway.config.max_pending_transfers;
+    // The callback also runs if the caller disconnects, so no journaled payment waits for a restart.
+    let track = move |admission| {
+        drop(body);
+        match admission {
+            Admission::Accepted(stored) => Ok(submitter.track_payment(stored)),
+            Admission::Conflict(refusal) => {
+                Ok(watch::channel(Progress::Finished(PaymentResult::Refused(refusal))).1)
+            }
+            Admission::Declined => Err(ErrorCode::Overloaded.with(format!(
                 "{} payments with {} transfers are pending; this one was not accepted",
                 backlog.payment_count, backlog.transfer_count
-            )));
+            ))),
         }
     };
-    Ok(Err(refusal))
+    let progress =
+        gateway.journal.admit_payment(Arc::clone(&payment), expires_at_ms, has_capacity, track).await??;
+    Ok(TrackedPayment { payment, progress })
 }
 
-/// A journaled payment that has its result or is being submitted.
+/// A payment that has its result or is being submitted.
 struct TrackedPayment {
-    original: OriginalMessage,
+    payment: Arc<Payment>,
     progress: watch::Receiver<Progress>,
 }
 
 impl TrackedPayment {
-    fn new(gateway: &Gateway, Payment { batch, original, result }: Payment) -> Self {
-        let progress = match result {
-            Some(result) => watch::channel(Progress::Finished(result)).1,
-            None => gateway.submitter.track_batch(&batch),
-        };
-        Self { original, progress }
-    }
-
-    async fn wait_for_report(mut self, wait: Duration) -> Report {
-        let finish = self.progress.wait_for(|progress| matches!(progress, Progress::Finished(_)));
-        let _ = tokio::time::timeout(wait, finish).await;
-        match &*self.progress.borrow() {
-            Progress::Finished(result) => Report::from_result(self.original, result),
-            Progress::Pending(reason) => Report::from_pending(self.original, reason.clone()),
-        }
+    async fn wait_for_report(mut self, gateway: &Gateway, wait: Duration) -> Result<Report, Error> {
+        let finish = self.progress.wait_for(Progress::is_finished);
+        let _ = tokio::time::timeout(wait, finish).await.map(drop);
+        let (progress, payment) = (self.progress.borrow().clone(), &*self.payment);
+        Ok(match progress {
+            Progress::Finished(result) => {
+                let report = gateway.journal.build_report(&payment.original, Some(payment), &result).await?;
+                Report::from_result(&result, report)
+            }
+            Progress::Pending(reason) => Report::from_pending(payment.original.clone(), reason),
+        })
     }
 }

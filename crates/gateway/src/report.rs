@@ -6,11 +6,11 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use meridel_client::get_unix_ms;
-use meridel_iso20022::{OriginalMessage, PaymentStatus, Reason, Rejection, StatusReport};
+use meridel_iso20022::{OriginalMessage, PaymentStatus, Reason, StatusReport};
 use meridel_types::Uetr;
 use serde::{Deserialize, Serialize};
 
-use crate::journal::{Duplicate, PaymentResult, reject_duplicates};
+use crate::result::PaymentResult;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -60,37 +60,18 @@ impl Report {
         Self::new(StatusCode::ACCEPTED, StatusReport::from_pending(original, reason))
     }
 
-    pub fn from_result(original: OriginalMessage, result: &PaymentResult) -> Self {
-        let receipt = match result {
-            PaymentResult::Ordered(receipt) => receipt,
-            PaymentResult::Duplicates(duplicates) => return Self::from_duplicates(original, duplicates),
-            PaymentResult::NeverOrdered => {
-                let message = "the date window ended before the batch was ordered";
-                return Self {
-                    http_status: StatusCode::OK,
-                    ..Self::from_refusal(original, Reason::Expired, message)
-                };
-            }
+    pub fn from_result(result: &PaymentResult, content: StatusReport) -> Self {
+        let http_status = match result {
+            PaymentResult::Ordered(_) => StatusCode::OK,
+            PaymentResult::Refused(refusal) => match refusal.reason {
+                Reason::DuplicateMessage | Reason::DuplicateTransfer | Reason::RepeatedIdentifier => {
+                    StatusCode::CONFLICT
+                }
+                _ => StatusCode::UNPROCESSABLE_ENTITY,
+            },
         };
-        let content = StatusReport::from_entry(original, receipt.position, &receipt.entry);
-        Self { receipt: Some((receipt.position, receipt.entry.epoch)), ..Self::new(StatusCode::OK, content) }
-    }
-
-    /// For a message of which nothing was signed.
-    pub fn from_rejection(rejection: &Rejection) -> Self {
-        let http_status = match rejection.reason {
-            Reason::DuplicateMessage | Reason::DuplicateTransfer => StatusCode::CONFLICT,
-            _ => StatusCode::UNPROCESSABLE_ENTITY,
-        };
-        Self::new(http_status, StatusReport::from_rejection(rejection))
-    }
-
-    pub fn from_refusal(original: OriginalMessage, reason: Reason, message: impl Into<String>) -> Self {
-        Self::from_rejection(&Rejection { original: Some(Box::new(original)), ..reason.with(message) })
-    }
-
-    pub fn from_duplicates(original: OriginalMessage, duplicates: &[Duplicate]) -> Self {
-        Self::new(StatusCode::CONFLICT, reject_duplicates(original, duplicates).1)
+        let receipt = result.get_receipt().map(|receipt| (receipt.position, receipt.entry.epoch));
+        Self { receipt, ..Self::new(http_status, content) }
     }
 
     pub fn to_response(&self, format: ReportFormat) -> Response {
@@ -119,7 +100,10 @@ impl Report {
         });
         JsonReport {
             batch_id: &original.message_id,
-            status: match self.content.get_group_code() {
+            status: match group_status
+                .as_ref()
+                .map_or(self.content.get_group_code(), PaymentStatus::get_iso_code)
+            {
                 "ACSC" => "settled",
                 "PART" => "partially_settled",
                 "RJCT" => "rejected",

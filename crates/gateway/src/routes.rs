@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::{
     Json, Router,
     extract::{Request, State},
-    http::Method,
+    http::{Method, StatusCode},
     middleware::{self, Next},
     response::Response,
     routing::{get, post},
@@ -31,7 +31,7 @@ pub(crate) fn build_router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/transfers/{uetr}", get(queries::find_transfers))
         .route("/v1/statement", get(queries::get_statement))
         .route_layer(middleware::from_fn_with_state(Arc::clone(&gateway), authorize))
-        .route("/healthz", get(async || Json(json!({ "status": "ok" }))))
+        .route("/healthz", get(get_health))
         .with_state(gateway)
 }
 
@@ -51,6 +51,16 @@ async fn authorize(
     Err(ErrorCode::Unauthorized
         .with(format!("this request needs a bearer token from the gateway's {lists}"))
         .into())
+}
+
+/// Needs no token, so it gives no cause.
+async fn get_health(State(gateway): State<Arc<Gateway>>) -> (StatusCode, Json<Value>) {
+    let (http_status, status) = if gateway.submitter.is_failing() {
+        (StatusCode::SERVICE_UNAVAILABLE, "failing")
+    } else {
+        (StatusCode::OK, "ok")
+    };
+    (http_status, Json(json!({ "status": status })))
 }
 
 async fn get_backlog(State(gateway): State<Arc<Gateway>>) -> Json<Value> {

@@ -1,136 +1,248 @@
-//! Submits each journaled batch until it has a final result, whether or not a caller still waits.
+//! Submits each journaled payment until it has a final result, whether or not a caller still waits.
+//!
+//! One task works in rounds: it reads the history up to a fresh ledger, checks the payments that are
+//! due, and signs them in the order of their acceptance. Each names the last earlier one without a
+//! result as its predecessor, so that the ledger keeps that order whichever nodes receive them.
 
 use std::{
-    collections::HashMap,
+    path::PathBuf,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
-use meridel_client::{Client, ClientError, get_unix_ms};
-use meridel_types::{Batch, EntryBody, ErrorCode, SignedBatch};
-use tokio::sync::watch;
+use anyhow::{Context, Result};
+use meridel_client::{Client, ClientConfig};
+use meridel_types::{Batch, LedgerCommitment, SecretKey};
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep, timeout},
+};
 
-use crate::journal::{Journal, PaymentResult};
+use crate::{
+    journal::{Finding, Journal, StoredPayment, Verdict},
+    message::Payment,
+    queue::{Backlog, Candidate, Progress, Queue, Stage},
+    result::PaymentResult,
+};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// Bounds the history that a payment must scan before it is signed.
+const SCAN_INTERVAL: Duration = Duration::from_secs(10);
+/// The least wait for a held payment, in case ledger time stands still.
+const MIN_HOLD_DELAY: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Debug)]
-pub(crate) enum Progress {
-    /// Holds the reason why there is no result yet.
-    Pending(String),
-    /// The result is in the journal.
-    Finished(PaymentResult),
+/// A verified ledger time, and when it arrived.
+#[derive(Clone, Copy)]
+pub(crate) struct LedgerClock {
+    pub time_ms: u64,
+    instant: Instant,
 }
 
-/// What the gateway holds in memory for batches without a result.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Backlog {
-    pub payment_count: usize,
-    pub transfer_count: usize,
+impl LedgerClock {
+    /// Uses only a difference of the monotonic clock, so the local date has no effect.
+    fn convert_instant(&self, instant: Instant) -> u64 {
+        let [later_ms, earlier_ms] =
+            [instant - self.instant, self.instant - instant].map(|duration| duration.as_millis() as u64);
+        (self.time_ms + later_ms).saturating_sub(earlier_ms)
+    }
 }
 
-#[derive(Default)]
-struct Submissions {
-    by_batch_id: HashMap<String, watch::Receiver<Progress>>,
-    transfer_count: usize,
-}
-
-#[derive(Clone)]
 pub(crate) struct Submitter {
     client: Client,
+    client_config_path: PathBuf,
     journal: Journal,
-    submissions: Arc<Mutex<Submissions>>,
+    validity_ms: u64,
+    queue: Mutex<Queue>,
+    queue_change: Notify,
+    /// `None` before the first scan.
+    pub clock: watch::Sender<Option<LedgerClock>>,
+}
+
+enum Action {
+    Submit(Batch, Arc<SecretKey>),
+    Resolve(Finding),
 }
 
 impl Submitter {
-    pub fn new(client: Client, journal: Journal) -> Self {
-        Self { client, journal, submissions: Arc::default() }
+    /// Tracks the pending payments of the journal, and starts to submit them.
+    pub async fn start(
+        client: Client,
+        client_config_path: PathBuf,
+        journal: Journal,
+        validity_ms: u64,
+    ) -> Result<Arc<Self>> {
+        let mut queue = Queue::default();
+        for (stored, expires_at_ms) in journal.list_pending_payments().await? {
+            queue.insert_payment(stored.sequence, stored.payment, expires_at_ms);
+        }
+        let (queue, queue_change, clock) = (Mutex::new(queue), Notify::new(), watch::Sender::new(None));
+        let submitter =
+            Arc::new(Self { client, client_config_path, journal, validity_ms, queue, queue_change, clock });
+        tokio::spawn(Arc::clone(&submitter).run_rounds(submitter.read_payment_key()?));
+        Ok(submitter)
     }
 
     pub fn get_backlog(&self) -> Backlog {
-        let submissions = self.lock_submissions();
-        Backlog { payment_count: submissions.by_batch_id.len(), transfer_count: submissions.transfer_count }
+        self.lock_queue().get_backlog()
     }
 
-    /// Starts to submit a batch of the journal, unless that is under way. Starting again just after
-    /// a submission has finished is harmless, because it gets the same result.
-    pub fn track_batch(&self, batch: &Batch) -> watch::Receiver<Progress> {
-        let mut submissions = self.lock_submissions();
-        if let Some(progress) = submissions.by_batch_id.get(&batch.batch_id) {
-            return progress.clone();
+    /// Whether the last attempt to read the ledger, or to submit the first payment, has failed.
+    pub fn is_failing(&self) -> bool {
+        self.lock_queue().is_failing()
+    }
+
+    /// Returns the expiry of a payment that is accepted now, unless no ledger time is known yet.
+    pub fn estimate_expiry_ms(&self, payment: &Payment) -> Option<u64> {
+        let now_ms = self.clock.borrow().as_ref()?.convert_instant(Instant::now());
+        Some(payment.compute_expiry_ms(now_ms, self.validity_ms))
+    }
+
+    /// Returns the progress of a payment, and queues it if it is new. Call it from a callback of the
+    /// journal, which orders it with acceptances and results.
+    pub fn track_payment(&self, stored: StoredPayment) -> watch::Receiver<Progress> {
+        if let Some(result) = stored.result {
+            return watch::channel(Progress::Finished(result)).1;
         }
-        let (sender, progress) = watch::channel(Progress::Pending("no receipt has arrived yet".into()));
-        submissions.by_batch_id.insert(batch.batch_id.clone(), progress.clone());
-        submissions.transfer_count += batch.transfers.len();
-        tokio::spawn(self.clone().finish_batch(batch.clone(), sender));
+        let progress = self.lock_queue().insert_payment(stored.sequence, stored.payment, None);
+        self.queue_change.notify_one();
         progress
     }
 
-    async fn finish_batch(self, batch: Batch, progress: watch::Sender<Progress>) {
-        let (batch_id, transfer_count) = (batch.batch_id.clone(), batch.transfers.len());
-        let mut delay = MIN_RETRY_DELAY;
-        let result = loop {
-            match self.submit_batch(&batch).await {
-                Ok(result) => break result,
+    fn read_payment_key(&self) -> Result<Arc<SecretKey>> {
+        let path = &self.client_config_path;
+        let config = ClientConfig { operator_token: None, ..ClientConfig::read(path)? };
+        let key = config.load_options(Arc::clone(self.client.get_verifier()))?.payment_key;
+        key.map(Arc::new).with_context(|| format!("{} names no payment_key", path.display()))
+    }
+
+    async fn run_rounds(self: Arc<Self>, mut payment_key: Arc<SecretKey>) {
+        loop {
+            match self.run_round(&mut payment_key).await {
+                Ok(ledger_time_ms) => self.wait_for_work(ledger_time_ms).await,
                 Err(error) => {
                     let reason = format!("{error:#}");
-                    tracing::warn!(?batch_id, ?reason, "the payment is still pending");
-                    progress.send_replace(Progress::Pending(reason));
+                    tracing::warn!(?reason, "no payment can be checked");
+                    self.lock_queue().set_round_failure(Some(reason));
+                    sleep(MIN_RETRY_DELAY).await;
                 }
             }
-            tokio::time::sleep(delay).await;
-            delay = MAX_RETRY_DELAY.min(2 * delay);
-        };
-        // A failed journal stops the gateway, and the next start submits the batch again.
-        if self.journal.record_result(batch, result.clone(), get_unix_ms()).await.is_ok() {
-            let mut submissions = self.lock_submissions();
-            submissions.by_batch_id.remove(&batch_id);
-            submissions.transfer_count -= transfer_count;
-            progress.send_replace(Progress::Finished(result));
         }
     }
 
-    async fn submit_batch(&self, batch: &Batch) -> anyhow::Result<PaymentResult> {
-        let batch = match self.journal.sign_batch(batch, None).await? {
-            Ok(batch) => batch,
-            Err(duplicates) => return Ok(PaymentResult::Duplicates(duplicates)),
-        };
-        match self.client.submit_batch(&batch).await {
-            Ok(receipt) => Ok(PaymentResult::Ordered(receipt)),
-            Err(error)
-                if error.get_code() == Some(ErrorCode::OutsideDateWindow)
-                    && get_unix_ms() >= batch.get_window_ms().end =>
-            {
-                Ok(search_date_window(&self.client, &batch).await?.ok_or(error)?)
+    async fn wait_for_work(&self, ledger_time_ms: u64) {
+        let release_ms = self.lock_queue().find_next_release_ms(ledger_time_ms);
+        let hold_delay = release_ms.map(|release_ms| Duration::from_millis(release_ms - ledger_time_ms));
+        let wait = async {
+            while self.lock_queue().list_candidates(ledger_time_ms, Instant::now()).is_empty() {
+                self.queue_change.notified().await;
             }
-            Err(error) => Err(error.into()),
-        }
+        };
+        let _ = timeout(hold_delay.unwrap_or(SCAN_INTERVAL).clamp(MIN_HOLD_DELAY, SCAN_INTERVAL), wait).await;
     }
 
-    fn lock_submissions(&self) -> MutexGuard<'_, Submissions> {
-        self.submissions.lock().expect("no holder of the lock panics")
-    }
-}
-
-/// Searches the verified history for a batch that the duplicate table may have forgotten.
-/// Returns `None` if it is absent, but can still be ordered.
-pub async fn search_date_window(
-    client: &Client,
-    batch: &SignedBatch,
-) -> Result<Option<PaymentResult>, ClientError> {
-    let (window_ms, ledger) = (batch.get_window_ms(), client.read_state(None, false).await?.ledger);
-    let start = client.find_position_by_time(window_ms.start, ledger.size).await?;
-    let end = client.find_position_by_time(window_ms.end, ledger.size).await?;
-    let mut reader = client.read_history(start, ledger).with_end(end);
-    while let Some(page) = reader.read_page().await? {
-        for (position, entry) in std::iter::zip(page.frontier.get_size().., &page.entries) {
-            if matches!(&entry.body, EntryBody::Batch { batch: ordered, .. }
-                if ordered.get_content_hash() == batch.get_content_hash())
-            {
-                return Ok(Some(PaymentResult::Ordered(client.get_receipt(position).await?)));
+    /// Returns the ledger time of the round.
+    async fn run_round(self: &Arc<Self>, payment_key: &mut Arc<SecretKey>) -> Result<u64> {
+        let start = Instant::now();
+        let ledger = self.journal.read_ledger().await?;
+        let clock = LedgerClock { time_ms: ledger.time_ms, instant: Instant::now() };
+        self.journal.index_history(ledger).await?;
+        self.clock.send_replace(Some(clock));
+        // The read is fresh only for the payments that were accepted before it.
+        let candidates = self.lock_queue().list_candidates(ledger.time_ms, start);
+        if candidates.iter().any(|candidate| candidate.failure_count > 0) {
+            // A motion may have replaced the key.
+            match self.read_payment_key() {
+                Ok(key) => *payment_key = key,
+                Err(error) => {
+                    tracing::warn!(reason = ?format!("{error:#}"), "cannot read the payment key again")
+                }
             }
         }
+        let start_check = |candidate: Candidate| {
+            let accepted_at_ms = clock.convert_instant(candidate.acceptance);
+            let expires_at_ms = (candidate.expires_at_ms)
+                .unwrap_or(candidate.payment.compute_expiry_ms(accepted_at_ms, self.validity_ms));
+            (
+                self.journal.check_payment(&candidate.payment, ledger.time_ms, expires_at_ms),
+                candidate,
+                expires_at_ms,
+            )
+        };
+        for (check, candidate, expires_at_ms) in Vec::from_iter(candidates.into_iter().map(start_check)) {
+            let (verdict, sequence) = (check.await?, candidate.sequence);
+            let mut queue = self.lock_queue();
+            let mut predecessor_progress = None;
+            let action = match verdict {
+                Verdict::Sign => {
+                    let predecessor;
+                    (predecessor, predecessor_progress) =
+                        queue.start_submission(sequence, expires_at_ms).unzip();
+                    let batch = Batch { expires_at_ms, predecessor, ..candidate.payment.batch.clone() };
+                    Action::Submit(batch, Arc::clone(payment_key))
+                }
+                Verdict::Hold(rejection) => {
+                    queue.set_stage(sequence, Stage::Held, Some(format!("held: {rejection}")));
+                    continue;
+                }
+                Verdict::Stop(finding) => {
+                    queue.set_stage(sequence, Stage::Resolving, None);
+                    Action::Resolve(finding)
+                }
+            };
+            tokio::spawn(Arc::clone(self).run_action(candidate, action, predecessor_progress, ledger));
+        }
+        self.lock_queue().set_round_failure(None);
+        Ok(ledger.time_ms)
     }
-    Ok((ledger.time_ms >= window_ms.end).then_some(PaymentResult::NeverOrdered))
+
+    /// Finishes the payment, or returns it to the next round.
+    async fn run_action(
+        self: Arc<Self>,
+        candidate: Candidate,
+        action: Action,
+        predecessor_progress: Option<watch::Receiver<Progress>>,
+        ledger: LedgerCommitment,
+    ) {
+        let Candidate { sequence, payment, failure_count, .. } = candidate;
+        let attempt = async {
+            let result = match action {
+                Action::Submit(batch, key) => {
+                    self.journal.resolve_receipt(self.client.submit_batch(&batch.sign(&key)).await?).await?
+                }
+                Action::Resolve(finding) => {
+                    Some(self.journal.resolve_finding(&payment, finding, ledger).await?)
+                }
+            };
+            if let Some(result) = &result {
+                self.journal
+                    .record_result(sequence, Arc::clone(&payment), result.clone(), ledger.time_ms)
+                    .await?;
+            }
+            anyhow::Ok(result)
+        };
+        let result: Option<PaymentResult> = match attempt.await {
+            Ok(result) => result,
+            Err(error) => {
+                let (batch_id, reason) = (&payment.batch.batch_id, format!("{error:#}"));
+                tracing::warn!(?batch_id, ?reason, "the payment is still pending");
+                self.lock_queue().record_failure(sequence, reason);
+                let delay = MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << failure_count.min(8)));
+                match predecessor_progress {
+                    // Nodes may have had no room for a batch that waits, and later payments wait for this one.
+                    Some(mut progress) => {
+                        drop(timeout(delay, progress.wait_for(Progress::is_finished)).await)
+                    }
+                    None => sleep(delay).await,
+                }
+                None
+            }
+        };
+        self.lock_queue().finish_attempt(sequence, result);
+        self.queue_change.notify_one();
+    }
+
+    fn lock_queue(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock().expect("no holder of the lock panics")
+    }
 }

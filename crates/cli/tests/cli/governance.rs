@@ -159,11 +159,13 @@ fn halt_is_shown_with_its_reason_and_an_admission_ends_it() {
     let decision = workspace.pass_motion("admit banks/B005ZZT0/member.json");
     assert_eq!(decision, json!({ "applied": { "excluded": ["B004ZZT0"] } }));
     workspace.settle_payment(0, "waiting");
-    assert_eq!(workspace.run_json(&submissions[0])["outcomes"], json!(["settled"]));
-    assert_eq!(
-        workspace.run_failing(&submissions[1], "settled at").json["error"]["code"],
-        "duplicate_transfer"
-    );
+    // Nodes may have kept both copies through the halt, so either can be the one that settles.
+    let mut codes = submissions.map(|submission| {
+        workspace.run_command(&format!("{submission} --pacs002 report.xml"));
+        ["ACSC", "AM05"].map(|code| workspace.read_file("report.xml").contains(code))
+    });
+    codes.sort();
+    assert_eq!(codes, [[false, true], [true, false]]);
     assert_eq!(workspace.get_balance(1), OPENING_BALANCE + 1001);
     assert_eq!(
         workspace.run_json(&format!("proof export {config} --bank B004ZZT0 --output p.json"))["position"],

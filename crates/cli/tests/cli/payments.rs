@@ -1,5 +1,7 @@
 use std::process::Stdio;
 
+use meridel_devnet::ShiftedClock;
+use meridel_types::{DAY_MS, Date};
 use serde_json::{Value, json};
 
 use crate::harness::{OPENING_BALANCE, PROGRAM, READY_TIMEOUT, Workspace, get_config, wait_until};
@@ -41,11 +43,10 @@ fn batch_settles_once_and_each_result_has_its_exit_code() {
     workspace.run_failing(&format!("receipt {} --position 9", get_config(0)), "not_found");
     workspace.run_failing(&format!("balance {} --currency CHF", get_config(0)), "no CHF account");
 
-    let old = workspace
-        .run_failing(&format!("submit {} a.csv --batch-id old --date 2020-01-01", get_config(0)), "date");
-    assert_eq!((old.exit_code, &old.json["refusal"]), (5, &json!("outside_date_window")));
+    let old = format!("submit {} a.csv --batch-id old --date 2020-01-01", get_config(0));
+    assert_eq!(workspace.run_failing(&old, "the date is 2020-01-01").exit_code, 4);
 
-    // The batch is signed while every node is down, so it is ordered after its expiry.
+    // The command starts while every node is down, so it is ordered after its expiry.
     devnet.kill_all();
     workspace.write_file("late.csv", format!("creditor,currency,amount,uetr\nB002ZZT0,EUR,1.00,{UETR}\n"));
     let mut late =
@@ -84,21 +85,80 @@ fn concurrent_journals_of_one_bank_pay_each_uetr_once() {
             workspace.write_file(&name, format!("creditor,currency,amount,uetr\nB002ZZT0,EUR,0.01,{uetr}\n"));
             let date = workspace.date;
             let mut command = workspace.build_command(&format!(
-                "submit --config banks/B001ZZT0/{machine}.toml {name} --batch-id {name} --date {date} --timeout-s 120"
+                "submit --config banks/B001ZZT0/{machine}.toml {name} --batch-id {name} --date {date} --timeout-s 120 --pacs002 {name}.xml"
             ));
             command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
         });
         let outputs = children.map(|child| child.wait_with_output().unwrap());
-        let [first, second, other] = outputs.each_ref().map(|output| output.status.success());
-        assert!(first != second && other, "{outputs:?}");
-        let refused = &outputs[usize::from(first)];
-        assert!(
-            String::from_utf8_lossy(&[&refused.stdout[..], &refused.stderr].concat())
-                .contains("settled at position"),
-            "{refused:?}"
-        );
+        let read_report = |machine: usize| workspace.read_file(&format!("{round}-{machine}.xml"));
+        let mut codes =
+            [0, 1, 2].map(|machine| ["ACSC", "AM05"].map(|code| read_report(machine).contains(code)));
+        codes[..2].sort();
+        assert_eq!(codes, [[false, true], [true, false], [true, false]], "{outputs:?}");
     }
     assert_eq!(workspace.get_balance(1), OPENING_BALANCE + 2 * ROUND_COUNT);
+}
+
+#[test]
+fn submit_pays_a_batch_id_once_and_only_on_its_value_date() {
+    let workspace = Workspace::new();
+    let devnet = workspace.create_cluster(4);
+    let clock = ShiftedClock::build(&workspace.get_path(".")).unwrap();
+    // Only the nodes' clocks are shifted: the local clock of `submit` decides nothing.
+    let start_at_noon = |day_count: u16| {
+        let date = Date(workspace.date.0 + day_count);
+        let offset_ms = (date.get_start_ms() + DAY_MS / 2) as i64 - clock.get_unix_ms() as i64;
+        devnet.stop_all().unwrap();
+        devnet.get_nodes().iter().for_each(|node| node.set_clock(&clock.add_offset(offset_ms / 1000)));
+        devnet.start_all(PROGRAM.as_ref()).unwrap();
+        devnet.wait_until_ready(READY_TIMEOUT).unwrap();
+        date
+    };
+    let config = workspace.read_file("banks/B001ZZT0/client.toml");
+    let without_state: Vec<_> = config.lines().filter(|line| !line.starts_with("state_directory")).collect();
+    workspace.write_file("banks/B001ZZT0/stateless.toml", without_state.join("\n"));
+    workspace.write_file(
+        "banks/B001ZZT0/kiribati.toml",
+        format!("business_time_zone = 'Pacific/Kiritimati'\n{config}"),
+    );
+    let submit = |config: &str, file: &str, batch_id: &str, date: Date| {
+        format!("submit --config banks/B001ZZT0/{config}.toml {file} --batch-id {batch_id} --date {date}")
+    };
+
+    let date = start_at_noon(0);
+    workspace
+        .write_file("a.csv", b"creditor,currency,amount,reference,desk\nB002ZZT0,EUR,1.00,M\xfcller,7\n");
+    let file = "a.csv --encoding windows-1252 --ignore-column desk";
+    for (position, batch_id) in [(0, "first"), (1, "0009408"), (1, "9408")] {
+        assert_eq!(workspace.run_json(&submit("client", file, batch_id, date))["position"], position);
+    }
+    assert_eq!(workspace.run_json(&format!("feed {}", get_config(1)))["movements"][0]["reference"], "Müller");
+    workspace.write_file(
+        "b.csv",
+        format!("creditor,currency,amount,value_date\nB002ZZT0,EUR,2.00,{}\n", Date(date.0 + 1)),
+    );
+    let early =
+        workspace.run_failing(&submit("client", "b.csv", "dated", date), "the gateway, which holds it");
+    assert_eq!((early.exit_code, &early.json["error"]["code"]), (1, &json!("future_settlement_date")));
+    assert_eq!(workspace.run_json(&submit("kiribati", "b.csv", "dated", date))["position"], 2);
+
+    let date = start_at_noon(9);
+    workspace.write_file("c.csv", "creditor,currency,amount\nB002ZZT0,EUR,3.00\n");
+    for config in ["client", "stateless"] {
+        for (position, file, batch_id) in [(0, file, "first"), (1, file, "09408"), (2, "b.csv", "dated")] {
+            assert_eq!(workspace.run_json(&submit(config, file, batch_id, date))["position"], position);
+        }
+        assert_eq!(
+            workspace.run_failing(&submit(config, "c.csv", "first", date), "already used").exit_code,
+            3
+        );
+        workspace.run_failing(&submit(config, "b.csv", "late", date), "allows settlement until");
+    }
+    assert_eq!(workspace.get_balance(1), OPENING_BALANCE + 400);
+
+    // A settled file gets its receipt without a quorum.
+    (2..4).for_each(|index| devnet.get_node(index).kill());
+    assert_eq!(workspace.run_json(&submit("client", file, "first", date))["position"], 0);
 }
 
 #[test]
@@ -109,10 +169,10 @@ fn pacs009_settles_once_and_the_creditor_reconciles_it() {
     let submit = format!("submit {} m.xml --pacs002 answer.xml", get_config(0));
     // A message that can never be ordered leaves its UETR free.
     workspace.write_file("m.xml", format_pacs009("M-0", "2020-01-01"));
-    workspace.run_failing(&submit, "outside_date_window");
+    workspace.run_failing(&submit, "the date is 2020-01-01");
     let future = "</PmtId><IntrBkSttlmDt>2140-01-01</IntrBkSttlmDt>";
     workspace.write_file("m.xml", format_pacs009("M-1", &date).replace("</PmtId>", future));
-    workspace.run_failing(&submit, "IntrBkSttlmDt is 2140-01-01");
+    workspace.run_failing(&submit, "IntrBkSttlmDt 2140-01-01");
     assert!(workspace.read_file("answer.xml").contains("DT01"));
     workspace.write_file("m.xml", format_pacs009("M-1", &date));
     for _ in 0..2 {

@@ -1,4 +1,4 @@
-//! SIGKILL and long outages.
+//! SIGKILL, outages, a locked journal and a replaced key.
 
 use std::{
     collections::BTreeSet,
@@ -9,13 +9,11 @@ use std::{
     thread,
 };
 
-use meridel_client::Client;
-use meridel_gateway::{
-    journal::{Admission, Journal, Payment, PaymentResult},
-    search_date_window,
+use meridel_keystore::{KeyFile, get_key_path};
+use meridel_types::{
+    Approval, DAY_MS, KeyRole, MOTION_VERSION, Motion, MotionAction, Nonce, ProvenKey, SignatureScheme,
+    SignedMotion,
 };
-use meridel_iso20022::{FileFormat, OriginalMessage};
-use meridel_types::{BankId, Date, ErrorCode, Transfer, testing::get_euro};
 use tokio::runtime::Runtime;
 
 use crate::{fixture::*, requests::read_feed};
@@ -34,10 +32,14 @@ pub fn payment_accepted_during_an_outage_survives_a_kill() {
     drop(gateway);
 
     let gateway = cluster.start_gateway(0);
-    let answer = gateway.post_xml("", &build_pacs("pacs.009", "second", &[(1, 100)]));
-    assert!(answer.status == 409 && answer.text.contains("is pending in batch"), "{answer:?}");
+    // AM05 would claim that the first payment has settled, which is not known yet.
+    let answer = gateway.post_xml("wait_ms=50", &build_pacs("pacs.009", "second", &[(1, 100)]));
+    assert_eq!((answer.status, answer.list_codes()), (202, vec!["PDNG".into()]));
+    let answer = gateway.post_xml("", &build_pacs("pacs.009", "first", &[(1, 100), (2, 5)]));
+    assert_eq!((answer.status, answer.list_codes()), (409, vec!["PDNG".into(), "DU01".into()]));
     cluster.start_nodes();
     gateway.wait_for_empty_backlog();
+    assert_eq!(gateway.get_path("/v1/payments/second?format=pacs002").list_codes(), ["AM05"]);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 10_000);
     assert_eq!(gateway.get_path("/v1/payments/first").to_json()["status"], "settled");
 }
@@ -47,7 +49,7 @@ pub fn payment_accepted_during_an_outage_survives_a_kill() {
 pub fn kills_under_load_neither_lose_nor_repeat_a_payment() {
     const ROUND_COUNT: u64 = 20;
     let cluster = Cluster::start();
-    let (next_number, unanswered) = (AtomicU64::new(0), Mutex::new(Vec::new()));
+    let (next_number, unanswered) = (AtomicU64::new(1), Mutex::new(Vec::new()));
     let send_until_failure = |caller: Caller| {
         loop {
             let number = next_number.fetch_add(1, Relaxed);
@@ -73,16 +75,16 @@ pub fn kills_under_load_neither_lose_nor_repeat_a_payment() {
     }
 
     let gateway = cluster.start_gateway(0);
-    let resend = |number| {
-        gateway.post_json("wait_ms=0", &build_json(&format!("second-{number}"), &[(number, 1)])).status
-    };
-    let statuses: Vec<_> = unanswered.into_inner().unwrap().into_iter().map(resend).collect();
-    assert!(statuses.contains(&409), "no kill fell between the journal and the answer");
+    let resend =
+        |number| gateway.post_json("", &build_json(&format!("second-{number}"), &[(number, 1)])).to_json();
+    let reports: Vec<_> = unanswered.into_inner().unwrap().into_iter().map(resend).collect();
+    let is_duplicate = |report: &serde_json::Value| report["transfers"][0]["reason"] == "duplicate_transfer";
+    assert!(reports.iter().any(is_duplicate), "no kill fell between the journal and the answer");
     gateway.wait_for_empty_backlog();
-    let (movements, payment_count) = (read_feed(&gateway), next_number.into_inner());
+    let (movements, payment_count) = (read_feed(&gateway), next_number.into_inner() - 1);
     let uetrs: BTreeSet<_> =
         movements.iter().map(|movement| movement["uetr"].as_str().unwrap().parse().unwrap()).collect();
-    assert_eq!(uetrs, (0..payment_count).map(build_uetr).collect(), "a payment was lost");
+    assert_eq!(uetrs, (1..=payment_count).map(build_uetr).collect(), "a payment was lost");
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - payment_count as i64, "a payment was repeated");
 }
 
@@ -92,7 +94,7 @@ pub fn payment_settles_once_after_the_journal_is_lost() {
     let message = build_pacs("pacs.009", "first", &[(1, 100), (2, 9_000_000_000)]);
     let first = gateway.post_xml("format=json", &message).to_json();
     drop(gateway);
-    std::fs::remove_dir_all(cluster.get_journal_path(0).parent().unwrap()).unwrap();
+    cluster.delete_journal();
 
     // With the nodes down, the gateway must accept the repetition before it can see the history.
     cluster.devnet.stop_all().unwrap();
@@ -109,156 +111,52 @@ pub fn payment_settles_once_after_the_journal_is_lost() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 10_002);
 }
 
-pub fn gateway_sees_the_payments_of_other_processes() {
-    let (cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
+pub fn gateway_outlasts_a_locked_journal_and_reports_it() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("", &build_json("before", &[(1, 1)])).status, 200);
+    assert_eq!(gateway.get_path("/healthz").status, 200);
+    let connection = rusqlite::Connection::open(cluster.get_journal_path(0)).unwrap();
+    connection.busy_timeout(TIMEOUT).unwrap();
+    connection.execute_batch("BEGIN IMMEDIATE").unwrap();
+    assert_eq!(
+        gateway.post_json("", &build_json("during", &[(2, 1)])).to_error(),
+        (503, "unavailable".into())
+    );
+    wait_until(|| gateway.get_path("/healthz").status == 503);
+    drop(connection);
+    assert_eq!(gateway.post_json("", &build_json("during", &[(2, 1)])).to_json()["status"], "settled");
+    assert_eq!(gateway.get_path("/healthz").status, 200);
+}
+
+pub fn pending_payment_settles_with_a_new_payment_key_without_a_restart() {
+    let cluster = Cluster::start();
     let (gateway, client) = (cluster.start_gateway(0), cluster.open_client(0));
-    let (journal, _exit) = Journal::open(&client).unwrap();
-    let build_batch = |batch_id, number| build_payment(&client, batch_id, get_date(), number).batch;
-    let reserve = |batch| runtime.block_on(journal.sign_batch(&batch, Some(FileFormat::Csv))).unwrap();
-    reserve(build_batch("reserved", 1)).unwrap();
-    runtime
-        .block_on(client.submit_batch(&client.sign_batch(build_batch("without-journal", 2)).unwrap()))
-        .unwrap();
-    for (number, cause) in [(1, "is pending in batch"), (2, "settled at position 0")] {
-        let answer = gateway.post_json("", &build_json(&format!("again-{number}"), &[(number, 1)]));
-        assert!(answer.status == 409 && answer.text.contains(cause), "{answer:?}");
-    }
-    assert_eq!(gateway.post_json("", &build_json("gateway", &[(3, 1)])).status, 200);
-    assert_eq!(reserve(build_batch("again-3", 3)).unwrap_err()[0].batch_id, "gateway");
-    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 2);
-}
-
-/// The gateway stops between signing and sending, and the bank then pays from another machine.
-pub fn signed_payment_is_not_sent_again_once_another_machine_has_paid() {
-    let cluster = Cluster::start();
-    let client = cluster.open_client(0);
-    Runtime::new().unwrap().block_on(async {
-        let (journal, exit) = Journal::open(&client).unwrap();
-        let payment = build_payment(&client, "first", get_date(), 1);
-        journal.admit_payment(payment.clone(), FileFormat::Csv, true).await.unwrap();
-        journal.sign_batch(&payment.batch, None).await.unwrap().unwrap();
-        drop(journal);
-        exit.await.unwrap().unwrap();
-        let batch = client.sign_batch(build_payment(&client, "elsewhere", get_date(), 1).batch).unwrap();
-        client.submit_batch(&batch).await.unwrap();
-    });
-    let gateway = cluster.start_gateway(0);
-    wait_until(|| {
-        let answer = gateway.get_path("/v1/payments/first");
-        assert_eq!(answer.status, 202, "{answer:?}");
-        answer.text.contains("settled at position 0")
-    });
-    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 1);
-}
-
-/// A batch waits at a node while the bank pays through a gateway whose journal is an earlier copy.
-pub fn delayed_batch_is_refused_once_another_journal_has_paid() {
-    let (cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
-    let (client, path) = (cluster.open_client(0), cluster.get_journal_path(0));
-    let copy_path = path.with_extension("copy");
-    let sign_batches = |payments: &[(&str, u64)]| {
-        let (journal, exit) = Journal::open(&client).unwrap();
-        let sign_batch = |&(batch_id, number): &(&str, u64)| {
-            let batch = build_payment(&client, batch_id, get_date(), number).batch;
-            runtime.block_on(journal.sign_batch(&batch, Some(FileFormat::Csv))).unwrap().unwrap()
-        };
-        let batches: Vec<_> = payments.iter().map(sign_batch).collect();
-        drop(journal);
-        runtime.block_on(exit).unwrap().unwrap();
-        batches
+    let (bank, role) = (client.get_bank(), KeyRole::Payment);
+    let key_file = KeyFile::generate(bank, role, SignatureScheme::Ed25519);
+    let motion = Motion {
+        version: MOTION_VERSION,
+        chain_id: client.get_verifier().get_chain_id(),
+        nonce: Nonce::generate(),
+        expires_at_ms: meridel_client::get_unix_ms() + DAY_MS,
+        note: String::new(),
+        action: MotionAction::ReplaceKey {
+            bank,
+            role,
+            key: ProvenKey::new(bank, role, &key_file.to_secret_key()),
+        },
     };
-    // Processes that share a journal do not make each other's checks stale.
-    for batch in [sign_batches(&[("first", 1)]), sign_batches(&[("second", 2)])].concat() {
-        runtime.block_on(client.submit_batch(&batch)).unwrap();
-    }
-    std::fs::copy(&path, &copy_path).unwrap();
-    let delayed = sign_batches(&[("repeated", 3), ("unrelated", 4)]);
-    std::fs::rename(&copy_path, &path).unwrap();
+    let secrets = cluster.devnet.get_nodes().iter().map(|node| node.read_secrets().unwrap());
+    let approvals =
+        secrets.map(|secrets| Approval::new(secrets.bank, &secrets.governance_key, &motion.compute_digest()));
+    let signed = SignedMotion { approvals: approvals.collect(), motion };
+    Runtime::new().unwrap().block_on(client.submit_motion(&signed)).unwrap();
 
-    let gateway = cluster.start_gateway(0);
-    assert_eq!(gateway.post_json("", &build_json("elsewhere", &[(3, 1)])).to_json()["status"], "settled");
-    for batch in &delayed {
-        let error = runtime.block_on(client.submit_batch(batch)).unwrap_err();
-        assert_eq!(error.get_code(), Some(ErrorCode::StaleUetrCheck), "{error}");
-    }
-    assert_eq!(gateway.post_json("", &build_json("unrelated", &[(4, 1)])).to_json()["status"], "settled");
-    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 4);
-}
-
-fn build_payment(client: &Client, batch_id: &str, date: Date, uetr_number: u64) -> Payment {
-    let (creditor, uetr) = (BankId::from_devnet_index(1), Some(build_uetr(uetr_number)));
-    let transfer = Transfer { creditor, currency: get_euro(), amount: 1, reference: None, uetr };
-    let batch = client.build_batch(batch_id, date, false, vec![transfer]);
-    Payment { original: OriginalMessage::from_batch(&batch), batch, result: None }
-}
-
-pub fn payment_past_its_date_window_is_resolved_from_the_history() {
-    let (cluster, runtime) = (Cluster::start(), Runtime::new().unwrap());
-    let client = cluster.open_client(0);
-    runtime.block_on(async {
-        let (journal, exit) = Journal::open(&client).unwrap();
-        journal
-            .admit_payment(build_payment(&client, "old", Date(get_date().0 - 10), 1), FileFormat::Csv, true)
-            .await
-            .unwrap();
-        drop(journal);
-        exit.await.unwrap().unwrap();
-
-        let batch = client.sign_batch(build_payment(&client, "current", get_date(), 2).batch).unwrap();
-        assert!(search_date_window(&client, &batch).await.unwrap().is_none(), "its window is still open");
-        let position = client.submit_batch(&batch).await.unwrap().position;
-        let result = search_date_window(&client, &batch).await.unwrap();
-        assert!(matches!(result, Some(PaymentResult::Ordered(receipt)) if receipt.position == position));
-    });
-    let gateway = cluster.start_gateway(0);
-    assert_eq!(gateway.get_path("/v1/payments/old?wait_ms=90000").to_error(), (200, "expired".into()));
-    assert_eq!(gateway.post_json("", &build_json("new", &[(1, 1)])).to_json()["status"], "settled");
-}
-
-pub fn uetr_is_free_as_soon_as_its_payment_is_reported_as_never_ordered() {
-    let cluster = Cluster::create();
-    let client = cluster.open_client(0);
-    Runtime::new().unwrap().block_on(async {
-        let (journal, _exit) = Journal::open(&client).unwrap();
-        let [old, new] = ["old", "new"].map(|batch_id| build_payment(&client, batch_id, get_date(), 1));
-        journal.admit_payment(old.clone(), FileFormat::Csv, true).await.unwrap();
-        journal.record_result(old.batch, PaymentResult::NeverOrdered, 1).await.unwrap();
-        let admission = journal.admit_payment(new, FileFormat::Csv, true).await.unwrap();
-        assert!(matches!(admission, Admission::Accepted(_)), "{admission:?}");
-    });
-}
-
-pub fn pruning_forgets_only_finished_payments() {
-    let cluster = Cluster::start();
-    let client = cluster.open_client(0);
-    Runtime::new().unwrap().block_on(async {
-        let (journal, _exit) = Journal::open(&client).unwrap();
-        for (number, batch_id, finished_at_ms) in
-            [(0, "old", Some(1)), (1, "recent", Some(3)), (2, "pending", None)]
-        {
-            let payment = build_payment(&client, batch_id, get_date(), number);
-            journal.admit_payment(payment.clone(), FileFormat::Csv, true).await.unwrap();
-            if let Some(finished_at_ms) = finished_at_ms {
-                let receipt =
-                    client.submit_batch(&client.sign_batch(payment.batch.clone()).unwrap()).await.unwrap();
-                journal
-                    .record_result(payment.batch, PaymentResult::Ordered(receipt), finished_at_ms)
-                    .await
-                    .unwrap();
-            }
-        }
-        journal.prune_payments(2).await.unwrap();
-        for (number, batch_id, is_kept) in [(0, "old", false), (1, "recent", true), (2, "pending", true)] {
-            assert_eq!(journal.find_payment(batch_id.into()).await.unwrap().is_some(), is_kept);
-            let admission = journal.admit_payment(
-                build_payment(&client, "other", get_date(), number),
-                FileFormat::Csv,
-                false,
-            );
-            assert!(
-                matches!(admission.await.unwrap(), Admission::Duplicates(..)),
-                "a UETR outlives its report"
-            );
-        }
-    });
+    assert_eq!(gateway.post_json("wait_ms=0", &build_json("first", &[(1, 1)])).status, 202);
+    wait_until(|| gateway.get_path("/healthz").status == 503);
+    let path = get_key_path(&cluster.devnet.get_node(0).get_key_directory(), role);
+    key_file.write(&path.with_extension("new")).unwrap();
+    std::fs::rename(path.with_extension("new"), path).unwrap();
+    assert_eq!(gateway.get_path("/v1/payments/first?wait_ms=90000").to_json()["status"], "settled");
+    assert_eq!(gateway.get_path("/healthz").status, 200);
 }

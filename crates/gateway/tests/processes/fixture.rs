@@ -10,13 +10,14 @@ use std::{
 };
 
 use meridel_client::{Client, get_unix_ms};
-use meridel_devnet::{Devnet, DevnetOptions};
+use meridel_devnet::{Devnet, DevnetOptions, ShiftedClock};
 use meridel_gateway::journal::Journal;
-use meridel_types::{Date, Uetr};
+use meridel_types::{BankId, Batch, DAY_MS, Date, Receipt, Transfer, Uetr, testing::get_euro};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 pub const TIMEOUT: Duration = Duration::from_secs(90);
+pub const DAY_S: i64 = 86_400;
 /// In cents.
 pub const OPENING_BALANCE: i64 = 100_000_000_000;
 pub const CONFIG: &str = "listen = '127.0.0.1:0'\ntokens = ['pay.token']\nread_tokens = ['read.token']\n";
@@ -25,7 +26,9 @@ pub const READ_TOKEN: &str = "0123456789abcdef0123456789abcdef-read";
 
 pub struct Cluster {
     pub devnet: Devnet,
-    _directory: TempDir,
+    /// The clock of the gateways that start from now on.
+    pub clock: Option<ShiftedClock>,
+    directory: TempDir,
 }
 
 impl Cluster {
@@ -39,13 +42,58 @@ impl Cluster {
                     .unwrap();
             }
         }
-        Self { devnet, _directory: directory }
+        Self { devnet, clock: None, directory }
     }
 
     pub fn start() -> Self {
         let cluster = Self::create();
         cluster.start_nodes();
         cluster
+    }
+
+    /// Starts the nodes at 12:00 UTC on the day of `get_date`.
+    pub fn start_at_noon() -> Self {
+        let mut cluster = Self::create();
+        cluster.clock = Some(ShiftedClock::build(cluster.directory.path()).unwrap());
+        let noon_ms = get_date().get_start_ms() + DAY_MS / 2;
+        cluster.advance_clock((noon_ms as i64 - get_unix_ms() as i64) / 1000);
+        cluster
+    }
+
+    /// Restarts the nodes `duration_s` later.
+    pub fn advance_clock(&mut self, duration_s: i64) {
+        self.devnet.stop_all().unwrap();
+        self.shift_gateway_clock(duration_s);
+        self.devnet.get_nodes().iter().for_each(|node| node.set_clock(self.clock.as_ref().unwrap()));
+        self.start_nodes();
+    }
+
+    pub fn shift_gateway_clock(&mut self, duration_s: i64) {
+        self.clock = Some(self.clock.as_ref().unwrap().add_offset(duration_s));
+    }
+
+    pub fn delete_journal(&self) {
+        fs::remove_dir_all(self.get_journal_path(0).parent().unwrap()).unwrap();
+    }
+
+    /// Pays through the library, which keeps no journal.
+    pub fn submit_batch(&self, batch: Batch) -> Receipt {
+        let (client, runtime) = (self.open_client(0), tokio::runtime::Runtime::new().unwrap());
+        runtime.block_on(client.submit_batch(&client.sign_batch(batch).unwrap())).unwrap()
+    }
+
+    /// Builds the batch of `build_json`, without an expiry. UETR number 0 stands for no UETR.
+    pub fn build_batch(&self, batch_id: &str, transfers: &[(u64, u64)]) -> Batch {
+        let build_transfer = |&(number, amount): &(u64, u64)| Transfer {
+            creditor: BankId::from_devnet_index(1),
+            currency: get_euro(),
+            amount,
+            reference: None,
+            uetr: (number > 0).then(|| build_uetr(number)),
+        };
+        let transfers = transfers.iter().map(build_transfer).collect();
+        let batch = self.open_client(0).build_batch(batch_id, get_date(), false, transfers);
+        Batch { expires_at_ms: batch.get_window_ms().end, ..batch }
     }
 
     pub fn start_nodes(&self) {
@@ -72,7 +120,9 @@ impl Cluster {
         let path = self.devnet.get_node(index).get_directory().join("gateway.toml");
         let log_path = path.with_extension("log");
         fs::write(&path, config).unwrap();
-        let mut process = Command::new(env::current_exe().unwrap())
+        let mut command = Command::new(env::current_exe().unwrap());
+        self.clock.iter().for_each(|clock| clock.apply_to_command(&mut command));
+        let mut process = command
             .args(["gateway".as_ref(), "--config".as_ref(), path.as_os_str()])
             .stdout(Stdio::piped())
             .stderr(fs::File::create(&log_path).unwrap())
@@ -82,7 +132,8 @@ impl Cluster {
         BufReader::new(process.stdout.take().unwrap()).read_line(&mut line).unwrap();
         let url = line.trim().strip_prefix("ready ").unwrap_or_default().to_owned();
         let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().into();
-        let gateway = Gateway { process, caller: Caller { agent, url, token: PAY_TOKEN } };
+        let gateway =
+            Gateway { process, log_path: log_path.clone(), caller: Caller { agent, url, token: PAY_TOKEN } };
         if gateway.url.is_empty() { Err(fs::read_to_string(log_path).unwrap()) } else { Ok(gateway) }
     }
 }
@@ -90,7 +141,17 @@ impl Cluster {
 /// Dropping it sends SIGKILL.
 pub struct Gateway {
     process: Child,
+    log_path: PathBuf,
     caller: Caller,
+}
+
+impl Gateway {
+    /// Waits until the gateway has failed, and returns its error output.
+    pub fn wait_for_failure(mut self) -> String {
+        wait_until(|| self.process.try_wait().unwrap().is_some());
+        assert_eq!(self.process.wait().unwrap().code(), Some(1));
+        fs::read_to_string(&self.log_path).unwrap()
+    }
 }
 
 impl std::ops::Deref for Gateway {
@@ -128,6 +189,15 @@ impl Answer {
 
     pub fn to_error(&self) -> (u16, String) {
         (self.status, self.to_json()["code"].as_str().unwrap_or(&self.text).into())
+    }
+
+    /// Returns for each transaction of a pacs.002 its reason code, else its status.
+    pub fn list_codes(&self) -> Vec<String> {
+        let find_code = |text: &str| {
+            let part = Self { status: self.status, text: text.into() };
+            [part.list_elements("Cd"), part.list_elements("TxSts")].concat()[0].to_owned()
+        };
+        self.text.split("<TxInfAndSts>").skip(1).map(find_code).collect()
     }
 
     /// Returns the text of each XML element called `name`.
@@ -201,9 +271,9 @@ pub fn build_uetr(number: u64) -> Uetr {
     format!("00000000-0000-4000-8000-{number:012x}").parse().unwrap()
 }
 
-/// Builds a payment to B002ZZT0 from pairs of UETR number and cents.
+/// Builds a payment to B002ZZT0 from pairs of UETR number, or 0 for none, and cents.
 pub fn build_json(batch_id: &str, transfers: &[(u64, u64)]) -> Value {
-    let build_transfer = |&(number, amount): &(u64, u64)| json!({ "creditor": "b002zzt0xxx", "currency": "EUR", "amount": amount, "uetr": build_uetr(number) });
+    let build_transfer = |&(number, amount): &(u64, u64)| json!({ "creditor": "b002zzt0xxx", "currency": "EUR", "amount": amount, "uetr": (number > 0).then(|| build_uetr(number)) });
     json!({ "batch_id": batch_id, "date": get_date(), "transfers": Vec::from_iter(transfers.iter().map(build_transfer)) })
 }
 
@@ -226,4 +296,25 @@ pub fn build_pacs(family: &str, message_id: &str, transfers: &[(u64, u64)]) -> S
         transfers.len(),
         String::from_iter(transfers.iter().map(build_transaction)),
     )
+}
+
+pub fn get_later_date(day_count: i16) -> Date {
+    Date(get_date().0.saturating_add_signed(day_count))
+}
+
+/// Returns a message of `build_pacs` whose `CreDtTm` is `day_count` days later.
+pub fn change_creation_date(message: &str, day_count: i16) -> String {
+    message.replace(&format!("<CreDtTm>{}", get_date()), &format!("<CreDtTm>{}", get_later_date(day_count)))
+}
+
+/// Returns a message of `build_pacs` with `elements` after each amount.
+pub fn add_elements(message: &str, elements: &str) -> String {
+    message.replace("</IntrBkSttlmAmt>", &format!("</IntrBkSttlmAmt>{elements}"))
+}
+
+/// Builds a pacs.008 without UETRs from pairs of `TxId` number and euros.
+pub fn build_pacs_without_uetrs(message_id: &str, transfers: &[(u64, u64)]) -> String {
+    build_pacs("pacs.008", message_id, transfers)
+        .replace("UETR>00000000-0000-4000-8000-", "TxId>")
+        .replace("UETR>", "TxId>")
 }

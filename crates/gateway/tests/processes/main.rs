@@ -1,9 +1,14 @@
 //! Real gateway processes in front of real nodes. This program is also each of them.
 
 mod crashes;
+mod damage;
+mod duplicates;
 mod fixture;
+mod ordering;
 mod requests;
+mod times;
 mod timing;
+mod upgrade;
 
 use std::{env, process::ExitCode};
 
@@ -28,24 +33,41 @@ fn list_tests() -> Vec<Trial> {
             })),*]
         };
     }
-    let ignored =
-        build_trials![timing::time_interfaces].into_iter().map(|trial| trial.with_ignored_flag(true));
+    let ignored = build_trials![timing::time_interfaces, timing::time_throughput]
+        .into_iter()
+        .map(|trial| trial.with_ignored_flag(true));
     let mut trials = build_trials![
         requests::creditor_reconciles_payments_in_every_format,
         requests::repeated_payment_settles_once_under_any_message_id,
         requests::concurrent_messages_with_one_uetr_settle_once,
         requests::refused_requests_name_their_cause_and_sign_nothing,
+        requests::declared_charset_decodes_the_body,
         requests::unsafe_configurations_do_not_start,
         requests::tls_listener_needs_a_trusted_certificate_and_a_token,
         crashes::payment_settles_once_after_the_journal_is_lost,
-        crashes::gateway_sees_the_payments_of_other_processes,
-        crashes::signed_payment_is_not_sent_again_once_another_machine_has_paid,
-        crashes::delayed_batch_is_refused_once_another_journal_has_paid,
         crashes::payment_accepted_during_an_outage_survives_a_kill,
         crashes::kills_under_load_neither_lose_nor_repeat_a_payment,
-        crashes::payment_past_its_date_window_is_resolved_from_the_history,
-        crashes::uetr_is_free_as_soon_as_its_payment_is_reported_as_never_ordered,
-        crashes::pruning_forgets_only_finished_payments
+        crashes::gateway_outlasts_a_locked_journal_and_reports_it,
+        crashes::pending_payment_settles_with_a_new_payment_key_without_a_restart,
+        damage::altered_or_missing_payment_stops_the_gateway,
+        damage::random_bit_flips_stop_the_gateway_or_change_no_payment,
+        damage::damaged_index_does_not_hide_a_settled_uetr,
+        duplicates::transaction_id_settles_once_under_any_message_id,
+        duplicates::batch_id_settles_once_under_any_date_and_spelling,
+        duplicates::two_journals_pay_each_payment_once,
+        duplicates::settled_payment_is_never_reported_as_unpaid,
+        duplicates::unpaid_transfer_is_never_reported_as_a_duplicate,
+        duplicates::gateway_sees_the_payments_of_other_clients,
+        ordering::accepted_order_survives_failover_and_restarts,
+        ordering::earlier_payment_gets_the_funds_after_an_outage,
+        ordering::held_payments_are_released_in_their_order,
+        times::payment_settles_only_inside_its_times,
+        times::ledger_time_releases_a_held_payment_whatever_the_local_clock,
+        times::local_clock_decides_no_result_and_no_deletion,
+        times::payment_expires_during_an_outage,
+        times::pruning_forgets_only_finished_payments,
+        upgrade::version_1_journal_keeps_every_result_and_pays_every_pending_payment,
+        upgrade::damaged_version_1_journal_is_left_unchanged
     ];
     trials.extend(ignored);
     trials

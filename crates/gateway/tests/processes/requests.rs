@@ -90,26 +90,26 @@ pub fn repeated_payment_settles_once_under_any_message_id() {
     assert_eq!((answer.status, answer.list_elements("Cd")[0]), (409, "DU01"));
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 10_000);
 
-    // A rejected transfer frees its UETR, and the other message family has UETRs of its own.
-    for message in
-        [build_pacs("pacs.009", "second", &[(2, 9), (3, 5)]), build_pacs("pacs.008", "third", &[(1, 100)])]
-    {
-        assert_eq!(gateway.post_xml("", &message).list_elements("GrpSts"), ["ACSC"]);
-    }
+    // The message type makes no difference, and a rejected transfer leaves its UETR free.
+    assert_eq!(gateway.post_xml("", &build_pacs("pacs.008", "third", &[(1, 100)])).list_codes(), ["AM05"]);
+    let answer = gateway.post_xml("", &build_pacs("pacs.009", "second", &[(2, 9), (3, 5)]));
+    assert_eq!(answer.list_codes(), ["ACSC", "ACSC"]);
+    // AM04 would now tell the sender that the second payment never moved money.
+    assert_eq!(gateway.post_xml("", &message).list_codes(), ["ACSC", "AM05"]);
 }
 
 pub fn concurrent_messages_with_one_uetr_settle_once() {
     let cluster = Cluster::start();
     let gateway = &cluster.start_gateway(0);
-    let statuses = thread::scope(|scope| {
+    let mut codes = thread::scope(|scope| {
         let send = |index: usize| {
-            move || gateway.post_json("", &build_json(&format!("id-{}", index / 2), &[(1, 5)])).status
+            move || gateway.post_json("format=pacs002", &build_json(&format!("id-{}", index / 2), &[(1, 5)]))
         };
         let senders: Vec<_> = (0..16).map(|index| scope.spawn(send(index))).collect();
-        senders.into_iter().map(|sender| sender.join().unwrap()).collect::<Vec<_>>()
+        senders.into_iter().flat_map(|sender| sender.join().unwrap().list_codes()).collect::<Vec<_>>()
     });
-    let count_status = |expected| statuses.iter().filter(|&&status| status == expected).count();
-    assert_eq!((count_status(200), count_status(409)), (2, 14));
+    codes.sort();
+    assert_eq!(codes, [["ACSC"; 2].as_slice(), &["AM05"; 14]].concat());
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 5);
 }
 
@@ -138,14 +138,14 @@ pub fn refused_requests_name_their_cause_and_sign_nothing() {
     let cases = [
         (post_changed("/transfers/0/amount", json!(12.5)), 422, "malformed", "12.5"),
         (post_changed("/transfers/0/amount", json!(0)), 422, "malformed", "transfers[0].amount is 0"),
-        (post_changed("/date", json!("2020-01-01")), 422, "expired", "2020-01-01"),
         (
             gateway.post_json("", &build_json("id", &[(1, 5), (1, 5)])),
             409,
-            "duplicate_transfer",
+            "repeated_identifier",
             "transfers[1]",
         ),
         (gateway.post_json("batch_id=other", &payment), 400, "malformed", "belong in the body"),
+        (gateway.post_payment("", "text/csv; charset=none", "x"), 415, "malformed", "is not supported"),
         (gateway.post_payment("", "text/plain", "x"), 415, "malformed", "text/plain"),
         (
             gateway.post_payment("", "text/csv", "creditor,currency,amount\nB002ZZT0,EUR,1\n"),
@@ -164,6 +164,33 @@ pub fn refused_requests_name_their_cause_and_sign_nothing() {
     assert_eq!(gateway.get_path("/v1/backlog").to_json()["pending_payments"], 0);
 }
 
+pub fn declared_charset_decodes_the_body() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway(0);
+    let post_bytes = |query: &str, content_type: &str, text: &str| {
+        let bytes: Vec<u8> = text.chars().map(|character| character as u8).collect();
+        let request = gateway.agent.post(format!("{}/v1/payments?{query}", gateway.url));
+        let request = request.header("authorization", format!("Bearer {}", gateway.token));
+        request.content_type(content_type).send(&bytes).unwrap().status()
+    };
+    let csv = "creditor;currency;amount;reference;desk\nB002ZZT0;EUR;1,50;Müller;7\n";
+    let query = format!("batch_id=csv&date={}&ignore_columns=desk", get_date());
+    let mut payment = build_json("json", &[(1, 1)]);
+    payment["transfers"][0]["reference"] = json!("Müller");
+    let message = build_pacs("pacs.009", "xml", &[(2, 1)]).replace("E&amp;2", "Müller");
+    for (query, media_type, text) in [
+        (&*query, "text/csv", csv),
+        ("", "application/json", &payment.to_string()),
+        ("", "text/xml", &message),
+    ] {
+        assert_eq!(post_bytes(query, media_type, text), 422);
+        assert_eq!(post_bytes(query, &format!("{media_type}; Charset=\"ISO-8859-1\""), text), 200);
+    }
+    let references: Vec<_> =
+        read_feed(&gateway).iter().map(|movement| movement["reference"].clone()).collect();
+    assert_eq!(references, ["Müller"; 3]);
+}
+
 pub fn unsafe_configurations_do_not_start() {
     let cluster = Cluster::create();
     let assert_refusal = |index, config: &str, expected| {
@@ -176,7 +203,7 @@ pub fn unsafe_configurations_do_not_start() {
     let gateway = cluster.start_gateway(0);
     assert_refusal(0, CONFIG, "another process");
     drop(gateway);
-    for extension in ["sqlite", "sqlite-wal"] {
+    for extension in ["sqlite", "sqlite-wal", "sqlite-commits"] {
         let [source, target] = [0, 1].map(|index| cluster.get_journal_path(index).with_extension(extension));
         std::fs::create_dir_all(target.parent().unwrap()).unwrap();
         std::fs::copy(source, target).unwrap();

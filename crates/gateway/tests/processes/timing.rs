@@ -2,7 +2,7 @@
 //!
 //!     cargo test --release -p meridel-gateway --test processes -- --ignored
 
-use std::time::Instant;
+use std::{thread, time::Instant};
 
 use meridel_types::{BankId, Nonce, Transfer, testing::get_euro};
 use tokio::runtime::Runtime;
@@ -32,15 +32,16 @@ fn generate_id() -> String {
     Nonce::generate().to_string()
 }
 
+/// Random UETRs, since ascending ones would flatter the journal's index.
+fn generate_number() -> u64 {
+    (u128::from_le_bytes(Nonce::generate().0) >> 80) as u64
+}
+
 pub fn time_interfaces() {
     for transfer_count in [10, 10_000] {
         println!("\n{transfer_count} transfers in each batch:");
         let cluster = Cluster::start();
-        // Random UETRs, since ascending ones would flatter the journal's index.
-        let generate_transfers = || {
-            let generate_number = || (u128::from_le_bytes(Nonce::generate().0) >> 80) as u64;
-            (0..transfer_count).map(|_| (generate_number(), 1)).collect::<Vec<_>>()
-        };
+        let generate_transfers = || (0..transfer_count).map(|_| (generate_number(), 1)).collect::<Vec<_>>();
         time_node(&cluster, generate_transfers);
         time_gateway(&cluster, generate_transfers);
     }
@@ -98,4 +99,27 @@ fn time_gateway(cluster: &Cluster, generate_transfers: impl Fn() -> Vec<(u64, u6
     print_time("gateway: whole feed", || (), |()| drop(read_feed(&gateway)));
     print_time("gateway: UETR lookup", || format!("/v1/transfers/{}", build_uetr(0)), get);
     print_time("gateway: camt.053", || format!("/v1/statement?currency=EUR&from={}", get_date()), get);
+}
+
+/// Sends messages of one transfer. One sender that does not wait shows the rate of ordered payments.
+pub fn time_throughput() {
+    const MESSAGE_COUNT: usize = 4096;
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway(0);
+    for (sender_count, query) in [(1, "wait_ms=0"), (64, "")] {
+        for has_uetr in [false, true] {
+            let send_messages = || {
+                for _ in 0..MESSAGE_COUNT / sender_count {
+                    let number = if has_uetr { generate_number() } else { 0 };
+                    let message = build_json(&generate_id(), &[(number, 1)]);
+                    assert!(matches!(gateway.post_json(query, &message).status, 200 | 202));
+                }
+            };
+            let start = Instant::now();
+            thread::scope(|scope| (0..sender_count).for_each(|_| drop(scope.spawn(send_messages))));
+            gateway.wait_for_empty_backlog();
+            let rate = MESSAGE_COUNT as f64 / start.elapsed().as_secs_f64();
+            println!("  {sender_count:2} senders, {query:9} has_uetr={has_uetr:5} {rate:6.0} messages/s");
+        }
+    }
 }

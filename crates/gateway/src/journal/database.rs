@@ -1,0 +1,156 @@
+//! SQLite on a thread of its own, with group commit.
+
+use std::{fs::File, path::Path, sync::mpsc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use meridel_types::{Error, ErrorCode};
+use rusqlite::{Connection, Transaction, TransactionBehavior};
+use tokio::sync::oneshot;
+
+use super::{commit_counter::CommitCounter, keys::Table, records::Records};
+
+const MAX_OPERATIONS_PER_COMMIT: usize = 256;
+/// The wait for the transaction of another process.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+const RECOVERY_STEP: &str = "if the journal is damaged, move its directory away, and send every message \
+    without a final report again under its old id";
+
+/// Freed space is zeroed, so that a damaged pointer cannot reach an old row with a valid checksum.
+pub(super) const DAMAGE_SETTINGS: &str = "PRAGMA secure_delete = ON; PRAGMA cell_size_check = ON;";
+/// Rare checkpoints copy an index page once for several commits. See journal/gateway-journal.md.
+const LOG_SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
+    PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 32768;";
+
+/// Runs in a transaction, and returns what to do once that is durable.
+type Operation = Box<dyn FnOnce(Records) -> Result<Box<dyn FnOnce()>> + Send>;
+
+#[derive(Clone)]
+pub(super) struct Database(mpsc::Sender<Operation>);
+
+/// Completes when the database is closed: after its last handle is dropped, or after its first
+/// error, since nothing is known about a disk after damage or a failed write.
+pub type DatabaseExit = oneshot::Receiver<Result<()>>;
+
+impl Database {
+    /// Opens the file, which other processes may share. It runs `initialize` with the stored version,
+    /// or 0 for a new file, in the transaction that raises that to `version`.
+    pub fn open(
+        path: &Path,
+        version: u32,
+        initialize: impl FnOnce(Records, u32) -> Result<()>,
+    ) -> Result<(Self, DatabaseExit)> {
+        let context = format!("cannot use the journal {} ({RECOVERY_STEP})", path.display());
+        let (connection, counter) = open_files(path, version, initialize).context(context.clone())?;
+        let (operation_sender, operations) = mpsc::channel();
+        let (exit_sender, exit) = oneshot::channel();
+        let run = move || {
+            let result = run_groups(&connection, &counter, &operations).context(context);
+            drop(connection);
+            let _ = exit_sender.send(result);
+        };
+        std::thread::Builder::new().name("journal".into()).spawn(run).context("cannot start a thread")?;
+        Ok((Self(operation_sender), exit))
+    }
+
+    /// Queues the operation at once. The future completes when it and all earlier ones are durable.
+    pub fn run_operation<T: Send + 'static, F: FnOnce(Records) -> Result<T> + Send + 'static>(
+        &self,
+        operation: F,
+    ) -> impl Future<Output = Result<T, Error>> + use<T, F> {
+        self.run_with_callback(operation, std::convert::identity)
+    }
+
+    /// Like [`Self::run_operation`]. Callbacks run after the commit, in the order of their
+    /// operations, even if the future is dropped.
+    pub fn run_with_callback<T: 'static, U: Send + 'static, F, C>(
+        &self,
+        operation: F,
+        callback: C,
+    ) -> impl Future<Output = Result<U, Error>> + use<T, U, F, C>
+    where
+        F: FnOnce(Records) -> Result<T> + Send + 'static,
+        C: FnOnce(T) -> U + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        let _ = self.0.send(Box::new(move |records| {
+            let value = operation(records)?;
+            Ok(Box::new(move || drop(sender.send(callback(value)))))
+        }));
+        let message = "the journal is locked by another process or has failed; send the same request again";
+        async move { receiver.await.map_err(|_| ErrorCode::Unavailable.with(message)) }
+    }
+}
+
+fn open_files(
+    path: &Path,
+    version: u32,
+    initialize: impl FnOnce(Records, u32) -> Result<()>,
+) -> Result<(Connection, CommitCounter)> {
+    // SQLite does not wait for its locks while it switches a new file to WAL mode.
+    let directory = File::open(path.parent().context("the path has no directory")?)?;
+    directory.lock()?;
+    let counter = CommitCounter::open(&path.with_extension("sqlite-commits"))?;
+    let connection = Connection::open(path)?;
+    connection.busy_timeout(LOCK_TIMEOUT)?;
+    connection.execute_batch(&format!("{DAMAGE_SETTINGS} {LOG_SETTINGS}"))?;
+    let transaction = Transaction::new_unchecked(&connection, TransactionBehavior::Immediate)?;
+    let stored_version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    ensure!(stored_version <= version, "its version is {stored_version}, expected at most {version}");
+    if stored_version < version {
+        counter.initialize_count()?;
+        directory.sync_all()?;
+        Records(&connection).create_tables()?;
+        connection.pragma_update(None, "user_version", version)?;
+    }
+    commit_transaction(transaction, &counter, |records| initialize(records, stored_version))?;
+    Ok((connection, counter))
+}
+
+/// Checks that no commit is lost, runs `update`, and makes its changes durable.
+fn commit_transaction<T>(
+    transaction: Transaction,
+    counter: &CommitCounter,
+    update: impl FnOnce(Records) -> Result<T>,
+) -> Result<T> {
+    counter.run_locked(|| {
+        let (records, key) = (Records(&transaction), Table::CommitCount.build_key(&[]));
+        let (expected_count, mut count) = (counter.read_count()?, records.find_value(&key)?.unwrap_or(0u64));
+        ensure!(
+            count >= expected_count,
+            "it holds {count} of {expected_count} commits, so a file is damaged or missing, \
+             and accepted payments may be lost"
+        );
+        let change_count = transaction.total_changes();
+        let value = update(records)?;
+        if transaction.total_changes() != change_count {
+            count += 1;
+            records.put_value(&key, &count)?;
+        }
+        transaction.commit()?;
+        if count > expected_count {
+            counter.write_count(count)?;
+        }
+        Ok(value)
+    })
+}
+
+fn run_groups(
+    connection: &Connection,
+    counter: &CommitCounter,
+    operations: &mpsc::Receiver<Operation>,
+) -> Result<()> {
+    while let Ok(first) = operations.recv() {
+        let transaction = match Transaction::new_unchecked(connection, TransactionBehavior::Immediate) {
+            Err(error) if error.sqlite_error_code() == Some(rusqlite::ErrorCode::DatabaseBusy) => {
+                operations.try_iter().for_each(drop);
+                continue;
+            }
+            result => result?,
+        };
+        let group = std::iter::once(first).chain(operations.try_iter()).take(MAX_OPERATIONS_PER_COMMIT);
+        let run_group = |records: Records| group.map(|operation| operation(records)).collect();
+        let completions: Vec<_> = commit_transaction(transaction, counter, run_group)?;
+        completions.into_iter().for_each(|complete| complete());
+    }
+    Ok(())
+}

@@ -1,0 +1,54 @@
+//! The keys of the journal's records. Numbers in keys are big-endian, so that they sort.
+
+use crate::identity::normalize_batch_id;
+
+/// The first byte of a key. Each comment gives the rest of the key, and the value.
+#[derive(Clone, Copy)]
+pub(super) enum Table {
+    /// The number of commits.
+    CommitCount = 1,
+    /// The chain id and the bank.
+    Owner = 2,
+    /// The position of the first entry that is not indexed, and the ledger time of that scan.
+    Cursor = 3,
+    /// The sequence number of the next payment.
+    NextSequence = 4,
+    /// By sequence number: the batch id of a pending payment, and its expiry if that is known.
+    Pending = 5,
+    /// By the ledger time of its result and its batch id: the batch id of a finished payment.
+    Finished = 6,
+    /// By ledger time and first key: the keys to delete after that time.
+    Deletions = 7,
+    /// By content: the last ledger time at which a signed copy of a batch can settle.
+    Signed = 8,
+    /// By batch id: a payment that the gateway accepted.
+    Payments = 9,
+    /// By batch id: the result of such a payment.
+    Results = 10,
+    /// By position: the batch id of an entry of the bank.
+    Entries = 11,
+    /// By normalized batch id and position: a batch that took the id.
+    Batches = 12,
+    /// By UETR and position of a settled transfer: nothing.
+    Uetrs = 13,
+}
+
+impl Table {
+    pub fn build_key(self, parts: &[&[u8]]) -> Vec<u8> {
+        std::iter::once(self as u8).chain(parts.iter().copied().flatten().copied()).collect()
+    }
+
+    /// With an empty `suffix`, returns the prefix of the keys of every spelling of `batch_id`.
+    pub fn build_id_key(self, batch_id: &str, suffix: &[u8]) -> Vec<u8> {
+        self.build_key(&[normalize_batch_id(batch_id).as_bytes(), &[0], suffix])
+    }
+
+    pub fn build_number_key(self, number: u64, suffix: &[u8]) -> Vec<u8> {
+        self.build_key(&[&number.to_be_bytes(), suffix])
+    }
+}
+
+/// Returns the number with which `key` ends.
+pub(super) fn get_final_number(key: &[u8]) -> u64 {
+    u64::from_be_bytes(*key.last_chunk().expect("the table's keys end with a number"))
+}

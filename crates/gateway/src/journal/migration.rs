@@ -1,0 +1,123 @@
+//! Converts a journal of version 1, which had plain tables and no checksums.
+//!
+//! Its index of the history is dropped and read again, because it lacks the batches without UETRs.
+
+use anyhow::{Context, Result, ensure};
+use borsh::BorshDeserialize;
+use meridel_iso20022::{Reason, SettlementWindow};
+use meridel_types::{Batch, EntryBody, Receipt, Signature, SignedBatch, Uetr, decode};
+use rusqlite::Row;
+
+use super::{
+    checks::record_signature,
+    payments::{insert_payment, record_result},
+    records::Records,
+};
+use crate::{
+    message::Payment,
+    result::{Duplicate, PaymentResult, Refusal},
+};
+
+const DROP_TABLES: &str = "DROP TABLE owner; DROP TABLE payments; DROP TABLE results;
+    DROP TABLE history_cursor; DROP TABLE holders; DROP TABLE holder_uetrs; DROP TABLE uetrs;";
+
+#[derive(BorshDeserialize)]
+enum OldResult {
+    Ordered(Receipt),
+    NeverOrdered,
+    /// The transfer index, the UETR, and the batch id and position of the other batch.
+    Duplicates(Vec<(usize, Uetr, String, Option<u64>)>),
+}
+
+/// Returns the chain id and the bank that own the journal.
+pub(super) fn migrate_version_1(records: Records) -> Result<(String, String)> {
+    let connection = records.0;
+    let verdict: String = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+    ensure!(verdict == "ok", "it is damaged: {verdict}");
+    let owner = connection.query_row("SELECT chain_id, bank FROM owner", [], |row| row.try_into())?;
+    let query = "SELECT batch, original, result, finished_at_ms, batch_id
+        FROM payments LEFT JOIN results ON payment = id ORDER BY id";
+    connection
+        .prepare(query)?
+        .query_and_then([], |row| migrate_payment(records, row))?
+        .collect::<Result<()>>()?;
+    connection.execute_batch(DROP_TABLES)?;
+    Ok(owner)
+}
+
+fn migrate_payment(records: Records, row: &Row) -> Result<()> {
+    let (batch, original, result, finished_at_ms, batch_id): (
+        Vec<u8>,
+        String,
+        Option<Vec<u8>>,
+        Option<i64>,
+        String,
+    ) = row.try_into()?;
+    let migrate = || {
+        let payment =
+            Payment::new(decode(&batch)?, serde_json::from_str(&original)?, SettlementWindow::default());
+        let batch = &payment.batch;
+        let has_same_shape = batch.transfers.len() == payment.original.transactions.len();
+        ensure!(batch.batch_id == batch_id && has_same_shape, "its batch is damaged");
+        ensure!(result.is_some() == finished_at_ms.is_some(), "its result is damaged");
+        let sequence = insert_payment(records, &payment, Some(batch.expires_at_ms))?;
+        match result.as_deref().map(decode).transpose()? {
+            Some(result) => {
+                let result = convert_result(batch, result)?;
+                let local_time_ms = finished_at_ms.unwrap_or(0).cast_unsigned();
+                let time_ms = result.get_receipt().map_or(local_time_ms, |receipt| receipt.entry.time_ms);
+                record_result(records, sequence, &payment, result, time_ms)
+            }
+            None if may_be_signed(records, batch)? => {
+                record_signature(records, &payment, batch.expires_at_ms)
+            }
+            None => Ok(()),
+        }
+    };
+    migrate().with_context(|| format!("cannot convert the payment {batch_id:?}"))
+}
+
+fn compute_content_hash(batch: &Batch) -> meridel_types::Hash {
+    SignedBatch::new(batch.clone(), Signature([0; 64])).get_content_hash()
+}
+
+/// Only a batch with UETRs had a reservation, whose hash also shows damage to the batch.
+fn may_be_signed(records: Records, batch: &Batch) -> Result<bool> {
+    let query = "SELECT is_signed FROM holders WHERE content_hash = ?";
+    let mut statement = records.0.prepare_cached(query)?;
+    if let Some(is_signed) = statement.query_map([compute_content_hash(batch).0], |row| row.get(0))?.next() {
+        return Ok(is_signed?);
+    }
+    let has_uetr = batch.transfers.iter().any(|transfer| transfer.uetr.is_some());
+    let query = "SELECT 1 FROM holders WHERE batch_id = ? AND release_at_ms = ? AND position IS NULL";
+    let release_at_ms = batch.expires_at_ms.min(batch.get_window_ms().end).cast_signed();
+    let is_damaged = has_uetr && records.0.prepare_cached(query)?.exists((&batch.batch_id, release_at_ms))?;
+    ensure!(!is_damaged, "its batch is damaged");
+    Ok(!has_uetr)
+}
+
+fn convert_result(batch: &Batch, result: OldResult) -> Result<PaymentResult> {
+    Ok(PaymentResult::Refused(match result {
+        OldResult::Ordered(receipt) => {
+            receipt.verify_inclusion().context("its receipt is damaged")?;
+            let is_own = matches!(&receipt.entry.body, EntryBody::Batch { batch: ordered, .. }
+                if ordered.get_content_hash() == compute_content_hash(batch));
+            ensure!(is_own, "its batch is damaged");
+            return Ok(PaymentResult::Ordered(receipt));
+        }
+        OldResult::NeverOrdered => Refusal::from_rejection(
+            Reason::Expired.with("the date window ended before the batch was ordered"),
+        ),
+        OldResult::Duplicates(duplicates) => {
+            // A batch that was pending then has a result by now, which the index gives.
+            let convert = |(transfer_index, _, batch_id, position): (usize, _, _, Option<u64>)| {
+                (position.is_some() && transfer_index < batch.transfers.len()).then_some(Duplicate {
+                    transfer_index,
+                    batch_id,
+                    position,
+                })
+            };
+            Refusal::from_duplicates(batch, duplicates.into_iter().filter_map(convert).collect())
+        }
+    }))
+}

@@ -1,0 +1,73 @@
+//! A bank's durable record of the payments that its gateway accepted, and its index of the history,
+//! which keeps it from signing a payment twice. The gateway and `meridel submit` open the same file.
+
+mod checks;
+mod commit_counter;
+mod database;
+mod history;
+mod keys;
+mod migration;
+mod payments;
+mod records;
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use meridel_client::Client;
+use tokio::sync::Mutex;
+
+pub(crate) use self::payments::{Admission, StoredPayment};
+pub use self::{
+    checks::{Finding, Verdict},
+    database::DatabaseExit,
+};
+use self::{database::Database, keys::Table, records::Records};
+
+const JOURNAL_VERSION: u32 = 2;
+
+#[derive(Clone)]
+pub struct Journal {
+    database: Database,
+    client: Client,
+    scan_lock: Arc<Mutex<()>>,
+}
+
+impl Journal {
+    pub fn get_path(client: &Client) -> Result<PathBuf> {
+        let directory = client.get_verifier().get_directory();
+        let directory = directory.context("client.toml names no state_directory, which holds the journal")?;
+        Ok(directory.join(format!("journal-{}.sqlite", client.get_bank())))
+    }
+
+    /// Opens or creates the journal of the client's bank, and refuses one of another ledger or bank.
+    pub fn open(client: &Client, path: &Path) -> Result<(Self, DatabaseExit)> {
+        meridel_keystore::create_private_directory(path.parent().unwrap_or(Path::new(".")))?;
+        let expected = (client.get_verifier().get_chain_id().to_string(), client.get_bank().to_string());
+        let initialize = |records: Records, stored_version| {
+            let key = Table::Owner.build_key(&[]);
+            match stored_version {
+                0 => records.put_value(&key, &expected)?,
+                1 => records.put_value(&key, &migration::migrate_version_1(records)?)?,
+                _ => {}
+            }
+            let owner: (String, String) = records.find_value(&key)?.context("it names no owner")?;
+            let ((chain_id, bank), (expected_chain_id, expected_bank)) = (&owner, &expected);
+            ensure!(
+                owner == expected,
+                "it belongs to {bank} on chain {chain_id}, expected {expected_bank} on chain {expected_chain_id}"
+            );
+            Ok(())
+        };
+        let (database, exit) = Database::open(path, JOURNAL_VERSION, initialize)?;
+        Ok((Self { database, client: client.clone(), scan_lock: Arc::default() }, exit))
+    }
+
+    /// Waits until every clone is dropped, and returns the cause if the journal has failed.
+    pub async fn close(self, exit: DatabaseExit) -> Result<()> {
+        drop(self);
+        exit.await?
+    }
+}

@@ -1,0 +1,164 @@
+//! Payments that come again: under another id, spelling or date, after days, and to a new journal.
+
+use std::thread;
+
+use crate::fixture::*;
+
+fn post_csv(gateway: &Caller, batch_id: &str, day_count: i16, rows: &str) -> Answer {
+    let query = format!("format=pacs002&batch_id={batch_id}&date={}", get_later_date(day_count));
+    gateway.post_payment(&query, "text/csv", &format!("creditor,currency,amount,reference\n{rows}"))
+}
+
+pub fn transaction_id_settles_once_under_any_message_id() {
+    let mut cluster = Cluster::start_at_noon();
+    let post = |gateway: &Caller, message_id, transfers: &[_], day_count| {
+        gateway
+            .post_xml("", &change_creation_date(&build_pacs_without_uetrs(message_id, transfers), day_count))
+    };
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(post(&gateway, "first", &[(1, 10)], 0).list_codes(), ["ACSC"]);
+    assert_eq!(post(&gateway, "second", &[(1, 10), (2, 10)], 0).list_codes(), ["AM05", "NARR"]);
+    assert_eq!(post(&gateway, "third", &[(1, 25), (2, 10)], 0).list_codes(), ["ACSC", "ACSC"]);
+    // Equal transfers under the same MsgId are not a retry if their TxIds differ.
+    let other_transaction = build_pacs_without_uetrs("first", &[(1, 10)]).replace("<TxId>0", "<TxId>X");
+    assert_eq!(gateway.post_xml("", &other_transaction).list_codes(), ["DU01"]);
+    drop(gateway);
+
+    cluster.delete_journal();
+    cluster.advance_clock(9 * DAY_S);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(post(&gateway, "fourth", &[(1, 10)], 9).list_codes(), ["AM05"]);
+    // With a value date, the id is unique only on that date.
+    let dated = |message_id| {
+        let message = change_creation_date(&build_pacs_without_uetrs(message_id, &[(1, 10)]), 9);
+        add_elements(&message, &format!("<IntrBkSttlmDt>{}</IntrBkSttlmDt>", get_later_date(9)))
+    };
+    assert_eq!(gateway.post_xml("", &dated("fifth")).list_codes(), ["ACSC"]);
+    assert_eq!(gateway.post_xml("", &dated("sixth")).list_codes(), ["AM05"]);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 5500);
+}
+
+pub fn batch_id_settles_once_under_any_date_and_spelling() {
+    let mut cluster = Cluster::start_at_noon();
+    let (first_row, second_row) = ("B002ZZT0,EUR,1.00,A\n", "B002ZZT0,EUR,2.00,B\n");
+    let assert_repetitions = |gateway: &Caller, day_count| {
+        for (batch_id, expected) in [("payroll", "0-0"), ("9408", "1-0"), ("09408.0", "1-0")] {
+            let answer = post_csv(gateway, batch_id, day_count, first_row);
+            assert_eq!(answer.list_elements("ClrSysRef"), [expected], "{answer:?}");
+            let answer = post_csv(gateway, batch_id, day_count, &[second_row, first_row].concat());
+            assert_eq!((answer.status, answer.list_codes()), (409, vec!["DU01".into(), "AM05".into()]));
+        }
+    };
+    let gateway = cluster.start_gateway(0);
+    for batch_id in ["payroll", "0009408"] {
+        assert_eq!(post_csv(&gateway, batch_id, 0, first_row).list_codes(), ["ACSC"]);
+    }
+    assert_repetitions(&gateway, 1);
+    drop(gateway);
+    cluster.advance_clock(9 * DAY_S);
+    assert_repetitions(&cluster.start_gateway(0), 9);
+
+    cluster.delete_journal();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(post_csv(&gateway, "payroll", 9, &first_row.repeat(2)).list_codes(), ["AM05", "DU01"]);
+    assert_repetitions(&gateway, 9);
+    assert_eq!(post_csv(&gateway, "9409", 9, &first_row.repeat(2)).list_codes(), ["ACSC", "ACSC"]);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 400);
+}
+
+/// Neither journal can see what the other is about to send, so the ledger must decide.
+pub fn two_journals_pay_each_payment_once() {
+    const ROUND_COUNT: u64 = 10;
+    let cluster = Cluster::start();
+    let config_path = cluster.devnet.get_node(0).get_client_config_path();
+    let other_config = std::fs::read_to_string(&config_path).unwrap().replace("client-state", "other-state");
+    std::fs::write(config_path.with_file_name("other.toml"), other_config).unwrap();
+    let gateways = [
+        cluster.start_gateway(0),
+        cluster.try_start_gateway(0, &format!("{CONFIG}client = 'other.toml'")).unwrap(),
+    ];
+    let send_both = |send: &(dyn Fn(&Caller, usize) -> Answer + Sync)| {
+        let mut codes = thread::scope(|scope| {
+            let senders = [0, 1]
+                .map(|index| (&*gateways[index], index))
+                .map(|(caller, index)| scope.spawn(move || send(caller, index)));
+            senders.map(|sender| sender.join().unwrap().list_codes().concat())
+        });
+        codes.sort();
+        codes
+    };
+    for round in 1..=ROUND_COUNT {
+        let row = "B002ZZT0,EUR,1.00,A\n";
+        let send_message = |message: String| {
+            move |caller: &Caller, index| {
+                caller.post_xml("", &message.replace("ID", &format!("{round}-{index}")))
+            }
+        };
+        assert_eq!(
+            send_both(&send_message(build_pacs("pacs.009", "uetr-ID", &[(round, 1)]))),
+            ["ACSC", "AM05"]
+        );
+        assert_eq!(
+            send_both(&send_message(build_pacs_without_uetrs("tx-ID", &[(round, 1)]))),
+            ["ACSC", "AM05"]
+        );
+        let codes = send_both(&|caller, index| post_csv(caller, &format!("date-{round}"), index as i16, row));
+        assert_eq!(codes, ["ACSC", "ACSC"]);
+        let codes =
+            send_both(&|caller, index| post_csv(caller, &format!("{}{round}", "0".repeat(index)), 0, row));
+        assert!(codes == ["ACSC", "ACSC"] || codes == ["ACSC", "AM05"], "{codes:?}");
+    }
+    assert_eq!(gateways[0].get_euro_balance(), OPENING_BALANCE - 400 * ROUND_COUNT as i64);
+}
+
+pub fn settled_payment_is_never_reported_as_unpaid() {
+    let mut cluster = Cluster::start_at_noon();
+    let undated = build_pacs("pacs.009", "first", &[(1, 1)]);
+    let message = add_elements(&undated, &format!("<IntrBkSttlmDt>{}</IntrBkSttlmDt>", get_date()));
+    assert_eq!(cluster.start_gateway(0).post_xml("", &message).list_elements("ClrSysRef"), ["0-0"]);
+    // After midnight, after the ledger has forgotten it, and after the index has.
+    for (duration_s, day_count) in [(DAY_S / 2 + 60, 1), (8 * DAY_S, 9), (91 * DAY_S, 0)] {
+        cluster.advance_clock(duration_s);
+        for _ in 0..2 {
+            let gateway = cluster.start_gateway(0);
+            let post = |message: &str| gateway.post_xml("", &change_creation_date(message, day_count));
+            assert_eq!(post(&message.replace("first", "second")).list_codes(), ["AM05"]);
+            assert_eq!(post(&message).list_elements("ClrSysRef"), ["0-0"]);
+            if day_count > 0 {
+                assert_eq!(post(&message.replace("<NbOfTxs>1", "<NbOfTxs>2")).list_codes(), ["AM05"]);
+            }
+            assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
+            drop(gateway);
+            cluster.delete_journal();
+        }
+        // The next period starts with a journal that holds the payment.
+        assert_eq!(cluster.start_gateway(0).post_xml("", &message).list_codes(), ["ACSC"]);
+    }
+}
+
+pub fn unpaid_transfer_is_never_reported_as_a_duplicate() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway(0);
+    let repeated = [(1, 1), (1, 1), (2, 50)];
+    assert_eq!(gateway.post_xml("", &build_pacs("pacs.009", "xml", &repeated)).list_codes(), ["DU03"; 3]);
+    assert_eq!(gateway.post_xml("", &build_pacs_without_uetrs("tx", &repeated)).list_codes(), ["DU03"; 3]);
+    assert_eq!(gateway.post_json("format=pacs002", &build_json("json", &repeated)).list_codes(), ["DU03"; 3]);
+    // The earlier copy is pending when the later one arrives, and then lacks funds.
+    cluster.devnet.stop_all().unwrap();
+    for (batch_id, amount) in [("too-large", 9_000_000_000_000), ("corrected", 9)] {
+        assert_eq!(gateway.post_json("wait_ms=0", &build_json(batch_id, &[(3, amount)])).status, 202);
+    }
+    cluster.start_nodes();
+    assert_eq!(gateway.get_path("/v1/payments/corrected?wait_ms=90000").to_json()["status"], "settled");
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 9);
+}
+
+pub fn gateway_sees_the_payments_of_other_clients() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway(0);
+    cluster.submit_batch(cluster.build_batch("library", &[(1, 1)]));
+    let answer = gateway.post_json("", &build_json("again", &[(2, 1), (1, 1)]));
+    assert!(answer.status == 409 && answer.text.contains("settled at position 0"), "{answer:?}");
+    assert_eq!(gateway.post_json("", &build_json("library", &[(1, 1)])).to_json()["position"], 0);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 1);
+}

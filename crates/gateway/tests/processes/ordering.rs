@@ -1,0 +1,81 @@
+//! Payments that are accepted one after another, without a wait for their results.
+
+use std::time::Duration;
+
+use crate::fixture::*;
+
+fn list_positions(gateway: &Caller, batch_ids: impl Iterator<Item = String>) -> Vec<u64> {
+    let get_position = |batch_id| {
+        let report = gateway.get_path(&format!("/v1/payments/{batch_id}?wait_ms=90000")).to_json();
+        report["position"].as_u64().unwrap_or_else(|| panic!("{report}"))
+    };
+    batch_ids.map(get_position).collect()
+}
+
+pub fn accepted_order_survives_failover_and_restarts() {
+    const PAYMENT_COUNT: u64 = 400;
+    let cluster = Cluster::start();
+    let (mut gateway, own_node) = (cluster.start_gateway(0), cluster.devnet.get_node(0));
+    for index in 0..PAYMENT_COUNT {
+        // Sizes differ, and only some payments have UETRs.
+        let transfer_count = if index % 25 == 0 { 1000 } else { 1 };
+        let build_transfer = |offset| (if index % 3 == 0 { 1 + 1000 * index + offset } else { 0 }, 1);
+        let payment =
+            build_json(&format!("p{index}"), &Vec::from_iter((0..transfer_count).map(build_transfer)));
+        assert_eq!(gateway.post_json("wait_ms=0", &payment).status / 100, 2);
+        match index {
+            80 => own_node.pause().unwrap(),
+            140 => own_node.resume().unwrap(),
+            200 => own_node.kill(),
+            240 | 320 => {
+                drop(gateway);
+                gateway = cluster.start_gateway(0);
+            }
+            280 => own_node.start().unwrap(),
+            _ => std::thread::sleep(Duration::from_millis(index % 4)),
+        }
+    }
+    let positions = list_positions(&gateway, (0..PAYMENT_COUNT).map(|index| format!("p{index}")));
+    assert_eq!(positions, Vec::from_iter(0..PAYMENT_COUNT));
+}
+
+pub fn earlier_payment_gets_the_funds_after_an_outage() {
+    let cluster = Cluster::create();
+    let gateway = cluster.start_gateway(0);
+    // The refused payments in between must not break the chain.
+    let mut refused = build_json("refused", &[(0, 1)]);
+    refused["date"] = serde_json::json!(get_later_date(-30));
+    let amount = OPENING_BALANCE as u64 - 1;
+    for payment in [build_json("earlier", &[(1, amount)]), refused, build_json("later", &[(0, amount)])] {
+        assert_eq!(gateway.post_json("wait_ms=0", &payment).status, 202);
+    }
+    cluster.start_nodes();
+    gateway.wait_for_empty_backlog();
+    let get_code =
+        |batch_id| gateway.get_path(&format!("/v1/payments/{batch_id}?format=pacs002")).list_codes().concat();
+    assert_eq!(["earlier", "refused", "later"].map(get_code), ["ACSC", "TM01", "AM04"]);
+}
+
+/// Payments that are held for one time keep their order, also among those that are being sent then.
+pub fn held_payments_are_released_in_their_order() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    let start_s = gateway.get_path("/v1/status").to_json()["ledger_time_ms"].as_u64().unwrap() / 1000 + 2;
+    let limit =
+        format!("<SttlmTmReq><FrTm>12:{:02}:{:02}Z</FrTm></SttlmTmReq>", start_s / 60 % 60, start_s % 60);
+    let mut count = 0;
+    while count == 0 || gateway.get_path("/v1/payments/held-0").status == 202 {
+        let held = add_elements(&build_pacs("pacs.009", &format!("held-{count}"), &[(count + 1, 1)]), &limit);
+        assert_eq!(gateway.post_xml("wait_ms=0", &held).status / 100, 2);
+        assert_eq!(
+            gateway.post_json("wait_ms=0", &build_json(&format!("due-{count}"), &[(0, 1)])).status / 100,
+            2
+        );
+        count += 1;
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    for prefix in ["held", "due"] {
+        let positions = list_positions(&gateway, (0..count).map(|index| format!("{prefix}-{index}")));
+        assert!(positions.is_sorted(), "{prefix}: {positions:?}");
+    }
+}

@@ -1,0 +1,165 @@
+//! Value dates, time limits, expiry, retention and wrong clocks.
+
+use std::{thread, time::Duration};
+
+use serde_json::json;
+
+use crate::fixture::*;
+
+const HOUR_S: i64 = 3600;
+
+fn build_limited(number: u64, elements: &str) -> String {
+    add_elements(&build_pacs("pacs.009", &format!("m{number}"), &[(number, 1)]), elements)
+}
+
+fn format_value_date(day_count: i16) -> String {
+    format!("<IntrBkSttlmDt>{}</IntrBkSttlmDt>", get_later_date(day_count))
+}
+
+fn format_time_limit(name: &str, time: &str) -> String {
+    format!("<SttlmTmReq><{name}>{time}Z</{name}></SttlmTmReq>")
+}
+
+fn wait_for_code(gateway: &Caller, number: u64) -> String {
+    gateway.get_path(&format!("/v1/payments/m{number}?format=pacs002&wait_ms=90000")).list_codes().concat()
+}
+
+fn wait_until_held(gateway: &Caller, number: u64) {
+    wait_until(|| {
+        let answer = gateway.get_path(&format!("/v1/payments/m{number}"));
+        assert_eq!(answer.status, 202, "{answer:?}");
+        answer.text.contains("held: ")
+    });
+}
+
+pub fn payment_settles_only_inside_its_times() {
+    let mut cluster = Cluster::start_at_noon();
+    let config = format!("{CONFIG}business_time_zone = 'Asia/Tokyo'");
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    let post = |number, elements: String| {
+        gateway.post_xml("", &build_limited(number, &elements)).list_codes().concat()
+    };
+    assert_eq!(post(1, format_value_date(0) + &format_time_limit("RjctTm", "13:00:00")), "ACSC");
+    assert_eq!(post(2, format_time_limit("RjctTm", "09:00:00")), "TM01");
+    assert_eq!(post(3, format_value_date(-1)), "DT01");
+    assert_eq!(post(4, format_value_date(400)), "DT01");
+    // A refusal leaves the id free.
+    assert_eq!(post(3, format_value_date(0)), "ACSC");
+
+    // It is 21:00 in Tokyo.
+    let held = [
+        (5, format_time_limit("FrTm", "14:00:00")),
+        (6, format_value_date(1)),
+        (7, format_value_date(8)),
+        (8, format_value_date(3)),
+    ];
+    for (number, elements) in &held {
+        assert_eq!(gateway.post_xml("wait_ms=0", &build_limited(*number, elements)).list_codes(), ["PDNG"]);
+        wait_until_held(&gateway, *number);
+    }
+    assert_eq!(gateway.post_xml("", &build_limited(7, &format_value_date(7))).status, 409);
+    assert_eq!(post(9, String::new()), "ACSC", "a held payment delays no other");
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 300);
+    drop(gateway);
+
+    cluster.advance_clock(2 * HOUR_S + 60);
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    assert_eq!(wait_for_code(&gateway, 5), "ACSC");
+    wait_until_held(&gateway, 6);
+    drop(gateway);
+    cluster.advance_clock(HOUR_S);
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    assert_eq!(wait_for_code(&gateway, 6), "ACSC");
+    drop(gateway);
+    // The gateway is down for the whole value date of payment 8.
+    cluster.advance_clock(7 * DAY_S);
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    assert_eq!([7, 8].map(|number| wait_for_code(&gateway, number)), ["ACSC", "DT01"]);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 600);
+}
+
+pub fn ledger_time_releases_a_held_payment_whatever_the_local_clock() {
+    let mut cluster = Cluster::start_at_noon();
+    cluster.shift_gateway_clock(365 * DAY_S);
+    let gateway = cluster.start_gateway(0);
+    let start_s = gateway.get_path("/v1/status").to_json()["ledger_time_ms"].as_u64().unwrap() / 1000 + 3;
+    let time = format!("12:{:02}:{:02}", start_s / 60 % 60, start_s % 60);
+    let report = gateway
+        .post_xml("format=json&wait_ms=90000", &build_limited(1, &format_time_limit("FrTm", &time)))
+        .to_json();
+    assert!(report["transfers"][0]["time_ms"].as_u64() >= Some(1000 * start_s), "{report}");
+}
+
+pub fn local_clock_decides_no_result_and_no_deletion() {
+    let mut cluster = Cluster::start_at_noon();
+    let first = build_json("first", &[(1, 5)]);
+    let report = cluster.start_gateway(0).post_json("", &first).to_json();
+    for (number, shift_s) in [(2, 365 * DAY_S), (3, -365 * DAY_S)] {
+        cluster.shift_gateway_clock(shift_s);
+        let gateway = cluster.start_gateway(0);
+        let payment = build_json(&format!("new-{number}"), &[(number, 1)]);
+        assert_eq!(gateway.post_json("", &payment).to_json()["status"], "settled");
+        assert_eq!(gateway.get_path("/v1/payments/first").to_json(), report);
+        assert_eq!(gateway.post_json("", &first).to_json(), report);
+        // The date is today by the wrong clock only.
+        let mut payment = build_json("wrong-date", &[(9, 1)]);
+        payment["date"] = json!(get_later_date((shift_s / DAY_S) as i16));
+        assert_eq!(gateway.post_json("", &payment).to_error(), (422, "expired".into()));
+        cluster.shift_gateway_clock(-shift_s);
+    }
+}
+
+pub fn payment_expires_during_an_outage() {
+    let mut cluster = Cluster::start_at_noon();
+    let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}expires_in_s = 1")).unwrap();
+    cluster.devnet.stop_all().unwrap();
+    assert_eq!(gateway.post_xml("wait_ms=0", &build_limited(1, "")).status, 202);
+    thread::sleep(Duration::from_millis(1500));
+    cluster.start_nodes();
+    assert_eq!(wait_for_code(&gateway, 1), "TM01");
+    drop(gateway);
+
+    // The expiry is in ledger time, and survives a restart.
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("", &build_json("settled", &[(9, 1)])).status, 200);
+    cluster.devnet.stop_all().unwrap();
+    assert_eq!(gateway.post_xml("wait_ms=0", &build_limited(2, "")).status, 202);
+    drop(gateway);
+    cluster.advance_clock(2 * DAY_S);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(wait_for_code(&gateway, 2), "TM01");
+
+    cluster.devnet.stop_all().unwrap();
+    assert_eq!(gateway.post_xml("wait_ms=0", &build_limited(3, "")).status, 202);
+    drop(gateway);
+    cluster.advance_clock(8 * DAY_S);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(wait_for_code(&gateway, 3), "TM01");
+    let again = change_creation_date(&build_pacs("pacs.009", "again", &[(1, 1), (2, 1), (3, 1)]), 10);
+    assert_eq!(gateway.post_xml("", &again).list_codes(), ["ACSC"; 3]);
+}
+
+pub fn pruning_forgets_only_finished_payments() {
+    let mut cluster = Cluster::start_at_noon();
+    let config = format!("{CONFIG}retention_days = 8");
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    assert_eq!(gateway.post_xml("", &build_limited(1, "")).status, 200);
+    assert_eq!(gateway.post_xml("wait_ms=0", &build_limited(2, &format_value_date(200))).status, 202);
+    drop(gateway);
+    let repeat_uetr = |gateway: &Caller, day_count| {
+        let message = build_pacs("pacs.009", &format!("day-{day_count}"), &[(1, 1)]);
+        gateway.post_xml("", &change_creation_date(&message, day_count)).list_codes()
+    };
+
+    cluster.advance_clock(89 * DAY_S);
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    wait_until(|| gateway.get_path("/v1/payments/m1").status == 404);
+    assert_eq!(repeat_uetr(&gateway, 89), ["AM05"], "a UETR outlives its report");
+    drop(gateway);
+
+    cluster.advance_clock(9 * DAY_S);
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    wait_until(|| gateway.get_path("/v1/payments/day-89").status == 404);
+    assert_eq!(repeat_uetr(&gateway, 98), ["ACSC"], "the index is bounded");
+    wait_until_held(&gateway, 2);
+}

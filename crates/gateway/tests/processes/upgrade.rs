@@ -1,0 +1,150 @@
+//! Journals of version 1, with a payment in each state.
+
+use std::fs;
+
+use meridel_iso20022::{Directory, OriginalMessage, ParseOptions, parse_payment_file};
+use meridel_types::{Batch, Receipt, Signature, SignedBatch, encode};
+use rusqlite::{Connection, params};
+
+use crate::fixture::*;
+
+const VERSION_1_SCHEMA: &str = "PRAGMA journal_mode = WAL; PRAGMA user_version = 1;
+    CREATE TABLE owner (chain_id TEXT NOT NULL, bank TEXT NOT NULL, nonce BLOB NOT NULL) STRICT;
+    CREATE TABLE payments (id INTEGER PRIMARY KEY, batch_id TEXT NOT NULL UNIQUE, finished_at_ms INTEGER,
+        batch BLOB NOT NULL, original TEXT NOT NULL) STRICT;
+    CREATE INDEX payments_by_finish ON payments (finished_at_ms);
+    CREATE TABLE results (payment INTEGER PRIMARY KEY, result BLOB NOT NULL) STRICT;
+    CREATE TABLE history_cursor (position INTEGER) STRICT;
+    CREATE TABLE holders (id INTEGER PRIMARY KEY, content_hash BLOB NOT NULL UNIQUE, batch_id TEXT NOT NULL,
+        date INTEGER NOT NULL, families INTEGER NOT NULL, is_signed INTEGER NOT NULL, position INTEGER,
+        release_at_ms INTEGER NOT NULL) STRICT;
+    CREATE INDEX holders_by_release ON holders (release_at_ms);
+    CREATE TABLE holder_uetrs (holder INTEGER PRIMARY KEY, uetrs BLOB NOT NULL) STRICT;
+    CREATE TABLE uetrs (uetr BLOB, holder INTEGER, PRIMARY KEY (uetr, holder)) STRICT, WITHOUT ROWID;";
+
+struct OldJournal(Connection);
+
+impl OldJournal {
+    fn create(cluster: &Cluster) -> Self {
+        let (path, client) = (cluster.get_journal_path(0), cluster.open_client(0));
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        let connection = Connection::open(path).unwrap();
+        connection.execute_batch(VERSION_1_SCHEMA).unwrap();
+        let owner = [client.get_verifier().get_chain_id().to_string(), client.get_bank().to_string()];
+        connection.execute("INSERT INTO owner VALUES (?, ?, randomblob(16))", owner).unwrap();
+        Self(connection)
+    }
+
+    fn add_message(&self, batch: &Batch, original: &OriginalMessage, result: Option<Vec<u8>>) {
+        let finished_at_ms = result.as_ref().map(|_| meridel_client::get_unix_ms() as i64);
+        let values =
+            params![batch.batch_id, finished_at_ms, encode(batch), serde_json::to_string(original).unwrap()];
+        self.0.execute("INSERT INTO payments VALUES (NULL, ?, ?, ?, ?)", values).unwrap();
+        if let Some(result) = result {
+            self.0.execute("INSERT INTO results VALUES (last_insert_rowid(), ?)", [result]).unwrap();
+        }
+    }
+
+    fn add_payment(&self, batch: &Batch, result: Option<Vec<u8>>) {
+        self.add_message(batch, &OriginalMessage::from_batch(batch), result);
+    }
+
+    fn add_reserved_payment(&self, batch: &Batch, is_signed: bool) {
+        self.add_payment(batch, None);
+        let hash = SignedBatch::new(batch.clone(), Signature([0; 64])).get_content_hash();
+        let values = params![hash.0, batch.batch_id, batch.date.0, is_signed, batch.expires_at_ms as i64];
+        self.0.execute("INSERT INTO holders VALUES (NULL, ?, ?, ?, 3, ?, NULL, ?)", values).unwrap();
+    }
+}
+
+fn encode_receipt(receipt: &Receipt) -> Option<Vec<u8>> {
+    Some(encode(&(0u8, receipt)))
+}
+
+/// Returns the batch as version 0.1.0 built it, without derived UETRs.
+fn parse_message(cluster: &Cluster, message: &str) -> (Batch, OriginalMessage) {
+    let client = cluster.open_client(0);
+    let directory = Directory::from_genesis(client.get_genesis(), client.get_bank());
+    let file = parse_payment_file(message.as_bytes(), &ParseOptions::default(), &directory).unwrap();
+    let Batch { chain_id, debtor, expires_at_ms, .. } = cluster.build_batch("", &[]);
+    (file.build_batch(chain_id, debtor, expires_at_ms).unwrap(), file.original)
+}
+
+pub fn version_1_journal_keeps_every_result_and_pays_every_pending_payment() {
+    let cluster = Cluster::start();
+    let journal = OldJournal::create(&cluster);
+    for (batch_id, number) in [("007", 1), ("7", 2)] {
+        let batch = cluster.build_batch(batch_id, &[(number, number)]);
+        journal.add_payment(&batch, encode_receipt(&cluster.submit_batch(batch.clone())));
+    }
+    let [settled, pending] =
+        [("settled", 3), ("pending", 4)].map(|(id, number)| build_pacs_without_uetrs(id, &[(number, 1)]));
+    let (batch, original) = parse_message(&cluster, &settled);
+    journal.add_message(&batch, &original, encode_receipt(&cluster.submit_batch(batch.clone())));
+    journal.add_payment(&cluster.build_batch("never-ordered", &[(5, 1)]), Some(encode(&1u8)));
+    let duplicates = vec![(1usize, build_uetr(1), "007", Some(0u64))];
+    journal
+        .add_payment(&cluster.build_batch("duplicate", &[(6, 1), (1, 1)]), Some(encode(&(2u8, duplicates))));
+    let unanswered = cluster.build_batch("unanswered", &[(0, 1000)]);
+    cluster.submit_batch(unanswered.clone());
+    journal.add_payment(&unanswered, None);
+    let (batch, original) = parse_message(&cluster, &pending);
+    journal.add_message(&batch, &original, None);
+    // A node may hold a copy of the signed batch, so only the ledger can reject its transfers.
+    journal.add_reserved_payment(&cluster.build_batch("signed", &[(7, 10_000), (1, 1)]), true);
+    journal.add_reserved_payment(&cluster.build_batch("unsigned", &[(8, 1), (2, 2)]), false);
+    drop(journal);
+
+    for _ in 0..2 {
+        let gateway = cluster.start_gateway(0);
+        gateway.wait_for_empty_backlog();
+        for (batch_id, expected_codes, expected_references) in [
+            ("007", "ACSC", "0-0"),
+            ("7", "ACSC", "1-0"),
+            ("settled", "ACSC", "2-0"),
+            ("never-ordered", "TM01", ""),
+            ("duplicate", "NARR AM05", ""),
+            ("unanswered", "ACSC", "3-0"),
+            ("pending", "ACSC", "4-0"),
+            ("signed", "ACSC AM05", "5-0"),
+            ("unsigned", "NARR AM05", ""),
+        ] {
+            let answer = gateway.get_path(&format!("/v1/payments/{batch_id}?format=pacs002"));
+            let actual = (answer.list_codes().join(" "), answer.list_elements("ClrSysRef").concat());
+            assert_eq!(actual, (expected_codes.into(), expected_references.into()), "{batch_id}");
+        }
+        for (message, message_id) in [(&settled, "settled"), (&pending, "pending")] {
+            assert_eq!(gateway.post_xml("", message).list_codes(), ["ACSC"]);
+            assert_eq!(gateway.post_xml("", &message.replace(message_id, "again")).list_codes(), ["AM05"]);
+        }
+        assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 11_203);
+    }
+
+    // A retry stays a retry without the journal, even with an instruction that is now refused.
+    cluster.delete_journal();
+    let gateway = cluster.start_gateway(0);
+    let method = "<SttlmInf><SttlmMtd>INDA</SttlmMtd><SttlmAcct><Id><Othr><Id>1</Id></Othr></Id></SttlmAcct></SttlmInf>";
+    let refused = settled.replace("</NbOfTxs>", &format!("</NbOfTxs>{method}"));
+    for message in [&refused, &settled] {
+        assert_eq!(gateway.post_xml("", message).list_elements("ClrSysRef"), ["2-0"]);
+    }
+    assert_eq!(gateway.post_xml("", &refused.replace("settled", "new")).status, 422);
+    assert_eq!(gateway.post_json("", &build_json("7", &[(2, 2)])).to_json()["position"], 1);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 11_203);
+}
+
+pub fn damaged_version_1_journal_is_left_unchanged() {
+    let cluster = Cluster::create();
+    let (journal, mut batch) =
+        (OldJournal::create(&cluster), cluster.build_batch("altered", &[(1, 125_000)]));
+    journal.add_reserved_payment(&batch, false);
+    batch.transfers[0].amount ^= 1 << 30;
+    journal.0.execute("UPDATE payments SET batch = ?", [encode(&batch)]).unwrap();
+    let output = cluster.try_start_gateway(0, CONFIG).err().unwrap();
+    assert!(output.contains("\"altered\"") && output.contains("its batch is damaged"), "{output}");
+    assert_eq!(journal.0.pragma_query_value(None, "user_version", |row| row.get(0)), Ok(1));
+
+    batch.transfers[0].amount ^= 1 << 30;
+    journal.0.execute("UPDATE payments SET batch = ?", [encode(&batch)]).unwrap();
+    assert_eq!(cluster.start_gateway(0).get_path("/v1/backlog").to_json()["pending_payments"], 1);
+}
