@@ -43,8 +43,8 @@ impl Reference {
     }
 
     /// Returns true if another journal of the debtor has a batch that the UETR check did not see.
-    pub fn has_stale_check(&self, batch: &SignedBatch) -> bool {
-        let Some(check) = batch.uetr_check.filter(|_| self.rules_version == 1) else { return false };
+    fn has_stale_check(&self, batch: &SignedBatch) -> bool {
+        let Some(check) = batch.uetr_check else { return false };
         self.journal_positions.iter().any(|(&(bank, journal_id), &position): (&(BankId, u32), &u64)| {
             bank == batch.debtor && journal_id != check.journal_id && position >= check.ledger_size
         })
@@ -128,7 +128,5 @@ impl Reference {
             "position {position} has a stale UETR check"
         );
         self.journal_positions.insert((batch.debtor, check.journal_id), position);
-        let journal_count = self.journal_positions.keys().filter(|(bank, _)| *bank == batch.debtor).count();
-        findings.record_if(journal_count > 1, Event::JournalChanged);
     }
 }

@@ -37,7 +37,6 @@ pub enum Event {
     BatchConflict,
     BatchExpired,
     BatchIdReused,
-    JournalChanged,
     DuplicateUetr,
     RepeatedUetr,
     UetrReused,

@@ -153,6 +153,7 @@ impl Reference {
             EntryBody::Proof { proof, decision } => self.apply_proof(proof, decision, findings),
             EntryBody::Motion { motion, decision } => self.apply_motion(motion, decision, findings),
         }
+        findings.key_uses.sort_unstable_by_key(|key_use| (key_use.position, key_use.kind));
         self.size += 1;
     }
 }

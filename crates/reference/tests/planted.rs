@@ -34,8 +34,6 @@ impl History {
         let (entry, mut findings) = (Entry { epoch, time_ms: self.time_ms, body }, Findings::default());
         self.reference.enter_entry(&entry, &mut findings);
         self.reference.apply_entry(&entry, BatchSignature::Verify, &mut findings);
-        // The order in which an external sort yields them.
-        findings.key_uses.sort();
         for key_use in std::mem::take(&mut findings.key_uses) {
             self.key_states.entry(key_use.key).or_default().apply_use(&key_use, &mut findings);
         }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use meridel_types::{
-    BankId, BatchKey, Certificate, Entry, EpochLink, Error, ErrorCode, Hash, HistoryPage, Receipt,
+    BankId, BatchKey, BatchResult, Certificate, Entry, EntryBody, EpochLink, Error, ErrorCode, Hash,
+    HistoryPage, Receipt,
     api::{Request, Response},
 };
 
@@ -171,10 +172,19 @@ impl<S: Store> Replica<S> {
     }
 
     fn find_receipt(&self, debtor: BankId, batch_id: &str) -> Fallible<Result<Response, Error>> {
-        Ok(match self.store.find_batch_record(&BatchKey::from_batch_id(debtor, batch_id))? {
-            Some(record) => self.build_receipt(record.position, None)?,
-            None => Err(ErrorCode::NotFound
-                .with(format!("this node's duplicate table has no such batch_id of {debtor}"))),
+        let build_error = |cause| {
+            Err(ErrorCode::NotFound.with(format!("this node's duplicate table has {cause} of {debtor}")))
+        };
+        let Some(record) = self.store.find_batch_record(&BatchKey::from_batch_id(debtor, batch_id))? else {
+            return Ok(build_error("no such batch_id"));
+        };
+        Ok(match self.build_receipt(record.position, None)? {
+            // A table that was derived from the duplicate window alone may lack the id's first entry.
+            Ok(Response::Receipt(Receipt {
+                entry: Entry { body: EntryBody::Batch { result: BatchResult::Conflict, .. }, .. },
+                ..
+            })) => build_error("only a later conflict, and not the first entry, with this batch_id"),
+            response => response,
         })
     }
 

@@ -188,7 +188,7 @@ impl Cluster {
     fn is_answerable(&self, request: &Request) -> bool {
         let Request::Submit(item) = request else { return true };
         let model = &self.checker.model;
-        model.is_valid(item, self.get_unix_ms().max(model.time_ms))
+        model.is_answerable(item, self.get_unix_ms().max(model.time_ms))
     }
 
     pub(crate) fn handle_client_timer(&mut self, id: OperationId, attempt: u32) {
@@ -267,14 +267,10 @@ impl Cluster {
         }
         let is_answerable = self.is_answerable(&operation.request);
         self.checker.coverage.record_if(!is_answerable, Mark::InvalidItemRefused);
-        // A stale batch is owed this refusal as a valid one is owed a receipt.
-        let is_stale = matches!((&operation.request, &response), (Request::Submit(Item::Batch(batch)), Response::Error(error))
-            if error.code == ErrorCode::StaleUetrCheck && self.checker.model.has_stale_check(batch));
-        self.checker.coverage.record_if(is_stale, Mark::StaleUetrCheckRefused);
         let is_excess = operation.retry == Retry::UntilOverloaded
             && matches!(&response, Response::Error(error) if error.code == ErrorCode::Overloaded);
         self.checker.coverage.record_if(is_excess, Mark::ExcessLoadRefused);
-        if operation.retry == Retry::Never || is_excess || !is_answerable || is_stale {
+        if operation.retry == Retry::Never || is_excess || !is_answerable {
             return self.finish_operation(id, response);
         }
         self.clients.operations[id].pending = None;

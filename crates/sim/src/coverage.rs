@@ -15,7 +15,8 @@ macro_rules! define_marks {
 define_marks! {
     // Ledger
     TransferSettled, TransferRejected, AtomicBatchRejected, BatchConflict, BatchExpired, BatchIdReused,
-    JournalChanged, StaleUetrCheckRefused,
+    DuplicateUetr, RepeatedUetr, UetrReused, PredecessorFollowed, AllowanceUsedUp, ProofByRetiredKey,
+    KeyDeclaredStolen,
     ExclusionByProof, ExclusionByMotion, ExclusionOfLiar, ExclusionRefused, SecondRefusalInHalt,
     MotionRejected, SeveralExclusionsInOneEpoch, HaltEndedByAdmission, HaltEndedByReadmission,
     HaltEndedByWithdrawal, VoterAdmitted, VoterReadmitted, VotingKeyReplaced, PaymentKeyReplaced,

@@ -18,6 +18,8 @@ fn random_schedules_keep_every_promise() {
         Mark::BlockAbandoned,
         Mark::CrashAtWrite,
         Mark::Twins,
+        Mark::DuplicateUetr,
+        Mark::PredecessorFollowed,
     ] {
         assert!(report.coverage.get_count(mark) > 0, "no schedule reached {mark:?}");
     }

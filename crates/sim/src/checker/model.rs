@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 pub use meridel_reference::State;
-use meridel_reference::{BatchSignature, Event, Findings, Key, KeyState, Reference, Rule};
-use meridel_types::{BankId, Decision, Entry, EntryBody, Genesis, Membership, SignedBatch, VotingKey};
+use meridel_reference::{BatchSignature, Event, Findings, Key, KeyState, Reference, Rule, get_day};
+use meridel_types::{BankId, Decision, Entry, EntryBody, Genesis, Item, Membership, VotingKey};
 
 use crate::{Check, Coverage, Mark, Violation, violation::require};
 
@@ -43,7 +43,8 @@ fn convert_event(event: Event) -> Option<Mark> {
     }
     convert! {
         TransferSettled, TransferRejected, AtomicBatchRejected, BatchConflict, BatchExpired, BatchIdReused,
-        JournalChanged, ExclusionByProof, ExclusionByMotion, ExclusionRefused, SecondRefusalInHalt,
+        DuplicateUetr, RepeatedUetr, UetrReused, PredecessorFollowed, AllowanceUsedUp, ProofByRetiredKey,
+        KeyDeclaredStolen, ExclusionByProof, ExclusionByMotion, ExclusionRefused, SecondRefusalInHalt,
         MotionRejected, SeveralExclusionsInOneEpoch, HaltEndedByAdmission, HaltEndedByReadmission,
         HaltEndedByWithdrawal, VoterAdmitted, VoterReadmitted, VotingKeyReplaced, PaymentKeyReplaced,
     }
@@ -71,10 +72,18 @@ impl Model {
             || self.members.get(&bank).is_some_and(|member| self.guilty_keys.contains(&member.voting_key.key))
     }
 
-    /// A batch that has an entry keeps its receipt, whatever its check.
-    pub(crate) fn has_stale_check(&self, batch: &SignedBatch) -> bool {
-        !self.key_states.contains_key(&Key::from_hash(batch.get_content_hash()))
-            && self.reference.has_stale_check(batch)
+    /// Returns true if `item` is valid at `time_ms`, and either has an entry or need not wait for anything.
+    pub(crate) fn is_answerable(&self, item: &Item, time_ms: u64) -> bool {
+        let Item::Batch(batch) = item else { return self.is_valid(item, time_ms) };
+        let is_live = |batch_id| {
+            let key_state = self.key_states.get(&Key::from_batch_id(batch.debtor, batch_id));
+            key_state.is_some_and(|key_state| key_state.is_live(get_day(time_ms)))
+        };
+        let is_ready = batch.predecessor.as_deref().is_none_or(is_live)
+            && batch.not_before_ms.is_none_or(|not_before_ms| not_before_ms <= time_ms)
+            && !self.is_allowance_used_up(batch.debtor, time_ms);
+        let has_entry = self.key_states.contains_key(&Key::from_hash(batch.get_content_hash()));
+        self.is_valid(item, time_ms) && (is_ready || has_entry)
     }
 
     /// Applies the next entry. `membership` holds the voters in force.

@@ -57,6 +57,18 @@ fn wrong_batch_entries_are_reported() {
 }
 
 #[test]
+fn a_uetr_that_settles_twice_is_reported() {
+    let mut cluster = create_cluster();
+    for (position, expected) in [(0, None), (1, Some(Check::ExactlyOnce))] {
+        let mut batch = cluster.build_batch(0, &position.to_string(), 1);
+        batch.transfers[0].uetr = Some(meridel_types::Uetr([1; 16]));
+        let Item::Batch(batch) = cluster.sign_batch(batch) else { unreachable!() };
+        let body = EntryBody::Batch { batch, result: BatchResult::Executed(vec![Outcome::Settled]) };
+        assert_eq!(append_entry(&mut cluster, position, body), expected);
+    }
+}
+
+#[test]
 fn wrong_exclusions_are_reported() {
     for (is_guilty, expected) in [(false, Check::Exclusion), (true, Check::FaultBound)] {
         let mut cluster = create_cluster();

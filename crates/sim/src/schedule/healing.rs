@@ -34,6 +34,7 @@ impl Schedule {
             self.cluster.set_load(None);
         }
         self.end_halts()?;
+        self.restore_allowances()?;
         let node = self.choose_voter();
         let batch = self.cluster.build_batch(node, "after-healing", 1);
         self.cluster.submit_item(node, self.cluster.sign_batch(batch));
@@ -87,7 +88,12 @@ impl Schedule {
             }
             self.cluster.run_for(500 * MILLISECOND_US)?;
             let find_mark = |&node: &NodeIndex| Some((node, self.cluster.find_status(node)?.data_loss_id?));
-            let marks: Vec<_> = self.started_nodes.iter().filter_map(find_mark).collect();
+            let marks: Vec<_> = self
+                .started_nodes
+                .iter()
+                .filter(|&&node| !self.cluster.is_faulty(node))
+                .filter_map(find_mark)
+                .collect();
             // Operators see the nodes' epoch. A later one may have been known only to a lost disk.
             let epochs = marks.iter().filter_map(|&(node, _)| Some(self.cluster.find_status(node)?.epoch));
             let order = RecoveryOrder {

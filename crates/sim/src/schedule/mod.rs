@@ -1,6 +1,7 @@
 //! One schedule: a seeded sequence of requests and faults, then healing and the checks on progress.
 
 mod capacity;
+mod conditions;
 mod faults;
 mod healing;
 mod members;

@@ -2,7 +2,7 @@
 
 use meridel_types::{
     Accusation, Addresses, DAY_MS, Date, EntryBody, EquivocationProof, Item, KeyRole, MotionAction,
-    ProvenKey, SignedBatch, SignedStatement, Statement, StatementKind, Transfer, UetrCheck, api::Request,
+    ProvenKey, SignedBatch, SignedStatement, Statement, StatementKind, Transfer, api::Request,
     testing::get_euro,
 };
 use rand::RngExt;
@@ -25,6 +25,8 @@ pub(super) const REQUESTS: &[WeightedAction] = &[
     (Schedule::raise_false_flag, 1),
     (Schedule::submit_membership_motion, 2),
     (Schedule::submit_other_motion, 2),
+    (Schedule::limit_allowance, 1),
+    (Schedule::replace_guilty_key, 1),
     (Schedule::back_up_disks, 1),
 ];
 
@@ -60,7 +62,7 @@ impl Schedule {
         let currency =
             self.choose(&[get_euro(), get_euro(), get_euro(), get_euro(), get_dollar(), unknown_currency]);
         let amount = self.cluster.random.random_range(1..600);
-        Transfer { creditor, currency, amount, reference: None, uetr: None }
+        Transfer { creditor, currency, amount, reference: None, uetr: self.draw_uetr() }
     }
 
     pub(super) fn submit_batch(&mut self) -> Result<(), Violation> {
@@ -75,23 +77,16 @@ impl Schedule {
         if self.draw_bool(0.05) {
             batch.expires_at_ms = self.cluster.get_unix_ms() + 5;
         }
-        batch.uetr_check = self.draw_uetr_check();
+        self.draw_conditions(&mut batch);
         self.submit_item(self.cluster.sign_batch(batch));
         Ok(())
-    }
-
-    /// Each bank has three journals, which are usually up to date.
-    fn draw_uetr_check(&mut self) -> Option<UetrCheck> {
-        let ledger_size =
-            (self.cluster.checker.get_entries().len() as u64).saturating_sub(self.choose(&[0, 0, 0, 9]));
-        self.draw_bool(0.4).then(|| UetrCheck { journal_id: self.choose(&[0, 1, 2]), ledger_size })
     }
 
     pub(super) fn submit_burst(&mut self) -> Result<(), Violation> {
         (0..self.cluster.random.random_range(2..8)).try_for_each(|_| self.submit_batch())
     }
 
-    /// Repeats an item, signs a batch again with another expiry and UETR check, or reuses its id for other content.
+    /// Repeats an item, signs a batch again with other conditions, or reuses its id for other content.
     fn repeat_submission(&mut self) -> Result<(), Violation> {
         if self.submitted.is_empty() {
             return self.submit_batch();
@@ -102,7 +97,7 @@ impl Schedule {
             match variant {
                 1 => {
                     batch.expires_at_ms = self.cluster.get_unix_ms() + DAY_MS;
-                    batch.uetr_check = self.draw_uetr_check();
+                    (batch.predecessor, batch.not_before_ms) = (None, None);
                 }
                 2 => batch.transfers[0].amount += 1,
                 _ => batch.date = Date::from_unix_ms(self.cluster.get_unix_ms()),
@@ -179,14 +174,14 @@ impl Schedule {
 
     /// Returns the leader or any other bank. Beyond the fault bound, removing a correct voter would
     /// use up the safety margin that the schedule relies on, so none is returned.
-    fn choose_accused(&mut self) -> Option<usize> {
+    pub(super) fn choose_accused(&mut self) -> Option<usize> {
         let leader = if self.draw_bool(0.3) { self.find_leader() } else { None };
         let accused = leader.unwrap_or_else(|| self.choose_voter());
         (self.plan.fault_model == FaultModel::WithinFaultBound || self.cluster.is_faulty(accused))
             .then_some(accused)
     }
 
-    fn send_evidence(&mut self, proof: EquivocationProof) {
+    pub(super) fn send_evidence(&mut self, proof: EquivocationProof) {
         if self.draw_bool(0.5) {
             self.send_once(Request::RaiseFlag(Box::new(Accusation::from(&proof))));
         } else {
@@ -203,7 +198,7 @@ impl Schedule {
         Ok(())
     }
 
-    fn has_spare_voting_key(&self, bank_index: usize) -> bool {
+    pub(super) fn has_spare_voting_key(&self, bank_index: usize) -> bool {
         self.cluster.get_voting_generation(bank_index) + 2 < KEY_GENERATION_COUNT
     }
 
@@ -224,7 +219,7 @@ impl Schedule {
         Ok(())
     }
 
-    fn submit_motion(&mut self, action: MotionAction) {
+    pub(super) fn submit_motion(&mut self, action: MotionAction) {
         let mut signed = self.cluster.build_motion(action);
         if self.draw_bool(0.1) {
             signed.approvals.truncate(self.cluster.checker.get_membership().get_quorum() - 1);

@@ -2,7 +2,7 @@
 
 use meridel_replica::{CertifiedSnapshot, Message};
 use meridel_sim::{
-    Cluster, DiskFault, Envelope, MessageKind, Retry, RuleAction, RuleId, SECOND_US, Violation,
+    Cluster, DiskFault, Envelope, MessageKind, Retry, RuleAction, RuleId, SECOND_US, Violation, get_bank,
 };
 use meridel_types::{
     BatchResult, DAY_MS, EntryBody, ErrorCode,
@@ -143,5 +143,30 @@ fn the_turn_of_a_node_in_state_sync_costs_no_view_timeout() -> TestResult {
         cluster.wait_until("the term ends", |cluster| cluster.get_status(1).view > view)?;
     }
     assert!(cluster.get_status(NODE).missing_entry_count > 0);
+    Ok(())
+}
+
+#[test]
+fn a_lookup_never_returns_a_later_conflict() -> TestResult {
+    let mut config = build_config(4, 1);
+    config.settings.snapshot_distance = 1;
+    let mut cluster = Cluster::new(config, 1);
+    cluster.start_and_settle()?;
+    for (batch_id, day_count) in [("reused", 0), ("other", 4), ("reused", 4), ("last", 0)] {
+        cluster.commit_batch(1, batch_id)?;
+        cluster.skip_time(day_count * DAY_MS);
+    }
+    cluster.break_disk(NODE, DiskFault::Empty);
+    cluster.start_node(NODE)?;
+    cluster.settle()?;
+    let request = Request::FindReceipt { debtor: get_bank(1), batch_id: "reused".into() };
+    let [complete, synced] = [0, NODE].map(|node| cluster.send_request(node, request.clone(), Retry::Never));
+    cluster.run_for(SECOND_US)?;
+    assert_eq!(cluster.get_receipt(complete).position, 0);
+    let response = cluster.find_response(synced);
+    assert!(
+        matches!(response, Some(Response::Error(error)) if error.code == ErrorCode::NotFound),
+        "{response:?}"
+    );
     Ok(())
 }
