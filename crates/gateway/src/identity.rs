@@ -46,8 +46,8 @@ pub(crate) fn derive_transaction_uetr(
     Some(derive_uetr("meridel/transaction-uetr/1", (transaction.get_payment_id()?, value_date), transfer))
 }
 
-/// Derives the UETRs under which the ledger settles each row of a CSV file only once, however a
-/// spreadsheet saved its numeric id. To the ledger, each spelling is another batch id.
+/// Derives the UETRs under which the ledger settles each transfer of a message only once, however
+/// a spreadsheet saved its numeric id. To the ledger, each spelling is another batch id.
 #[derive(Default)]
 pub(crate) struct RowUetrs {
     /// The number of earlier equal rows. A row's index would change when a row is inserted above it.

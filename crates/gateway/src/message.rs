@@ -5,8 +5,8 @@ use std::collections::HashSet;
 use meridel_api::web::parse_json;
 use meridel_client::Client;
 use meridel_iso20022::{
-    Directory, FileFormat, OriginalMessage, ParseOptions, PaymentFile, Reason, Rejection, SettlementWindow,
-    decode_text, parse_payment_file,
+    Directory, OriginalMessage, ParseOptions, PaymentFile, Reason, Rejection, SettlementWindow, decode_text,
+    parse_payment_file,
 };
 use meridel_types::{BankId, Batch, Currency, Date, ErrorCode, Transfer, Uetr};
 use serde::{Deserialize, Deserializer};
@@ -30,22 +30,25 @@ pub struct Message {
 }
 
 impl Payment {
-    pub fn new(batch: Batch, original: OriginalMessage, window: SettlementWindow) -> Self {
+    pub(crate) fn new(batch: Batch, original: OriginalMessage, window: SettlementWindow) -> Self {
         Self { fingerprint: Fingerprint::from_batch(&batch), batch, original, window }
     }
 
     /// Gives a derived UETR to each transfer that has none but can be recognized in another batch.
-    pub(crate) fn from_file(client: &Client, file: &PaymentFile) -> Result<Self, Rejection> {
-        let mut batch =
-            file.build_batch(client.get_verifier().get_chain_id(), client.get_bank(), u64::MAX)?;
-        batch.validate().map_err(convert_error)?;
-        let mut row_uetrs = (file.format == FileFormat::Csv).then(RowUetrs::default);
-        for (transfer, transaction) in std::iter::zip(&mut batch.transfers, &file.original.transactions) {
+    fn from_message(mut batch: Batch, original: OriginalMessage, window: SettlementWindow) -> Self {
+        let mut row_uetrs = RowUetrs::default();
+        for (transfer, transaction) in std::iter::zip(&mut batch.transfers, &original.transactions) {
             transfer.uetr = (transfer.uetr)
-                .or_else(|| derive_transaction_uetr(transaction, file.window.value_date, transfer))
-                .or_else(|| row_uetrs.as_mut()?.derive_uetr(&file.batch_id, transfer));
+                .or_else(|| derive_transaction_uetr(transaction, window.value_date, transfer))
+                .or_else(|| row_uetrs.derive_uetr(&batch.batch_id, transfer));
         }
-        Ok(Self::new(batch, file.original.clone(), file.window.clone()))
+        Self::new(batch, original, window)
+    }
+
+    pub(crate) fn from_file(client: &Client, file: &PaymentFile) -> Result<Self, Rejection> {
+        let batch = file.build_batch(client.get_verifier().get_chain_id(), client.get_bank(), u64::MAX)?;
+        batch.validate().map_err(convert_error)?;
+        Ok(Self::from_message(batch, file.original.clone(), file.window.clone()))
     }
 
     /// Returns the last ledger time at which the payment may settle, if it has been due for
@@ -109,7 +112,7 @@ pub(crate) fn parse_json_message(
             return Err(Rejection { original: Some(Box::new(original)), ..rejection });
         }
     }
-    let payment = Payment::new(batch, original, SettlementWindow::default());
+    let payment = Payment::from_message(batch, original, SettlementWindow::default());
     Ok(Message { payment, ignored_columns: Vec::new(), has_unknown_bank: false })
 }
 

@@ -107,8 +107,11 @@ pub fn two_journals_pay_each_payment_once() {
         let codes =
             send_both(&|caller, index| post_csv(caller, &format!("{}{round}", "0".repeat(index)), 0, row));
         assert!(codes == ["ACSC", "ACSC"] || codes == ["ACSC", "AM05"], "{codes:?}");
+        let build_payment = |index| build_json(&format!("{}{}", "0".repeat(index), 100 + round), &[(0, 100)]);
+        let codes = send_both(&|caller, index| caller.post_json("format=pacs002", &build_payment(index)));
+        assert!(codes == ["ACSC", "ACSC"] || codes == ["ACSC", "AM05"], "{codes:?}");
     }
-    assert_eq!(gateways[0].get_euro_balance(), OPENING_BALANCE - 400 * ROUND_COUNT as i64);
+    assert_eq!(gateways[0].get_euro_balance(), OPENING_BALANCE - 500 * ROUND_COUNT as i64);
 }
 
 pub fn settled_payment_is_never_reported_as_unpaid() {
