@@ -48,6 +48,10 @@ fn is_secret_file(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "key" || extension == "token")
 }
 
+fn get_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
 /// A file that appears, or replaces its predecessor, only once it is complete.
 /// Opening it before the work reveals an unusable path while nothing has happened yet.
 pub struct OutputFile {
@@ -70,11 +74,9 @@ impl OutputFile {
         );
         // Replacing a file must not make it readable by more users.
         let permissions = existing.map_or(Permissions::from_mode(0o666), |metadata| metadata.permissions());
-        let directory =
-            path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
         let temporary = tempfile::Builder::new()
             .permissions(permissions)
-            .tempfile_in(directory)
+            .tempfile_in(get_directory(path))
             .with_context(|| format!("cannot write {}", path.display()))?;
         Ok(Self { path: path.into(), temporary })
     }
@@ -85,8 +87,12 @@ impl OutputFile {
 
     pub fn finish(self) -> Result<()> {
         let Self { path, temporary } = self;
-        let result = temporary.as_file().sync_all().and_then(|()| Ok(temporary.persist(&path)?));
-        result.map(drop).with_context(|| format!("cannot write {}", path.display()))
+        let persist = || {
+            temporary.as_file().sync_all()?;
+            temporary.persist(&path)?;
+            File::open(get_directory(&path))?.sync_all()
+        };
+        persist().with_context(|| format!("cannot write {}", path.display()))
     }
 
     pub fn write_bytes(self, bytes: &[u8]) -> Result<()> {

@@ -76,7 +76,13 @@ pub struct SubmitArguments {
 
 pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<()> {
     let (start, bytes) = (Instant::now(), read_bounded(&arguments.file, MAX_FILE_BYTES)?);
-    let config = arguments.config.as_deref().map(ClientConfig::read).transpose()?;
+    let config = match arguments.config.as_deref().map(ClientConfig::read).transpose() {
+        Err(error) if arguments.dry_run => {
+            print_note(&format!("warning: dates are read in UTC, because {error}"));
+            None
+        }
+        result => result?,
+    };
     let options = ParseOptions {
         batch_id: arguments.batch_id.clone(),
         date: arguments.date,

@@ -1,6 +1,6 @@
 //! The search for a UETR that the gateway and `meridel lookup` share.
 
-use meridel_client::{Client, ClientError, get_unix_ms};
+use meridel_client::{Client, ClientError};
 use meridel_types::{BankId, BatchResult, DAY_MS, Date, EntryBody, Outcome, Receipt, Transfer, Uetr};
 use serde::Serialize;
 
@@ -51,9 +51,14 @@ fn build_match(receipt: &Receipt, transfer_index: usize) -> Option<TransferMatch
     })
 }
 
-/// Returns every transfer with `uetr` from the day `since` on, by default of the last 7 days.
+/// Returns every transfer with `uetr` from the day `since` on, by default of the last 7 days of ledger time.
 pub async fn look_up_uetr(client: &Client, uetr: Uetr, since: Option<Date>) -> Result<Lookup, ClientError> {
-    let since = since.unwrap_or(Date::from_unix_ms(get_unix_ms().saturating_sub(DEFAULT_DAY_COUNT * DAY_MS)));
+    let since = match since {
+        Some(since) => since,
+        None => Date::from_unix_ms(
+            client.get_status().await?.ledger_time_ms.saturating_sub(DEFAULT_DAY_COUNT * DAY_MS),
+        ),
+    };
     let found = client.find_transfers_by_uetr(uetr, since.get_start_ms()).await?;
     let transfers = found.iter().filter_map(|(receipt, index)| build_match(receipt, *index)).collect();
     Ok(Lookup { uetr, since, transfers })

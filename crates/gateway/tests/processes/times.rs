@@ -101,6 +101,8 @@ pub fn local_clock_decides_no_result_and_no_deletion() {
         assert_eq!(gateway.post_json("", &payment).to_json()["status"], "settled");
         assert_eq!(gateway.get_path("/v1/payments/first").to_json(), report);
         assert_eq!(gateway.post_json("", &first).to_json(), report);
+        let lookup = gateway.get_path(&format!("/v1/transfers/{}", build_uetr(1))).to_json();
+        assert_eq!(lookup["transfers"][0]["outcome"], "settled");
         // The date is today by the wrong clock only.
         let mut payment = build_json("wrong-date", &[(9, 1)]);
         payment["date"] = json!(get_later_date((shift_s / DAY_S) as i16));
