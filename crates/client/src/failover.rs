@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use meridel_types::{BankId, Error, ErrorCode};
+use meridel_types::{BankId, Error, ErrorCode, Membership};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
@@ -32,6 +32,8 @@ struct NodeAttempts {
 /// The order of attempts within one call.
 struct Schedule<'a> {
     nodes: &'a [Arc<Node>],
+    /// Members without a vote can all be hostile, so they come last and count toward nothing.
+    membership: &'a Membership,
     first_index: usize,
     /// In the order of the first attempts.
     attempts: Vec<NodeAttempts>,
@@ -58,7 +60,7 @@ impl Gate<'_> {
     /// Returns the node that the window proposes, once.
     fn take_node_index(&mut self, schedule: &Schedule<'_>) -> Option<usize> {
         let index = self.permit.as_mut()?.node_index.take()? % schedule.nodes.len();
-        schedule.is_untried(index).then_some(index)
+        (schedule.is_untried(index) && schedule.is_preferred(index)).then_some(index)
     }
 
     fn record_answer(&self, node_index: Option<usize>, last_attempt_time: Instant) {
@@ -89,9 +91,19 @@ impl<'a> Schedule<'a> {
         self.nodes.iter().position(|node| node.get_bank() == bank).filter(|&index| self.is_untried(index))
     }
 
+    fn is_voter(&self, index: usize) -> bool {
+        self.membership.find_index(self.nodes[index].get_bank()).is_some()
+    }
+
+    fn is_preferred(&self, index: usize) -> bool {
+        index == self.first_index || self.is_voter(index)
+    }
+
     fn list_untried_indexes(&self) -> impl Iterator<Item = usize> {
-        (self.first_index..self.nodes.len())
-            .chain(0..self.first_index)
+        let indexes = (self.first_index..self.nodes.len()).chain(0..self.first_index);
+        let preferred = indexes.clone().filter(|&index| self.is_preferred(index));
+        preferred
+            .chain(indexes.filter(|&index| !self.is_preferred(index)))
             .filter(|&index| self.is_untried(index))
     }
 
@@ -193,15 +205,20 @@ impl Client {
             let node = &nodes[first_index];
             return call_once(node.get_bank(), self.timeout, attempt(Arc::clone(node))).await;
         }
-        let mut schedule = Schedule { nodes: &nodes, first_index, attempts: Vec::with_capacity(1) };
+        let membership = self.inner.verifier.get_newest_membership();
+        let mut schedule =
+            Schedule { nodes: &nodes, membership: &membership, first_index, attempts: Vec::with_capacity(1) };
         let (hedging, attempt) = (&self.inner.hedging[kind as usize], &attempt);
         let mut now = Instant::now();
         let (mut running, mut timer) = (FuturesUnordered::new(), HedgeTimer::new(hedging, now));
         let (start_time, deadline, mut tick_time, mut retry_time) = (now, now + self.timeout, now, Some(now));
-        let fault_bound = self.inner.verifier.get_newest_membership().get_fault_bound();
         let find_forced_time = |schedule: &Schedule<'_>| {
-            let age = hedging.compute_forced_age(self.timeout, schedule.attempts.len(), fault_bound);
-            age.filter(|_| schedule.has_untried_node()).map_or(deadline, |age| start_time + age)
+            let voter_count =
+                schedule.attempts.iter().filter(|attempts| schedule.is_voter(attempts.index)).count();
+            let age = hedging.compute_forced_age(self.timeout, voter_count, membership.get_fault_bound());
+            let has_untried_voter =
+                || schedule.list_untried_indexes().next().is_some_and(|index| schedule.is_voter(index));
+            age.filter(|_| has_untried_voter()).map_or(deadline, |age| start_time + age)
         };
         let window = matches!(kind, CallKind::Batch).then_some(&self.inner.failover_window);
         let (mut gate, mut last_attempt_time) = (Gate { window, permit: None, is_congested: false }, now);

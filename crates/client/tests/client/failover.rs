@@ -68,6 +68,24 @@ async fn censoring_nodes_lead_to_more_nodes_and_are_cancelled() {
 }
 
 #[tokio::test]
+async fn excluded_members_are_asked_after_the_voters() {
+    let cluster = MockCluster::start(11).await;
+    for index in 1..5 {
+        cluster
+            .lock_state()
+            .ledger
+            .pass_motion(meridel_types::MotionAction::Exclude { bank: get_bank(index) });
+    }
+    let client = cluster.build_client();
+    assert_eq!(client.get_status().await.unwrap().epoch, 4);
+    cluster.lock_state().frames.clear();
+    cluster.set_behavior(0, |_, _| refuse_with(ErrorCode::Unavailable));
+    (1..5).for_each(|index| cluster.set_behavior(index, |_, _| Reply::Ignore));
+    client.submit_batch(&cluster.sign_batch("b")).await.unwrap();
+    assert_eq!(cluster.list_asked_nodes(), [0, 5]);
+}
+
+#[tokio::test]
 async fn late_answer_of_the_entry_node_still_counts() {
     let cluster = MockCluster::start(4).await;
     for index in 0..4 {
