@@ -897,10 +897,18 @@ components:
         round_trip_us: { oneOf: [{ type: integer, minimum: 0 }, { type: "null" }] }
         epoch: { type: integer, minimum: 0 }
         ledger_size: { type: integer, minimum: 0 }
+    Allowance:
+      type: object
+      additionalProperties: false
+      required: [bank, daily_bytes, used_bytes]
+      properties:
+        bank: { $ref: "#/components/schemas/BankId" }
+        daily_bytes: { type: integer, minimum: 0 }
+        used_bytes: { type: integer, minimum: 0 }
     NodeStatus:
       type: object
       additionalProperties: false
-      required: [chain_id, bank, phase, data_loss_id, epoch, view, leader, voter_count, fault_bound, quorum, exclusions_left, halt, excluded, ledger_size, missing_entry_count, ledger_time_ms, history_root, committed_rank, uncommitted_batch_count, mempool_count, mempool_bytes, view_timeout_us, clock_ms, peers, counters]
+      required: [chain_id, bank, phase, data_loss_id, epoch, view, leader, voter_count, fault_bound, quorum, exclusions_left, halt, excluded, ledger_size, missing_entry_count, ledger_time_ms, rules_version, allowances, history_root, committed_rank, uncommitted_batch_count, mempool_count, mempool_bytes, view_timeout_us, clock_ms, peers, counters]
       properties:
         chain_id: { $ref: "#/components/schemas/Hex32" }
         bank: { $ref: "#/components/schemas/BankId" }
@@ -917,6 +925,8 @@ components:
         excluded: { type: array, items: { $ref: "#/components/schemas/BankId" } }
         ledger_size: { type: integer, minimum: 0 }
         ledger_time_ms: { type: integer, minimum: 0 }
+        rules_version: { type: integer, minimum: 0 }
+        allowances: { type: array, items: { $ref: "#/components/schemas/Allowance" } }
         history_root: { $ref: "#/components/schemas/Hex32" }
         committed_rank: { $ref: "#/components/schemas/Rank" }
         uncommitted_batch_count: { type: integer, minimum: 0 }

@@ -20,7 +20,7 @@ use serde_json::json;
 use crate::{
     backup::check_store,
     connect::ClientArguments,
-    describe::{describe_halt, describe_membership, format_banks, format_name},
+    describe::{describe_halt, describe_membership, format_banks, format_name, format_time},
     output::Output,
     read::is_ready,
 };
@@ -28,6 +28,8 @@ use crate::{
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_PROBE_COUNT: usize = 128;
 const MAX_CLOCK_OFFSET_MS: u64 = 1000;
+/// Twice what voters allow a leader.
+const MAX_LEDGER_LEAD_MS: i128 = 60_000;
 /// About ten days of history at 400 GB a year.
 const MIN_FREE_BYTES: u64 = 10 << 30;
 const MAX_SYNC_TIME: Duration = Duration::from_millis(20);
@@ -158,10 +160,14 @@ async fn check_cluster(checks: &mut Checks, client: &Client) -> Option<Member> {
         .add_check("own_node", probe_node(client, own_bank).await.and_then(|status| check_own_node(&status)));
     let offsets = probe_nodes(client, |status| i128::from(get_unix_ms()) - i128::from(status.clock_ms)).await;
     checks.add_check("peers", check_peers(&offsets));
-    checks.add_check(
-        "clock",
-        check_clock(offsets.into_iter().filter(|(bank, _)| *bank != own_bank).flat_map(|(_, offset)| offset)),
-    );
+    let other_offsets = offsets.into_iter().filter(|(bank, _)| *bank != own_bank);
+    let offset_ms = compute_median(other_offsets.flat_map(|(_, offset)| offset));
+    checks.add_check("clock", check_clock(offset_ms));
+    if let Some(read) = &read {
+        // If this machine's clock is behind, the check above names that cause.
+        let clock_ms = i128::from(get_unix_ms()) - offset_ms.unwrap_or(0).min(0);
+        checks.add_check("ledger_time", check_ledger_time(read.ledger.time_ms, clock_ms));
+    }
     match read {
         Some(read) => {
             read.members.into_iter().map(|record| record.member).find(|member| member.bank == own_bank)
@@ -195,11 +201,27 @@ fn check_peers(probes: &[(BankId, Result<i128>)]) -> Result<Finding> {
     warn_if(!failures.is_empty(), detail)
 }
 
-/// Uses the median, which a minority of wrong clocks cannot move.
-fn check_clock(offsets_ms: impl Iterator<Item = i128>) -> Result<Finding> {
+/// A minority of wrong clocks cannot move the median.
+fn compute_median(offsets_ms: impl Iterator<Item = i128>) -> Option<i128> {
     let mut offsets_ms: Vec<_> = offsets_ms.collect();
     offsets_ms.sort_unstable();
-    let Some(offset_ms) = offsets_ms.get(offsets_ms.len() / 2) else {
+    offsets_ms.get(offsets_ms.len() / 2).copied()
+}
+
+fn check_ledger_time(ledger_time_ms: u64, clock_ms: i128) -> Result<Finding> {
+    let (time, lead_ms) = (format_time(ledger_time_ms), i128::from(ledger_time_ms) - clock_ms);
+    ensure!(
+        lead_ms <= MAX_LEDGER_LEAD_MS,
+        "ledger time is {time}, {} s ahead of the clocks, because the voters' clocks were once ahead; \
+         new batches and motions expire or are refused\n\
+         next step: correct the clocks, and pass the motion `reset-time {ledger_time_ms}` (docs/runbooks.md)",
+        lead_ms / 1000
+    );
+    Ok((Level::Ok, time))
+}
+
+fn check_clock(median_offset_ms: Option<i128>) -> Result<Finding> {
+    let Some(offset_ms) = median_offset_ms else {
         return warn_if(true, "no other node answers, so there is no clock to compare with".into());
     };
     let detail =
@@ -313,6 +335,6 @@ fn measure_sync_time(directory: &Path) -> std::io::Result<Duration> {
 
 #[test]
 fn clock_check_ignores_a_minority_of_wrong_clocks() {
-    assert!(check_clock([3, -60_000, 5].into_iter()).is_ok());
-    assert!(check_clock([3, -60_000, -60_010].into_iter()).is_err());
+    assert!(check_clock(compute_median([3, -60_000, 5].into_iter())).is_ok());
+    assert!(check_clock(compute_median([3, -60_000, -60_010].into_iter())).is_err());
 }

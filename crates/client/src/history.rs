@@ -45,9 +45,19 @@ impl Client {
         }
     }
 
-    /// Returns the first position whose ledger time is at least `time_ms`, or `ledger_size`.
+    /// Returns the position after the last of the first `ledger_size` entries whose time is before
+    /// `time_ms`. So an entry from while ledger time was ahead belongs with the entries that follow it.
     pub async fn find_position_by_time(&self, time_ms: u64, ledger_size: u64) -> Result<u64, ClientError> {
+        // A reset turns time back at an epoch boundary, so only one epoch can be bisected.
         let (mut start, mut end) = (0, ledger_size);
+        for link in self.fetch_links_before(self.inner.verifier.get_newest_epoch()).await?.iter().rev() {
+            let first_position = link.certificate.header.ledger.size;
+            if first_position < end && self.get_receipt(first_position).await?.entry.time_ms < time_ms {
+                start = first_position + 1;
+                break;
+            }
+            end = end.min(first_position);
+        }
         while start < end {
             let middle = start.midpoint(end);
             if self.get_receipt(middle).await?.entry.time_ms < time_ms {

@@ -53,7 +53,9 @@ impl Client {
         }
         let is_final = end_ms <= ledger.time_ms;
         let start_position = self.find_position_by_time(start_ms, ledger.size).await?;
-        let end_position = self.find_position_by_time(end_ms, ledger.size).await?;
+        let end_position =
+            if is_final { self.find_position_by_time(end_ms, ledger.size).await? } else { ledger.size };
+        let last_ms = ledger.time_ms.min(end_ms - 1);
         let header = StatementHeader {
             chain_id: self.inner.verifier.get_chain_id(),
             bank,
@@ -64,12 +66,17 @@ impl Client {
                 .expect("genesis has each account's currency"),
             opening_balance: self.compute_balance_before(query, start_position, ledger, balance).await?,
             start_ms,
-            end_ms: ledger.time_ms.saturating_add(1).min(end_ms),
+            end_ms: last_ms + 1,
             is_final,
         };
         let convert_error = |error: std::io::Error| ClientError::Output(error.to_string());
         let mut writer = StatementWriter::new(format, header, output).map_err(convert_error)?;
-        let add_movement = |movement: &Movement| writer.add_movement(movement).map_err(convert_error);
+        // Only an entry from while ledger time was ahead has a time after its period.
+        let add_movement = |movement: &Movement| {
+            writer
+                .add_movement(&Movement { time_ms: movement.time_ms.min(last_ms), ..movement.clone() })
+                .map_err(convert_error)
+        };
         self.visit_movements(query, start_position..end_position, ledger, add_movement).await?;
         let summary = writer.finish().map_err(convert_error)?;
         Ok(Statement { summary, start_position, end_position, is_final })

@@ -25,7 +25,7 @@ impl Ledger {
         };
         match Arc::make_mut(&mut self.rules) {
             Rules::Version1(journals) => journals.record_batch(batch, self.frontier.get_size()),
-            Rules::Version2(state) => state.edit_usage(debtor).charge_batch(batch, &result, self.time_ms),
+            Rules::Version2(state) => state.record_batch(debtor, batch, &result, self.time_ms),
         }
         Ok(result)
     }

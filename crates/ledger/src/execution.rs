@@ -112,7 +112,7 @@ impl Execution {
 impl Ledger {
     fn execute_motion(&mut self, motion: &Motion) -> Decision {
         if let MotionAction::UpgradeRules { version } = motion.action {
-            self.rules = Arc::new(Rules::new(version));
+            self.rules = Arc::new(Rules::new(version, self.time_ms));
             return Decision::Applied { excluded: Vec::new() };
         }
         let (genesis, position, time_ms) = (Arc::clone(&self.genesis), self.get_size(), self.time_ms);

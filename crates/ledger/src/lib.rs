@@ -15,9 +15,11 @@ mod motions;
 mod policy;
 mod rules;
 mod state;
+mod time_resets;
 
 pub use admission::{Unorderable, Wait, validate_motion};
 pub use allowance::DEFAULT_DAILY_BYTES;
 pub use execution::{ExecutedBlock, Execution};
 pub use index::{BatchIndex, BatchRecords};
 pub use state::{Ledger, LedgerSnapshot};
+pub use time_resets::DuplicateWindow;

@@ -10,7 +10,7 @@ use meridel_types::{
 use crate::{
     accounts::Accounts,
     governance::{Governance, hash_key},
-    policy::{Policy, RetiredKey, TimeReset},
+    policy::{Policy, RetiredKey},
 };
 
 fn require(condition: bool, rejection: MotionRejection) -> Result<(), MotionRejection> {
@@ -195,9 +195,10 @@ impl MotionExecutor<'_> {
     /// Ledger time stands still while it is ahead of the clocks. So `from_ms` matches only once they
     /// are corrected, and a motion that was never submitted cannot turn back a correct time.
     fn reset_time(&mut self, from_ms: u64, to_ms: u64) -> Result<(), MotionRejection> {
-        let is_new = self.policy.time_resets.iter().all(|reset| reset.from_ms != from_ms);
+        let is_new = self.policy.next_time_ms.is_none()
+            && self.policy.time_resets.iter().all(|reset| reset.from_ms != from_ms);
         require(is_new && self.time_ms == from_ms, MotionRejection::TimeMismatch)?;
-        self.policy.time_resets.push(TimeReset { from_ms, to_ms, epoch: self.epoch });
+        self.policy.next_time_ms = Some(to_ms);
         self.governance.is_closing = true;
         Ok(())
     }

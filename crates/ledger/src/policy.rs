@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{BankId, Hash, VotingKey};
 
-use crate::{DEFAULT_DAILY_BYTES, governance::ExecutedMotion};
+use crate::{DEFAULT_DAILY_BYTES, governance::ExecutedMotion, time_resets::TimeReset};
 
 /// An expired motion is kept, because a reset of ledger time can make it current again.
 const KEPT_MOTION_COUNT: usize = 1024;
@@ -17,14 +17,6 @@ pub(crate) struct RetiredKey {
     pub last_epoch: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct TimeReset {
-    pub from_ms: u64,
-    pub to_ms: u64,
-    /// The epoch that the reset closes.
-    pub epoch: u64,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Policy {
     pub default_daily_bytes: u64,
@@ -33,6 +25,8 @@ pub(crate) struct Policy {
     pub retired_keys: BTreeMap<BankId, Vec<RetiredKey>>,
     /// The oldest first.
     pub time_resets: Vec<TimeReset>,
+    /// The ledger time at which the next epoch starts, if the closing block has a reset.
+    pub next_time_ms: Option<u64>,
     /// A motion that expires before this time may have executed, although its record is deleted.
     pub min_motion_expiry_ms: u64,
 }
@@ -44,6 +38,7 @@ impl Default for Policy {
             daily_bytes: BTreeMap::new(),
             retired_keys: BTreeMap::new(),
             time_resets: Vec::new(),
+            next_time_ms: None,
             min_motion_expiry_ms: 0,
         }
     }

@@ -5,9 +5,11 @@
 use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_types::{Error, ErrorCode, Hash, Item, MotionAction, RULES_VERSION, SignedMotion};
+use meridel_types::{
+    BatchResult, Error, ErrorCode, Hash, Item, MotionAction, RULES_VERSION, SignedBatch, SignedMotion,
+};
 
-use crate::{Ledger, allowance::Usage, journals::Journals, policy::Policy};
+use crate::{Ledger, allowance::Usage, journals::Journals, policy::Policy, time_resets::TimeReset};
 
 /// Version 1 is encoded without a version, as its journals. No count of journals has this value.
 const VERSION_MARKER: u32 = u32::MAX;
@@ -27,11 +29,14 @@ pub(crate) struct State {
     policy_hash: Option<Hash>,
     /// By member index, up to the last member that has had a batch ordered.
     usages: Vec<Usage>,
+    /// No batch since the last reset of ledger time has a later time.
+    last_batch_ms: u64,
 }
 
 impl State {
-    fn new() -> Self {
-        let mut state = Self { policy: Arc::default(), policy_hash: None, usages: Vec::new() };
+    fn new(time_ms: u64) -> Self {
+        let mut state =
+            Self { policy: Arc::default(), policy_hash: None, usages: Vec::new(), last_batch_ms: time_ms };
         state.update_policy_hash();
         state
     }
@@ -53,16 +58,33 @@ impl State {
         self.usages.get(member_index).copied().unwrap_or_default()
     }
 
-    pub fn edit_usage(&mut self, member_index: usize) -> &mut Usage {
+    pub fn record_batch(
+        &mut self,
+        member_index: usize,
+        batch: &SignedBatch,
+        result: &BatchResult,
+        time_ms: u64,
+    ) {
         self.usages.resize(self.usages.len().max(member_index + 1), Usage::default());
-        &mut self.usages[member_index]
+        self.usages[member_index].charge_batch(batch, result, time_ms);
+        self.last_batch_ms = time_ms;
+    }
+
+    /// Returns the time at which the epoch starts that follows a closing state of `size` and `time_ms`.
+    pub fn open_next_epoch(&mut self, size: u64, time_ms: u64) -> u64 {
+        let Some(next_time_ms) = self.policy.next_time_ms else { return time_ms };
+        let mut policy = Policy { next_time_ms: None, ..Policy::clone(&self.policy) };
+        let last_batch_ms = std::mem::take(&mut self.last_batch_ms);
+        policy.time_resets.push(TimeReset { from_ms: time_ms, position: size, last_batch_ms });
+        self.set_policy(policy);
+        next_time_ms
     }
 }
 
 impl Rules {
-    /// Returns the first state of `version`, which is at most `RULES_VERSION`.
-    pub fn new(version: u8) -> Self {
-        if version == 1 { Self::Version1(Journals::default()) } else { Self::Version2(State::new()) }
+    /// Returns the state of `version`, which is at most `RULES_VERSION`, when it starts at `time_ms`.
+    pub fn new(version: u8, time_ms: u64) -> Self {
+        if version == 1 { Self::Version1(Journals::default()) } else { Self::Version2(State::new(time_ms)) }
     }
 
     pub fn get_version(&self) -> u8 {
@@ -79,16 +101,21 @@ impl Rules {
         }
     }
 
+    pub fn get_time_resets(&self) -> &[TimeReset] {
+        self.get_state().map_or(&[], |state| &state.policy.time_resets)
+    }
+
     pub fn compute_hash(&self) -> Hash {
         match self {
             Self::Version1(journals) => journals.compute_hash(),
-            Self::Version2(state) => {
-                Hash::digest_value("meridel/rules/2", &(state.policy_hash, &state.usages))
-            }
+            Self::Version2(state) => Hash::digest_value(
+                "meridel/rules/2",
+                &(state.policy_hash, &state.usages, state.last_batch_ms),
+            ),
         }
     }
 
-    /// Refuses what only the rules of an older version refuse.
+    /// Applies the restrictions of an outdated version.
     pub fn check_item(&self, item: &Item) -> Result<(), Error> {
         let Self::Version1(journals) = self else { return Ok(()) };
         let needs_upgrade = match item {

@@ -12,6 +12,7 @@ use meridel_types::{
 };
 
 use crate::{
+    DuplicateWindow,
     accounts::Accounts,
     governance::Governance,
     policy::Policy,
@@ -111,6 +112,15 @@ impl LedgerSnapshot {
         }
         Err(ErrorCode::InvalidProof.with("the snapshot differs from the certified state"))
     }
+
+    /// As [`Ledger::get_duplicate_window`].
+    pub fn get_duplicate_window(&self, last_entry_ms: u64) -> DuplicateWindow {
+        DuplicateWindow::new(
+            self.rules.get_time_resets(),
+            self.frontier.get_size(),
+            self.time_ms.min(last_entry_ms),
+        )
+    }
 }
 
 impl Ledger {
@@ -129,7 +139,7 @@ impl Ledger {
             voters: membership.get_voters().copied().collect(),
             governance: Governance::new(&genesis, &membership),
             accounts,
-            rules: Rules::new(genesis.version),
+            rules: Rules::new(genesis.version, 0),
             frontier: Frontier::default(),
             time_ms: 0,
         };
@@ -206,6 +216,11 @@ impl Ledger {
         self.time_ms
     }
 
+    /// The history must not be empty. `last_entry_ms` is the time of its last entry.
+    pub fn get_duplicate_window(&self, last_entry_ms: u64) -> DuplicateWindow {
+        DuplicateWindow::new(self.rules.get_time_resets(), self.get_size(), self.time_ms.min(last_entry_ms))
+    }
+
     pub(crate) fn get_policy(&self) -> Option<&Policy> {
         self.rules.get_state().map(State::get_policy)
     }
@@ -262,9 +277,10 @@ impl Ledger {
         let delta = governance.compute_delta(&self.membership);
         governance.is_closing = false;
         let registry = Arc::new(Registry::new(governance, &membership, Some(&self.registry)));
-        let reset = self.get_policy().and_then(|policy| policy.time_resets.last());
-        let reset = reset.filter(|reset| reset.epoch == self.membership.get_epoch());
-        let time_ms = reset.map_or(self.time_ms, |reset| reset.to_ms);
-        Some((Self { membership, registry, time_ms, ..self.clone() }, delta))
+        let mut next = Self { membership, registry, ..self.clone() };
+        if let Rules::Version2(state) = Arc::make_mut(&mut next.rules) {
+            next.time_ms = state.open_next_epoch(self.get_size(), self.time_ms);
+        }
+        Some((next, delta))
     }
 }

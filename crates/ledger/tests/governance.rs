@@ -163,7 +163,8 @@ fn a_motion_executes_once_and_expires() {
     assert_eq!(fixture.decide_item(item), Err(Unorderable::Duplicate { position: 0 }));
     assert_eq!((fixture.get_balances()[0], fixture.ledger.is_closing()), (TEST_BALANCE + 7, false));
     fixture.time_ms = motion.motion.expires_at_ms + 1;
-    assert_eq!(get_error_code(fixture.apply_motion(fund(1))), ErrorCode::MotionExpired);
+    let expired = Item::Motion(Box::new(fixture.consortium.approve_motion(fund(1), 100)));
+    assert_eq!(get_error_code(fixture.decide_item(expired)), ErrorCode::MotionExpired);
 }
 
 #[test]

@@ -3,7 +3,9 @@
 mod support;
 
 use meridel_ledger::LedgerSnapshot;
-use meridel_types::{MotionAction, decode, encode};
+use meridel_types::{
+    MotionAction, ProvenVotingKey, SignatureScheme, decode, encode, testing::derive_secrets,
+};
 use support::{Fixture, get_bank};
 
 #[test]
@@ -12,6 +14,11 @@ fn a_change_of_any_byte_is_refused() {
     let batch = fixture.consortium.sign_batch(0, "batch", &[(1, 5)]);
     fixture.apply_batch(batch).unwrap();
     fixture.apply_motion(MotionAction::Exclude { bank: get_bank(4) }).unwrap();
+    let (bank, secrets) = (get_bank(1), derive_secrets(1, 1, SignatureScheme::Ed25519));
+    let voting_key = ProvenVotingKey::new(bank, &secrets.voting_key);
+    fixture.apply_motion(MotionAction::ReplaceVotingKey { bank, voting_key }).unwrap();
+    fixture.apply_motion(MotionAction::ChangeAllowance { bank: Some(bank), daily_bytes: 1 }).unwrap();
+    fixture.apply_motion(MotionAction::ResetTime { from_ms: fixture.time_ms, to_ms: 1 }).unwrap();
     let closing = &fixture.ledger;
     assert!(closing.to_snapshot().verify(closing.get_membership(), &closing.compute_commitment()).is_err());
     fixture.cross_boundary();

@@ -55,6 +55,8 @@ impl<S: Store> Replica<S> {
             ledger_size: ledger.get_size(),
             missing_entry_count: gap.end - gap.start + ledger.get_size().saturating_sub(self.log.stored_size),
             ledger_time_ms: ledger.get_time_ms(),
+            rules_version: ledger.get_rules_version(),
+            allowances: ledger.list_allowances(now.unix_ms.max(ledger.get_time_ms())),
             history_root: ledger.get_frontier().compute_root(),
             committed_rank: self.chain.root.get_rank(),
             uncommitted_batch_count: uncommitted_items.filter(|item| matches!(item, Item::Batch(_))).count()

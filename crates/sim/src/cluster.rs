@@ -3,7 +3,9 @@
 use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc};
 
 use meridel_replica::Settings;
-use meridel_types::{Entry, Genesis, Hash, SignatureScheme, api::NodeStatus, testing::TEST_TIME_MS};
+use meridel_types::{
+    Entry, Genesis, Hash, RULES_VERSION, SignatureScheme, api::NodeStatus, testing::TEST_TIME_MS,
+};
 use rand::{RngExt, SeedableRng};
 
 use crate::{
@@ -29,6 +31,8 @@ pub struct ClusterConfig {
     pub spare_count: usize,
     /// The euro cents of each bank in genesis.
     pub initial_balance: i64,
+    /// The version of the rules in genesis. The first leader upgrades an older one.
+    pub rules_version: u8,
     pub settings: Settings,
     /// The limits of every node, until [`Cluster::set_capacity`] changes them.
     pub capacity: Capacity,
@@ -55,6 +59,7 @@ impl ClusterConfig {
             signature_scheme: SignatureScheme::Ed25519,
             spare_count: 2,
             initial_balance: 1_000,
+            rules_version: RULES_VERSION,
             settings: Settings::default(),
             capacity: Capacity::default(),
             site_count: None,

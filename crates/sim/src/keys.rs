@@ -14,7 +14,7 @@ use crate::ClusterConfig;
 pub const KEY_GENERATION_COUNT: u64 = 4;
 
 /// The voter count, the fault bound, the signature scheme and the initial balance.
-type GenesisKey = (usize, u16, u8, i64);
+type GenesisKey = (usize, u16, u8, i64, u8);
 
 thread_local! {
     static SECRETS: RefCell<HashMap<(usize, u64, u8), Rc<MemberSecrets>>> = RefCell::default();
@@ -42,6 +42,7 @@ pub fn get_genesis(config: &ClusterConfig) -> Arc<Genesis> {
     let ClusterConfig { voter_count, fault_bound, signature_scheme: scheme, initial_balance, .. } = *config;
     let build_genesis = || {
         let mut genesis = (*TestConsortium::with_scheme(voter_count, fault_bound, scheme).genesis).clone();
+        genesis.version = config.rules_version;
         genesis.currencies.push(CurrencyDefinition { code: get_dollar(), exponent: 2 });
         let build_euros =
             |bank| GenesisAccount { bank, currency: get_euro(), balance: initial_balance, credit_limit: 0 };
@@ -55,7 +56,7 @@ pub fn get_genesis(config: &ClusterConfig) -> Arc<Genesis> {
     GENESES.with_borrow_mut(|cache| {
         Arc::clone(
             cache
-                .entry((voter_count, fault_bound, scheme as u8, initial_balance))
+                .entry((voter_count, fault_bound, scheme as u8, initial_balance, config.rules_version))
                 .or_insert_with(build_genesis),
         )
     })

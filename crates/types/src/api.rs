@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use crate::{
-    Accusation, BankId, Certificate, DismissalReason, Entry, EpochLink, Error, Halt, Hash, HistoryPage, Item,
-    Nonce, Rank, ReadProof, ReadQuery, Receipt, SignedRecoveryOrder,
+    Accusation, Allowance, BankId, Certificate, DismissalReason, Entry, EpochLink, Error, Halt, Hash,
+    HistoryPage, Item, Nonce, Rank, ReadProof, ReadQuery, Receipt, SignedRecoveryOrder,
 };
 
 /// Each side of a stream sends these bytes first. The last one is the protocol version.
@@ -107,6 +107,8 @@ define_formats! {
         /// The entries below `ledger_size` that the node has yet to fetch after a state sync.
         pub missing_entry_count: u64,
         pub ledger_time_ms: u64,
+        pub rules_version: u8,
+        pub allowances: Vec<Allowance>,
         pub history_root: Hash,
         pub committed_rank: Rank,
         /// The batches in proposed, uncommitted blocks.

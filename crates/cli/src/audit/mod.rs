@@ -5,6 +5,8 @@ mod replay;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use meridel_client::Client;
+use meridel_types::EpochLink;
 use serde_json::json;
 
 use self::replay::Replay;
@@ -14,12 +16,29 @@ use crate::{
     output::{Output, create_progress_bar},
 };
 
+/// Returns the position and the time of each entry that is earlier than the entry before it.
+async fn fetch_time_resets(
+    client: &Client,
+    links: &[EpochLink],
+    ledger_size: u64,
+) -> Result<Vec<(u64, u64)>> {
+    let mut resets = Vec::new();
+    for closing in
+        links.iter().map(|link| link.certificate.header.ledger).filter(|closing| closing.size < ledger_size)
+    {
+        let time_ms = client.get_receipt(closing.size).await?.entry.time_ms;
+        resets.extend((time_ms < closing.time_ms).then_some((closing.size, time_ms)));
+    }
+    Ok(resets)
+}
+
 pub async fn run_audit(arguments: ClientArguments, output: &Output) -> Result<()> {
     let client = arguments.open_client()?;
     let read = client.read_state(None, false).await?;
     refresh_members(&client).await;
     let links = client.fetch_links_before(read.certificate.header.epoch).await?;
-    let mut replay = Replay::new(Arc::clone(client.get_genesis()), links)?;
+    let time_resets = fetch_time_resets(&client, &links, read.ledger.size).await?;
+    let mut replay = Replay::new(Arc::clone(client.get_genesis()), links)?.with_time_resets(time_resets);
     let mut reader = client.read_history(0, read.ledger);
     let bar = create_progress_bar(read.ledger.size, "{human_pos}/{human_len} entries");
     while let Some(page) = reader.read_page().await? {

@@ -26,6 +26,8 @@ pub struct Replay {
     /// The verified links of the epochs to pass, from epoch 0.
     links: Vec<EpochLink>,
     records: BatchRecords,
+    /// The positions at which entry times go back, each with its time.
+    time_resets: Vec<(u64, u64)>,
     /// The money of genesis and of funding motions, counted apart from the ledger's accounts.
     totals: BTreeMap<Currency, i128>,
     counts: EntryCounts,
@@ -44,7 +46,19 @@ impl Replay {
             *totals.entry(account.currency).or_default() += i128::from(account.balance);
         }
         let ledger = Ledger::new(genesis)?;
-        Ok(Self { ledger, links, records: BatchRecords::default(), totals, counts: EntryCounts::default() })
+        Ok(Self {
+            ledger,
+            links,
+            records: BatchRecords::default(),
+            time_resets: Vec::new(),
+            totals,
+            counts: EntryCounts::default(),
+        })
+    }
+
+    /// Keeps the records that are live again after each reset.
+    pub fn with_time_resets(self, time_resets: Vec<(u64, u64)>) -> Self {
+        Self { time_resets, ..self }
     }
 
     pub fn get_counts(&self) -> EntryCounts {
@@ -64,7 +78,8 @@ impl Replay {
         self.check_conservation()?;
         let time_ms = self.ledger.get_time_ms();
         if time_ms / DAY_MS > previous_day {
-            self.records.delete_expired(time_ms);
+            let later = self.time_resets.iter().filter(|(position, _)| *position >= self.ledger.get_size());
+            self.records.delete_expired(later.map(|(_, time_ms)| *time_ms).fold(time_ms, u64::min));
         }
         if page.certificate.header.ledger.size == self.ledger.get_size() {
             self.check_commitment(&page.certificate.header.ledger)?;

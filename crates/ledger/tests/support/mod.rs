@@ -2,7 +2,8 @@
 
 use meridel_ledger::{BatchRecords, Execution, Ledger, Unorderable};
 use meridel_types::{
-    BankId, BatchResult, Decision, EntryBody, ErrorCode, Item, MotionAction, SignedBatch,
+    Approval, BankId, Batch, BatchResult, DEFAULT_VALIDITY_MS, Date, Decision, EntryBody, ErrorCode, Item,
+    MotionAction, Outcome, RULES_VERSION, SignedBatch, SignedMotion, Uetr,
     testing::{TEST_TIME_MS, TestConsortium},
 };
 
@@ -28,7 +29,13 @@ pub fn get_error_code<T: std::fmt::Debug>(outcome: Result<T, Unorderable>) -> Er
 
 impl Fixture {
     pub fn new(voter_count: usize, fault_bound: u16) -> Self {
-        let consortium = TestConsortium::new(voter_count, fault_bound);
+        Self::with_rules(voter_count, fault_bound, RULES_VERSION)
+    }
+
+    pub fn with_rules(voter_count: usize, fault_bound: u16, version: u8) -> Self {
+        let mut consortium = TestConsortium::new(voter_count, fault_bound);
+        std::sync::Arc::make_mut(&mut consortium.genesis).version = version;
+        consortium.chain_id = consortium.genesis.compute_chain_id();
         let ledger = Ledger::new(consortium.genesis.clone()).unwrap();
         Self { consortium, ledger, time_ms: TEST_TIME_MS, records: BatchRecords::default(), motion_count: 0 }
     }
@@ -50,6 +57,40 @@ impl Fixture {
         })
     }
 
+    /// Builds a batch of the current time from triples of creditor index, amount and UETR byte.
+    pub fn build_batch(&self, debtor: usize, batch_id: &str, payments: &[(usize, u64, u8)]) -> Batch {
+        let pairs = Vec::from_iter(payments.iter().map(|&(creditor, amount, _)| (creditor, amount)));
+        let mut batch = self.consortium.build_batch(debtor, batch_id, &pairs);
+        for (transfer, &(.., byte)) in std::iter::zip(&mut batch.transfers, payments) {
+            transfer.uetr = (byte > 0).then_some(Uetr([byte; 16]));
+        }
+        Batch {
+            date: Date::from_unix_ms(self.time_ms),
+            expires_at_ms: self.time_ms + DEFAULT_VALIDITY_MS,
+            ..batch
+        }
+    }
+
+    pub fn submit_batch(&mut self, batch: Batch) -> Result<BatchResult, Unorderable> {
+        let secrets = self.consortium.secrets.iter().find(|secrets| secrets.bank == batch.debtor).unwrap();
+        self.apply_batch(batch.sign(&secrets.payment_key))
+    }
+
+    /// Executes a batch with a new id. `payments` is as for [`Self::build_batch`].
+    #[track_caller]
+    pub fn execute_payments(
+        &mut self,
+        debtor: usize,
+        atomic: bool,
+        payments: &[(usize, u64, u8)],
+    ) -> Vec<Outcome> {
+        let batch = self.build_batch(debtor, &self.ledger.get_size().to_string(), payments);
+        match self.submit_batch(Batch { atomic, ..batch }) {
+            Ok(BatchResult::Executed(outcomes)) => outcomes,
+            other => panic!("expected outcomes, found {other:?}"),
+        }
+    }
+
     pub fn decide_item(&mut self, item: Item) -> Result<Decision, Unorderable> {
         self.apply_item(item).map(|body| match body {
             EntryBody::Proof { decision, .. } | EntryBody::Motion { decision, .. } => decision,
@@ -62,8 +103,19 @@ impl Fixture {
     }
 
     pub fn apply_motion(&mut self, action: MotionAction) -> Result<Decision, Unorderable> {
+        let motion = self.build_motion(action);
+        self.decide_item(motion)
+    }
+
+    /// Builds an approved motion that expires an hour after the current time.
+    pub fn build_motion(&mut self, action: MotionAction) -> Item {
         self.motion_count += 1;
-        self.decide_item(Item::Motion(Box::new(self.consortium.approve_motion(action, self.motion_count))))
+        let mut motion = self.consortium.approve_motion(action, self.motion_count).motion;
+        motion.expires_at_ms = self.time_ms + DEFAULT_VALIDITY_MS;
+        let digest = motion.compute_digest();
+        let secrets = self.consortium.secrets.iter();
+        let approvals = secrets.map(|secrets| Approval::new(secrets.bank, &secrets.governance_key, &digest));
+        Item::Motion(Box::new(SignedMotion { motion, approvals: approvals.collect() }))
     }
 
     pub fn cross_boundary(&mut self) {

@@ -1,0 +1,90 @@
+//! The motion that turns ledger time back.
+
+mod support;
+
+use meridel_ledger::Unorderable;
+use meridel_types::{
+    DAY_MS, Decision, ErrorCode, MotionAction, MotionRejection,
+    testing::{TEST_TIME_MS, get_euro},
+};
+use support::{Fixture, get_bank, get_error_code};
+
+const AHEAD_MS: u64 = TEST_TIME_MS + 365 * DAY_MS;
+const RESET: MotionAction = MotionAction::ResetTime { from_ms: AHEAD_MS, to_ms: TEST_TIME_MS };
+
+fn reset_time(fixture: &mut Fixture) {
+    assert_eq!(fixture.apply_motion(RESET), Ok(Decision::Applied { excluded: vec![] }));
+    assert_eq!(fixture.ledger.get_time_ms(), AHEAD_MS);
+    fixture.cross_boundary();
+    fixture.time_ms = TEST_TIME_MS;
+    assert_eq!(fixture.ledger.get_time_ms(), TEST_TIME_MS);
+}
+
+fn build_funding() -> MotionAction {
+    MotionAction::Fund { bank: get_bank(0), currency: get_euro(), amount: 1 }
+}
+
+#[test]
+fn a_reset_applies_only_at_the_time_that_it_names_and_only_once() {
+    let mut fixture = Fixture::new(4, 1);
+    let rejected = Ok(Decision::Rejected(MotionRejection::TimeMismatch));
+    let forward = MotionAction::ResetTime { from_ms: TEST_TIME_MS, to_ms: AHEAD_MS };
+    assert_eq!(get_error_code(fixture.apply_motion(forward)), ErrorCode::InvalidMotion);
+    assert_eq!(fixture.apply_motion(RESET), rejected);
+    fixture.time_ms = AHEAD_MS;
+    reset_time(&mut fixture);
+    fixture.time_ms = AHEAD_MS;
+    assert_eq!(fixture.apply_motion(RESET), rejected);
+    fixture
+        .apply_motion(MotionAction::ChangeAddresses {
+            bank: get_bank(0),
+            addresses: fixture.ledger.get_members()[1].member.addresses.clone(),
+        })
+        .unwrap();
+    fixture.cross_boundary();
+    assert_eq!(fixture.ledger.get_time_ms(), AHEAD_MS);
+}
+
+#[test]
+fn no_motion_executes_again_after_a_reset() {
+    let mut fixture = Fixture::new(4, 1);
+    let motions = Vec::from_iter((0..1030).map(|_| {
+        fixture.time_ms += 1;
+        let motion = fixture.build_motion(build_funding());
+        fixture.decide_item(motion.clone()).unwrap();
+        motion
+    }));
+    fixture.time_ms = AHEAD_MS;
+    reset_time(&mut fixture);
+    assert_eq!(
+        get_error_code(fixture.decide_item(motions[5].clone())),
+        ErrorCode::MotionExpired,
+        "its record is deleted"
+    );
+    assert_eq!(fixture.decide_item(motions[6].clone()), Err(Unorderable::Duplicate { position: 6 }));
+    fixture.time_ms += 2000;
+    fixture.apply_motion(build_funding()).unwrap();
+}
+
+#[test]
+fn the_window_reaches_back_over_a_reset_while_a_batch_before_it_is_live() {
+    for (has_batch_ahead, last_day) in [(false, 7), (true, 372)] {
+        let mut fixture = Fixture::new(4, 1);
+        fixture.execute_payments(0, false, &[(1, 1, 1)]);
+        fixture.time_ms = AHEAD_MS;
+        if has_batch_ahead {
+            fixture.execute_payments(0, false, &[(1, 1, 2)]);
+        }
+        reset_time(&mut fixture);
+        let reset_position = fixture.ledger.get_size();
+        assert_eq!(fixture.ledger.get_duplicate_window(AHEAD_MS).start_range, 0..reset_position);
+        for (extra_ms, expected) in
+            [(0, (0..reset_position, true)), (1, (reset_position..reset_position + 2, false))]
+        {
+            fixture.time_ms = TEST_TIME_MS + last_day * DAY_MS + extra_ms;
+            fixture.execute_payments(0, false, &[(1, 1, 0)]);
+            let window = fixture.ledger.get_duplicate_window(fixture.time_ms);
+            assert_eq!((window.start_range, window.has_time_reset), expected);
+        }
+    }
+}

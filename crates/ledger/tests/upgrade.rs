@@ -1,0 +1,105 @@
+//! Rules version 1, which only replays old entries, and the entry that ends it.
+
+mod support;
+
+use meridel_ledger::{Ledger, Unorderable};
+use meridel_types::{
+    Batch, BatchResult, ErrorCode, Item, MotionAction, Outcome::*, SignedMotion, UetrCheck, decode, encode,
+};
+use support::{Fixture, get_error_code};
+
+fn upgrade_rules(fixture: &mut Fixture) {
+    fixture.apply_item(fixture.ledger.build_due_upgrade().unwrap()).unwrap();
+    assert_eq!((fixture.ledger.get_rules_version(), fixture.ledger.build_due_upgrade()), (2, None));
+}
+
+fn submit_checked(
+    fixture: &mut Fixture,
+    batch_id: &str,
+    journal_id: u32,
+    ledger_size: u64,
+) -> Result<BatchResult, Unorderable> {
+    let uetr_check = Some(UetrCheck { journal_id, ledger_size });
+    fixture.submit_batch(Batch { uetr_check, ..fixture.build_batch(0, batch_id, &[(1, 1, 0)]) })
+}
+
+#[test]
+fn a_uetr_and_a_batch_from_before_the_upgrade_stay_taken() {
+    let mut fixture = Fixture::with_rules(4, 1, 1);
+    let old = fixture.build_batch(0, "old", &[(1, 1, 1), (1, 1, 1), (9, 1, 2)]);
+    assert_eq!(
+        fixture.submit_batch(old.clone()),
+        Ok(BatchResult::Executed(vec![Settled, Settled, UnknownCreditor]))
+    );
+    assert_eq!(
+        fixture.execute_payments(0, true, &[(1, 1, 1), (9, 1, 0)]),
+        [AtomicBatchRejected, UnknownCreditor]
+    );
+    upgrade_rules(&mut fixture);
+    assert_eq!(fixture.execute_payments(0, false, &[(1, 1, 1), (1, 1, 2)]), [DuplicateUetr, Settled]);
+    let retry = Batch { not_before_ms: Some(0), ..old };
+    assert_eq!(fixture.submit_batch(retry), Err(Unorderable::Duplicate { position: 0 }));
+}
+
+#[test]
+fn a_uetr_check_counts_only_before_the_upgrade() {
+    let mut fixture = Fixture::with_rules(4, 1, 1);
+    submit_checked(&mut fixture, "a", 7, 0).unwrap();
+    submit_checked(&mut fixture, "b", 7, 0).unwrap();
+    assert_eq!(get_error_code(submit_checked(&mut fixture, "c", 8, 1)), ErrorCode::StaleUetrCheck);
+    submit_checked(&mut fixture, "c", 8, 2).unwrap();
+    assert_eq!(get_error_code(submit_checked(&mut fixture, "d", 7, 2)), ErrorCode::StaleUetrCheck);
+    upgrade_rules(&mut fixture);
+    submit_checked(&mut fixture, "d", 7, 2).unwrap();
+}
+
+#[test]
+fn new_conditions_and_motions_cannot_precede_the_upgrade() {
+    let mut fixture = Fixture::with_rules(4, 1, 1);
+    let batch = Batch { not_before_ms: Some(0), ..fixture.build_batch(0, "a", &[(1, 1, 0)]) };
+    let batch = Item::Batch(batch.sign(&fixture.consortium.secrets[0].payment_key));
+    let motion = fixture.build_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 << 20 });
+    let upgrade = fixture.ledger.build_due_upgrade().unwrap();
+    assert!(fixture.ledger.is_under_current_rules(&[]));
+    assert!(fixture.ledger.is_under_current_rules(&[upgrade.clone(), batch.clone()]));
+    assert!(!fixture.ledger.is_under_current_rules(&[batch.clone(), upgrade]));
+    for item in [&batch, &motion] {
+        assert_eq!(get_error_code(fixture.apply_item(item.clone())), ErrorCode::UnsupportedVersion);
+    }
+    upgrade_rules(&mut fixture);
+    for item in [batch, motion] {
+        fixture.apply_item(item).unwrap();
+    }
+}
+
+#[test]
+fn only_the_due_upgrade_is_valid_and_only_once() {
+    let mut fixture = Fixture::with_rules(4, 1, 1);
+    let chain_id = fixture.consortium.chain_id;
+    let build_upgrade = |version| Item::Motion(Box::new(SignedMotion::build_upgrade(chain_id, version)));
+    for expected_version in [1, 2] {
+        for version in (0..=3).filter(|version| (expected_version, *version) != (1, 2)) {
+            fixture.apply_item(build_upgrade(version)).unwrap_err();
+            let approved = fixture.apply_motion(MotionAction::UpgradeRules { version });
+            assert_eq!(get_error_code(approved), ErrorCode::InvalidMotion);
+        }
+        assert_eq!(fixture.ledger.get_rules_version(), expected_version);
+        assert_eq!(fixture.apply_item(build_upgrade(2)).is_ok(), expected_version == 1);
+    }
+}
+
+#[test]
+fn a_halted_ledger_upgrades_and_a_snapshot_keeps_its_version() {
+    let mut fixture = Fixture::with_rules(4, 1, 1);
+    submit_checked(&mut fixture, "a", 7, 0).unwrap();
+    fixture.apply_proof(3).unwrap();
+    let old = fixture.ledger.clone();
+    upgrade_rules(&mut fixture);
+    assert!(fixture.ledger.is_halted());
+    for ledger in [&old, &fixture.ledger] {
+        let snapshot = decode(&encode(&ledger.to_snapshot())).unwrap();
+        let restored = Ledger::from_snapshot(fixture.consortium.genesis.clone(), snapshot).unwrap();
+        assert_eq!(restored.get_rules_version(), ledger.get_rules_version());
+        assert_eq!(restored.compute_commitment(), ledger.compute_commitment());
+    }
+}

@@ -1,0 +1,45 @@
+# Recovering from a ledger time that is ahead
+
+## Problem
+
+With every voter's clock 8 hours ahead for one read, ledger time stayed ahead: new batches expired, and `doctor` passed. From a year
+ahead, motions are refused as well, so nothing could repair it. Worse, one entry with that time lets every node delete its whole duplicate
+table, and the next motion deleted the record of all earlier motions.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Limit how far time may jump | An idle ledger looks the same as a wrong clock, and would need a motion after each holiday. |
+| Keep time, and add an offset for dates and expiries | Every later receipt and statement is a year off, and the deleted records stay deleted. |
+| Turn time back, and refuse the dates whose records may be gone | The same id or UETR under tomorrow's date settles again. |
+| Expire records by a second clock that counts active days | It changes the window of every ledger for a rare event, must be stored in or derived from each entry, and does not help a ledger that is already ahead. |
+| **Turn time back at an epoch boundary, and derive the table from the history again** | Chosen. The rule for a live record stays one formula. |
+
+At a boundary no block is in flight, and consensus needed no change, since an epoch's genesis is computed from the ledger.
+
+## What else assumed that time never decreases
+
+| Where | Now |
+|---|---|
+| The start of the window in a state sync | The state lists the resets, which gives a range that can be bisected, and that the receiver can check. |
+| A node that stores the window's entries after a state sync | Its store deletes records as it passes the wrong time, so it restores them at the end. |
+| Executed motions | The newest 1,024 expired ones are kept, with a floor on the expiry for those dropped. Keeping all would add 5 MB to the snapshot in ten years of daily funding. |
+| `audit` | It reads the first entry of each epoch beforehand, and deletes no record that a later reset revives. |
+| Statements and lookups by time | They bisect the newest epoch that starts earlier. That costs one receipt for each later epoch. |
+
+## Wrong guesses
+
+- I first looked only at the batches from before the jump. Those signed and settled *during* it come back into their window a year
+  later, and anyone can replay them. So they stay in the duplicate window, and a state sync is slower until then. The state records the time
+  of the last batch before each reset, so that a jump with only reads and motions costs nothing after a week.
+- A reset that named only the target time could be held back by one approver and submitted months later. It now names the exact ledger
+  time that it corrects, which stands still while it is ahead. The simulator then showed a reset rejected because one more block had moved
+  the time by 3 ms just before the clocks were corrected; the runbook says to propose it again.
+
+## Limits
+
+- A node that synced while time was ahead, and has not yet fetched the week before the jump, stops at the reset and needs an empty data
+  directory. Waiting for the entries instead would need one more state of the replica for an event that the runbook's first step excludes.
+- Release 0.1.0 deleted expired motions at each motion. If one executed there while time was ahead, the motions of the 31 days before it are
+  forgotten. The runbook says to let them expire before the reset.
