@@ -1,10 +1,9 @@
 //! Who may make which request.
 
-use std::{collections::BTreeSet, path::Path};
+use std::{collections::BTreeMap, path::Path};
 
 use anyhow::ensure;
-use meridel_types::{Error, ErrorCode, Hash, PublicKey, api::Request};
-use tokio::sync::watch;
+use meridel_types::{BankId, Error, ErrorCode, Hash, PublicKey, api::Request};
 
 use crate::ApiConfig;
 
@@ -43,18 +42,33 @@ impl Role {
     }
 }
 
+/// What a connection or a request has shown.
+#[derive(Clone, Copy)]
+pub(crate) struct Credentials {
+    pub(crate) is_tls: bool,
+    /// The key whose possession the client proved in the TLS handshake.
+    pub(crate) key: Option<PublicKey>,
+    pub(crate) token: Option<TokenDigest>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Grant {
+    pub(crate) role: Role,
+    /// Set if the role rests on the access key of another bank than the node's.
+    pub(crate) other_member: Option<BankId>,
+}
+
+/// The accepted credentials. Members and tokens change while the node runs.
 pub(crate) struct AccessPolicy {
+    own_bank: BankId,
     operator_token: Option<TokenDigest>,
     client_tokens: Vec<TokenDigest>,
     accepts_access_keys: bool,
-    access_keys: watch::Receiver<BTreeSet<PublicKey>>,
+    pub(crate) access_keys: BTreeMap<PublicKey, BankId>,
 }
 
 impl AccessPolicy {
-    pub(crate) fn load(
-        config: &ApiConfig,
-        access_keys: watch::Receiver<BTreeSet<PublicKey>>,
-    ) -> anyhow::Result<Self> {
+    pub(crate) fn load(config: &ApiConfig, own_bank: BankId) -> anyhow::Result<Self> {
         let operator_token = config.operator_token.as_deref().map(TokenDigest::read).transpose()?;
         let client_tokens =
             config.client_tokens.iter().map(|path| TokenDigest::read(path)).collect::<Result<Vec<_>, _>>()?;
@@ -69,34 +83,27 @@ impl AccessPolicy {
                  set api.accept_access_keys = true or list a file in api.client_tokens"
             );
         }
+        let accepts_access_keys = config.accept_access_keys;
         Ok(Self {
+            own_bank,
             operator_token,
             client_tokens,
-            accepts_access_keys: config.accept_access_keys,
-            access_keys,
+            accepts_access_keys,
+            access_keys: BTreeMap::new(),
         })
     }
 
-    /// Returns the role that a connection has without a token.
-    pub(crate) fn get_connection_role(&self, is_protected: bool, key: Option<PublicKey>) -> Role {
-        let is_member = |key| self.accepts_access_keys && self.access_keys.borrow().contains(&key);
-        if !is_protected || key.is_some_and(is_member) { Role::Client } else { Role::Anonymous }
-    }
-
-    pub(crate) fn check_token(&self, token: &str) -> Result<Role, Error> {
-        let digest = TokenDigest::new(token);
-        if self.operator_token == Some(digest) {
-            Ok(Role::Operator)
-        } else if self.client_tokens.contains(&digest) {
-            Ok(Role::Client)
-        } else {
-            Err(ErrorCode::Unauthorized.with("the token is not one of this node's tokens"))
-        }
-    }
-
-    /// Completes when `key` is not a member's access key. Never completes for `None`.
-    pub(crate) async fn wait_for_revocation(&self, key: Option<PublicKey>) {
-        let Some(key) = key else { return std::future::pending().await };
-        let _ = self.access_keys.clone().wait_for(|keys| !keys.contains(&key)).await;
+    /// A token decides if there is one. Without valid credentials, the role is `Role::Anonymous`.
+    pub(crate) fn check_credentials(&self, credentials: &Credentials) -> Result<Grant, Error> {
+        let member =
+            credentials.key.filter(|_| self.accepts_access_keys).and_then(|key| self.access_keys.get(&key));
+        let (role, member) = match credentials.token {
+            Some(token) if self.operator_token == Some(token) => (Role::Operator, None),
+            Some(token) if self.client_tokens.contains(&token) => (Role::Client, None),
+            Some(_) => return Err(ErrorCode::Unauthorized.with("the token is not one of this node's tokens")),
+            None if !credentials.is_tls || member.is_some() => (Role::Client, member),
+            None => (Role::Anonymous, None),
+        };
+        Ok(Grant { role, other_member: member.copied().filter(|bank| *bank != self.own_bank) })
     }
 }

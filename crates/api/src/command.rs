@@ -2,7 +2,7 @@
 
 use std::{
     sync::atomic::{AtomicU64, Ordering},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use meridel_types::{
@@ -10,6 +10,8 @@ use meridel_types::{
     api::{Request, Response},
 };
 use tokio::sync::{mpsc, oneshot};
+
+use crate::{budget::Meter, cost, metrics::RequestKind};
 
 /// The capacity that the node should give its command channel.
 pub const COMMAND_CAPACITY: usize = 1024;
@@ -24,7 +26,10 @@ pub enum Command {
 
 /// Delivers the response to one call.
 #[derive(Debug)]
-pub struct Reply(Destination);
+pub struct Reply {
+    destination: Destination,
+    meter: Option<Meter>,
+}
 
 #[derive(Debug)]
 enum Destination {
@@ -40,16 +45,35 @@ impl Reply {
     /// Returns a reply, and the receiver of its response.
     pub fn create_channel() -> (Self, oneshot::Receiver<Response>) {
         let (sender, receiver) = oneshot::channel();
-        (Self(Destination::Single(sender)), receiver)
+        (Self { destination: Destination::Single(sender), meter: None }, receiver)
     }
 
     pub(crate) fn for_stream(call_id: u64, sender: mpsc::UnboundedSender<(u64, Response)>) -> Self {
-        Self(Destination::Stream { call_id, sender })
+        Self { destination: Destination::Stream { call_id, sender }, meter: None }
+    }
+
+    /// Charges `request` to the budget of `meter`, if there is one.
+    pub(crate) fn with_meter(self, meter: Option<&Meter>, request: &Request) -> Self {
+        meter.inspect(|meter| meter.charge_thread_time(cost::estimate_shared_time(request)));
+        Self { meter: meter.cloned(), ..self }
+    }
+
+    /// Runs the node's work on the request, and charges its time to the caller's budget.
+    pub fn measure_work(&self, work: impl FnOnce()) {
+        let Some(meter) = &self.meter else { return work() };
+        let start_time = Instant::now();
+        work();
+        meter.charge_thread_time(start_time.elapsed());
     }
 
     /// Never blocks. A response that nobody waits for is dropped.
     pub fn send(self, response: Response) {
-        match self.0 {
+        if let (Some(meter), Response::Error(Error { code: ErrorCode::InvalidSignature, .. })) =
+            (&self.meter, &response)
+        {
+            meter.charge_thread_time(cost::SIGNATURE_CHECK_TIME);
+        }
+        match self.destination {
             Destination::Single(sender) => drop(sender.send(response)),
             Destination::Stream { call_id, sender } => drop(sender.send((call_id, response))),
         }
@@ -75,10 +99,16 @@ pub(crate) fn build_shutdown_error() -> Error {
 pub(crate) async fn call_node(
     commands: &mpsc::Sender<Command>,
     request: Request,
+    meter: Option<&Meter>,
     timeout: Duration,
 ) -> Result<Response, Error> {
     let exchange = async {
+        if let Some(meter) = meter {
+            meter.wait_until_start(RequestKind::from(&request).is_storage_query()).await;
+            meter.charge_thread_time(cost::FRAME_TIME);
+        }
         let (id, (reply, receiver)) = (allocate_call_id(), Reply::create_channel());
+        let reply = reply.with_meter(meter, &request);
         commands.send(Command::Call { id, request, reply }).await.ok()?;
         let mut guard = CancelOnDrop { id, commands: Some(commands) };
         let response = receiver.await.ok();

@@ -6,9 +6,12 @@ use std::{
     time::Duration,
 };
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use meridel_types::DAY_MS;
 use serde::{Deserialize, Serialize};
+
+/// What a listener keeps under any limit on open files.
+const MIN_CONNECTION_COUNT: u64 = 16;
 
 /// The listeners, credentials and limits of the API. See docs/api.md.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +50,7 @@ pub struct CertificateFiles {
 pub struct Limits {
     /// For each listener.
     pub max_connections: usize,
-    /// For each remote IP address of a TLS listener.
+    /// For each other member, and otherwise for each remote IP address, at a TLS listener.
     pub max_connections_per_address: usize,
     /// Unanswered requests of one stream. An HTTP connection has one at most.
     pub max_requests_in_flight: usize,
@@ -61,6 +64,10 @@ pub struct Limits {
     pub transfer_timeout_ms: u64,
     /// The time until an unanswered request gets the error `timeout`.
     pub request_timeout_ms: u64,
+    /// The share of the voting thread for the requests of all other members. One gets half at most.
+    pub remote_thread_percent: u64,
+    /// The rate of the responses to all other members. One gets half at most.
+    pub remote_bytes_per_second: u64,
 }
 
 impl Default for ApiConfig {
@@ -89,6 +96,8 @@ impl Default for Limits {
             handshake_timeout_ms: 5_000,
             transfer_timeout_ms: 30_000,
             request_timeout_ms: 30_000,
+            remote_thread_percent: 20,
+            remote_bytes_per_second: 5_000_000,
         }
     }
 }
@@ -120,9 +129,36 @@ impl Limits {
             ("handshake_timeout_ms", self.handshake_timeout_ms, DAY_MS),
             ("transfer_timeout_ms", self.transfer_timeout_ms, DAY_MS),
             ("request_timeout_ms", self.request_timeout_ms, DAY_MS),
+            ("remote_thread_percent", self.remote_thread_percent, 100),
+            ("remote_bytes_per_second", self.remote_bytes_per_second, 1 << 40),
         ];
         for (name, value, maximum) in ranges {
             ensure!((1..=maximum).contains(&value), "limits.{name} is {value}, expected 1 to {maximum}");
+        }
+        Ok(())
+    }
+
+    /// Raises the process's limit on open files, and lowers `max_connections` so that clients cannot
+    /// take the `reserved_count` descriptors that the process needs for itself. Each unit of
+    /// `max_connections` stands for `descriptors_per_connection` descriptors.
+    pub fn fit_file_limit(
+        &mut self,
+        reserved_count: u64,
+        descriptors_per_connection: u64,
+    ) -> anyhow::Result<()> {
+        let file_limit =
+            meridel_network::raise_file_limit().context("cannot raise the limit on open files")?;
+        let max_connections = file_limit.saturating_sub(reserved_count) / descriptors_per_connection;
+        if max_connections < self.max_connections as u64 {
+            let recommended_limit = reserved_count + descriptors_per_connection * self.max_connections as u64;
+            self.max_connections =
+                self.max_connections.min(max_connections.max(MIN_CONNECTION_COUNT) as usize);
+            tracing::warn!(
+                file_limit,
+                recommended_limit,
+                max_connections = self.max_connections,
+                "the hard limit on open files is low, which reduces max_connections; raise RLIMIT_NOFILE"
+            );
         }
         Ok(())
     }

@@ -20,8 +20,10 @@ use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
     Shared,
-    access::Role,
+    access::{Credentials, Role, TokenDigest},
+    budget::Meter,
     command::call_node,
+    cost,
     metrics::{self, Interface, RequestKind},
     web::{ConnectionInfo, HttpError, LimitedBody, find_bearer_token, parse_json},
 };
@@ -110,11 +112,9 @@ async fn authorize(
     mut request: HttpRequest,
     next: Next,
 ) -> HttpResult {
-    let role = match find_bearer_token(request.headers()) {
-        Some(token) => shared.access.check_token(token)?,
-        None => shared.access.get_connection_role(connection.is_tls, connection.client_key),
-    };
-    role.require(required_role)?;
+    let token = find_bearer_token(request.headers()).map(TokenDigest::new);
+    let credentials = Credentials { is_tls: connection.is_tls, key: connection.client_key, token };
+    shared.authorize_connection(&connection.permit, &credentials, required_role)?;
     request.extensions_mut().insert(Caller { shared, connection });
     Ok(next.run(request).await)
 }
@@ -129,12 +129,10 @@ async fn count_error(State(shared): State<Arc<Shared>>, response: HttpResponse) 
 impl Caller {
     async fn forward(&self, request: Request) -> HttpResult {
         let (kind, started_at) = (RequestKind::from(&request), Instant::now());
-        let mut reservation = self.connection.create_reservation();
-        if kind.is_storage_query() {
-            reservation.try_grow(RequestKind::STORAGE_RESPONSE_BYTES)?;
-        }
-        let response =
-            call_node(&self.shared.commands, request, self.shared.limits.get_request_timeout()).await?;
+        let mut reservation = self.connection.permit.create_reservation();
+        reservation.try_grow(self.shared.response_sizes.estimate_bytes(&request))?;
+        let (meter, timeout) = (self.connection.permit.get_meter(), self.shared.limits.get_request_timeout());
+        let response = call_node(&self.shared.commands, request, meter.as_ref(), timeout).await?;
         self.shared.metrics.observe_latency(Interface::Http, kind, started_at.elapsed());
         Ok(match response {
             Response::Error(error) => return Err(error.into()),
@@ -155,6 +153,11 @@ async fn post_json<T: DeserializeOwned>(
     body: Body,
     build_request: fn(T) -> Request,
 ) -> HttpResult {
+    // Parsing delays the other HTTP clients and all TLS handshakes.
+    if let Some(meter) = caller.connection.permit.get_meter() {
+        meter.wait_until_start(false).await;
+        meter.charge_thread_time(cost::estimate_transfer_time(body.0.len()));
+    }
     let request = build_request(parse_json(&body.0)?);
     if !borsh::object_length(&request).is_ok_and(|length| length <= MAX_REQUEST_BYTES) {
         let message = format!("the binary form of the request exceeds {MAX_REQUEST_BYTES} bytes");
@@ -219,7 +222,8 @@ async fn get_consistency_proof(caller: Authorized, Query(query): Query<Consisten
 
 /// The status with the texts that the console shows beside it.
 async fn get_overview(caller: Authorized) -> HttpResult<Json<Value>> {
-    let (status, genesis) = (fetch_status(&caller.shared).await?, &caller.shared.genesis);
+    let status = fetch_status(&caller.shared, caller.connection.permit.get_meter().as_ref()).await?;
+    let genesis = &caller.shared.genesis;
     Ok(Json(json!({
         "name": genesis.name,
         "currencies": genesis.currencies,
@@ -230,7 +234,9 @@ async fn get_overview(caller: Authorized) -> HttpResult<Json<Value>> {
 }
 
 async fn get_metrics(caller: Authorized) -> HttpResult {
-    let (status, flags) = tokio::try_join!(fetch_status(&caller.shared), fetch_flags(&caller.shared))?;
+    let (shared, meter) = (&caller.shared, caller.connection.permit.get_meter());
+    let (status, flags) =
+        tokio::try_join!(fetch_status(shared, meter.as_ref()), fetch_flags(shared, meter.as_ref()))?;
     Ok(([(CONTENT_TYPE, metrics::CONTENT_TYPE)], caller.shared.metrics.encode(&status, &flags))
         .into_response())
 }
@@ -255,20 +261,24 @@ async fn probe_phase(shared: &Shared) -> Result<NodePhase, Error> {
     if let Some((_, result)) = last_probe.as_ref().filter(|(time, _)| time.elapsed() < PROBE_INTERVAL) {
         return result.clone();
     }
-    let result = fetch_status(shared).await.map(|status| status.phase);
+    let result = fetch_status(shared, None).await.map(|status| status.phase);
     *last_probe = Some((Instant::now(), result.clone()));
     result
 }
 
-async fn fetch_status(shared: &Shared) -> Result<Box<NodeStatus>, Error> {
-    match call_node(&shared.commands, Request::GetNodeStatus, shared.limits.get_handshake_timeout()).await? {
+async fn fetch_status(shared: &Shared, meter: Option<&Meter>) -> Result<Box<NodeStatus>, Error> {
+    match call_node(&shared.commands, Request::GetNodeStatus, meter, shared.limits.get_handshake_timeout())
+        .await?
+    {
         Response::NodeStatus(status) => Ok(status),
         _ => Err(ErrorCode::Unavailable.with("the node did not answer with its status")),
     }
 }
 
-async fn fetch_flags(shared: &Shared) -> Result<FlagList, Error> {
-    match call_node(&shared.commands, Request::ListFlags, shared.limits.get_handshake_timeout()).await? {
+async fn fetch_flags(shared: &Shared, meter: Option<&Meter>) -> Result<FlagList, Error> {
+    match call_node(&shared.commands, Request::ListFlags, meter, shared.limits.get_handshake_timeout())
+        .await?
+    {
         Response::Flags(flags) => Ok(flags),
         _ => Err(ErrorCode::Unavailable.with("the node did not answer with its flags")),
     }

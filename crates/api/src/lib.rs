@@ -4,29 +4,44 @@
 //! run on a thread of their own, so that JSON and clients without credentials do not delay votes.
 
 mod access;
+mod budget;
 mod command;
 mod config;
+mod connection_table;
+mod cost;
 mod http;
 mod listener;
+mod log_writer;
 mod memory;
 mod metrics;
 mod stream;
 pub mod web;
 
-use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc};
 
 use anyhow::Context;
 pub use command::{COMMAND_CAPACITY, Command, Reply};
 pub use config::*;
+pub use log_writer::LogWriter;
 use meridel_network::tls::{ClientAuthentication, Identity, build_server_config};
-use meridel_types::{BankId, Genesis, MemberRecord, PublicKey, SecretKey};
+use meridel_types::{BankId, Error, Genesis, MemberRecord, SecretKey};
+use rustls::ServerConfig;
 use tokio::{
     runtime::{Builder, Handle},
     sync::{mpsc, oneshot, watch},
     task::JoinSet,
 };
 
-use crate::{access::AccessPolicy, listener::Listener, metrics::Metrics, stream::StreamTls, web::HttpServer};
+use crate::{
+    access::{AccessPolicy, Credentials, Grant, Role},
+    budget::Budgets,
+    connection_table::{ConnectionPermit, ConnectionTable},
+    cost::ResponseSizes,
+    listener::{Listener, build_connection_limit_error},
+    metrics::Metrics,
+    stream::StreamTls,
+    web::{HttpServer, TlsSlot},
+};
 
 /// What the API needs from its node.
 #[derive(Clone, Debug)]
@@ -41,18 +56,37 @@ pub struct ApiContext {
 struct Shared {
     genesis: Arc<Genesis>,
     commands: mpsc::Sender<Command>,
-    access: AccessPolicy,
+    access: watch::Sender<AccessPolicy>,
+    response_sizes: ResponseSizes,
     limits: Limits,
     metrics: Metrics,
     last_probe: http::LastProbe,
 }
 
+impl Shared {
+    fn check_credentials(&self, credentials: &Credentials, required_role: Role) -> Result<Grant, Error> {
+        let grant = self.access.borrow().check_credentials(credentials)?;
+        grant.role.require(required_role).map(|()| grant)
+    }
+
+    /// Checks the credentials, and counts the connection against the limits of their owner.
+    fn authorize_connection(
+        &self,
+        permit: &ConnectionPermit,
+        credentials: &Credentials,
+        required_role: Role,
+    ) -> Result<(), Error> {
+        let grant = self.check_credentials(credentials, required_role)?;
+        permit.assign_client(grant.other_member).then_some(()).ok_or_else(build_connection_limit_error)
+    }
+}
+
 /// A running API. Dropping it closes the listeners and every connection.
-#[derive(Debug)]
 pub struct ApiHandle {
     pub stream_address: SocketAddr,
     pub http_address: SocketAddr,
-    access_keys: watch::Sender<BTreeSet<PublicKey>>,
+    pub reloader: CredentialReloader,
+    shared: Arc<Shared>,
     _stream_task: JoinSet<()>,
     _http_thread: HttpThread,
 }
@@ -60,7 +94,47 @@ pub struct ApiHandle {
 impl ApiHandle {
     /// Replaces the members whose access keys are accepted, also on open connections.
     pub fn set_members(&self, members: Arc<Vec<MemberRecord>>) {
-        self.access_keys.send_replace(members.iter().map(|record| record.member.access_key.key).collect());
+        let access_keys = members.iter().map(|record| (record.member.access_key.key, record.member.bank));
+        self.shared.access.send_modify(|policy| policy.access_keys = access_keys.collect());
+        self.shared.response_sizes.set_members(&members);
+    }
+}
+
+#[derive(Clone)]
+pub struct CredentialReloader {
+    access: watch::Sender<AccessPolicy>,
+    bank: BankId,
+    transport_key: SecretKey,
+    http_tls: TlsSlot,
+}
+
+impl CredentialReloader {
+    /// Reads the tokens and the HTTP certificate of `config` again. A token that is gone stops
+    /// working on open connections too. After an error, nothing has changed.
+    pub fn reload_credentials(&self, config: &ApiConfig) -> anyhow::Result<()> {
+        let mut new_policy = AccessPolicy::load(config, self.bank)?;
+        self.http_tls.replace_config(build_http_tls(config, &self.transport_key)?)?;
+        self.access.send_modify(|policy| {
+            new_policy.access_keys = std::mem::take(&mut policy.access_keys);
+            *policy = new_policy;
+        });
+        Ok(())
+    }
+}
+
+fn build_pinned_tls(
+    config: &ApiConfig,
+    address: SocketAddr,
+    transport_key: &SecretKey,
+) -> Option<ServerConfig> {
+    let build_config = || build_server_config(&Identity::new(transport_key), ClientAuthentication::Optional);
+    config.is_protected(address).then(build_config)
+}
+
+fn build_http_tls(config: &ApiConfig, transport_key: &SecretKey) -> anyhow::Result<Option<ServerConfig>> {
+    match &config.http_certificate {
+        Some(files) => web::load_certificate(files).map(Some),
+        None => Ok(build_pinned_tls(config, config.http_listen, transport_key)),
     }
 }
 
@@ -69,48 +143,47 @@ impl ApiHandle {
 pub async fn start_api(config: ApiConfig, context: ApiContext) -> anyhow::Result<ApiHandle> {
     let limits = config.limits;
     limits.validate()?;
-    let (access_keys, access_key_receiver) = watch::channel(BTreeSet::new());
-    let access = AccessPolicy::load(&config, access_key_receiver)?;
     let ApiContext { genesis, bank, transport_key, commands } = context;
+    let budgets = Budgets::new(&limits, genesis.fault_bound);
     let shared = Arc::new(Shared {
+        response_sizes: ResponseSizes::new(&genesis),
         genesis,
         commands,
-        access,
+        access: watch::Sender::new(AccessPolicy::load(&config, bank)?),
         limits,
         metrics: Metrics::new(),
         last_probe: Default::default(),
     });
-    let build_tls = |address| {
-        let build_config =
-            || build_server_config(&Identity::new(&transport_key), ClientAuthentication::Optional);
-        config.is_protected(address).then(build_config)
-    };
-    let http_tls = match &config.http_certificate {
-        Some(files) => Some(web::load_certificate(files)?),
-        None => build_tls(config.http_listen),
-    };
+    let http_tls = build_http_tls(&config, &transport_key)?;
 
     let http_thread = HttpThread::spawn().context("cannot start the HTTP thread")?;
     let http_server = {
         let _runtime = http_thread.runtime.enter();
-        HttpServer::bind(config.http_listen, http_tls, limits).context("api.http_listen")?
+        HttpServer::bind_with_budgets(config.http_listen, http_tls, limits, Some(Arc::clone(&budgets)))
+            .context("api.http_listen")?
     };
-    let stream_tls = build_tls(config.stream_listen).map(|tls| StreamTls {
+    let stream_tls = build_pinned_tls(&config, config.stream_listen, &transport_key).map(|tls| StreamTls {
         acceptor: Arc::new(tls).into(),
         handshake_runtime: http_thread.runtime.clone(),
     });
-    let listener =
-        Listener::bind(config.stream_listen, stream_tls.is_some(), limits).context("api.stream_listen")?;
+    let listener = Listener::bind(
+        config.stream_listen,
+        stream_tls.is_some(),
+        ConnectionTable::new(limits, Some(budgets)),
+    )
+    .context("api.stream_listen")?;
     let (stream_address, http_address) = (listener.get_address()?, http_server.get_address()?);
 
+    let http_tls = http_server.get_tls_slot();
     http_thread.runtime.spawn(http_server.serve(http::build_router(Arc::clone(&shared))));
     let mut stream_task = JoinSet::new();
-    stream_task.spawn(stream::serve_streams(listener, stream_tls, shared));
+    stream_task.spawn(stream::serve_streams(listener, stream_tls, Arc::clone(&shared)));
     tracing::info!(%bank, %stream_address, %http_address, "the API is listening");
     Ok(ApiHandle {
         stream_address,
         http_address,
-        access_keys,
+        reloader: CredentialReloader { access: shared.access.clone(), bank, transport_key, http_tls },
+        shared,
         _stream_task: stream_task,
         _http_thread: http_thread,
     })

@@ -1,12 +1,6 @@
-//! A TCP listener that bounds its connections, in total and for each remote address.
+//! A TCP listener whose connections are bounded by a [`ConnectionTable`].
 
-use std::{
-    collections::HashMap,
-    io::Write,
-    net::{IpAddr, SocketAddr},
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{io::Write, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use meridel_network::tls;
@@ -14,14 +8,10 @@ use meridel_types::{Error, ErrorCode, PublicKey};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
-    sync::{OwnedSemaphorePermit, Semaphore},
 };
 use tokio_rustls::TlsAcceptor;
 
-use crate::{
-    Limits,
-    memory::{MemoryPool, Quota},
-};
+use crate::connection_table::{ConnectionPermit, ConnectionTable};
 
 const BACKLOG: i32 = 1024;
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
@@ -32,36 +22,23 @@ pub(crate) trait Transport: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Transport for T {}
 
-/// What all connections from one remote address share.
-struct Client {
-    connection_permits: Arc<Semaphore>,
-    quota: Arc<Quota>,
-}
-
-/// Counts one connection against the limits until it is dropped.
-pub(crate) struct ConnectionPermit {
-    client: Arc<Client>,
-    _permits: [OwnedSemaphorePermit; 2],
-}
-
-impl ConnectionPermit {
-    pub(crate) fn get_quota(&self) -> Arc<Quota> {
-        Arc::clone(&self.client.quota)
-    }
-}
-
 pub(crate) struct Listener {
     socket: TcpListener,
     is_tls: bool,
-    limits: Limits,
-    connection_permits: Arc<Semaphore>,
-    pool: Arc<MemoryPool>,
-    clients: HashMap<IpAddr, Weak<Client>>,
+    table: Arc<ConnectionTable>,
+}
+
+pub(crate) fn build_connection_limit_error() -> Error {
+    ErrorCode::Overloaded.with("too many connections are already open")
 }
 
 impl Listener {
     /// Registers the socket with the current runtime.
-    pub(crate) fn bind(address: SocketAddr, is_tls: bool, limits: Limits) -> anyhow::Result<Self> {
+    pub(crate) fn bind(
+        address: SocketAddr,
+        is_tls: bool,
+        table: Arc<ConnectionTable>,
+    ) -> anyhow::Result<Self> {
         let bind_socket = || {
             let socket =
                 socket2::Socket::new(socket2::Domain::for_address(address), socket2::Type::STREAM, None)?;
@@ -77,10 +54,7 @@ impl Listener {
         Ok(Self {
             socket: bind_socket().with_context(|| format!("cannot listen on {address}"))?,
             is_tls,
-            limits,
-            connection_permits: Arc::new(Semaphore::new(limits.max_connections)),
-            pool: MemoryPool::new(limits.max_total_bytes),
-            clients: HashMap::new(),
+            table,
         })
     }
 
@@ -91,21 +65,21 @@ impl Listener {
     /// Returns the next connection within the limits. The others are closed at once, on a plain
     /// listener after the bytes of `encode_refusal`.
     pub(crate) async fn accept(
-        &mut self,
+        &self,
         encode_refusal: fn(Error) -> Vec<u8>,
-    ) -> (TcpStream, ConnectionPermit) {
+    ) -> (TcpStream, Arc<ConnectionPermit>) {
         loop {
+            // A flood of connections must leave the thread to its other tasks.
+            tokio::task::yield_now().await;
             match self.socket.accept().await {
-                Ok((socket, remote)) => match self.acquire_permit(remote.ip()) {
-                    Some(permit) => return (socket, permit),
+                Ok((socket, remote)) => match self.table.add_connection(remote.ip(), self.is_tls).await {
+                    Some(permit) => return (socket, Arc::new(permit)),
                     None if self.is_tls => {
                         tracing::debug!(%remote, "refused a connection: too many are open")
                     }
                     None => {
-                        let limit = self.limits.max_connections;
-                        let error =
-                            ErrorCode::Overloaded.with(format!("{limit} connections are already open"));
-                        let _ = socket.into_std().and_then(|mut socket| socket.write(&encode_refusal(error)));
+                        let refusal = encode_refusal(build_connection_limit_error());
+                        let _ = socket.into_std().and_then(|mut socket| socket.write(&refusal));
                     }
                 },
                 Err(error) => {
@@ -114,23 +88,6 @@ impl Listener {
                 }
             }
         }
-    }
-
-    fn acquire_permit(&mut self, address: IpAddr) -> Option<ConnectionPermit> {
-        let total_permit = Arc::clone(&self.connection_permits).try_acquire_owned().ok()?;
-        // All clients of a plain listener share the loopback address, so each connection counts as one.
-        let known_client = self.clients.get(&address).and_then(Weak::upgrade).filter(|_| self.is_tls);
-        let client = known_client.unwrap_or_else(|| {
-            let client = Arc::new(Client {
-                connection_permits: Arc::new(Semaphore::new(self.limits.max_connections_per_address)),
-                quota: Quota::new(Arc::clone(&self.pool)),
-            });
-            self.clients.retain(|_, client| client.strong_count() > 0);
-            self.clients.insert(address, Arc::downgrade(&client));
-            client
-        });
-        let address_permit = Arc::clone(&client.connection_permits).try_acquire_owned().ok()?;
-        Some(ConnectionPermit { client, _permits: [total_permit, address_permit] })
     }
 }
 

@@ -62,6 +62,8 @@ impl From<&Request> for RequestKind {
             Request::Read(_) => Self::Read,
             Request::GetReceipt { .. } | Request::FindReceipt { .. } => Self::Receipt,
             Request::GetHistory { .. } => Self::History,
+            // A client's ping, which reads nothing and must not wait behind storage queries.
+            Request::GetEpochLinks { first_epoch: u64::MAX } => Self::Status,
             Request::GetEpochLinks { .. } => Self::EpochLinks,
             Request::GetConsistencyProof { .. } => Self::ConsistencyProof,
             Request::GetNodeStatus => Self::Status,
@@ -71,9 +73,6 @@ impl From<&Request> for RequestKind {
 }
 
 impl RequestKind {
-    /// Reserved for the response to a storage query before the node builds it.
-    pub(crate) const STORAGE_RESPONSE_BYTES: usize = 1 << 20;
-
     /// Returns whether a small request of this kind can make the node read much from its disk.
     pub(crate) fn is_storage_query(self) -> bool {
         matches!(self, Self::Receipt | Self::History | Self::EpochLinks | Self::ConsistencyProof)

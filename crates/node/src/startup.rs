@@ -3,9 +3,9 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
-use meridel_api::{ApiContext, COMMAND_CAPACITY, start_api};
+use meridel_api::{ApiContext, COMMAND_CAPACITY, CredentialReloader, LogWriter, start_api};
 use meridel_keystore::{read_genesis, read_node_keys};
-use meridel_network::{Network, raise_file_limit};
+use meridel_network::Network;
 use meridel_replica::{Interceptor, Replica, ReplicaConfig};
 use meridel_storage::DiskStore;
 use tokio::{
@@ -21,49 +21,71 @@ use crate::{
     logging::install_subscriber,
 };
 
-/// File descriptors for the store and the API's clients.
-const RESERVED_FILE_COUNT: u64 = 512;
-/// For each member, two connections and two duplicate handshakes.
-const FILES_PER_MEMBER: u64 = 4;
+/// File descriptors for the store, for spare peer handshakes, and for members that are admitted later.
+const RESERVED_FILE_COUNT: u64 = 640;
+const API_LISTENER_COUNT: u64 = 2;
+/// For each member, two connections, and two handshakes in each direction.
+const FILES_PER_MEMBER: u64 = 6;
 
-/// Runs a node on the calling thread until SIGTERM or SIGINT, or until it fails. The thread must not
-/// belong to a Tokio runtime. If there is an `interceptor`, every peer message passes through it.
+/// Runs a node on the calling thread until SIGTERM or SIGINT, or until it fails. SIGHUP reloads its
+/// tokens and its HTTP certificate. The thread must not belong to a Tokio runtime. If there is an
+/// `interceptor`, every peer message passes through it.
 pub fn run_node(config_path: &Path, interceptor: Option<Box<dyn Interceptor>>) -> Result<()> {
     let config = NodeConfig::read(config_path)?;
-    install_subscriber(config.log);
+    let log_writer = LogWriter::start().context("cannot start the log thread")?;
+    install_subscriber(config.log, log_writer.clone());
     // Each huge page fault zeroes 2 MiB on the voting thread, and huge pages more than double the
     // resident memory. See journal/peer-network.md.
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         warn!(%error, "cannot disable transparent huge pages");
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let result = runtime.block_on(run_until_signal(config, interceptor));
+    let result = runtime.block_on(run_until_signal(config_path, config, interceptor));
     match &result {
         Ok(()) => info!("node stopped"),
         Err(error) => error!(cause = format!("{error:#}"), "node failed"),
     }
+    log_writer.finish();
     result
 }
 
-async fn run_until_signal(config: NodeConfig, interceptor: Option<Box<dyn Interceptor>>) -> Result<()> {
+async fn run_until_signal(
+    config_path: &Path,
+    config: NodeConfig,
+    interceptor: Option<Box<dyn Interceptor>>,
+) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let mut driver = start_driver(config, interceptor).await?;
-    let signal_name = tokio::select! {
-        biased;
-        _ = terminate.recv() => "SIGTERM",
-        _ = interrupt.recv() => "SIGINT",
-        error = driver.run_until_failure() => return Err(error),
+    let mut hangup = signal(SignalKind::hangup())?;
+    let (mut driver, reloader) = start_driver(config, interceptor).await?;
+    let signal_name = loop {
+        tokio::select! {
+            biased;
+            _ = terminate.recv() => break "SIGTERM",
+            _ = interrupt.recv() => break "SIGINT",
+            _ = hangup.recv() => {}
+            error = driver.run_until_failure() => return Err(error),
+        }
+        match NodeConfig::read(config_path).and_then(|config| reloader.reload_credentials(&config.api)) {
+            Ok(()) => info!("reloaded the tokens and the HTTP certificate"),
+            Err(error) => {
+                error!(cause = format!("{error:#}"), "cannot reload; the previous credentials stay in use")
+            }
+        }
     };
     info!(signal = signal_name, "node stopping");
     Ok(())
 }
 
-async fn start_driver(config: NodeConfig, interceptor: Option<Box<dyn Interceptor>>) -> Result<Driver> {
+async fn start_driver(
+    mut config: NodeConfig,
+    interceptor: Option<Box<dyn Interceptor>>,
+) -> Result<(Driver, CredentialReloader)> {
     let (bank, data_directory) = (config.bank, &config.data_directory);
     let genesis = Arc::new(read_genesis(&config.genesis)?);
     let chain_id = genesis.compute_chain_id();
     let keys = read_node_keys(&config.key_directory, bank)?;
-    check_file_limit(genesis.members.len())?;
+    let reserved_count = RESERVED_FILE_COUNT + FILES_PER_MEMBER * genesis.members.len() as u64;
+    config.api.limits.fit_file_limit(reserved_count, API_LISTENER_COUNT)?;
 
     // The channel holds at most one value for each sync that the replica has requested.
     let (sync_sender, syncs) = mpsc::unbounded_channel();
@@ -98,14 +120,7 @@ async fn start_driver(config: NodeConfig, interceptor: Option<Box<dyn Intercepto
         "node started"
     );
     let transport_key = keys.transport_key.get_public_key();
-    Ok(Driver::new(DriverParts { network, api, replica, commands, syncs, clock, transport_key, interceptor }))
-}
-
-fn check_file_limit(member_count: usize) -> Result<()> {
-    let limit = raise_file_limit().context("cannot raise the limit on open files")?;
-    let recommended_limit = RESERVED_FILE_COUNT + FILES_PER_MEMBER * member_count as u64;
-    if limit < recommended_limit {
-        warn!(limit, recommended_limit, "the hard limit on open files is too low; raise RLIMIT_NOFILE");
-    }
-    Ok(())
+    let reloader = api.reloader.clone();
+    let parts = DriverParts { network, api, replica, commands, syncs, clock, transport_key, interceptor };
+    Ok((Driver::new(parts), reloader))
 }

@@ -14,7 +14,10 @@ use tokio::{sync::mpsc, time::Instant};
 use super::frames::FrameWriter;
 use crate::{
     Command, Reply, Shared,
+    budget::Meter,
     command::{allocate_call_id, build_timeout_error},
+    connection_table::ConnectionPermit,
+    cost::STORAGE_RESPONSE_BYTES,
     memory::Reservation,
     metrics::{Interface, RequestKind},
 };
@@ -23,6 +26,8 @@ use crate::{
 const CALL_OVERHEAD_BYTES: usize = 1024;
 /// Storage queries run on the replica's thread, so a stream's further ones wait their turn.
 const MAX_ACTIVE_STORAGE_QUERIES: usize = 4;
+/// They also wait while this much is unsent.
+const MAX_UNSENT_BYTES: usize = 1 << 20;
 
 struct Call {
     client_id: u64,
@@ -45,12 +50,15 @@ pub(super) struct Calls {
     pub(super) commands: VecDeque<Command>,
     pub(super) output: FrameWriter,
     pub(super) memory: Reservation,
+    pub(super) meter: Option<Meter>,
+    /// Set while a storage query waits for the client's budget.
+    pub(super) query_start_time: Option<Instant>,
 }
 
 impl Calls {
     pub(super) fn new(
         shared: Arc<Shared>,
-        memory: Reservation,
+        permit: &ConnectionPermit,
         response_sender: mpsc::UnboundedSender<(u64, Response)>,
     ) -> Self {
         Self {
@@ -62,8 +70,14 @@ impl Calls {
             response_sender,
             commands: VecDeque::new(),
             output: FrameWriter::default(),
-            memory,
+            memory: permit.create_reservation(),
+            meter: permit.get_meter(),
+            query_start_time: None,
         }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.calls.is_empty()
     }
 
     /// Starts or refuses a request of `length` encoded bytes. An error ends the stream.
@@ -77,8 +91,11 @@ impl Calls {
         if self.call_ids.contains_key(&client_id) {
             return Err(ErrorCode::Malformed.with(format!("request id {client_id} is already in flight")));
         }
-        let (limit, reserved_count) =
-            (self.shared.limits.max_requests_in_flight, length + CALL_OVERHEAD_BYTES);
+        let (limit, kind) = (self.shared.limits.max_requests_in_flight, RequestKind::from(&request));
+        // A storage query reserves its response when it starts.
+        let response_bytes =
+            if kind.is_storage_query() { 0 } else { self.shared.response_sizes.estimate_bytes(&request) };
+        let reserved_count = length + CALL_OVERHEAD_BYTES + response_bytes;
         let admission = if self.calls.len() < limit {
             self.memory.try_grow(reserved_count)
         } else {
@@ -88,7 +105,7 @@ impl Calls {
             self.refuse_request(client_id, error);
             return Ok(());
         }
-        let (call_id, kind) = (allocate_call_id(), RequestKind::from(&request));
+        let call_id = allocate_call_id();
         let mut call = Call { client_id, kind, started_at: now, reserved_count, deferred_request: None };
         if kind.is_storage_query() {
             call.deferred_request = Some(Box::new(request));
@@ -109,11 +126,19 @@ impl Calls {
     /// Starts the storage queries whose turn has come. They wait while earlier responses are
     /// unsent, so that a client that reads slowly gets its answers later instead of refusals.
     pub(super) fn start_deferred_calls(&mut self) {
-        while self.active_query_count < MAX_ACTIVE_STORAGE_QUERIES
-            && self.output.get_unsent_count() < RequestKind::STORAGE_RESPONSE_BYTES
+        // Another member's responses are paced, so that more would only delay its receipts.
+        let (max_query_count, max_unsent_bytes) =
+            if self.meter.is_some() { (1, 1) } else { (MAX_ACTIVE_STORAGE_QUERIES, MAX_UNSENT_BYTES) };
+        self.query_start_time = None;
+        while self.active_query_count < max_query_count
+            && self.output.get_unsent_count() < max_unsent_bytes
             && let Some(call_id) = self.deferred_ids.first().copied()
         {
-            if let Err(error) = self.memory.try_grow(RequestKind::STORAGE_RESPONSE_BYTES) {
+            self.query_start_time = self.meter.as_ref().and_then(|meter| meter.find_start_time(true));
+            if self.query_start_time.is_some() {
+                return;
+            }
+            if let Err(error) = self.memory.try_grow(STORAGE_RESPONSE_BYTES) {
                 if self.active_query_count > 0 {
                     return;
                 }
@@ -124,7 +149,7 @@ impl Calls {
             self.deferred_ids.remove(&call_id);
             self.active_query_count += 1;
             let call = self.calls.get_mut(&call_id).expect("a deferred call is in flight");
-            call.reserved_count += RequestKind::STORAGE_RESPONSE_BYTES;
+            call.reserved_count += STORAGE_RESPONSE_BYTES;
             let request = call.deferred_request.take().expect("a deferred call has its request");
             self.push_call_command(call_id, *request);
         }
@@ -167,7 +192,8 @@ impl Calls {
     }
 
     fn push_call_command(&mut self, id: u64, request: Request) {
-        let reply = Reply::for_stream(id, self.response_sender.clone());
+        let reply =
+            Reply::for_stream(id, self.response_sender.clone()).with_meter(self.meter.as_ref(), &request);
         self.commands.push_back(Command::Call { id, request, reply });
     }
 

@@ -3,7 +3,7 @@
 use std::{pin::pin, sync::Arc};
 
 use meridel_types::{
-    Error, ErrorCode, PublicKey,
+    Error, ErrorCode,
     api::{ClientFrame, Response, ServerFrame},
 };
 use tokio::{
@@ -18,15 +18,18 @@ use super::{
 };
 use crate::{
     Shared,
-    access::Role,
+    access::{Credentials, Role, TokenDigest},
     command::build_shutdown_error,
+    connection_table::ConnectionPermit,
+    cost,
     listener::{Transport, wait_for_client_close},
-    memory::Reservation,
     metrics::Interface,
 };
 
 /// After this many frames, the other streams and the replica get their turn.
 const FRAMES_PER_TURN: usize = 128;
+/// Fewer for another member, whose requests are charged in full only once the replica has seen them.
+const METERED_FRAMES_PER_TURN: usize = 8;
 
 /// Why a stream ends.
 enum Closure {
@@ -51,7 +54,11 @@ pub(super) struct Connection {
     shared: Arc<Shared>,
     reader: ReadHalf<Box<dyn Transport>>,
     writer: WriteHalf<Box<dyn Transport>>,
+    permit: Arc<ConnectionPermit>,
+    credentials: Credentials,
     role: Role,
+    /// Set while input waits for the client's budget.
+    resume_time: Option<Instant>,
     input: FrameReader,
     /// Whether `input` may hold complete frames.
     has_backlog: bool,
@@ -66,17 +73,20 @@ impl Connection {
     pub(super) fn new(
         shared: Arc<Shared>,
         transport: Box<dyn Transport>,
-        role: Role,
-        memory: Reservation,
+        credentials: Credentials,
+        permit: Arc<ConnectionPermit>,
     ) -> Self {
         let (reader, writer) = tokio::io::split(transport);
         let (response_sender, responses) = mpsc::unbounded_channel();
         Self {
-            calls: Calls::new(Arc::clone(&shared), memory, response_sender),
+            calls: Calls::new(Arc::clone(&shared), &permit, response_sender),
             shared,
             reader,
             writer,
-            role,
+            permit,
+            credentials,
+            role: Role::Anonymous,
+            resume_time: None,
             input: FrameReader::default(),
             has_backlog: false,
             responses,
@@ -85,9 +95,11 @@ impl Connection {
         }
     }
 
-    /// Serves the stream until it ends or `access_key` is revoked, and then cancels its calls.
-    pub(super) async fn run(mut self, access_key: Option<PublicKey>) {
-        let Err(closure) = self.serve(access_key).await;
+    /// Serves the stream until it ends, is evicted or loses its credentials, and then cancels its calls.
+    pub(super) async fn run(mut self) {
+        let permit = Arc::clone(&self.permit);
+        let Err(closure) =
+            permit.run_until_eviction(self.serve()).await.unwrap_or(Err(Closure::Disconnected));
         self.responses.close();
         self.calls.cancel_all_calls();
         for command in self.calls.commands.drain(..) {
@@ -103,18 +115,22 @@ impl Connection {
                 }
                 wait_for_client_close(self.reader.unsplit(self.writer)).await
             };
-            let _ = tokio::time::timeout(self.shared.limits.get_handshake_timeout(), close).await;
+            permit
+                .run_until_eviction(tokio::time::timeout(self.shared.limits.get_handshake_timeout(), close))
+                .await;
         }
     }
 
-    async fn serve(&mut self, access_key: Option<PublicKey>) -> Result<std::convert::Infallible, Closure> {
+    async fn serve(&mut self) -> Result<std::convert::Infallible, Closure> {
         let shared = Arc::clone(&self.shared);
-        let mut revocation = pin!(shared.access.wait_for_revocation(access_key));
+        let mut access = shared.access.subscribe();
+        self.update_role()?;
         let mut timer = pin!(sleep_until(Instant::now()));
         let mut is_timer_set = false;
         loop {
             let now = Instant::now();
             self.process_input(now)?;
+            self.permit.set_idle_since(self.calls.is_empty().then_some(now));
             if self.has_backlog {
                 tokio::task::yield_now().await;
             }
@@ -128,7 +144,7 @@ impl Connection {
             let accepts_input = self.accepts_input();
             tokio::select! {
                 biased;
-                () = &mut revocation => Err(ErrorCode::Unauthorized.with("the access key was replaced"))?,
+                Ok(()) = access.changed() => self.update_role()?,
                 () = &mut timer, if is_timer_set => {
                     is_timer_set = false;
                     self.check_deadlines(Instant::now())?;
@@ -152,15 +168,31 @@ impl Connection {
         }
     }
 
-    /// Input waits while the node's channel is full, or while a client over its limit does not read.
+    fn update_role(&mut self) -> Result<(), Error> {
+        self.role = self.shared.check_credentials(&self.credentials, Role::Client)?.role;
+        Ok(())
+    }
+
+    /// Returns false if the client has used up its share of the thread.
+    fn check_budget(&mut self) -> bool {
+        self.resume_time = self.calls.meter.as_ref().and_then(|meter| meter.find_start_time(false));
+        self.resume_time.is_none()
+    }
+
+    /// Input waits while the node's channel is full, while a client over its limit does not read, and
+    /// for the client's budget.
     fn accepts_input(&self) -> bool {
         let Calls { commands, output, memory, .. } = &self.calls;
-        commands.is_empty() && (output.get_unsent_count() == 0 || memory.has_capacity(0))
+        self.resume_time.is_none()
+            && commands.is_empty()
+            && (output.get_unsent_count() == 0 || memory.has_capacity(0))
     }
 
     fn process_input(&mut self, now: Instant) -> Result<(), Error> {
-        if self.has_backlog && self.accepts_input() {
-            for _ in 0..FRAMES_PER_TURN {
+        if self.check_budget() && self.has_backlog && self.accepts_input() {
+            let frame_count =
+                if self.calls.meter.is_some() { METERED_FRAMES_PER_TURN } else { FRAMES_PER_TURN };
+            for _ in 0..frame_count {
                 let Some(input) = self.input.take_frame(&mut self.calls.memory)? else {
                     self.has_backlog = false;
                     break;
@@ -184,8 +216,12 @@ impl Connection {
     }
 
     fn handle_input(&mut self, now: Instant, input: Input) -> Result<(), Error> {
+        if let Some(meter) = &self.calls.meter {
+            let (Input::Frame { length, .. } | Input::Refused { length, .. }) = input;
+            meter.charge_thread_time(cost::FRAME_TIME + cost::estimate_transfer_time(length));
+        }
         match input {
-            Input::Refused { id, error } => self.calls.refuse_request(id, error),
+            Input::Refused { id, error, .. } => self.calls.refuse_request(id, error),
             Input::Frame { frame: ClientFrame::Request { id, request }, length } => {
                 match self.role.require(Role::get_required(&request)) {
                     Ok(()) => self.calls.start_call(now, id, request, length)?,
@@ -194,7 +230,8 @@ impl Connection {
             }
             Input::Frame { frame: ClientFrame::Cancel { id }, .. } => self.calls.cancel_request(id),
             Input::Frame { frame: ClientFrame::Authenticate { operator_token }, .. } => {
-                self.role = self.shared.access.check_token(&operator_token)?;
+                self.credentials.token = Some(TokenDigest::new(&operator_token));
+                self.update_role()?;
             }
         }
         Ok(())
@@ -224,7 +261,16 @@ impl Connection {
             self.write_deadline.get_or_insert((deadline, self.calls.output.get_unsent_count()));
         }
         let write_deadline = self.write_deadline.map(|(deadline, _)| deadline);
-        [self.read_deadline, write_deadline, self.calls.get_next_deadline()].into_iter().flatten().min()
+        [
+            self.read_deadline,
+            write_deadline,
+            self.calls.get_next_deadline(),
+            self.resume_time,
+            self.calls.query_start_time,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     fn check_deadlines(&mut self, now: Instant) -> Result<(), Closure> {

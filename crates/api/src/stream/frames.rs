@@ -23,6 +23,7 @@ pub(super) enum Input {
     /// A request that is discarded unread, because there is no buffer space for it.
     Refused {
         id: u64,
+        length: usize,
         error: Error,
     },
 }
@@ -76,7 +77,7 @@ impl FrameReader {
             }
             if let Err(error) = memory.try_grow(length) {
                 self.discard_count = LENGTH_BYTES + length;
-                return Ok(Some(Input::Refused { id: u64::from_le_bytes(*id), error }));
+                return Ok(Some(Input::Refused { id: u64::from_le_bytes(*id), length, error }));
             }
             self.reserved_count = length;
         }

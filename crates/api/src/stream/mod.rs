@@ -7,7 +7,7 @@ mod frames;
 use std::{io, sync::Arc};
 
 use meridel_types::{
-    Error, ErrorCode, PublicKey,
+    Error, ErrorCode,
     api::{ClientFrame, STREAM_PREAMBLE},
     decode,
 };
@@ -23,9 +23,10 @@ use tokio_rustls::TlsAcceptor;
 use self::{connection::Connection, frames::encode_refusal};
 use crate::{
     Shared,
-    access::Role,
-    listener::{ConnectionPermit, Listener, Transport, open_transport, wait_for_client_close},
-    memory::Reservation,
+    access::{Credentials, Role, TokenDigest},
+    budget::PacedTransport,
+    connection_table::ConnectionPermit,
+    listener::{Listener, Transport, open_transport, wait_for_client_close},
     metrics::Interface,
 };
 
@@ -39,7 +40,7 @@ pub(crate) struct StreamTls {
     pub(crate) handshake_runtime: Handle,
 }
 
-pub(crate) async fn serve_streams(mut listener: Listener, tls: Option<StreamTls>, shared: Arc<Shared>) {
+pub(crate) async fn serve_streams(listener: Listener, tls: Option<StreamTls>, shared: Arc<Shared>) {
     let mut connections = JoinSet::new();
     loop {
         let (socket, permit) = listener.accept(encode_refusal).await;
@@ -50,35 +51,42 @@ pub(crate) async fn serve_streams(mut listener: Listener, tls: Option<StreamTls>
 
 async fn serve_stream(
     socket: TcpStream,
-    permit: ConnectionPermit,
+    permit: Arc<ConnectionPermit>,
     tls: Option<StreamTls>,
     shared: Arc<Shared>,
 ) -> Option<()> {
-    let handshake = run_handshake(socket, tls.as_ref().map(|tls| tls.acceptor.clone()), Arc::clone(&shared));
-    let (transport, role, access_key) = match tls {
+    let handshake = {
+        let (acceptor, permit, shared) =
+            (tls.as_ref().map(|tls| tls.acceptor.clone()), Arc::clone(&permit), Arc::clone(&shared));
+        async move { permit.run_until_eviction(run_handshake(socket, acceptor, &permit, &shared)).await? }
+    };
+    let (transport, credentials) = match tls {
         Some(tls) => tls.handshake_runtime.spawn(handshake).await.ok()??,
         None => handshake.await?,
     };
     let _stream_count = shared.metrics.count_stream();
-    let memory = Reservation::new(permit.get_quota(), shared.limits.max_connection_bytes);
-    Connection::new(Arc::clone(&shared), transport, role, memory).run(access_key).await;
+    let transport = Box::new(PacedTransport::new(transport, Arc::clone(&permit)));
+    Connection::new(Arc::clone(&shared), transport, credentials, permit).run().await;
     Some(())
 }
 
-/// Returns an authenticated stream, its role, and the access key on which the role rests, if any.
+/// Returns an authenticated stream.
 async fn run_handshake(
     socket: TcpStream,
     acceptor: Option<TlsAcceptor>,
-    shared: Arc<Shared>,
-) -> Option<(Box<dyn Transport>, Role, Option<PublicKey>)> {
+    permit: &ConnectionPermit,
+    shared: &Shared,
+) -> Option<(Box<dyn Transport>, Credentials)> {
     let handshake_timeout = shared.limits.get_handshake_timeout();
     let (deadline, is_tls) = (Instant::now() + handshake_timeout, acceptor.is_some());
     let (mut transport, key) = open_transport(socket, acceptor, handshake_timeout).await?;
-    let connection_role = shared.access.get_connection_role(is_tls, key);
+    let mut credentials = Credentials { is_tls, key, token: None };
     transport.write_all(&STREAM_PREAMBLE).await.ok()?;
     transport.flush().await.ok()?;
-    match timeout_at(deadline, read_handshake(&mut transport, connection_role, &shared)).await.ok()?.ok()? {
-        Ok(role) => Some((transport, role, key.filter(|_| connection_role == Role::Client))),
+    let result =
+        timeout_at(deadline, read_handshake(&mut transport, &mut credentials, shared)).await.ok()?.ok()?;
+    match result.and_then(|()| shared.authorize_connection(permit, &credentials, Role::Client)) {
+        Ok(()) => Some((transport, credentials)),
         Err(error) => {
             shared.metrics.count_error(Interface::Stream, error.code);
             let close = async {
@@ -94,23 +102,25 @@ async fn run_handshake(
 /// Reads the preamble and, from a client that has no role yet, its token.
 async fn read_handshake(
     transport: &mut Box<dyn Transport>,
-    role: Role,
+    credentials: &mut Credentials,
     shared: &Shared,
-) -> io::Result<Result<Role, Error>> {
+) -> io::Result<Result<(), Error>> {
     let mut preamble = [0; STREAM_PREAMBLE.len()];
     transport.read_exact(&mut preamble).await?;
     if let Err(error) = check_preamble(preamble) {
         return Ok(Err(error));
     }
-    let Err(error) = role.require(Role::Client) else { return Ok(Ok(role)) };
+    if shared.check_credentials(credentials, Role::Client).is_ok() {
+        return Ok(Ok(()));
+    }
     let length = transport.read_u32_le().await? as usize;
-    let mut buffer = [0; MAX_AUTHENTICATE_BYTES];
-    let Some(frame) = buffer.get_mut(..length) else { return Ok(Err(error)) };
-    transport.read_exact(frame).await?;
-    Ok(match decode(frame) {
-        Ok(ClientFrame::Authenticate { operator_token }) => shared.access.check_token(&operator_token),
-        _ => Err(error),
-    })
+    if let Some(frame) = [0; MAX_AUTHENTICATE_BYTES].get_mut(..length) {
+        transport.read_exact(frame).await?;
+        if let Ok(ClientFrame::Authenticate { operator_token }) = decode(frame) {
+            credentials.token = Some(TokenDigest::new(&operator_token));
+        }
+    }
+    Ok(Ok(()))
 }
 
 fn check_preamble([name @ .., version]: [u8; 8]) -> Result<(), Error> {

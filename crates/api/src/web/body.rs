@@ -38,7 +38,7 @@ impl<S: Sync, const MAX_BYTES: usize> FromRequest<S> for LimitedBody<MAX_BYTES> 
 
     async fn from_request(request: Request, _state: &S) -> Result<Self, HttpError> {
         let connection = request.extensions().get::<ConnectionInfo>().expect("HttpServer adds the extension");
-        let (limits, mut reservation) = (connection.limits, connection.create_reservation());
+        let (limits, mut reservation) = (connection.limits, connection.permit.create_reservation());
         let transfer = collect_body(request.into_body(), MAX_BYTES, &mut reservation);
         let bytes = tokio::time::timeout(limits.get_transfer_timeout(), transfer).await.map_err(|_| {
             let message = format!("the body was incomplete after {} ms", limits.transfer_timeout_ms);
@@ -86,7 +86,7 @@ pub(super) async fn reserve_response(
     else {
         return Ok(response);
     };
-    let mut reservation = connection.create_reservation();
+    let mut reservation = connection.permit.create_reservation();
     if may_refuse {
         reservation.try_grow(length as usize)?;
     } else {

@@ -25,7 +25,7 @@ use rustls::{
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     sign::{CertifiedKey, SingleCertAndKey},
 };
-use tokio::{net::TcpStream, task::JoinSet};
+use tokio::{net::TcpStream, sync::watch, task::JoinSet, time::Instant};
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 
@@ -33,8 +33,9 @@ pub use self::{body::*, error::*};
 pub use crate::access::TokenDigest;
 use crate::{
     CertificateFiles, Limits,
-    listener::{ConnectionPermit, Listener, open_transport, wait_for_client_close},
-    memory::{Quota, Reservation},
+    budget::{Budgets, PacedTransport},
+    connection_table::{ConnectionPermit, ConnectionTable},
+    listener::{Listener, open_transport, wait_for_client_close},
 };
 
 /// Bounds the request line and the headers.
@@ -47,32 +48,52 @@ pub struct ConnectionInfo {
     /// The key whose possession the client proved in the TLS handshake.
     pub client_key: Option<PublicKey>,
     limits: Limits,
-    quota: Arc<Quota>,
-}
-
-impl ConnectionInfo {
-    pub(crate) fn create_reservation(&self) -> Reservation {
-        Reservation::new(Arc::clone(&self.quota), self.limits.max_connection_bytes)
-    }
+    pub(crate) permit: Arc<ConnectionPermit>,
 }
 
 /// An HTTP/1.1 listener.
 pub struct HttpServer {
     listener: Listener,
-    acceptor: Option<TlsAcceptor>,
+    tls: TlsSlot,
     limits: Limits,
+}
+
+/// The TLS configuration that a server uses for new connections.
+#[derive(Clone, Debug)]
+pub struct TlsSlot(watch::Sender<Option<Arc<ServerConfig>>>);
+
+impl TlsSlot {
+    /// Fails if the listener would change between plain HTTP and TLS.
+    pub fn replace_config(&self, tls: Option<ServerConfig>) -> anyhow::Result<()> {
+        anyhow::ensure!(tls.is_some() == self.0.borrow().is_some(), "turning TLS on or off needs a restart");
+        self.0.send_replace(tls.map(Arc::new));
+        Ok(())
+    }
 }
 
 impl HttpServer {
     /// Binds `address` in the current runtime, and refuses plain HTTP off loopback.
     pub fn bind(address: SocketAddr, tls: Option<ServerConfig>, limits: Limits) -> anyhow::Result<Self> {
+        Self::bind_with_budgets(address, tls, limits, None)
+    }
+
+    pub(crate) fn bind_with_budgets(
+        address: SocketAddr,
+        tls: Option<ServerConfig>,
+        limits: Limits,
+        budgets: Option<Arc<Budgets>>,
+    ) -> anyhow::Result<Self> {
         limits.validate()?;
         anyhow::ensure!(
             tls.is_some() || address.ip().is_loopback(),
             "{address} is not on loopback, so it needs TLS"
         );
-        let listener = Listener::bind(address, tls.is_some(), limits)?;
-        Ok(Self { listener, acceptor: tls.map(|config| Arc::new(config).into()), limits })
+        let listener = Listener::bind(address, tls.is_some(), ConnectionTable::new(limits, budgets))?;
+        Ok(Self { listener, tls: TlsSlot(watch::Sender::new(tls.map(Arc::new))), limits })
+    }
+
+    pub fn get_tls_slot(&self) -> TlsSlot {
+        self.tls.clone()
     }
 
     pub fn get_address(&self) -> std::io::Result<SocketAddr> {
@@ -80,7 +101,7 @@ impl HttpServer {
     }
 
     /// Serves `router` until the future is dropped, which closes every connection.
-    pub async fn serve(mut self, router: Router) {
+    pub async fn serve(self, router: Router) {
         let router = router
             .layer(middleware::from_fn(body::reserve_response))
             .layer(middleware::from_fn(browser::refuse_foreign_pages))
@@ -92,33 +113,32 @@ impl HttpServer {
         loop {
             let (socket, permit) = self.listener.accept(error::encode_refusal).await;
             while connections.try_join_next().is_some() {}
-            connections.spawn(serve_connection(
-                socket,
-                permit,
-                self.acceptor.clone(),
-                self.limits,
-                router.clone(),
-            ));
+            let acceptor = self.tls.0.borrow().clone().map(TlsAcceptor::from);
+            let connection =
+                serve_connection(socket, Arc::clone(&permit), acceptor, self.limits, router.clone());
+            connections.spawn(async move { permit.run_until_eviction(connection).await });
         }
     }
 }
 
 async fn serve_connection(
     socket: TcpStream,
-    permit: ConnectionPermit,
+    permit: Arc<ConnectionPermit>,
     acceptor: Option<TlsAcceptor>,
     limits: Limits,
     router: Router,
 ) -> Option<()> {
     let is_tls = acceptor.is_some();
     let (transport, client_key) = open_transport(socket, acceptor, limits.get_handshake_timeout()).await?;
-    let mut transport = TimeoutStream::new(transport);
+    let mut transport = TimeoutStream::new(PacedTransport::new(transport, Arc::clone(&permit)));
     transport.set_write_timeout(Some(limits.get_transfer_timeout()));
-    let info = ConnectionInfo { is_tls, client_key, limits, quota: permit.get_quota() };
+    let info = ConnectionInfo { is_tls, client_key, limits, permit };
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(info.clone());
-        router.call(request)
+        info.permit.set_idle_since(None);
+        let (response, permit) = (router.call(request), Arc::clone(&info.permit));
+        async move { response.await.inspect(|_| permit.set_idle_since(Some(Instant::now()))) }
     });
     let parts = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())

@@ -35,6 +35,7 @@ pub struct TestApi {
     pub consortium: TestConsortium,
     pub operator_token: String,
     pub client_token: String,
+    pub config: ApiConfig,
     _directory: TempDir,
 }
 
@@ -63,8 +64,16 @@ impl TestApi {
             transport_key: consortium.secrets[0].transport_key.clone(),
             commands: sender,
         };
-        let handle = start_api(config, context).await?;
-        let api = Self { handle, commands, consortium, operator_token, client_token, _directory: directory };
+        let handle = start_api(config.clone(), context).await?;
+        let api = Self {
+            handle,
+            commands,
+            consortium,
+            operator_token,
+            client_token,
+            config,
+            _directory: directory,
+        };
         api.set_members(api.consortium.genesis.members.clone());
         Ok(api)
     }

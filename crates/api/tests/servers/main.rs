@@ -3,4 +3,5 @@
 mod access;
 mod fixture;
 mod http;
+mod limits;
 mod stream;

@@ -11,7 +11,7 @@ use crate::fixture::*;
 
 const STATUS: Request = Request::GetNodeStatus;
 
-fn encode_requests(ids: std::ops::Range<u64>, request: &Request) -> Vec<u8> {
+pub fn encode_requests(ids: std::ops::Range<u64>, request: &Request) -> Vec<u8> {
     ids.flat_map(|id| encode_frame(&ClientFrame::Request { id, request: request.clone() })).collect()
 }
 

@@ -1,0 +1,81 @@
+//! What a request costs the node, estimated before the node has seen it.
+
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
+
+use meridel_types::{Genesis, Item, MemberRecord, api::Request};
+
+use crate::metrics::RequestKind;
+
+/// Paths, headers and the state summary of a read, or the counters of a status.
+const SMALL_RESPONSE_BYTES: usize = 4096;
+/// A voter's signature in a certificate, or its line in a status.
+const BYTES_PER_MEMBER: usize = 64;
+const BYTES_PER_ACCOUNT: usize = 32;
+pub(crate) const STORAGE_RESPONSE_BYTES: usize = 1 << 20;
+
+/// Decoding a request, tracking it, and encoding its answer.
+pub(crate) const FRAME_TIME: Duration = Duration::from_micros(10);
+/// Decrypting, decoding and hashing.
+const NANOSECONDS_PER_BYTE: u64 = 10;
+/// A batch's share of a combined signature check.
+const BATCH_TIME: Duration = Duration::from_micros(20);
+/// Charged before the measured time, so that concurrent queries of one member start one by one.
+const STORAGE_QUERY_TIME: Duration = Duration::from_micros(100);
+/// The signatures of a proof or a motion, or the single checks that one forged batch causes for the
+/// batches that were checked with it.
+pub(crate) const SIGNATURE_CHECK_TIME: Duration = Duration::from_millis(3);
+
+/// The sizes of the responses that depend on the member list.
+#[derive(Debug)]
+pub(crate) struct ResponseSizes {
+    currency_count: usize,
+    member_count: AtomicUsize,
+    member_list_bytes: AtomicUsize,
+}
+
+impl ResponseSizes {
+    pub(crate) fn new(genesis: &Genesis) -> Self {
+        Self { currency_count: genesis.currencies.len(), member_count: 0.into(), member_list_bytes: 0.into() }
+    }
+
+    pub(crate) fn set_members(&self, members: &[MemberRecord]) {
+        self.member_count.store(members.len(), Relaxed);
+        // A decoded record is its fixed part and, at most, its encoded length on the heap.
+        self.member_list_bytes
+            .store(size_of_val(members) + borsh::object_length(members).unwrap_or(0), Relaxed);
+    }
+
+    /// Returns the bytes to reserve before the node builds the response. A submission's receipt is
+    /// about as large as the submission, which is already counted.
+    pub(crate) fn estimate_bytes(&self, request: &Request) -> usize {
+        let small_bytes = SMALL_RESPONSE_BYTES + BYTES_PER_MEMBER * self.member_count.load(Relaxed);
+        match request {
+            Request::Submit(_) => 0,
+            Request::Read(query) => {
+                small_bytes
+                    + usize::from(query.bank.is_some()) * BYTES_PER_ACCOUNT * self.currency_count
+                    + usize::from(query.include_members) * self.member_list_bytes.load(Relaxed)
+            }
+            _ if RequestKind::from(request).is_storage_query() => STORAGE_RESPONSE_BYTES,
+            _ => small_bytes,
+        }
+    }
+}
+
+pub(crate) fn estimate_transfer_time(byte_count: usize) -> Duration {
+    Duration::from_nanos(NANOSECONDS_PER_BYTE * byte_count as u64)
+}
+
+/// Returns the voting thread's time for `request` that the node cannot measure, because it does that
+/// work for many requests together.
+pub(crate) fn estimate_shared_time(request: &Request) -> Duration {
+    match request {
+        Request::Submit(Item::Batch(_)) | Request::Read(_) => BATCH_TIME,
+        Request::Submit(_) => SIGNATURE_CHECK_TIME,
+        _ if RequestKind::from(request).is_storage_query() => STORAGE_QUERY_TIME,
+        _ => Duration::ZERO,
+    }
+}
