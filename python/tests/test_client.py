@@ -3,9 +3,11 @@
 import datetime
 import http.server
 import json
+import socket
 import ssl
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import pytest
@@ -13,7 +15,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from test_vectors import LEDGERS, VECTORS, parse_value
 
 import meridel
-from meridel import failover, formats, transport
+from meridel import failover, formats, hedging, transport
+from meridel.membership import EpochChain
 
 
 class Ledger:
@@ -106,7 +109,9 @@ def test_fails_over_past_silent_and_lying_nodes(ledger, start_node):
 
 
 def run_call(attempt, nodes):
-    return failover.Call(attempt, nodes, transport.build_pinning_context(None), 1, 60).run()
+    membership = EpochChain(Ledger(VECTORS[LEDGERS[0]]).genesis).get_newest()
+    context, latency = transport.build_pinning_context(None), hedging.LatencyEstimate(4)
+    return failover.Call(attempt, nodes, context, membership, 60, latency).run()
 
 
 def test_asks_no_other_node_while_it_verifies(start_node):
@@ -116,9 +121,9 @@ def test_asks_no_other_node_while_it_verifies(start_node):
         sessions.append(session)
         session.send_request("/")
         # On a loaded machine, a hedge can precede the response and start just after it.
-        time.sleep(failover.HEDGE_DELAY_SECONDS)
+        time.sleep(hedging.MIN_HEDGE_DELAY_SECONDS)
         session_count = len(sessions)
-        time.sleep(3 * failover.HEDGE_DELAY_SECONDS)
+        time.sleep(3 * hedging.MIN_HEDGE_DELAY_SECONDS)
         return len(sessions) - session_count
 
     assert run_call(verify_slowly, [start_node(lambda path: (200, [])) for _ in range(8)]) == 0
@@ -180,6 +185,70 @@ def test_sends_nothing_to_a_server_with_another_key(ledger, start_node):
     assert seen_headers[0]["Authorization"] == "Bearer secret"
 
 
+def test_protect_loopback_of_the_configuration_uses_tls(ledger, start_node, tmp_path):
+    key = Ed25519PrivateKey.generate()
+    node = replace(start_node(ledger.answer_honestly, key), transport_key=key.public_key().public_bytes_raw())
+    (tmp_path / "genesis.json").write_text(meridel.format_json(ledger.genesis))
+    path = tmp_path / "client.toml"
+    path.write_text('genesis = "genesis.json"\nbank = "B001ZZT0"\nprotect_loopback = true\n')
+    client = meridel.Client.from_config_file(path, nodes=[node], timeout=20)
+    assert client.submit_batch(ledger.batch).position == ledger.receipt["position"]
+
+
+def test_each_bank_fails_over_to_its_own_successor(ledger):
+    banks = [member.bank for member in ledger.genesis.members]
+    assert [node.bank for node in meridel.Client(ledger.genesis, banks[2]).nodes] == banks[2:] + banks[:2]
+
+
+def test_refusals_of_members_without_a_vote_end_no_call(ledger, start_node):
+    nodes = [replace(start_node(refuse_with("wrong_chain")), bank=f"X00{index}ZZT0") for index in range(4)]
+    assert ledger.build_client([*nodes, start_node(ledger.answer_honestly)]).submit_batch(ledger.batch)
+
+
+def test_a_silent_address_of_a_name_hides_no_other(start_node, monkeypatch):
+    key = Ed25519PrivateKey.generate()
+    node = start_node(lambda path: (200, "answer"), key)
+    port, resolve = int(node.address.rpartition(":")[2]), socket.getaddrinfo
+
+    def resolve_name(host, *arguments, **options):
+        addresses = ["127.0.0.2", "127.0.0.1"] if host == "node.invalid" else [host]
+        return [record for address in addresses for record in resolve(address, *arguments, **options)]
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_name)
+    node = replace(node, address=f"node.invalid:{port}", transport_key=key.public_key().public_bytes_raw())
+    with socket.create_server(("127.0.0.2", port)):
+        assert run_call(lambda session: session.send_request("/"), [node]) == b'"answer"'
+
+
+def test_hedge_delay_follows_the_latency():
+    latency = hedging.LatencyEstimate(31)
+    for seconds, expected in [(0.01, 0.5), (0.8, 1.6), (60, 4), (0.01, 0.5)]:
+        for _ in range(200):
+            latency.record_latency(seconds)
+        assert latency.compute_hedge_delay() == pytest.approx(expected)
+
+
+def test_saturated_cluster_refuses_batches_without_a_copy_of_each(ledger, start_node, monkeypatch):
+    monkeypatch.setattr(hedging, "MIN_HEDGE_DELAY_SECONDS", 4.0)
+    copies = []
+    nodes = [start_node(refuse_with("overloaded"), None, copies if index else None) for index in range(4)]
+    client = ledger.build_client(nodes)
+    for _ in range(20):
+        with pytest.raises(meridel.UnknownResultError) as raised:
+            client.submit_batch(ledger.batch)
+        assert raised.value.code == "overloaded"
+    assert 1 <= len(copies) <= 6
+
+
+def test_a_node_that_falsely_says_overloaded_stops_no_batch(start_node):
+    ledger = Ledger(VECTORS[LEDGERS[0]])
+    client = ledger.build_client([start_node(refuse_with("overloaded")), start_node(ledger.answer_honestly)])
+    client._window = hedging.FailoverWindow(60)
+    with ThreadPoolExecutor(12) as executor:
+        answers = list(executor.map(client.submit_batch, [ledger.batch] * 24))
+    assert {answer.position for answer in answers} == {ledger.receipt["position"]}
+
+
 def test_only_loopback_is_plain():
     assert all(map(transport.is_loopback, ["127.0.0.1", "::1", "localhost"]))
     assert not any(
@@ -205,6 +274,8 @@ def test_reads_only_private_key_files_of_the_right_role(tmp_path):
     path.chmod(0o640)
     with pytest.raises(meridel.InvalidDataError, match="chmod 600"):
         meridel.read_secret_key(path, formats.KeyRole.PAYMENT)
+    path.chmod(0o440)
+    assert meridel.read_secret_key(path, formats.KeyRole.PAYMENT).public_key() == key.public_key()
     path.chmod(0o600)
     assert meridel.read_secret_key(path, formats.KeyRole.PAYMENT).public_key() == key.public_key()
     with pytest.raises(meridel.InvalidDataError, match="access key"):

@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .codec import encode, format_json, parse_json, report_malformed
 from .errors import InvalidDataError, NoAnswerError, UnknownResultError, require
-from .failover import Call, Watcher
+from .failover import Call
 from .formats import (
     Batch,
     BatchEntry,
@@ -38,6 +38,7 @@ from .formats import (
     Transfer,
     VoterStatus,
 )
+from .hedging import FailoverWindow, LatencyEstimate
 from .membership import EpochChain, Membership
 from .primitives import U64, BankId
 from .proofs import check_proof, verify_history_page, verify_read, verify_receipt
@@ -104,8 +105,9 @@ def _build_batch_receipt(receipt: Receipt) -> BatchReceipt:
 class Client:
     """A blocking client that is safe to share between threads.
 
-    `nodes` defaults to the members of `genesis`, with the own bank first. `timeout` limits each call,
-    in seconds. A call without a verified answer raises NoAnswerError.
+    `nodes` defaults to the members of `genesis`, from the own bank on. `timeout` limits each call,
+    in seconds. A call without a verified answer raises NoAnswerError. `protect_loopback` uses TLS to
+    loopback addresses too, for nodes whose API has the same setting.
     """
 
     def __init__(
@@ -117,6 +119,7 @@ class Client:
         access_key: Ed25519PrivateKey | None = None,
         nodes: Sequence[Node] | None = None,
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
+        protect_loopback: bool = False,
     ) -> None:
         encode(BankId, bank)
         self.genesis, self.bank, self.timeout = genesis, bank, timeout
@@ -125,7 +128,9 @@ class Client:
             self._sort_nodes(map(Node.from_member, genesis.members)) if nodes is None else tuple(nodes)
         )
         require(self.nodes, "malformed", "nodes is empty")
-        self._payment_key = payment_key
+        self._payment_key, self._protect_loopback = payment_key, protect_loopback
+        self._batch_latency, self._other_latency = (LatencyEstimate(len(genesis.members)) for _ in range(2))
+        self._window = FailoverWindow(self._batch_latency.compute_hedge_delay())
         self._context = build_pinning_context(access_key)
 
     @classmethod
@@ -145,16 +150,38 @@ class Client:
                 read_secret_key(directory / config[f"{role}_key"], role) if f"{role}_key" in config else None
                 for role in (KeyRole.PAYMENT, KeyRole.ACCESS)
             )
+            protect_loopback = config.get("protect_loopback", False)
+            require(
+                isinstance(protect_loopback, bool), "malformed", f"protect_loopback in {path} is no boolean"
+            )
         genesis = read_genesis(genesis_path)
         return cls(
-            genesis, bank, payment_key=payment_key, access_key=access_key, nodes=nodes, timeout=timeout
+            genesis,
+            bank,
+            payment_key=payment_key,
+            access_key=access_key,
+            nodes=nodes,
+            timeout=timeout,
+            protect_loopback=protect_loopback,
         )
 
     def _sort_nodes(self, nodes: Iterable[Node]) -> tuple[Node, ...]:
-        return tuple(sorted(nodes, key=lambda node: node.bank != self.bank))
+        """Starts at the own bank and wraps around, so that different banks fail over to different nodes."""
+        nodes = tuple(nodes)
+        index = next((index for index, node in enumerate(nodes) if node.bank == self.bank), 0)
+        return nodes[index:] + nodes[:index]
 
-    def _call_nodes(self, attempt: Callable[[Session], T], watcher: Watcher | None = None) -> T:
-        return Call(attempt, self.nodes, self._context, self.genesis.fault_bound, self.timeout).run(watcher)
+    def _build_call(
+        self, attempt: Callable[[Session], T], latency: LatencyEstimate, window: FailoverWindow | None = None
+    ) -> Call[T]:
+        nodes = (
+            [replace(node, force_tls=True) for node in self.nodes] if self._protect_loopback else self.nodes
+        )
+        membership = self.epoch_chain.get_newest()
+        return Call(attempt, nodes, self._context, membership, self.timeout, latency, window)
+
+    def _call_nodes(self, attempt: Callable[[Session], T]) -> T:
+        return self._build_call(attempt, self._other_latency).run()
 
     def _watch_for_halt(self) -> NoAnswerError | None:
         """A halted node keeps a batch without an answer, so only a read reveals the halt."""
@@ -210,7 +237,7 @@ class Client:
     def submit_batch(self, signed: SignedBatch) -> BatchReceipt:
         """Returns the receipt for this content, or raises UnknownResultError. It is safe to repeat.
 
-        The error's code is `halted` if a verified read shows a halt.
+        The error's code is `halted` if a verified read shows a halt, and `overloaded` if the cluster is.
         """
         content_hash, body = signed.batch.compute_content_hash(), format_json(signed)
 
@@ -222,7 +249,9 @@ class Client:
             return answer
 
         try:
-            return self._call_nodes(submit_to_node, self._watch_for_halt)
+            return self._build_call(submit_to_node, self._batch_latency, self._window).run(
+                self._watch_for_halt
+            )
         except NoAnswerError as error:
             message = f"the result of {signed.batch.batch_id!r} is unknown; submit it again: {error}"
             raise UnknownResultError(error.code, message, error.failures) from None

@@ -9,13 +9,15 @@ from collections.abc import Callable, Sequence
 from typing import Generic, TypeVar
 
 from .errors import MeridelError, NoAnswerError, NodeError
+from .hedging import MIN_HEDGE_DELAY_SECONDS, FailoverWindow, LatencyEstimate, Permit
+from .membership import Membership
 from .transport import Node, Session
 
 T = TypeVar("T")
 #: Returns the error that ends a call early, or None to go on.
 Watcher = Callable[[], NoAnswerError | None]
 
-HEDGE_DELAY_SECONDS = 0.5
+PERMIT_POLL_SECONDS = 0.05
 RETRY_DELAY_SECONDS = 0.25
 WATCH_INTERVAL_SECONDS = 2.0
 _TRANSIENT_CODES = ("overloaded", "unavailable", "timeout")
@@ -27,7 +29,8 @@ class Call(Generic[T]):
     No node is asked while a response is being verified, because that time says nothing about the nodes.
 
     `attempt` runs in its own thread for each node, and must verify what it returns. The call ends early when
-    `fault_bound` + 1 banks, or all of `nodes`, refuse with the same code.
+    more than f voters, or all of `nodes`, refuse with the same code. With a `window`, going on after a delay
+    or after `overloaded` needs a permit, and congestion ends a call that no node holds with `overloaded`.
     """
 
     def __init__(
@@ -35,12 +38,18 @@ class Call(Generic[T]):
         attempt: Callable[[Session], T],
         nodes: Sequence[Node],
         context: ssl.SSLContext,
-        fault_bound: int,
+        membership: Membership,
         timeout: float,
+        latency: LatencyEstimate,
+        window: FailoverWindow | None = None,
     ) -> None:
         self._attempt, self._context, self._timeout = attempt, context, timeout
         self._deadline = time.monotonic() + timeout
-        self._refusal_threshold = min(fault_bound + 1, len({node.bank for node in nodes}))
+        self._fault_bound, self._voters = membership.fault_bound, {voter.bank for voter in membership.voters}
+        self._bank_count = len({node.bank for node in nodes})
+        self._latency, self._window = latency, window
+        self._permit: Permit | None = None
+        self._attempt_time = 0.0
         # Each idle node, with the time from which it may be asked.
         self._idle = collections.deque((0.0, node) for node in nodes)
         self._active: set[Session] = set()
@@ -73,6 +82,7 @@ class Call(Generic[T]):
     def _start_attempt(self) -> None:
         session = Session(self._idle.popleft()[1], self._context, self._deadline, self._verification_lock)
         self._active.add(session)
+        self._attempt_time = time.monotonic()
         threading.Thread(target=self._run_attempt, args=(session,), daemon=True).start()
 
     def _build_error(self, code: str, cause: str) -> NoAnswerError:
@@ -84,22 +94,60 @@ class Call(Generic[T]):
         self._failures[session.node.bank] = failure
         self._active.remove(session)
         self._idle.append((time.monotonic() + RETRY_DELAY_SECONDS, session.node))
-        codes = [other.code for other in self._failures.values() if isinstance(other, NodeError)]
-        if failure.code not in _TRANSIENT_CODES and codes.count(failure.code) >= self._refusal_threshold:
-            raise self._build_error(failure.code, f"the nodes refuse with {failure.code!r}")
+        banks = self._list_refusing_banks(failure.code)
+        if len(banks & self._voters) <= self._fault_bound and len(banks) < self._bank_count:
+            return
+        if failure.code == "overloaded" and self._window:
+            if self._permit:
+                self._window.record_congestion(self._permit)
+            if self._active:
+                return
+        elif failure.code in _TRANSIENT_CODES:
+            return
+        raise self._build_error(failure.code, f"the nodes refuse with {failure.code!r}")
+
+    def _list_refusing_banks(self, code: str) -> set[str]:
+        failures = self._failures.items()
+        return {bank for bank, error in failures if isinstance(error, NodeError) and error.code == code}
+
+    def _try_get_permit(self, is_hedge: bool) -> bool:
+        """Returns True if the call may ask another node now."""
+        needs_permit = is_hedge or self._list_refusing_banks("overloaded")
+        if self._window is None or self._permit or not needs_permit:
+            return True
+        self._permit = self._window.request_permit()
+        if not self._permit and not self._active and self._window.is_congested():
+            raise self._build_error("overloaded", "the cluster is overloaded")
+        return self._permit is not None
+
+    def _compute_hedge_delay(self) -> float:
+        """If possible, it is short enough to ask f + 1 nodes within three quarters of the timeout."""
+        limit = max(0.75 * self._timeout / max(self._fault_bound, 1), MIN_HEDGE_DELAY_SECONDS)
+        return min(self._latency.compute_hedge_delay(), limit)
+
+    def _record_answer(self) -> None:
+        latency = time.monotonic() - self._attempt_time
+        self._latency.record_latency(latency)
+        if self._window:
+            self._window.record_answer(self._permit, latency)
 
     def run(self, watcher: Watcher | None = None) -> T:
         """Calls `watcher` periodically, in a thread of its own, while there is no answer."""
         if watcher:
             threading.Thread(target=self._run_watcher, args=(watcher,), daemon=True).start()
-        hedge_time = 0.0
+        hedge_time, is_hedge = 0.0, False
         try:
             while (now := time.monotonic()) < self._deadline:
                 start_time = max(hedge_time, self._idle[0][0]) if self._idle else self._deadline
                 if start_time <= now:
-                    if not self._verification_lock.locked():
+                    hedge_time = now + self._compute_hedge_delay()
+                    if self._verification_lock.locked():
+                        continue
+                    if self._try_get_permit(is_hedge):
                         self._start_attempt()
-                    hedge_time = now + HEDGE_DELAY_SECONDS
+                        is_hedge = True
+                    else:
+                        hedge_time = now + PERMIT_POLL_SECONDS
                     continue
                 try:
                     item = self._results.get(timeout=min(start_time, self._deadline) - now)
@@ -109,11 +157,14 @@ class Call(Generic[T]):
                     raise item
                 session, result = item
                 if isinstance(result, tuple):
+                    self._record_answer()
                     return result[0]
                 self._record_failure(session, result)
-                hedge_time = 0.0
+                hedge_time, is_hedge = 0.0, False
             raise self._build_error("timeout", f"no verified answer within {self._timeout} s")
         finally:
             for session in self._active:
                 session.cancel()
+            if self._window and self._permit:
+                self._window.release_permit()
             self._finished.set()

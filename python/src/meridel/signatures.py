@@ -46,10 +46,16 @@ def verify_votes(keys: Sequence[VotingKey], digest: bytes, aggregate: AggregateS
     return False
 
 
+def _is_private(status: os.stat_result) -> bool:
+    """A mounted secret is shared through its group: it is read-only, or belongs to another user."""
+    is_mounted = status.st_mode & 0o200 == 0 or status.st_uid != os.geteuid()
+    return status.st_mode & (0o037 if is_mounted else 0o077) == 0
+
+
 def read_secret_key(path: str | os.PathLike[str], role: KeyRole) -> Ed25519PrivateKey:
-    """Reads a key file of any role except voting. Only its owner may have access to it."""
+    """Reads a key file of any role except voting. Other users must have no access to it."""
     with Path(path).open("rb") as file:
-        is_private = os.name != "posix" or os.fstat(file.fileno()).st_mode & 0o077 == 0
+        is_private = os.name != "posix" or _is_private(os.fstat(file.fileno()))
         require(is_private, "invalid_key", f"{path} is accessible to other users; run chmod 600 on it")
         text = file.read().decode(errors="replace")
     with report_malformed(f"the key file {path}"):

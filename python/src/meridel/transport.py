@@ -25,6 +25,11 @@ from .formats import Member
 
 # The JSON form of the largest page is a few times its binary limit of 16 MiB.
 MAX_RESPONSE_BYTES = 64 << 20
+# For TCP and TLS at one address of a name that has further ones.
+ADDRESS_TIMEOUT_SECONDS = 1.0
+
+# By `Node.address`. Each request has its own connection, so it starts at the address that worked last.
+_working_addresses: dict[str, str] = {}
 
 
 @dataclass(frozen=True)
@@ -129,8 +134,34 @@ class Session:
     def _connect(self, stack: contextlib.ExitStack) -> socket.socket:
         host, _, port = self.node.address.rpartition(":")
         host = host.strip("[]")
-        timeout = max(self._deadline - time.monotonic(), 0.001)
-        connection = stack.enter_context(socket.create_connection((host, int(port)), timeout))
+        records = socket.getaddrinfo(host, int(port), type=socket.SOCK_STREAM)
+        working_address = _working_addresses.get(self.node.address)
+        addresses = sorted(
+            (str(record[4][0]) for record in records), key=lambda text: text != working_address
+        )
+        for index, address in enumerate(addresses, 1):
+            is_last = index == len(addresses)
+            timeout = self._get_remaining_time() if is_last else ADDRESS_TIMEOUT_SECONDS
+            try:
+                with contextlib.ExitStack() as attempt:
+                    connection = self._open_socket(attempt, host, (address, int(port)), timeout)
+                    stack.push(attempt.pop_all())
+            except (OSError, NodeError):
+                if is_last or self._is_cancelled:
+                    raise
+            else:
+                _working_addresses[self.node.address] = address
+                connection.settimeout(self._get_remaining_time())
+                return connection
+        raise NodeError("unavailable", f"{host} has no address")
+
+    def _get_remaining_time(self) -> float:
+        return max(self._deadline - time.monotonic(), 0.001)
+
+    def _open_socket(
+        self, stack: contextlib.ExitStack, host: str, address: tuple[str, int], timeout: float
+    ) -> socket.socket:
+        connection = stack.enter_context(socket.create_connection(address, timeout))
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         with self._lock:
             if self._is_cancelled:

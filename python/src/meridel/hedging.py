@@ -1,0 +1,85 @@
+"""What the calls of one client share, so that failover does not multiply an overload."""
+
+import threading
+import time
+from dataclasses import dataclass
+
+MIN_HEDGE_DELAY_SECONDS = 0.5
+MAX_HEDGE_DELAY_SECONDS = 4.0
+MIN_WINDOW_SIZE = 4
+_INITIAL_LATENCY_SECONDS_PER_VOTER = 0.001
+_SMOOTHING_FACTOR = 1 / 8
+
+
+class LatencyEstimate:
+    """The observed latency of one kind of call."""
+
+    def __init__(self, voter_count: int) -> None:
+        self._lock = threading.Lock()
+        self._mean, self._deviation = voter_count * _INITIAL_LATENCY_SECONDS_PER_VOTER, 0.0
+
+    def record_latency(self, seconds: float) -> None:
+        with self._lock:
+            self._deviation += _SMOOTHING_FACTOR * (abs(seconds - self._mean) - self._deviation)
+            self._mean += _SMOOTHING_FACTOR * (seconds - self._mean)
+
+    def compute_hedge_delay(self) -> float:
+        with self._lock:
+            delay = 2 * (self._mean + self._deviation)
+        return min(max(delay, MIN_HEDGE_DELAY_SECONDS), MAX_HEDGE_DELAY_SECONDS)
+
+
+@dataclass(frozen=True)
+class Permit:
+    start_time: float
+
+
+class FailoverWindow:
+    """Bounds the batches that go to further nodes because a node delays them or says that it is overloaded.
+
+    It grows while the other nodes answer within `interval`, and shrinks if they are slow or refuse too.
+    """
+
+    def __init__(self, interval: float) -> None:
+        self._interval, self._lock = interval, threading.Lock()
+        self._size, self._used_count = MIN_WINDOW_SIZE, 0
+        self._activity_time = self._congestion_time = self._direct_answer_time = float("-inf")
+
+    def _is_congested(self, now: float) -> bool:
+        is_stuck = self._used_count >= self._size and now >= self._activity_time + self._interval
+        return is_stuck or now < self._congestion_time + self._interval
+
+    def is_congested(self) -> bool:
+        with self._lock:
+            return self._is_congested(time.monotonic())
+
+    def request_permit(self) -> Permit | None:
+        with self._lock:
+            now = time.monotonic()
+            if self._used_count == 0 and now >= self._activity_time + self._interval:
+                self._size = MIN_WINDOW_SIZE
+            if self._is_congested(now) or self._used_count >= self._size:
+                return None
+            self._used_count, self._activity_time = self._used_count + 1, now
+            return Permit(now)
+
+    def release_permit(self) -> None:
+        with self._lock:
+            self._used_count, self._activity_time = self._used_count - 1, time.monotonic()
+
+    def record_answer(self, permit: Permit | None, latency: float) -> None:
+        """`latency` is the time since the call last asked a node."""
+        if permit is None:
+            self._direct_answer_time = time.monotonic()
+        # A slow answer is still better than none from the first node.
+        elif latency > self._interval and self._direct_answer_time > permit.start_time:
+            self.record_congestion(permit)
+        else:
+            with self._lock:
+                self._size += 2 * self._used_count >= self._size
+
+    def record_congestion(self, permit: Permit) -> None:
+        """The calls that were in flight together halve the window once."""
+        with self._lock:
+            if self._congestion_time < permit.start_time:
+                self._size, self._congestion_time = max(self._size // 2, MIN_WINDOW_SIZE), time.monotonic()
