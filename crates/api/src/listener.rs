@@ -43,6 +43,10 @@ impl Listener {
             let socket =
                 socket2::Socket::new(socket2::Domain::for_address(address), socket2::Type::STREAM, None)?;
             socket.set_reuse_address(true)?;
+            if address.is_ipv6() {
+                // `[::]` then includes IPv4, whatever the host's default.
+                socket.set_only_v6(false)?;
+            }
             socket.set_nonblocking(true)?;
             // Accepted sockets inherit both options.
             socket.set_tcp_nodelay(true)?;

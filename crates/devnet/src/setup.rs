@@ -1,7 +1,7 @@
 //! Writes one bank's directory.
 
 use std::{
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
     path::Path,
 };
 
@@ -101,7 +101,8 @@ fn format_client_config(bank: BankId, genesis_path: &Path) -> Result<String> {
     ))
 }
 
-/// Returns a loopback address unchanged, and any other as its port on all interfaces.
+/// Returns a loopback address unchanged, and any other as its port on all interfaces. A name can
+/// have addresses of either family, so it gets both if the host supports IPv6.
 fn derive_listen_address(address: &str) -> Result<SocketAddr> {
     let port = address
         .rsplit_once(':')
@@ -111,6 +112,7 @@ fn derive_listen_address(address: &str) -> Result<SocketAddr> {
         Ok(ip_address) if ip_address.is_loopback() => ip_address,
         Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
         _ if address.starts_with("localhost:") => Ipv4Addr::LOCALHOST.into(),
+        Err(_) if UdpSocket::bind((Ipv6Addr::LOCALHOST, 0)).is_ok() => Ipv6Addr::UNSPECIFIED.into(),
         _ => Ipv4Addr::UNSPECIFIED.into(),
     };
     Ok((ip_address, port).into())

@@ -70,7 +70,9 @@ fn nodes_of_other_hosts_listen_on_all_interfaces() {
     let (_directory, devnet) = create_devnet(&DevnetOptions { hosts, ..DevnetOptions::with_voter_count(4) });
     let peers: Vec<_> = devnet.get_genesis().members.iter().map(|member| &member.addresses.peer).collect();
     assert_eq!(peers, ["a.invalid:7400", "b.invalid:7400", "a.invalid:7403", "b.invalid:7403"]);
-    assert_eq!(devnet.get_node(3).read_config().unwrap().api.http_listen.to_string(), "0.0.0.0:7405");
+    // A name may have only an IPv6 address.
+    let expected = if std::net::UdpSocket::bind("[::1]:0").is_ok() { "[::]:7405" } else { "0.0.0.0:7405" };
+    assert_eq!(devnet.get_node(3).read_config().unwrap().api.http_listen.to_string(), expected);
 }
 
 #[test]

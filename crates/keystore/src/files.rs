@@ -3,7 +3,7 @@
 use std::{
     fs::{self, DirBuilder, File, Permissions},
     io::{self, Read, Write},
-    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
     path::Path,
 };
 
@@ -43,12 +43,15 @@ pub fn replace_public_file(path: &Path, contents: &[u8]) -> Result<(), KeystoreE
         .map_err(|cause| KeystoreError::from_io(path, cause))
 }
 
-/// Reads a text file, and refuses it if its group or other users have any permission.
+/// Reads a text file, and refuses it if other users have access. Its group may read it if it is a
+/// mounted secret, as under Kubernetes: read-only, or owned by another user.
 pub fn read_private_file(path: &Path) -> Result<String, KeystoreError> {
     let convert_error = |cause| KeystoreError::from_io(path, cause);
     let mut file = File::open(path).map_err(convert_error)?;
-    let mode = file.metadata().map_err(convert_error)?.permissions().mode() & 0o777;
-    if mode & 0o077 != 0 {
+    let metadata = file.metadata().map_err(convert_error)?;
+    let mode = metadata.permissions().mode() & 0o777;
+    let is_mounted = mode & 0o200 == 0 || metadata.uid() != rustix::process::geteuid().as_raw();
+    if mode & if is_mounted { 0o037 } else { 0o077 } != 0 {
         return Err(KeystoreError::NotPrivate { path: path.into(), mode });
     }
     let mut text = String::new();

@@ -59,11 +59,11 @@ fn existing_key_is_not_overwritten() {
 fn key_with_group_or_other_permissions_is_refused() {
     let (directory, _) = generate_keys();
     let path = get_key_path(directory.path(), KeyRole::Access);
-    for mode in [0o640, 0o604, 0o620] {
+    for mode in [0o640, 0o604, 0o620, 0o444, 0o460] {
         fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
         assert_error(KeyFile::read(&path), "chmod 600");
     }
-    fs::set_permissions(&path, Permissions::from_mode(0o400)).unwrap();
+    fs::set_permissions(&path, Permissions::from_mode(0o440)).unwrap();
     KeyFile::read(&path).unwrap();
 }
 

@@ -15,6 +15,9 @@ use crate::{
     table::{Run, RunBuilder, RunInfo, TABLE_DIRECTORY},
 };
 
+/// The root of a new ext4 volume holds this directory, and counts as empty.
+pub const LOST_AND_FOUND: &str = "lost+found";
+
 /// Copies the store in `directory`, whether or not a node is using it, to the missing or empty
 /// `output_directory`. `on_progress` receives the bytes done and their total.
 ///
@@ -43,7 +46,7 @@ pub fn copy_store(
     }
     output.create()?;
     let _lock = output.lock()?;
-    if !output.list()?.is_empty() {
+    if output.list()?.iter().any(|name| name != LOST_AND_FOUND) {
         return Err(Error::Failed(format!("the output directory {} is not empty", output.path.display())));
     }
     let summary = StoreSummary { has_lost_data: true, ..snapshot.build_summary() };
