@@ -183,3 +183,34 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: "The clocks of the node and of Prometheus differ by more than 2 s."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_ledger_time_seconds', values: 30+60x4 270x4 28800x9 }
+    alert_rule_test:
+      - { alertname: MeridelLedgerTimeAhead, eval_time: 4m }
+      - { alertname: MeridelLedgerTimeAhead, eval_time: 9m }
+      - alertname: MeridelLedgerTimeAhead
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "Ledger time is ahead, because the voters' clocks are or were. Payments and motions expire. Run `meridel doctor`."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_allowance_daily_bytes{member="B001ZZT0"}', values: 1000x10 }
+      - { series: 'meridel_allowance_used_bytes{member="B001ZZT0"}', values: 0+100x10 }
+    alert_rule_test:
+      - { alertname: MeridelAllowanceHalfUsed, eval_time: 4m }
+      - alertname: MeridelAllowanceHalfUsed
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { severity: warning, member: B001ZZT0 }
+            exp_annotations:
+              summary: "B001ZZT0 has used half of today's byte allowance."
+      - { alertname: MeridelAllowanceUsed, eval_time: 9m }
+      - alertname: MeridelAllowanceUsed
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: critical, member: B001ZZT0 }
+            exp_annotations:
+              summary: "The batches of B001ZZT0 are refused until 00:00 UTC, or until a motion raises its allowance."

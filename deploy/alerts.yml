@@ -93,3 +93,19 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The clocks of the node and of Prometheus differ by more than 2 s."
+      - alert: MeridelLedgerTimeAhead
+        expr: meridel_ledger_time_seconds - timestamp(meridel_ledger_time_seconds) > 60
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Ledger time is ahead, because the voters' clocks are or were. Payments and motions expire. Run `meridel doctor`."
+      - alert: MeridelAllowanceHalfUsed
+        expr: meridel_allowance_used_bytes / meridel_allowance_daily_bytes >= 0.5 < 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.member }} has used half of today's byte allowance."
+      - alert: MeridelAllowanceUsed
+        expr: meridel_allowance_used_bytes >= meridel_allowance_daily_bytes
+        labels: { severity: critical }
+        annotations:
+          summary: "The batches of {{ $labels.member }} are refused until 00:00 UTC, or until a motion raises its allowance."

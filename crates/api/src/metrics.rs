@@ -6,7 +6,7 @@ use std::{
 };
 
 use meridel_types::{
-    ErrorCode,
+    Allowance, ErrorCode,
     api::{FlagList, NodePhase, NodeStatus, PeerStatus, Request},
 };
 use prometheus_client::{
@@ -172,6 +172,7 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         ("leader", "1 if this node leads the current view", (status.leader == status.bank).into()),
         ("data_loss", "1 while this node knows that it lost data", status.data_loss_id.is_some().into()),
         ("ledger_entries", "Committed entries", status.ledger_size),
+        ("rules_version", "The version of the ledger's rules in force", status.rules_version.into()),
         ("committed_height", "The height of the newest committed block", status.committed_rank.height),
         ("uncommitted_batches", "Batches in proposed, uncommitted blocks", status.uncommitted_batch_count),
         (
@@ -193,6 +194,18 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
     for (name, help, value) in times {
         registry.register(name, help, ConstGauge::new(value));
     }
+    let mut register_allowances = |name, help, get_bytes: fn(&Allowance) -> u64| {
+        let allowances = status.allowances.iter();
+        let values =
+            allowances.map(|allowance| ([("member", Label(allowance.bank))], get_bytes(allowance) as f64));
+        registry.register(name, help, build_gauges(values));
+    };
+    register_allowances("allowance_daily_bytes", "The bytes that a bank may add each day", |allowance| {
+        allowance.daily_bytes
+    });
+    register_allowances("allowance_used_bytes", "The bytes that a bank has added today", |allowance| {
+        allowance.used_bytes
+    });
     let phases =
         PHASES.map(|phase| ([("phase", Label(serde_json::json!(phase)))], f64::from(phase == status.phase)));
     registry.register("phase", "1 for this node's phase", build_gauges(phases));
