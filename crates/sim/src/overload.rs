@@ -46,6 +46,10 @@ impl Cluster {
         };
         let report = self.run_load(&options, |_, _| Ok(()))?;
         crate::trace::trace!(self, "overload:\n{report}");
+        // A liar's exclusion can halt the ledger during the load.
+        if self.checker.model.is_halted() {
+            return Ok(());
+        }
         let measured_seconds = &report.seconds[1..OVERLOAD_DURATION_S as usize];
         let committed_count: u64 = measured_seconds.iter().map(|second| second.committed_count).sum();
         let share_percent = 100 * committed_count * report.mean_batch_bytes
