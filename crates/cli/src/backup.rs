@@ -72,7 +72,9 @@ pub fn create_backup(arguments: BackupArguments, output: &Output) -> Result<()> 
 
 pub fn restore_backup(arguments: RestoreArguments, output: &Output) -> Result<()> {
     let (config, backup) = (NodeConfig::read(&arguments.node_config)?, &arguments.backup_directory);
-    let is_empty = config.data_directory.read_dir().map_or(true, |mut entries| entries.next().is_none());
+    let is_empty = config.data_directory.read_dir().map_or(true, |mut entries| {
+        entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == meridel_storage::LOST_AND_FOUND))
+    });
     ensure!(
         is_empty,
         "{} is not empty; stop the node and move that directory away first",

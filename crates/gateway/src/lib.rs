@@ -4,7 +4,9 @@
 //! A payment is in the journal before it is signed, and is submitted until it has a result. The
 //! ledger settles equal content at most once, so a crash at any point neither loses nor repeats it.
 
+mod blocking_pool;
 mod config;
+mod credentials;
 mod identity;
 pub mod journal;
 pub mod lookup;
@@ -19,27 +21,31 @@ mod submitter;
 
 use std::{
     fs::{File, TryLockError},
-    path::{Path, PathBuf},
+    io::Write,
+    os::fd::AsFd,
+    path::Path,
     sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail};
 use meridel_api::{
-    Limits,
-    web::{HttpServer, TokenDigest, load_certificate},
+    Limits, LogWriter,
+    web::{HttpServer, ServerConfig, TlsSlot},
 };
 use meridel_client::{Client, ClientConfig};
 use meridel_iso20022::{BusinessTimeZone, Directory, MAX_FILE_BYTES};
 use meridel_types::DAY_MS;
 use tokio::{
-    signal::unix::{SignalKind, signal},
-    sync::Semaphore,
+    signal::unix::{Signal, SignalKind, signal},
+    sync::{Semaphore, watch},
     time::{Instant, sleep},
 };
 
 use crate::{
+    blocking_pool::BlockingPool,
     config::GatewayConfig,
+    credentials::{Tokens, read_credentials},
     journal::Journal,
     submitter::{LedgerClock, Submitter},
 };
@@ -49,39 +55,56 @@ const WORKER_THREAD_COUNT: usize = 4;
 const MAX_PARSER_COUNT: usize = 4;
 /// Requests that read the history at the same time.
 const MAX_SCAN_COUNT: usize = 8;
+/// Statements in temporary files that their clients have yet to read.
+const MAX_STATEMENT_COUNT: usize = 16;
+/// File descriptors for the journal, the statements and name lookups.
+const RESERVED_FILE_COUNT: u64 = 128;
+/// A connection to each member's node, and an attempt at a second address.
+const FILES_PER_MEMBER: u64 = 2;
 const PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
 /// The time that a killed predecessor gets to release the journal.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Gateway {
     config: GatewayConfig,
-    tokens: Vec<TokenDigest>,
-    read_tokens: Vec<TokenDigest>,
+    tokens: watch::Sender<Tokens>,
     client: Client,
     genesis_directory: Arc<Directory>,
     journal: Journal,
     submitter: Arc<Submitter>,
     business_time_zone: BusinessTimeZone,
-    parser_permits: Arc<Semaphore>,
+    parsers: BlockingPool,
+    statement_permits: Arc<Semaphore>,
     scan_permits: Semaphore,
 }
 
 /// Runs a gateway until SIGINT or SIGTERM. Prints `ready` and its URL once it listens.
+/// SIGHUP reloads its tokens and its certificate.
 pub fn run_gateway(config_path: &Path) -> Result<()> {
-    let _ = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false).try_init();
+    let log_writer = LogWriter::start().context("cannot start the log thread")?;
+    let subscriber_writer = log_writer.clone();
+    let _ = tracing_subscriber::fmt().with_writer(move || subscriber_writer.clone()).try_init();
+    let result = run_runtime(config_path);
+    log_writer.finish();
+    result
+}
+
+fn run_runtime(config_path: &Path) -> Result<()> {
     let config = GatewayConfig::read(config_path)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(WORKER_THREAD_COUNT)
         .enable_all()
         .build()?;
-    let result = runtime.block_on(serve_gateway(config));
+    let result = runtime.block_on(serve_gateway(config_path, config));
     runtime.shutdown_timeout(Duration::from_secs(1));
     result
 }
 
-async fn serve_gateway(config: GatewayConfig) -> Result<()> {
+async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let (tokens, read_tokens) = (read_tokens(&config.tokens)?, read_tokens(&config.read_tokens)?);
+    let hangups = signal(SignalKind::hangup())?;
+    let (tokens, tls) = read_credentials(&config)?;
+    let tokens = watch::Sender::new(tokens);
     let client_config = ClientConfig { operator_token: None, ..ClientConfig::read(&config.client)? };
     let business_time_zone = config.select_time_zone(&client_config)?;
     let client = Client::new(client_config.load_options(client_config.load_verifier()?)?)?;
@@ -89,7 +112,8 @@ async fn serve_gateway(config: GatewayConfig) -> Result<()> {
     let journal_path = Journal::get_path(&client)?;
     let _lock = lock_journal(&journal_path).await?;
     let (journal, journal_exit) = Journal::open(&client, &journal_path)?;
-    let server = bind_server(&config)?;
+    let server = bind_server(&config, tls, client.get_genesis().members.len())?;
+    let reload = reload_on_hangup(hangups, config_path, tokens.clone(), server.get_tls_slot());
     let validity_ms = 1000 * u64::from(config.expires_in_s);
     let submitter =
         match Submitter::start(client.clone(), config.client.clone(), journal.clone(), validity_ms).await {
@@ -99,15 +123,18 @@ async fn serve_gateway(config: GatewayConfig) -> Result<()> {
     tracing::info!(pending_payments = submitter.get_backlog().payment_count, "opened the journal");
     tokio::spawn(prune_periodically(journal.clone(), Arc::clone(&submitter), config.retention_days));
     let scheme = if config.certificate.is_some() { "https" } else { "http" };
-    println!("ready {scheme}://{}", server.get_address()?);
+    let ready_line = format!("ready {scheme}://{}\n", server.get_address()?);
+    // Standard output may be a full pipe. A descriptor of its own keeps the lock of `io::stdout` free.
+    let mut stdout = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
+    std::thread::spawn(move || stdout.write_all(ready_line.as_bytes()));
     let gateway = Gateway {
         genesis_directory: Arc::new(Directory::from_genesis(client.get_genesis(), client.get_bank())),
-        parser_permits: Arc::new(Semaphore::new(MAX_PARSER_COUNT)),
+        parsers: BlockingPool::new(MAX_PARSER_COUNT),
+        statement_permits: Arc::new(Semaphore::new(MAX_STATEMENT_COUNT)),
         business_time_zone,
         scan_permits: Semaphore::new(MAX_SCAN_COUNT),
         config,
         tokens,
-        read_tokens,
         client,
         journal,
         submitter,
@@ -115,6 +142,7 @@ async fn serve_gateway(config: GatewayConfig) -> Result<()> {
     tokio::select! {
         () = server.serve(routes::build_router(Arc::new(gateway))) => Ok(()),
         result = journal_exit => result?,
+        () = reload => Ok(()),
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
     }
@@ -136,19 +164,39 @@ async fn lock_journal(journal_path: &Path) -> Result<File> {
     }
 }
 
-fn read_tokens(paths: &[PathBuf]) -> Result<Vec<TokenDigest>> {
-    paths.iter().map(|path| TokenDigest::read(path)).collect()
+async fn reload_on_hangup(
+    mut hangups: Signal,
+    config_path: &Path,
+    tokens: watch::Sender<Tokens>,
+    tls_slot: TlsSlot,
+) {
+    let reload = || -> Result<()> {
+        let (new_tokens, tls) = read_credentials(&GatewayConfig::read(config_path)?)?;
+        tls_slot.replace_config(tls)?;
+        tokens.send_replace(new_tokens);
+        Ok(())
+    };
+    while hangups.recv().await.is_some() {
+        match reload() {
+            Ok(()) => tracing::info!("reloaded the tokens and the certificate"),
+            Err(error) => tracing::error!(
+                cause = format!("{error:#}"),
+                "cannot reload; the previous credentials stay in use"
+            ),
+        }
+    }
 }
 
-fn bind_server(config: &GatewayConfig) -> Result<HttpServer> {
-    let limits = Limits {
+fn bind_server(config: &GatewayConfig, tls: Option<ServerConfig>, member_count: usize) -> Result<HttpServer> {
+    let mut limits = Limits {
         // One core banking system may be the only client.
         max_connections_per_address: 512,
         max_connection_bytes: MAX_FILE_BYTES,
         max_total_bytes: 8 * MAX_FILE_BYTES,
         ..Limits::default()
     };
-    HttpServer::bind(config.listen, config.certificate.as_ref().map(load_certificate).transpose()?, limits)
+    limits.fit_file_limit(RESERVED_FILE_COUNT + FILES_PER_MEMBER * member_count as u64, 1)?;
+    HttpServer::bind(config.listen, tls, limits)
 }
 
 /// Prunes by verified ledger time, so a wrong local clock deletes nothing.

@@ -166,18 +166,11 @@ async fn parse_message(
 ) -> Result<Result<Message, Rejection>, Error> {
     let parse = |directory: Arc<Directory>| {
         let (client, body, options) = (gateway.client.clone(), body.clone(), options.clone());
-        async move {
-            // The parser keeps its permit if the caller disconnects.
-            let permit = Arc::clone(&gateway.parser_permits).acquire_owned().await;
-            let task = tokio::task::spawn_blocking(move || {
-                let _permit = permit;
-                match body_type {
-                    BodyType::Json => parse_json_message(&client, &body, &options),
-                    BodyType::File => parse_file_message(&client, &body, &options, &directory),
-                }
-            });
-            task.await.map_err(convert_join_error)
-        }
+        let work = move || match body_type {
+            BodyType::Json => parse_json_message(&client, &body, &options),
+            BodyType::File => parse_file_message(&client, &body, &options, &directory),
+        };
+        async move { gateway.parsers.run_work(work).await.map_err(convert_join_error) }
     };
     let result = parse(Arc::clone(&gateway.genesis_directory)).await?;
     if !needs_member_list(&result) {

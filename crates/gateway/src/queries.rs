@@ -15,7 +15,7 @@ use meridel_types::{Currency, DAY_MS, Date, Error, ErrorCode, Uetr};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::{sync::SemaphorePermit, time::Instant};
-use tokio_util::io::ReaderStream;
+use tokio_util::io::{InspectReader, ReaderStream};
 
 use crate::{
     Gateway,
@@ -104,6 +104,9 @@ pub(crate) async fn get_statement(
     let period_ms = from.get_start_ms()..to.unwrap_or(from).get_start_ms() + DAY_MS;
     let query = StatementQuery { bank: gateway.client.get_bank(), currency, period_ms, format };
     let _permit = acquire_scan_permit(&gateway)?;
+    let file_permit = Arc::clone(&gateway.statement_permits).try_acquire_owned().map_err(|_| {
+        ErrorCode::Overloaded.with(format!("{} statements are still being sent", crate::MAX_STATEMENT_COUNT))
+    })?;
     let convert_io_error =
         |error| ErrorCode::Unavailable.with(format!("cannot buffer the statement: {error}"));
     let mut file = tempfile::tempfile().map_err(convert_io_error)?;
@@ -117,7 +120,11 @@ pub(crate) async fn get_statement(
         (CONTENT_LENGTH, length.to_string()),
         (HeaderName::from_static("meridel-statement-final"), statement.is_final.to_string()),
     ];
-    let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), STATEMENT_CHUNK_BYTES);
+    // The reader holds the permit for as long as the file exists.
+    let reader = InspectReader::new(tokio::fs::File::from_std(file), move |_| {
+        let _permit = &file_permit;
+    });
+    let chunks = ReaderStream::with_capacity(reader, STATEMENT_CHUNK_BYTES);
     Ok((headers, Body::from_stream(chunks)).into_response())
 }
 

@@ -15,7 +15,7 @@ use meridel_client::ClientError;
 use meridel_types::{Error, ErrorCode};
 use serde_json::{Value, json};
 
-use crate::{Gateway, payments, queries};
+use crate::{Gateway, credentials::Tokens, payments, queries};
 
 pub(crate) type HttpResult<T> = Result<T, HttpError>;
 
@@ -44,7 +44,8 @@ async fn authorize(
     let token = find_bearer_token(request.headers()).map(TokenDigest::new);
     let is_listed = |tokens: &[TokenDigest]| token.is_some_and(|token| tokens.contains(&token));
     let is_read = request.method() == Method::GET;
-    if is_listed(&gateway.tokens) || (is_read && is_listed(&gateway.read_tokens)) {
+    let is_allowed = |tokens: &Tokens| is_listed(&tokens.paying) || (is_read && is_listed(&tokens.reading));
+    if is_allowed(&gateway.tokens.borrow()) {
         return Ok(next.run(request).await);
     }
     let lists = if is_read { "tokens or read_tokens" } else { "tokens" };

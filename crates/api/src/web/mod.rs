@@ -20,8 +20,8 @@ use hyper_util::{
 };
 use meridel_network::tls::{self, ClientAuthentication};
 use meridel_types::PublicKey;
+pub use rustls::ServerConfig;
 use rustls::{
-    ServerConfig,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     sign::{CertifiedKey, SingleCertAndKey},
 };
