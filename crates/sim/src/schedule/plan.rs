@@ -1,8 +1,11 @@
 //! Draws the cluster, the faulty voters and the mix of faults for one schedule.
 
-use std::ops::Range;
+use std::{num::NonZero, ops::Range};
 
-use meridel_adversary::Behavior;
+use meridel_adversary::{
+    Behavior,
+    strategy::{Coalition, Strategy, build_strategy_interceptor},
+};
 use meridel_replica::{Settings, VoteRouting};
 use meridel_types::{SignatureScheme, compute_default_fault_bound};
 use rand::{RngExt, seq::SliceRandom};
@@ -16,6 +19,8 @@ use crate::{
     Cluster, ClusterConfig, MILLISECOND_US, Mark, MessageKind, NodeIndex, Random, RuleAction, get_bank,
     trace::trace,
 };
+
+const MAX_FLOOD_MBIT_S: NonZero<u16> = NonZero::new(2).unwrap();
 
 /// The assumption that a schedule stays within.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -167,6 +172,26 @@ fn add_omissions(cluster: &mut Cluster, node: NodeIndex) {
     });
 }
 
+/// Makes `voters` and `members` a coalition that follows random rules, like those that the search starts from.
+fn set_generated_strategy(cluster: &mut Cluster, voters: &[NodeIndex], members: Range<NodeIndex>) {
+    let mut strategy = Strategy::generate(&mut cluster.random);
+    // Larger floods take too long to simulate.
+    strategy.budget_mbit_s = strategy.budget_mbit_s.min(MAX_FLOOD_MBIT_S);
+    trace!(cluster, "nodes {voters:?} and {members:?} follow {strategy}");
+    let coalition = Coalition {
+        voters: voters.iter().copied().map(get_bank).collect(),
+        excluded: members.clone().map(get_bank).collect(),
+    };
+    for node in voters.iter().copied().chain(members) {
+        let (secrets, seed) = (cluster.get_secrets(node, 0), cluster.random.random());
+        cluster.set_interceptor(
+            node,
+            build_strategy_interceptor(&strategy, &coalition, &cluster.genesis, &secrets, seed),
+        );
+    }
+    cluster.checker.coverage.record(Mark::GeneratedStrategy);
+}
+
 impl Plan {
     /// Also makes nodes of `cluster` faulty.
     pub fn draw(cluster: &mut Cluster, options: &ScheduleOptions) -> Self {
@@ -201,17 +226,16 @@ impl Plan {
         };
         let mut nodes: Vec<_> = (0..voter_count).collect();
         nodes.shuffle(random);
-        for &node in &nodes[..faulty_count] {
-            if is_split {
-                cluster.add_twin(node);
-            } else {
-                plan.make_faulty(cluster, node);
-            }
+        let faulty_nodes = &nodes[..faulty_count];
+        if is_split {
+            faulty_nodes.iter().for_each(|&node| _ = cluster.add_twin(node));
+            plan.set_member_behavior(cluster);
+        } else if faulty_count > 0 && cluster.random.random_bool(0.2) {
+            set_generated_strategy(cluster, faulty_nodes, plan.hostile_members.clone());
+        } else {
+            faulty_nodes.iter().for_each(|&node| plan.make_faulty(cluster, node));
+            plan.set_member_behavior(cluster);
         }
-        // They share one behavior, so that their claims agree.
-        let drawn = draw_behavior(&mut cluster.random, voter_count);
-        let behavior = choose(&mut cluster.random, &[Behavior::LyingServer, drawn]);
-        plan.hostile_members.clone().for_each(|node| cluster.set_behavior(node, behavior.clone()));
         draw_node_settings(cluster);
         draw_slow_nodes(cluster);
         let coverage = &mut cluster.checker.coverage;
@@ -219,6 +243,13 @@ impl Plan {
         coverage.record_if(voter_count >= 31, Mark::AtLeast31Voters);
         coverage.record_if(voter_count >= 151, Mark::AtLeast151Voters);
         plan
+    }
+
+    /// The hostile members share one behavior, so that their claims agree.
+    fn set_member_behavior(&self, cluster: &mut Cluster) {
+        let drawn = draw_behavior(&mut cluster.random, cluster.config.voter_count);
+        let behavior = choose(&mut cluster.random, &[Behavior::LyingServer, drawn]);
+        self.hostile_members.clone().for_each(|node| cluster.set_behavior(node, behavior.clone()));
     }
 
     fn make_faulty(&mut self, cluster: &mut Cluster, node: NodeIndex) {
