@@ -18,7 +18,7 @@ use crate::{
     harness::{PROGRAM, READY_TIMEOUT, Workspace, get_config},
 };
 
-const FIXTURE_ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
+pub const FIXTURE_ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
 const ARCHIVE_NAME: &str = "cluster.tar.xz";
 const VOTER_COUNT: usize = 5;
 
@@ -63,7 +63,7 @@ fn build_payment(workspace: &Workspace, batch_id: &str, row_count: usize) -> Str
 }
 
 /// Moves every listener to the ports that `port_owner` has reserved, since those in genesis may be taken.
-fn move_listeners(devnet: &Devnet, port_owner: &Devnet) {
+pub fn move_listeners(devnet: &Devnet, port_owner: &Devnet) {
     let members = &port_owner.get_genesis().members;
     let format_endpoint = |member: &Member| {
         format!("[[nodes]]\nbank = '{}'\nstream = '{}'\n", member.bank, member.addresses.stream)

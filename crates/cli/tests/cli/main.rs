@@ -7,5 +7,6 @@ mod harness;
 mod host_events;
 mod lifecycle;
 mod offline;
+mod payment_safety;
 mod payments;
 mod recovery;

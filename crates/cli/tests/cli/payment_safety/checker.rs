@@ -1,0 +1,153 @@
+//! Compares what the clients were sent and answered with the verified history.
+
+use std::collections::HashMap;
+
+use meridel_types::{BatchResult, Date, Entry, EntryBody, Outcome, Transfer};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    bank::{Bank, Sender},
+    message::{Answer, Message, Payment},
+};
+use crate::harness::OPENING_BALANCE;
+
+/// One message through one client.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    pub sender: Sender,
+    pub message: Message,
+    pub answers: Vec<Answer>,
+    /// The ledger had at least the first size before the attempt, and at most the second after it.
+    pub ledger_sizes: (u64, u64),
+}
+
+impl Attempt {
+    fn list_answers(&self) -> impl Iterator<Item = (&Payment, &Answer)> {
+        std::iter::zip(&self.message.payments, &self.answers)
+    }
+}
+
+#[derive(Debug)]
+pub struct Settlement {
+    position: u64,
+    transfer_index: usize,
+}
+
+/// The result of a check. The keys of `settlements` are references.
+#[derive(Default)]
+pub struct Findings {
+    pub settlements: HashMap<String, Settlement>,
+    pub violations: Vec<String>,
+}
+
+/// A spreadsheet drops leading zeros.
+fn is_same_batch_id(left: &str, right: &str) -> bool {
+    left.trim_start_matches('0') == right.trim_start_matches('0')
+}
+
+/// The gateway and `meridel submit` may derive a UETR for a payment that has none.
+fn is_same_transfer(payment: &Payment, transfer: &Transfer) -> bool {
+    Transfer { uetr: payment.uetr.or(transfer.uetr), ..payment.to_transfer() } == *transfer
+}
+
+impl Findings {
+    /// Entries before `first_timed_position` are from a release that ignored value dates.
+    pub fn collect(bank: &Bank, attempts: &[Attempt], first_timed_position: u64) -> Self {
+        let (entries, balance) = bank.read_history();
+        let mut findings = Self::default();
+        let mut expected_balance = OPENING_BALANCE;
+        for (position, entry) in (0..).zip(&entries) {
+            expected_balance -=
+                findings.check_entry(position, entry, attempts, position >= first_timed_position);
+        }
+        if balance != expected_balance {
+            findings.violations.push(format!("wrong balance: {balance}, expected {expected_balance}"));
+        }
+        for (index, attempt) in attempts.iter().enumerate() {
+            for (payment, answer) in attempt.list_answers() {
+                let settlement = findings.settlements.get(&payment.reference);
+                if let Err(kind) = check_answer(attempt, answer, settlement) {
+                    let (sender, reference) = (attempt.sender, &payment.reference);
+                    findings.violations.push(format!(
+                        "{kind}: attempt {index} through {sender:?} is {answer:?} for {reference:?}, which has {settlement:?}"
+                    ));
+                }
+            }
+        }
+        findings
+    }
+
+    /// Returns the amount that the entry settled.
+    fn check_entry(&mut self, position: u64, entry: &Entry, attempts: &[Attempt], checks_time: bool) -> i64 {
+        let EntryBody::Batch { batch, result } = &entry.body else { return 0 };
+        let mut settled_amount = 0;
+        for (transfer_index, transfer) in batch.transfers.iter().enumerate() {
+            let mut report = |kind: &str| {
+                self.violations.push(format!("{kind}: {:?} at position {position}", transfer.reference))
+            };
+            let is_settled = matches!(result, BatchResult::Executed(outcomes) if outcomes[transfer_index] == Outcome::Settled);
+            settled_amount += if is_settled { transfer.amount as i64 } else { 0 };
+            let sources: Vec<_> = attempts
+                .iter()
+                .filter(|attempt| is_same_batch_id(&attempt.message.batch_id, &batch.batch_id))
+                .flat_map(Attempt::list_answers)
+                .filter(|(payment, _)| is_same_transfer(payment, transfer))
+                .collect();
+            let Some(&(payment, _)) = sources.first() else {
+                report("signed but never sent");
+                continue;
+            };
+            if !is_settled {
+                continue;
+            }
+            if sources.iter().all(|(_, answer)| matches!(answer, Answer::Rejected(_) | Answer::Duplicate)) {
+                report("settled although every copy of its batch was refused");
+            }
+            if checks_time && payment.value_date.is_some_and(|date| date != Date::from_unix_ms(entry.time_ms))
+            {
+                report("settled on another day than its value date");
+            }
+            if self.settlements.contains_key(&payment.reference) {
+                report("settled twice");
+                continue;
+            }
+            let settlement = Settlement { position, transfer_index };
+            self.settlements.insert(payment.reference.clone(), settlement);
+        }
+        settled_amount
+    }
+}
+
+fn check_answer(
+    attempt: &Attempt,
+    answer: &Answer,
+    settlement: Option<&Settlement>,
+) -> Result<(), &'static str> {
+    let (size_before, size_after) = attempt.ledger_sizes;
+    let is_before = |size: u64| settlement.is_some_and(|settlement| settlement.position < size);
+    let location = settlement.map(|settlement| (settlement.position, settlement.transfer_index));
+    match *answer {
+        Answer::Settled { position, transfer_index } if location != Some((position, transfer_index)) => {
+            Err("reported as settled at another position")
+        }
+        Answer::Duplicate if !is_before(size_after) => Err("reported as a duplicate but unpaid"),
+        Answer::Rejected(_) if is_before(size_before) => Err("reported as rejected but paid"),
+        Answer::NotSettledAt { position } if location.is_some_and(|location| location.0 == position) => {
+            Err("reported as not settled but paid")
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns one line for each attempt, for the message of a failed test.
+pub fn format_attempts(attempts: &[Attempt]) -> String {
+    let format_attempt = |(index, attempt): (usize, &Attempt)| {
+        let Attempt { sender, message: Message { batch_id, date, format, .. }, ledger_sizes, .. } = attempt;
+        let answers: Vec<_> =
+            attempt.list_answers().map(|(payment, answer)| (&payment.reference, answer)).collect();
+        format!(
+            "attempt {index}: {sender:?} {format:?} {batch_id} {date} sizes {ledger_sizes:?}: {answers:?}\n"
+        )
+    };
+    attempts.iter().enumerate().map(format_attempt).collect()
+}

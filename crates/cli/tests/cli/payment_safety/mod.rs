@@ -1,0 +1,10 @@
+//! No payment settles twice, and no answer contradicts the ledger: under random faults, and across an
+//! upgrade. These tests use only the public interfaces, so they also run against another `meridel`.
+
+mod bank;
+mod checker;
+mod journal_damage;
+mod message;
+mod payment_files;
+mod randomized;
+mod upgrade;

@@ -1,0 +1,319 @@
+//! A cluster, journals and receipts of the first release go on paying. See fixtures/README.md.
+
+use std::{
+    fs::{self, File},
+    io::BufReader,
+    path::{Path, PathBuf},
+};
+
+use lzma_rust2::{XzOptions, XzReader, XzWriter};
+use meridel_storage::{StoreOptions, verify_store};
+use meridel_types::{DAY_MS, Date};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::{
+    bank::{Bank, Host, SendOptions, Sender, VOTER_COUNT, call_gateway, get_report},
+    checker::{Attempt, Findings, format_attempts},
+    message::{Answer, Format, Message, Payment},
+};
+use crate::{
+    fixtures::{FIXTURE_ROOT, move_listeners},
+    harness::{OPENING_BALANCE, PROGRAM, Workspace},
+};
+
+const ARCHIVE_NAME: &str = "0.1.0-payments.tar.xz";
+/// 2027-01-08T12:00:00Z. Every process has a shifted clock, so the test does not depend on the date.
+const START_MS: u64 = 1_799_409_600_000;
+
+/// What the release answered before it was stopped.
+#[derive(Serialize, Deserialize)]
+struct Record {
+    attempts: Vec<Attempt>,
+    /// The output of `meridel verify` for `receipt-<position>.json`.
+    receipts: Vec<Value>,
+    stopped_at_ms: u64,
+}
+
+struct Session {
+    bank: Bank,
+    gateway_url: String,
+    attempts: Vec<Attempt>,
+}
+
+impl Session {
+    fn send_message(&mut self, sender: Sender, message: &Message) -> Vec<Answer> {
+        let size_before = self.bank.read_ledger_size();
+        let answers = self.bank.send_message(sender, &self.gateway_url, message, SendOptions::default());
+        let ledger_sizes = (size_before, self.bank.read_ledger_size());
+        self.attempts.push(Attempt {
+            sender,
+            message: message.clone(),
+            answers: answers.clone(),
+            ledger_sizes,
+        });
+        answers
+    }
+
+    #[track_caller]
+    fn settle_message(&mut self, sender: Sender, message: &Message) {
+        let answers = self.send_message(sender, message);
+        assert!(is_settled(&answers), "{sender:?} answered {answers:?} to {message:?}");
+    }
+
+    /// For a cluster without a quorum.
+    fn leave_pending(&mut self, sender: Sender, message: &Message) {
+        let options = SendOptions { timeout_s: 1, ..SendOptions::default() };
+        let answers = self.bank.send_message(sender, &self.gateway_url, message, options);
+        assert_eq!(answers, [Answer::Pending]);
+        self.attempts.push(Attempt { sender, message: message.clone(), answers, ledger_sizes: (0, 0) });
+    }
+
+    fn build_message(&self, batch_id: &str, format: Format, payment: Payment) -> Message {
+        Message::new(batch_id, self.bank.get_date(), format, vec![payment])
+    }
+}
+
+fn is_settled(answers: &[Answer]) -> bool {
+    answers.iter().all(|answer| matches!(answer, Answer::Settled { .. }))
+}
+
+fn build_payment_without_uetr(number: usize) -> Payment {
+    Payment { uetr: None, ..Payment::new(number) }
+}
+
+/// Includes files with instructions that the release ignored, and that are now refused.
+fn write_finished_payments(session: &mut Session, sender: Sender, first_number: usize) {
+    let today = session.bank.get_date();
+    let dated = |payment, date| Payment { value_date: Some(date), ..payment };
+    let with_id =
+        |payment| dated(Payment { transaction_id: Some(format!("TX-{first_number}")), ..payment }, today);
+    let with_account =
+        Some(("</SttlmMtd>", "</SttlmMtd><SttlmAcct><Id><Othr><Id>1</Id></Othr></Id></SttlmAcct>"));
+    let other_format = if sender == Sender::Gateway { Format::Json } else { Format::Csv };
+    let cases = [
+        (other_format, Payment::new(first_number), None),
+        (Format::Pacs008, Payment::new(first_number + 1), None),
+        (Format::Csv, build_payment_without_uetr(first_number + 2), None),
+        (Format::Pacs009, with_id(build_payment_without_uetr(first_number + 3)), None),
+        (Format::Pacs009, dated(Payment::new(first_number + 4), Date(today.0 - 60)), None),
+        (Format::Pacs008, Payment::new(first_number + 5), with_account),
+        (Format::Csv, dated(Payment::new(first_number + 6), today), Some(("value_date", "due"))),
+    ];
+    for (index, (format, payment, replacement)) in cases.into_iter().enumerate() {
+        let mut message = session.build_message(&format!("{:07}", first_number + index), format, payment);
+        message.replacement = replacement.map(|(old, new): (&str, &str)| (old.into(), new.into()));
+        session.settle_message(sender, &message);
+    }
+    let unfunded = Payment { amount: 2 * OPENING_BALANCE as u64, ..Payment::new(first_number + 7) };
+    let message = session.build_message(&format!("unfunded-{first_number}"), Format::Pacs008, unfunded);
+    assert_eq!(session.send_message(sender, &message), [Answer::Rejected("AM04".into())]);
+}
+
+/// Runs the release, and leaves its cluster stopped with payments in every state.
+fn run_release(program: &Path) -> Workspace {
+    let bank = Bank::create(program, START_MS);
+    let gateway = bank.start_gateway(0).unwrap();
+    let mut session = Session { bank, gateway_url: gateway.url.clone(), attempts: Vec::new() };
+    write_finished_payments(&mut session, Sender::Gateway, 100);
+    write_finished_payments(&mut session, Sender::Submit(Host::First), 200);
+    write_finished_payments(&mut session, Sender::Submit(Host::Second), 300);
+
+    session.bank.devnet.stop_all().unwrap();
+    let settled_elsewhere = session.build_message("settled-elsewhere", Format::Pacs009, Payment::new(400));
+    for message in [
+        &session.build_message("pending-uetr", Format::Pacs008, Payment::new(401)),
+        &session.build_message("pending-plain", Format::Json, build_payment_without_uetr(402)),
+        &settled_elsewhere,
+    ] {
+        session.leave_pending(Sender::Gateway, message);
+    }
+    // SIGKILL leaves these payments in SQLite's write-ahead log.
+    drop(gateway);
+    session.bank.start_nodes();
+    session.settle_message(Sender::Submit(Host::Second), &settled_elsewhere);
+    let last = session.build_message("last", Format::Pacs008, Payment::new(403));
+    session.settle_message(Sender::Submit(Host::Second), &last);
+    let store_receipt = |position| {
+        session.bank.run_json(&format!(
+            "receipt --config rust.toml --position {position} --output receipt-{position}.json"
+        ));
+        verify_receipt(&session.bank, &format!("receipt-{position}.json"))
+    };
+    let receipts = (0..session.bank.read_ledger_size()).map(store_receipt).collect();
+
+    // The remaining nodes may store a block with this batch, and their votes for it.
+    session.bank.devnet.get_nodes()[2..].iter().for_each(|node| node.kill());
+    let in_flight = session.build_message("in-flight", Format::Csv, build_payment_without_uetr(404));
+    session.leave_pending(Sender::Submit(Host::Second), &in_flight);
+    session.bank.devnet.stop_all().unwrap();
+    let record =
+        Record { attempts: session.attempts, receipts, stopped_at_ms: session.bank.clock.get_unix_ms() };
+    session.bank.workspace.write_file("record.json", serde_json::to_vec(&record).unwrap());
+    session.bank.workspace
+}
+
+fn verify_receipt(bank: &Bank, name: &str) -> Value {
+    bank.run_json(&format!("verify {name} --genesis ../../genesis.json"))
+}
+
+fn unpack_fixture() -> Workspace {
+    let (workspace, file) =
+        (Workspace::new(), File::open(Path::new(FIXTURE_ROOT).join(ARCHIVE_NAME)).unwrap());
+    tar::Archive::new(XzReader::new(BufReader::new(file), false)).unpack(workspace.get_path("")).unwrap();
+    workspace
+}
+
+fn check_stored_data(bank: &Bank, record: &Record) {
+    for node in bank.devnet.get_nodes() {
+        let verification = verify_store(&node.get_data_directory(), &StoreOptions::default(), |_, _| {});
+        assert_eq!(verification.unwrap().problems, [""; 0]);
+    }
+    for (position, expected) in record.receipts.iter().enumerate() {
+        let actual = verify_receipt(bank, &format!("receipt-{position}.json"));
+        expected
+            .as_object()
+            .unwrap()
+            .iter()
+            .for_each(|(key, value)| assert_eq!(&actual[key], value, "{key}"));
+    }
+}
+
+/// The gateway finishes its pending payments unasked, and still reports the others.
+fn check_gateway_reports(session: &mut Session, record: &Record, is_in_window: bool) {
+    for Attempt { message, answers, .. } in
+        record.attempts.iter().filter(|attempt| attempt.sender == Sender::Gateway)
+    {
+        let report = get_report(&session.gateway_url, message, 60).unwrap();
+        if *answers != [Answer::Pending] {
+            assert_eq!(report, *answers, "{message:?}");
+        } else if is_in_window || message.batch_id == "settled-elsewhere" {
+            assert!(is_settled(&report), "{report:?} for {message:?}");
+        } else {
+            assert_eq!(report, [Answer::Rejected("TM01".into())], "{message:?}");
+        }
+        if let [Answer::Settled { position, .. }] = report[..] {
+            let url = format!("{}/v1/payments/{}/receipt", session.gateway_url, message.batch_id);
+            fs::write(session.bank.get_path("receipt.json"), call_gateway(&url, None).unwrap().1).unwrap();
+            assert_eq!(verify_receipt(&session.bank, "receipt.json")["position"], position);
+        }
+        let ledger_sizes = (0, session.bank.read_ledger_size());
+        session.attempts.push(Attempt {
+            sender: Sender::Gateway,
+            message: message.clone(),
+            answers: report,
+            ledger_sizes,
+        });
+    }
+}
+
+/// Each client gives the original answer to an old message, and refuses its payment under a new id.
+fn check_retries(session: &mut Session, record: &Record, is_in_window: bool) {
+    let mut senders = vec![Sender::Gateway, Sender::Submit(Host::First), Sender::Submit(Host::Second)];
+    if is_in_window {
+        senders.push(Sender::RustLibrary);
+        senders.extend(session.bank.python.is_some().then_some(Sender::PythonLibrary));
+    }
+    for old in record.attempts.iter().filter(|attempt| is_settled(&attempt.answers)) {
+        for &sender in &senders {
+            let mut message = old.message.clone();
+            match (sender, message.format) {
+                (Sender::RustLibrary | Sender::PythonLibrary, _) => message.format = Format::Json,
+                (Sender::Submit(_), Format::Json) => message.format = Format::Csv,
+                _ => {}
+            }
+            assert_eq!(session.send_message(sender, &message), old.answers, "{sender:?}, {message:?}");
+            let payment = &message.payments[0];
+            // Only the release's gateway stored transaction ids.
+            let has_known_id =
+                payment.transaction_id.is_some() && [old.sender, sender] == [Sender::Gateway; 2];
+            if (payment.uetr.is_some() || has_known_id) && message.replacement.is_none() {
+                (message.batch_id, message.date) =
+                    (format!("copy-{}", session.attempts.len()), session.bank.get_date());
+                assert_eq!(
+                    session.send_message(sender, &message),
+                    [Answer::Duplicate],
+                    "{sender:?}, {message:?}"
+                );
+            }
+        }
+    }
+    for (number, sender) in (500..).zip(senders) {
+        let format = if matches!(sender, Sender::Submit(_)) { Format::Pacs009 } else { Format::Json };
+        let message = session.build_message(&format!("new-{number}"), format, Payment::new(number));
+        session.settle_message(sender, &message);
+    }
+}
+
+/// Starts this version on the release's data, `downtime_ms` after the release was stopped.
+fn check_upgrade(workspace: Workspace, downtime_ms: u64) {
+    let record: Record = serde_json::from_str(&workspace.read_file("record.json")).unwrap();
+    let bank = Bank::open(workspace, Path::new(PROGRAM), record.stopped_at_ms + downtime_ms);
+    let port_workspace = Workspace::new();
+    let port_owner = port_workspace.create_cluster(VOTER_COUNT);
+    move_listeners(&bank.devnet, &port_owner);
+    bank.write_client_configs();
+    check_stored_data(&bank, &record);
+    bank.start_nodes();
+    let gateway = bank.start_gateway(0).unwrap();
+    let mut session = Session { bank, gateway_url: gateway.url.clone(), attempts: record.attempts.clone() };
+
+    let is_in_window = downtime_ms < DAY_MS;
+    check_gateway_reports(&mut session, &record, is_in_window);
+    let in_flight = record.attempts.last().unwrap();
+    let answers = session.send_message(in_flight.sender, &in_flight.message);
+    assert!(
+        is_settled(&answers) || (!is_in_window && matches!(answers[..], [Answer::Rejected(_)])),
+        "{answers:?}"
+    );
+    check_retries(&mut session, &record, is_in_window);
+    // The UETR of a rejected transfer is free.
+    session
+        .settle_message(Sender::Gateway, &session.build_message("funded", Format::Json, Payment::new(107)));
+
+    let findings = Findings::collect(&session.bank, &session.attempts, record.receipts.len() as u64);
+    assert_eq!(findings.violations, [""; 0], "{}", format_attempts(&session.attempts));
+    session.bank.run_json("audit --config rust.toml");
+}
+
+fn get_release_program() -> PathBuf {
+    std::env::var_os("MERIDEL_RELEASE_PROGRAM")
+        .expect("MERIDEL_RELEASE_PROGRAM must name the release's meridel")
+        .into()
+}
+
+#[test]
+fn payments_continue_after_an_upgrade() {
+    check_upgrade(unpack_fixture(), 600_000);
+}
+
+#[test]
+fn payments_continue_after_an_upgrade_past_the_duplicate_window() {
+    check_upgrade(unpack_fixture(), 9 * DAY_MS);
+}
+
+#[test]
+#[ignore = "needs MERIDEL_RELEASE_PROGRAM"]
+fn payments_continue_after_an_upgrade_of_the_running_release() {
+    check_upgrade(run_release(&get_release_program()), 1000);
+}
+
+#[test]
+#[ignore = "needs MERIDEL_RELEASE_PROGRAM, and adds a file to fixtures/"]
+fn write_upgrade_fixture() {
+    let workspace = run_release(&get_release_program());
+    let file =
+        File::create_new(Path::new(FIXTURE_ROOT).join(ARCHIVE_NAME)).expect("a fixture is never overwritten");
+    let banks = fs::read_dir(workspace.get_path("banks")).unwrap().map(|entry| entry.unwrap().path());
+    for path in
+        banks.flat_map(|bank| [bank.join("node.log"), bank.join("gateway.log")]).filter(|path| path.exists())
+    {
+        fs::remove_file(path).unwrap();
+    }
+    let mut archive = tar::Builder::new(XzWriter::new(file, XzOptions::with_preset(9)).unwrap());
+    for name in ["genesis.json", "record.json"] {
+        archive.append_path_with_name(workspace.get_path(name), name).unwrap();
+    }
+    archive.append_dir_all("banks", workspace.get_path("banks")).unwrap();
+    archive.into_inner().unwrap().finish().unwrap();
+}
