@@ -232,7 +232,9 @@ impl Shared {
         attempt: u32,
     ) -> io::Result<Outcome> {
         // Attempts rotate through the host's addresses, so that one without an answer blocks no other.
-        let candidates: Vec<SocketAddr> = lookup_host(address).await?.collect();
+        let mut candidates: Vec<SocketAddr> = lookup_host(address).await?.collect();
+        // A resolver that rotates its answers too could otherwise yield one address every time.
+        candidates.sort_unstable();
         let index = (attempt as usize).checked_rem(candidates.len()).ok_or(io::ErrorKind::NotFound)?;
         let limit = self.get_timeout_factor() * self.connect_timeout;
         let socket = timeout(limit, TcpStream::connect(candidates[index]))
