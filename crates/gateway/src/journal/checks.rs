@@ -216,11 +216,10 @@ pub(super) fn record_signature(records: Records, payment: &Payment, expires_at_m
     Ok(())
 }
 
-/// Indexes the entry of a payment at once, and the transaction ids that it does not hold as UETRs:
-/// those of a batch that version 0.1.0 built. Its journal has no value date, so both candidates count.
-pub(super) fn record_ordered_payment(records: Records, payment: &Payment, receipt: &Receipt) -> Result<()> {
+/// Indexes the transaction ids that the entry of a payment does not hold as UETRs: those of a batch
+/// that version 0.1.0 built. Its journal has no value date, so both candidates count.
+pub(super) fn record_transaction_ids(records: Records, payment: &Payment, receipt: &Receipt) -> Result<()> {
     let Receipt { position, entry, .. } = receipt;
-    history::record_entry(records, *position, entry)?;
     let transfers = list_settled_transfers(entry).filter(|(_, transfer)| transfer.uetr.is_none());
     let uetrs = transfers.flat_map(|(index, transfer)| {
         let dates: [Option<Date>; 2] = [payment.window.value_date, Some(payment.batch.date)];

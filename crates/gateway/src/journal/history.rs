@@ -180,7 +180,7 @@ pub(super) fn find_duplicates(records: Records, mut uetrs: Vec<(Uetr, usize)>) -
     for (uetr, transfer_index) in uetrs {
         if let Some((key, ())) = records.list_prefix(&Table::Uetrs.build_key(&[&uetr.0]))?.first() {
             let position = get_final_number(key);
-            // It is absent only between two steps of pruning.
+            // It is absent only for a transaction id whose entry is not indexed yet, or is being pruned.
             let batch_id = records.find_value(&Table::Entries.build_number_key(position, &[]))?;
             duplicates.push(Duplicate {
                 transfer_index,

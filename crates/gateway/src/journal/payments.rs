@@ -9,8 +9,8 @@ use meridel_types::{Batch, Error, Receipt};
 
 use super::{
     Journal,
-    checks::{record_ordered_payment, refuse_conflict},
-    history::PRUNED_PER_OPERATION,
+    checks::{record_transaction_ids, refuse_conflict},
+    history::{PRUNED_PER_OPERATION, record_entry},
     keys::{Table, get_final_number},
     records::Records,
 };
@@ -99,9 +99,17 @@ impl Journal {
         result: PaymentResult,
         ledger_time_ms: u64,
     ) -> Result<(), Error> {
+        // The entry is indexed after the commit, so that its UETRs delay no answer, and before any
+        // later report reads the index. After a crash in between, the next scan indexes it.
+        let (database, receipt) = (self.database.clone(), result.get_receipt().cloned());
+        let index_entry = move |()| {
+            if let Some(Receipt { position, entry, .. }) = receipt {
+                drop(database.run_operation(move |records| record_entry(records, position, &entry)));
+            }
+        };
         let record =
             move |records: Records| record_result(records, sequence, &payment, result, ledger_time_ms);
-        self.database.run_operation(record).await
+        self.database.run_with_callback(record, index_entry).await
     }
 
     /// Forgets the payments that finished before the ledger time `cutoff_ms`, and never a pending one.
@@ -205,7 +213,7 @@ pub(super) fn record_result(
 ) -> Result<()> {
     let record = match result {
         PaymentResult::Ordered(receipt) => {
-            record_ordered_payment(records, payment, &receipt)?;
+            record_transaction_ids(records, payment, &receipt)?;
             ResultRecord::Ordered(receipt)
         }
         PaymentResult::Refused(refusal) => ResultRecord::Refused(serde_json::to_vec(&refusal)?),
