@@ -102,7 +102,8 @@ impl<R: Rng> Generator<'_, R> {
         let percent = self.0.random_range(1..100);
         let peers = [Leader, NextLeader, UpcomingLeaders, Honest { percent }, OtherHonest { percent }];
         match action {
-            Action::Send { .. } if self.0.random_ratio(1, 6) => OwnReplica,
+            // A replica passes on nothing else.
+            Action::Send { message: Template::Forward { .. }, .. } if self.0.random_ratio(1, 3) => OwnReplica,
             _ => self.choose_or_default(&peers),
         }
     }
@@ -201,6 +202,18 @@ impl<R: Rng> Generator<'_, R> {
         }
     }
 
+    /// Returns a rule with another action for the same members, times and messages as `rule`.
+    fn draw_sibling(&mut self, rule: Rule) -> Rule {
+        let action = match rule.action {
+            Action::Incoming { kind, .. } => Action::Incoming { kind, filter: self.draw_filter() },
+            Action::Outgoing { kind, .. } => Action::Outgoing { kind, filter: self.draw_filter() },
+            Action::Send { trigger, count, .. } => {
+                Action::Send { trigger, message: self.draw_template(), count }
+            }
+        };
+        if action.has_effect() { Rule { action, ..rule } } else { self.draw_sibling(rule) }
+    }
+
     fn mutate_rule(&mut self, rule: &mut Rule) {
         match self.0.random_range(0..9) {
             0 => rule.actors = self.draw_actors(),
@@ -270,11 +283,12 @@ impl Strategy {
         let mut generator = Generator(random);
         loop {
             let index = generator.0.random_range(0..self.rules.len().max(1));
-            match (generator.0.random_range(0..11), self.rules.get_mut(index)) {
+            match (generator.0.random_range(0..13), self.rules.get_mut(index)) {
                 (0..=3, Some(rule)) => generator.mutate_rule(rule),
                 (4, _) => self.placement = generator.draw_placement(),
                 (5, _) => self.budget_mbit_s = generator.draw_budget(),
                 (6, _) => self.rules.extend(&partner.rules),
+                (7 | 8, Some(&mut rule)) => self.rules.push(generator.draw_sibling(rule)),
                 _ => self.rules.extend([(); 2].map(|()| generator.draw_rule())),
             }
             while self.rules.len() > MAX_RULE_COUNT {
