@@ -10,11 +10,7 @@ use std::{
 };
 
 use meridel_keystore::{KeyFile, get_key_path};
-use meridel_types::{
-    Approval, DAY_MS, KeyRole, MOTION_VERSION, Motion, MotionAction, Nonce, ProvenKey, SignatureScheme,
-    SignedMotion,
-};
-use tokio::runtime::Runtime;
+use meridel_types::{KeyRole, MotionAction, ProvenKey, SignatureScheme};
 
 use crate::{fixture::*, requests::read_feed};
 
@@ -134,23 +130,8 @@ pub fn pending_payment_settles_with_a_new_payment_key_without_a_restart() {
     let (gateway, client) = (cluster.start_gateway(0), cluster.open_client(0));
     let (bank, role) = (client.get_bank(), KeyRole::Payment);
     let key_file = KeyFile::generate(bank, role, SignatureScheme::Ed25519);
-    let motion = Motion {
-        version: MOTION_VERSION,
-        chain_id: client.get_verifier().get_chain_id(),
-        nonce: Nonce::generate(),
-        expires_at_ms: meridel_client::get_unix_ms() + DAY_MS,
-        note: String::new(),
-        action: MotionAction::ReplaceKey {
-            bank,
-            role,
-            key: ProvenKey::new(bank, role, &key_file.to_secret_key()),
-        },
-    };
-    let secrets = cluster.devnet.get_nodes().iter().map(|node| node.read_secrets().unwrap());
-    let approvals =
-        secrets.map(|secrets| Approval::new(secrets.bank, &secrets.governance_key, &motion.compute_digest()));
-    let signed = SignedMotion { approvals: approvals.collect(), motion };
-    Runtime::new().unwrap().block_on(client.submit_motion(&signed)).unwrap();
+    let key = ProvenKey::new(bank, role, &key_file.to_secret_key());
+    cluster.pass_motion(MotionAction::ReplaceKey { bank, role, key });
 
     assert_eq!(gateway.post_json("wait_ms=0", &build_json("first", &[(1, 1)])).status, 202);
     wait_until(|| gateway.get_path("/healthz").status == 503);

@@ -12,7 +12,10 @@ use std::{
 use meridel_client::{Client, get_unix_ms};
 use meridel_devnet::{Devnet, DevnetOptions, ShiftedClock};
 use meridel_gateway::journal::Journal;
-use meridel_types::{BankId, Batch, DAY_MS, Date, Receipt, Transfer, Uetr, testing::get_euro};
+use meridel_types::{
+    Approval, BankId, Batch, DAY_MS, Date, MOTION_VERSION, Motion, MotionAction, Nonce, Receipt,
+    SignedMotion, Transfer, Uetr, testing::get_euro,
+};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -80,6 +83,23 @@ impl Cluster {
     pub fn submit_batch(&self, batch: Batch) -> Receipt {
         let (client, runtime) = (self.open_client(0), tokio::runtime::Runtime::new().unwrap());
         runtime.block_on(client.submit_batch(&client.sign_batch(batch).unwrap())).unwrap()
+    }
+
+    pub fn pass_motion(&self, action: MotionAction) {
+        let (client, runtime) = (self.open_client(0), tokio::runtime::Runtime::new().unwrap());
+        let motion = Motion {
+            version: MOTION_VERSION,
+            chain_id: client.get_verifier().get_chain_id(),
+            nonce: Nonce::generate(),
+            expires_at_ms: runtime.block_on(client.get_status()).unwrap().ledger_time_ms + DAY_MS,
+            note: String::new(),
+            action,
+        };
+        let secrets = self.devnet.get_nodes().iter().map(|node| node.read_secrets().unwrap());
+        let approvals = secrets
+            .map(|secrets| Approval::new(secrets.bank, &secrets.governance_key, &motion.compute_digest()));
+        let signed = SignedMotion { approvals: approvals.collect(), motion };
+        runtime.block_on(client.submit_motion(&signed)).unwrap();
     }
 
     /// Builds the batch of `build_json`, without an expiry. UETR number 0 stands for no UETR.

@@ -65,6 +65,7 @@ fn list_tests() -> Vec<Trial> {
         times::ledger_time_releases_a_held_payment_whatever_the_local_clock,
         times::local_clock_decides_no_result_and_no_deletion,
         times::payment_expires_during_an_outage,
+        times::index_is_rebuilt_after_ledger_time_is_reset,
         times::pruning_forgets_only_finished_payments,
         upgrade::version_1_journal_keeps_every_result_and_pays_every_pending_payment,
         upgrade::damaged_version_1_journal_is_left_unchanged

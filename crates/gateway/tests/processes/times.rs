@@ -2,6 +2,7 @@
 
 use std::{thread, time::Duration};
 
+use meridel_types::MotionAction;
 use serde_json::json;
 
 use crate::fixture::*;
@@ -164,4 +165,29 @@ pub fn pruning_forgets_only_finished_payments() {
     wait_until(|| gateway.get_path("/v1/payments/day-89").status == 404);
     assert_eq!(repeat_uetr(&gateway, 98), ["ACSC"], "the index is bounded");
     wait_until_held(&gateway, 2);
+}
+
+/// Ledger time that is a year ahead prunes the index, which must not outlast the reset.
+pub fn index_is_rebuilt_after_ledger_time_is_reset() {
+    let mut cluster = Cluster::start_at_noon();
+    assert_eq!(cluster.start_gateway(0).post_xml("", &build_limited(1, "")).status, 200);
+    cluster.advance_clock(365 * DAY_S);
+    let gateway = cluster.start_gateway(0);
+    let message = change_creation_date(&build_limited(2, ""), 365);
+    assert_eq!(gateway.post_xml("", &message).list_codes(), ["ACSC"]);
+    wait_until(|| gateway.get_path("/v1/payments/m1").status == 404);
+
+    cluster.advance_clock(-356 * DAY_S);
+    let from_ms = gateway.get_path("/v1/status").to_json()["ledger_time_ms"].as_u64().unwrap();
+    cluster.pass_motion(MotionAction::ResetTime {
+        from_ms,
+        to_ms: cluster.clock.as_ref().unwrap().get_unix_ms(),
+    });
+    wait_until(|| {
+        gateway.get_path("/v1/status").to_json()["ledger_time_ms"]
+            .as_u64()
+            .is_some_and(|time_ms| time_ms < from_ms)
+    });
+    let message = change_creation_date(&build_pacs("pacs.009", "again", &[(1, 1), (2, 1), (3, 1)]), 9);
+    assert_eq!(gateway.post_xml("", &message).list_codes(), ["AM05", "AM05", "NARR"]);
 }
