@@ -170,7 +170,10 @@ pub fn pruning_forgets_only_finished_payments() {
 /// Ledger time that is a year ahead prunes the index, which must not outlast the reset.
 pub fn index_is_rebuilt_after_ledger_time_is_reset() {
     let mut cluster = Cluster::start_at_noon();
-    assert_eq!(cluster.start_gateway(0).post_xml("", &build_limited(1, "")).status, 200);
+    // The scan for the second payment moves the journal's cursor past the first.
+    for number in [1, 9] {
+        assert_eq!(cluster.start_gateway(0).post_xml("", &build_limited(number, "")).status, 200);
+    }
     cluster.advance_clock(365 * DAY_S);
     let gateway = cluster.start_gateway(0);
     let message = change_creation_date(&build_limited(2, ""), 365);
