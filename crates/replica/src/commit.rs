@@ -105,6 +105,9 @@ impl<S: Store> Replica<S> {
         self.drop_batches_of_replaced_keys(&ledger);
         self.epoch = EpochState::new(&ledger, signer.ok_or_else(build_error)?, self.config.bank);
         self.chain = Chain::new(ledger, genesis);
+        if self.chain.ledger.get_time_ms() < certificate.header.ledger.time_ms {
+            self.restore_duplicate_table()?;
+        }
         self.view = ViewState::new(&self.epoch, self.now.monotonic_us);
         self.admission.is_governance_check_due = true;
         self.count_event("epoch_changes");

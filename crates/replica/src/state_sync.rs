@@ -1,13 +1,15 @@
 //! Lets a starting node that is far behind jump to a certified snapshot. See docs/architecture.md.
 
+mod duplicate_window;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_consensus::{BlockRef, Signer};
 use meridel_ledger::{Ledger, LedgerSnapshot};
 use meridel_types::{
-    BankId, BatchResult, Certificate, DUPLICATE_WINDOW_MS, Entry, EntryBody, EpochChain, EpochLink, Error,
-    ErrorCode, ExecutedEntry, LedgerCommitment, Verified, decode, derive_index_updates,
+    BankId, BatchResult, Certificate, Entry, EntryBody, EpochChain, EpochLink, Error, ExecutedEntry,
+    LedgerCommitment, Verified, decode, derive_index_updates,
     merkle::{Frontier, hash_leaf},
 };
 
@@ -54,30 +56,6 @@ impl StateSync {
     }
 }
 
-fn is_before_window(entry: &Entry, last_entry: &Entry) -> bool {
-    entry.time_ms < last_entry.time_ms.saturating_sub(DUPLICATE_WINDOW_MS)
-}
-
-impl CertifiedSnapshot {
-    /// Checks that the duplicate window starts in `window_start`. Ledger time never decreases, so
-    /// the sender can neither shorten the window nor lengthen it.
-    fn verify_window(&self) -> Result<(), Error> {
-        let LedgerCommitment { size, history_root, .. } = self.certificate.header.ledger;
-        let (start, end) = (&self.window_start, &self.window_end);
-        start.verify((size, history_root))?;
-        end.verify((size, history_root))?;
-        let is_valid = end.frontier.get_size() + 1 == size
-            && match (&start.entries.decode_entries()?[..], &end.entries.decode_entries()?[..]) {
-                ([first], [last]) => start.frontier.get_size() == 0 && !is_before_window(first, last),
-                ([before, first], [last]) => is_before_window(before, last) && !is_before_window(first, last),
-                _ => false,
-            };
-        is_valid.then_some(()).ok_or_else(|| {
-            ErrorCode::InvalidProof.with("the snapshot misstates the start of the duplicate window")
-        })
-    }
-}
-
 impl<S: Store> Replica<S> {
     /// Adds links and a snapshot to `response` if the requester is far behind, and returns true then.
     pub(crate) fn add_snapshot(&self, request: &SyncRequest, response: &mut SyncResponse) -> Fallible<bool> {
@@ -96,11 +74,8 @@ impl<S: Store> Replica<S> {
             if !borsh::object_length(&ledger).is_ok_and(|byte_count| byte_count <= MAX_SNAPSHOT_BYTES) {
                 return Ok(false);
             }
-            let (size, first) = (own.ledger_size, self.find_window_start()?);
             // Damaged entries that are being fetched again can hide the start of the window.
-            if first > 0 && first == self.get_first_served_position() {
-                return Ok(false);
-            }
+            let (size, Some(first)) = (own.ledger_size, self.find_window_start()?) else { return Ok(false) };
             let build_range =
                 |start, end| self.build_entry_range(EntryRequest { start, end, size }, usize::MAX);
             response.snapshot = Some(Box::new(CertifiedSnapshot {
@@ -112,21 +87,6 @@ impl<S: Store> Replica<S> {
         }
         response.links = links;
         Ok(true)
-    }
-
-    /// Returns the first position of the duplicate window, or else the end of a gap within it.
-    fn find_window_start(&self) -> Fallible<u64> {
-        let (mut low, mut high) = (self.get_first_served_position(), self.log.stored_size - 1);
-        let last_entry = self.read_entry(high)?;
-        while low < high {
-            let middle = low.midpoint(high);
-            if is_before_window(&self.read_entry(middle)?, &last_entry) {
-                low = middle + 1
-            } else {
-                high = middle
-            }
-        }
-        Ok(low)
     }
 
     /// Returns the first epoch whose link is not verified, if a snapshot would be accepted. Only a
@@ -303,6 +263,7 @@ impl<S: Store> Replica<S> {
         }
         self.append_entries(&pending, None)?;
         if self.log.stored_size == self.chain.ledger.get_size() {
+            self.restore_duplicate_table()?;
             self.chain.is_restoring = false;
             (self.due.view_review, self.due.deferred_retry) = (true, true);
         }

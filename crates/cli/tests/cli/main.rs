@@ -10,3 +10,4 @@ mod offline;
 mod payment_safety;
 mod payments;
 mod recovery;
+mod rules;

@@ -1,0 +1,69 @@
+//! The entries from which the duplicate table is derived, for state sync and after a reset of ledger time.
+
+use meridel_types::{Error, ErrorCode, LedgerCommitment};
+
+use crate::{CertifiedSnapshot, Fallible, FatalError, Replica, Store};
+
+impl CertifiedSnapshot {
+    /// Checks that the duplicate window starts in `window_start`. `self.ledger` must be verified. It
+    /// names a range in which time never decreases, so the sender can neither shorten the window nor lengthen it.
+    pub(crate) fn verify_window(&self) -> Result<(), Error> {
+        let LedgerCommitment { size, history_root, .. } = self.certificate.header.ledger;
+        let (start, end) = (&self.window_start, &self.window_end);
+        start.verify((size, history_root))?;
+        end.verify((size, history_root))?;
+        let is_valid = match (&start.entries.decode_entries()?[..], &end.entries.decode_entries()?[..]) {
+            ([preceding @ .., first], [last]) if end.frontier.get_size() + 1 == size => {
+                let window = self.ledger.get_duplicate_window(last.time_ms);
+                let position = start.frontier.get_size() + preceding.len() as u64;
+                let is_first = match preceding {
+                    [] => position == 0,
+                    [before] => position == window.start_range.start || before.time_ms < window.start_ms,
+                    _ => false,
+                };
+                is_first && window.start_range.contains(&position) && first.time_ms >= window.start_ms
+            }
+            _ => false,
+        };
+        is_valid.then_some(()).ok_or_else(|| {
+            ErrorCode::InvalidProof.with("the snapshot misstates the start of the duplicate window")
+        })
+    }
+}
+
+impl<S: Store> Replica<S> {
+    /// Returns the first position of the duplicate window, unless the history's gap hides it. The
+    /// store must have the last entry of the ledger.
+    pub(crate) fn find_window_start(&self) -> Fallible<Option<u64>> {
+        let last_entry = self.read_entry(self.log.stored_size - 1)?;
+        let (window, gap_end) =
+            (self.chain.ledger.get_duplicate_window(last_entry.time_ms), self.get_first_served_position());
+        let (mut low, mut high) = (window.start_range.start.max(gap_end), window.start_range.end - 1);
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.read_entry(middle)?.time_ms < window.start_ms { low = middle + 1 } else { high = middle }
+        }
+        Ok((gap_end == 0 || low > gap_end).then_some(low))
+    }
+
+    /// Restores the records that the store deleted while ledger time was ahead. It runs when a reset
+    /// takes effect, and when a state sync has stored its entries.
+    ///
+    /// Rule: docs/architecture.md#the-ledger. Test: crates/sim/tests/scenarios/rules.rs.
+    pub(crate) fn restore_duplicate_table(&mut self) -> Fallible {
+        let last_entry_ms = self.read_entry(self.log.stored_size - 1)?.time_ms;
+        if !self.chain.ledger.get_duplicate_window(last_entry_ms).has_time_reset {
+            return Ok(());
+        }
+        let first_position = self.find_window_start()?.ok_or_else(|| {
+            FatalError::Inconsistent(
+                "ledger time has been reset, and this node has not fetched the entries of the duplicate window \
+                 yet; start it with an empty data directory"
+                    .into(),
+            )
+        })?;
+        let time_ms = self.chain.ledger.get_time_ms().min(last_entry_ms);
+        tracing::info!(first_position, time_ms, "restoring the duplicate table after a reset of ledger time");
+        Ok(self.store.restore_records(first_position, time_ms)?)
+    }
+}

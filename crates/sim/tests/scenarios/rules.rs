@@ -1,0 +1,285 @@
+//! The ledger's rules on a cluster: the upgrade, UETRs, allowances, retired keys and a reset of time.
+
+use std::sync::Arc;
+
+use meridel_adversary::Behavior;
+use meridel_ledger::{BatchRecords, Execution, Ledger};
+use meridel_replica::{Message, Proposal};
+use meridel_sim::{
+    Cluster, ClusterConfig, DiskFault, Envelope, MILLISECOND_US, MessageKind, NodeIndex, Retry, RuleAction,
+    SECOND_US, Violation, get_bank,
+};
+use meridel_types::{
+    Accusation, Batch, BatchResult, DAY_MS, DEFAULT_VALIDITY_MS, Date, Decision, EntryBody, ErrorCode, Item,
+    MAX_AMOUNT, MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT, MotionAction, Outcome, StatementKind, Transfer,
+    Uetr,
+    api::{Request, Response, Verdict},
+    testing::get_euro,
+};
+
+use crate::support::{Script, TestResult, build_config, create_cluster, start_cluster};
+
+const YEAR_MS: u64 = 365 * DAY_MS;
+
+fn call_node(cluster: &mut Cluster, node: NodeIndex, request: Request) -> Result<Response, Violation> {
+    let operation = cluster.send_request(node, request, Retry::Never);
+    cluster.wait_until("the node responds", |cluster| cluster.find_response(operation).is_some())?;
+    Ok(cluster.find_response(operation).expect("the response has arrived").clone())
+}
+
+/// Builds a batch of bank 0 whose date and expiry follow a clock that is `offset_ms` ahead.
+fn build_payment(cluster: &Cluster, batch_id: &str, uetr_byte: u8, offset_ms: u64) -> Item {
+    let (mut batch, time_ms) = (cluster.build_batch(0, batch_id, 1), cluster.get_unix_ms() + offset_ms);
+    batch.transfers[0].uetr = Some(Uetr([uetr_byte; 16]));
+    cluster.sign_batch(Batch {
+        date: Date::from_unix_ms(time_ms),
+        expires_at_ms: time_ms + DEFAULT_VALIDITY_MS,
+        ..batch
+    })
+}
+
+fn commit_item(cluster: &mut Cluster, node: NodeIndex, item: &Item) -> Result<(u64, EntryBody), Violation> {
+    let operation = cluster.submit_item(node, item.clone());
+    cluster.wait_for_responses()?;
+    let receipt = cluster.get_receipt(operation);
+    Ok((receipt.position, receipt.entry.body))
+}
+
+fn commit_payment(
+    cluster: &mut Cluster,
+    node: NodeIndex,
+    batch_id: &str,
+    uetr_byte: u8,
+) -> Result<Outcome, Violation> {
+    match commit_item(cluster, node, &build_payment(cluster, batch_id, uetr_byte, 0))?.1 {
+        EntryBody::Batch { result: BatchResult::Executed(outcomes), .. } => Ok(outcomes[0]),
+        other => panic!("expected outcomes, found {other:?}"),
+    }
+}
+
+fn sync_from_snapshot(cluster: &mut Cluster, node: NodeIndex) -> TestResult {
+    cluster.break_disk(node, DiskFault::Empty);
+    cluster.start_node(node)?;
+    cluster.settle()?;
+    assert!(cluster.get_status(node).counters.contains_key("snapshots"));
+    Ok(())
+}
+
+#[test]
+fn the_first_leader_upgrades_the_rules_before_any_batch() -> TestResult {
+    let mut config = ClusterConfig { rules_version: 1, ..build_config(4, 1) };
+    config.settings.snapshot_distance = 1;
+    let mut cluster = Cluster::new(config, 1);
+    cluster.start()?;
+    assert_eq!(commit_payment(&mut cluster, 0, "first", 1)?, Outcome::Settled);
+    let EntryBody::Motion { motion, .. } = &cluster.checker.get_entries()[0].body else {
+        panic!("no upgrade")
+    };
+    assert_eq!(motion.motion.action, MotionAction::UpgradeRules { version: 2 });
+    sync_from_snapshot(&mut cluster, 3)?;
+    assert_eq!(commit_payment(&mut cluster, 3, "second", 1)?, Outcome::DuplicateUetr);
+    cluster.settle()?;
+    assert!((0..4).all(|node| cluster.get_status(node).rules_version == 2));
+    Ok(())
+}
+
+#[test]
+fn voters_refuse_a_leader_that_orders_a_batch_under_the_old_rules() -> TestResult {
+    let mut cluster = Cluster::new(ClusterConfig { rules_version: 1, ..build_config(4, 1) }, 1);
+    cluster.start()?;
+    let Envelope { sender: leader, message, .. } = loop {
+        let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::Proposal], &[0, 1, 2, 3]);
+        cluster.run_for(MILLISECOND_US)?;
+        if let Some(envelope) = cluster.take_rule(rule).pop() {
+            break envelope;
+        }
+    };
+    cluster.declare_faulty(leader);
+    cluster.isolate_nodes(&[leader]);
+    let Message::Proposal(mut proposal) = message else { unreachable!() };
+    let Proposal { header, signature, payload, .. } = Arc::make_mut(&mut proposal);
+    payload.items = vec![build_payment(&cluster, "first", 1, 0), build_payment(&cluster, "second", 1, 0)];
+    let mut execution = Execution::new(&Ledger::new(Arc::clone(&cluster.genesis)).unwrap());
+    execution.advance_time(header.ledger.time_ms);
+    for item in &payload.items {
+        assert_eq!(execution.apply_item(item, &BatchRecords::default()), Ok(Ok(())));
+    }
+    (header.ledger, header.payload_hash) =
+        (execution.finish().ledger.compute_commitment(), payload.compute_hash());
+    let statement = header.build_statement(cluster.chain_id, StatementKind::Proposal);
+    *signature = cluster.sign_statement(leader, statement).signature;
+    for recipient in (0..4).filter(|node| *node != leader) {
+        cluster.inject_message(Envelope {
+            sender: leader,
+            recipient,
+            message: Message::Proposal(Arc::clone(&proposal)),
+        });
+    }
+    cluster.run_for(5 * SECOND_US)?;
+    let entries = cluster.checker.get_entries();
+    assert!(matches!(entries[0].body, EntryBody::Motion { .. }));
+    assert!(!entries.iter().any(|entry| matches!(entry.body, EntryBody::Batch { .. })));
+    Ok(())
+}
+
+#[test]
+fn copies_of_a_uetr_in_uncommitted_blocks_settle_once() -> TestResult {
+    let mut config = build_config(4, 1);
+    (config.settings.window, config.settings.target_block_bytes) = (Some(8), 1);
+    let mut cluster = Cluster::new(config, 1);
+    cluster.start_and_settle()?;
+    let leader = cluster.get_leader();
+    let operations = [0, 1, 2, 3]
+        .map(|index| cluster.submit_item(leader, build_payment(&cluster, &index.to_string(), 1, 0)));
+    cluster.settle()?;
+    let is_settled = |operation: &&usize| matches!(cluster.get_receipt(**operation).entry.body, EntryBody::Batch { result, .. } if result == BatchResult::Executed(vec![Outcome::Settled]));
+    assert_eq!(operations.iter().filter(is_settled).count(), 1);
+    Ok(())
+}
+
+#[test]
+fn an_excluded_bank_cannot_grow_the_history_without_limit() -> TestResult {
+    const EXCLUDED: NodeIndex = 4;
+    let mut cluster =
+        Cluster::new(ClusterConfig { is_encoding_checked: false, ..ClusterConfig::new(5, 1) }, 1);
+    cluster.start_and_settle()?;
+    cluster.submit_proof(0, EXCLUDED);
+    cluster.settle()?;
+    let mut refusals = Vec::new();
+    for index in 0..50 {
+        let mut batch = cluster.build_batch(EXCLUDED, &index.to_string(), MAX_AMOUNT);
+        let transfer =
+            Transfer { reference: Some("x".repeat(MAX_REFERENCE_BYTES)), ..batch.transfers.remove(0) };
+        let item = cluster.sign_batch(Batch { transfers: vec![transfer; MAX_TRANSFER_COUNT], ..batch });
+        if let Response::Error(error) = call_node(&mut cluster, EXCLUDED, Request::Submit(item))? {
+            refusals.push(error.code);
+        }
+    }
+    // 41 such batches reach 64 MiB.
+    assert_eq!(refusals, [ErrorCode::AllowanceExceeded; 9]);
+    cluster.commit_batch(0, "of another bank")?;
+    cluster.settle()
+}
+
+#[test]
+fn batches_beyond_an_allowance_are_refused_and_end_no_view() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    let follower = cluster.list_followers()[0];
+    cluster
+        .submit_motion(0, MotionAction::ChangeAllowance { bank: Some(get_bank(follower)), daily_bytes: 1 });
+    cluster.settle()?;
+    let view = cluster.get_status(follower).view;
+    let operations = Vec::from_iter((0..20).map(|index| {
+        let item = cluster.sign_batch(cluster.build_batch(follower, &index.to_string(), 1));
+        cluster.send_request(follower, Request::Submit(item), Retry::Never)
+    }));
+    cluster.run_for(2 * SECOND_US)?;
+    let is_refused = |operation: &&usize| matches!(cluster.find_response(**operation), Some(Response::Error(error)) if error.code == ErrorCode::AllowanceExceeded);
+    assert_eq!((operations.iter().filter(is_refused).count(), cluster.get_ledger_size()), (19, 2));
+    assert_eq!(cluster.get_status(follower).view, view);
+    Ok(())
+}
+
+#[test]
+fn an_offender_cannot_void_a_proof_with_an_approved_key_replacement() -> TestResult {
+    const OFFENDER: NodeIndex = 2;
+    let mut cluster = create_cluster(5, 1);
+    cluster.set_behavior(OFFENDER, Behavior::CensorProofs);
+    cluster.start_and_settle()?;
+    assert_eq!(cluster.get_leader(), OFFENDER);
+    let voting_key = cluster.find_next_voting_key(OFFENDER).expect("the bank has another key");
+    let operation = cluster.submit_proof(0, OFFENDER);
+    cluster.run_for(20 * MILLISECOND_US)?;
+    cluster.submit_motion(OFFENDER, MotionAction::ReplaceVotingKey { bank: get_bank(OFFENDER), voting_key });
+    cluster.run_for(5 * SECOND_US)?;
+    assert!(!cluster.is_voter(OFFENDER));
+    assert_eq!(cluster.get_receipt(operation).position, 1, "the replacement is ordered first");
+    Ok(())
+}
+
+#[test]
+fn the_monitor_accepts_a_flag_under_a_retired_key() -> TestResult {
+    let mut cluster = start_cluster(5, 1)?;
+    let accusation = Box::new(Accusation::from(&cluster.build_proof(4)));
+    for _ in 0..2 {
+        let voting_key = cluster.find_next_voting_key(4).expect("the bank has another key");
+        cluster.submit_motion(0, MotionAction::ReplaceVotingKey { bank: get_bank(4), voting_key });
+        cluster.settle()?;
+    }
+    let response = call_node(&mut cluster, 0, Request::RaiseFlag(accusation))?;
+    assert!(matches!(response, Response::Flag(record) if record.verdict == Verdict::Proven));
+    cluster.wait_until("the offender is excluded", |cluster| !cluster.is_voter(4))
+}
+
+fn set_clock_offsets(cluster: &mut Cluster, offset_ms: u64) {
+    (0..4).for_each(|node| cluster.set_clock_offset(node, offset_ms as i64));
+}
+
+fn reset_time(cluster: &mut Cluster) -> TestResult {
+    cluster.run_for(SECOND_US)?;
+    let (from_ms, to_ms) = (cluster.get_status(0).ledger_time_ms, cluster.get_unix_ms());
+    let operation = cluster.submit_motion(0, MotionAction::ResetTime { from_ms, to_ms });
+    cluster.settle()?;
+    let body = cluster.get_receipt(operation).entry.body;
+    assert!(matches!(body, EntryBody::Motion { decision: Decision::Applied { .. }, .. }), "{body:?}");
+    Ok(())
+}
+
+/// Every node executes every block, so a node whose table differs fails `settle`.
+#[test]
+fn nothing_executes_twice_after_a_reset_of_ledger_time() -> TestResult {
+    for has_batch_ahead in [false, true] {
+        let mut config = build_config(4, 1);
+        config.settings.snapshot_distance = 1;
+        let mut cluster = Cluster::new(config, 1);
+        cluster.start_and_settle()?;
+        cluster.commit_batch(1, "before the window")?;
+        cluster.commit_batch(1, "also before the window")?;
+        cluster.skip_time(8 * DAY_MS);
+        let funding = MotionAction::Fund { bank: get_bank(0), currency: get_euro(), amount: 1 };
+        let early_items =
+            [build_payment(&cluster, "early", 1, 0), Item::Motion(cluster.build_motion(funding))];
+        for item in &early_items {
+            commit_item(&mut cluster, 0, item)?;
+        }
+        set_clock_offsets(&mut cluster, YEAR_MS);
+        let ahead = build_payment(&cluster, "ahead", 2, YEAR_MS);
+        if has_batch_ahead {
+            commit_item(&mut cluster, 0, &ahead)?;
+        } else {
+            cluster.submit_proof(0, 3);
+            cluster.settle()?;
+            let voting_key = cluster.find_next_voting_key(3).expect("the bank has another key");
+            cluster.submit_motion(0, MotionAction::Readmit { bank: get_bank(3), voting_key });
+        }
+        cluster.settle()?;
+        set_clock_offsets(&mut cluster, 0);
+        reset_time(&mut cluster)?;
+
+        // Node 0 has followed the reset, node 1 replays it, and node 2 gets a snapshot from after it.
+        cluster.crash_node(1);
+        cluster.start_node(1)?;
+        cluster.settle()?;
+        sync_from_snapshot(&mut cluster, 2)?;
+        for node in 0..3 {
+            for (position, item) in std::iter::zip(2.., &early_items) {
+                assert_eq!(commit_item(&mut cluster, node, item)?.0, position);
+            }
+            assert_eq!(
+                commit_payment(&mut cluster, node, &format!("copy-{node}"), 1)?,
+                Outcome::DuplicateUetr
+            );
+        }
+        assert_eq!(commit_payment(&mut cluster, 0, "new", 3)?, Outcome::Settled);
+
+        cluster.skip_time(YEAR_MS - DAY_MS);
+        cluster.commit_batch(1, "a day before")?;
+        sync_from_snapshot(&mut cluster, 2)?;
+        cluster.skip_time(DAY_MS);
+        let expected_position = if has_batch_ahead { 4 } else { cluster.get_ledger_size() as u64 };
+        assert_eq!(commit_item(&mut cluster, 2, &ahead)?.0, expected_position);
+        assert_eq!(commit_payment(&mut cluster, 2, "copy", 2)?, Outcome::DuplicateUetr);
+        cluster.settle()?;
+    }
+    Ok(())
+}
