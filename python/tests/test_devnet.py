@@ -149,3 +149,22 @@ def test_the_readme_example_runs(tmp_path, monkeypatch, capsys):
         patch.chdir(tmp_path)
         exec(example, {})
     assert capsys.readouterr().out == f"0 settled {OPENING_BALANCE - 125_000}\n"
+
+
+def test_the_ledger_settles_a_uetr_once_and_checks_conditions(tmp_path):
+    directory = tmp_path / "devnet"
+    with run_devnet(directory):
+        first, second = open_client(directory), open_client(directory)
+        transfers = [Transfer(BANKS[1], "EUR", 1100, uetr=uuid.uuid4())]
+        conditions = {
+            "predecessor_missing": {"predecessor": "first"},
+            "not_yet_valid": {"not_before_ms": 2**63},
+        }
+        for expected_code, condition in conditions.items():
+            with pytest.raises(meridel.UnknownResultError) as refusal:
+                second.submit_batch(second.sign_batch("second", DATE, transfers, **condition))
+            assert refusal.value.code == expected_code
+        assert first.submit_batch(first.sign_batch("first", DATE, transfers)).outcomes == (Outcome.SETTLED,)
+        copy = second.sign_batch("second", DATE, transfers, predecessor="first", not_before_ms=1)
+        assert second.submit_batch(copy).outcomes == (Outcome.DUPLICATE_UETR,)
+        assert first.get_balance("EUR", BANKS[1]).balance == OPENING_BALANCE + 1100
