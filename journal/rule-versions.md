@@ -55,7 +55,10 @@ inserts such an item as it does the upgrade, and voters check that it is the due
 
 The window runs from the day of settlement, not from the batch's date: a batch dated five days ago would otherwise protect its UETRs
 for hours or minutes. `repeated_uetr` exists because an atomic batch with one UETR twice is rolled back, and `duplicate_uetr` would then claim
-that money had moved. [uetr-table.md](uetr-table.md) has the cost of the table.
+that money had moved.
+
+Without the stored table, a block of 500 batches of 10 transfers executes in 89-95 ns a transfer without UETRs and in 177-211 ns with them.
+Each uncommitted ancestor adds 9 ns for each UETR. These are three runs, each the best of 200, on one core of a shared machine.
 
 ## The allowance
 
