@@ -155,9 +155,19 @@ impl Bank {
 
     /// Starts the nodes that are not running.
     pub fn start_nodes(&self) {
+        self.devnet.check_processes().unwrap();
+        if self.devnet.get_nodes().iter().all(|node| node.is_running()) {
+            return;
+        }
         self.devnet.get_nodes().iter().for_each(|node| node.set_clock(&self.clock));
         self.devnet.start_all(&self.program).unwrap();
-        self.devnet.wait_until_ready(READY_TIMEOUT).unwrap();
+        // Through the program itself, since the encoding of a node's status differs between versions.
+        for node in self.devnet.get_nodes() {
+            let (bank, timeout_s) = (node.get_bank(), READY_TIMEOUT.as_secs());
+            self.run_json(&format!(
+                "node-status --config ../{bank}/client.toml --wait --timeout-s {timeout_s}"
+            ));
+        }
     }
 
     fn build_command(&self, program: &Path, clock_error_s: i64) -> Command {
