@@ -24,6 +24,10 @@ use meridel_types::{
 use rustix::time::{ClockId, clock_gettime};
 use support::{CHAIN_ID, evict_page_cache, list_files, print_durations, read_peak_memory, run_and_reopen};
 
+/// As in a node.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const BANK_COUNT: u64 = 31;
 const BATCH_TRANSFERS: u64 = 10;
 const BLOCK_BATCHES: u64 = 100;
@@ -125,7 +129,8 @@ fn fill_table(arguments: &Arguments) -> Result<()> {
     let (mut store, template, block_count) =
         (arguments.open_store()?, build_template(), arguments.get_block_count());
     let (mut durations, mut peak_bytes, mut checkpoint_block) = (Vec::new(), 0, 0);
-    let (mut lookup_time, mut append_time) = (Duration::ZERO, Duration::ZERO);
+    let (mut lookup_time, mut append_time, mut processor_times) =
+        (Duration::ZERO, Duration::ZERO, Vec::new());
     let fill_start = Instant::now();
     for index in 0..block_count {
         let time_ms = TEST_TIME_MS + index * SPAN_MS / block_count;
@@ -149,7 +154,9 @@ fn fill_table(arguments: &Arguments) -> Result<()> {
             checkpoint_block = index;
         }
         lookup_time += append_start - lookup_start;
-        append_time += read_clock(ClockId::ThreadCPUTime) - append_start;
+        let append_end = read_clock(ClockId::ThreadCPUTime);
+        append_time += append_end - append_start;
+        processor_times.push(append_end - lookup_start);
         durations.push(start.elapsed());
         if is_due {
             peak_bytes = peak_bytes.max(measure_table_bytes(arguments)?);
@@ -165,6 +172,7 @@ fn fill_table(arguments: &Arguments) -> Result<()> {
         "processor time for each transfer: lookup {lookup:?}, append {append:?}, other threads {background:?}"
     );
     print_durations(&format!("lookup and append of {BLOCK_TRANSFERS} transfers"), durations);
+    print_durations("the same in processor time", processor_times);
     let [at_end, peak, written] = [measure_table_bytes(arguments)?, peak_bytes, read_io_counter("wchar:")?]
         .map(|bytes| bytes as f64 / count);
     println!("bytes for each transfer: {at_end:.1} on disk, {peak:.1} at the peak, {written:.0} written");

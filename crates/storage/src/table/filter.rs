@@ -31,6 +31,7 @@ pub fn get_fingerprint(key: Key) -> u16 {
 }
 
 #[derive(Clone, Copy, Default)]
+#[repr(C)]
 pub struct Bucket {
     /// One bit for each slot that has a record.
     pub occupancy: [u64; 2],
@@ -50,7 +51,7 @@ impl Bucket {
     }
 
     /// Returns the records that can be in an occupied slot: each other occupied slot has at least one.
-    fn get_candidates(&self, address: Address) -> Range<usize> {
+    pub fn get_candidates(&self, address: Address) -> Range<usize> {
         let occupancy = u128::from(self.occupancy[1]) << 64 | u128::from(self.occupancy[0]);
         let lower_count = (occupancy & ((1 << address.slot) - 1)).count_ones();
         let higher_count = (occupancy >> address.slot).count_ones() - 1;
@@ -68,23 +69,5 @@ pub struct Filter {
 impl Filter {
     pub fn compute_byte_count(bucket_count: u64, record_count: u64) -> u64 {
         bucket_count * size_of::<Bucket>() as u64 + record_count * size_of::<u16>() as u64
-    }
-
-    /// Returns false if no record has `key`, whose slot must be occupied.
-    #[inline]
-    pub fn has_fingerprint(&self, key: Key, address: Address) -> bool {
-        /// Covers 96% of the ranges without a branch on memory that has yet to arrive.
-        const WIDTH: usize = 8;
-        let (candidates, fingerprint) =
-            (self.buckets[address.bucket].get_candidates(address), get_fingerprint(key));
-        match self.fingerprints[candidates.start..].first_chunk::<WIDTH>() {
-            Some(chunk) if candidates.len() <= WIDTH => {
-                let count = candidates.len() as u16;
-                std::iter::zip(0.., chunk).fold(false, |has_match, (index, value)| {
-                    has_match | ((index < count) & (*value == fingerprint))
-                })
-            }
-            _ => self.fingerprints[candidates].contains(&fingerprint),
-        }
     }
 }

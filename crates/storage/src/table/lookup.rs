@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{
-    filter::{Address, Filter},
+    filter::{Address, Filter, get_fingerprint},
     keys::Key,
     run::Run,
 };
@@ -11,6 +11,7 @@ use crate::{error::Result, health::Worker};
 
 /// The number of keys in one pass, which bounds its memory and the reads in flight.
 const PASS_KEY_COUNT: usize = 512;
+const MIN_PARALLEL_LOAD_BYTES: u64 = 1 << 20;
 
 #[derive(Clone)]
 pub struct IndexedRun {
@@ -20,7 +21,7 @@ pub struct IndexedRun {
 }
 
 /// Returns the runs with as many filters as fit. Each filter saves the same reads, so the
-/// smallest come first. Those that `loaded` lacks are loaded in parallel.
+/// smallest come first. Large ones that `loaded` lacks are loaded in parallel.
 pub fn load_filters(runs: &[Arc<Run>], loaded: &[IndexedRun], max_bytes: u64) -> Result<Vec<IndexedRun>> {
     let mut runs: Vec<_> = runs.iter().map(|run| IndexedRun { run: run.clone(), filter: None }).collect();
     let mut by_size: Vec<_> = runs.iter_mut().collect();
@@ -32,7 +33,9 @@ pub fn load_filters(runs: &[Arc<Run>], loaded: &[IndexedRun], max_bytes: u64) ->
             break;
         }
         *filter = loaded.iter().find(|old| old.run.info.id == run.info.id).and_then(|old| old.filter.clone());
-        if filter.is_none() {
+        if filter.is_none() && run.info.get_filter_bytes() < MIN_PARALLEL_LOAD_BYTES {
+            *filter = Some(Arc::new(run.load_filter()?));
+        } else if filter.is_none() {
             let run = run.clone();
             loads.push((filter, Worker::spawn("store-filter", move || run.load_filter())?));
         }
@@ -43,59 +46,75 @@ pub fn load_filters(runs: &[Arc<Run>], loaded: &[IndexedRun], max_bytes: u64) ->
     Ok(runs)
 }
 
+/// A run that may hold a key.
 #[derive(Clone, Copy)]
-struct Probe<'a> {
-    run: &'a IndexedRun,
+pub struct Probe {
+    run_index: usize,
     key_index: usize,
     address: Address,
 }
 
 /// Passes every record of each key to `visit` with the key's index, in the order of `runs`.
-pub fn visit_records<'a>(
-    runs: impl Iterator<Item = &'a IndexedRun> + Clone,
-    keys: &[Key],
-    mut visit: impl FnMut(usize, &[u8]),
-) -> Result<()> {
-    for start in (0..keys.len()).step_by(PASS_KEY_COUNT) {
-        let indexes = start..keys.len().min(start + PASS_KEY_COUNT);
-        let mut probes = Vec::with_capacity(runs.clone().count() * indexes.len());
-        for run in runs.clone() {
-            let build_probe =
-                |key_index| Probe { run, key_index, address: run.run.info.get_address(keys[key_index]) };
-            probes.extend(indexes.clone().map(build_probe));
-        }
-        retain_probes(&mut probes, |filter, probe| {
-            filter.buckets[probe.address.bucket].is_occupied(probe.address)
-        });
-        retain_probes(&mut probes, |filter, probe| {
-            filter.has_fingerprint(keys[probe.key_index], probe.address)
-        });
-        read_records(&probes, keys, &mut visit)?;
+pub fn visit_records(runs: &[&IndexedRun], keys: &[Key], mut visit: impl FnMut(usize, &[u8])) -> Result<()> {
+    for (start, keys) in std::iter::zip((0..).step_by(PASS_KEY_COUNT), keys.chunks(PASS_KEY_COUNT)) {
+        let probes = apply_filters(runs, keys);
+        read_records(runs, keys, &probes, |key_index, record| visit(start + key_index, record))?;
     }
     Ok(())
 }
 
-/// Has no branch on the result of `is_possible`, so the processor need not wait for its cache miss.
-#[inline]
-fn retain_probes(probes: &mut Vec<Probe>, is_possible: impl Fn(&Filter, &Probe) -> bool) {
-    let mut count = 0;
-    for index in 0..probes.len() {
-        let probe = probes[index];
-        probes[count] = probe;
-        count += usize::from(probe.run.filter.as_deref().is_none_or(|filter| is_possible(filter, &probe)));
+/// Loads the values in a loop so short that many cache misses are in flight at once.
+fn load_into_cache<T: Copy + Into<u64>>(values: impl Iterator<Item = T>) {
+    std::hint::black_box(values.fold(0, |sum, value| sum ^ value.into()));
+}
+
+/// Returns the probes that no filter in memory rules out, in the order of `runs`.
+pub fn apply_filters(runs: &[&IndexedRun], keys: &[Key]) -> Vec<Probe> {
+    let (mut remaining, mut buckets) = (Vec::new(), Vec::with_capacity(runs.len() * keys.len()));
+    for (run_index, IndexedRun { run, filter }) in runs.iter().enumerate() {
+        let probes = keys.iter().enumerate().map(|(key_index, key)| Probe {
+            run_index,
+            key_index,
+            address: run.info.get_address(*key),
+        });
+        match filter {
+            Some(filter) => {
+                buckets.extend(probes.map(|probe| (&filter.buckets[probe.address.bucket], &**filter, probe)))
+            }
+            None => remaining.extend(probes),
+        }
     }
-    probes.truncate(count);
+    // Both ends, since a bucket can span two cache lines.
+    load_into_cache(buckets.iter().map(|(bucket, ..)| bucket.occupancy[0] ^ u64::from(bucket.record_count)));
+    let mut candidates = Vec::with_capacity(buckets.len() / 2);
+    for (bucket, filter, probe) in
+        buckets.iter().filter(|(bucket, _, probe)| bucket.is_occupied(probe.address))
+    {
+        candidates.push((&filter.fingerprints[bucket.get_candidates(probe.address)], probe));
+    }
+    load_into_cache(
+        candidates.iter().map(|(fingerprints, _)| fingerprints[0] ^ fingerprints[fingerprints.len() - 1]),
+    );
+    candidates.retain(|(fingerprints, probe)| fingerprints.contains(&get_fingerprint(keys[probe.key_index])));
+    remaining.extend(candidates.iter().map(|(_, probe)| **probe));
+    remaining.sort_by_key(|probe| probe.run_index);
+    remaining
 }
 
 /// A bank can fill a batch with old UETRs, so all reads start before the first one is awaited.
-fn read_records(probes: &[Probe], keys: &[Key], visit: &mut impl FnMut(usize, &[u8])) -> Result<()> {
+fn read_records(
+    runs: &[&IndexedRun],
+    keys: &[Key],
+    probes: &[Probe],
+    mut visit: impl FnMut(usize, &[u8]),
+) -> Result<()> {
     let is_parallel = probes.len() > 1;
-    for Probe { run, address, .. } in probes.iter().filter(|probe| is_parallel && probe.run.filter.is_none())
-    {
-        run.run.prefetch_descriptor(address.bucket);
+    for probe in probes.iter().filter(|probe| is_parallel && runs[probe.run_index].filter.is_none()) {
+        runs[probe.run_index].run.prefetch_descriptor(probe.address.bucket);
     }
     let mut reads = Vec::new();
-    for &Probe { run: IndexedRun { run, filter }, key_index, address } in probes {
+    for &Probe { run_index, key_index, address } in probes {
+        let IndexedRun { run, filter } = runs[run_index];
         let bucket = match filter {
             Some(filter) => filter.buckets[address.bucket],
             None => run.read_descriptors(address.bucket..address.bucket + 1)?[0],

@@ -22,7 +22,7 @@ const MAX_SMALL_MERGE_RECORDS: u64 = 1 << 24;
 const BYTES_PER_PAUSE: usize = 180_000;
 
 /// Returns the index from which to merge runs of these sizes, the oldest first: that of the oldest
-/// run that is at most half as large as all newer ones together.
+/// run that is no larger than all newer ones together.
 pub fn select_merge_start(record_counts: &[u64], total_count: u64) -> Option<usize> {
     let max_count = (total_count / 3).clamp(MAX_SMALL_MERGE_RECORDS, u32::MAX.into());
     let (mut newer_count, mut start) = (0, None);
@@ -30,7 +30,7 @@ pub fn select_merge_start(record_counts: &[u64], total_count: u64) -> Option<usi
         if newer_count + count > max_count {
             break;
         }
-        if newer_count > 0 && 2 * count <= newer_count {
+        if newer_count > 0 && count <= newer_count {
             start = Some(index);
         }
         newer_count += count;

@@ -8,6 +8,8 @@ mod keys;
 mod lookup;
 mod merge;
 mod run;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::{
@@ -38,6 +40,9 @@ use crate::{
 pub const TABLE_DIRECTORY: &str = "duplicates";
 /// The number of records that a rebuild holds in memory.
 const REBUILD_RECORD_COUNT: usize = if cfg!(test) { 200 } else { 400_000 };
+
+/// The size in the history of a transfer that has a UETR and no reference.
+const MIN_TRANSFER_BYTES: u64 = 39;
 
 /// The encoding of `TableState` in format version 1, whose runs hold no UETRs.
 pub type Version1TableState = (u128, u32, u64, Vec<(u64, u64, u64, u32)>);
@@ -98,12 +103,12 @@ struct Memtable {
 }
 
 impl Memtable {
-    /// Returns an empty one with room for more than this one, since growing stalls the caller.
-    fn build_successor(&self) -> Self {
-        let mut next = Self::default();
-        next.batches.reserve(self.batches.len() * 3 / 2);
-        next.uetrs.reserve(self.uetrs.len() * 3 / 2);
-        next
+    /// Growing a large map would stall the caller for 10 ms, so it starts with room for a checkpoint interval.
+    fn new(batch_count: usize, uetr_count: usize) -> Self {
+        let mut memtable = Self::default();
+        memtable.batches.reserve(batch_count);
+        memtable.uetrs.reserve(uetr_count);
+        memtable
     }
 
     /// Returns the records of `kind` in the format of a run, in no order.
@@ -160,6 +165,8 @@ pub struct Table {
     hasher: KeyHasher,
     window: Window,
     memtable: Memtable,
+    /// The most UETRs that a checkpoint interval holds, up to those of the default one.
+    interval_uetr_count: usize,
     view: SharedView,
 }
 
@@ -168,7 +175,16 @@ impl Table {
         let runs = load_filters(runs, &[], options.filter_memory_bytes)?;
         let view = SharedView(Arc::new(Mutex::new(View { frozen: VecDeque::new(), runs })));
         let (hasher, window) = (KeyHasher::new(&state.secret), state.window.clone());
-        Ok(Self { hasher, window, memtable: Memtable::default(), view })
+        let interval_bytes =
+            options.checkpoint_interval_bytes.min(StoreOptions::default().checkpoint_interval_bytes);
+        let interval_uetr_count = (interval_bytes / MIN_TRANSFER_BYTES) as usize;
+        Ok(Self {
+            hasher,
+            window,
+            memtable: Memtable::new(0, interval_uetr_count),
+            interval_uetr_count,
+            view,
+        })
     }
 
     pub fn get_day(&self) -> u32 {
@@ -186,8 +202,12 @@ impl Table {
             self.memtable.batches.insert(self.hasher.derive_batch_key(key), *record);
         }
         let end_day = compute_uetr_end_day(entry.time_ms);
-        for (debtor, uetr) in list_settled_uetrs(entry) {
-            self.memtable.uetrs.insert(self.hasher.derive_uetr_key(debtor, uetr).to_le_bytes(), end_day);
+        // With no hashing between them, the cache misses of the insertions overlap.
+        let keys: Vec<_> = list_settled_uetrs(entry)
+            .map(|(debtor, uetr)| self.hasher.derive_uetr_key(debtor, uetr))
+            .collect();
+        for key in keys {
+            self.memtable.uetrs.insert(key.to_le_bytes(), end_day);
         }
     }
 
@@ -196,8 +216,8 @@ impl Table {
         let (key, view) = (self.hasher.derive_batch_key(key), self.view.lock());
         let mut newest = self.list_memtables(&view).find_map(|memtable| memtable.batches.get(&key)).copied();
         if newest.is_none() {
-            let runs = view.runs.iter().filter(|run| run.run.info.kind == Kind::Batch);
-            visit_records(runs, &[key], |_, record| newest = Some(decode_batch_record(record)))?;
+            let runs: Vec<_> = view.runs.iter().filter(|run| run.run.info.kind == Kind::Batch).collect();
+            visit_records(&runs, &[key], |_, record| newest = Some(decode_batch_record(record)))?;
         }
         Ok(newest.filter(|record| self.window.day < record.end_day))
     }
@@ -212,7 +232,9 @@ impl Table {
         }
         let runs =
             view.runs.iter().filter(|run| run.run.info.kind == Kind::Uetr && day < run.run.info.end_day);
-        visit_records(runs, &keys, |index, record| answers[index] |= day < get_end_day(record))?;
+        visit_records(&Vec::from_iter(runs), &keys, |index, record| {
+            answers[index] |= day < get_end_day(record)
+        })?;
         Ok(answers)
     }
 
@@ -222,7 +244,7 @@ impl Table {
     }
 
     pub fn freeze(&mut self) -> Frozen {
-        let next = self.memtable.build_successor();
+        let next = Memtable::new(self.memtable.batches.len() * 3 / 2, self.interval_uetr_count);
         let records = Arc::new(mem::replace(&mut self.memtable, next));
         self.view.lock().frozen.push_back(records.clone());
         Frozen { records, window: self.window.clone() }

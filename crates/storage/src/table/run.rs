@@ -21,9 +21,9 @@ pub const RUN_PREFIX: &str = "run";
 /// The occupancy, the first record's index, the record count and a checksum.
 const DESCRIPTOR_BYTES: usize = 16 + 4 + 4 + CHECKSUM_BYTES;
 /// The number of buckets in one sequential read or write.
-const STEP_BUCKETS: usize = if cfg!(test) { 8 } else { 1024 };
+const STEP_BUCKETS: usize = 1024;
 /// The number of fingerprints under one checksum.
-const BLOCK_FINGERPRINTS: u64 = if cfg!(test) { 300 } else { 1 << 16 };
+const BLOCK_FINGERPRINTS: u64 = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Kind {

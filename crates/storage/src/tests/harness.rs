@@ -28,7 +28,7 @@ pub fn build_identity() -> Identity {
     Identity { log_segment_sectors: 32, history_segment_pages: 3, ..identity }
 }
 
-const UETR_COUNT: u128 = 1000;
+const UETR_COUNT: u128 = 300;
 
 fn build_uetr(number: u128) -> Uetr {
     Uetr(number.to_le_bytes())

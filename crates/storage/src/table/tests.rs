@@ -1,0 +1,70 @@
+//! Runs that span several steps and blocks, which the workloads of `crate::tests` are too small for.
+
+use std::sync::{Arc, atomic::AtomicBool};
+
+use meridel_types::{BankId, Uetr};
+
+use super::{
+    keys::{Key, KeyHasher},
+    lookup::{IndexedRun, apply_filters, load_filters, visit_records},
+    merge::merge_runs,
+    run::{Kind, Run, RunBuilder, get_end_day},
+};
+use crate::file_system::Directory;
+
+/// The UETRs differ only in their highest bits, so they would collide under a multiplicative hash.
+fn derive_keys(numbers: std::ops::Range<u128>) -> Vec<Key> {
+    let (hasher, debtor) = (KeyHasher::new(&[7; 16]), BankId::from_devnet_index(0));
+    numbers.map(|number| hasher.derive_uetr_key(debtor, Uetr((number << 100).to_le_bytes()))).collect()
+}
+
+fn build_run(directory: &Directory, id: u64, mut keys: Vec<Key>, end_day: u32) -> Arc<Run> {
+    let mut builder = RunBuilder::new(directory, id, Kind::Uetr, keys.len() as u64).unwrap();
+    keys.sort_unstable();
+    for key in keys {
+        builder.push(&[&key.to_le_bytes()[..], &end_day.to_le_bytes()].concat()).unwrap();
+    }
+    Arc::new(builder.finish().unwrap())
+}
+
+fn find_end_days(runs: &[IndexedRun], keys: &[Key]) -> Vec<u32> {
+    let mut end_days = vec![0; keys.len()];
+    visit_records(&Vec::from_iter(runs), keys, |index, record| end_days[index] = get_end_day(record))
+        .unwrap();
+    end_days
+}
+
+#[test]
+fn lookups_are_exact_before_and_after_a_merge_with_any_filter_memory() {
+    let temporary = tempfile::tempdir().unwrap();
+    let directory = Directory::from_os_path(temporary.path()).unwrap();
+    let ranges = [(0..70_000, 10), (50_000..120_000, 12), (110_000..110_001, 13)];
+    let runs: Vec<_> = (0..)
+        .zip(ranges)
+        .map(|(id, (numbers, end_day))| build_run(&directory, id, derive_keys(numbers), end_day))
+        .collect();
+    let output = RunBuilder::new(&directory, 3, Kind::Uetr, 140_001).unwrap();
+    let merged = [Arc::new(merge_runs(&runs, output, 10, &AtomicBool::new(false)).unwrap())];
+    assert_eq!(merged[0].info.record_count, 70_000);
+    let keys = derive_keys(0..130_000);
+    for (runs, first_end_day) in [(&runs[..], 10), (&merged, 0)] {
+        let counts = [(first_end_day, 50_000), (12, 60_000), (13, 1), (12, 9_999), (0, 10_000)];
+        let expected = counts.map(|(end_day, count)| vec![end_day; count]).concat();
+        for max_bytes in [0, 200_000, u64::MAX] {
+            let indexed = load_filters(runs, &[], max_bytes).unwrap();
+            let resident = indexed.iter().filter(|indexed| indexed.filter.is_some());
+            assert!(resident.map(|indexed| indexed.run.info.get_filter_bytes()).sum::<u64>() <= max_bytes);
+            assert!(find_end_days(&indexed, &keys) == expected, "the answers differ with {max_bytes} bytes");
+        }
+    }
+}
+
+#[test]
+fn chosen_uetrs_pass_a_filter_no_more_often_than_random_ones() {
+    let temporary = tempfile::tempdir().unwrap();
+    let run = build_run(&Directory::from_os_path(temporary.path()).unwrap(), 0, derive_keys(0..100_000), 1);
+    let indexed = load_filters(&[run], &[], u64::MAX).unwrap();
+    // 1 in 60,000 would be 17.
+    let pass_count = apply_filters(&[&indexed[0]], &derive_keys(100_000..1_100_000)).len();
+    assert!((5..40).contains(&pass_count), "{pass_count} of a million absent keys pass");
+}
