@@ -3,12 +3,19 @@
 //! Each bucket has a bitmap of its occupied slots, which rules out 78% in one cache line. For the
 //! rest, the slot's rank leads to the few records that can hold the key, and each has a fingerprint.
 
-use std::ops::Range;
+use std::{io, ops::Range};
+
+use memmap2::{Advice, MmapMut};
 
 use super::keys::Key;
+use crate::checksum::get_array;
 
 pub const RECORDS_PER_BUCKET: u64 = 32;
 const SLOT_BITS: u32 = 7;
+pub const BUCKET_BYTES: usize = 16 + 4 + 4;
+
+pub type EncodedBucket = [u8; BUCKET_BYTES];
+pub type Fingerprint = [u8; 2];
 
 /// Where a key belongs in a run. The order of addresses is that of their keys.
 #[derive(Clone, Copy)]
@@ -26,33 +33,47 @@ impl Address {
 }
 
 /// Takes other bits of the key than its address.
-pub fn get_fingerprint(key: Key) -> u16 {
-    key as u16
+pub fn get_fingerprint(key: Key) -> Fingerprint {
+    (key as u16).to_le_bytes()
 }
 
 #[derive(Clone, Copy, Default)]
-#[repr(C)]
 pub struct Bucket {
     /// One bit for each slot that has a record.
-    pub occupancy: [u64; 2],
+    pub occupancy: u128,
     pub first_record: u32,
     pub record_count: u32,
 }
 
 impl Bucket {
+    #[inline]
+    pub fn decode(bytes: &EncodedBucket) -> Self {
+        let [first_record, record_count] =
+            [16, 20].map(|offset| u32::from_le_bytes(get_array(bytes, offset)));
+        Self { occupancy: u128::from_le_bytes(get_array(bytes, 0)), first_record, record_count }
+    }
+
+    pub fn encode(&self) -> EncodedBucket {
+        let mut bytes = [0; BUCKET_BYTES];
+        bytes[..16].copy_from_slice(&self.occupancy.to_le_bytes());
+        bytes[16..]
+            .copy_from_slice([self.first_record, self.record_count].map(u32::to_le_bytes).as_flattened());
+        bytes
+    }
+
     pub fn insert(&mut self, address: Address) {
-        self.occupancy[address.slot / 64] |= 1 << (address.slot % 64);
+        self.occupancy |= 1 << address.slot;
         self.record_count += 1;
     }
 
     #[inline]
     pub fn is_occupied(&self, address: Address) -> bool {
-        self.occupancy[address.slot / 64] >> (address.slot % 64) & 1 == 1
+        self.occupancy >> address.slot & 1 == 1
     }
 
     /// Returns the records that can be in an occupied slot: each other occupied slot has at least one.
     pub fn get_candidates(&self, address: Address) -> Range<usize> {
-        let occupancy = u128::from(self.occupancy[1]) << 64 | u128::from(self.occupancy[0]);
+        let occupancy = self.occupancy;
         let lower_count = (occupancy & ((1 << address.slot) - 1)).count_ones();
         let higher_count = (occupancy >> address.slot).count_ones() - 1;
         (self.first_record + lower_count) as usize
@@ -60,14 +81,32 @@ impl Bucket {
     }
 }
 
+/// The encoded buckets, and then a fingerprint for each record.
 pub struct Filter {
-    pub buckets: Vec<Bucket>,
-    /// One for each record.
-    pub fingerprints: Vec<u16>,
+    memory: MmapMut,
+    bucket_count: usize,
 }
 
 impl Filter {
     pub fn compute_byte_count(bucket_count: u64, record_count: u64) -> u64 {
-        bucket_count * size_of::<Bucket>() as u64 + record_count * size_of::<u16>() as u64
+        bucket_count * BUCKET_BYTES as u64 + record_count * size_of::<Fingerprint>() as u64
+    }
+
+    /// Asks for huge pages, without which nearly every probe would miss the TLB too.
+    pub fn allocate(bucket_count: u64, record_count: u64) -> io::Result<Self> {
+        let memory = MmapMut::map_anon(Self::compute_byte_count(bucket_count, record_count) as usize)?;
+        let _ = memory.advise(Advice::HugePage);
+        Ok(Self { memory, bucket_count: bucket_count as usize })
+    }
+
+    #[inline]
+    pub fn get_parts(&self) -> (&[EncodedBucket], &[Fingerprint]) {
+        let (buckets, fingerprints) = self.memory.split_at(self.bucket_count * BUCKET_BYTES);
+        (buckets.as_chunks().0, fingerprints.as_chunks().0)
+    }
+
+    pub fn get_parts_mut(&mut self) -> (&mut [EncodedBucket], &mut [Fingerprint]) {
+        let (buckets, fingerprints) = self.memory.split_at_mut(self.bucket_count * BUCKET_BYTES);
+        (buckets.as_chunks_mut().0, fingerprints.as_chunks_mut().0)
     }
 }

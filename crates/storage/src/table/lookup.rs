@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{
-    filter::{Address, Filter, get_fingerprint},
+    filter::{Address, Bucket, Filter, get_fingerprint},
     keys::Key,
     run::Run,
 };
@@ -63,9 +63,9 @@ pub fn visit_records(runs: &[&IndexedRun], keys: &[Key], mut visit: impl FnMut(u
     Ok(())
 }
 
-/// Loads the values in a loop so short that many cache misses are in flight at once.
-fn load_into_cache<T: Copy + Into<u64>>(values: impl Iterator<Item = T>) {
-    std::hint::black_box(values.fold(0, |sum, value| sum ^ value.into()));
+/// Loads both ends of each short, non-empty slice, in a loop so tight that many cache misses are in flight at once.
+fn load_into_cache<'a>(slices: impl Iterator<Item = &'a [u8]>) {
+    std::hint::black_box(slices.fold(0, |sum, bytes| sum ^ bytes[0] ^ bytes[bytes.len() - 1]));
 }
 
 /// Returns the probes that no filter in memory rules out, in the order of `runs`.
@@ -79,22 +79,21 @@ pub fn apply_filters(runs: &[&IndexedRun], keys: &[Key]) -> Vec<Probe> {
         });
         match filter {
             Some(filter) => {
-                buckets.extend(probes.map(|probe| (&filter.buckets[probe.address.bucket], &**filter, probe)))
+                let (encoded, fingerprints) = filter.get_parts();
+                buckets.extend(probes.map(|probe| (&encoded[probe.address.bucket], fingerprints, probe)));
             }
             None => remaining.extend(probes),
         }
     }
-    // Both ends, since a bucket can span two cache lines.
-    load_into_cache(buckets.iter().map(|(bucket, ..)| bucket.occupancy[0] ^ u64::from(bucket.record_count)));
+    load_into_cache(buckets.iter().map(|(encoded, ..)| &encoded[..]));
     let mut candidates = Vec::with_capacity(buckets.len() / 2);
-    for (bucket, filter, probe) in
-        buckets.iter().filter(|(bucket, _, probe)| bucket.is_occupied(probe.address))
-    {
-        candidates.push((&filter.fingerprints[bucket.get_candidates(probe.address)], probe));
+    for (encoded, fingerprints, probe) in &buckets {
+        let bucket = Bucket::decode(encoded);
+        if bucket.is_occupied(probe.address) {
+            candidates.push((&fingerprints[bucket.get_candidates(probe.address)], probe));
+        }
     }
-    load_into_cache(
-        candidates.iter().map(|(fingerprints, _)| fingerprints[0] ^ fingerprints[fingerprints.len() - 1]),
-    );
+    load_into_cache(candidates.iter().map(|(fingerprints, _)| fingerprints.as_flattened()));
     candidates.retain(|(fingerprints, probe)| fingerprints.contains(&get_fingerprint(keys[probe.key_index])));
     remaining.extend(candidates.iter().map(|(_, probe)| **probe));
     remaining.sort_by_key(|probe| probe.run_index);
@@ -116,7 +115,7 @@ fn read_records(
     for &Probe { run_index, key_index, address } in probes {
         let IndexedRun { run, filter } = runs[run_index];
         let bucket = match filter {
-            Some(filter) => filter.buckets[address.bucket],
+            Some(filter) => Bucket::decode(&filter.get_parts().0[address.bucket]),
             None => run.read_descriptors(address.bucket..address.bucket + 1)?[0],
         };
         if bucket.is_occupied(address) {

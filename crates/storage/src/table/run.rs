@@ -8,7 +8,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    filter::{Address, Bucket, Filter, RECORDS_PER_BUCKET, get_fingerprint},
+    filter::{Address, BUCKET_BYTES, Bucket, Filter, Fingerprint, RECORDS_PER_BUCKET, get_fingerprint},
     keys::Key,
 };
 use crate::{
@@ -18,8 +18,7 @@ use crate::{
 };
 
 pub const RUN_PREFIX: &str = "run";
-/// The occupancy, the first record's index, the record count and a checksum.
-const DESCRIPTOR_BYTES: usize = 16 + 4 + 4 + CHECKSUM_BYTES;
+const DESCRIPTOR_BYTES: usize = BUCKET_BYTES + CHECKSUM_BYTES;
 /// The number of buckets in one sequential read or write.
 const STEP_BUCKETS: usize = 1024;
 /// The number of fingerprints under one checksum.
@@ -159,13 +158,8 @@ impl Run {
 
     pub fn read_descriptors(&self, buckets: Range<usize>) -> Result<Vec<Bucket>> {
         let extent = Self::get_descriptor_extent(buckets);
-        let decode_descriptor = |(offset, block)| {
-            let content = self.verify(offset, block)?;
-            let [first_record, record_count] =
-                [16, 20].map(|offset| u32::from_le_bytes(get_array(content, offset)));
-            let occupancy = [0, 8].map(|offset| u64::from_le_bytes(get_array(content, offset)));
-            Ok(Bucket { occupancy, first_record, record_count })
-        };
+        let decode_descriptor =
+            |(offset, block)| Ok(Bucket::decode(&get_array(self.verify(offset, block)?, 0)));
         let bytes = self.read(&extent)?;
         extent
             .step_by(DESCRIPTOR_BYTES)
@@ -175,7 +169,7 @@ impl Run {
     }
 
     /// Passes the fingerprints to `visit` in parts, with the padding up to the capacity.
-    pub fn scan_fingerprints(&self, mut visit: impl FnMut(&[[u8; 2]])) -> Result<()> {
+    pub fn scan_fingerprints(&self, mut visit: impl FnMut(&[Fingerprint])) -> Result<()> {
         for start in (0..self.info.capacity).step_by(BLOCK_FINGERPRINTS as usize) {
             let end = self.info.capacity.min(start + BLOCK_FINGERPRINTS);
             let extent = self.info.get_fingerprint_offset(start)..self.info.get_fingerprint_offset(end);
@@ -185,18 +179,24 @@ impl Run {
     }
 
     pub fn load_filter(&self) -> Result<Filter> {
-        let (bucket_count, record_count) =
-            (self.info.get_bucket_count() as usize, self.info.record_count as usize);
-        let (mut buckets, mut fingerprints) =
-            (Vec::with_capacity(bucket_count), Vec::with_capacity(record_count));
+        let mut filter =
+            Filter::allocate(self.info.get_bucket_count(), self.info.record_count).map_err(|error| {
+                Error::Failed(format!("cannot allocate the filter of {}: {error}", self.file.path.display()))
+            })?;
+        let (buckets, mut fingerprints) = filter.get_parts_mut();
         for range in self.split_buckets() {
-            buckets.extend(self.read_descriptors(range)?);
+            let descriptors = self.read_descriptors(range.clone())?;
+            std::iter::zip(&mut buckets[range], descriptors)
+                .for_each(|(encoded, bucket)| *encoded = bucket.encode());
         }
         self.scan_fingerprints(|part| {
-            let missing_count = record_count - fingerprints.len();
-            fingerprints.extend(part.iter().take(missing_count).map(|bytes| u16::from_le_bytes(*bytes)));
+            let count = part.len().min(fingerprints.len());
+            fingerprints
+                .split_off_mut(..count)
+                .expect("count is within the slice")
+                .copy_from_slice(&part[..count]);
         })?;
-        Ok(Filter { buckets, fingerprints })
+        Ok(filter)
     }
 
     /// Returns the records of a non-empty range of buckets, one after another.
@@ -303,8 +303,8 @@ impl RunBuilder {
     }
 
     #[inline]
-    fn push_fingerprint(&mut self, fingerprint: u16) -> Result<()> {
-        self.fingerprints.bytes.extend(fingerprint.to_le_bytes());
+    fn push_fingerprint(&mut self, fingerprint: Fingerprint) -> Result<()> {
+        self.fingerprints.bytes.extend(fingerprint);
         self.fingerprint_count += 1;
         if self.fingerprint_count.is_multiple_of(BLOCK_FINGERPRINTS)
             || self.fingerprint_count == self.run.info.capacity
@@ -318,9 +318,7 @@ impl RunBuilder {
     fn finish_bucket(&mut self) -> Result<()> {
         let Run { info, file } = &self.run;
         let next = Bucket { first_record: info.record_count as u32, ..Bucket::default() };
-        let Bucket { occupancy, first_record, record_count } = std::mem::replace(&mut self.bucket, next);
-        self.descriptors.bytes.extend(occupancy.map(u64::to_le_bytes).as_flattened());
-        self.descriptors.bytes.extend([first_record, record_count].map(u32::to_le_bytes).as_flattened());
+        self.descriptors.bytes.extend(std::mem::replace(&mut self.bucket, next).encode());
         self.bucket_index += 1;
         for section in [&mut self.descriptors, &mut self.records] {
             section.seal_block(info);
@@ -339,7 +337,7 @@ impl RunBuilder {
             self.finish_bucket()?;
         }
         while self.fingerprint_count < self.run.info.capacity {
-            self.push_fingerprint(0)?;
+            self.push_fingerprint([0; 2])?;
         }
         self.run.file.sync()?;
         Ok(self.run)
