@@ -143,9 +143,12 @@ fn stored_clusters_start_without_repair_and_settle() {
             build_payment(&workspace, "new", 1),
             u32::MAX
         ));
+        let upgrade_position = expected.receipts.len();
+        let upgrade = workspace.run_text(&format!("receipt {} --position {upgrade_position}", get_config(0)));
+        assert!(upgrade.contains("start version 2 of the ledger's rules: applied"), "{upgrade}");
         assert_eq!(
             (&result["position"], &result["outcomes"]),
-            (&json!(expected.receipts.len()), &json!(["settled"]))
+            (&json!(upgrade_position + 1), &json!(["settled"]))
         );
         workspace.run_json(&format!("audit {}", get_config(0)));
     }
