@@ -231,7 +231,7 @@ impl Client {
                 if let Some(overload) = overload.filter(|_| gate.is_congested && running.is_empty()) {
                     return Err(overload);
                 }
-                tick_time = compute_tick_time(now - start_time, delay, now);
+                tick_time = compute_tick_time(now - start_time, self.inner.failover_window.interval, now);
                 retry_time = Some(tick_time);
             } else if retry_time.take_if(|time| now >= *time).is_some() || (is_forced && gate.try_open(now)) {
                 started = schedule.start_attempt(gate.take_node_index(&schedule), now);

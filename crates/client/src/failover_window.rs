@@ -20,6 +20,8 @@ struct State {
     activity_time: Instant,
     /// The last sign that the other nodes are overloaded too.
     congestion_time: Option<Instant>,
+    /// False from a sign of congestion until the next good answer.
+    is_growing: bool,
     /// The last answer to a call without a permit.
     direct_answer_time: Option<Instant>,
     /// The node that a call with a new permit asks first.
@@ -28,7 +30,7 @@ struct State {
 
 pub(crate) struct FailoverWindow {
     /// An answer is slow after this time, and congestion closes the window for as long.
-    interval: Duration,
+    pub interval: Duration,
     state: Mutex<State>,
 }
 
@@ -52,6 +54,7 @@ impl FailoverWindow {
             used_count: 0,
             activity_time: Instant::now(),
             congestion_time: None,
+            is_growing: true,
             direct_answer_time: None,
             node_index: None,
         };
@@ -72,7 +75,8 @@ impl FailoverWindow {
             return Admission::Congested;
         }
         if state.used_count >= state.size {
-            return if is_inactive { Admission::Congested } else { Admission::Pending };
+            state.is_growing &= !is_inactive;
+            return if state.is_growing { Admission::Pending } else { Admission::Congested };
         }
         (state.used_count, state.activity_time) = (state.used_count + 1, now);
         Admission::Granted(FailoverPermit { window: self, start_time: now, node_index: state.node_index })
@@ -95,12 +99,14 @@ impl FailoverPermit<'_> {
             return self.record_congestion(now);
         }
         state.node_index = node_index.or(state.node_index);
+        state.is_growing = true;
         state.size += usize::from(2 * state.used_count >= state.size || state.size < 2 * MIN_SIZE);
     }
 
     /// The calls that were in flight together halve the window once.
     pub fn record_congestion(&self, now: Instant) {
         let mut state = self.window.lock_state();
+        state.is_growing = false;
         if state.congestion_time < Some(self.start_time) {
             (state.size, state.congestion_time) = (MIN_SIZE.max(state.size / 2), Some(now));
         }
@@ -145,7 +151,9 @@ mod tests {
         assert_eq!(answer_round(&window, now, 2 * INTERVAL), 32);
         assert!(matches!(window.request_permit(now), Admission::Congested));
         assert_eq!(window.lock_state().size, 16);
-        assert_eq!(fill_window(&window, now + INTERVAL)[0].node_index, Some(2));
+        let permits = fill_window(&window, now + INTERVAL);
+        assert_eq!(permits[0].node_index, Some(2));
+        assert!(matches!(window.request_permit(now + INTERVAL), Admission::Congested));
     }
 
     #[test]

@@ -43,10 +43,14 @@ class FailoverWindow:
     def __init__(self, interval: float) -> None:
         self._interval, self._lock = interval, threading.Lock()
         self._size, self._used_count = MIN_WINDOW_SIZE, 0
+        # False from a sign of congestion until the next good answer.
+        self._is_growing = True
         self._activity_time = self._congestion_time = self._direct_answer_time = float("-inf")
 
     def _is_congested(self, now: float) -> bool:
-        is_stuck = self._used_count >= self._size and now >= self._activity_time + self._interval
+        is_full = self._used_count >= self._size
+        self._is_growing &= not is_full or now < self._activity_time + self._interval
+        is_stuck = is_full and not self._is_growing
         return is_stuck or now < self._congestion_time + self._interval
 
     def is_congested(self) -> bool:
@@ -76,10 +80,12 @@ class FailoverWindow:
             self.record_congestion(permit)
         else:
             with self._lock:
+                self._is_growing = True
                 self._size += 2 * self._used_count >= self._size
 
     def record_congestion(self, permit: Permit) -> None:
         """The calls that were in flight together halve the window once."""
         with self._lock:
+            self._is_growing = False
             if self._congestion_time < permit.start_time:
                 self._size, self._congestion_time = max(self._size // 2, MIN_WINDOW_SIZE), time.monotonic()

@@ -65,7 +65,7 @@ impl Caller {
     pub async fn run_operation(&self, operation: Operation) -> Completion {
         let start_us = self.clock.get_us();
         let client = self.clients[&operation.bank].with_entry_node(self.bank_ids[operation.node]);
-        let is_refusal_final =
+        let mut is_refusal_final =
             operation.class == Class::Overload || (self.drops_refused && operation.class != Class::Read);
         let (mut refusal_us, mut retry_delay) = (None, RETRY_DELAY);
         let (answer, observation) = loop {
@@ -85,6 +85,8 @@ impl Caller {
             if is_refused && is_refusal_final {
                 break (Answer::Refused, None);
             }
+            // After any other error, a node may hold the batch.
+            is_refusal_final = false;
             if self.get_timeout() <= retry_delay {
                 break (Answer::Unanswered(error.to_string()), None);
             }
