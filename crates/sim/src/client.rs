@@ -187,8 +187,7 @@ impl Cluster {
     /// Returns false for a submission that no correct node needs to answer with a receipt.
     fn is_answerable(&self, request: &Request) -> bool {
         let Request::Submit(item) = request else { return true };
-        let model = &self.checker.model;
-        model.is_answerable(item, self.get_unix_ms().max(model.time_ms))
+        self.checker.model.is_answerable(item, self.get_next_ledger_time_ms())
     }
 
     pub(crate) fn handle_client_timer(&mut self, id: OperationId, attempt: u32) {

@@ -3,14 +3,11 @@
 use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc};
 
 use meridel_replica::Settings;
-use meridel_types::{
-    Entry, Genesis, Hash, RULES_VERSION, SignatureScheme, api::NodeStatus, testing::TEST_TIME_MS,
-};
+use meridel_types::{Genesis, Hash, RULES_VERSION, SignatureScheme, api::NodeStatus, testing::TEST_TIME_MS};
 use rand::{RngExt, SeedableRng};
 
 use crate::{
-    Capacity, Check, Checker, MILLISECOND_US, NodeIndex, OperationId, REQUIRED_SHARE_PERCENT, Random,
-    SECOND_US, Trigger, Violation,
+    Capacity, Checker, MILLISECOND_US, NodeIndex, OperationId, Random, SECOND_US, Trigger, Violation,
     client::Clients,
     keys::get_genesis,
     network::Network,
@@ -130,6 +127,7 @@ pub struct Cluster {
     pub(crate) now_us: u64,
     /// The true wall clock at simulated time 0. Raising it skips time without running the nodes.
     pub(crate) start_unix_ms: u64,
+    pub(crate) has_had_clock_ahead: bool,
     pub(crate) random: Random,
     /// One node for each bank, followed by the twins.
     pub(crate) nodes: Vec<Node>,
@@ -154,6 +152,7 @@ impl Cluster {
             genesis,
             now_us: 0,
             start_unix_ms: TEST_TIME_MS,
+            has_had_clock_ahead: false,
             random: Random::seed_from_u64(seed),
             nodes: Vec::new(),
             network: Network::default(),
@@ -185,6 +184,17 @@ impl Cluster {
     /// Returns the true wall clock.
     pub fn get_unix_ms(&self) -> u64 {
         self.start_unix_ms + self.now_us / MILLISECOND_US
+    }
+
+    /// Returns the time that a new block would have: the true one, unless wrong clocks have left ledger time ahead.
+    pub(crate) fn get_next_ledger_time_ms(&self) -> u64 {
+        // A block without entries advances the time too. Statuses are costly, so they are read only if it can matter.
+        let statuses = if self.has_had_clock_ahead { self.list_correct_statuses() } else { Vec::new() };
+        let current =
+            statuses.iter().filter(|status| status.epoch == self.checker.get_membership().get_epoch());
+        current
+            .map(|status| status.ledger_time_ms)
+            .fold(self.get_unix_ms().max(self.checker.model.time_ms), u64::max)
     }
 
     pub fn get_event_count(&self) -> u64 {
@@ -274,48 +284,5 @@ impl Cluster {
         if self.trigger == Some((trigger, None)) {
             self.trigger = Some((trigger, Some(node)));
         }
-    }
-
-    /// Returns the time that `entries` may take: at the required share of the rate that the links allow, and
-    /// with the blocks that `target_block_bytes` forces.
-    fn compute_transfer_time_us(&self, entries: &[Entry]) -> u64 {
-        let ClusterConfig { settings, max_latency_us, .. } = &self.config;
-        let block_us = 4 * max_latency_us + settings.block_interval_us.unwrap_or(0);
-        let required_bytes_per_s =
-            self.compute_allowed_bytes_per_s().map(|rate| rate * REQUIRED_SHARE_PERCENT / 100);
-        let compute_time_us = |entry| {
-            let byte_count =
-                borsh::object_length(entry).expect("an entry has fewer than 2^32 elements") as u64;
-            let link_us = required_bytes_per_s.map_or(0, |rate| byte_count * SECOND_US / rate);
-            link_us + block_us * byte_count / byte_count.max(settings.target_block_bytes as u64)
-        };
-        entries.iter().map(compute_time_us).sum()
-    }
-
-    /// Runs until `find_obstacle` returns `None`. After `timeout_us` its result is the violation.
-    /// Earlier entries that a node gains meanwhile add their transfer time, so a backlog must shrink at that rate.
-    pub fn wait_until_clear(
-        &mut self,
-        timeout_us: u64,
-        mut find_obstacle: impl FnMut(&Self) -> Option<String>,
-    ) -> Result<(), Violation> {
-        let (start_us, start_sizes) =
-            (self.now_us, self.nodes.iter().map(Node::get_ledger_size).collect::<Vec<_>>());
-        let backlog_limit = self.checker.get_entries().len() + self.clients.get_operation_count();
-        while let Some(obstacle) = find_obstacle(self) {
-            let ranges = std::iter::zip(&self.nodes, &start_sizes)
-                .map(|(node, &size)| size..node.get_ledger_size().clamp(size, size + backlog_limit));
-            let gained_entries =
-                &self.checker.get_entries()[ranges.max_by_key(|range| range.len()).unwrap_or_default()];
-            let timeout_us = timeout_us + self.compute_transfer_time_us(gained_entries);
-            let elapsed_us = self.now_us - start_us;
-            if elapsed_us >= timeout_us {
-                return Err(
-                    Check::Progress.with(format!("after {} ms, {obstacle}", elapsed_us / MILLISECOND_US))
-                );
-            }
-            self.run_for((elapsed_us / 8).max(2 * self.config.max_latency_us).min(timeout_us - elapsed_us))?;
-        }
-        Ok(())
     }
 }

@@ -33,7 +33,7 @@ define_marks! {
     // Capacity
     SlowNode, BurstOfExcessLoad, ExcessLoadRefused, SustainedOverload,
     // Configurations
-    HealingUnderLoad, GeneratedStrategy, Twins, MoreLiarsThanFaultBound, KnownLossBeyondLimit, LostDiskBetweenTwins,
+    HealingUnderLoad, LedgerTimeAhead, GeneratedStrategy, Twins, MoreLiarsThanFaultBound, KnownLossBeyondLimit, LostDiskBetweenTwins,
     AtLeast31Voters, AtLeast151Voters,
 }
 

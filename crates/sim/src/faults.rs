@@ -152,6 +152,7 @@ impl Cluster {
     pub fn set_clock_offset(&mut self, node: NodeIndex, offset_ms: i64) {
         trace!(self, "clock offset of {node}: {offset_ms} ms");
         self.nodes[node].clock_offset_ms = offset_ms;
+        self.has_had_clock_ahead |= offset_ms > 0;
     }
 
     /// Advances every wall clock, as after an idle period.

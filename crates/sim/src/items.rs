@@ -105,7 +105,7 @@ impl Cluster {
             version: MOTION_VERSION,
             chain_id: self.chain_id,
             nonce: Nonce(self.random.random()),
-            expires_at_ms: self.get_unix_ms().max(self.checker.model.time_ms) + DEFAULT_VALIDITY_MS,
+            expires_at_ms: self.get_next_ledger_time_ms() + DEFAULT_VALIDITY_MS,
             note: String::new(),
             action,
         };

@@ -1,6 +1,6 @@
 //! The processor time of a node's single thread. It follows the work that the replica really does.
 
-use meridel_types::WorkUnit;
+use meridel_types::{SignatureScheme, WorkUnit};
 
 /// Waking, polling the sockets and polling the replica.
 pub(crate) const TURN_NS: u64 = 3_000;
@@ -23,6 +23,17 @@ fn get_unit_cost_ns(unit: WorkUnit) -> u64 {
         WorkUnit::Ed25519Check => 6_000,
         WorkUnit::BlsSigning => 200_000,
         WorkUnit::BlsCheck => 1_400_000,
+    }
+}
+
+/// Returns the checks on one block's path: of the proposal, and in both phases by a relay, the leader and a voter.
+pub(crate) fn estimate_block_cost_ns(scheme: SignatureScheme, voter_count: usize) -> u64 {
+    7 * match scheme {
+        SignatureScheme::Ed25519 => {
+            get_unit_cost_ns(WorkUnit::Ed25519Batch)
+                + voter_count as u64 * get_unit_cost_ns(WorkUnit::Ed25519Check)
+        }
+        SignatureScheme::Bls12381 => get_unit_cost_ns(WorkUnit::BlsCheck),
     }
 }
 

@@ -1,13 +1,74 @@
 //! The checks on progress, for a cluster whose faults have ended.
 
-use meridel_types::api::{NodePhase, NodeStatus};
+use meridel_types::{
+    Entry, EntryBody,
+    api::{NodePhase, NodeStatus},
+};
 
-use crate::{Checker, Cluster, NodeIndex, SECOND_US, Violation};
+use crate::{
+    Check, Checker, Cluster, ClusterConfig, MILLISECOND_US, NodeIndex, REQUIRED_SHARE_PERCENT, SECOND_US,
+    Violation, node::Node, processor::estimate_block_cost_ns,
+};
 
 /// The "few seconds" within which progress must resume.
 pub const PROGRESS_TIMEOUT_US: u64 = 5 * SECOND_US;
 
 impl Cluster {
+    /// Returns the delays of one block, and the processor time of the slowest correct node.
+    fn compute_block_time_us(&self) -> u64 {
+        let ClusterConfig { settings, max_latency_us, signature_scheme, voter_count, .. } = &self.config;
+        let correct_nodes = (0..self.nodes.len()).filter(|&node| !self.is_faulty(node));
+        let cost_percent =
+            correct_nodes.map(|node| self.get_capacity(node).processor_cost_percent).max().unwrap_or(0);
+        let processor_us =
+            estimate_block_cost_ns(*signature_scheme, *voter_count) * cost_percent / 100 / 1_000;
+        4 * max_latency_us + settings.block_interval_us.unwrap_or(0) + processor_us
+    }
+
+    /// Returns the time that `entries` may take: their bytes at the required rate, and the blocks that
+    /// `target_block_bytes` or the end of an epoch forces.
+    fn compute_transfer_time_us(&self, entries: &[Entry]) -> u64 {
+        let (block_us, target_bytes) =
+            (self.compute_block_time_us(), self.config.settings.target_block_bytes as u64);
+        let required_bytes_per_s =
+            self.compute_allowed_bytes_per_s().map(|rate| rate * REQUIRED_SHARE_PERCENT / 100);
+        let compute_time_us = |entry: &Entry| {
+            let byte_count =
+                borsh::object_length(entry).expect("an entry has fewer than 2^32 elements") as u64;
+            let link_us = required_bytes_per_s.map_or(0, |rate| byte_count * SECOND_US / rate);
+            let is_batch = matches!(entry.body, EntryBody::Batch { .. });
+            link_us + if is_batch { block_us * byte_count / byte_count.max(target_bytes) } else { block_us }
+        };
+        entries.iter().map(compute_time_us).sum()
+    }
+
+    /// Runs until `find_obstacle` returns `None`. After `timeout_us` its result is the violation.
+    /// Earlier entries that a node gains meanwhile add their transfer time, so a backlog must shrink at that rate.
+    pub fn wait_until_clear(
+        &mut self,
+        timeout_us: u64,
+        mut find_obstacle: impl FnMut(&Self) -> Option<String>,
+    ) -> Result<(), Violation> {
+        let (start_us, start_sizes) =
+            (self.now_us, self.nodes.iter().map(Node::get_ledger_size).collect::<Vec<_>>());
+        let backlog_limit = self.checker.get_entries().len() + self.clients.get_operation_count();
+        while let Some(obstacle) = find_obstacle(self) {
+            let ranges = std::iter::zip(&self.nodes, &start_sizes)
+                .map(|(node, &size)| size..node.get_ledger_size().clamp(size, size + backlog_limit));
+            let gained_entries =
+                &self.checker.get_entries()[ranges.max_by_key(|range| range.len()).unwrap_or_default()];
+            let timeout_us = timeout_us + self.compute_transfer_time_us(gained_entries);
+            let elapsed_us = self.now_us - start_us;
+            if elapsed_us >= timeout_us {
+                return Err(
+                    Check::Progress.with(format!("after {} ms, {obstacle}", elapsed_us / MILLISECOND_US))
+                );
+            }
+            self.run_for((elapsed_us / 8).max(2 * self.config.max_latency_us).min(timeout_us - elapsed_us))?;
+        }
+        Ok(())
+    }
+
     /// Waits until every operation has its response.
     pub fn wait_for_responses(&mut self) -> Result<(), Violation> {
         self.wait_until_clear(PROGRESS_TIMEOUT_US, Self::find_unfinished_operation)
@@ -16,9 +77,13 @@ impl Cluster {
     /// Waits until every correct, running member holds the whole history, has emptied its queues,
     /// and votes if it is a voter.
     pub fn wait_for_convergence(&mut self) -> Result<(), Violation> {
+        let start_size = self.checker.get_entries().len();
         self.wait_for_statuses(|checker, status| {
+            // A faulty bank may never stop submitting.
+            let size =
+                if checker.model.faulty_banks.is_empty() { checker.get_entries().len() } else { start_size };
             let must_be_empty = checker.model.faulty_banks.is_empty() && !checker.model.is_halted();
-            status.ledger_size == checker.get_entries().len() as u64
+            status.ledger_size >= size as u64
                 && status.missing_entry_count == 0
                 && (status.mempool_count == 0 || !must_be_empty)
         })

@@ -8,8 +8,10 @@ use crate::{Capacity, Cluster, Mark, Random, Retry, Violation};
 
 const SLOWEST_LINK_MBIT_S: u64 = 10;
 
-pub(super) fn draw_capacity(random: &mut Random) -> Capacity {
+pub(super) fn draw_capacity(random: &mut Random, voter_count: usize) -> Capacity {
     let link_mbit_s = choose(random, &[SLOWEST_LINK_MBIT_S, 25, 100, 100, 1_000, 10_000]);
+    // On slower links, one certificate to each of 151 voters takes seconds.
+    let link_mbit_s = if voter_count > 31 { link_mbit_s.max(100) } else { link_mbit_s };
     Capacity {
         processor_cost_percent: choose(random, &[25, 100, 100, 400]),
         ..Capacity::new(Some(link_mbit_s))
@@ -77,14 +79,16 @@ impl Schedule {
         Ok(())
     }
 
-    /// Slows every link, and offers more load than the links allow.
+    /// Slows every link, and offers more load than the links allow. Slow processors would be another limit.
     pub(super) fn check_overload(&mut self) -> Result<(), Violation> {
         let limit = Some(self.choose(&[SLOWEST_LINK_MBIT_S, SLOWEST_LINK_MBIT_S, 25]));
         for node in 0..self.cluster.nodes.len() {
             let capacity = self.cluster.get_capacity(node);
             let (uplink_mbit_s, downlink_mbit_s) =
                 (capacity.uplink_mbit_s.min(limit), capacity.downlink_mbit_s.min(limit));
-            self.cluster.set_capacity(node, Capacity { uplink_mbit_s, downlink_mbit_s, ..capacity });
+            let processor_cost_percent = capacity.processor_cost_percent.min(100);
+            self.cluster
+                .set_capacity(node, Capacity { uplink_mbit_s, downlink_mbit_s, processor_cost_percent });
         }
         self.cluster.checker.coverage.record(Mark::SustainedOverload);
         let transfer_count = self.choose(&[10, 100, 100]);

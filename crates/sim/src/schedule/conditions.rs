@@ -1,12 +1,12 @@
-//! What a schedule draws to exercise UETRs, the order of batches, allowances and retired keys.
+//! What a schedule draws to exercise UETRs, the order of batches, allowances, resets of time and retired keys.
 
 use std::collections::BTreeSet;
 
-use meridel_types::{Batch, EntryBody, Item, MotionAction, Uetr};
+use meridel_types::{Batch, DAY_MS, EntryBody, Item, MotionAction, Uetr};
 use rand::RngExt;
 
 use super::Schedule;
-use crate::{Violation, get_bank};
+use crate::{Mark, Violation, get_bank};
 
 impl Schedule {
     /// All banks draw from one small set, so that UETRs repeat within and across batches and windows.
@@ -53,6 +53,22 @@ impl Schedule {
             self.cluster.submit_item(node, Item::Motion(motion));
         }
         self.cluster.wait_for_responses()
+    }
+
+    /// Returns true if clocks that were wrong have left ledger time over an hour ahead.
+    pub(super) fn is_ledger_time_ahead(&self) -> bool {
+        self.cluster.get_next_ledger_time_ms() > self.cluster.get_unix_ms() + DAY_MS / 24
+    }
+
+    pub(super) fn reset_ledger_time(&mut self) -> Result<(), Violation> {
+        if self.is_ledger_time_ahead() {
+            self.cluster.checker.coverage.record(Mark::LedgerTimeAhead);
+            let (from_ms, to_ms) = (self.cluster.get_next_ledger_time_ms(), self.cluster.get_unix_ms());
+            let (node, motion) =
+                (self.choose_voter(), self.cluster.build_motion(MotionAction::ResetTime { from_ms, to_ms }));
+            self.cluster.submit_item(node, Item::Motion(motion));
+        }
+        Ok(())
     }
 
     /// Lets a proof race with the replacement of its key, and sometimes with the claim that the key was stolen.

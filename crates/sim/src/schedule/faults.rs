@@ -188,8 +188,8 @@ impl Schedule {
 
     fn skew_clock(&mut self) -> Result<(), Violation> {
         let offset_ms = self.choose(&[100, 3_000, 600_000, 8 * DAY_MS as i64]) * self.choose(&[-1, 1]);
-        // An error of all clocks enters ledger time, and a larger one would close the batches' windows.
-        let is_shared = offset_ms.abs() <= 600_000 && self.draw_bool(0.3);
+        // An error of all clocks enters ledger time. Only a motion takes it back.
+        let is_shared = offset_ms >= -600_000 && self.draw_bool(0.3);
         for node in if is_shared { self.started_nodes.clone() } else { vec![self.choose_target()] } {
             self.cluster.set_clock_offset(node, offset_ms);
             self.add_repair(Repair::CorrectClock(node));

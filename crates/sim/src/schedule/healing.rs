@@ -34,7 +34,9 @@ impl Schedule {
             self.cluster.set_load(None);
         }
         self.end_halts()?;
+        self.reset_ledger_time()?;
         self.restore_allowances()?;
+        require!(!self.is_ledger_time_ahead(), Progress, "ledger time is still ahead after a reset");
         let node = self.choose_voter();
         let batch = self.cluster.build_batch(node, "after-healing", 1);
         self.cluster.submit_item(node, self.cluster.sign_batch(batch));

@@ -7,7 +7,7 @@ use meridel_adversary::{
     strategy::{Coalition, Strategy, build_strategy_interceptor},
 };
 use meridel_replica::{Settings, VoteRouting};
-use meridel_types::{SignatureScheme, compute_default_fault_bound};
+use meridel_types::{RULES_VERSION, SignatureScheme, compute_default_fault_bound};
 use rand::{RngExt, seq::SliceRandom};
 
 use super::{
@@ -117,7 +117,8 @@ pub fn draw_config(random: &mut Random, options: &ScheduleOptions) -> ClusterCon
         signature_scheme: if uses_bls { SignatureScheme::Bls12381 } else { SignatureScheme::Ed25519 },
         spare_count: count_correct_spares(fault_bound) + hostile_count,
         settings: draw_settings(random, voter_count > 31),
-        capacity: draw_capacity(random),
+        capacity: draw_capacity(random, voter_count),
+        rules_version: if random.random_bool(0.1) { 1 } else { RULES_VERSION },
         max_latency_us: choose(random, &[100, 1_000, 1_000, 5_000, 20_000]),
         max_sync_latency_us: choose(random, &[0, 1_000, 3_000, 20_000]),
         max_poll_delay_us: choose(random, &[0, 0, 1_000]),

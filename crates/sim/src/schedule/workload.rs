@@ -27,6 +27,7 @@ pub(super) const REQUESTS: &[WeightedAction] = &[
     (Schedule::submit_other_motion, 2),
     (Schedule::limit_allowance, 1),
     (Schedule::replace_guilty_key, 1),
+    (Schedule::reset_ledger_time, 1),
     (Schedule::back_up_disks, 1),
 ];
 
