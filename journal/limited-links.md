@@ -35,7 +35,7 @@ if that lies beyond the queue, which gives the same rotation. A wrong guess on t
 buffers made TCP retransmit or stall: `ss` showed 2 of 7,439 sockets ever limited by the window.
 
 Without sites, blocks are several times as frequent, and the relay's 3 to 6 cores matter on a busy machine. At 400 Mbit/s the
-kernel's token bucket gave 20 / 44 and the relay 90 / 176, and the relay at 10 Gbit/s was no better. With 7 voters it made no
+kernel's token bucket, with the release build, gave 20 / 44 and the relay 90 / 176, and the relay at 10 Gbit/s was no better. With 7 voters it made no
 difference (13 / 49 at 80 Mbit/s, 16 / 60 without). On slow links both stall the old node in the same way, with a view change
 about every second and almost no commit.
 
@@ -53,9 +53,11 @@ cluster got eight copies of its excess, and the caller saw timeouts.
 | **A window that follows the other nodes' answers** | Chosen |
 
 The own node's answers are the same in both cases, and the others' are not. So 4 batches at a time may go on, each quick answer
-adds one, and a slow answer or f + 1 refusals halve the window. Three details came from thinking through the worst case:
+adds one, and a slow answer or f + 1 refusals halve the window. The details:
 
 - Congestion also closes the window for 500 ms. Refusals are quick, so 4 permits could otherwise carry every batch through 8 nodes.
+- After congestion, a full window refuses at once until the next good answer. At first it kept the other batches waiting for each new
+  round of permits, and at 10 Mbit/s a refusal took 270 ms at the median and 2 s at p99.
 - A slow answer counts as congestion only if the first node has answered something meanwhile. Otherwise a cluster whose usual latency
   is above 500 ms would keep a bank with a silent node at 4 batches.
 - After a slow answer the next permit starts at the following node, because a hostile node can be slow on purpose.
