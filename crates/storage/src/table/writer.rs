@@ -10,7 +10,7 @@ use std::{
 
 use super::{
     Frozen, SharedView, TABLE_DIRECTORY, Table, TableState,
-    lookup::load_filters,
+    lookup::{IndexedRun, load_filters},
     merge::{merge_runs, select_merge_start},
     run::{Kind, RUN_PREFIX, Run, RunBuilder, RunInfo, get_key},
 };
@@ -108,6 +108,11 @@ impl TableWriter {
         }
         let loaded = self.view.lock().runs.clone();
         let mut runs = load_filters(&self.runs, &loaded, self.filter_memory_bytes)?;
+        let is_complete = |runs: &[IndexedRun]| runs.iter().all(|run| run.filter.is_some());
+        if is_complete(&loaded) && !is_complete(&runs) {
+            let required_bytes: u64 = self.state.runs.iter().map(RunInfo::get_filter_bytes).sum();
+            tracing::warn!(required_bytes, "the duplicate table outgrows filter_memory_bytes, so lookups now read the disk; raise it");
+        }
         {
             let mut view = self.view.lock();
             mem::swap(&mut view.runs, &mut runs);
