@@ -11,6 +11,8 @@ const MINUTE_MS: u64 = 60_000;
 /// Transfers that do not settle may use this fraction of the daily bytes in a minute. So a sender
 /// that repeats a failing file needs an hour to use up its day, and the alert comes first.
 const UNSETTLED_DIVISOR: u64 = 64;
+/// A duplicate UETR makes every node read a page of its table, which counts against the minute too.
+const DUPLICATE_UETR_BYTES: u64 = 4096;
 
 /// The bytes of the newest period of ledger time that has any.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -53,7 +55,8 @@ impl Usage {
         } else if self.unsettled.get_byte_count(time_ms) >= unsettled_limit {
             format!(
                 "transfers of {debtor} that did not settle have used their allowance of {unsettled_limit} \
-                 bytes for this minute; submit the batch again in the next minute"
+                 bytes for this minute, in which a duplicate UETR counts {DUPLICATE_UETR_BYTES} more; submit the \
+                 batch again in the next minute"
             )
         } else {
             return Ok(());
@@ -64,13 +67,17 @@ impl Usage {
     /// Only an entry is charged, and each needs new content under the bank's signature. So no replay counts.
     pub fn charge_batch(&mut self, batch: &SignedBatch, result: &BatchResult, time_ms: u64) {
         let (length, transfer_count) = (batch.get_encoded_length() as u64, batch.transfers.len() as u64);
-        let unsettled_count = match result {
+        let count_outcomes = |expected| match result {
             BatchResult::Executed(outcomes) => {
-                outcomes.iter().filter(|outcome| **outcome != Outcome::Settled).count() as u64
+                outcomes.iter().filter(|outcome| **outcome == expected).count() as u64
             }
-            BatchResult::Conflict | BatchResult::Expired => transfer_count,
+            BatchResult::Conflict | BatchResult::Expired => 0,
         };
+        let unsettled_bytes = length * (transfer_count - count_outcomes(Outcome::Settled)) / transfer_count;
         self.total.add_bytes(length, time_ms);
-        self.unsettled.add_bytes(length * unsettled_count / transfer_count, time_ms);
+        self.unsettled.add_bytes(
+            unsettled_bytes + count_outcomes(Outcome::DuplicateUetr) * DUPLICATE_UETR_BYTES,
+            time_ms,
+        );
     }
 }

@@ -72,3 +72,15 @@ fn transfers_that_do_not_settle_get_a_64th_of_the_allowance_in_a_minute() {
     fixture.time_ms += 1;
     submit_payment(&mut fixture, 0, 9).unwrap();
 }
+
+#[test]
+fn a_bank_causes_at_most_two_full_batches_of_duplicate_uetrs_in_a_minute() {
+    let mut fixture = Fixture::new(4, 1);
+    fixture.execute_payments(0, false, &[(1, 1, 1)]);
+    for _ in 0..2 {
+        fixture.execute_payments(0, false, &[(1, 1, 1); meridel_types::MAX_TRANSFER_COUNT]);
+    }
+    assert_eq!(get_error_code(submit_payment(&mut fixture, 0, 1)), ErrorCode::AllowanceExceeded);
+    fixture.time_ms += 60_000;
+    submit_payment(&mut fixture, 0, 1).unwrap();
+}

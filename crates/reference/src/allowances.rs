@@ -8,6 +8,7 @@ const INITIAL_DAILY_BYTES: u64 = 4 << 30;
 const MINUTE_MS: u64 = 60_000;
 /// The daily allowance divided by this is the allowance of a minute for what does not settle.
 const UNSETTLED_DIVISOR: u64 = 64;
+const DUPLICATE_UETR_BYTES: u64 = 4096;
 
 /// The bytes of one day or minute.
 #[derive(Clone, Copy, Default)]
@@ -57,7 +58,10 @@ impl Allowances {
         let unsettled_bytes = match result {
             BatchResult::Executed(outcomes) => {
                 let unsettled_count = outcomes.iter().filter(|outcome| **outcome != Outcome::Settled).count();
+                let duplicate_count =
+                    outcomes.iter().filter(|outcome| **outcome == Outcome::DuplicateUetr).count();
                 byte_count * unsettled_count as u64 / outcomes.len().max(1) as u64
+                    + duplicate_count as u64 * DUPLICATE_UETR_BYTES
             }
             BatchResult::Conflict | BatchResult::Expired => byte_count,
         };

@@ -168,7 +168,7 @@ fn an_allowance_limits_a_day_and_what_does_not_settle_in_a_minute() {
     let pay_without_uetr = |history: &mut History, debtor| {
         history.pay_with(debtor, &[(1, Settled)], |batch| batch.transfers[0].uetr = None)
     };
-    assert_eq!(history.pass(MotionAction::ChangeAllowance { bank: None, daily_bytes: 6_400 }), []);
+    assert_eq!(history.pass(MotionAction::ChangeAllowance { bank: None, daily_bytes: 64 * 4_096 }), []);
     assert_eq!(history.pass(MotionAction::ChangeAllowance { bank: Some(get_bank(1)), daily_bytes: 1 }), []);
     assert_eq!(pay_without_uetr(&mut history, 1), []);
     assert_eq!(pay_without_uetr(&mut history, 1), [Rule::Admission]);

@@ -111,7 +111,10 @@ impl TableWriter {
         let is_complete = |runs: &[IndexedRun]| runs.iter().all(|run| run.filter.is_some());
         if is_complete(&loaded) && !is_complete(&runs) {
             let required_bytes: u64 = self.state.runs.iter().map(RunInfo::get_filter_bytes).sum();
-            tracing::warn!(required_bytes, "the duplicate table outgrows filter_memory_bytes, so lookups now read the disk; raise it");
+            tracing::warn!(
+                required_bytes,
+                "the duplicate table outgrows filter_memory_bytes, so lookups now read the disk; raise it"
+            );
         }
         {
             let mut view = self.view.lock();
