@@ -161,7 +161,8 @@ fn store_pages(genesis: &Arc<Genesis>, node: &Node, peer: BankId, pages: mpsc::R
     let config = ReplicaConfig {
         genesis: Arc::clone(genesis),
         bank,
-        voting_keys: vec![secrets.voting_key],
+        // With its key, the replica would take its signatures on the pages for votes that its disk has lost.
+        voting_keys: Vec::new(),
         transport_key: secrets.transport_key,
         random_seed: [0; 32],
         settings: Settings::default(),
