@@ -154,10 +154,8 @@ impl Cluster {
             && !self.is_faulty(operation.node)
             && operation.pending.is_some_and(|(_, run)| run == self.nodes[operation.node].run)
             && !self.checker.model.state.refused.contains(&record.accusation.accused)
-            && record
-                .accusation
-                .to_proof()
-                .is_ok_and(|proof| proof.verify(self.checker.get_membership()).is_ok())
+            // By the ledger's rules: a retired key still convicts, and a stolen one does not.
+            && record.accusation.to_proof().is_ok_and(|proof| self.checker.model.is_valid(&Item::Proof(Box::new(proof)), self.get_unix_ms()))
     }
 
     fn start_attempt(&mut self, id: OperationId, node: NodeIndex) {
