@@ -264,7 +264,9 @@ impl Cluster {
         }
         let is_answerable = self.is_answerable(&operation.request);
         self.checker.coverage.record_if(!is_answerable, Mark::InvalidItemRefused);
-        let is_excess = operation.retry == Retry::UntilOverloaded
+        // A faulty bank can keep its own queue full.
+        let is_of_faulty_bank = matches!(&operation.request, Request::Submit(Item::Batch(batch)) if self.checker.model.faulty_banks.contains(&batch.debtor));
+        let is_excess = (operation.retry == Retry::UntilOverloaded || is_of_faulty_bank)
             && matches!(&response, Response::Error(error) if error.code == ErrorCode::Overloaded);
         self.checker.coverage.record_if(is_excess, Mark::ExcessLoadRefused);
         if operation.retry == Retry::Never || is_excess || !is_answerable {
