@@ -79,7 +79,7 @@ pub fn find_proposal(message: &mut Message) -> Option<&mut Arc<Proposal>> {
         Message::Proposal(proposal) => Some(proposal),
         Message::Relay(relay) => match &mut relay.message {
             Relayed::Proposal(proposal) => Some(proposal),
-            Relayed::Certificate(_) => None,
+            _ => None,
         },
         _ => None,
     }

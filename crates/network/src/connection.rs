@@ -60,7 +60,7 @@ impl Connection {
         Ok(connection)
     }
 
-    /// Reads once, at most the size of `buffer`, and returns the byte count. The connection is queued
+    /// Reads once, at most the size of `buffer`, which may be 0, and returns the byte count. The connection is queued
     /// again if more is ready.
     pub(crate) fn read_messages(
         &mut self,
@@ -68,6 +68,9 @@ impl Connection {
         deliver: &mut impl FnMut(Message),
     ) -> io::Result<usize> {
         self.readiness.mark_served();
+        if buffer.is_empty() {
+            return self.write_error.take().map_or(Ok(0), Err);
+        }
         // The handshake may have decrypted the first frames already.
         self.decode_plaintext(deliver)?;
         let mut buffer = ReadBuf::new(buffer);
@@ -90,6 +93,10 @@ impl Connection {
             self.decode_plaintext(deliver)?;
         }
         self.write_error.take().map_or(Ok(buffer.filled().len()), Err)
+    }
+
+    pub(crate) fn request_read(&self) {
+        self.waker.wake_by_ref();
     }
 
     fn decode_plaintext(&mut self, deliver: &mut impl FnMut(Message)) -> io::Result<()> {

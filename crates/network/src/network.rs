@@ -5,7 +5,7 @@ use std::{
     net::SocketAddr,
     sync::Arc,
     task::{Context, Poll},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -170,6 +170,13 @@ impl Network {
         }
     }
 
+    /// Stops reading a lane of `bank`, so that TCP's flow control stops the sender.
+    pub fn throttle_peer(&mut self, bank: BankId, lane: Lane, duration: Duration) {
+        if let Some(peer) = self.peers.get_mut(&bank) {
+            peer.lanes[lane as usize].throttled_until = Some(Instant::now() + duration);
+        }
+    }
+
     /// Writes the queued frames, control before payload, with one system call per connection for up
     /// to 64 KiB.
     pub fn flush_queues(&mut self) {
@@ -242,14 +249,12 @@ impl Network {
             return 0;
         };
         let Some(connection) = &mut state.connection else { return 0 };
+        let read_bytes = if state.throttled_until.is_some() { 0 } else { READ_QUANTUM_BYTES[lane as usize] };
         let event_count = events.len();
         self.large_frame_bytes -= connection.decoder.get_large_frame_bytes();
-        let result = connection.read_messages(
-            &mut self.read_buffer[..READ_QUANTUM_BYTES[lane as usize]],
-            &mut |message| {
-                events.push(NetworkEvent::Message { sender: bank, message });
-            },
-        );
+        let result = connection.read_messages(&mut self.read_buffer[..read_bytes], &mut |message| {
+            events.push(NetworkEvent::Message { sender: bank, message });
+        });
         self.large_frame_bytes += connection.decoder.get_large_frame_bytes();
         self.counters.messages_received += (events.len() - event_count) as u64;
         let has_unsent_bytes = connection.has_unsent_records() || !state.queue.is_empty();
@@ -284,7 +289,12 @@ impl Network {
     /// Detects what TCP cannot: a frozen peer, or a dead connection behind a proxy.
     fn advance_idle_timers(&mut self, events: &mut Vec<NetworkEvent>) {
         self.tick_phase = (self.tick_phase + 1) % TICKS_PER_SECOND;
-        let mut results = Vec::new();
+        let (mut results, now) = (Vec::new(), Instant::now());
+        for state in self.peers.values_mut().flat_map(|peer| &mut peer.lanes) {
+            if state.throttled_until.take_if(|until| now >= *until).is_some() {
+                state.connection.iter().for_each(|connection| connection.request_read());
+            }
+        }
         for (&bank, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.tick_phase == self.tick_phase) {
             for (lane, state) in std::iter::zip(LANES, &mut peer.lanes) {
                 results.extend(

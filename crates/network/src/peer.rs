@@ -1,6 +1,6 @@
 //! One peer's connections and send queues, on the node's thread.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Instant};
 
 use meridel_replica::Lane;
 use tokio::task::JoinSet;
@@ -14,6 +14,8 @@ pub(crate) struct LaneState {
     /// It also fills while only the other lane is connected, because the peer may already have both.
     pub queue: SendQueue,
     pub is_flush_scheduled: bool,
+    /// Nothing is read before this time, also on a later connection.
+    pub throttled_until: Option<Instant>,
 }
 
 pub(crate) struct Peer {

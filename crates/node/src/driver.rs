@@ -4,6 +4,7 @@ use std::{
     future::poll_fn,
     sync::Arc,
     task::{Context, Poll},
+    time::Duration,
 };
 
 use anyhow::{Result, bail};
@@ -109,8 +110,8 @@ impl Driver {
                 Poll::Pending => return Ok(()),
                 Poll::Ready(None) => bail!("the API has stopped"),
                 Poll::Ready(Some(Command::Call { id, request, reply })) => {
+                    reply.measure_work(|| self.parts.replica.handle_request(now, id, request));
                     self.replies.insert(id, reply);
-                    self.parts.replica.handle_request(now, id, request);
                     self.deadline_us = 0;
                 }
                 Poll::Ready(Some(Command::Cancel { id })) => {
@@ -145,6 +146,9 @@ impl Driver {
                         interceptor.handle_response(now, &mut response);
                     }
                     reply.send(response);
+                }
+                (Output::Throttle { bank, lane, duration_us }, _) => {
+                    network.throttle_peer(bank, lane, Duration::from_micros(duration_us))
                 }
                 (Output::Members(members), _) => newest_members = Some(members),
             }

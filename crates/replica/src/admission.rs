@@ -1,27 +1,30 @@
 //! Verifies work from clients and peers before it enters the mempool.
 
-use meridel_ledger::{Ledger, Unorderable};
+use meridel_ledger::{Ledger, Unorderable, Wait};
 use meridel_types::{
-    BankId, Error, ErrorCode, Hash, Item, SignatureCheck, SignedBatch, api::Response, find_invalid_signatures,
+    BankId, Error, ErrorCode, Item, SignatureCheck, SignedBatch, api::Response, find_invalid_signatures,
 };
 
 use crate::{
     Fallible, Replica, RequestId, Store, Work,
     chain::BranchIndex,
-    mempool::{Class, Source},
+    mempool::{Class, Source, WorkId, is_large_batch},
     rate_limit::RateLimit,
+    replica::Disposition,
 };
 
 /// Signatures are verified together, in chunks that bound the work that a forged forward wastes.
 const CHUNK_LENGTH: usize = 256;
 /// An honest peer too can forward an invalid item, just after a key or the voters have changed.
 const FORWARD_MUTE_US: u64 = 500_000;
+/// Well above what a correct node sends, and what takes the voting thread a few milliseconds.
+const MAX_FORWARD_BYTES: usize = 512 << 10;
 const GOVERNANCE_INTERVAL_US: u64 = 5_000;
 const GOVERNANCE_BURST: u64 = 200;
 
 #[derive(Debug)]
 struct Submission {
-    key: Hash,
+    id: WorkId,
     item: Item,
     source: Source,
     request_id: Option<RequestId>,
@@ -41,6 +44,12 @@ pub(crate) struct Admission {
     pub is_governance_check_due: bool,
 }
 
+impl Admission {
+    pub fn has_pending(&self) -> bool {
+        !self.pending.is_empty()
+    }
+}
+
 pub(crate) fn build_overload_error() -> Error {
     ErrorCode::Overloaded.with("the queue for this request is full; repeat it later or through another node")
 }
@@ -51,7 +60,7 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn submit_item(&mut self, id: RequestId, item: Item) {
-        let (key, source) = (item.compute_key(), self.get_own_source());
+        let (work_id, source) = (WorkId::from_item(&item), self.get_own_source());
         let validation = match &item {
             Item::Batch(batch) => self.chain.ledger.validate_batch(batch),
             _ if self.admission.governance_rate.try_acquire(
@@ -67,12 +76,14 @@ impl<S: Store> Replica<S> {
         match validation {
             Err(error) => self.respond(id, Response::Error(error)),
             Ok(())
-                if !self.mempool.contains_key(&key)
+                if self.mempool.find_work(&work_id).is_none()
                     && !self.mempool.has_capacity(source, &Work::Item(item.clone())) =>
             {
                 self.refuse_overload(id);
             }
-            Ok(()) => self.admission.pending.push(Submission { key, item, source, request_id: Some(id) }),
+            Ok(()) => {
+                self.admission.pending.push(Submission { id: work_id, item, source, request_id: Some(id) })
+            }
         }
     }
 
@@ -81,24 +92,50 @@ impl<S: Store> Replica<S> {
         self.respond(id, Response::Error(build_overload_error()));
     }
 
-    pub(crate) fn handle_forward(&mut self, sender: BankId, works: &[Work], is_overdue: bool) {
-        let source = Source { is_watched: is_overdue && !self.is_leader(), bank: sender };
+    /// Work for a leader waits unverified until this node leads, in case its view is about to begin.
+    pub(crate) fn handle_forward(&mut self, sender: BankId, works: &[Work], is_overdue: bool) -> Disposition {
+        let mut byte_count = 0;
+        let is_within_limits = works.iter().all(|work| {
+            byte_count += work.compute_encoded_length();
+            byte_count <= MAX_FORWARD_BYTES
+                && !matches!(work, Work::Item(Item::Batch(batch)) if is_large_batch(batch))
+        });
+        if !is_within_limits {
+            return Disposition::Done;
+        }
+        if !is_overdue && !self.is_leader() {
+            return Disposition::Deferred;
+        }
+        let source = Source { is_watched: !self.is_leader(), bank: sender };
         for work in works {
-            let key = work.compute_key();
+            let id = WorkId::from_work(work);
+            let is_known = self.mempool.find_work(&id).is_some();
             match work {
-                Work::Item(item)
-                    if !self.mempool.contains_key(&self.mempool.choose_key(key, source, item)) =>
+                Work::Item(item) if !is_known => self.admission.pending.push(Submission {
+                    id,
+                    item: item.clone(),
+                    source,
+                    request_id: None,
+                }),
+                _ if self.mempool.insert_work(id, source, work.clone(), self.now.monotonic_us)
+                    && !is_known
+                    && !source.is_watched =>
                 {
-                    self.admission.pending.push(Submission {
-                        key,
-                        item: item.clone(),
-                        source,
-                        request_id: None,
-                    });
+                    self.refund_payload(sender, work.compute_encoded_length())
                 }
-                _ => _ = self.mempool.insert_work(key, source, work.clone(), self.now.monotonic_us),
+                _ => {}
             }
         }
+        Disposition::Done
+    }
+
+    pub(crate) fn queue_forwarded_item(&mut self, source: Source, item: Item) {
+        self.admission.pending.push(Submission {
+            id: WorkId::from_item(&item),
+            item,
+            source,
+            request_id: None,
+        });
     }
 
     /// Returns the indexes of the batches that their debtor's payment key did not sign.
@@ -120,8 +157,8 @@ impl<S: Store> Replica<S> {
         forged
     }
 
-    fn is_worth_verifying(&self, submission: &Submission) -> bool {
-        let Submission { key, item, source, request_id } = submission;
+    fn needs_verification(&self, submission: &Submission) -> bool {
+        let Submission { id, item, source, request_id } = submission;
         let is_muted = |bank| {
             self.peers.by_bank.get(bank).is_some_and(|peer| {
                 self.now.monotonic_us < peer.forwards_muted_until_us[submission.get_class() as usize]
@@ -129,8 +166,7 @@ impl<S: Store> Replica<S> {
         };
         request_id.is_some()
             || (!is_muted(&source.bank)
-                && (source.is_watched
-                    || !self.mempool.contains_key(&self.mempool.choose_key(*key, *source, item)))
+                && (source.is_watched || (self.is_leader() && self.mempool.find_work(id).is_none()))
                 && self.mempool.has_capacity(*source, &Work::Item(item.clone())))
     }
 
@@ -142,11 +178,20 @@ impl<S: Store> Replica<S> {
         }
         let mut pending = std::mem::take(&mut self.admission.pending).into_iter();
         while pending.len() > 0 {
-            let chunk: Vec<_> = pending
-                .by_ref()
-                .filter(|submission| self.is_worth_verifying(submission))
-                .take(CHUNK_LENGTH)
-                .collect();
+            let (mut chunk, mut verdicts) = (Vec::new(), Vec::new());
+            for submission in pending.by_ref().take(CHUNK_LENGTH) {
+                if !self.needs_verification(&submission) {
+                    continue;
+                }
+                // The ledger's checks cost less than a batch's signature, which a client's answer needs anyway.
+                match self.judge_item(&submission)? {
+                    Err(reason) if submission.request_id.is_none() => self.refuse_item(&submission, reason),
+                    verdict => {
+                        chunk.push(submission);
+                        verdicts.push(verdict);
+                    }
+                }
+            }
             let (batch_indexes, batches): (Vec<_>, Vec<_>) = std::iter::zip(0.., &chunk)
                 .filter_map(|(index, submission)| match &submission.item {
                     Item::Batch(batch) => Some((index, batch)),
@@ -155,13 +200,15 @@ impl<S: Store> Replica<S> {
                 .unzip();
             let forged: Vec<usize> =
                 self.find_forged_batches(&batches).into_iter().map(|index| batch_indexes[index]).collect();
-            for (index, submission) in chunk.into_iter().enumerate() {
+            for (index, (submission, verdict)) in std::iter::zip(chunk, verdicts).enumerate() {
                 if forged.contains(&index) {
                     let error = ErrorCode::InvalidSignature
                         .with("the batch is not signed with the debtor's payment key");
                     self.refuse_submission(&submission, error);
-                } else if self.is_worth_verifying(&submission) {
-                    self.admit_submission(submission)?;
+                } else if let Err(reason) = verdict {
+                    self.refuse_item(&submission, reason);
+                } else if self.needs_verification(&submission) {
+                    self.hold_submission(submission);
                 }
             }
         }
@@ -185,28 +232,37 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    fn admit_submission(&mut self, submission: Submission) -> Fallible {
-        match self.check_item(&submission.item)? {
-            Err(Unorderable::Invalid(error)) => self.refuse_submission(&submission, error),
-            Err(Unorderable::Waiting(wait)) => self.refuse_submission(&submission, wait.to_error()),
-            Err(Unorderable::Duplicate { position }) => {
-                submission
-                    .request_id
-                    .into_iter()
-                    .for_each(|id| self.requests.queue_receipt(id, position, None));
+    /// Returns `Ok` if the item may wait in the mempool.
+    fn judge_item(&self, submission: &Submission) -> Fallible<Result<(), Unorderable>> {
+        Ok(match self.check_item(&submission.item)? {
+            // The predecessor may be on its way, and the clock of a peer that forwards may be ahead.
+            Err(Unorderable::Deferred | Unorderable::Waiting(Wait::Predecessor(_))) => Ok(()),
+            Err(Unorderable::Waiting(Wait::Time(_))) if !submission.source.is_watched => Ok(()),
+            verdict => verdict,
+        })
+    }
+
+    fn refuse_item(&mut self, submission: &Submission, reason: Unorderable) {
+        match (reason, submission.request_id) {
+            (Unorderable::Invalid(error), _) => self.refuse_submission(submission, error),
+            (Unorderable::Waiting(wait), _) => self.refuse_submission(submission, wait.to_error()),
+            (Unorderable::Duplicate { position }, Some(id)) => {
+                self.requests.queue_receipt(id, position, None)
             }
-            Ok(()) | Err(Unorderable::Deferred) => {
-                let Submission { key, item, source, request_id } = submission;
-                let key = self.mempool.choose_key(key, source, &item);
-                let is_held = self.mempool.insert_work(key, source, Work::Item(item), self.now.monotonic_us);
-                match request_id {
-                    Some(id) if is_held => self.requests.add_waiter(id, key),
-                    Some(id) => self.refuse_overload(id),
-                    None => {}
-                }
-            }
+            (Unorderable::Duplicate { .. } | Unorderable::Deferred, _) => {}
         }
-        Ok(())
+    }
+
+    fn hold_submission(&mut self, Submission { id, item, source, request_id }: Submission) {
+        let (byte_count, is_new) = (item.compute_encoded_length(), self.mempool.find_work(&id).is_none());
+        let is_held = self.mempool.insert_work(id, source, Work::Item(item), self.now.monotonic_us);
+        match request_id {
+            Some(request_id) if is_held => self.requests.add_waiter(request_id, id.key),
+            Some(request_id) => self.refuse_overload(request_id),
+            // Work that this node only watches for a peer stays on the peer's budget.
+            None if is_held && is_new && !source.is_watched => self.refund_payload(source.bank, byte_count),
+            None => {}
+        }
     }
 
     /// Checks the item against the committed ledger, at the time that a new block would have.
@@ -215,38 +271,39 @@ impl<S: Store> Replica<S> {
         Ok(self.chain.ledger.check_item(item, time_ms, &BranchIndex::from_store(&self.store))?)
     }
 
-    /// Returns true if a held item can be ordered now, and removes it if it never can.
-    pub(crate) fn recheck_item(&mut self, item: &Item) -> Fallible<bool> {
-        Ok(self.check_item(item)?.map_err(|reason| self.resolve_item(&item.compute_key(), reason)).is_ok())
+    /// Removes a held item unless it can be ordered now, or after a halt or a boundary.
+    pub(crate) fn recheck_item(&mut self, item: &Item) -> Fallible {
+        if let Err(reason) = self.check_item(item)? {
+            self.resolve_item(&WorkId::from_item(item), reason);
+        }
+        Ok(())
     }
 
-    /// A leader drops a batch that has become unorderable silently. Held here, it would become overdue.
-    /// Only the first of a queue can be overdue, which bounds the cost.
-    pub(crate) fn drop_stale_batches(&mut self) -> Fallible {
-        loop {
-            let batches: Vec<_> = self.mempool.get_first_watched_batches().cloned().collect();
-            let held_count = self.mempool.get_count();
-            for batch in batches {
-                self.recheck_item(&Item::Batch(batch))?;
-            }
-            if self.mempool.get_count() == held_count {
-                return Ok(());
-            }
+    /// A backlog shows only after it has formed. Its newest batches then get the refusal that later ones get at once.
+    pub(crate) fn refuse_excess_batches(&mut self) {
+        while let Some(id) = self.mempool.find_excess_batch() {
+            self.count_event("overload_refusals");
+            self.resolve_item(&id, build_overload_error().into());
         }
     }
 
-    pub(crate) fn resolve_item(&mut self, key: &Hash, reason: Unorderable) {
-        match reason {
+    pub(crate) fn resolve_item(&mut self, id: &WorkId, reason: Unorderable) {
+        let error = match reason {
             Unorderable::Deferred => return,
-            Unorderable::Waiting(wait) => return self.resolve_item(key, wait.to_error().into()),
-            Unorderable::Duplicate { position } => self.requests.complete_waiters(key, position, None),
-            Unorderable::Invalid(error) => {
-                for id in self.requests.take_waiters(key) {
-                    self.respond(id, Response::Error(error.clone()));
-                }
+            Unorderable::Duplicate { position } => {
+                self.mempool.remove_key(&id.key);
+                return self.requests.complete_waiters(&id.key, position, None);
+            }
+            Unorderable::Waiting(wait) => wait.to_error(),
+            Unorderable::Invalid(error) => error,
+        };
+        self.mempool.remove_work(id);
+        // Another copy with other conditions may yet bring the receipt.
+        if !self.mempool.is_watching_key(&id.key) {
+            for request_id in self.requests.take_waiters(&id.key) {
+                self.respond(request_id, Response::Error(error.clone()));
             }
         }
-        self.mempool.remove_work(key, None);
     }
 
     /// The mempool vouches for signatures, so it must not outlive a payment key.
@@ -260,8 +317,7 @@ impl<S: Store> Replica<S> {
         {
             let error = ErrorCode::Unavailable
                 .with("the debtor's payment key has been replaced; submit the batch again");
-            self.resolve_item(&item.compute_key(), error.into());
-            self.mempool.remove_variant(&item);
+            self.resolve_item(&WorkId::from_item(&item), error.into());
         }
     }
 }

@@ -212,6 +212,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn apply_page(&mut self, page: &HistoryPage, certificate: Verified<Certificate>) -> Fallible {
         if self.is_new_certificate(StatementKind::Commit, certificate.header.get_rank()) {
             self.inform_signer(&certificate);
+            self.publish_conflicting_proposal(&certificate.header);
             self.chain.move_root(certificate);
         }
         let known_count = self.chain.ledger.get_size().saturating_sub(page.frontier.get_size());
@@ -240,7 +241,7 @@ impl<S: Store> Replica<S> {
         }
         self.chain.ledger = executed.ledger;
         self.check_attached_state()?;
-        self.append_entries(&executed.entries, Some(self.now.monotonic_us))?;
+        self.append_entries(&executed.entries)?;
         // This node's read markers may have been in the blocks that it never saw.
         if !self.is_leader() && !self.chain.is_detached() {
             self.mempool.rewind_read_markers();

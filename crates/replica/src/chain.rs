@@ -36,6 +36,8 @@ pub(crate) struct Block {
     pub basis: Option<Basis>,
     pub executed: ExecutedBlock,
     pub byte_count: usize,
+    /// The payload without a large batch, which travels ahead of the block.
+    pub wire_bytes: usize,
     pub received_us: u64,
     /// A block is logged only once it, or a descendant, is certified.
     pub is_logged: bool,

@@ -20,12 +20,12 @@ impl<S: Store> Replica<S> {
         self.log_branch(&certificate.header)?;
         self.append_record(&Record::Commit(certificate.to_arc()))?;
         self.inform_signer(&certificate);
+        self.publish_conflicting_proposal(&certificate.header);
         let blocks = self.chain.move_root(certificate.clone());
         for block in &blocks {
-            let busy_us = self.is_busy_block(block.byte_count).then_some(self.now.monotonic_us);
-            self.append_entries(&block.executed.entries, busy_us)?;
+            self.append_entries(&block.executed.entries)?;
             for marker in &block.proposal.payload.read_markers {
-                self.mempool.remove_work(&compute_marker_key(marker), busy_us);
+                self.mempool.remove_key(&compute_marker_key(marker));
             }
             self.add_to_counter("commit_wait_us", self.now.monotonic_us - block.received_us);
             self.count_event("committed_blocks");
@@ -37,25 +37,31 @@ impl<S: Store> Replica<S> {
     }
 
     /// Stores committed entries. `chain.ledger` is already the state after them, or a later one.
-    pub(crate) fn append_entries(&mut self, entries: &[ExecutedEntry], busy_us: Option<u64>) -> Fallible {
+    pub(crate) fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Fallible {
         if entries.is_empty() {
             return Ok(());
         }
         self.store.append_entries(entries)?;
         for (position, ExecutedEntry { entry, .. }) in std::iter::zip(self.log.stored_size.., entries) {
             let key = match &entry.body {
-                EntryBody::Batch { batch, .. } => batch.get_content_hash(),
+                EntryBody::Batch { batch, .. } => {
+                    self.mempool.remove_committed_batch(batch, self.now.monotonic_us);
+                    self.peers.committed_bytes += batch.get_encoded_length() as u64;
+                    batch.get_content_hash()
+                }
                 EntryBody::Proof { decision, .. } | EntryBody::Motion { decision, .. } => {
                     self.report_decision(position, decision);
                     self.admission.is_governance_check_due = true;
-                    entry.to_item().compute_key()
+                    let key = entry.to_item().compute_key();
+                    self.mempool.remove_key(&key);
+                    key
                 }
             };
-            self.mempool.remove_work(&key, busy_us);
             self.requests.complete_waiters(&key, position, Some(entry));
         }
         self.log.stored_size += entries.len() as u64;
         self.view.first_entry_us.get_or_insert(self.now.monotonic_us);
+        self.pacemaker.record_entries(self.now.monotonic_us);
         self.add_to_counter("committed_entries", entries.len() as u64);
         Ok(())
     }
@@ -80,6 +86,7 @@ impl<S: Store> Replica<S> {
             self.epoch.witnesses[usize::from(voter)].commit = Some(certificate.to_arc());
         }
         self.epoch.tally.prune_below(self.compute_tally_floor());
+        self.view.block_repair.prune_through(certificate.header.height);
         if certificate.header.view == self.view.number {
             self.restart_view_timer();
         }
@@ -123,7 +130,8 @@ impl<S: Store> Replica<S> {
             self.peers.by_bank.entry(bank).or_default();
         }
         self.outputs.push(Output::Members(Arc::clone(&self.epoch.members)));
-        self.mempool.set_voter_count(self.epoch.membership.get_voter_count());
+        self.mempool.set_member_count(self.epoch.members.len());
+        self.pacemaker.handovers.start_epoch();
         self.pacemaker.own_complaint = None;
         self.start_view();
         if !self.is_recovering() {

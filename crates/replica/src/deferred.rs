@@ -19,7 +19,7 @@ pub(crate) struct DeferredMessage {
 
 impl DeferredMessage {
     pub fn new(message: Message, arrival_us: u64) -> Self {
-        let byte_count = size_of::<Self>() + borsh::object_length(&message).unwrap_or(MAX_BYTES);
+        let byte_count = size_of::<Self>() + message.compute_encoded_length();
         Self { message, arrival_us, byte_count }
     }
 }
@@ -75,7 +75,13 @@ impl Deferred {
         }
     }
 
+    pub fn get_messages(&self) -> impl Iterator<Item = &Message> {
+        self.queues.values().flatten().map(|deferred| &deferred.message)
+    }
+
     pub fn find_oldest_arrival_us(&self, sender: BankId) -> Option<u64> {
-        self.queues.get(&sender)?.front().map(|deferred| deferred.arrival_us)
+        // Forwarded work claims nothing: its sender may be the one that is behind.
+        let is_claim = |deferred: &&DeferredMessage| !matches!(deferred.message, Message::Forward { .. });
+        self.queues.get(&sender)?.iter().find(is_claim).map(|deferred| deferred.arrival_us)
     }
 }

@@ -7,7 +7,7 @@ use meridel_types::{
     api::{NodeStatus, Response},
 };
 
-use crate::{Message, StoreError, VoteRouting};
+use crate::{Lane, Message, StoreError, VoteRouting};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
@@ -30,6 +30,13 @@ pub enum Output {
     Respond {
         id: RequestId,
         response: Response,
+    },
+    /// The driver stops reading this connection for `duration_us`, so that the sender's flow control
+    /// stops a flood before it fills the link. The replica drops what arrives meanwhile.
+    Throttle {
+        bank: BankId,
+        lane: Lane,
+        duration_us: u64,
     },
     /// The banks to connect to and to accept, at the start and after each epoch boundary.
     Members(Arc<Vec<MemberRecord>>),

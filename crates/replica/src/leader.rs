@@ -3,28 +3,34 @@
 use std::sync::Arc;
 
 use meridel_consensus::{Basis, BlockRef};
-use meridel_ledger::{ExecutedBlock, Execution, Unorderable};
-use meridel_types::{Header, Payload};
+use meridel_ledger::{ExecutedBlock, Execution, Unorderable, Wait};
+use meridel_types::{Header, Item, Payload};
 
 use crate::{
     Fallible, Justification, Message, Proposal, Relayed, Replica, Store, VoteRouting, Work,
-    chain::{BlockKey, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key},
-    mempool::Class,
+    chain::{Block, BlockKey, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key},
+    mempool::{Class, Condition, Mempool, WorkId},
     proposals::MAX_BLOCK_BYTES,
 };
 
 /// From this round trip on, waiting for each certificate costs more than overlapping blocks does.
 const WIDE_AREA_ROUND_TRIP_US: u64 = 8_000;
 /// With votes to all, a block costs each node time in proportion to the voters. See journal/routing.md.
-const INTERVAL_PER_VOTER_US: u64 = 150;
+pub(crate) const INTERVAL_PER_VOTER_US: u64 = 150;
+/// The votes that a block draws from one node to another, with their packets' headers and acknowledgments.
+const VOTE_BYTES_PER_VOTER: usize = 600;
+/// Votes may take one part in this many of a link.
+const VOTE_SHARE: usize = 3;
 const WIDE_AREA_WINDOW: u64 = 12;
 const WIDE_AREA_BLOCKS_PER_ROUND_TRIP: u64 = 3;
 const BACKLOG_BYTES: usize = 192 << 10;
 const BACKLOG_WINDOW: u64 = 3;
 /// With more voters, a relay needs most of a block's time, so consecutive blocks overlap on different relays.
 const VOTERS_PER_OVERLAPPING_BLOCK: u64 = 400;
-const LARGE_CLUSTER_FIRST_BYTES: usize = 96 << 10;
-const LARGE_CLUSTER_MAX_BYTES: usize = 384 << 10;
+const FIRST_WINDOW_BYTES: usize = 16 << 10;
+const MIN_CONTROL_BYTES: usize = 16 << 10;
+/// Markers are free to make, so they count for more than their 32 bytes.
+const MARKER_WEIGHT: usize = 4;
 const MAX_CONTROL_BYTES: usize = 256 << 10;
 
 struct Pacing {
@@ -41,7 +47,10 @@ impl<S: Store> Replica<S> {
     fn choose_pacing(&self) -> Pacing {
         let (settings, distance_us) = (&self.config.settings, self.peers.distance_us);
         let voter_count = self.epoch.membership.get_voter_count();
-        let min_interval_us = INTERVAL_PER_VOTER_US * voter_count as u64;
+        let vote_count = if self.is_large_cluster() { self.count_block_copies() } else { voter_count };
+        let link_interval_us =
+            self.uplink.estimate_duration_us(VOTE_SHARE * VOTE_BYTES_PER_VOTER * vote_count);
+        let min_interval_us = link_interval_us.max(INTERVAL_PER_VOTER_US * voter_count as u64);
         // Overlapping small blocks costs more than it gains. Large ones overlap sending and executing.
         let choose_window = |window: u64| {
             let has_backlog = self.mempool.compute_unsent_batch_bytes() >= BACKLOG_BYTES;
@@ -72,6 +81,7 @@ impl<S: Store> Replica<S> {
     /// Proposes what the window allows, and returns when the block interval allows more.
     pub(crate) fn propose_blocks(&mut self) -> Fallible<Option<u64>> {
         while self.is_leader() && self.can_lead() {
+            self.mempool.wake_batches(Condition::Time(self.now.unix_ms));
             let pacing = self.choose_pacing();
             let parent_key = match self.view.last_proposal {
                 None => get_block_key(self.epoch.signer.get_highest()),
@@ -90,16 +100,43 @@ impl<S: Store> Replica<S> {
 
     fn can_extend_block(&self, key: BlockKey, window: u64) -> bool {
         let Some((_, ledger)) = self.chain.find_state(key) else { return false };
-        let has_work = self.mempool.has_unsent_work(Class::Control)
-            || (self.mempool.has_unsent_work(Class::Batch) && !ledger.is_halted());
-        let highest_rank = self.epoch.signer.get_highest().get_rank();
-        let uncertified =
-            self.chain.get_branch(key).take_while(|block| block.reference.get_rank() > highest_rank);
+        let has_batch = self.mempool.has_unsent_work(Class::Batch) || self.has_staged_batch();
+        let has_work = self.mempool.has_unsent_work(Class::Control) || (has_batch && !ledger.is_halted());
         has_work
             && !ledger.is_closing()
             // A view's empty first block does not hold up the work behind it.
-            && (uncertified.filter(|block| !block.proposal.payload.is_empty()).count() as u64) < window
+            && (self.get_uncertified_blocks(key).filter(|block| !block.proposal.payload.is_empty()).count() as u64) < window
             && self.has_capacity_for_work(key)
+            && self.choose_batch_bytes(key) > 0
+    }
+
+    fn get_uncertified_blocks(&self, tip: BlockKey) -> impl Iterator<Item = &Block> {
+        let highest_rank = self.epoch.signer.get_highest().get_rank();
+        self.chain.get_branch(tip).take_while(move |block| block.reference.get_rank() > highest_rank)
+    }
+
+    fn count_uncertified_bytes(&self, tip: BlockKey) -> usize {
+        self.get_uncertified_blocks(tip).map(|block| block.wire_bytes).sum()
+    }
+
+    /// Runs before a prepare certificate on `header` is adopted.
+    pub(crate) fn adjust_block_window(&mut self, header: &Header) {
+        if let Some((tip, _)) = self.view.last_proposal
+            && let Some(block) = self.chain.find_block(compute_block_key(header))
+        {
+            let (in_flight_bytes, target_us) = (
+                self.count_uncertified_bytes(tip),
+                (self.compute_base_timeout_us() / 5).max(self.peers.round_trip_us * 5 / 2),
+            );
+            let (block_bytes, now_us) = (block.wire_bytes, self.now.monotonic_us);
+            self.view.block_window.record_certificate(
+                block_bytes,
+                in_flight_bytes,
+                block.received_us,
+                target_us,
+                now_us,
+            );
+        }
     }
 
     /// The leader stays well below the limits of voters, whose commits may lag behind its own.
@@ -110,6 +147,13 @@ impl<S: Store> Replica<S> {
 
     /// Returns false if there was nothing to propose. A view's first block may be empty.
     fn propose_block(&mut self, parent_key: BlockKey, routing: VoteRouting) -> Fallible<bool> {
+        // A view starts with what the cluster has shown that it can carry, and with less if views keep failing.
+        let first_bytes = self
+            .mempool
+            .get_service()
+            .estimate_demand_bytes(self.compute_base_timeout_us() / 3)
+            .max(FIRST_WINDOW_BYTES);
+        self.view.block_window.open(first_bytes / self.pacemaker.commit_backoff.get_factor() as usize);
         let Some((parent, payload, executed)) = self.fill_block(parent_key)? else { return Ok(false) };
         let is_first = self.view.last_proposal.is_none();
         if payload.is_empty() && !is_first {
@@ -138,9 +182,8 @@ impl<S: Store> Replica<S> {
         if is_first {
             self.send_message(recipients, Message::Proposal(Arc::clone(&proposal)));
         } else {
-            self.disseminate_message(recipients, Relayed::Proposal(Arc::clone(&proposal)));
+            self.disseminate_message(recipients, Relayed::from_proposal(&proposal));
         }
-        self.view.proposed_bytes += proposal.payload.compute_encoded_length();
         self.view.last_proposal = Some((compute_block_key(&header), self.now.monotonic_us));
         self.count_event(if parent.get_ledger().is_closing() {
             "proposed_closing_descendants"
@@ -151,16 +194,21 @@ impl<S: Store> Replica<S> {
         Ok(true)
     }
 
-    /// In a large cluster a view starts with small blocks, because voters allow time only for the
-    /// payload that they have seen.
-    fn choose_batch_bytes(&self) -> usize {
+    /// Returns what the send budget and the block window leave for a child of `parent_key`.
+    fn choose_batch_bytes(&self, parent_key: BlockKey) -> usize {
         let target_bytes = self.config.settings.target_block_bytes.clamp(1, MAX_BLOCK_BYTES / 2);
-        let limit_bytes =
-            (LARGE_CLUSTER_FIRST_BYTES + self.view.proposed_bytes / 2).min(LARGE_CLUSTER_MAX_BYTES);
-        if self.is_large_cluster() { target_bytes.min(limit_bytes) } else { target_bytes }
+        let budget_bytes = self.uplink.compute_free_bytes(self.now.monotonic_us) / self.count_block_copies();
+        let window_bytes = self.view.block_window.get_byte_count();
+        let free_bytes = window_bytes.saturating_sub(self.count_uncertified_bytes(parent_key));
+        // Even blocks keep the leader's hop and the relays' busy at once.
+        let block_count = 1
+            + (self.peers.distance_us / self.choose_pacing().interval_us.max(1))
+                .clamp(1, WIDE_AREA_BLOCKS_PER_ROUND_TRIP);
+        target_bytes.min(budget_bytes).min(free_bytes).min(window_bytes / block_count as usize)
     }
 
     fn fill_block(&mut self, parent_key: BlockKey) -> Fallible<Option<(BlockRef, Payload, ExecutedBlock)>> {
+        let mut staged_batch = self.view.last_proposal.and_then(|_| self.take_staged_batch());
         let Some((&parent, ledger)) = self.chain.find_state(parent_key) else { return Ok(None) };
         let (mut execution, mut payload) = (Execution::new(ledger), Payload::default());
         if ledger.is_closing() {
@@ -168,9 +216,11 @@ impl<S: Store> Replica<S> {
         }
         execution.advance_time(self.now.unix_ms);
         // Relays drop a justification, so a view's first block goes to everyone and must be small.
-        let is_sent_directly = self.view.last_proposal.is_none() && self.choose_relay_count(0) > 0;
+        let is_sent_directly = self.view.last_proposal.is_none() && self.get_relay_count() > 0;
         let has_capacity = self.has_capacity_for_work(parent_key) && !is_sent_directly;
-        let batch_bytes = if ledger.is_halted() { 0 } else { self.choose_batch_bytes() };
+        let block_bytes = self.choose_batch_bytes(parent_key);
+        let control_bytes = block_bytes.clamp(MIN_CONTROL_BYTES, MAX_CONTROL_BYTES);
+        let batch_bytes = if ledger.is_halted() { 0 } else { block_bytes };
         let index = self.chain.build_index(parent_key, &self.store);
         if let Some(upgrade) = ledger.build_due_upgrade()
             && execution.apply_item(&upgrade, &index)?.is_ok()
@@ -179,36 +229,50 @@ impl<S: Store> Replica<S> {
         }
         let mut unorderable = Vec::new();
         // Batches go first, because none may follow an entry that halts the ledger or closes the epoch.
-        for (class, max_bytes) in [(Class::Batch, batch_bytes), (Class::Control, MAX_CONTROL_BYTES)] {
+        for (class, max_bytes) in [(Class::Batch, batch_bytes), (Class::Control, control_bytes)] {
             let mut byte_count = 0;
-            while has_capacity
-                && byte_count < max_bytes
-                && let Some(work) = self.mempool.take_unsent_work(class)
-            {
-                let length = work.compute_encoded_length();
+            while has_capacity && byte_count < max_bytes {
+                let is_staged = staged_batch.is_some();
+                let Some(work) = staged_batch.take().or_else(|| self.mempool.take_unsent_work(class)) else {
+                    break;
+                };
+                let weight =
+                    if let Work::ReadMarker(_) = work { MARKER_WEIGHT } else { usize::from(!is_staged) };
+                let length = weight * work.compute_encoded_length();
                 match work {
                     Work::ReadMarker(marker) => payload.read_markers.push(marker),
                     Work::Item(item) => {
-                        match (self.mempool.remove_variant(&item), execution.apply_item(&item, &index)?) {
-                            (_, Ok(())) => payload.items.push(item),
-                            (true, Err(_)) => continue,
-                            (false, Err(reason)) => {
-                                unorderable.push((item.compute_key(), reason));
-                                continue;
-                            }
+                        if let Err(reason) = execution.apply_item(&item, &index)? {
+                            unorderable.extend(park_item(&mut self.mempool, &item, reason));
+                            continue;
                         }
+                        if let Item::Batch(batch) = &item {
+                            self.mempool.wake_batches(Condition::Predecessor(batch.get_id_key()));
+                        }
+                        payload.items.push(item);
                     }
                 }
                 byte_count += length;
             }
         }
-        for (key, reason) in unorderable {
+        for (id, reason) in unorderable {
             // A duplicate of an uncommitted entry waits for that entry's commit, or for the next view.
             if !matches!(reason, Unorderable::Duplicate { position } if position >= self.chain.ledger.get_size())
             {
-                self.resolve_item(&key, reason);
+                self.resolve_item(&id, reason);
             }
         }
         Ok(Some((parent, payload, execution.finish())))
     }
+}
+
+/// Returns the item's id and `reason`, unless the item only has to wait.
+fn park_item(mempool: &mut Mempool, item: &Item, reason: Unorderable) -> Option<(WorkId, Unorderable)> {
+    let id = WorkId::from_item(item);
+    match reason {
+        Unorderable::Waiting(Wait::Time(time_ms)) => mempool.park_batch(id, Condition::Time(time_ms)),
+        Unorderable::Waiting(Wait::Predecessor(key)) => mempool.park_batch(id, Condition::Predecessor(key)),
+        reason => return Some((id, reason)),
+    }
+    None
 }

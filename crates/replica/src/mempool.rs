@@ -1,154 +1,212 @@
 //! Verified work that waits for a commit, in bounded queues that are fair by bytes.
 
-use std::collections::{BTreeMap, VecDeque};
+mod limits;
+mod service;
 
-use foldhash::HashMap;
-use meridel_types::{BankId, Hash, Item, SignedBatch, encode};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use meridel_types::{BankId, BatchKey, Hash, Item, SignedBatch};
 
 use crate::Work;
+use limits::{Account, Limits};
+use service::Service;
 
-const OWN_BANK_QUEUE_BYTES: usize = 4 << 20;
-const OTHER_QUEUE_BYTES: usize = 1 << 20;
-const OWN_SOURCE_BYTES: usize = 8 << 20;
-/// Overdue work of one peer, which sends only the first of each queue.
-const OVERDUE_SOURCE_BYTES: usize = 256 << 10;
-const TOTAL_BYTES: usize = 128 << 20;
+/// A larger batch would hold up the blocks behind it, so it reaches the voters ahead of its block.
+pub const MAX_SMALL_BATCH_BYTES: usize = 64 << 10;
 /// Approximates the memory of an element beyond its encoding.
 const OVERHEAD_BYTES: usize = 256;
-const BUSY_TIMEOUT_FACTOR: u64 = 16;
 /// About one ordinary batch, so that a small block still serves many queues.
 const QUANTUM_BYTES: usize = 1 << 10;
-/// What a queue of proofs, motions or markers may hold although the shared limits are reached.
-const RESERVED_CONTROL_BYTES: usize = 4 << 10;
-/// The batches of one queue that may be at the leader at first, if the debtor is this node's bank.
-/// The window grows with each commit, so that a backlog cannot swamp a new leader.
-const OWN_BANK_WINDOW_BYTES: usize = 256 << 10;
-/// Bounds the sum of these first windows over all voters.
-const CLUSTER_WINDOW_BYTES: usize = 16 << 20;
-const OTHER_WINDOW_BYTES: usize = 8 << 10;
-const MAX_WINDOW_GROWTH_BYTES: usize = 2 << 20;
-/// How long a node that does not lead keeps forwarded work, in case its view is about to begin.
-const MAX_UNWATCHED_AGE_US: u64 = 2_000_000;
+/// A debtor has a backlog once its oldest batch has waited this long while others committed.
+const BACKLOG_WAIT_US: u64 = 500_000;
+const MAX_PARKED_US: u64 = 2_000_000;
+const EXCESS_WAIT_US: u64 = 1_000_000;
+/// The window of a queue beyond what has lately committed. The own bank's is larger until it has a backlog.
+const MIN_WINDOW_BYTES: usize = 2 << 10;
+const OWN_WINDOW_BYTES: usize = 24 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Class {
     Batch,
     /// Proofs, motions and read markers, which go on during a halt.
     Control,
+    LargeBatch,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
 enum Kind {
     Proof,
     Motion,
     ReadMarker,
     Batch { debtor: BankId },
+    LargeBatch { debtor: BankId },
+}
+
+impl Kind {
+    fn from_work(work: &Work) -> Self {
+        match work {
+            Work::Item(Item::Batch(batch)) if is_large_batch(batch) => {
+                Self::LargeBatch { debtor: batch.debtor }
+            }
+            Work::Item(Item::Batch(batch)) => Self::Batch { debtor: batch.debtor },
+            Work::Item(Item::Proof(_)) => Self::Proof,
+            Work::Item(Item::Motion(_)) => Self::Motion,
+            Work::ReadMarker(_) => Self::ReadMarker,
+        }
+    }
+}
+
+pub(crate) fn is_large_batch(batch: &SignedBatch) -> bool {
+    batch.get_encoded_length() > MAX_SMALL_BATCH_BYTES
 }
 
 /// The node that work came from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
 pub(crate) struct Source {
     /// This node forwards watched work, and complains when it is overdue. Its own work is watched.
     pub is_watched: bool,
     pub bank: BankId,
 }
 
+/// Copies of a batch with different signed conditions are different work, so that one which cannot
+/// be ordered hides none that can. A commit removes all work with its `key`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash)]
+pub(crate) struct WorkId {
+    pub key: Hash,
+    pub variant: Hash,
+}
+
+impl WorkId {
+    pub fn from_key(key: Hash) -> Self {
+        Self { key, variant: Hash::ZERO }
+    }
+
+    pub fn from_batch(batch: &SignedBatch) -> Self {
+        Self { key: batch.get_content_hash(), variant: batch.compute_signing_digest() }
+    }
+
+    pub fn from_item(item: &Item) -> Self {
+        if let Item::Batch(batch) = item {
+            Self::from_batch(batch)
+        } else {
+            Self::from_key(item.compute_key())
+        }
+    }
+
+    pub fn from_work(work: &Work) -> Self {
+        if let Work::Item(item) = work { Self::from_item(item) } else { Self::from_key(work.compute_key()) }
+    }
+}
+
+/// A debtor has one queue, whoever sends its batches, so that more senders gain it no larger share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct QueueId {
-    pub source: Source,
+    is_watched: bool,
     kind: Kind,
+    /// The debtor of batches, and the sender of other work.
+    pub owner: BankId,
 }
 
 impl QueueId {
-    fn new(source: Source, work: &Work) -> Self {
-        let kind = match work {
-            Work::Item(Item::Batch(batch)) => Kind::Batch { debtor: batch.debtor },
-            Work::Item(Item::Proof(_)) => Kind::Proof,
-            Work::Item(Item::Motion(_)) => Kind::Motion,
-            Work::ReadMarker(_) => Kind::ReadMarker,
+    fn new(source: Source, kind: Kind) -> Self {
+        let owner = match kind {
+            Kind::Batch { debtor } | Kind::LargeBatch { debtor } => debtor,
+            _ => source.bank,
         };
-        Self { source, kind }
+        Self { is_watched: source.is_watched, kind, owner }
     }
 
     pub fn get_class(&self) -> Class {
-        if matches!(self.kind, Kind::Batch { .. }) { Class::Batch } else { Class::Control }
+        match self.kind {
+            Kind::Batch { .. } => Class::Batch,
+            Kind::LargeBatch { .. } => Class::LargeBatch,
+            _ => Class::Control,
+        }
     }
 }
 
 #[derive(Debug)]
 struct Element {
     work: Work,
+    source: Source,
     queue_id: QueueId,
     sequence: u64,
     byte_count: usize,
     arrival_us: u64,
+    /// The arrival on the clock of `Service`.
+    arrival_clock_us: u64,
+    is_proposed: bool,
 }
 
 #[derive(Debug, Default)]
 struct Queue {
-    keys: BTreeMap<u64, Hash>,
+    ids: BTreeMap<u64, WorkId>,
     byte_count: usize,
     /// Work before this sequence number has been forwarded or proposed in the current view.
     cursor: u64,
-    /// The bytes before the cursor.
+    /// The bytes before the cursor, and those among them that have left the leader's queue for a block.
     sent_bytes: usize,
-    window_growth_bytes: usize,
+    proposed_bytes: usize,
     credit_bytes: usize,
     is_scheduled: bool,
-    /// When a busy leader last served the queue.
-    served_us: u64,
-    escalated_us: u64,
+    retried_us: u64,
 }
 
-#[derive(Debug)]
-pub(crate) struct Overdue {
+/// The first work of a watched queue.
+#[derive(Clone, Debug)]
+pub(crate) struct Head {
     pub queue_id: QueueId,
-    pub first: Work,
-    /// Set at most once per timeout.
-    pub is_escalation_due: bool,
+    pub work: Work,
+    pub source: BankId,
+    pub arrival_us: u64,
+    /// When a batch of the same debtor last committed. It is 0 for other work.
+    pub served_us: u64,
+    pub retried_us: u64,
 }
 
-/// Tells apart the copies of one batch that have different UETR checks.
-fn compute_variant_key(batch: &SignedBatch) -> Hash {
-    Hash::digest_parts(&[b"meridel/variant/1\0", &batch.get_content_hash().0, &encode(&batch.uetr_check)])
+/// What a batch at the leader waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Condition {
+    Time(u64),
+    Predecessor(BatchKey),
 }
 
 #[derive(Debug)]
 pub(crate) struct Mempool {
     own_bank: BankId,
-    elements: HashMap<Hash, Element>,
+    elements: BTreeMap<WorkId, Element>,
     queues: BTreeMap<QueueId, Queue>,
     /// The queues with unsent work, in deficit round-robin order, by class.
-    schedules: [VecDeque<QueueId>; 2],
-    source_bytes: BTreeMap<Source, usize>,
+    schedules: [VecDeque<QueueId>; 3],
+    /// Work that this leader has passed over. It may have been removed since.
+    parked: BTreeSet<(Condition, WorkId)>,
+    limits: Limits,
+    service: Service,
     byte_count: usize,
     proof_count: usize,
     next_sequence: u64,
     is_leading: bool,
-    own_window_bytes: usize,
-    /// When a busy block last committed.
-    busy_us: Option<u64>,
 }
 
 impl Mempool {
     pub fn new(own_bank: BankId) -> Self {
         Self {
             own_bank,
-            elements: HashMap::default(),
+            elements: BTreeMap::new(),
             queues: BTreeMap::new(),
             schedules: Default::default(),
-            source_bytes: BTreeMap::new(),
+            parked: BTreeSet::new(),
+            limits: Limits::new(own_bank),
+            service: Service::default(),
             byte_count: 0,
             proof_count: 0,
             next_sequence: 0,
             is_leading: false,
-            own_window_bytes: OWN_BANK_WINDOW_BYTES,
-            busy_us: None,
         }
     }
 
-    pub fn set_voter_count(&mut self, voter_count: usize) {
-        self.own_window_bytes = OWN_BANK_WINDOW_BYTES.min(CLUSTER_WINDOW_BYTES / voter_count);
+    pub fn set_member_count(&mut self, member_count: usize) {
+        self.limits.set_member_count(member_count);
     }
 
     pub fn get_count(&self) -> usize {
@@ -159,46 +217,38 @@ impl Mempool {
         self.byte_count
     }
 
-    pub fn get_own_byte_count(&self) -> usize {
-        self.source_bytes.get(&Source { is_watched: true, bank: self.own_bank }).copied().unwrap_or(0)
+    pub fn count_watched_bytes(&self) -> usize {
+        self.get_watched_queues().map(|(_, queue)| queue.byte_count).sum()
     }
 
     pub fn get_proof_count(&self) -> usize {
         self.proof_count
     }
 
+    fn get_variants(&self, key: &Hash) -> impl Iterator<Item = (&WorkId, &Element)> {
+        self.elements.range(WorkId::from_key(*key)..).take_while(move |(id, _)| id.key == *key)
+    }
+
     pub fn contains_key(&self, key: &Hash) -> bool {
-        self.elements.contains_key(key)
+        self.get_variants(key).next().is_some()
+    }
+
+    pub fn is_watching_key(&self, key: &Hash) -> bool {
+        self.get_variants(key).any(|(_, element)| element.source.is_watched)
+    }
+
+    pub fn find_work(&self, id: &WorkId) -> Option<&Work> {
+        self.elements.get(id).map(|element| &element.work)
     }
 
     /// Returns true if this very batch, with its signature, has been verified.
     pub fn contains_batch(&self, batch: &SignedBatch) -> bool {
-        let work = self.elements.get(&batch.get_content_hash()).map(|element| &element.work);
-        matches!(work, Some(Work::Item(Item::Batch(held))) if held == batch)
-    }
-
-    /// Returns `key`, or a second key for a forwarded batch whose held copy has another UETR check.
-    /// That copy may become stale, and the sender would then blame the leader for leaving out its own.
-    pub fn choose_key(&self, key: Hash, source: Source, item: &Item) -> Hash {
-        match (item, self.elements.get(&key).map(|element| &element.work)) {
-            (Item::Batch(batch), Some(Work::Item(Item::Batch(held))))
-                if !source.is_watched && held.uetr_check != batch.uetr_check =>
-            {
-                compute_variant_key(batch)
-            }
-            _ => key,
-        }
-    }
-
-    /// Removes `item` from its second key, which no commit does, and returns true if it had no other.
-    /// Its sender keeps it until it commits.
-    pub fn remove_variant(&mut self, item: &Item) -> bool {
-        let Item::Batch(batch) = item else { return false };
-        self.remove_work(&compute_variant_key(batch), None).is_some() && !self.contains_batch(batch)
+        self.get_variants(&batch.get_content_hash())
+            .any(|(_, element)| matches!(&element.work, Work::Item(Item::Batch(held)) if held == batch))
     }
 
     pub fn find_source(&self, key: &Hash) -> Option<BankId> {
-        self.elements.get(key).map(|element| element.queue_id.source.bank)
+        self.get_variants(key).next().map(|(_, element)| element.source.bank)
     }
 
     pub fn compute_unsent_batch_bytes(&self) -> usize {
@@ -207,142 +257,218 @@ impl Mempool {
     }
 
     pub fn has_watched_work(&self) -> bool {
-        self.queues.last_key_value().is_some_and(|(id, _)| id.source.is_watched)
+        self.get_watched_queues().next().is_some()
     }
 
     fn get_watched_queues(&self) -> impl Iterator<Item = (&QueueId, &Queue)> {
-        self.queues.iter().rev().take_while(|(id, _)| id.source.is_watched)
+        self.queues.iter().rev().take_while(|(id, _)| id.is_watched)
     }
 
-    /// Returns the first batch of each watched queue that starts with one.
-    pub fn get_first_watched_batches(&self) -> impl Iterator<Item = &SignedBatch> {
-        self.get_watched_queues().filter_map(|(_, queue)| {
-            match &self.elements[queue.keys.first_key_value()?.1].work {
-                Work::Item(Item::Batch(batch)) => Some(batch),
-                _ => None,
-            }
+    fn find_first(&self, queue: &Queue) -> Option<&Element> {
+        self.elements.get(queue.ids.first_key_value()?.1)
+    }
+
+    pub fn get_watched_heads(&self) -> impl Iterator<Item = Head> {
+        self.get_watched_queues().filter_map(|(&queue_id, queue)| {
+            let first = self.find_first(queue)?;
+            let is_batch = queue_id.get_class() != Class::Control;
+            Some(Head {
+                queue_id,
+                work: first.work.clone(),
+                source: first.source.bank,
+                arrival_us: first.arrival_us,
+                served_us: if is_batch { self.service.get_served_us(queue_id.owner) } else { 0 },
+                retried_us: queue.retried_us,
+            })
         })
     }
 
     pub fn is_watching_for_peers(&self) -> bool {
-        self.get_watched_queues().any(|(id, _)| id.source.bank != self.own_bank)
-    }
-
-    pub fn find_oldest_own_arrival_us(&self) -> Option<u64> {
-        let own = self.get_watched_queues().filter(|(id, _)| id.source.bank == self.own_bank);
-        own.filter_map(|(_, queue)| Some(self.elements[queue.keys.first_key_value()?.1].arrival_us)).min()
+        let mut heads = self.get_watched_queues().filter_map(|(_, queue)| self.find_first(queue));
+        heads.any(|first| first.source.bank != self.own_bank)
     }
 
     pub fn has_unsent_work(&self, class: Class) -> bool {
         !self.schedules[class as usize].is_empty()
     }
 
-    /// A limit may be exceeded by one element, so that the largest batch fits.
-    pub fn has_capacity(&self, source: Source, work: &Work) -> bool {
-        let id = QueueId::new(source, work);
-        let queue_bytes = self.queues.get(&id).map_or(0, |queue| queue.byte_count);
-        let source_bytes = self.source_bytes.get(&source).copied().unwrap_or(0);
-        let queue_limit = if id.kind == (Kind::Batch { debtor: source.bank }) {
-            OWN_BANK_QUEUE_BYTES
-        } else {
-            OTHER_QUEUE_BYTES
-        };
-        let (queue_limit, source_limit) = match source {
-            Source { is_watched: true, bank } if bank == self.own_bank => (queue_limit, OWN_SOURCE_BYTES),
-            Source { is_watched: true, .. } => (queue_limit, OVERDUE_SOURCE_BYTES),
-            // A peer's own limits must bind first, or its work would be dropped and become overdue.
-            Source { is_watched: false, .. } => (2 * queue_limit, 2 * OWN_SOURCE_BYTES),
-        };
-        let is_within_shared_limits =
-            source_bytes < source_limit && (self.byte_count < TOTAL_BYTES || source_bytes == 0);
-        queue_bytes < queue_limit
-            && (is_within_shared_limits
-                || (id.get_class() == Class::Control && queue_bytes < RESERVED_CONTROL_BYTES))
+    /// A queue has at the leader what the ledger lately took of it, so a backlog waits at its origin.
+    fn compute_window_bytes(&self, queue_id: QueueId) -> usize {
+        let is_own = queue_id.owner == self.own_bank;
+        let initial_bytes =
+            if is_own && !self.has_backlog(queue_id) { OWN_WINDOW_BYTES } else { MIN_WINDOW_BYTES };
+        let max_bytes = self.limits.get_forwarded_bytes() / if is_own { 2 } else { 8 };
+        max_bytes.min(initial_bytes + self.service.get_recent_bytes(queue_id.owner))
     }
 
-    /// Returns false if there is no room. Known work keeps its queue, unless it becomes watched.
-    pub fn insert_work(&mut self, key: Hash, source: Source, work: Work, now_us: u64) -> bool {
-        let known_source = self.elements.get(&key).map(|element| element.queue_id.source);
+    /// Returns true if the ledger orders batches, but would not reach a further one of the queue soon.
+    fn has_backlog(&self, queue_id: QueueId) -> bool {
+        let Some(queue) = self.queues.get(&queue_id) else { return false };
+        let waited_us = |first: &Element| self.service.get_clock_us() - first.arrival_clock_us;
+        self.find_first(queue).is_some_and(|first| waited_us(first) >= BACKLOG_WAIT_US)
+            && queue.byte_count > MIN_WINDOW_BYTES + self.service.get_recent_bytes(queue_id.owner) * 5 / 4
+    }
+
+    pub fn has_capacity(&self, source: Source, work: &Work) -> bool {
+        self.has_capacity_for_kind(source, Kind::from_work(work))
+    }
+
+    pub fn has_capacity_for_marker(&self, source: Source) -> bool {
+        self.has_capacity_for_kind(source, Kind::ReadMarker)
+    }
+
+    pub fn has_capacity_for_large_batch(&self, source: Source, debtor: BankId) -> bool {
+        self.has_capacity_for_kind(source, Kind::LargeBatch { debtor })
+    }
+
+    fn has_capacity_for_kind(&self, source: Source, kind: Kind) -> bool {
+        let is_from_client = source.bank == self.own_bank && matches!(kind, Kind::Batch { .. });
+        self.limits.has_capacity(self.limits.select_account(source, kind))
+            && !(is_from_client && self.has_backlog(QueueId::new(source, kind)))
+    }
+
+    fn select_account(&self, element: &Element) -> Account {
+        self.limits.select_account(element.source, element.queue_id.kind)
+    }
+
+    /// Returns false if there is no room. Known work keeps its queue, unless it becomes watched or own.
+    pub fn insert_work(&mut self, id: WorkId, source: Source, work: Work, now_us: u64) -> bool {
         let is_promoted = |known: Source| {
             source.is_watched
                 && known.bank != self.own_bank
                 && (!known.is_watched || source.bank == self.own_bank)
         };
-        if known_source.is_some_and(|known| !is_promoted(known)) {
+        if self.elements.get(&id).is_some_and(|known| !is_promoted(known.source)) {
             return true;
         }
         if !self.has_capacity(source, &work) {
             return false;
         }
-        // The caller does not verify work whose key is known, so the held copy is the one to keep.
-        let work = self.remove_work(&key, None).unwrap_or(work);
-        let (queue_id, sequence) = (QueueId::new(source, &work), self.next_sequence);
+        // The caller does not verify work whose id is known, so the held copy is the one to keep.
+        let work = self.remove_work(&id).unwrap_or(work);
+        let (queue_id, sequence) = (QueueId::new(source, Kind::from_work(&work)), self.next_sequence);
         let byte_count = work.compute_encoded_length() + OVERHEAD_BYTES;
+        let arrival_clock_us = self.service.get_clock_us();
+        let element = Element {
+            work,
+            source,
+            queue_id,
+            sequence,
+            byte_count,
+            arrival_us: now_us,
+            arrival_clock_us,
+            is_proposed: false,
+        };
         self.next_sequence += 1;
         self.byte_count += byte_count;
         self.proof_count += usize::from(queue_id.kind == Kind::Proof);
-        *self.source_bytes.entry(source).or_default() += byte_count;
+        self.limits.add_bytes(self.select_account(&element), byte_count);
         let queue = self.queues.entry(queue_id).or_default();
-        queue.keys.insert(sequence, key);
+        queue.ids.insert(sequence, id);
         queue.byte_count += byte_count;
-        self.elements.insert(key, Element { work, queue_id, sequence, byte_count, arrival_us: now_us });
+        self.elements.insert(id, element);
         self.schedule_queue(queue_id);
         true
     }
 
     fn schedule_queue(&mut self, id: QueueId) {
-        if (self.is_leading || id.source.is_watched)
-            && let Some(queue) = self.queues.get_mut(&id)
+        if let Some(queue) = self.queues.get_mut(&id)
             && !std::mem::replace(&mut queue.is_scheduled, true)
         {
             self.schedules[id.get_class() as usize].push_back(id);
         }
     }
 
-    /// `served_us` restarts the queue's timer, if the work was its first.
-    pub fn remove_work(&mut self, key: &Hash, served_us: Option<u64>) -> Option<Work> {
-        self.busy_us = served_us.or(self.busy_us);
-        let Element { work, queue_id, sequence, byte_count, .. } = self.elements.remove(key)?;
+    pub fn remove_work(&mut self, id: &WorkId) -> Option<Work> {
+        let element = self.elements.remove(id)?;
+        self.limits.remove_bytes(self.select_account(&element), element.byte_count);
+        let Element { work, queue_id, sequence, byte_count, is_proposed, .. } = element;
         self.byte_count -= byte_count;
         self.proof_count -= usize::from(queue_id.kind == Kind::Proof);
-        *self.source_bytes.get_mut(&queue_id.source)? -= byte_count;
         let queue = self.queues.get_mut(&queue_id)?;
-        if queue.keys.first_key_value().is_some_and(|(first, _)| *first == sequence) {
-            queue.served_us = served_us.unwrap_or(queue.served_us);
-        }
-        queue.keys.remove(&sequence);
+        queue.ids.remove(&sequence);
         queue.byte_count -= byte_count;
         if sequence < queue.cursor {
             queue.sent_bytes -= byte_count;
-            queue.window_growth_bytes = MAX_WINDOW_GROWTH_BYTES.min(queue.window_growth_bytes + byte_count);
+            queue.proposed_bytes -= if is_proposed { byte_count } else { 0 };
         }
         if queue.sent_bytes < queue.byte_count {
             self.schedule_queue(queue_id);
-        } else if queue.keys.is_empty() && self.queues.remove(&queue_id)?.is_scheduled {
+        } else if queue.ids.is_empty() && self.queues.remove(&queue_id)?.is_scheduled {
             self.schedules[queue_id.get_class() as usize].retain(|id| *id != queue_id);
         }
         Some(work)
     }
 
+    /// Removes every variant, and returns the bytes of those that were watched.
+    pub fn remove_key(&mut self, key: &Hash) -> usize {
+        let mut watched_bytes = 0;
+        loop {
+            let Some((&id, element)) = self.get_variants(key).next() else { return watched_bytes };
+            watched_bytes += if element.source.is_watched { element.byte_count } else { 0 };
+            self.remove_work(&id);
+        }
+    }
+
+    /// Runs at a node that does not lead. The batch makes room in its queue's window.
+    pub fn record_proposed_batch(&mut self, batch: &SignedBatch) {
+        let queue_id =
+            QueueId { is_watched: true, kind: Kind::Batch { debtor: batch.debtor }, owner: batch.debtor };
+        if let Some(queue) = self.queues.get_mut(&queue_id)
+            && let Some(element) = self.elements.get_mut(&WorkId::from_batch(batch))
+            && element.queue_id == queue_id
+            && element.sequence < queue.cursor
+            && !std::mem::replace(&mut element.is_proposed, true)
+        {
+            queue.proposed_bytes += element.byte_count;
+            if queue.sent_bytes < queue.byte_count {
+                self.schedule_queue(queue_id);
+            }
+        }
+    }
+
+    pub fn remove_committed_batch(&mut self, batch: &SignedBatch, now_us: u64) {
+        let watched_bytes = self.remove_key(&batch.get_content_hash());
+        let byte_count = if is_large_batch(batch) { 0 } else { batch.get_encoded_length() };
+        self.service.record_commit(
+            batch.debtor,
+            byte_count,
+            watched_bytes.min(MAX_SMALL_BATCH_BYTES),
+            now_us,
+        );
+    }
+
+    pub fn get_service(&self) -> &Service {
+        &self.service
+    }
+
+    /// Returns the newest unsent batch of a queue that accepted more than the ledger then ordered.
+    pub fn find_excess_batch(&self) -> Option<WorkId> {
+        let mut queues = self.get_watched_queues().filter(|(id, _)| id.get_class() == Class::Batch);
+        queues.find_map(|(id, queue)| {
+            let (sequence, newest) = queue.ids.last_key_value()?;
+            let waited_us = self.service.get_clock_us() - self.find_first(queue)?.arrival_clock_us;
+            let max_bytes = OWN_WINDOW_BYTES + 3 * self.service.get_recent_bytes(id.owner);
+            (waited_us >= EXCESS_WAIT_US && queue.byte_count > max_bytes && *sequence >= queue.cursor)
+                .then_some(*newest)
+        })
+    }
+
     /// Returns the next work to forward or propose. It stays in its queue until it is removed.
     pub fn take_unsent_work(&mut self, class: Class) -> Option<Work> {
-        let schedule = &mut self.schedules[class as usize];
         loop {
-            let id = schedule.front()?;
-            let queue = self.queues.get_mut(id)?;
-            let has_window = match id.kind {
-                Kind::Batch { debtor } if !self.is_leading => {
-                    let initial =
-                        if debtor == self.own_bank { self.own_window_bytes } else { OTHER_WINDOW_BYTES };
-                    queue.sent_bytes < initial + queue.window_growth_bytes
-                }
-                _ => true,
+            let id = *self.schedules[class as usize].front()?;
+            let window_bytes = match id.kind {
+                Kind::Batch { .. } if !self.is_leading => self.compute_window_bytes(id),
+                _ => usize::MAX,
             };
-            let mut unsent = queue.keys.range(queue.cursor..).take_while(|_| has_window);
-            let (next, has_more) =
-                (unsent.next().map(|(_, key)| &self.elements[key]), unsent.next().is_some());
+            let (schedule, queue) = (&mut self.schedules[class as usize], self.queues.get_mut(&id)?);
+            let has_window = queue.sent_bytes - queue.proposed_bytes < window_bytes;
+            let mut unsent = queue.ids.range(queue.cursor..).take_while(|_| has_window);
+            let (next, has_more) = (unsent.next().map(|(_, id)| &self.elements[id]), unsent.next().is_some());
             if next.is_some_and(|element| element.byte_count > queue.credit_bytes) {
-                queue.credit_bytes += QUANTUM_BYTES;
+                queue.credit_bytes +=
+                    if class == Class::LargeBatch { MAX_SMALL_BATCH_BYTES } else { QUANTUM_BYTES };
                 schedule.rotate_left(1);
                 continue;
             }
@@ -359,14 +485,63 @@ impl Mempool {
         }
     }
 
-    /// Marks all work as unsent. A node that does not lead sends only watched work.
+    /// Sets aside a batch that the leader has taken but cannot order yet. The sender's account pays
+    /// for it, so once that is half full the leader drops the batch, which its sender then repeats.
+    pub fn park_batch(&mut self, id: WorkId, condition: Condition) {
+        let Some(element) = self.elements.get(&id) else { return };
+        let used_bytes = self.limits.get_used_bytes(self.select_account(element));
+        let is_large = element.queue_id.get_class() == Class::LargeBatch;
+        if !element.source.is_watched && (is_large || used_bytes > self.limits.get_forwarded_bytes() / 2) {
+            self.remove_work(&id);
+        } else {
+            self.parked.insert((condition, id));
+        }
+    }
+
+    /// By now the sender has refused the batch to its client, or will repeat it.
+    pub fn drop_expired_parked_batches(&mut self, now_us: u64) {
+        let is_expired =
+            |element: &Element| !element.source.is_watched && now_us >= element.arrival_us + MAX_PARKED_US;
+        let expired = self.parked.extract_if(.., |(_, id)| self.elements.get(id).is_none_or(is_expired));
+        for (_, id) in expired.collect::<Vec<_>>() {
+            self.remove_work(&id);
+        }
+    }
+
+    /// Queues the batches again that waited for the predecessor, or for the time or an earlier one.
+    pub fn wake_batches(&mut self, condition: Condition) {
+        let first = if let Condition::Time(_) = condition { Condition::Time(0) } else { condition };
+        let start = (first, WorkId::from_key(Hash::ZERO));
+        while let Some(&(parked_on, id)) =
+            self.parked.range(start..).next().filter(|(on, _)| *on <= condition)
+        {
+            self.parked.remove(&(parked_on, id));
+            let Some(element) = self.elements.get_mut(&id) else { continue };
+            let Some(queue) = self.queues.get_mut(&element.queue_id) else { continue };
+            if element.sequence < queue.cursor {
+                queue.ids.remove(&std::mem::replace(&mut element.sequence, self.next_sequence));
+                queue.ids.insert(self.next_sequence, id);
+                queue.sent_bytes -= element.byte_count;
+                self.next_sequence += 1;
+                let queue_id = element.queue_id;
+                self.schedule_queue(queue_id);
+            }
+        }
+    }
+
+    /// Marks all work as unsent. A node that does not lead drops forwarded work, whose sender still holds it.
     pub fn rewind_queues(&mut self, is_leading: bool) {
         self.is_leading = is_leading;
+        self.parked.clear();
+        let forwarded = self.queues.iter().take_while(|(id, _)| !is_leading && !id.is_watched);
+        for id in forwarded.flat_map(|(_, queue)| queue.ids.values()).copied().collect::<Vec<_>>() {
+            self.remove_work(&id);
+        }
         self.schedules.iter_mut().for_each(VecDeque::clear);
         self.queues.values_mut().for_each(|queue| queue.is_scheduled = false);
         // The oldest work goes first, so that short views do not keep serving the same queues.
         let mut ids: Vec<_> = self.queues.keys().copied().collect();
-        ids.sort_by_cached_key(|id| self.queues[id].keys.keys().next().copied());
+        ids.sort_by_cached_key(|id| self.queues[id].ids.keys().next().copied());
         for id in ids {
             self.rewind_queue(id);
         }
@@ -374,73 +549,40 @@ impl Mempool {
 
     pub fn rewind_queue(&mut self, id: QueueId) {
         if let Some(queue) = self.queues.get_mut(&id) {
-            (queue.cursor, queue.sent_bytes, queue.window_growth_bytes) = (0, 0, 0);
+            for (_, work_id) in queue.ids.range(..queue.cursor) {
+                self.elements.get_mut(work_id).into_iter().for_each(|element| element.is_proposed = false);
+            }
+            (queue.cursor, queue.sent_bytes, queue.proposed_bytes) = (0, 0, 0);
             self.schedule_queue(id);
         }
     }
 
+    pub fn record_retry(&mut self, id: QueueId, now_us: u64) {
+        self.queues.entry(id).and_modify(|queue| queue.retried_us = now_us);
+    }
+
     pub fn rewind_read_markers(&mut self) {
-        let source = Source { is_watched: true, bank: self.own_bank };
-        self.rewind_queue(QueueId { source, kind: Kind::ReadMarker });
-    }
-
-    /// The sender of forwarded work still holds it, and forwards it to each new leader.
-    pub fn drop_stale_work(&mut self, now_us: u64) {
-        if self.is_leading {
-            return;
-        }
-        let is_stale = |key: &&Hash| now_us >= self.elements[*key].arrival_us + MAX_UNWATCHED_AGE_US;
-        let unwatched = self.queues.iter().take_while(|(id, _)| !id.source.is_watched);
-        let stale: Vec<Hash> =
-            unwatched.flat_map(|(_, queue)| queue.keys.values().take_while(is_stale)).copied().collect();
-        stale.iter().for_each(|key| _ = self.remove_work(key, None));
-    }
-
-    /// Returns the first work of each watched queue that has waited for `timeout_us`, or, if it may be
-    /// a second copy under load, for a multiple of `view_timeout_us`.
-    pub fn collect_overdue(&mut self, now_us: u64, timeout_us: u64, view_timeout_us: u64) -> Vec<Overdue> {
-        let watched = self.queues.iter_mut().rev().take_while(|(id, _)| id.source.is_watched);
-        let check_queue = |(&queue_id, queue): (&QueueId, &mut Queue)| {
-            let first = &self.elements[queue.keys.first_key_value()?.1];
-            // A client's second copy waits at the leader in the long queue of the debtor's own node.
-            let may_be_copy =
-                matches!(queue_id.kind, Kind::Batch { debtor } if debtor != queue_id.source.bank);
-            let is_busy = self.busy_us.is_some_and(|busy_us| now_us < busy_us + timeout_us);
-            let allowance_us =
-                if may_be_copy && is_busy { BUSY_TIMEOUT_FACTOR * view_timeout_us } else { timeout_us };
-            (now_us >= first.arrival_us.max(queue.served_us) + allowance_us).then(|| {
-                let is_escalation_due = now_us >= queue.escalated_us + timeout_us;
-                if is_escalation_due {
-                    queue.escalated_us = now_us;
-                }
-                Overdue { queue_id, first: first.work.clone(), is_escalation_due }
-            })
-        };
-        watched.filter_map(check_queue).collect()
+        self.rewind_queue(QueueId { is_watched: true, kind: Kind::ReadMarker, owner: self.own_bank });
     }
 
     fn collect_items(&self, is_selected: impl Fn(&QueueId) -> bool) -> Vec<Item> {
         let queues = self.queues.iter().filter(|(id, _)| is_selected(id));
-        let work = queues.flat_map(|(_, queue)| queue.keys.values()).map(|key| &self.elements[key].work);
+        let work = queues.flat_map(|(_, queue)| queue.ids.values()).map(|id| &self.elements[id].work);
         work.filter_map(|work| if let Work::Item(item) = work { Some(item.clone()) } else { None }).collect()
     }
 
-    /// Returns the work after the first of a queue, up to `max_bytes` and one element.
+    /// Returns the work after the first of a queue, up to `max_bytes`.
     pub fn collect_successors(&self, queue_id: QueueId, max_bytes: usize) -> Vec<Work> {
-        let keys = self.queues.get(&queue_id).into_iter().flat_map(|queue| queue.keys.values().skip(1));
+        let ids = self.queues.get(&queue_id).into_iter().flat_map(|queue| queue.ids.values().skip(1));
         let mut byte_count = 0;
         let has_capacity = |element: &&Element| {
             byte_count += element.byte_count;
-            byte_count - element.byte_count < max_bytes
+            byte_count <= max_bytes
         };
-        keys.map(|key| &self.elements[key])
+        ids.map(|id| &self.elements[id])
             .take_while(has_capacity)
             .map(|element| element.work.clone())
             .collect()
-    }
-
-    pub fn collect_queue_items(&self, queue_id: QueueId) -> Vec<Item> {
-        self.collect_items(|id| *id == queue_id)
     }
 
     pub fn collect_governance_items(&self) -> Vec<Item> {
@@ -448,6 +590,6 @@ impl Mempool {
     }
 
     pub fn collect_batches(&self, debtor: BankId) -> Vec<Item> {
-        self.collect_items(|id| id.kind == Kind::Batch { debtor })
+        self.collect_items(|id| id.owner == debtor && id.get_class() != Class::Control)
     }
 }

@@ -6,14 +6,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_ledger::LedgerSnapshot;
 use meridel_types::{
     BankId, Certificate, EpochLink, Flag, Hash, Header, HistoryPage, Item, MultiSignature, Nonce, Payload,
-    Rank, Statement, TimeoutCertificate, TimeoutStatement, VoteSignature, merkle::Frontier,
+    Rank, SignedBatch, SignedStatement, Statement, TimeoutCertificate, TimeoutStatement, VoteSignature,
+    merkle::Frontier,
 };
 
-use crate::EncodedEntries;
+use crate::{EncodedEntries, uplink::Traffic};
 
 /// The version of this encoding. Peers exchange it when they connect.
-pub const PEER_PROTOCOL_VERSION: u8 = 1;
-const SMALL_PAYLOAD_BYTES: usize = 12 << 10;
+pub const PEER_PROTOCOL_VERSION: u8 = 2;
 
 /// Messages of different lanes travel on different connections, so votes never wait for bulk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -64,10 +64,40 @@ pub struct Proposal {
     pub payload: Payload,
 }
 
+/// A proposal without its large batch, which the leader has sent ahead.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CompactProposal {
+    pub proposal: Proposal,
+    /// The batch's index among the block's items.
+    pub index: u32,
+    pub batch_id: Hash,
+}
+
+/// A part of the encoding of a large message.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Fragment {
+    pub offset: u32,
+    pub is_last: bool,
+    pub bytes: Vec<u8>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Relayed {
     Proposal(Arc<Proposal>),
     Certificate(Arc<Certificate>),
+    CompactProposal(Arc<CompactProposal>),
+    BlockOffer(Arc<Header>),
+}
+
+impl Relayed {
+    pub fn get_header(&self) -> &Header {
+        match self {
+            Self::Proposal(proposal) => &proposal.header,
+            Self::Certificate(certificate) => &certificate.header,
+            Self::CompactProposal(compact) => &compact.proposal.header,
+            Self::BlockOffer(header) => header,
+        }
+    }
 }
 
 /// A leader's message, which the receiver also passes on to `recipients`.
@@ -208,7 +238,7 @@ pub enum Message {
         through_view: u64,
     },
     Timeout(Timeout),
-    /// A restarted voter cannot vote until the view is above `fence`.
+    /// The sender cannot vote, or has its work delayed, until the view is above `fence`.
     HandoverRequest {
         epoch: u64,
         fence: u64,
@@ -242,6 +272,45 @@ pub enum Message {
     Aggregate(Box<Aggregate>),
     /// Sent by the collector of timeouts, unless its first block carries the certificate.
     ViewOpener(Arc<TimeoutCertificate>),
+    /// The sender supports the request of `requester`, whose budget of handovers pays for it.
+    HandoverGrant {
+        epoch: u64,
+        through_view: u64,
+        requester: BankId,
+    },
+    /// Follows payload on its lane, so that the acknowledgment shows that the payload has arrived.
+    Probe {
+        token: u64,
+    },
+    Acknowledgment {
+        token: u64,
+    },
+    Fragment(Arc<Fragment>),
+    /// Lets the sender measure its link.
+    Padding(Vec<u8>),
+    /// The lowest bank near the sender.
+    Site(Option<BankId>),
+    /// The sender holds this block, and sends it on request.
+    BlockOffer(Arc<Header>),
+    BlockRequest {
+        height: u64,
+        hash: Hash,
+    },
+    /// The sender holds this large batch, and sends it on request.
+    BatchOffer {
+        id: Hash,
+        debtor: BankId,
+    },
+    BatchRequest {
+        id: Hash,
+    },
+    LargeBatch(SignedBatch),
+    BatchHeld {
+        id: Hash,
+    },
+    CompactProposal(Arc<CompactProposal>),
+    /// A proposal that the sender has held and that may conflict with the committed one.
+    LeaderStatement(Box<SignedStatement>),
 }
 
 impl Message {
@@ -254,24 +323,46 @@ impl Message {
             Self::Aggregate(aggregate) => Some(aggregate.statement.epoch),
             Self::ViewOpener(timeouts) => Some(timeouts.epoch),
             Self::Timeout(timeout) => Some(timeout.statement.epoch),
-            Self::Complaint { epoch, .. } | Self::HandoverRequest { epoch, .. } => Some(*epoch),
-            Self::Relay(relay) => relay.message.to_message().get_epoch(),
+            Self::Complaint { epoch, .. }
+            | Self::HandoverRequest { epoch, .. }
+            | Self::HandoverGrant { epoch, .. } => Some(*epoch),
+            Self::Relay(relay) => Some(relay.message.get_header().epoch),
+            Self::CompactProposal(compact) => Some(compact.proposal.header.epoch),
+            Self::BlockOffer(header) => Some(header.epoch),
             _ => None,
         }
     }
 
     pub fn get_lane(&self) -> Lane {
         match self {
-            // It then shares a write with the certificate on its parent.
-            Self::Proposal(proposal) if proposal.payload.compute_encoded_length() <= SMALL_PAYLOAD_BYTES => {
-                Lane::Control
-            }
-            Self::Proposal(_) | Self::Forward { .. } | Self::SyncResponse(_) | Self::EntryResponse(_) => {
-                Lane::Payload
-            }
             Self::Relay(relay) => relay.message.to_message().get_lane(),
+            Self::Proposal(_)
+            | Self::CompactProposal(_)
+            | Self::Forward { .. }
+            | Self::LargeBatch(_)
+            | Self::SyncResponse(_)
+            | Self::EntryResponse(_)
+            | Self::Fragment(_)
+            | Self::Padding(_)
+            | Self::Probe { .. } => Lane::Payload,
             _ => Lane::Control,
         }
+    }
+
+    /// Returns the class in which the message waits for the send budget, unless it goes at once.
+    pub(crate) fn get_traffic(&self) -> Option<Traffic> {
+        match self {
+            _ if self.get_lane() == Lane::Control => None,
+            Self::Proposal(proposal) if proposal.has_large_batch() => Some(Traffic::Background),
+            Self::Proposal(_) | Self::CompactProposal(_) | Self::Relay(_) => Some(Traffic::Block),
+            Self::Forward { .. } => Some(Traffic::Work),
+            Self::LargeBatch(_) => Some(Traffic::Background),
+            _ => Some(Traffic::Sync),
+        }
+    }
+
+    pub fn compute_encoded_length(&self) -> usize {
+        borsh::object_length(self).expect("every length fits its prefix")
     }
 }
 

@@ -10,7 +10,7 @@ use meridel_types::{
     compute_proof_key,
 };
 
-use crate::{Fallible, Message, Replica, RequestId, Store, Work, rate_limit::RateLimit};
+use crate::{Fallible, Message, Replica, RequestId, Store, Work, mempool::WorkId, rate_limit::RateLimit};
 
 const SOURCE_INTERVAL_US: u64 = 20_000;
 const SOURCE_BURST: u64 = 64;
@@ -178,7 +178,12 @@ impl<S: Store> Replica<S> {
         if !is_known && self.check_item(&item)?.is_err() {
             return Ok(());
         }
-        self.mempool.insert_work(key, self.get_own_source(), Work::Item(item), self.now.monotonic_us);
+        self.mempool.insert_work(
+            WorkId::from_key(key),
+            self.get_own_source(),
+            Work::Item(item),
+            self.now.monotonic_us,
+        );
         self.due.view_review = true;
         if !is_known && !matches!(source, FlagSource::Peer(_)) {
             let flag = accusation.sign(

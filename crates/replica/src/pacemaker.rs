@@ -8,64 +8,58 @@ use meridel_types::{BankId, SignerSet, TimeoutCertificate, Verified, compute_pro
 
 use crate::{
     Fallible, Message, Replica, Store,
+    backoff::ViewBackoff,
+    handover::{Grant, Handovers, ViewSummary},
     log::Record,
     state::{Complaint, ViewState},
 };
 
 const MAX_MEASURED_ALLOWANCE_US: u64 = 2_000_000;
-/// The timeout doubles after this many views in which it expired. See `extend_backoff`.
-const VIEWS_PER_DOUBLING: u32 = 4;
-const MAX_DOUBLING_COUNT: u32 = 4;
-const BACKOFF_PER_DOUBLING: u32 = 1 << 16;
-const BYTES_PER_ALLOWED_US: u64 = 4;
-const LOAD_MEMORY_US: u64 = 2_000_000;
-/// After a block of this size, a wait is blamed on the load and not on the leader.
-const BUSY_BLOCK_BYTES: usize = 64 << 10;
-const MIN_HANDOVER_INTERVAL_US: u64 = 100_000;
-const MAX_HANDOVER_INTERVAL_US: u64 = 2_000_000;
+/// About a view's first block, its votes and a small block through relays.
+const LINK_ALLOWANCE_BYTES_PER_VOTER: usize = 8 << 10;
+/// The ledger is busy while blocks with entries commit at most this far apart, on average.
+const BUSY_INTERVAL_US: u64 = 100_000;
+/// Long enough to clear the backlog of the previous view change.
+const MIN_BUSY_TURN_US: u64 = 1_000_000;
+const BUSY_BLOCK_COUNT: u64 = 10;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pacemaker {
-    /// The bytes in flight at the last peak, and its time.
-    peak_load: (u64, u64),
     /// The last complaint that this node sent.
     pub own_complaint: Option<Complaint>,
-    backoff: u32,
-    /// When the timer of the current view expired.
+    pub handovers: Handovers,
+    /// Of the timer for a commit, and of the one for waiting work.
+    pub commit_backoff: ViewBackoff,
+    pub work_backoff: ViewBackoff,
+    /// When a timer of the current view expired.
     expiry_us: u64,
+    /// Each block with entries moves this time ahead by `BUSY_INTERVAL_US`.
+    busy_until_us: u64,
+}
+
+impl Pacemaker {
+    pub fn record_entries(&mut self, now_us: u64) {
+        let limit_us = now_us + 2 * BUSY_BLOCK_COUNT * BUSY_INTERVAL_US;
+        self.busy_until_us = limit_us.min(self.busy_until_us.max(now_us) + BUSY_INTERVAL_US);
+    }
 }
 
 impl<S: Store> Replica<S> {
-    /// A leader cannot stretch it, except by the payload that it really sends.
+    /// It follows only what this node measures, so a leader cannot buy time with bytes.
     pub(crate) fn compute_base_timeout_us(&self) -> u64 {
-        let measured_us = 4 * self.peers.round_trip_us
-            + 4 * self.log.estimate_sync_time_us(self.now.monotonic_us)
-            + self.estimate_load_bytes() / BYTES_PER_ALLOWED_US;
+        let measured_us = 4
+            * (self.peers.round_trip_us + self.log.estimate_sync_time_us(self.now.monotonic_us))
+            + self.uplink.estimate_duration_us(
+                LINK_ALLOWANCE_BYTES_PER_VOTER * self.epoch.membership.get_voter_count().min(64),
+            );
         let size_allowance_us = 1000 * self.epoch.membership.get_voter_count().saturating_sub(32) as u64;
         1000 * self.config.settings.min_view_timeout_ms
             + measured_us.min(MAX_MEASURED_ALLOWANCE_US)
             + size_allowance_us
     }
 
-    /// Returns the payload in flight, or what is left of a recent peak. A busy cluster is slow in the
-    /// next view too, before any block shows it.
-    fn estimate_load_bytes(&self) -> u64 {
-        let chain_bytes = self.compute_remaining_peak_bytes().max(self.chain.compute_byte_count() as u64);
-        chain_bytes + self.mempool.get_own_byte_count() as u64 / 4
-    }
-
-    fn compute_remaining_peak_bytes(&self) -> u64 {
-        let (peak_bytes, peak_us) = self.pacemaker.peak_load;
-        peak_bytes * LOAD_MEMORY_US.saturating_sub(self.now.monotonic_us - peak_us) / LOAD_MEMORY_US
-    }
-
-    pub(crate) fn is_busy_block(&self, byte_count: usize) -> bool {
-        byte_count >= BUSY_BLOCK_BYTES.min(self.config.settings.target_block_bytes)
-    }
-
     pub(crate) fn compute_view_timeout_us(&self) -> u64 {
-        self.compute_base_timeout_us()
-            << (self.pacemaker.backoff / BACKOFF_PER_DOUBLING).min(MAX_DOUBLING_COUNT)
+        self.compute_base_timeout_us() * self.pacemaker.commit_backoff.get_factor()
     }
 
     /// Returns the interval at which a message to all voters is repeated.
@@ -76,11 +70,11 @@ impl<S: Store> Replica<S> {
     /// Runs after a commit in the current view.
     pub(crate) fn restart_view_timer(&mut self) {
         let now_us = self.now.monotonic_us;
-        let is_quick = |since_us: u64| now_us - since_us < self.compute_base_timeout_us() / 2;
+        let is_within_half_timeout = |since_us: u64| now_us - since_us < self.compute_base_timeout_us() / 2;
         // The first blocks of a view are quick even under overload, so they prove nothing.
         let is_established = now_us - self.view.started_us >= 2 * self.compute_view_timeout_us();
-        if is_established && !self.view.has_overdue_work && self.view.waiting_since_us.is_some_and(is_quick) {
-            self.pacemaker.backoff = 0;
+        if is_established && self.view.waiting_since_us.is_some_and(is_within_half_timeout) {
+            self.pacemaker.commit_backoff = ViewBackoff::default();
         }
         let has_uncommitted =
             self.chain.get_blocks().any(|block| block.proposal.header.view == self.view.number);
@@ -97,25 +91,41 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn handle_handover_request(&mut self, sender: BankId, fence: u64) {
-        let now_us = self.now.monotonic_us;
         if (self.view.number..=self.view.number + 1).contains(&fence)
-            && self.epoch.handover_view < Some(fence)
             && self.epoch.membership.find_index(sender).is_some()
-            && let Some(peer) = self.peers.by_bank.get_mut(&sender)
-            && now_us >= peer.handover_backoff.until_us
         {
-            peer.handover_backoff.extend(now_us, MIN_HANDOVER_INTERVAL_US, MAX_HANDOVER_INTERVAL_US);
-            self.epoch.handover_view = Some(fence);
+            self.pacemaker.handovers.record_request(sender, fence);
             self.due.view_review = true;
-            self.count_event("handovers");
+        }
+    }
+
+    pub(crate) fn handle_handover_grant(&mut self, sender: BankId, requester: BankId, through_view: u64) {
+        let is_voter = |bank| self.epoch.membership.find_index(bank).is_some();
+        if is_voter(sender) && is_voter(requester) && through_view >= self.view.number {
+            self.pacemaker.handovers.record_grant(sender, Grant { requester, through_view });
+            self.due.view_review = true;
+        }
+    }
+
+    fn summarize_view(&self) -> ViewSummary {
+        let now_us = self.now.monotonic_us;
+        let has_work = self.view.first_entry_us.is_some() || self.mempool.has_watched_work();
+        let is_busy = self.pacemaker.busy_until_us >= now_us + BUSY_BLOCK_COUNT * BUSY_INTERVAL_US;
+        let turn_us = if is_busy { MIN_BUSY_TURN_US } else { 0 }.max(self.compute_base_timeout_us());
+        ViewSummary {
+            number: self.view.number,
+            leader: self.view.leader,
+            fault_bound: self.epoch.membership.get_fault_bound().into(),
+            term_us: 1000 * self.config.settings.leader_term_ms,
+            // Many restarts thus share one handover, and batches commit between handovers.
+            has_had_turn: self.chain.commit.is_some()
+                && self.chain.root.get_rank().view == self.view.number
+                && (!has_work || now_us >= self.view.started_us + turn_us),
+            is_busy,
         }
     }
 
     pub(crate) fn review_view(&mut self) -> Fallible {
-        let chain_bytes = self.chain.compute_byte_count() as u64;
-        if chain_bytes >= self.compute_remaining_peak_bytes() {
-            self.pacemaker.peak_load = (chain_bytes, self.now.monotonic_us);
-        }
         self.build_opener()?;
         if self.epoch.signer.get_index().is_none() {
             return Ok(());
@@ -131,6 +141,7 @@ impl<S: Store> Replica<S> {
             self.epoch.signer.begin_timeout(self.view.number);
             self.append_record(&Record::Timeout { view: self.view.number })?;
             self.log.is_sync_needed = true;
+            self.uplink.cancel_view_traffic();
             self.count_event("timeouts");
         }
         self.send_timeout();
@@ -152,40 +163,60 @@ impl<S: Store> Replica<S> {
             || voters.contains(compute_leader(membership, self.view.number))
     }
 
+    /// Asks to move past this node's fence, or past a leader that delays only this node's work.
     fn request_handover(&mut self) {
         let (view, now_us) = (self.view.number, self.now.monotonic_us);
-        if let Fence::Set { view: fence, .. } = self.epoch.signer.get_fence()
-            && view <= fence
-            && self.view.next_handover_request_us.is_none_or(|next_us| now_us >= next_us)
-        {
-            let (mut recipients, mut delay_us) =
-                (self.epoch.other_voters.clone(), self.compute_resend_interval_us());
-            // Correct leaders step down by themselves, which spares a complaint from every voter.
-            if self.is_large_cluster() && self.view.next_handover_request_us.is_none() {
-                recipients.retain(|bank| (view..=fence).any(|view| self.epoch.find_leader(view) == *bank));
-                delay_us = 3 * self.compute_base_timeout_us();
-            }
-            if !self.is_large_cluster() || self.view.next_handover_request_us.is_some() {
-                self.epoch.handover_view = self.epoch.handover_view.max(Some(fence));
-            }
-            self.view.next_handover_request_us = Some(now_us + delay_us);
-            self.send_message(
-                recipients,
-                Message::HandoverRequest { epoch: self.epoch.membership.get_epoch(), fence },
-            );
+        let fence = match self.epoch.signer.get_fence() {
+            Fence::Set { view: fence, .. } if view <= fence => fence,
+            _ if self.view.lateness.needs_handover() && !self.is_leader() => view,
+            _ => return,
+        };
+        if self.view.next_handover_request_us.is_some_and(|next_us| now_us < next_us) {
+            return;
         }
+        let (mut recipients, mut delay_us) =
+            (self.epoch.other_voters.clone(), self.compute_resend_interval_us());
+        // Correct leaders step down by themselves, which spares a complaint from every voter.
+        if self.is_large_cluster() && self.view.next_handover_request_us.is_none() {
+            recipients.retain(|bank| (view..=fence).any(|view| self.epoch.find_leader(view) == *bank));
+            delay_us = 3 * self.compute_base_timeout_us();
+        } else {
+            self.pacemaker.handovers.record_request(self.config.bank, fence);
+        }
+        self.view.next_handover_request_us = Some(now_us + delay_us);
+        self.send_message(
+            recipients,
+            Message::HandoverRequest { epoch: self.epoch.membership.get_epoch(), fence },
+        );
     }
 
-    fn send_complaint(&mut self) {
+    /// Sends this node's grant, and returns the last view that a handover ends.
+    fn review_handovers(&mut self) -> Option<u64> {
+        let (summary, now_us) = (self.summarize_view(), self.now.monotonic_us);
+        let grant = self.pacemaker.handovers.decide_grant(&summary, now_us);
+        let is_due =
+            |(sent, time_us)| Some(sent) != grant || now_us >= time_us + self.compute_resend_interval_us();
+        if let Some(grant @ Grant { requester, through_view }) = grant
+            && self.view.sent_grant.is_none_or(is_due)
+        {
+            self.view.sent_grant = Some((grant, now_us));
+            self.pacemaker.handovers.record_grant(self.config.bank, grant);
+            self.send_to_voters(Message::HandoverGrant {
+                epoch: self.epoch.membership.get_epoch(),
+                through_view,
+                requester,
+            });
+        }
+        let own_view = grant.filter(|_| self.is_leader()).map(|grant| grant.through_view);
+        self.pacemaker.handovers.find_agreed_view(&summary).max(own_view)
+    }
+
+    pub(crate) fn send_complaint(&mut self) {
         let (view, now_us) = (self.view.number, self.now.monotonic_us);
         let timeout_us = self.compute_base_timeout_us();
-        // Many restarts then share one handover, and batches commit between handovers.
-        let is_postponed = self.is_large_cluster()
-            && self.view.first_entry_us.is_some_and(|since_us| now_us < since_us + timeout_us);
-        let handover_view = self.epoch.handover_view.filter(|fence| *fence >= view && !is_postponed);
-        let Some(cause) = handover_view.map(|_| "handover").or_else(|| self.find_cause_to_leave()) else {
-            return;
-        };
+        let handover_view = self.review_handovers();
+        let own_cause = self.find_cause_to_leave();
+        let Some(cause) = own_cause.or(handover_view.map(|_| "handover")) else { return };
         let first_view = handover_view.unwrap_or(view);
         let fault_bound = self.epoch.membership.get_fault_bound().into();
         let next_leaders = (first_view + 1..).map(|view| self.epoch.find_leader(view)).take(fault_bound);
@@ -207,6 +238,7 @@ impl<S: Store> Replica<S> {
         {
             if self.pacemaker.own_complaint.is_none_or(|sent| sent.through_view < view) {
                 tracing::info!(view, leader = %self.view.leader, cause, timeout_us, "asking for a new leader");
+                self.add_to_counter("handovers", handover_view.is_some().into());
             }
             self.pacemaker.own_complaint = Some(Complaint { through_view, time_us: now_us });
             self.send_to_voters(Message::Complaint {
@@ -229,9 +261,12 @@ impl<S: Store> Replica<S> {
             return None;
         }
         let timeout_us = self.compute_view_timeout_us();
-        let has_expired = self.view.has_overdue_work
-            || self.view.waiting_since_us.is_some_and(|since_us| now_us >= since_us + timeout_us);
-        if has_expired && !std::mem::replace(&mut self.view.has_timer_expired, true) {
+        let has_overdue_work = self.view.lateness.is_overdue();
+        let has_expired = self.view.waiting_since_us.is_some_and(|since_us| now_us >= since_us + timeout_us);
+        let had_expired = self.view.has_commit_timer_expired || self.view.has_work_timer_expired;
+        self.view.has_commit_timer_expired |= has_expired;
+        self.view.has_work_timer_expired |= has_overdue_work;
+        if (has_expired || has_overdue_work) && !had_expired {
             self.pacemaker.expiry_us = now_us;
             // If the next leaders are silent too, one more timeout reveals all of them.
             for offset in 1..=u64::from(self.epoch.membership.get_fault_bound()).min(16) {
@@ -239,8 +274,8 @@ impl<S: Store> Replica<S> {
             }
         }
         let causes = [
-            (self.view.has_overdue_work, "overdue work"),
             (has_expired, "no commit"),
+            (has_overdue_work, "overdue work"),
             (self.view.has_invalid_proposal, "invalid block"),
             (leading_us > term_us + timeout_us, "the term is over"),
             (self.is_suspected(self.view.leader, timeout_us), "the leader is unreachable or guilty"),
@@ -259,18 +294,29 @@ impl<S: Store> Replica<S> {
             || peer.silent_since_us.is_some_and(|since_us| self.now.monotonic_us >= since_us + timeout_us)
     }
 
-    /// A quick view change under a light load shows that the leader was slow and the network was not.
-    /// Up to f faulty
-    /// leaders can follow each other, so such views must not double the timeout more than twice.
-    fn extend_backoff(&mut self) {
-        let is_quick = self.now.monotonic_us - self.pacemaker.expiry_us < self.compute_base_timeout_us() / 2;
-        let faulty_view_count = if is_quick && !self.view.has_busy_block {
-            u32::from(self.epoch.membership.get_fault_bound()) / 2
-        } else {
-            0
-        };
-        let step = BACKOFF_PER_DOUBLING.div_ceil(VIEWS_PER_DOUBLING.max(faulty_view_count));
-        self.pacemaker.backoff = self.pacemaker.backoff.saturating_add(step);
+    /// A quick view change shows that the leader was slow and the network was not.
+    fn adjust_backoffs(&mut self) {
+        let view = &self.view;
+        let has_expired = view.has_commit_timer_expired || view.has_work_timer_expired;
+        let was_slow = has_expired
+            && self.now.monotonic_us - self.pacemaker.expiry_us >= self.compute_base_timeout_us() / 2;
+        let fault_bound = self.epoch.membership.get_fault_bound().into();
+        // The first f + 1 complaints end a view, so the voters that were about to complain back off too.
+        for (backoff, was_late, fault_bound) in [
+            (
+                &mut self.pacemaker.commit_backoff,
+                view.has_commit_timer_expired,
+                if was_slow { 0 } else { fault_bound },
+            ),
+            (&mut self.pacemaker.work_backoff, view.lateness.was_late(), fault_bound),
+        ] {
+            if was_late {
+                backoff.extend(fault_bound);
+            } else if view.first_entry_us.is_some() {
+                // A view that is handed over early never lasts long enough to reset the backoff.
+                backoff.reduce();
+            }
+        }
     }
 
     /// Resets the view's state if the signer has entered a new view.
@@ -278,13 +324,8 @@ impl<S: Store> Replica<S> {
         if self.epoch.signer.get_view() == self.view.number {
             return;
         }
-        if self.view.has_timer_expired {
-            self.extend_backoff();
-        } else if self.view.first_entry_us.is_some() {
-            // A view that is handed over early never lasts long enough to reset the backoff.
-            self.pacemaker.backoff =
-                self.pacemaker.backoff.saturating_sub(BACKOFF_PER_DOUBLING / VIEWS_PER_DOUBLING);
-        }
+        self.adjust_backoffs();
+        self.pacemaker.handovers.end_view(&self.summarize_view(), self.now.monotonic_us);
         self.count_event(if opener.is_some() { "view_changes" } else { "views_entered_by_certificate" });
         self.epoch.opener = opener.cloned();
         self.view = ViewState::new(&self.epoch, self.now.monotonic_us);
@@ -295,7 +336,9 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn start_view(&mut self) {
         tracing::debug!(epoch = self.epoch.membership.get_epoch(), view = self.view.number, leader = %self.view.leader, "entered a view");
-        self.mempool.rewind_queues(self.is_leader());
+        self.uplink.cancel_view_traffic();
+        self.release_leader_throttle();
+        self.restart_forwarding();
         (self.due.deferred_retry, self.due.view_review, self.due.prepare_votes) = (true, true, true);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use meridel_types::{BankId, VoterIndex};
 
-use crate::{Message, Progress, Replica, Store};
+use crate::{Lane, Message, Progress, Replica, Store, fragments::Assembler, waste::Waste};
 
 /// How long a peer is ignored after it sent something that no honest node sends.
 const MUTE_US: u64 = 2_000_000;
@@ -29,7 +29,12 @@ pub(crate) struct Peer {
     pub forwards_muted_until_us: [u64; 2],
     pub sync_request_id: Option<u64>,
     pub sync_backoff: Backoff,
-    pub handover_backoff: Backoff,
+    /// The lowest bank at the peer's site, by its own account.
+    pub site: Option<BankId>,
+    /// By `Lane`.
+    pub waste: [Waste; 2],
+    pub throttled_until_us: [u64; 2],
+    pub assembler: Assembler,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,8 +60,14 @@ pub(crate) struct Peers {
     pub round_trip_us: u64,
     /// The median of the lowest samples, which reflects distance and not load.
     pub distance_us: u64,
+    /// The lowest bank that is much nearer than `distance_us`, which may be this node.
+    pub site: Option<BankId>,
+    /// The bytes of all batches that this run has committed.
+    pub committed_bytes: u64,
+    /// The lanes that have been over their budget of waste during this turn.
+    pub indebted: Vec<(BankId, Lane)>,
     next_ping_us: u64,
-    last_pinged: Option<BankId>,
+    last_pinged: [Option<BankId>; 2],
 }
 
 impl Peers {
@@ -89,15 +100,22 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// Pings one peer per interval, and returns when the next is due.
+    /// Pings one voter and one other member per interval, and returns when the next is due.
     pub(crate) fn ping_next_peer(&mut self) -> u64 {
         if self.now.monotonic_us >= self.peers.next_ping_us {
             self.peers.next_ping_us =
                 self.now.monotonic_us + 1000 * self.config.settings.ping_interval_ms.max(1);
-            let next = self.peers.iterate_after(self.peers.last_pinged).find(|(_, peer)| peer.is_connected);
-            if let Some((bank, _)) = next {
-                self.peers.last_pinged = Some(bank);
-                self.send_ping(bank);
+            // Other members are any number, and must not thin out the pings to the voters.
+            for is_voter in [true, false] {
+                let next = self.peers.iterate_after(self.peers.last_pinged[usize::from(is_voter)]).find(
+                    |(bank, peer)| {
+                        peer.is_connected && self.epoch.membership.find_index(*bank).is_some() == is_voter
+                    },
+                );
+                if let Some((bank, _)) = next {
+                    self.peers.last_pinged[usize::from(is_voter)] = Some(bank);
+                    self.send_ping(bank);
+                }
             }
         }
         self.peers.next_ping_us
@@ -119,6 +137,25 @@ impl<S: Store> Replica<S> {
         let voters = &self.epoch.other_voters;
         self.peers.round_trip_us = self.peers.compute_median(voters, |peer| peer.round_trip_us);
         self.peers.distance_us = self.peers.compute_median(voters, |peer| peer.min_round_trip_us);
+        let is_near = |peer: &Peer| peer.min_round_trip_us.is_some_and(|us| 2 * us < self.peers.distance_us);
+        let lowest_near = self.peers.by_bank.iter().find(|(_, peer)| is_near(peer)).map(|(bank, _)| *bank);
+        self.peers.site = lowest_near.filter(|_| self.is_wide_area()).map(|bank| bank.min(self.config.bank));
+        self.uplink.record_round_trip(sender, sample_us, self.peers.round_trip_us, self.now.monotonic_us);
+    }
+
+    pub(crate) fn handle_ping(&mut self, sender: BankId, id: u64) {
+        self.send_to(sender, Message::Pong { id, progress: self.get_progress() });
+        if self.is_wide_area() {
+            self.send_to(sender, Message::Site(self.peers.site));
+        }
+    }
+
+    pub(crate) fn handle_acknowledgment(&mut self, sender: BankId, token: u64) {
+        let membership = &self.epoch.membership;
+        let fault_bound = membership.find_index(sender).map(|_| membership.get_fault_bound().into());
+        if self.uplink.handle_acknowledgment(sender, token, fault_bound, self.now.monotonic_us) {
+            self.refund_peer(sender, Lane::Control, 0);
+        }
     }
 
     pub(crate) fn record_progress(&mut self, sender: BankId, progress: Progress) {

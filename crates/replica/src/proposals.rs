@@ -4,16 +4,20 @@ use std::sync::Arc;
 
 use meridel_consensus::{Basis, BlockRef, compute_leader};
 use meridel_ledger::{ExecutedBlock, Execution};
-use meridel_types::{BankId, Item, Rank, SignedBatch, SignedStatement, StatementKind};
+use meridel_types::{BankId, Header, Item, Rank, SignedBatch, SignedStatement, StatementKind};
 
 use crate::{
-    Fallible, Justification, Proposal, Replica, Store,
+    Fallible, Justification, Message, Proposal, Replica, Store,
     chain::{Block, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key, get_parent_key},
     replica::Disposition,
 };
 
 /// Well above what a leader builds, and below the limits of a message and of a log record.
 pub(crate) const MAX_BLOCK_BYTES: usize = 8 << 20;
+/// Twice what a leader adds. Markers are free to make, and each costs every voter two hashes.
+const MAX_MARKER_COUNT: usize = 16 << 10;
+/// A node that has been given another block takes up to a second to learn of it.
+const KEPT_PROPOSAL_COUNT: usize = 1024;
 
 impl<S: Store> Replica<S> {
     pub(crate) fn handle_proposal(
@@ -60,6 +64,39 @@ impl<S: Store> Replica<S> {
         let Some(&earlier) = earlier else { return false };
         self.report_statements(sender, leader, [earlier, self.build_leader_statement(proposal)]);
         true
+    }
+
+    /// Runs before `committed` becomes the root. Votes may go to the leader alone, so nobody else knows
+    /// of a block that it has given only this node.
+    pub(crate) fn publish_conflicting_proposal(&mut self, committed: &Header) {
+        let branch: Vec<_> =
+            self.chain.get_branch(compute_block_key(committed)).map(|block| block.reference).collect();
+        let may_conflict = |block: &&Block| {
+            let rank = block.reference.get_rank();
+            rank.height <= committed.height
+                && (rank.view == committed.view || branch.is_empty())
+                && !branch.contains(&block.reference)
+        };
+        if let Some(block) =
+            self.chain.get_blocks().filter(may_conflict).last().filter(|_| !self.log.is_replaying)
+        {
+            let signed = self.build_leader_statement(&block.proposal);
+            self.send_to_voters(Message::LeaderStatement(Box::new(signed)));
+        }
+    }
+
+    pub(crate) fn handle_leader_statement(&mut self, sender: BankId, signed: &SignedStatement) {
+        let statement = &signed.statement;
+        if let Some(&held) = self.epoch.proposals.get(&(statement.height, statement.view))
+            && held.statement.epoch == statement.epoch
+            && held.statement.block_hash != statement.block_hash
+        {
+            self.report_statements(
+                sender,
+                compute_leader(&self.epoch.membership, statement.view),
+                [held, *signed],
+            );
+        }
     }
 
     fn build_leader_statement(&self, proposal: &Proposal) -> SignedStatement {
@@ -129,23 +166,27 @@ impl<S: Store> Replica<S> {
         }
         let signed = self.build_leader_statement(proposal);
         let leader = compute_leader(&self.epoch.membership, header.view);
-        let read_tree = payload.build_read_tree();
+        let is_oversized = header.read_count as usize > MAX_MARKER_COUNT;
         let is_authentic = self.epoch.membership.verify_signature(
             leader,
             &signed.statement.compute_digest(),
             &signed.signature,
-        ) && payload.compute_hash() == header.payload_hash
-            && (read_tree.compute_root(), read_tree.get_size())
-                == (header.read_root, header.read_count.into());
+        ) && payload.read_markers.len() == header.read_count as usize
+            && payload.compute_hash() == header.payload_hash
+            && (is_oversized || payload.build_read_tree().compute_root() == header.read_root);
         if !is_authentic {
             self.mute_peer(sender, "the proposal does not match its signature");
             return Ok(());
         }
         self.epoch.tally.record_statement(&self.epoch.membership, leader, signed);
+        let byte_count = payload.compute_encoded_length();
         let is_well_formed =
-            payload.compute_encoded_length() <= MAX_BLOCK_BYTES && self.verify_batches(&payload.items);
+            !is_oversized && byte_count <= MAX_BLOCK_BYTES && self.verify_batches(&payload.items);
         match if is_well_formed { self.execute_block(proposal)? } else { None } {
-            Some(executed) => self.store_block(proposal, basis, executed),
+            Some(executed) => {
+                self.refund_payload(sender, byte_count + size_of::<Proposal>());
+                self.store_block(proposal, basis, executed)
+            }
             None => {
                 self.view.has_invalid_proposal |= header.view == self.view.number;
                 self.due.view_review = true;
@@ -191,7 +232,7 @@ impl<S: Store> Replica<S> {
         basis: Option<Basis>,
         executed: ExecutedBlock,
     ) -> Fallible {
-        let header = proposal.header;
+        let (header, statement) = (proposal.header, self.build_leader_statement(proposal));
         let proposal = match proposal.justification {
             Some(_) => {
                 Arc::new(Proposal { justification: None, payload: proposal.payload.clone(), ..**proposal })
@@ -201,20 +242,30 @@ impl<S: Store> Replica<S> {
         let block = Block {
             reference: BlockRef::from_header(&header),
             byte_count: proposal.payload.compute_encoded_length(),
+            wire_bytes: proposal.compute_wire_bytes(),
             proposal,
             basis,
             executed,
             received_us: self.now.monotonic_us,
             is_logged: self.log.is_replaying,
         };
+        if header.view == self.view.number && !self.is_leader() {
+            for item in &block.proposal.payload.items {
+                if let Item::Batch(batch) = item {
+                    self.mempool.record_proposed_batch(batch);
+                }
+            }
+        }
         let key = get_block_key(&block.reference);
         let signer = &self.epoch.signer;
         let protected =
             [Some(signer.get_highest()), signer.get_prepared()].into_iter().flatten().map(get_block_key);
-        let is_busy = self.is_busy_block(block.byte_count);
+        self.epoch.proposals.insert((header.height, header.view), statement);
+        if self.epoch.proposals.len() > KEPT_PROPOSAL_COUNT {
+            self.epoch.proposals.pop_first();
+        }
         self.chain.insert_block(block, protected);
         if header.view == self.view.number {
-            self.view.has_busy_block |= is_busy;
             self.view.waiting_since_us.get_or_insert(self.now.monotonic_us);
         }
         (self.due.deferred_retry, self.due.prepare_votes) = (true, true);

@@ -11,14 +11,15 @@ use crate::{
     Proposal, Relayed, Replica, Store, VoteRouting, chain::compute_block_key, message::compute_marker_key,
 };
 
-const PUBLICATION_INTERVAL_US: u64 = 20_000;
+const MAX_PUBLICATION_INTERVAL_US: u64 = 100_000;
 
 /// The state of one view.
 #[derive(Debug, Default)]
 pub(crate) struct Publishing {
     /// The newest certificates that not every node has been sent, and who has.
     commit: Option<(Verified<Certificate>, BTreeSet<BankId>)>,
-    prepare: Option<Verified<Certificate>>,
+    /// Voters build prepare certificates themselves, so one is sent only if no commit follows it in time.
+    prepare: Option<(Verified<Certificate>, u64)>,
     next_publication_us: u64,
 }
 
@@ -27,10 +28,18 @@ impl<S: Store> Replica<S> {
     pub(crate) fn publish_certificate(&mut self, proposal: &Proposal, certificate: &Verified<Certificate>) {
         let header = &proposal.header;
         let is_deferrable = header.view == self.view.number && !header.ledger.is_closing();
+        if certificate.kind == StatementKind::Commit {
+            let due_us = self.now.monotonic_us + self.compute_publication_interval_us();
+            let prepare = self.view.publishing.prepare.take();
+            let uncommitted = prepare.filter(|(prepare, _)| prepare.header.get_rank() > header.get_rank());
+            self.view.publishing.prepare = uncommitted.map(|(prepare, _)| (prepare, due_us));
+        }
         let recipients = match certificate.kind {
             // Nothing signs the routing, so a voter may have been told to wait for this certificate.
             StatementKind::Prepare if proposal.routing == VoteRouting::All && is_deferrable => {
-                self.view.publishing.prepare = Some(certificate.clone());
+                let due_us = self.now.monotonic_us + self.compute_publication_interval_us();
+                let earlier_us = self.view.publishing.prepare.as_ref().map(|(_, due_us)| *due_us);
+                self.view.publishing.prepare = Some((certificate.clone(), earlier_us.unwrap_or(due_us)));
                 return;
             }
             StatementKind::Prepare => self.epoch.other_voters.clone(),
@@ -71,36 +80,34 @@ impl<S: Store> Replica<S> {
             .collect()
     }
 
+    /// Well within the time after which a node that is behind asks for catch-up.
+    pub(crate) fn compute_publication_interval_us(&self) -> u64 {
+        MAX_PUBLICATION_INTERVAL_US.min(self.compute_base_timeout_us() / 5)
+    }
+
     fn delay_publication(&mut self) {
-        // Well within the time after which a node that is behind asks for catch-up.
-        let interval_us = PUBLICATION_INTERVAL_US.min(self.compute_base_timeout_us() / 8);
-        self.view.publishing.next_publication_us = self.now.monotonic_us + interval_us;
+        self.view.publishing.next_publication_us =
+            self.now.monotonic_us + self.compute_publication_interval_us();
     }
 
     /// Sends what is left once it is due, and returns when that is.
     pub(crate) fn publish_remaining_certificates(&mut self) -> Option<u64> {
+        let now_us = self.now.monotonic_us;
         let publishing = &mut self.view.publishing;
-        if publishing.commit.is_none() && publishing.prepare.is_none() {
-            return None;
-        }
-        if self.now.monotonic_us < publishing.next_publication_us {
-            return Some(publishing.next_publication_us);
-        }
-        let (commit, prepare) = (publishing.commit.take(), publishing.prepare.take());
-        self.delay_publication();
+        let commit = publishing.commit.take_if(|_| now_us >= publishing.next_publication_us);
+        let prepare = publishing.prepare.take_if(|(_, due_us)| now_us >= *due_us);
         if let Some((certificate, informed)) = commit {
+            self.delay_publication();
             let mut recipients = self.epoch.collect_other_members();
             recipients.retain(|bank| !informed.contains(bank));
             self.disseminate_message(recipients, Relayed::Certificate(certificate.to_arc()));
         }
-        if let Some(certificate) = prepare
-            .filter(|prepare| self.is_new_certificate(StatementKind::Commit, prepare.header.get_rank()))
-        {
-            self.disseminate_message(
-                self.epoch.other_voters.clone(),
-                Relayed::Certificate(certificate.to_arc()),
-            );
+        if let Some((certificate, _)) = prepare {
+            let recipients = self.epoch.other_voters.clone();
+            self.disseminate_message(recipients, Relayed::Certificate(certificate.to_arc()));
         }
-        None
+        let publishing = &self.view.publishing;
+        let commit_us = publishing.commit.as_ref().map(|_| publishing.next_publication_us);
+        commit_us.into_iter().chain(publishing.prepare.as_ref().map(|(_, due_us)| *due_us)).min()
     }
 }

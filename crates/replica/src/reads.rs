@@ -8,7 +8,9 @@ use meridel_types::{
     Certificate, ErrorCode, Hash, LeafPath, ReadProof, ReadQuery, Verified, api::Response, merkle,
 };
 
-use crate::{MarkedBlock, Replica, RequestId, Store, Work, chain::Block, message::compute_marker_key};
+use crate::{
+    MarkedBlock, Replica, RequestId, Store, Work, chain::Block, mempool::WorkId, message::compute_marker_key,
+};
 
 const MAX_WAITING_READ_COUNT: usize = 100_000;
 pub(crate) const MAX_AWAITED_MARKER_COUNT: usize = 16;
@@ -24,7 +26,7 @@ struct MarkedReads {
 
 #[derive(Debug, Default)]
 pub(crate) struct Reads {
-    /// Emptied by every poll.
+    /// Emptied by the first poll at which the mempool has room for another marker.
     unmarked: Vec<(RequestId, ReadQuery)>,
     by_marker: HashMap<Hash, MarkedReads>,
     waiting_count: usize,
@@ -85,7 +87,7 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn submit_read_marker(&mut self) {
-        if self.reads.unmarked.is_empty() {
+        if self.reads.unmarked.is_empty() || !self.mempool.has_capacity_for_marker(self.get_own_source()) {
             return;
         }
         let reads = std::mem::take(&mut self.reads.unmarked);
@@ -94,12 +96,14 @@ impl<S: Store> Replica<S> {
         let tree: merkle::Tree = nonces.map(|nonce| merkle::hash_leaf(&nonce.0)).collect();
         let marker = tree.compute_root();
         let work = Work::ReadMarker(marker);
-        if self.mempool.insert_work(work.compute_key(), self.get_own_source(), work, self.now.monotonic_us) {
-            self.reads.waiting_count += reads.len();
-            self.reads.by_marker.insert(marker, MarkedReads { start_us: self.now.monotonic_us, tree, reads });
-        } else {
-            reads.into_iter().for_each(|(id, _)| self.refuse_overload(id));
-        }
+        self.mempool.insert_work(
+            WorkId::from_work(&work),
+            self.get_own_source(),
+            work,
+            self.now.monotonic_us,
+        );
+        self.reads.waiting_count += reads.len();
+        self.reads.by_marker.insert(marker, MarkedReads { start_us: self.now.monotonic_us, tree, reads });
     }
 
     /// Answers the reads whose markers were in blocks that catch-up has skipped. Only the hash chain
@@ -117,7 +121,7 @@ impl<S: Store> Replica<S> {
         };
         let blocks = &blocks[blocks.len() - blocks.iter().rev().take_while(is_authentic).count()..];
         for marker in blocks.iter().flat_map(|block| &block.read_markers) {
-            self.mempool.remove_work(&compute_marker_key(marker), None);
+            self.mempool.remove_key(&compute_marker_key(marker));
             self.count_event("synced_read_markers");
         }
         self.answer_reads(blocks, &certificate);

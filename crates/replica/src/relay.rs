@@ -1,36 +1,34 @@
 //! Sends a leader's blocks and certificates through relays, so that no link carries n copies.
 //!
-//! Votes acknowledge delivery. The leader repeats what has not been acknowledged through other relays,
-//! and stops using a relay whose group stays silent. A faulty relay costs time, never safety.
+//! Votes acknowledge delivery. The leader offers what has not been acknowledged through other relays,
+//! and avoids a relay whose recipients fall silent. A faulty relay costs time, never safety.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
-use meridel_types::{BankId, Rank, StatementKind};
+use meridel_types::{BankId, Certificate, Rank, StatementKind};
 
 use crate::{
     Fallible, Message, Relay, Relayed, Replica, Store, VoteRouting, chain::compute_block_key,
-    replica::Disposition,
+    replica::Disposition, sites::build_groups,
 };
 
 const MAX_VOTERS_WITHOUT_RELAYS: usize = 64;
-/// From this size on, the copies of a block cost a leader more time than a further hop on a LAN.
-const MIN_RELAYED_PAYLOAD_BYTES: usize = 64 << 10;
-/// The size grows with the round trip, which a hop costs. It never becomes infinite: load inflates
-/// the round trip, and direct copies would then keep the leader overloaded. See journal/throughput.md.
-const RELAYED_BYTES_PER_US: usize = 2;
+/// About what a relay's hop costs. Copies that take longer go through relays.
+const MAX_DIRECT_US: u64 = 4_000;
+/// Certificates go directly while their copies take at most one part in this many of the link.
+const CERTIFICATE_SHARE: u64 = 6;
 /// Bounds the leader's traffic to 20 times the payload.
 const MAX_RELAY_COUNT: usize = 20;
 /// Each group's traffic is spread over this many of its members, in turn.
 const ROTATION_LENGTH: usize = 4;
 /// After this many attempts through relays, the leader sends directly.
 const MAX_RELAYED_ATTEMPTS: u32 = 2;
-const MAX_DIRECT_REPAIR_BYTES: usize = 4 << 20;
-/// A repair waits until a link of this speed has sent the copies of both hops.
-const LINK_BYTES_PER_US: u64 = 40;
 const MAX_TRACKED_DELIVERIES: usize = 64;
+/// Faulty voters can fall silent to discredit a relay, but cannot delay a certificate by that alone.
+const LATE_CERTIFICATE_PENALTY: usize = 16;
 
 /// A relayed message whose votes the leader has yet to look at.
 #[derive(Debug)]
@@ -39,24 +37,45 @@ struct Delivery {
     /// Each relay, with its recipients.
     groups: Vec<(BankId, Vec<BankId>)>,
     attempt_count: u32,
-    deadline_us: u64,
+    sent_us: u64,
+    /// When a relay first had the message, and how long the votes may take from then on.
+    timer: Option<(u64, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum RelayedKind {
+    Block,
+    Offer,
+    PrepareCertificate,
 }
 
 /// The state of one view.
 #[derive(Debug, Default)]
 pub(crate) struct Relaying {
     deliveries: VecDeque<Delivery>,
-    used_relays: BTreeSet<BankId>,
-    failed_relays: BTreeSet<BankId>,
+    /// Each relay that has been used, with the votes that its deliveries have lost.
+    penalties: BTreeMap<BankId, usize>,
+    /// The relay that should have delivered each late block to each silent voter, by height.
+    suspects: BTreeMap<(u64, BankId), BankId>,
     /// The senders of invalid signatures.
     banned_relays: BTreeSet<BankId>,
     /// The blocks and known certificates that this node has passed on, so that a leader cannot have them repeated.
-    relayed: BTreeSet<(Rank, StatementKind)>,
+    relayed: BTreeSet<(Rank, RelayedKind)>,
+    relayed_commit_rank: Rank,
+    /// When the highest certificate last rose.
+    pub certified_us: u64,
 }
 
 impl Relaying {
     pub fn accepts_aggregates(&self, bank: BankId) -> bool {
-        self.used_relays.contains(&bank) && !self.banned_relays.contains(&bank)
+        self.penalties.contains_key(&bank) && !self.banned_relays.contains(&bank)
+    }
+
+    /// A voter that asks for a block shows that its relay failed, even if it could not have voted.
+    pub fn blame_relay(&mut self, height: u64, voter: BankId) {
+        if let Some(relay) = self.suspects.remove(&(height, voter)) {
+            *self.penalties.entry(relay).or_default() += LATE_CERTIFICATE_PENALTY;
+        }
     }
 
     pub fn ban_relay(&mut self, bank: BankId) {
@@ -69,30 +88,26 @@ impl Relayed {
         match self {
             Self::Proposal(proposal) => Message::Proposal(Arc::clone(proposal)),
             Self::Certificate(certificate) => Message::Certificate(Arc::clone(certificate)),
-        }
-    }
-
-    fn compute_payload_bytes(&self) -> usize {
-        match self {
-            Self::Proposal(proposal) => proposal.payload.compute_encoded_length(),
-            Self::Certificate(_) => 0,
-        }
-    }
-
-    fn get_rank(&self) -> Rank {
-        match self {
-            Self::Proposal(proposal) => proposal.header.get_rank(),
-            Self::Certificate(certificate) => certificate.header.get_rank(),
+            Self::CompactProposal(compact) => Message::CompactProposal(Arc::clone(compact)),
+            Self::BlockOffer(header) => Message::BlockOffer(Arc::clone(header)),
         }
     }
 
     /// Nothing answers a commit certificate. The next one, or catch-up, makes up for its loss.
     fn get_expected_vote(&self) -> Option<StatementKind> {
         match self {
-            Self::Proposal(_) => Some(StatementKind::Prepare),
             Self::Certificate(certificate) => {
                 (certificate.kind == StatementKind::Prepare).then_some(StatementKind::Commit)
             }
+            _ => Some(StatementKind::Prepare),
+        }
+    }
+
+    /// A block may still be on its way, so a repetition only names it.
+    fn to_repetition(&self) -> Self {
+        match self {
+            Self::Certificate(_) => self.clone(),
+            _ => Self::BlockOffer(Arc::new(*self.get_header())),
         }
     }
 }
@@ -104,117 +119,174 @@ impl<S: Store> Replica<S> {
             || self.config.settings.vote_routing == Some(VoteRouting::Relays)
     }
 
-    /// Returns 0 if the leader sends directly.
-    pub(crate) fn choose_relay_count(&self, payload_bytes: usize) -> usize {
-        let voter_count = self.epoch.membership.get_voter_count();
-        let default = if self.is_large_cluster()
-            || payload_bytes
-                >= MIN_RELAYED_PAYLOAD_BYTES.max(RELAYED_BYTES_PER_US * self.peers.distance_us as usize)
-        {
-            voter_count.isqrt().min(MAX_RELAY_COUNT)
-        } else {
-            0
+    /// Returns 0 if relays would not halve the leader's copies.
+    pub(crate) fn get_relay_count(&self) -> usize {
+        let member_count = self.epoch.members.len();
+        let count = member_count.isqrt().min(MAX_RELAY_COUNT);
+        let is_useful = self.is_large_cluster() || member_count > 2 * count + 1;
+        self.config.settings.relay_count.unwrap_or(if is_useful { count } else { 0 })
+    }
+
+    /// Returns the number of copies that the busiest node sends of a block that uses the whole budget.
+    pub(crate) fn count_block_copies(&self) -> usize {
+        let recipient_count = self.epoch.members.len() - 1;
+        let relay_count = self.get_relay_count();
+        recipient_count
+            .checked_div(relay_count)
+            .map_or(recipient_count, |group_size| group_size.saturating_sub(1).max(relay_count))
+    }
+
+    fn can_send_directly(&self, recipient_count: usize, message: &Relayed) -> bool {
+        let duration_us =
+            self.uplink.estimate_duration_us(recipient_count * message.to_message().compute_encoded_length());
+        let limit_us = match message {
+            Relayed::Certificate(_) => self.compute_publication_interval_us() / CERTIFICATE_SHARE,
+            _ => MAX_DIRECT_US,
         };
-        self.config.settings.relay_count.unwrap_or(default)
+        duration_us <= limit_us && !self.is_large_cluster() && self.config.settings.relay_count.is_none()
     }
 
     /// Sends a message of this node as the leader.
-    pub(crate) fn disseminate_message(&mut self, recipients: Vec<BankId>, message: Relayed) {
-        self.attempt_delivery(recipients, message, 0);
-    }
-
-    fn attempt_delivery(&mut self, mut recipients: Vec<BankId>, message: Relayed, attempt_count: u32) {
-        let relay_count = self.choose_relay_count(message.compute_payload_bytes());
-        // Copies of a large block for every silent voter would swamp the link that relays protect.
-        let can_send_directly = recipients.len() * message.compute_payload_bytes() <= MAX_DIRECT_REPAIR_BYTES;
+    pub(crate) fn disseminate_message(&mut self, mut recipients: Vec<BankId>, message: Relayed) {
+        recipients.retain(|bank| self.peers.is_connected(*bank));
+        let relay_count = self.get_relay_count();
         if relay_count == 0
             || recipients.len() <= relay_count
-            || (attempt_count >= MAX_RELAYED_ATTEMPTS && can_send_directly)
             || !self.is_leader()
+            || self.can_send_directly(recipients.len(), &message)
         {
-            return self.send_message(recipients, message.to_message());
+            return self.send_relayed(recipients, &message);
         }
-        recipients.retain(|bank| self.peers.is_connected(*bank));
-        let mut groups = Vec::new();
-        for group in recipients.chunks(recipients.len().div_ceil(relay_count).max(1)) {
-            let Some(relay) = self.choose_relay(group, message.get_rank()) else {
-                self.send_message(group.to_vec(), message.to_message());
+        let members = recipients.iter().map(|bank| (*bank, self.peers.by_bank[bank].site));
+        self.attempt_delivery(build_groups(members, relay_count), message, 0);
+    }
+
+    fn attempt_delivery(&mut self, groups: Vec<Vec<BankId>>, message: Relayed, attempt_count: u32) {
+        let mut routes = Vec::new();
+        for mut recipients in groups {
+            let relay = self.choose_relay(&recipients, message.get_header().height);
+            let Some(relay) = relay.filter(|_| attempt_count < MAX_RELAYED_ATTEMPTS) else {
+                self.send_relayed(recipients, &message);
                 continue;
             };
-            let recipients: Vec<_> = group.iter().copied().filter(|bank| *bank != relay).collect();
-            self.send_to(
-                relay,
-                Message::Relay(Box::new(Relay { message: message.clone(), recipients: recipients.clone() })),
-            );
-            self.view.relaying.used_relays.insert(relay);
-            groups.push((relay, recipients));
+            recipients.retain(|bank| *bank != relay);
+            self.view.block_repair.record_offers(&message, &[relay]);
+            let relayed = Relay { message: message.clone(), recipients: recipients.clone() };
+            self.send_to(relay, Message::Relay(Box::new(relayed)));
+            self.view.relaying.penalties.entry(relay).or_default();
+            routes.push((relay, recipients));
         }
-        let copy_count = relay_count + recipients.len() / relay_count;
-        let transfer_us = (copy_count * message.compute_payload_bytes()) as u64 / LINK_BYTES_PER_US;
-        // Both attempts of both phases must fit into one view timeout.
-        let wait_us = self.compute_base_timeout_us() / if attempt_count == 0 { 4 } else { 8 };
-        let deadline_us = self.now.monotonic_us + wait_us + transfer_us;
         let deliveries = &mut self.view.relaying.deliveries;
-        if message.get_expected_vote().is_some() && deliveries.len() < MAX_TRACKED_DELIVERIES {
-            deliveries.push_back(Delivery { message, groups, attempt_count: attempt_count + 1, deadline_us });
+        if message.get_expected_vote().is_some()
+            && !routes.is_empty()
+            && deliveries.len() < MAX_TRACKED_DELIVERIES
+        {
+            let (attempt_count, sent_us) = (attempt_count + 1, self.now.monotonic_us);
+            deliveries.push_back(Delivery { message, groups: routes, attempt_count, sent_us, timer: None });
         }
     }
 
-    fn choose_relay(&mut self, group: &[BankId], rank: Rank) -> Option<BankId> {
-        let relaying = &mut self.view.relaying;
-        let mut candidates = group.to_vec();
-        candidates.retain(|bank| {
+    /// Rotates among the voters of `group` that have lost the fewest votes.
+    fn choose_relay(&self, group: &[BankId], height: u64) -> Option<BankId> {
+        let relaying = &self.view.relaying;
+        let candidates = group.iter().copied().filter(|bank| {
             self.epoch.membership.find_index(*bank).is_some() && !relaying.banned_relays.contains(bank)
         });
-        // A slow network makes correct relays fail too.
-        if candidates.iter().all(|bank| relaying.failed_relays.contains(bank)) {
-            relaying.failed_relays.retain(|bank| !group.contains(bank));
-        }
-        candidates.retain(|bank| !relaying.failed_relays.contains(bank));
-        candidates.truncate(ROTATION_LENGTH);
-        candidates.get(rank.height as usize % candidates.len().max(1)).copied()
+        let rate_relay = |bank: &BankId| {
+            let is_stalled = self.uplink.is_stalled(*bank, self.now.monotonic_us);
+            (is_stalled, relaying.penalties.get(bank).copied().unwrap_or(0))
+        };
+        let best_rating = candidates.clone().map(|bank| rate_relay(&bank)).min()?;
+        let best: Vec<_> =
+            candidates.filter(|bank| rate_relay(bank) == best_rating).take(ROTATION_LENGTH).collect();
+        Some(best[height as usize % best.len()])
+    }
+
+    /// The timer starts when the bytes have left, and allows the second hop what the first has taken.
+    fn start_delivery_timer(&self, delivery: &Delivery) -> Option<(u64, u64)> {
+        let (now_us, timeout_us) = (self.now.monotonic_us, self.compute_base_timeout_us());
+        let delays = delivery
+            .groups
+            .iter()
+            .filter_map(|(relay, _)| self.uplink.find_arrival_delay_us(*relay, delivery.sent_us, now_us));
+        let delay_us = delays.min().or((now_us >= delivery.sent_us + timeout_us / 2).then_some(0))?;
+        // Both attempts of both phases must fit into one view timeout.
+        Some((now_us, timeout_us / 5 + 2 * delay_us))
     }
 
     /// Checks the deliveries that are due, and returns when the next one is.
     pub(crate) fn repair_deliveries(&mut self) -> Option<u64> {
-        let now_us = self.now.monotonic_us;
-        while let Some(delivery) =
-            self.view.relaying.deliveries.pop_front_if(|delivery| now_us >= delivery.deadline_us)
-        {
-            let rank = delivery.message.get_rank();
+        let mut deadlines = Vec::new();
+        for _ in 0..self.view.relaying.deliveries.len() {
+            let mut delivery = self.view.relaying.deliveries.pop_front()?;
+            let rank = delivery.message.get_header().get_rank();
             let Some(kind) =
                 delivery.message.get_expected_vote().filter(|_| rank >= self.compute_tally_floor())
             else {
                 continue;
             };
-            // An invalid aggregate must not pass for the votes that it names.
-            let invalid_relays = self.epoch.tally.drop_invalid_aggregates(&self.epoch.membership, rank, kind);
-            self.reject_votes(invalid_relays);
-            let mut missing = Vec::new();
-            for (relay, recipients) in delivery.groups {
-                let is_silent = |bank: &BankId| {
-                    let voter = self.epoch.membership.find_index(*bank);
-                    voter.is_some_and(|voter| !self.epoch.tally.has_vote(rank, kind, voter))
-                };
-                let silent: Vec<_> = recipients.iter().copied().chain([relay]).filter(is_silent).collect();
-                if 2 * silent.len() > recipients.len() {
-                    self.view.relaying.failed_relays.insert(relay);
-                    self.count_event("failed_relays");
-                }
-                missing.extend(silent);
-            }
-            if self.is_new_certificate(kind, rank) {
-                self.count_event("repaired_deliveries");
-                self.attempt_delivery(missing, delivery.message, delivery.attempt_count);
+            delivery.timer = delivery.timer.or_else(|| self.start_delivery_timer(&delivery));
+            // While certificates follow each other, a message without one is only queued.
+            let certified_us =
+                if self.is_new_certificate(kind, rank) { self.view.relaying.certified_us } else { 0 };
+            let deadline_us = delivery
+                .timer
+                .map(|(start_us, wait_us)| (start_us + wait_us).max(certified_us + wait_us * 2 / 3));
+            if deadline_us.is_some_and(|deadline_us| self.now.monotonic_us >= deadline_us) {
+                self.repair_delivery(delivery, rank, kind);
+            } else {
+                deadlines.extend(deadline_us);
+                self.view.relaying.deliveries.push_back(delivery);
             }
         }
-        self.view.relaying.deliveries.front().map(|delivery| delivery.deadline_us)
+        deadlines.into_iter().min()
+    }
+
+    fn repair_delivery(&mut self, delivery: Delivery, rank: Rank, kind: StatementKind) {
+        // An invalid aggregate must not pass for the votes that it names.
+        let invalid_relays = self.epoch.tally.drop_invalid_aggregates(&self.epoch.membership, rank, kind);
+        self.reject_votes(invalid_relays);
+        let is_late = self.is_new_certificate(kind, rank);
+        // A voter that lacks the parent could not vote anyway.
+        let cause = match kind {
+            StatementKind::Commit => rank,
+            _ => Rank { height: rank.height - 1, ..rank },
+        };
+        let mut missing = Vec::new();
+        for (relay, recipients) in delivery.groups {
+            let has_vote = |bank: &BankId, rank, kind| {
+                let voter = self.epoch.membership.find_index(*bank);
+                voter.is_none_or(|voter| self.epoch.tally.has_vote(rank, kind, voter))
+            };
+            let group = recipients.iter().copied().chain([relay]);
+            let silent: Vec<_> = group.filter(|bank| !has_vote(bank, rank, kind)).collect();
+            let is_lost =
+                |bank: &&BankId| delivery.attempt_count > 1 || has_vote(bank, cause, StatementKind::Prepare);
+            let lost_count = silent.iter().filter(is_lost).count();
+            *self.view.relaying.penalties.entry(relay).or_default() +=
+                lost_count * if is_late { LATE_CERTIFICATE_PENALTY } else { 1 };
+            if 2 * lost_count > recipients.len() {
+                self.count_event("failed_relays");
+            }
+            if is_late && delivery.attempt_count == 1 {
+                self.view.relaying.suspects.extend(silent.iter().map(|bank| ((rank.height, *bank), relay)));
+            }
+            missing.extend((!silent.is_empty()).then_some(silent));
+        }
+        let committed_height = self.chain.root.get_rank().height;
+        self.view.relaying.suspects.retain(|(height, _), _| *height > committed_height);
+        if is_late {
+            self.count_event("repaired_deliveries");
+            self.attempt_delivery(missing, delivery.message.to_repetition(), delivery.attempt_count);
+        }
     }
 
     /// Passes on only what this node has verified, because its recipients blame their sender.
     pub(crate) fn handle_relay(&mut self, sender: BankId, relay: &Relay) -> Fallible<Disposition> {
-        let is_from_leader = sender == self.epoch.find_leader(relay.message.get_rank().view);
-        if relay.recipients.len() > self.peers.by_bank.len() {
+        let header = relay.message.get_header();
+        let is_from_leader = sender == self.epoch.find_leader(header.view);
+        // No group is twice the average, and a leader must not make this node send more copies.
+        if relay.recipients.len() > 2 * (self.count_block_copies() + 1) {
             return Ok(Disposition::Done);
         }
         let is_peer = |bank: &BankId| is_from_leader && self.peers.by_bank.contains_key(bank);
@@ -222,36 +294,55 @@ impl<S: Store> Replica<S> {
             Vec::from_iter(relay.recipients.iter().copied().filter(is_peer).collect::<BTreeSet<_>>());
         let committed_rank = self.chain.root.get_rank();
         self.view.relaying.relayed.retain(|(rank, _)| *rank > committed_rank);
-        let (header, disposition) = match &relay.message {
-            Relayed::Certificate(certificate) => {
-                if certificate.kind == StatementKind::Prepare {
-                    self.record_return_path(sender, &certificate.header, StatementKind::Commit);
-                    self.open_collection(&certificate.header, StatementKind::Commit, &recipients);
-                }
-                // A repeated delivery may go through a relay that holds the certificate already.
-                let rank = certificate.header.get_rank();
-                if is_from_leader
-                    && rank > committed_rank
-                    && self.epoch.highest.as_ref().is_some_and(|highest| highest.to_arc() == *certificate)
-                    && self.view.relaying.relayed.insert((rank, certificate.kind))
-                {
-                    self.send_message(recipients, relay.message.to_message());
-                    return Ok(Disposition::Done);
-                }
-                return self.relay_certificate(sender, certificate, recipients);
-            }
-            Relayed::Proposal(proposal) => (&proposal.header, self.handle_proposal(sender, proposal)?),
+        if let Relayed::Certificate(certificate) = &relay.message {
+            return self.handle_relayed_certificate(sender, certificate, recipients);
+        }
+        let disposition = self.dispatch_message(sender, &relay.message.to_message())?;
+        let Some(block) = self.chain.find_block(compute_block_key(header)).filter(|_| is_from_leader) else {
+            return Ok(disposition);
         };
-        self.record_return_path(sender, header, StatementKind::Prepare);
-        if is_from_leader
-            && let Some(block) = self.chain.find_block(compute_block_key(header))
-            && self.view.relaying.relayed.insert((header.get_rank(), StatementKind::Proposal))
-        {
-            let message = Message::Proposal(Arc::clone(&block.proposal));
+        let is_offer = matches!(relay.message, Relayed::BlockOffer(_));
+        let message = if is_offer { relay.message.clone() } else { Relayed::from_proposal(&block.proposal) };
+        let kind = if is_offer { RelayedKind::Offer } else { RelayedKind::Block };
+        if self.view.relaying.relayed.insert((header.get_rank(), kind)) {
             self.open_collection(header, StatementKind::Prepare, &recipients);
-            self.send_message(recipients, message);
+            self.send_relayed(recipients, &message);
             self.count_event("relayed_blocks");
         }
         Ok(disposition)
+    }
+
+    fn handle_relayed_certificate(
+        &mut self,
+        sender: BankId,
+        certificate: &Arc<Certificate>,
+        recipients: Vec<BankId>,
+    ) -> Fallible<Disposition> {
+        let rank = certificate.header.get_rank();
+        if certificate.kind == StatementKind::Prepare {
+            self.record_return_path(sender, &certificate.header, StatementKind::Commit);
+            self.open_collection(&certificate.header, StatementKind::Commit, &recipients);
+        }
+        let is_held = self.chain.get_blocks().any(|block| block.proposal.header == certificate.header);
+        let is_known = is_held || certificate.kind == StatementKind::Commit;
+        if recipients.is_empty() || !is_known || self.is_new_certificate(certificate.kind, rank) {
+            return self.relay_certificate(sender, certificate, recipients);
+        }
+        // This node has built or received such a certificate already, and passes on its own.
+        let relaying = &mut self.view.relaying;
+        let own = match certificate.kind {
+            StatementKind::Commit => self.chain.commit.as_ref().filter(|commit| {
+                let own_rank = commit.header.get_rank();
+                std::mem::replace(&mut relaying.relayed_commit_rank, own_rank) < own_rank
+            }),
+            _ => self.epoch.highest.as_ref().filter(|_| {
+                rank > self.chain.root.get_rank()
+                    && relaying.relayed.insert((rank, RelayedKind::PrepareCertificate))
+            }),
+        };
+        if let Some(own) = own.map(|own| own.to_arc()) {
+            self.send_message(recipients, Message::Certificate(own));
+        }
+        Ok(Disposition::Done)
     }
 }

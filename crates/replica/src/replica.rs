@@ -11,7 +11,7 @@ use crate::{
     admission::Admission,
     catch_up::CatchUp,
     chain::Chain,
-    deferred::{Deferred, DeferredMessage},
+    deferred::Deferred,
     fetcher::Fetcher,
     log::LogState,
     mempool::Mempool,
@@ -22,8 +22,10 @@ use crate::{
     recovery::Recovery,
     requests::Requests,
     serving::Serving,
+    staging::StagedBatches,
     state::{EpochState, ViewState},
     state_sync::StateSync,
+    uplink::Uplink,
 };
 
 /// The resolution of the timers while anything is outstanding. An idle replica wakes only to ping.
@@ -57,6 +59,8 @@ pub struct Replica<S> {
     pub(crate) recovery: Recovery,
     pub(crate) pacemaker: Pacemaker,
     pub(crate) peers: Peers,
+    pub(crate) uplink: Uplink,
+    pub(crate) staged_batches: StagedBatches,
     pub(crate) deferred: Deferred,
     pub(crate) catch_up: CatchUp,
     pub(crate) state_sync: StateSync,
@@ -84,6 +88,8 @@ impl<S: Store> Replica<S> {
         let mut replica = Self {
             view: ViewState::new(&epoch, now.monotonic_us),
             mempool: Mempool::new(config.bank),
+            uplink: Uplink::new(config.random_seed),
+            staged_batches: StagedBatches::default(),
             config,
             store,
             now,
@@ -135,11 +141,7 @@ impl<S: Store> Replica<S> {
                 return Ok(());
             }
             peer.silent_since_us = None;
-            if replica.dispatch_message(sender, &message)? == Disposition::Deferred {
-                replica.deferred.push_message(sender, DeferredMessage::new(message, now.monotonic_us));
-                replica.schedule_tick();
-            }
-            Ok(())
+            replica.receive_message(sender, message)
         });
     }
 
@@ -148,6 +150,8 @@ impl<S: Store> Replica<S> {
         self.run_step(now, |replica| {
             let Some(peer) = replica.peers.by_bank.get_mut(&bank) else { return Ok(()) };
             (peer.is_connected, peer.silent_since_us) = (is_connected, None);
+            peer.assembler = Default::default();
+            replica.uplink.reset_path(bank);
             replica.due.view_review = true;
             if is_connected {
                 peer.sync_backoff = Default::default();
@@ -197,7 +201,7 @@ impl<S: Store> Replica<S> {
         &mut self.store
     }
 
-    fn dispatch_message(&mut self, sender: BankId, message: &Message) -> Fallible<Disposition> {
+    pub(crate) fn dispatch_message(&mut self, sender: BankId, message: &Message) -> Fallible<Disposition> {
         // A consensus message counts only in the epoch that it names.
         match message.get_epoch().map(|epoch| epoch.cmp(&self.epoch.membership.get_epoch())) {
             Some(std::cmp::Ordering::Less) => return Ok(Disposition::Done),
@@ -223,11 +227,29 @@ impl<S: Store> Replica<S> {
             Message::Complaint { through_view, .. } => self.handle_complaint(sender, *through_view),
             Message::Timeout(timeout) => self.handle_timeout(sender, timeout),
             Message::HandoverRequest { fence, .. } => self.handle_handover_request(sender, *fence),
-            Message::Forward { work, is_overdue } => self.handle_forward(sender, work, *is_overdue),
+            &Message::HandoverGrant { through_view, requester, .. } => {
+                self.handle_handover_grant(sender, requester, through_view)
+            }
+            Message::Forward { work, is_overdue } => {
+                return Ok(self.handle_forward(sender, work, *is_overdue));
+            }
+            &Message::Probe { token } => self.uplink.handle_probe(sender, token),
+            &Message::Acknowledgment { token } => self.handle_acknowledgment(sender, token),
+            // `receive_message` reassembles fragments.
+            Message::Fragment(_) | Message::Padding(_) => {}
+            &Message::Site(site) => _ = self.peers.by_bank.entry(sender).and_modify(|peer| peer.site = site),
+            Message::BlockOffer(header) => return Ok(self.handle_block_offer(sender, header)),
+            &Message::BlockRequest { height, hash } => self.handle_block_request(sender, height, hash),
+            &Message::BatchOffer { id, debtor } => self.handle_batch_offer(sender, id, debtor),
+            &Message::BatchRequest { id } => self.handle_batch_request(sender, id),
+            Message::LargeBatch(batch) => self.handle_large_batch(sender, batch),
+            &Message::BatchHeld { id } => self.handle_batch_held(sender, id),
+            Message::CompactProposal(compact) => return self.handle_compact_proposal(sender, compact),
+            Message::LeaderStatement(signed) => self.handle_leader_statement(sender, signed),
             Message::Flag(flag) => self.handle_flag(sender, flag),
             &Message::Ping { id, progress } => {
                 self.record_progress(sender, progress);
-                self.send_to(sender, Message::Pong { id, progress: self.get_progress() });
+                self.handle_ping(sender, id);
             }
             &Message::Pong { id, progress } => {
                 self.record_progress(sender, progress);
@@ -254,6 +276,7 @@ impl<S: Store> Replica<S> {
         }
         let monitor_deadline_us = self.check_next_flag()?;
         self.advance_consensus()?;
+        self.advance_staging();
         let proposal_deadline_us = self.propose_blocks()?;
         self.advance_consensus()?;
         let forward_deadline_us = self.forward_work();
@@ -261,9 +284,6 @@ impl<S: Store> Replica<S> {
         self.flush_log()?;
         self.send_ready_receipts()?;
         let serving_deadline_us = self.serve_next_sync_request()?;
-        if self.view.waiting_since_us.is_some() || self.mempool.has_watched_work() {
-            self.schedule_tick();
-        }
         let deadlines = [
             monitor_deadline_us,
             proposal_deadline_us,
@@ -274,6 +294,15 @@ impl<S: Store> Replica<S> {
             self.repair_deliveries(),
             self.send_aggregates(),
         ];
+        self.uplink.release_messages(self.now.monotonic_us, &mut self.outputs);
+        // Deferred forwards and staged batches arrive after admission has run.
+        if self.admission.has_pending() {
+            return Ok(self.now.monotonic_us);
+        }
+        self.throttle_indebted_peers();
+        if self.view.waiting_since_us.is_some() || self.mempool.has_watched_work() || self.uplink.is_busy() {
+            self.schedule_tick();
+        }
         Ok(deadlines.into_iter().flatten().fold(self.next_tick_us, u64::min))
     }
 
@@ -299,8 +328,9 @@ impl<S: Store> Replica<S> {
     fn run_timers(&mut self) -> Fallible {
         self.next_tick_us = self.ping_next_peer();
         self.deferred.drop_expired(self.now.monotonic_us);
-        self.mempool.drop_stale_work(self.now.monotonic_us);
-        self.escalate_overdue_work()?;
+        self.mempool.drop_expired_parked_batches(self.now.monotonic_us);
+        self.refuse_excess_batches();
+        self.review_waiting_work()?;
         self.request_sync_if_behind();
         (self.due.view_review, self.due.prepare_votes) = (true, true);
         if !self.deferred.is_empty() || self.is_recovering() {
@@ -327,9 +357,14 @@ impl<S: Store> Replica<S> {
         self.view.leader == self.config.bank
     }
 
-    pub(crate) fn send_message(&mut self, recipients: Vec<BankId>, message: Message) {
-        if !recipients.is_empty() {
-            self.outputs.push(Output::Send { recipients, message });
+    pub(crate) fn send_message(&mut self, mut recipients: Vec<BankId>, message: Message) {
+        match message.get_traffic() {
+            _ if recipients.is_empty() => {}
+            Some(traffic) => {
+                recipients.retain(|bank| self.peers.is_connected(*bank));
+                self.uplink.enqueue_message(traffic, &recipients, &message, self.now.monotonic_us);
+            }
+            None => self.outputs.push(Output::Send { recipients, message }),
         }
     }
 

@@ -8,12 +8,13 @@ use std::{
 use meridel_consensus::{Signer, Tally, TimeoutTally, compute_leader};
 use meridel_ledger::Ledger;
 use meridel_types::{
-    BankId, Certificate, MemberRecord, Membership, TimeoutCertificate, Verified, VoterIndex,
+    BankId, Certificate, MemberRecord, Membership, SignedStatement, TimeoutCertificate, Verified, VoterIndex,
 };
 
 use crate::{
-    Vote, aggregation::Aggregation, chain::BlockKey, forwarding::Forwarding, publishing::Publishing,
-    relay::Relaying,
+    Vote, aggregation::Aggregation, block_repair::BlockRepair, block_window::BlockWindow, chain::BlockKey,
+    forwarding::Forwarding, handover::Grant, overdue::Lateness, publishing::Publishing, relay::Relaying,
+    staging::Staging,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -42,8 +43,8 @@ pub(crate) struct EpochState {
     pub tally: Tally,
     pub timeouts: TimeoutTally,
     pub complaints: BTreeMap<VoterIndex, Complaint>,
-    /// The highest fence that this node has agreed to move past.
-    pub handover_view: Option<u64>,
+    /// The leaders' statements on the newest blocks that this node has held, by height and view.
+    pub proposals: BTreeMap<(u64, u64), SignedStatement>,
     pub witnesses: Vec<Witnesses>,
     pub other_voters: Vec<BankId>,
     pub other_observers: Vec<BankId>,
@@ -65,7 +66,7 @@ impl EpochState {
             tally: Tally::default(),
             timeouts: TimeoutTally::default(),
             complaints: BTreeMap::new(),
-            handover_view: None,
+            proposals: BTreeMap::new(),
             other_voters,
             other_observers,
         }
@@ -92,24 +93,27 @@ pub(crate) struct ViewState {
     /// Since when this node has expected a commit in this view.
     pub waiting_since_us: Option<u64>,
     pub first_entry_us: Option<u64>,
-    pub has_overdue_work: bool,
+    pub lateness: Lateness,
     pub has_invalid_proposal: bool,
-    pub has_timer_expired: bool,
-    pub has_busy_block: bool,
+    pub has_commit_timer_expired: bool,
+    pub has_work_timer_expired: bool,
     /// The leader's last block, and when it proposed it.
     pub last_proposal: Option<(BlockKey, u64)>,
-    pub proposed_bytes: usize,
+    pub block_window: BlockWindow,
     /// The last prepare vote that only the leader has seen.
     pub unpublished_vote: Option<Vote>,
     /// Prepare certificates whose commit vote waits for a sync.
     pub commit_queue: VecDeque<Verified<Certificate>>,
     pub publishing: Publishing,
     pub relaying: Relaying,
+    pub block_repair: BlockRepair,
+    pub staging: Staging,
     pub aggregation: Aggregation,
     pub forwarding: Forwarding,
     /// When to repeat this node's timeout and handover request, once they have been sent.
     pub next_timeout_us: Option<u64>,
     pub next_handover_request_us: Option<u64>,
+    pub sent_grant: Option<(Grant, u64)>,
 }
 
 impl ViewState {
@@ -121,20 +125,23 @@ impl ViewState {
             started_us: now_us,
             waiting_since_us: Some(now_us),
             first_entry_us: None,
-            has_overdue_work: false,
+            lateness: Lateness::default(),
             has_invalid_proposal: false,
-            has_timer_expired: false,
-            has_busy_block: false,
+            has_commit_timer_expired: false,
+            has_work_timer_expired: false,
             last_proposal: None,
-            proposed_bytes: 0,
+            block_window: BlockWindow::default(),
             unpublished_vote: None,
             commit_queue: VecDeque::new(),
             publishing: Publishing::default(),
             relaying: Relaying::default(),
+            block_repair: BlockRepair::default(),
+            staging: Staging::default(),
             aggregation: Aggregation::default(),
             forwarding: Forwarding::default(),
             next_timeout_us: None,
             next_handover_request_us: None,
+            sent_grant: None,
         }
     }
 }

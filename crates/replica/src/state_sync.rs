@@ -248,7 +248,7 @@ impl<S: Store> Replica<S> {
                 _ => None,
             };
             if conflict_key.is_some() || pending.len() == ENTRIES_PER_APPEND {
-                self.append_entries(&pending, None)?;
+                self.append_entries(&pending)?;
                 pending.clear();
             }
             let previous = conflict_key.map_or(Ok(None), |key| self.store.find_batch_record(&key))?;
@@ -261,7 +261,7 @@ impl<S: Store> Replica<S> {
                 index_updates,
             });
         }
-        self.append_entries(&pending, None)?;
+        self.append_entries(&pending)?;
         if self.log.stored_size == self.chain.ledger.get_size() {
             self.restore_duplicate_table()?;
             self.chain.is_restoring = false;

@@ -69,6 +69,9 @@ impl<S: Store> Replica<S> {
         match self.epoch.timeouts.build_certificate(&self.epoch.membership, highest_rank) {
             Ok(Some(certificate)) => {
                 self.adopt_opener(&certificate)?;
+                if self.is_leader() {
+                    self.send_complaint();
+                }
                 let will_propose = self.is_leader() && self.can_lead() && !self.is_view_abandoned();
                 if self.is_large_cluster()
                     && !will_propose

@@ -8,7 +8,7 @@ use meridel_types::{
 };
 
 use crate::{
-    Fallible, Message, Progress, Proposal, Replica, Store, Vote, VoteRouting,
+    Fallible, Lane, Message, Progress, Proposal, Replica, Store, Vote, VoteRouting,
     chain::{BlockKey, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
     log::Record,
     replica::Disposition,
@@ -221,6 +221,7 @@ impl<S: Store> Replica<S> {
         }
         match self.epoch.membership.verify_certificate(certificate) {
             Ok(certificate) => {
+                self.refund_peer(sender, Lane::Control, borsh::object_length(&*certificate).unwrap_or(0));
                 self.send_message(recipients, Message::Certificate(certificate.to_arc()));
                 self.adopt_certificate(certificate)?;
             }
@@ -238,6 +239,8 @@ impl<S: Store> Replica<S> {
             self.add_to_counter("prepare_wait_us", self.now.monotonic_us - block.received_us);
             self.count_event("prepare_certificates");
         }
+        self.view.relaying.certified_us = self.now.monotonic_us;
+        self.adjust_block_window(&certificate.header);
         self.raise_highest(&certificate)?;
         if certificate.header.view == self.view.number && self.epoch.signer.check_can_vote().is_ok() {
             self.view.commit_queue.push_back(certificate);

@@ -62,6 +62,7 @@ impl Cluster {
         }
         self.nodes[node].process = None;
         self.nodes[node].run += 1;
+        self.end_throttles(node);
         self.discard_unread_bytes(node);
         {
             let state = &mut *self.nodes[node].store.0.borrow_mut();

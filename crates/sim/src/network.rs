@@ -67,7 +67,9 @@ impl MessageKind {
     pub fn from_message(message: &Message) -> Self {
         match message {
             Message::Relay(relay) => Self::from_message(&relay.message.to_message()),
-            Message::Proposal(_) => MessageKind::Proposal,
+            Message::Proposal(_) | Message::CompactProposal(_) | Message::BlockOffer(_) => {
+                MessageKind::Proposal
+            }
             Message::Vote(vote) if vote.statement.kind == StatementKind::Commit => MessageKind::CommitVote,
             Message::Aggregate(aggregate) if aggregate.statement.kind == StatementKind::Commit => {
                 MessageKind::CommitVote
@@ -77,7 +79,9 @@ impl MessageKind {
                 MessageKind::CommitCertificate
             }
             Message::Certificate(_) => MessageKind::PrepareCertificate,
-            Message::Complaint { .. } | Message::HandoverRequest { .. } => MessageKind::Complaint,
+            Message::Complaint { .. } | Message::HandoverGrant { .. } | Message::HandoverRequest { .. } => {
+                MessageKind::Complaint
+            }
             Message::Timeout(_) | Message::ViewOpener(_) => MessageKind::Timeout,
             Message::Forward { .. } | Message::Flag(_) => MessageKind::Forward,
             Message::SyncRequest(_)

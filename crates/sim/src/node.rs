@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use meridel_replica::{
     FatalError, Interceptor, Message, Now, Output, Replica, ReplicaConfig, RequestId, Routed, Settings,
     SyncId,
@@ -69,6 +70,8 @@ pub(crate) struct Process {
     timer_us: u64,
     last_sync_us: u64,
     busy_poll_count: u32,
+    /// By recipient, the fragments that the replica has sent of an incomplete message.
+    partial_messages: HashMap<BankId, Vec<u8>>,
 }
 
 pub(crate) struct Node {
@@ -196,6 +199,7 @@ impl Cluster {
             timer_us: u64::MAX,
             last_sync_us: 0,
             busy_poll_count: 0,
+            partial_messages: HashMap::default(),
         });
         self.wake_node(node)
     }
@@ -449,13 +453,32 @@ impl Cluster {
         }
     }
 
+    /// Returns the message that a last fragment completes, so that the checker sees its content.
+    fn assemble_message(
+        &mut self,
+        node: NodeIndex,
+        recipients: &[BankId],
+        message: &Message,
+    ) -> Result<Option<Message>, Violation> {
+        let (Message::Fragment(fragment), Some(&recipient)) = (message, recipients.first()) else {
+            return Ok(None);
+        };
+        let encoded = self.get_process(node).partial_messages.entry(recipient).or_default();
+        encoded.truncate(fragment.offset as usize);
+        encoded.extend_from_slice(&fragment.bytes);
+        let assembled = fragment.is_last.then(|| meridel_types::decode(&std::mem::take(encoded)));
+        assembled.transpose().map_err(|error| Check::Interface.with(format!("node {node} sends {error}")))
+    }
+
     fn handle_output(&mut self, node: NodeIndex, output: Output) -> Result<(), Violation> {
         match output {
             Output::Send { recipients, message } => {
                 let Node { bank_index, bank, .. } = self.nodes[node];
                 require!(!recipients.contains(&bank), Interface, "node {node} sends to itself");
                 self.check_encoding(node, &message)?;
-                let trigger = self.checker.observe_message(bank_index, &message)?;
+                let assembled = self.assemble_message(node, &recipients, &message)?;
+                let trigger =
+                    self.checker.observe_message(bank_index, assembled.as_ref().unwrap_or(&message))?;
                 trigger.into_iter().for_each(|trigger| self.report_trigger(node, trigger));
                 let framing = Framing::new(&message);
                 for recipient in recipients {
@@ -475,6 +498,7 @@ impl Cluster {
                 }
                 self.handle_response(node, id, response)?;
             }
+            Output::Throttle { bank, lane, duration_us } => self.throttle_peer(node, bank, lane, duration_us),
             Output::Members(members) => {
                 let mut is_member = vec![false; self.config.get_bank_count()];
                 for record in members.iter() {

@@ -9,6 +9,7 @@ mod tests;
 use std::collections::VecDeque;
 
 use meridel_replica::{Lane, Message};
+use meridel_types::BankId;
 use rand::RngExt;
 
 use crate::{
@@ -27,11 +28,13 @@ const PACKET_OVERHEAD_BYTES: u64 = 100;
 const LOOKAHEAD_US: u64 = 100;
 /// For each lane, the limit of the node's send queue.
 const SEND_QUEUE_BYTES: [u64; 2] = [256 << 10, 8 << 20];
-/// What the socket buffers and the path hold besides.
+/// The receive window: what can leave the sender before the recipient reads.
 const SOCKET_BUFFER_BYTES: u64 = 1 << 20;
 /// For each lane, what a turn reads from one peer, and from all peers.
 const READ_QUANTUM_BYTES: [u64; 2] = [16 << 10, 128 << 10];
 const READ_ROUND_BYTES: u64 = 512 << 10;
+/// A node resumes reading a throttled connection at its next tick.
+const TICK_US: u64 = 125 * MILLISECOND_US;
 
 /// The limits of one node's machine. The default has none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -108,6 +111,21 @@ struct Stream {
     read_offset: u64,
     /// When the newest packet arrives.
     arrival_us: u64,
+    throttled_until_us: u64,
+    is_waiting_for_uplink: bool,
+    is_waiting_for_read: bool,
+}
+
+impl Stream {
+    fn count_sendable_bytes(&self) -> u64 {
+        self.flushed_offset.min(self.read_offset + SOCKET_BUFFER_BYTES) - self.sent_offset
+    }
+
+    fn join_uplink(&mut self, id: StreamId, uplink: &mut Port) {
+        if self.count_sendable_bytes() > 0 && !std::mem::replace(&mut self.is_waiting_for_uplink, true) {
+            uplink.streams.push_back(id);
+        }
+    }
 }
 
 /// An uplink or a downlink.
@@ -151,6 +169,7 @@ pub(crate) enum TransportEvent {
     Arrival(StreamId, u64),
     /// Bytes have passed the recipient's downlink.
     Reception(StreamId, u64),
+    ThrottleEnd(StreamId),
 }
 
 /// Consecutive packets of one stream.
@@ -215,8 +234,8 @@ impl Cluster {
         let Interface { streams, unflushed_streams, uplink, .. } = &mut self.nodes[node].interface;
         for id in unflushed_streams.drain(..) {
             let stream = &mut streams[usize::from(id.recipient)][id.lane as usize];
-            uplink.streams.extend((stream.flushed_offset == stream.sent_offset).then_some(id));
             stream.flushed_offset = stream.queued_offset;
+            stream.join_uplink(id, uplink);
         }
         self.serve_uplink(node);
     }
@@ -227,6 +246,7 @@ impl Cluster {
         for stream in &mut streams[recipient] {
             while stream.frames.pop_back_if(|frame| frame.end_offset > stream.sent_offset).is_some() {}
             (stream.queued_offset, stream.flushed_offset) = (stream.sent_offset, stream.sent_offset);
+            stream.is_waiting_for_uplink = false;
         }
         unflushed_streams.retain(|id| usize::from(id.recipient) != recipient);
         uplink.streams.retain(|id| usize::from(id.recipient) != recipient);
@@ -250,9 +270,10 @@ impl Cluster {
             }
             let Some(id) = uplink.streams.pop_front() else { return };
             let stream = &mut streams[usize::from(id.recipient)][id.lane as usize];
-            let segment = Segment::new(stream.flushed_offset - stream.sent_offset, rate_mbit_s);
+            let segment = Segment::new(stream.count_sendable_bytes(), rate_mbit_s);
             stream.sent_offset += segment.byte_count;
-            uplink.streams.extend((stream.sent_offset < stream.flushed_offset).then_some(id));
+            stream.is_waiting_for_uplink = false;
+            stream.join_uplink(id, uplink);
             uplink.free_ns = uplink.free_ns.max(now_ns) + segment.duration_ns;
             let departure_us = uplink.free_ns / 1_000;
             self.nodes[node].usage.uplink_bytes += segment.wire_bytes;
@@ -299,11 +320,33 @@ impl Cluster {
 
     fn receive_bytes(&mut self, id: StreamId, end_offset: u64) {
         let stream = self.get_stream(id);
-        let is_newly_readable =
-            stream.read_offset == stream.received_offset && end_offset > stream.read_offset;
         stream.received_offset = stream.received_offset.max(end_offset);
-        let readable_streams = &mut self.nodes[usize::from(id.recipient)].interface.readable_streams;
-        readable_streams[id.lane as usize].extend(is_newly_readable.then_some(id));
+        self.offer_unread_bytes(id);
+    }
+
+    fn offer_unread_bytes(&mut self, id: StreamId) {
+        let (now_us, stream) = (self.now_us, self.get_stream(id));
+        if stream.read_offset < stream.received_offset
+            && now_us >= stream.throttled_until_us
+            && !std::mem::replace(&mut stream.is_waiting_for_read, true)
+        {
+            self.nodes[usize::from(id.recipient)].interface.readable_streams[id.lane as usize].push_back(id);
+        }
+    }
+
+    /// Makes `node` stop reading a lane of `bank`. The sender stops once the receive window is full.
+    pub fn throttle_peer(&mut self, node: NodeIndex, bank: BankId, lane: Lane, duration_us: u64) {
+        trace!(self, "{node} throttles {lane:?} of {bank} for {duration_us} us");
+        let until_us = (self.now_us + duration_us).next_multiple_of(TICK_US);
+        let Some(peer) = self.checker.find_bank_index(bank) else { return };
+        for sender in std::iter::once(peer).chain(self.nodes[peer].twin) {
+            let id = StreamId::new(sender, node, lane);
+            let stream = self.get_stream(id);
+            (stream.throttled_until_us, stream.is_waiting_for_read) = (until_us, false);
+            self.nodes[node].interface.readable_streams[lane as usize]
+                .retain(|other| other.sender != id.sender);
+            self.schedule_transport_event(until_us, TransportEvent::ThrottleEnd(id));
+        }
     }
 
     pub(crate) fn handle_transport_event(&mut self, event: TransportEvent) -> Result<(), Violation> {
@@ -329,6 +372,10 @@ impl Cluster {
                 self.receive_bytes(id, end_offset);
                 id.recipient.into()
             }
+            TransportEvent::ThrottleEnd(id) => {
+                self.offer_unread_bytes(id);
+                id.recipient.into()
+            }
         };
         self.serve_downlink(recipient);
         if self.nodes[recipient].interface.has_unread_bytes() { self.wake_node(recipient) } else { Ok(()) }
@@ -341,7 +388,8 @@ impl Cluster {
             let mut round_bytes = 0;
             for _ in 0..self.nodes[node].interface.readable_streams[lane].len() {
                 let Some(id) = self.nodes[node].interface.readable_streams[lane].pop_front() else { break };
-                let stream = self.get_stream(id);
+                let Interface { streams, uplink, .. } = &mut self.nodes[usize::from(id.sender)].interface;
+                let stream = &mut streams[node][lane];
                 let byte_count = (stream.received_offset - stream.read_offset).min(quantum_bytes);
                 stream.read_offset += byte_count;
                 while let Some(frame) =
@@ -350,13 +398,25 @@ impl Cluster {
                     let input = Input::Message { sender: id.sender.into(), message: frame.message };
                     inputs.extend((frame.run == run).then_some(input));
                 }
-                let has_more_bytes = stream.read_offset < stream.received_offset;
-                self.nodes[node].interface.readable_streams[lane].extend(has_more_bytes.then_some(id));
+                stream.is_waiting_for_read = false;
+                stream.join_uplink(id, uplink);
+                self.serve_uplink(id.sender.into());
+                self.offer_unread_bytes(id);
                 self.nodes[node].processor.add_cost(SYSTEM_CALL_NS + byte_count * RECEIVED_BYTE_NS);
                 round_bytes += byte_count;
                 if round_bytes >= READ_ROUND_BYTES {
                     break;
                 }
+            }
+        }
+    }
+
+    /// Ends the throttles of a node that has stopped.
+    pub(crate) fn end_throttles(&mut self, node: NodeIndex) {
+        for sender in 0..self.nodes.len() {
+            for id in [Lane::Control, Lane::Payload].map(|lane| StreamId::new(sender, node, lane)) {
+                self.get_stream(id).throttled_until_us = 0;
+                self.offer_unread_bytes(id);
             }
         }
     }

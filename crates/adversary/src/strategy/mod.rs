@@ -325,6 +325,7 @@ impl MessageKind {
             Message::EntryResponse(_) => Self::EntryResponse,
             Message::RecoveryRequest { .. } => Self::RecoveryRequest,
             Message::RecoveryAnswer(_) => Self::RecoveryAnswer,
+            _ => Self::Any,
         }
     }
 

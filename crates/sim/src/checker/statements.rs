@@ -112,6 +112,7 @@ impl Checker {
     pub(crate) fn observe_blocks(&mut self, message: &Message) {
         match message {
             Message::Proposal(proposal) => _ = self.record_proposal(proposal),
+            Message::CompactProposal(compact) => _ = self.record_proposal(&compact.proposal),
             Message::Relay(relay) => self.observe_blocks(&relay.message.to_message()),
             Message::SyncResponse(response) => {
                 response.proposals.iter().for_each(|proposal| _ = self.record_proposal(proposal));
@@ -142,6 +143,9 @@ impl Checker {
     ) -> Result<Option<Trigger>, Violation> {
         match message {
             Message::Proposal(proposal) => return self.observe_proposal(bank_index, proposal).map(Some),
+            Message::CompactProposal(compact) => {
+                return self.observe_proposal(bank_index, &compact.proposal).map(Some);
+            }
             Message::Relay(relay) => return self.observe_message(bank_index, &relay.message.to_message()),
             Message::Vote(vote) => return self.observe_vote(bank_index, &vote.statement),
             Message::Timeout(timeout) => {
@@ -249,8 +253,9 @@ impl Checker {
             let (voter, view) = (&self.voters[bank_index], Some(&rank.view));
             let (earlier, timed_out) = (voter.earlier_views.get(&epoch), voter.timed_out_views.get(&epoch));
             require!(view > earlier, Fence, "{}; an earlier run voted in view {earlier:?}", describe());
+            // A block can wait in the send budget past its leader's timeout. It is no vote.
             require!(
-                view > timed_out,
+                view > timed_out || kind == StatementKind::Proposal,
                 VoteAfterTimeout,
                 "{} after a timeout in view {timed_out:?}",
                 describe()

@@ -1,12 +1,12 @@
 use meridel_replica::Progress;
 
 use super::*;
-use crate::{ClusterConfig, RuleAction, SECOND_US};
+use crate::{ClusterConfig, RuleAction, SECOND_US, get_bank};
 
 const LATENCY_US: u64 = 400;
-const BULK_BYTES: u64 = 1_000 * PACKET_BYTES;
-/// A thousand packets of 1,500 bytes at 10 Mbit/s.
-const BULK_US: u64 = 1_200 * MILLISECOND_US;
+const BULK_BYTES: u64 = 300 * PACKET_BYTES;
+/// 300 packets of 1,500 bytes at 10 Mbit/s.
+const BULK_US: u64 = 360 * MILLISECOND_US;
 
 /// Returns paused nodes with the given uplinks and downlinks, so that only the test sends and nobody reads.
 fn build_cluster(rates_mbit_s: [(u64, u64); 4]) -> Cluster {
@@ -56,7 +56,7 @@ fn the_slower_link_sets_the_transfer_time() {
         assert_reception_time(&mut cluster, id, BULK_US);
         assert_eq!(
             (cluster.get_usage(0).uplink_bytes, cluster.get_usage(1).downlink_bytes),
-            (1_500_000, 1_500_000)
+            (450_000, 450_000)
         );
     }
 }
@@ -88,6 +88,19 @@ fn a_recipient_that_does_not_read_fills_the_send_queue() {
         cluster.run_for(SECOND_US).unwrap();
     }
     assert_eq!(cluster.get_usage(0).dropped_count, 5);
+}
+
+#[test]
+fn a_throttled_sender_stops_at_the_receive_window_and_continues_afterwards() {
+    let mut cluster = build_cluster([(1_000, 1_000); 4]);
+    cluster.resume_node(1).unwrap();
+    cluster.throttle_peer(1, get_bank(0), Lane::Payload, SECOND_US);
+    let id = send_bytes(&mut cluster, 0, 1, Lane::Payload, 3 * SOCKET_BUFFER_BYTES);
+    cluster.run_for(SECOND_US - 1).unwrap();
+    let stream = cluster.get_stream(id);
+    assert_eq!((stream.sent_offset, stream.read_offset), (SOCKET_BUFFER_BYTES, 0));
+    cluster.run_for(30 * MILLISECOND_US).unwrap();
+    assert_eq!(cluster.get_stream(id).read_offset, 3 * SOCKET_BUFFER_BYTES);
 }
 
 #[test]

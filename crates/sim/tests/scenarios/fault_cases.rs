@@ -174,6 +174,10 @@ fn one_vote_twice_is_no_proof() -> TestResult {
 fn a_vote_with_other_signature_bytes_is_no_offence_and_counts_once() -> TestResult {
     let mut cluster = start_cluster(4, 1)?;
     let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
+    // A commit vote on that block would pass for one on the batch.
+    cluster.wait_until("the first block has committed", |cluster| {
+        (0..4).all(|node| cluster.get_status(node).committed_rank.height > 0)
+    })?;
     followers[1..].iter().for_each(|&node| cluster.pause_node(node));
     let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::PrepareVote], &[leader]);
     cluster.submit_batch(leader, "batch");

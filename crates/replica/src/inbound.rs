@@ -1,0 +1,123 @@
+//! What happens to a peer's message before it is dispatched: its sender's budget, and reassembly.
+
+use meridel_types::{BankId, decode};
+
+use crate::{
+    Fallible, Fragment, Lane, Message, Output, Replica, Store, deferred::DeferredMessage,
+    fragments::Assembled, leader::INTERVAL_PER_VOTER_US, replica::Disposition, waste::MESSAGE_COSTS,
+};
+
+/// Three times the cost of a vote: a voter sends two for each block.
+const VOTE_BYTES_PER_BLOCK: u64 = 1_500;
+const MIN_THROTTLE_US: u64 = 100_000;
+const RECEIVING_TIMEOUT_US: u64 = 1_000_000;
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn receive_message(&mut self, sender: BankId, message: Message) -> Fallible {
+        if let Message::Fragment(fragment) = &message {
+            return self.receive_fragment(sender, fragment);
+        }
+        let lane = message.get_lane();
+        if !self.charge_peer(sender, lane, message.compute_encoded_length()) {
+            return Ok(());
+        }
+        let sync_bytes = matches!(message, Message::SyncResponse(_) | Message::EntryResponse(_))
+            .then(|| (message.compute_encoded_length(), self.get_progress(), self.fetcher.target.is_some()));
+        if self.dispatch_message(sender, &message)? == Disposition::Deferred {
+            self.deferred.push_message(sender, DeferredMessage::new(message, self.now.monotonic_us));
+            self.schedule_tick();
+        }
+        if let Some((byte_count, progress, was_fetching)) = sync_bytes
+            && (was_fetching || self.is_recovering() || self.get_progress() != progress)
+        {
+            self.refund_payload(sender, byte_count);
+        }
+        Ok(())
+    }
+
+    /// A message is charged as a whole, so that the budget never cuts off a solicited one.
+    fn receive_fragment(&mut self, sender: BankId, fragment: &Fragment) -> Fallible {
+        let now_us = self.now.monotonic_us;
+        let Some(peer) = self.peers.by_bank.get_mut(&sender) else { return Ok(()) };
+        let wasted_bytes = match peer.assembler.push_fragment(fragment, now_us) {
+            Assembled::Incomplete => return Ok(()),
+            Assembled::Abandoned(byte_count) => byte_count,
+            Assembled::Complete(encoded) if now_us < peer.throttled_until_us[Lane::Payload as usize] => {
+                encoded.len()
+            }
+            Assembled::Complete(encoded) => match decode(&encoded) {
+                Ok(Message::Fragment(_)) | Err(_) => encoded.len(),
+                Ok(message) => return self.receive_message(sender, message),
+            },
+        };
+        self.charge_peer(sender, Lane::Payload, wasted_bytes);
+        Ok(())
+    }
+
+    /// Returns true while a large message of `bank` is arriving.
+    pub(crate) fn is_receiving_from(&self, bank: BankId) -> bool {
+        let last_us = self.peers.by_bank.get(&bank).and_then(|peer| peer.assembler.get_last_fragment_us());
+        last_us.is_some_and(|last_us| self.now.monotonic_us < last_us + RECEIVING_TIMEOUT_US)
+    }
+
+    /// Returns false if the peer is throttled. The leader never is: it can waste its view anyway.
+    fn charge_peer(&mut self, bank: BankId, lane: Lane, byte_count: usize) -> bool {
+        let (now_us, membership) = (self.now.monotonic_us, &self.epoch.membership);
+        if bank == self.view.leader {
+            return true;
+        }
+        // A correct voter sends votes for every block, and copies of batches that clients send to several nodes.
+        let earned_bytes = match lane {
+            _ if membership.find_index(bank).is_none() => 0,
+            Lane::Control => {
+                now_us / (INTERVAL_PER_VOTER_US * membership.get_voter_count() as u64) * VOTE_BYTES_PER_BLOCK
+            }
+            Lane::Payload => self.peers.committed_bytes / 2,
+        };
+        let Some(peer) = self.peers.by_bank.get_mut(&bank) else { return false };
+        let waste = &mut peer.waste[lane as usize];
+        waste.charge_bytes(byte_count + MESSAGE_COSTS[lane as usize], earned_bytes, now_us);
+        if now_us < peer.throttled_until_us[lane as usize] {
+            return false;
+        }
+        if waste.find_excess_us().is_some() && !self.peers.indebted.contains(&(bank, lane)) {
+            self.peers.indebted.push((bank, lane));
+        }
+        true
+    }
+
+    /// Runs once the messages of a turn have earned their refunds.
+    pub(crate) fn throttle_indebted_peers(&mut self) {
+        for (bank, lane) in std::mem::take(&mut self.peers.indebted) {
+            if let Some(peer) = self.peers.by_bank.get_mut(&bank)
+                && let Some(excess_us) = peer.waste[lane as usize].find_excess_us()
+            {
+                let duration_us = excess_us.max(MIN_THROTTLE_US);
+                peer.throttled_until_us[lane as usize] = self.now.monotonic_us + duration_us;
+                self.outputs.push(Output::Throttle { bank, lane, duration_us });
+                self.count_event("throttled_peers");
+            }
+        }
+    }
+
+    /// A correct voter can be throttled too, as after many stale forwards, and must still be able to lead.
+    pub(crate) fn release_leader_throttle(&mut self) {
+        let Some(peer) = self.peers.by_bank.get_mut(&self.view.leader) else { return };
+        for lane in [Lane::Control, Lane::Payload] {
+            if std::mem::take(&mut peer.throttled_until_us[lane as usize]) > self.now.monotonic_us {
+                self.outputs.push(Output::Throttle { bank: self.view.leader, lane, duration_us: 0 });
+            }
+        }
+    }
+
+    pub(crate) fn refund_peer(&mut self, bank: BankId, lane: Lane, byte_count: usize) {
+        if let Some(peer) = self.peers.by_bank.get_mut(&bank) {
+            // Also for the probe that follows payload.
+            peer.waste[lane as usize].refund_bytes(byte_count + 2 * MESSAGE_COSTS[lane as usize] + 32);
+        }
+    }
+
+    pub(crate) fn refund_payload(&mut self, bank: BankId, byte_count: usize) {
+        self.refund_peer(bank, Lane::Payload, byte_count);
+    }
+}
