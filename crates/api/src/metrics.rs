@@ -66,7 +66,7 @@ impl From<&Request> for RequestKind {
             Request::GetEpochLinks { first_epoch: u64::MAX } => Self::Status,
             Request::GetEpochLinks { .. } => Self::EpochLinks,
             Request::GetConsistencyProof { .. } => Self::ConsistencyProof,
-            Request::GetNodeStatus => Self::Status,
+            Request::GetNodeStatus | Request::GetRetiredNodeStatus => Self::Status,
             Request::RaiseFlag(_) | Request::ListFlags | Request::ApplyRecoveryOrder(_) => Self::Operator,
         }
     }

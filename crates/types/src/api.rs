@@ -26,13 +26,16 @@ define_formats! {
         /// Answered with a page of the links that close `first_epoch` and later epochs.
         GetEpochLinks { first_epoch: u64 },
         GetConsistencyProof { old_size: u64, new_size: u64 },
-        GetNodeStatus,
+        /// Asked for the status in the encoding of 0.1.0, and is refused. A new tag for each encoding
+        /// gives an older client a clear error, and leaves its other requests working.
+        GetRetiredNodeStatus,
         /// Operators only. Answered with the flag's verdict.
         RaiseFlag(Box<Accusation>),
         /// Operators only.
         ListFlags,
         /// Operators only. Answered with the node's status.
         ApplyRecoveryOrder(Box<SignedRecoveryOrder>),
+        GetNodeStatus,
     }
 
     pub enum Response {

@@ -10,7 +10,11 @@ use std::{
 
 use meridel_devnet::Devnet;
 use meridel_keystore::generate_token;
-use meridel_types::api::STREAM_PREAMBLE;
+use meridel_types::{
+    ErrorCode,
+    api::{Response, STREAM_PREAMBLE, ServerFrame},
+    decode, encode,
+};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
@@ -143,4 +147,22 @@ fn backup_and_restore_accept_the_root_of_a_new_volume() {
     fs::remove_dir_all(&data_directory).unwrap();
     fs::create_dir_all(data_directory.join("lost+found")).unwrap();
     workspace.run_json(&format!("restore {config} --backup-directory volume"));
+}
+
+#[test]
+fn client_of_the_first_release_is_told_why_it_gets_no_status() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    let mut socket = TcpStream::connect(&devnet.get_node(0).get_member().addresses.stream).unwrap();
+    // The frame tag, the id and the request tag, as 0.1.0 writes them.
+    socket.write_all(&encode(&(*b"MERIDEL\x01", encode(&(0u8, 5u64, 7u8))))).unwrap();
+    let mut head = [0; 12];
+    socket.read_exact(&mut head).unwrap();
+    let mut frame = vec![0; decode::<u32>(&head[8..]).unwrap() as usize];
+    socket.read_exact(&mut frame).unwrap();
+    let frame = decode(&frame).unwrap();
+    assert!(
+        matches!(&frame, ServerFrame::Response { id: 5, response: Response::Error(error) } if error.code == ErrorCode::UnsupportedVersion),
+        "{frame:?}"
+    );
 }
