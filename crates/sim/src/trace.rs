@@ -103,6 +103,8 @@ pub fn describe_message(message: &Message) -> String {
             format!("RecoveryRequest {}", describe_progress(progress))
         }
         Message::RecoveryAnswer(answer) => format!("RecoveryAnswer {}", describe_progress(&answer.progress)),
+        Message::Fragment(fragment) => format!("Fragment {} is_last={}", fragment.offset, fragment.is_last),
+        Message::LargeBatch(batch) => format!("LargeBatch {}/{}", batch.debtor, batch.batch_id),
         message => format!("{:.200}", format!("{message:?}")),
     }
 }

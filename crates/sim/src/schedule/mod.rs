@@ -39,20 +39,12 @@ pub struct ScheduleOptions {
     pub max_voter_count: usize,
     /// Real BLS signatures are too slow for more than a few schedules.
     pub allows_bls: bool,
-    /// Draws bursts and periods of excess load.
-    pub allows_overload: bool,
     pub is_traced: bool,
 }
 
 impl Default for ScheduleOptions {
     fn default() -> Self {
-        Self {
-            voter_count: None,
-            max_voter_count: 151,
-            allows_bls: true,
-            allows_overload: false,
-            is_traced: false,
-        }
+        Self { voter_count: None, max_voter_count: 151, allows_bls: true, is_traced: false }
     }
 }
 
@@ -107,7 +99,7 @@ impl Schedule {
         let mut random = Random::seed_from_u64(seed);
         let mut cluster = Cluster::new(plan::draw_config(&mut random, options), random.random());
         trace!(cluster, "{:?}", cluster.config);
-        let plan = Plan::draw(&mut cluster, options);
+        let plan = Plan::draw(&mut cluster);
         trace!(cluster, "{:?}, dead nodes {:?}", plan.fault_model, plan.dead_nodes);
         let is_in_genesis = |&node: &NodeIndex| cluster.nodes[node].bank_index < cluster.config.voter_count;
         Self {

@@ -195,7 +195,7 @@ fn set_generated_strategy(cluster: &mut Cluster, voters: &[NodeIndex], members: 
 
 impl Plan {
     /// Also makes nodes of `cluster` faulty.
-    pub fn draw(cluster: &mut Cluster, options: &ScheduleOptions) -> Self {
+    pub fn draw(cluster: &mut Cluster) -> Self {
         let (voter_count, fault_bound) =
             (cluster.config.voter_count, usize::from(cluster.config.fault_bound));
         let safety_limit = voter_count - 2 * fault_bound - 1;
@@ -219,8 +219,8 @@ impl Plan {
             hostile_members,
             step_count: if random.random_bool(0.02) { 200 } else { random.random_range(5..30) },
             split_step: is_split.then(|| random.random_range(0..3)),
-            has_excess_load: random.random_bool(0.05) && options.allows_overload,
-            is_overload_checked: random.random_bool(0.15) && options.allows_overload,
+            has_excess_load: random.random_bool(0.05),
+            is_overload_checked: random.random_bool(0.15),
             max_step_delay_us: choose(random, &[2, 10, 40, 150]) * MILLISECOND_US,
             max_fault_duration_us: choose(random, &[30, 200, 200, 1_000]) * MILLISECOND_US,
             trigger_probability: choose(random, &[0.0, 0.3, 0.7]),
