@@ -324,8 +324,10 @@ pub(crate) fn parse_pacs(
     // These serve a rejection too, so an unreadable identifier is reported later, with its transfer.
     let transactions =
         message.transactions.iter().map(|&transaction| read_identifiers(transaction).unwrap_or_default());
+    let (message_id, stated_id) = (message.read_message_id()?, message.group_header.get_text("MsgId")?);
     let original = OriginalMessage {
-        message_id: message.read_message_id()?,
+        placeholder_id: (stated_id != message_id).then_some(stated_id),
+        message_id,
         message_name: message.name.to_owned(),
         transactions: transactions.collect(),
     };

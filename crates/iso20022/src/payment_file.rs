@@ -44,6 +44,9 @@ pub enum FileFormat {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OriginalMessage {
     pub message_id: String,
+    /// The `MsgId`, such as `NONREF`, if `message_id` replaces it. Version 0.1.0 took it as the batch id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub placeholder_id: Option<String>,
     /// Such as `pacs.009.001.08`.
     pub message_name: String,
     pub transactions: Vec<OriginalTransaction>,
@@ -203,6 +206,7 @@ impl OriginalMessage {
         });
         Self {
             message_id: batch_id.into(),
+            placeholder_id: None,
             message_name: NOT_PROVIDED.into(),
             transactions: transactions.collect(),
         }

@@ -136,7 +136,7 @@ impl StatusReport {
     }
 
     pub fn to_xml(&self, created_at_ms: u64) -> String {
-        let OriginalMessage { message_id, message_name, transactions } = &self.original;
+        let OriginalMessage { message_id, message_name, transactions, .. } = &self.original;
         let codes: Vec<&str> = self.statuses.iter().map(PaymentStatus::get_iso_code).collect();
         let report_id = Hash::digest_value("meridel/status-report/1", &(message_id, codes, created_at_ms));
         let mut xml = XmlWriter::start_document("pacs.002.001.10");

@@ -111,6 +111,7 @@ impl Journal {
         let is_related = |(_, entry): &(u64, Entry)| {
             matches!(&entry.body, EntryBody::Batch { batch: other, .. }
                 if normalize_batch_id(&other.batch_id) == normalize_batch_id(&batch.batch_id)
+ || payment.original.placeholder_id.as_ref() == Some(&other.batch_id)
                     || other.transfers.iter().any(|transfer| transfer.uetr.is_some_and(|uetr| uetrs.contains(&uetr))))
         };
         let (mut reader, mut related) = (self.client.read_history(start, ledger).with_end(end), Vec::new());
@@ -244,10 +245,25 @@ fn find_id_use(records: Records, payment: &Payment) -> Result<Option<Finding>> {
     if let Some(copy) = copies.max_by_key(rank_copy) {
         return Ok(Some(Finding::Retry { position: copy.position }));
     }
+    if let Some(finding) = find_placeholder_copy(records, payment)? {
+        return Ok(Some(finding));
+    }
     Ok(ordered.last().map(|other| {
         let reserved_until_ms = if other.batch_id == batch.batch_id { other.window_end_ms } else { 0 };
         Finding::Conflict { position: other.position, reserved_until_ms }
     }))
+}
+
+/// Finds a copy that version 0.1.0 ordered under the message's placeholder `MsgId`. With another date,
+/// equal transfers may be a repetition or a new payment, so they are neither paid nor confirmed.
+fn find_placeholder_copy(records: Records, payment: &Payment) -> Result<Option<Finding>> {
+    let Some(placeholder_id) = &payment.original.placeholder_id else { return Ok(None) };
+    let mut copies = history::list_ordered_batches(records, placeholder_id)?;
+    copies.retain(|copy| copy.has_settled_transfer && copy.fingerprint.is_same_payment(&payment.fingerprint));
+    let retry = copies.iter().find(|copy| copy.window_end_ms == payment.batch.get_window_ms().end);
+    let conflict =
+        copies.last().map(|copy| Finding::Conflict { position: copy.position, reserved_until_ms: 0 });
+    Ok(retry.map(|copy| Finding::Retry { position: copy.position }).or(conflict))
 }
 
 fn find_earlier_use(records: Records, payment: &Payment) -> Result<Option<Finding>> {

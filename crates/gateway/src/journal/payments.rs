@@ -156,6 +156,13 @@ fn admit_payment(
     allows_new: bool,
 ) -> Result<Admission> {
     let batch = &payment.batch;
+    // Version 0.1.0 may have accepted this message under its placeholder `MsgId`.
+    if let Some(placeholder_id) = &payment.original.placeholder_id {
+        let mut others = list_payments(records, placeholder_id)?.into_iter();
+        if let Some(stored) = others.find(|stored| stored.result.is_none() && is_retry(stored, &payment)) {
+            return Ok(Admission::Accepted(stored));
+        }
+    }
     // A refused payment leaves its id free, and is checked again if it is sent again.
     let (mut holders, refused): (Vec<_>, Vec<_>) = list_payments(records, &batch.batch_id)?
         .into_iter()

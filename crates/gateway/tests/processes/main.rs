@@ -68,6 +68,7 @@ fn list_tests() -> Vec<Trial> {
         times::index_is_rebuilt_after_ledger_time_is_reset,
         times::pruning_forgets_only_finished_payments,
         upgrade::version_1_journal_keeps_every_result_and_pays_every_pending_payment,
+        upgrade::message_that_had_a_placeholder_as_its_batch_id_is_still_a_retry,
         upgrade::damaged_version_1_journal_is_left_unchanged
     ];
     trials.extend(ignored);

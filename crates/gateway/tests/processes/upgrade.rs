@@ -148,3 +148,29 @@ pub fn damaged_version_1_journal_is_left_unchanged() {
     journal.0.execute("UPDATE payments SET batch = ?", [encode(&batch)]).unwrap();
     assert_eq!(cluster.start_gateway(0).get_path("/v1/backlog").to_json()["pending_payments"], 1);
 }
+
+/// Version 0.1.0 took `NONREF` as the batch id, where `BizMsgIdr` is taken now.
+pub fn message_that_had_a_placeholder_as_its_batch_id_is_still_a_retry() {
+    let build_message = |header_id: &str, amount| {
+        let header = format!(
+            "<AppHdr xmlns='urn:iso:std:iso:20022:tech:xsd:head.001.001.02'><BizMsgIdr>{header_id}</BizMsgIdr></AppHdr>"
+        );
+        format!("<Envelope>{header}{}</Envelope>", build_pacs_without_uetrs("NONREF", &[(1, amount)]))
+    };
+    let (cluster, message) = (Cluster::create(), build_message("first", 1));
+    let (batch, original) = parse_message(&cluster, &build_pacs_without_uetrs("NONREF", &[(1, 1)]));
+    assert_eq!(batch.batch_id, "NONREF");
+    OldJournal::create(&cluster).add_message(&batch, &original, None);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_xml("wait_ms=0", &message).status, 202);
+    cluster.start_nodes();
+    gateway.wait_for_empty_backlog();
+    drop(gateway);
+
+    cluster.delete_journal();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_xml("", &change_creation_date(&message, 1)).list_codes(), ["AM05"]);
+    assert_eq!(gateway.post_xml("", &message).list_elements("ClrSysRef"), ["0-0"]);
+    assert_eq!(gateway.post_xml("", &build_message("second", 2)).list_codes(), ["ACSC"]);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 300);
+}
