@@ -93,3 +93,30 @@ needed a UETR index in the ledger. It needs far less: the ledger only has to kno
 
 Without the check, the test `concurrent_journals_of_one_bank_pay_each_uetr_once` fails.
 The measurements above predate the shared journal.
+
+The ledger's UETR rule has since replaced `uetr_check` and the reservations: see [gateway-payments.md](gateway-payments.md).
+
+## Damage
+
+One flipped bit in the main file turned 1,250.00 into 10,738,668.24, which was signed and settled. One in the write-ahead log dropped
+19 of 20 accepted payments. SQLite has no checksums in its main file, and takes a bad frame for the end of its log. A third case follows
+from the first: a damaged index makes a lookup miss, and a missed UETR or batch id is paid again.
+
+| Option | Verdict |
+|---|---|
+| A checksum in each row | Shows an altered row, but not one that the index no longer reaches. |
+| That, and `PRAGMA integrity_check` at each start | Reads the whole journal for every `meridel submit`, and covers nothing after the start. Used only for the conversion from version 1. |
+| Page checksums (`cksumvfs`, SQLCipher) | The first is not in the bundled library, and a port needs an unsafe VFS; the second needs OpenSSL. Not built. |
+| An own log, as in a node | Two programs share the journal, so it would need its own locking between processes, and an index on disk. Not built. |
+| One ordered table in which each checksum also covers the next key (**chosen**) | A read verifies its predecessor, so absence is proved too, as with NSEC records in DNS. An insert is a read and two writes. |
+
+- The next key is not stored: the read takes it from the next row. That keeps a UETR's row near 35 bytes instead of 60.
+- `secure_delete` is on, because a damaged pointer could otherwise reach a freed row whose checksum is still valid.
+- Nothing inside the database can show that its last commits are gone. So a 16-byte file holds the commit count, and is synced after each
+  commit and before any answer. That is a second sync for each commit.
+- A damaged journal stops the gateway. Going on with the remainder would need a way to tell the bank which messages are missing, and the
+  recovery is simple: every message can be sent again under its old id.
+- Version 1 has no checksums. Its conversion compares a finished payment with its receipt, and a pending one that has UETRs with the hash
+  in its reservation. An amount that was altered before the upgrade in a pending payment without UETRs cannot be detected.
+
+The unit test flips one bit in every byte of a small database in turn, and requires an error or the right answer from every lookup.

@@ -187,7 +187,7 @@ impl Records<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::{collections::BTreeMap, fs};
+    use std::{collections::BTreeMap, fs, os::unix::fs::FileExt};
 
     use meridel_types::Hash;
 
@@ -239,15 +239,16 @@ mod tests {
         drop(connection);
 
         let (original, mut error_count) = (fs::read(&path).unwrap(), 0);
-        for offset in 0..original.len() {
-            let mut damaged = original.clone();
-            damaged[offset] ^= 1 << (Hash::digest_value("bit", &offset).0[0] % 8);
-            fs::write(&path, damaged).unwrap();
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        for (offset, &byte) in (0u64..).zip(&original) {
+            let bit = 1 << (Hash::digest_value("bit", &offset).0[0] % 8);
+            file.write_all_at(&[byte ^ bit], offset).unwrap();
             let connection = Connection::open(&path).unwrap();
             let result = connection.execute_batch(&format!("{DAMAGE_SETTINGS} BEGIN")).map_err(Into::into);
             let context = format!("offset {offset}");
             let result = result.and_then(|()| compare_records(Records(&connection), &expected, &context));
             error_count += usize::from(result.is_err());
+            file.write_all_at(&[byte], offset).unwrap();
         }
         assert!(error_count > original.len() / 5, "{error_count} errors in {} bytes", original.len());
     }
