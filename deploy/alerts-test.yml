@@ -100,16 +100,41 @@ tests:
   - interval: 1m
     input_series:
       - { series: 'meridel_phase{phase="observing"}', values: 1x9 0x9 }
-      - { series: 'meridel_phase{phase="catching_up"}', values: 0x9 1x9 }
+      - { series: 'meridel_phase{phase="catching_up"}', values: 0x9 1 0 1 0 1 0 1 0 1 0 }
+      - { series: 'meridel_phase{phase="recovering"}', values: 0x9 0 1 0 1 0 1 0 1 0 1 }
     alert_rule_test:
       - { alertname: MeridelNodeNotReady, eval_time: 9m }
       - { alertname: MeridelNodeNotReady, eval_time: 12m }
       - alertname: MeridelNodeNotReady
         eval_time: 16m
         exp_alerts:
-          - exp_labels: { severity: warning, phase: catching_up }
+          - exp_labels: { severity: warning }
             exp_annotations:
-              summary: "The node has been in phase catching_up for 5 minutes."
+              summary: "The node has neither voted nor observed for 5 minutes."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_full_copies', values: 8x9 7x9 }
+      - { series: 'meridel_fault_bound', values: 7x19 }
+    alert_rule_test:
+      - { alertname: MeridelHistoryAtRisk, eval_time: 9m }
+      - alertname: MeridelHistoryAtRisk
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "Only 7 voters report the whole history, fewer than f + 1. Replace no disk."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_missing_entries', values: 0x19 900-10x29 600x19 }
+    alert_rule_test:
+      - { alertname: MeridelHistoryIncomplete, eval_time: 19m }
+      - { alertname: MeridelHistoryIncomplete, eval_time: 49m }
+      - alertname: MeridelHistoryIncomplete
+        eval_time: 67m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "The node lacks entries, and no peer supplies them."
   - interval: 1m
     input_series:
       - { series: 'meridel_data_loss', values: 0x9 1x9 }

@@ -49,17 +49,29 @@ groups:
         annotations:
           summary: "One more voter failure stops progress."
       - alert: MeridelNodeNotReady
-        expr: meridel_phase{phase=~"recovering|catching_up|fenced"} == 1
+        expr: sum without (phase) (meridel_phase{phase=~"voting|observing"}) == 0
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The node has been in phase {{ $labels.phase }} for 5 minutes."
+          summary: "The node has neither voted nor observed for 5 minutes."
       - alert: MeridelDataLoss
         expr: meridel_data_loss == 1
         for: 5m
         labels: { severity: critical }
         annotations:
           summary: "The node lost data and has not recovered. It counts among the f faulty voters."
+      - alert: MeridelHistoryAtRisk
+        expr: meridel_full_copies <= meridel_fault_bound
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Only {{ $value }} voters report the whole history, fewer than f + 1. Replace no disk."
+      - alert: MeridelHistoryIncomplete
+        expr: meridel_missing_entries > 0 and resets(meridel_missing_entries[5m]) == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The node lacks entries, and no peer supplies them."
       - alert: MeridelLedgerStalled
         expr: >-
           meridel_mempool_items > 0 and changes(meridel_ledger_time_seconds[2m]) == 0 and meridel_halted == 0

@@ -156,7 +156,7 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Succeeds if the node's phase is voting or observing.
+      summary: Succeeds if the node's phase is voting or observing, it lacks no entry, and it has no data loss mark.
       security: []
       responses:
         "200": { $ref: "#/components/responses/Ok" }
@@ -908,7 +908,7 @@ components:
     NodeStatus:
       type: object
       additionalProperties: false
-      required: [chain_id, bank, phase, data_loss_id, epoch, view, leader, voter_count, fault_bound, quorum, exclusions_left, halt, excluded, ledger_size, missing_entry_count, ledger_time_ms, rules_version, allowances, history_root, committed_rank, uncommitted_batch_count, mempool_count, mempool_bytes, view_timeout_us, clock_ms, peers, counters]
+      required: [chain_id, bank, phase, data_loss_id, epoch, view, leader, voter_count, fault_bound, quorum, exclusions_left, halt, excluded, ledger_size, missing_entry_count, full_copy_count, ledger_time_ms, rules_version, allowances, history_root, committed_rank, uncommitted_batch_count, mempool_count, mempool_bytes, view_timeout_us, clock_ms, peers, counters]
       properties:
         chain_id: { $ref: "#/components/schemas/Hex32" }
         bank: { $ref: "#/components/schemas/BankId" }
@@ -930,7 +930,8 @@ components:
         history_root: { $ref: "#/components/schemas/Hex32" }
         committed_rank: { $ref: "#/components/schemas/Rank" }
         uncommitted_batch_count: { type: integer, minimum: 0 }
-        missing_entry_count: { type: integer, minimum: 0, description: Entries below ledger_size that the node has yet to fetch after a state sync. }
+        missing_entry_count: { type: integer, minimum: 0, description: "Entries below ledger_size that the node has yet to fetch, plus its damaged pages." }
+        full_copy_count: { type: integer, minimum: 0, description: "Connected voters, this node included, that report the whole history." }
         mempool_count: { type: integer, minimum: 0 }
         mempool_bytes: { type: integer, minimum: 0 }
         view_timeout_us: { type: integer, minimum: 0 }

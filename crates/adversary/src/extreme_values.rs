@@ -246,6 +246,10 @@ impl ExtremeValues {
                 self.mutate_fields(&mut [&mut request.start, &mut request.end, &mut request.size])
             }
             Message::EntryResponse(range) => self.mutate_fields(&mut [&mut Arc::make_mut(range).size]),
+            Message::RepairRequest(range) | Message::RepairResponse { range, .. } => {
+                self.mutate_fields(&mut [&mut range.position, &mut range.offset])
+            }
+            Message::HistoryReport { is_full } => *is_full = !*is_full,
             Message::SyncResponse(response) => self.mutate_sync_response(Arc::make_mut(response)),
             Message::RecoveryRequest { progress, .. } => self.mutate_progress(progress),
             Message::RecoveryAnswer(answer) => {

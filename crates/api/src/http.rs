@@ -12,7 +12,7 @@ use axum::{
 };
 use meridel_types::{
     BankId, Error, ErrorCode, Halt, Item, ReadQuery,
-    api::{FlagList, MAX_REQUEST_BYTES, NodePhase, NodeStatus, Request, Response},
+    api::{FlagList, MAX_REQUEST_BYTES, NodeStatus, Request, Response},
 };
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
@@ -42,7 +42,7 @@ const PUBLIC_FILES: [(&str, &str, &str); 5] = [
     ("/openapi.yaml", "application/yaml", include_str!("../openapi.yaml")),
 ];
 
-pub(crate) type LastProbe = Mutex<Option<(Instant, Result<NodePhase, Error>)>>;
+pub(crate) type LastProbe = Mutex<Option<(Instant, Result<Result<(), Error>, Error>)>>;
 type HttpResult<T = HttpResponse> = Result<T, HttpError>;
 type Body = LimitedBody<MAX_BODY_BYTES>;
 
@@ -243,25 +243,24 @@ async fn get_metrics(caller: Authorized) -> HttpResult {
 
 /// Succeeds if the node's loop answers.
 async fn check_health(State(shared): State<Arc<Shared>>) -> HttpResult<Json<Value>> {
-    probe_phase(&shared).await?;
+    _ = probe_readiness(&shared).await?;
     Ok(Json(json!({ "status": "ok" })))
 }
 
 /// Succeeds if the node has caught up and, as a voter, can vote. A halt does not make it fail.
 async fn check_readiness(State(shared): State<Arc<Shared>>) -> HttpResult<Json<Value>> {
-    match probe_phase(&shared).await? {
-        NodePhase::Voting | NodePhase::Observing => Ok(Json(json!({ "status": "ok" }))),
-        phase => Err(ErrorCode::Unavailable.with(format!("the node's phase is {}", json!(phase))).into()),
-    }
+    probe_readiness(&shared).await??;
+    Ok(Json(json!({ "status": "ok" })))
 }
 
 /// Probes need no credentials, so they share one call of the node for each `PROBE_INTERVAL`.
-async fn probe_phase(shared: &Shared) -> Result<NodePhase, Error> {
+/// The outer error means that the node did not answer.
+async fn probe_readiness(shared: &Shared) -> Result<Result<(), Error>, Error> {
     let mut last_probe = shared.last_probe.lock().await;
     if let Some((_, result)) = last_probe.as_ref().filter(|(time, _)| time.elapsed() < PROBE_INTERVAL) {
         return result.clone();
     }
-    let result = fetch_status(shared, None).await.map(|status| status.phase);
+    let result = fetch_status(shared, None).await.map(|status| status.check_readiness());
     *last_probe = Some((Instant::now(), result.clone()));
     result
 }

@@ -177,9 +177,10 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         ("uncommitted_batches", "Batches in proposed, uncommitted blocks", status.uncommitted_batch_count),
         (
             "missing_entries",
-            "Entries that the node has yet to fetch after a state sync",
+            "Entries that the node has yet to fetch, plus its damaged pages",
             status.missing_entry_count,
         ),
+        ("full_copies", "Connected voters that report the whole history", status.full_copy_count.into()),
         ("mempool_items", "Items that wait to be ordered", status.mempool_count),
         ("mempool_bytes", "The size of the items that wait to be ordered", status.mempool_bytes),
     ];

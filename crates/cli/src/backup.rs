@@ -51,7 +51,24 @@ pub fn check_store(directory: &Path, options: &StoreOptions) -> Result<StoreSumm
     Ok(summary)
 }
 
-fn copy_store(source: &Path, destination: &Path, options: &StoreOptions, output: &Output) -> Result<()> {
+/// A restore accepts a store with a gap, but nothing may report it as a full copy.
+pub fn check_completeness(directory: &Path, summary: &StoreSummary) -> Result<()> {
+    ensure!(
+        summary.missing_entry_count == 0,
+        "{} is no full copy: {} older entries are missing, which the node fetches after a state sync; \
+         repeat this after `meridel node-status --wait`",
+        directory.display(),
+        summary.missing_entry_count
+    );
+    Ok(())
+}
+
+fn copy_store(
+    source: &Path,
+    destination: &Path,
+    options: &StoreOptions,
+    output: &Output,
+) -> Result<StoreSummary> {
     let summary =
         show_byte_progress(|report| meridel_storage::create_backup(source, destination, options, report))
             .with_context(|| format!("cannot copy {} to {}", source.display(), destination.display()))?;
@@ -62,12 +79,14 @@ fn copy_store(source: &Path, destination: &Path, options: &StoreOptions, output:
              {log_record_count} log records after it",
             destination.display()
         )
-    })
+    })?;
+    Ok(summary)
 }
 
 pub fn create_backup(arguments: BackupArguments, output: &Output) -> Result<()> {
     let config = NodeConfig::read(&arguments.node_config)?;
-    copy_store(&config.data_directory, &arguments.output_directory, &config.storage, output)
+    let summary = copy_store(&config.data_directory, &arguments.output_directory, &config.storage, output)?;
+    check_completeness(&arguments.output_directory, &summary)
 }
 
 pub fn restore_backup(arguments: RestoreArguments, output: &Output) -> Result<()> {
@@ -90,5 +109,5 @@ pub fn restore_backup(arguments: RestoreArguments, output: &Output) -> Result<()
         backup.display(),
         config.bank
     );
-    copy_store(backup, &config.data_directory, &options, output)
+    copy_store(backup, &config.data_directory, &options, output).map(drop)
 }

@@ -13,16 +13,18 @@ use meridel_client::{Client, ClientConfig, get_unix_ms};
 use meridel_keystore::{KeyFile, get_key_path, get_role_name, read_genesis, read_node_keys, read_token};
 use meridel_node::NodeConfig;
 use meridel_storage::StoreSummary;
-use meridel_types::{BankId, KeyRole, Member, api::NodeStatus};
+use meridel_types::{
+    BankId, KeyRole, Member,
+    api::{NodePhase, NodeStatus},
+};
 use serde::Serialize;
 use serde_json::json;
 
 use crate::{
-    backup::check_store,
+    backup::{check_completeness, check_store},
     connect::ClientArguments,
     describe::{describe_halt, describe_membership, format_banks, format_name, format_time},
     output::Output,
-    read::is_ready,
 };
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -156,11 +158,14 @@ async fn check_cluster(checks: &mut Checks, client: &Client) -> Option<Member> {
             warn_if(read.membership.get_exclusions_left() == 0, detail)
         }
     });
-    checks
-        .add_check("own_node", probe_node(client, own_bank).await.and_then(|status| check_own_node(&status)));
+    if let Some(status) = checks.add_step("own_node", probe_node(client, own_bank).await, check_own_node) {
+        checks.add_check("history_copies", check_history_copies(&status));
+    }
     let offsets = probe_nodes(client, |status| i128::from(get_unix_ms()) - i128::from(status.clock_ms)).await;
     checks.add_check("peers", check_peers(&offsets));
-    let other_offsets = offsets.into_iter().filter(|(bank, _)| *bank != own_bank);
+    let membership = client.get_verifier().get_newest_membership();
+    let other_offsets =
+        offsets.into_iter().filter(|(bank, _)| *bank != own_bank && membership.find_index(*bank).is_some());
     let offset_ms = compute_median(other_offsets.flat_map(|(_, offset)| offset));
     checks.add_check("clock", check_clock(offset_ms));
     if let Some(read) = &read {
@@ -186,9 +191,21 @@ fn check_own_node(status: &NodeStatus) -> Result<Finding> {
         .collect();
     let detail =
         format!("{}; disconnected voters: {}", format_name(status.phase), format_banks(disconnected.clone()));
-    ensure!(status.data_loss_id.is_none(), "the node has lost data and has not recovered yet; {detail}");
-    ensure!(is_ready(status), detail);
+    ensure!(
+        status.phase != NodePhase::Recovering || disconnected.len() < usize::from(status.fault_bound),
+        "{detail}\nif they run, and have changed their transport keys or addresses since epoch {}, append the \
+         output of another bank's `meridel members --bootstrap` to node.toml, and restart the node",
+        status.epoch
+    );
+    status.check_readiness().map_err(|error| anyhow!("{}; {detail}", error.message))?;
     warn_if(!disconnected.is_empty() || status.excluded.contains(&status.bank), detail)
+}
+
+fn check_history_copies(status: &NodeStatus) -> Result<Finding> {
+    let detail =
+        format!("{} of {} voters report the whole history", status.full_copy_count, status.voter_count);
+    ensure!(status.full_copy_count > status.fault_bound, "{detail}, fewer than f + 1; replace no disk");
+    Ok((Level::Ok, detail))
 }
 
 fn check_peers(probes: &[(BankId, Result<i128>)]) -> Result<Finding> {
@@ -267,7 +284,9 @@ fn check_node(checks: &mut Checks, path: &Path, client: &Client, member: Option<
                 format!("{ledger_size} checkpointed entries and {log_record_count} log records are intact"),
             )
         };
-        checks.add_check("data", check_store(&config.data_directory, &config.storage).map(describe));
+        let summary = check_store(&config.data_directory, &config.storage)
+            .and_then(|summary| check_completeness(&config.data_directory, &summary).map(|()| summary));
+        checks.add_check("data", summary.map(describe));
     }
 }
 

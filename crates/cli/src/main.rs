@@ -70,7 +70,7 @@ enum Command {
     /// Read the epoch, quorum and halt, fresh and verified
     Status(connect::ClientArguments),
     /// List the members, fresh and verified
-    Members(connect::ClientArguments),
+    Members(read::MembersArguments),
     /// Check a receipt file offline
     Verify(receipt::VerifyArguments),
     /// Fetch a verified receipt by position or batch id

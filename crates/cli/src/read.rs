@@ -5,10 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use clap::Args;
 use meridel_client::LedgerStatus;
-use meridel_types::{
-    BankId, Currency, Halt, MemberRecord, MemberStatus,
-    api::{NodePhase, NodeStatus},
-};
+use meridel_types::{BankId, Currency, Halt, MemberRecord, MemberStatus, api::NodeStatus};
 use serde::Serialize;
 use serde_json::json;
 
@@ -60,8 +57,31 @@ pub async fn show_status(arguments: ClientArguments, output: &Output) -> Result<
     Ok(())
 }
 
-pub async fn show_members(arguments: ClientArguments, output: &Output) -> Result<()> {
-    let read = arguments.open_client()?.read_state(None, true).await?;
+#[derive(Args)]
+pub struct MembersArguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    /// Print the node.toml sections with which a new or emptied node reaches the current voters
+    #[arg(long)]
+    bootstrap: bool,
+}
+
+/// Returns the `[network.peers]` sections that pin the voters' addresses and keys until `epoch`.
+fn format_bootstrap_sections(members: &[MemberRecord], epoch: u64) -> String {
+    let format_section = |MemberRecord { member, .. }: &MemberRecord| {
+        format!(
+            "[network.peers.{}]\naddress = {}\nbootstrap = {{ transport_key = \"{}\", epoch = {epoch} }}\n",
+            member.bank,
+            json!(member.addresses.peer),
+            member.transport_key.key
+        )
+    };
+    let voters = members.iter().filter(|record| record.status == MemberStatus::Voter);
+    voters.map(format_section).collect::<Vec<_>>().join("\n")
+}
+
+pub async fn show_members(arguments: MembersArguments, output: &Output) -> Result<()> {
+    let read = arguments.client.open_client()?.read_state(None, true).await?;
     let describe_record = |MemberRecord { member, status }: &MemberRecord| match status {
         MemberStatus::Excluded { position } => {
             format!("excluded at position {position}: {}", describe_member(member))
@@ -69,6 +89,9 @@ pub async fn show_members(arguments: ClientArguments, output: &Output) -> Result
         status => format!("{}: {}", format_name(status), describe_member(member)),
     };
     output.print_result(&json!({ "epoch": read.membership.get_epoch(), "members": read.members }), || {
+        if arguments.bootstrap {
+            return format_bootstrap_sections(&read.members, read.membership.get_epoch());
+        }
         read.members.iter().map(describe_record).collect::<Vec<_>>().join("\n")
     })
 }
@@ -77,13 +100,9 @@ pub async fn show_members(arguments: ClientArguments, output: &Output) -> Result
 pub struct NodeStatusArguments {
     #[command(flatten)]
     client: ClientArguments,
-    /// Wait until the node votes, or observes because it is no voter
+    /// Wait until the node votes, or observes because it is no voter, and holds the whole history
     #[arg(long)]
     wait: bool,
-}
-
-pub fn is_ready(status: &NodeStatus) -> bool {
-    matches!(status.phase, NodePhase::Voting | NodePhase::Observing)
 }
 
 pub async fn show_node_status(arguments: NodeStatusArguments, output: &Output) -> Result<()> {
@@ -92,8 +111,10 @@ pub async fn show_node_status(arguments: NodeStatusArguments, output: &Output) -
     let deadline = Instant::now() + Duration::from_secs(timeout_s);
     let status = loop {
         let state = match client.get_node_status().await {
-            Ok(status) if is_ready(&status) || !arguments.wait => break status,
-            Ok(status) => format!("its phase is {}", format_name(status.phase)),
+            Ok(status) => match status.check_readiness() {
+                Err(error) if arguments.wait => error.message,
+                _ => break status,
+            },
             Err(error) if arguments.wait => {
                 locate_nodes(&client).await;
                 error.to_string()
@@ -117,6 +138,10 @@ fn describe_node_status(status: &NodeStatus) -> String {
         format_name(status.phase),
         format_banks(disconnected)
     );
+    text += &format!("\nvoters with the whole history: {}", status.full_copy_count);
+    if status.missing_entry_count > 0 {
+        text += &format!("\nmissing entries, which the node is fetching: {}", status.missing_entry_count);
+    }
     if let Some(id) = status.data_loss_id {
         text += &format!("\nthe node has lost data (mark {id}) and counts as faulty until it has recovered");
     }

@@ -201,19 +201,10 @@ fn damaged_entries_are_fetched_from_peers() {
     };
     start_nodes(&devnet);
     devnet.wait_until_ready(TIMEOUT).unwrap();
-    let deadline = Instant::now() + TIMEOUT;
-    while node.is_running() {
-        assert!(Instant::now() < deadline, "the node still runs");
-        fetch_first_receipt(Duration::from_millis(100)).unwrap_err();
-    }
-    let message = node.check_process().unwrap_err().to_string();
-    assert!(message.contains("entries-000000000000 has a wrong checksum"), "{message}");
-
-    node.start().unwrap();
-    let is_repaired =
-        |status: &NodeStatus| status.phase == NodePhase::Voting && status.missing_entry_count == 0;
-    let status = node.wait_for_status(TIMEOUT, is_repaired).unwrap();
-    assert_eq!((status.counters["filled_entries"], status.counters.get("data_losses")), (16, None));
+    let error = fetch_first_receipt(TIMEOUT).unwrap_err().to_string();
+    assert!(error.contains("still fetching that part of the history"), "{error}");
+    let status = node.wait_for_status(TIMEOUT, |status| status.missing_entry_count == 0).unwrap();
+    assert_eq!(status.counters.get("data_losses"), None);
     assert_eq!(fetch_first_receipt(TIMEOUT).unwrap().position, 0);
     assert!(fs::read(&path).unwrap().starts_with(&original));
 }

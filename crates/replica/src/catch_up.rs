@@ -1,5 +1,5 @@
-//! Fetches what peers claim to have. Only certificates are trusted, and peers take turns, so one
-//! that lies or stalls costs a bounded time.
+//! Fetches what peers claim to have. Only certificates are trusted, and peers are drawn at random,
+//! so one that lies or stalls costs a bounded time.
 
 use meridel_ledger::Execution;
 use meridel_types::{BankId, Certificate, Entry, HistoryPage, StatementKind, Verified};
@@ -7,6 +7,7 @@ use meridel_types::{BankId, Certificate, Entry, HistoryPage, StatementKind, Veri
 use crate::{
     Fallible, FatalError, Message, Replica, Store, SyncRequest, SyncResponse,
     chain::{BranchIndex, compute_block_key},
+    hedge_delay::HedgeDelay,
     log::Record,
 };
 
@@ -16,51 +17,96 @@ const MAX_BACKOFF_US: u64 = 1_000_000;
 #[derive(Debug, Default)]
 pub(crate) struct CatchUp {
     last_id: u64,
-    last_peer: Option<BankId>,
-    /// No other peer is asked before this time. A later response is still accepted.
-    waiting_until_us: u64,
+    /// The voter that keeps others from being asked, and since when. A later response is still accepted.
+    awaited: Option<(BankId, u64)>,
+    pub hedge_delay: HedgeDelay,
+    /// Members without a vote can all be hostile. They share one request per timeout, and delay no voter's.
+    next_observer_us: u64,
     /// Set while responses bring progress, so that the next request need not wait.
     is_active: bool,
 }
 
 impl<S: Store> Replica<S> {
+    pub(crate) fn draw_bank(&mut self, banks: &[BankId]) -> Option<BankId> {
+        let count = u128::try_from(banks.len()).ok().filter(|count| *count > 0)?;
+        Some(banks[(u128::from_le_bytes(self.generate_nonce().0) % count) as usize])
+    }
+
+    /// Returns true while a voter sends a large message that was requested. It can fill the link,
+    /// so that the silence of another means nothing.
+    pub(crate) fn is_response_arriving(&self) -> bool {
+        let peers = self.peers.by_bank.iter();
+        let mut asked = peers.filter(|(bank, peer)| {
+            peer.sync_request_id.is_some() || self.fetcher.find_request(**bank).is_some()
+        });
+        asked.any(|(bank, _)| self.is_receiving_from(*bank) && self.is_verified_voter(*bank))
+    }
+
+    /// Returns true until the last request to a voter is answered or expires.
+    fn is_awaiting_sync_response(&mut self, timeout_us: u64) -> bool {
+        let Some((bank, sent_us)) = self.catch_up.awaited else { return false };
+        // Otherwise liars could hold up requests while this node lacks nothing.
+        let own = self.get_progress();
+        let is_behind = self.count_voters(|progress| progress.is_ahead_of(&own))
+            >= 2 * usize::from(self.epoch.membership.get_fault_bound());
+        let is_sending = is_behind && self.is_response_arriving();
+        let delay_us = match is_sending {
+            true => self.catch_up.hedge_delay.compute_us(timeout_us),
+            false => timeout_us << u32::from(self.is_receiving_from(bank)),
+        };
+        if self.now.monotonic_us < sent_us + delay_us {
+            return true;
+        }
+        if is_sending {
+            self.catch_up.hedge_delay.extend();
+        }
+        self.catch_up.awaited = None;
+        false
+    }
+
     pub(crate) fn request_sync_if_behind(&mut self) {
         let first_link_epoch = self.prepare_state_sync();
-        // Nothing can be executed before the duplicate table is complete.
-        if self.chain.is_restoring {
+        // A page would repeat the entries that are being downloaded.
+        if self.chain.is_detached() {
             return;
         }
         let (now_us, own, timeout_us) =
             (self.now.monotonic_us, self.get_progress(), self.compute_base_timeout_us());
         // What a peer has is usually on its way to this node as well.
-        let is_urgent = self.catch_up.is_active || self.is_recovering() || self.chain.is_detached();
+        let is_urgent = std::mem::take(&mut self.catch_up.is_active) || self.is_recovering();
         let delay_us = if is_urgent { 0 } else { timeout_us / 4 };
-        let mut is_behind = false;
-        let candidate = self.peers.iterate_after(self.catch_up.last_peer).find(|(bank, peer)| {
+        let (mut is_behind, mut candidates) = (false, Vec::new());
+        for (&bank, peer) in self.peers.by_bank.iter().filter(|(_, peer)| peer.is_connected) {
             let claim_us =
                 peer.claim.filter(|(claim, _)| claim.is_ahead_of(&own)).map(|(_, time_us)| time_us);
-            let since_us = claim_us.into_iter().chain(self.deferred.find_oldest_arrival_us(*bank)).min();
-            is_behind |= peer.is_connected && since_us.is_some();
-            peer.is_connected
+            let since_us = claim_us.into_iter().chain(self.deferred.find_oldest_arrival_us(bank)).min();
+            is_behind |= since_us.is_some();
+            if since_us.is_some_and(|since_us| now_us >= since_us + delay_us)
                 && now_us >= peer.sync_backoff.until_us.max(peer.muted_until_us)
-                && since_us.is_some_and(|since_us| now_us >= since_us + delay_us)
-        });
-        let candidate = candidate.map(|(bank, _)| bank).filter(|_| now_us >= self.catch_up.waiting_until_us);
+                && !(peer.sync_request_id.is_some() && self.is_receiving_from(bank))
+            {
+                candidates.push(bank);
+            }
+        }
         if is_behind {
             self.schedule_tick();
         }
-        self.catch_up.is_active = false;
-        let Some((bank, peer)) = candidate.and_then(|bank| Some((bank, self.peers.by_bank.get_mut(&bank)?)))
-        else {
+        if self.is_awaiting_sync_response(timeout_us) {
             return;
-        };
-        let id = self.catch_up.last_id + 1;
-        self.catch_up = CatchUp {
-            last_id: id,
-            last_peer: Some(bank),
-            waiting_until_us: now_us + timeout_us,
-            is_active: false,
-        };
+        }
+        let (voters, observers): (Vec<_>, Vec<_>) =
+            candidates.into_iter().partition(|bank| self.is_verified_voter(*bank));
+        let voter = self.draw_bank(&voters);
+        let observer =
+            || self.draw_bank(if now_us >= self.catch_up.next_observer_us { &observers } else { &[] });
+        let Some(bank) = voter.or_else(observer) else { return };
+        let Some(peer) = self.peers.by_bank.get_mut(&bank) else { return };
+        self.catch_up.last_id += 1;
+        self.catch_up.awaited = voter.map(|voter| (voter, now_us));
+        if voter.is_none() {
+            self.catch_up.next_observer_us = now_us + timeout_us;
+        }
+        let id = self.catch_up.last_id;
         // The request counts as failed until a useful response resets the backoff.
         peer.sync_request_id.get_or_insert(id);
         peer.sync_backoff.extend(now_us, MIN_BACKOFF_US, MAX_BACKOFF_US);
@@ -103,8 +149,10 @@ impl<S: Store> Replica<S> {
             peer.sync_backoff = Default::default();
         }
         self.record_progress(sender, response.progress);
-        if self.catch_up.last_peer == Some(sender) {
-            self.catch_up.waiting_until_us = 0;
+        let awaited = self.catch_up.awaited.take_if(|(bank, _)| *bank == sender);
+        if has_advanced && let Some((_, sent_us)) = awaited {
+            let timeout_us = self.compute_base_timeout_us();
+            self.catch_up.hedge_delay.record_response(self.now.monotonic_us - sent_us, timeout_us);
         }
         if is_behind {
             self.catch_up.is_active = has_advanced;

@@ -7,11 +7,12 @@ use meridel_types::{BankId, Error, ErrorCode, merkle};
 
 use crate::{
     EncodedEntries, EntryRange, EntryRequest, Fallible, Message, Replica, Store,
-    fetcher::{MAX_REQUEST_COUNT, Target},
+    fetcher::{MAX_REQUEST_COUNT, Standing, Target},
     log::Record,
+    requests::PAGE_BYTES,
+    store::ignore_missing_data,
 };
 
-const MAX_OPEN_REQUEST_COUNT: usize = 16;
 /// A gap is filled on the thread that votes, so it gets few requests and a limited rate.
 const MAX_OPEN_GAP_REQUEST_COUNT: usize = 2;
 const GAP_BYTES_PER_US: u64 = 25;
@@ -36,24 +37,19 @@ impl EntryRange {
 }
 
 impl<S: Store> Replica<S> {
-    /// Returns the position from which this node can serve entries and proofs.
-    pub(crate) fn get_first_served_position(&self) -> u64 {
-        self.store.get_history_gap().map_or(0, |gap| gap.end)
-    }
-
     /// Returns a range without entries if this node lacks anything that `request` needs.
     pub(crate) fn build_entry_range(&self, request: EntryRequest, max_bytes: usize) -> Fallible<EntryRange> {
         let EntryRequest { start, end, size } = request;
-        if start < self.get_first_served_position()
-            || start >= end
-            || end > size
-            || size > self.log.stored_size
-        {
-            return Ok(EntryRange { size, ..EntryRange::default() });
-        }
-        let entries = self.store.read_encoded_entries(start, end, max_bytes)?;
-        let consistency_proof = self.store.build_consistency_proof(start + entries.len() as u64, size)?;
-        Ok(EntryRange { frontier: self.store.build_frontier(start)?, entries, consistency_proof, size })
+        let read_range = || {
+            let frontier = self.store.build_frontier(start)?;
+            let entries =
+                self.store.read_encoded_entries(start, end.min(start + MAX_REQUEST_COUNT), max_bytes)?;
+            let consistency_proof = self.store.build_consistency_proof(start + entries.len() as u64, size)?;
+            Ok(EntryRange { frontier, entries, consistency_proof, size })
+        };
+        let is_valid = start < end && end <= size && size <= self.log.stored_size;
+        let range = if is_valid { ignore_missing_data(read_range())? } else { None };
+        Ok(range.unwrap_or(EntryRange { size, ..EntryRange::default() }))
     }
 
     /// Returns the positions to download now, and points the fetcher at a root that covers them.
@@ -63,7 +59,7 @@ impl<S: Store> Replica<S> {
             if is_detached { Some(self.log.stored_size..root.size) } else { self.store.get_history_gap() };
         let Some(missing) = missing else {
             if self.fetcher.target.is_some() {
-                self.fetcher.set_target(None);
+                self.fetcher.set_target(None, self.now.monotonic_us);
             }
             return Ok(None);
         };
@@ -77,7 +73,8 @@ impl<S: Store> Replica<S> {
         } else {
             self.store.build_frontier(missing.end)?.compute_root()
         };
-        self.fetcher.set_target(Some((missing.end, history_root)));
+        self.fetcher.set_target(Some((missing.end, history_root)), self.now.monotonic_us);
+        self.fetcher.hedge_delay = self.fetcher.hedge_delay.max(self.catch_up.hedge_delay);
         Ok(Some(missing))
     }
 
@@ -90,56 +87,62 @@ impl<S: Store> Replica<S> {
         if !is_urgent && now_us < self.fetcher.next_request_us {
             return Ok(Some(self.fetcher.next_request_us));
         }
-        let max_request_count = if is_urgent { MAX_OPEN_REQUEST_COUNT } else { MAX_OPEN_GAP_REQUEST_COUNT };
-        while let Some(range) = self.fetcher.find_next_range(&missing, max_request_count, now_us)
-            && let Some(bank) = self.select_entry_source(missing.end)
+        self.fetcher.expire_requests(self.is_response_arriving(), now_us, self.compute_base_timeout_us());
+        let window = if is_urgent { self.fetcher.get_window() } else { MAX_OPEN_GAP_REQUEST_COUNT };
+        while let Some(range) = self.fetcher.find_next_range(&missing, self.get_response_limit())
+            && let Some((bank, standing)) = self.select_entry_source(missing.end, window)
         {
             let request = EntryRequest { start: range.start, end: range.end, size: missing.end };
-            self.fetcher.record_request(bank, range, now_us, self.compute_base_timeout_us());
+            self.fetcher.record_request(bank, standing, range, now_us);
             self.send_to(bank, Message::EntryRequest(request));
         }
         Ok(Some(now_us + RETRY_INTERVAL_US))
     }
 
-    /// Returns the next peer in turn that claims at least `size` entries. The leader is the busiest
-    /// node, so it is not asked while another peer is expected to respond.
-    fn select_entry_source(&self, size: u64) -> Option<BankId> {
-        let now_us = self.now.monotonic_us;
-        let spares_leader = self.fetcher.has_open_request(now_us);
-        let mut peers = self.peers.iterate_after(self.fetcher.last_peer);
-        let found = peers.find(|(bank, peer)| {
+    /// Draws a peer that claims at least `size` entries. The leader is the busiest node, so it is
+    /// not asked while another peer is expected to respond.
+    fn select_entry_source(&mut self, size: u64, window: usize) -> Option<(BankId, Standing)> {
+        let (now_us, open_count) = (self.now.monotonic_us, self.fetcher.count_requests(Standing::Reliable));
+        let peers = self.peers.by_bank.iter().filter(|&(&bank, peer)| {
             peer.is_connected
                 && peer.progress.ledger_size >= size
                 && now_us >= peer.muted_until_us
-                && self.fetcher.is_available(*bank, now_us)
-                && !(spares_leader && *bank == self.epoch.find_leader(peer.progress.view))
+                && !self.is_receiving_from(bank)
+                && !(open_count > 0 && bank == self.epoch.find_leader(peer.progress.view))
         });
-        found.map(|(bank, _)| bank)
+        let find_standing =
+            |bank| Some((bank, self.fetcher.find_standing(bank, self.is_verified_voter(bank), now_us)?));
+        let candidates: Vec<_> = peers.filter_map(|(bank, _)| find_standing(*bank)).collect();
+        let standings = [Standing::Reliable, Standing::Unreliable, Standing::Observer];
+        standings.into_iter().skip(usize::from(open_count >= window)).find_map(|standing| {
+            let banks = candidates.iter().filter(|candidate| candidate.1 == standing).map(|(bank, _)| *bank);
+            Some((self.draw_bank(&Vec::from_iter(banks))?, standing))
+        })
     }
 
     pub(crate) fn handle_entry_response(&mut self, sender: BankId, range: &EntryRange) -> Fallible {
         let Some(missing) = self.select_missing_range()? else { return Ok(()) };
         let Some(target) = self.fetcher.target.filter(|(size, _)| *size == range.size) else { return Ok(()) };
-        let Some(requested) = self.fetcher.take_request(sender).filter(|_| !range.entries.is_empty()) else {
-            return Ok(());
-        };
+        let Some(requested) = self.fetcher.find_request(sender) else { return Ok(()) };
         if let Err(error) = range.verify(target) {
-            self.count_event("invalid_entry_ranges");
-            self.mute_peer(sender, &error.message);
+            if !range.entries.is_empty() {
+                self.count_event("invalid_entry_ranges");
+                self.mute_peer(sender, &error.message);
+            }
+            self.fetcher.record_failure(sender);
             return Ok(());
         }
         let (start, count, now_us) = (range.frontier.get_size(), range.entries.len(), self.now.monotonic_us);
-        let (byte_count, response_bytes) = (range.entries.get_byte_count(), self.get_response_limit());
+        let (byte_count, end) = (range.entries.get_byte_count(), start + count as u64);
         // A peer that sends other or fewer entries than it could is treated like one that stalls.
-        if start == requested.start
-            && (start + count as u64 >= requested.end || 2 * byte_count >= response_bytes)
-        {
-            self.fetcher.record_success(sender, now_us);
-            self.fetcher.record_entry_bytes(byte_count / count, response_bytes);
+        if start == requested.start && (end >= requested.end || byte_count >= PAGE_BYTES) {
+            self.fetcher.record_success(sender, byte_count / count, now_us, self.compute_base_timeout_us());
+        } else {
+            self.fetcher.record_failure(sender);
         }
         self.fetcher.next_request_us = self.fetcher.next_request_us.max(now_us);
-        if !self.chain.is_detached() {
-            self.fetcher.next_request_us += byte_count as u64 / GAP_BYTES_PER_US;
+        if !self.chain.is_detached() && end > missing.start {
+            self.fetcher.next_request_us += byte_count.min(2 * PAGE_BYTES) as u64 / GAP_BYTES_PER_US;
         }
         self.fetcher.buffer_entries(start, &range.entries, missing.start);
         self.store_buffered_entries()

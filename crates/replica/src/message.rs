@@ -10,7 +10,7 @@ use meridel_types::{
     merkle::Frontier,
 };
 
-use crate::{EncodedEntries, uplink::Traffic};
+use crate::{EncodedEntries, StoredRange, uplink::Traffic};
 
 /// The version of this encoding. Peers exchange it when they connect.
 pub const PEER_PROTOCOL_VERSION: u8 = 2;
@@ -311,6 +311,17 @@ pub enum Message {
     CompactProposal(Arc<CompactProposal>),
     /// A proposal that the sender has held and that may conflict with the committed one.
     LeaderStatement(Box<SignedStatement>),
+    /// Asks for the bytes of damaged pages.
+    RepairRequest(StoredRange),
+    /// The first bytes of `range`, as many as the sender holds.
+    RepairResponse {
+        range: StoredRange,
+        bytes: Arc<Vec<u8>>,
+    },
+    /// Whether the sender holds the whole history.
+    HistoryReport {
+        is_full: bool,
+    },
 }
 
 impl Message {
@@ -342,6 +353,7 @@ impl Message {
             | Self::LargeBatch(_)
             | Self::SyncResponse(_)
             | Self::EntryResponse(_)
+            | Self::RepairResponse { .. }
             | Self::Fragment(_)
             | Self::Padding(_)
             | Self::Probe { .. } => Lane::Payload,

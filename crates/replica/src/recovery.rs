@@ -15,6 +15,8 @@ use crate::{
 
 /// How often one voter gets witnesses, which are up to 200 times as large as its request.
 const WITNESS_INTERVAL_US: u64 = 500_000;
+const FIRST_REPORT_US: u64 = 10_000_000;
+const REPORT_INTERVAL_US: u64 = 60_000_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Recovery {
@@ -29,6 +31,7 @@ pub(crate) struct Recovery {
     answers: BTreeMap<BankId, Progress>,
     is_loss_witnessed: bool,
     next_request_us: u64,
+    next_report_us: Option<u64>,
     witness_limits: BTreeMap<BankId, RateLimit>,
 }
 
@@ -225,8 +228,28 @@ impl<S: Store> Replica<S> {
         } else if self.now.monotonic_us >= self.recovery.next_request_us {
             self.recovery.next_request_us = self.now.monotonic_us + self.compute_resend_interval_us();
             self.request_recovery_answers(&self.epoch.other_voters.clone());
+            self.report_isolation();
         }
         Ok(())
+    }
+
+    /// A disk that is empty or old knows only the keys and addresses of its own epoch.
+    fn report_isolation(&mut self) {
+        let now_us = self.now.monotonic_us;
+        let connected_count =
+            self.epoch.other_voters.iter().filter(|bank| self.peers.is_connected(**bank)).count();
+        let required_count = self.epoch.signer.get_required_answer_count();
+        let report_us = self.recovery.next_report_us.get_or_insert(now_us + FIRST_REPORT_US);
+        if now_us >= *report_us && connected_count < required_count {
+            *report_us = now_us + REPORT_INTERVAL_US;
+            tracing::warn!(
+                epoch = self.epoch.membership.get_epoch(),
+                connected_count,
+                required_count,
+                "recovery waits for more voters; if they run, and have changed their transport keys or addresses \
+                 since this epoch, append the output of another bank's `meridel members --bootstrap` to node.toml"
+            );
+        }
     }
 
     fn mark_data_loss(&mut self, cause: &str) -> Fallible {

@@ -13,10 +13,12 @@ use crate::{
     chain::Chain,
     deferred::Deferred,
     fetcher::Fetcher,
+    history_copies::HistoryCopies,
     log::LogState,
     mempool::Mempool,
     monitor::Monitor,
     pacemaker::Pacemaker,
+    page_repair::PageRepair,
     peers::Peers,
     reads::Reads,
     recovery::Recovery,
@@ -65,6 +67,8 @@ pub struct Replica<S> {
     pub(crate) catch_up: CatchUp,
     pub(crate) state_sync: StateSync,
     pub(crate) fetcher: Fetcher,
+    pub(crate) page_repair: PageRepair,
+    pub(crate) history_copies: HistoryCopies,
     pub(crate) serving: Serving,
     pub(crate) admission: Admission,
     pub(crate) mempool: Mempool,
@@ -103,6 +107,8 @@ impl<S: Store> Replica<S> {
             catch_up: CatchUp::default(),
             state_sync: StateSync::default(),
             fetcher: Fetcher::default(),
+            page_repair: PageRepair::default(),
+            history_copies: HistoryCopies::default(),
             serving: Serving::default(),
             admission: Admission::default(),
             requests: Requests::default(),
@@ -158,6 +164,7 @@ impl<S: Store> Replica<S> {
                 replica.fetcher.forget_source(bank);
                 replica.send_ping(bank);
                 replica.request_recovery_answers(&[bank]);
+                replica.send_history_report(vec![bank]);
                 if bank == replica.view.leader {
                     replica.mempool.rewind_queues(false);
                 }
@@ -259,6 +266,9 @@ impl<S: Store> Replica<S> {
             Message::SyncResponse(response) => self.handle_sync_response(sender, response)?,
             &Message::EntryRequest(request) => self.serving.enqueue_entry_request(sender, request),
             Message::EntryResponse(range) => self.handle_entry_response(sender, range)?,
+            &Message::RepairRequest(range) => self.serving.enqueue_repair_request(sender, range),
+            Message::RepairResponse { range, bytes } => self.handle_repair_response(sender, *range, bytes),
+            &Message::HistoryReport { is_full } => self.history_copies.record_report(sender, is_full),
             &Message::RecoveryRequest { nonce, progress, needs_witnesses } => {
                 self.handle_recovery_request(sender, nonce, progress, needs_witnesses)
             }
@@ -281,6 +291,8 @@ impl<S: Store> Replica<S> {
         self.advance_consensus()?;
         let forward_deadline_us = self.forward_work();
         let fetch_deadline_us = self.request_missing_entries()?;
+        let repair_deadline_us = self.repair_damaged_pages()?;
+        self.report_history();
         self.flush_log()?;
         self.send_ready_receipts()?;
         let serving_deadline_us = self.serve_next_sync_request()?;
@@ -289,6 +301,7 @@ impl<S: Store> Replica<S> {
             proposal_deadline_us,
             serving_deadline_us,
             fetch_deadline_us,
+            repair_deadline_us,
             forward_deadline_us,
             self.publish_remaining_certificates(),
             self.repair_deliveries(),

@@ -9,7 +9,7 @@ use meridel_types::{
     api::{Request, Response},
 };
 
-use crate::{Fallible, Output, Replica, RequestId, Store, StoreError};
+use crate::{Fallible, Output, Replica, RequestId, Store, StoreError, store::ignore_missing_data};
 
 /// A page is read on the thread that votes, so it must take only a few milliseconds.
 pub(crate) const PAGE_BYTES: usize = 256 << 10;
@@ -73,6 +73,19 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn dispatch_request(&mut self, id: RequestId, request: Request) -> Fallible {
         self.requests.open.insert(id, None);
+        let result = self.answer_request(id, request);
+        self.refuse_if_data_is_missing(id, result)
+    }
+
+    fn refuse_if_data_is_missing(&mut self, id: RequestId, result: Fallible) -> Fallible {
+        if ignore_missing_data(result)?.is_none() {
+            let message = "the node is still fetching that part of the history; another node can answer";
+            self.respond(id, Response::Error(ErrorCode::Unavailable.with(message)));
+        }
+        Ok(())
+    }
+
+    fn answer_request(&mut self, id: RequestId, request: Request) -> Fallible {
         let size = self.chain.ledger.get_size();
         let response =
             match request {
@@ -101,12 +114,6 @@ impl<S: Store> Replica<S> {
                     return Ok(());
                 }
                 Request::GetReceipt { position } if position < size => self.build_receipt(position, None)?,
-                Request::GetHistory { position, .. }
-                | Request::GetConsistencyProof { old_size: position, .. }
-                    if position < self.get_first_served_position() =>
-                {
-                    Err(self.build_gap_error())
-                }
                 Request::FindReceipt { debtor, batch_id } => self.find_receipt(debtor, &batch_id)?,
                 Request::GetHistory { position, limit } if position <= size => {
                     self.read_history(position, limit)?
@@ -134,8 +141,10 @@ impl<S: Store> Replica<S> {
             if self.chain.is_detached() {
                 self.requests.queue_receipt(id, position, entry);
             } else {
-                let receipt = self.build_receipt(position, entry)?;
-                self.respond(id, receipt.unwrap_or_else(Response::Error));
+                let result = self
+                    .build_receipt(position, entry)
+                    .map(|receipt| self.respond(id, receipt.unwrap_or_else(Response::Error)));
+                self.refuse_if_data_is_missing(id, result)?;
             }
         }
         Ok(())
@@ -149,26 +158,16 @@ impl<S: Store> Replica<S> {
         Ok(self.chain.commit.as_ref().map(|certificate| certificate.to_arc()))
     }
 
-    fn build_gap_error(&self) -> Error {
-        ErrorCode::Unavailable.with(format!(
-            "the node is still fetching the history before position {}; another node can answer",
-            self.get_first_served_position()
-        ))
-    }
-
     pub(crate) fn read_entry(&self, position: u64) -> Fallible<Entry> {
         let entry = self.store.read_entries(position, position + 1, 1)?.pop();
-        Ok(entry.ok_or_else(|| StoreError(format!("entry {position} is missing")))?)
+        Ok(entry.ok_or_else(|| StoreError::Failed(format!("entry {position} is missing")))?)
     }
 
     fn build_receipt(&self, position: u64, entry: Option<Entry>) -> Fallible<Result<Response, Error>> {
-        if position < self.get_first_served_position() {
-            return Ok(Err(self.build_gap_error()));
-        }
         let entry = entry.map_or_else(|| self.read_entry(position), Ok)?;
         let certificate = self.find_commit_certificate(entry.epoch)?;
         let certificate =
-            certificate.ok_or_else(|| StoreError(format!("entry {position} has no certificate")))?;
+            certificate.ok_or_else(|| StoreError::Failed(format!("entry {position} has no certificate")))?;
         let path = self.store.build_inclusion_path(position, certificate.header.ledger.size)?;
         Ok(Ok(Response::Receipt(Receipt { position, entry, path, certificate })))
     }

@@ -1,29 +1,56 @@
-//! Serves peers that catch up, in turn and at a pace that leaves most of the time for voting.
+//! Serves peers that catch up, within a share of the time that leaves the rest for voting.
+//!
+//! Each voter gets an equal part of that share, and all members without a vote together get one.
 
-use std::{collections::VecDeque, mem::discriminant, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem::discriminant,
+    sync::Arc,
+};
 
 use meridel_types::{BankId, Verified};
 
 use crate::{
-    EntryRequest, Fallible, Message, Replica, Store, SyncRequest, SyncResponse, chain::get_block_key,
-    reads::MAX_AWAITED_MARKER_COUNT, requests::PAGE_BYTES,
+    EntryRequest, Fallible, Message, Replica, Store, StoredRange, SyncRequest, SyncResponse,
+    chain::get_block_key, reads::MAX_AWAITED_MARKER_COUNT, requests::PAGE_BYTES, store::ignore_missing_data,
+    uplink::Traffic,
 };
 
 const PAUSE_PER_RESPONSE_US: u64 = 200;
 const BYTES_PER_US: u64 = 40;
+/// A response is followed by a pause of this many times its own duration.
+const PAUSE_FACTOR: u64 = 4;
+/// A longer duration is a stall of the process.
+const MAX_DURATION_US: u64 = 50_000;
+/// A member without a vote that takes no bytes for this long holds up no other.
+const MAX_STALL_US: u64 = 1_000_000;
+const RETRY_INTERVAL_US: u64 = 10_000;
 const MAX_HELD_BLOCK_COUNT: usize = 1024;
+const MAX_REPAIR_BYTES: u32 = 64 << 10;
 
 #[derive(Debug)]
 enum PeerRequest {
     Sync(SyncRequest),
     Entries(EntryRequest),
+    Repair(StoredRange),
 }
+
+/// A voter, or `None` for all other members.
+type Flow = Option<BankId>;
 
 #[derive(Debug, Default)]
 pub(crate) struct Serving {
     /// The newest request of each peer and kind.
     requests: VecDeque<(BankId, PeerRequest)>,
     next_response_us: u64,
+    /// Start-time fair queueing: the service up to the end of each flow's last response, and up to
+    /// the start of the newest.
+    finish_tags: BTreeMap<Flow, u64>,
+    start_tag: u64,
+    /// The last member without a vote that got a response, and when it last took bytes.
+    served_observer: Option<(BankId, u64)>,
+    /// The flow, the start and the pause of a response whose duration the next poll reveals.
+    unmeasured: Option<(Flow, u64, u64)>,
 }
 
 impl Serving {
@@ -41,6 +68,12 @@ impl Serving {
         self.replace_request(sender, PeerRequest::Entries(request));
     }
 
+    pub fn enqueue_repair_request(&mut self, sender: BankId, range: StoredRange) {
+        if range.length <= MAX_REPAIR_BYTES {
+            self.replace_request(sender, PeerRequest::Repair(range));
+        }
+    }
+
     fn replace_request(&mut self, sender: BankId, request: PeerRequest) {
         let kind = discriminant(&request);
         match self.requests.iter_mut().find(|(bank, queued)| *bank == sender && discriminant(queued) == kind)
@@ -49,29 +82,73 @@ impl Serving {
             None => self.requests.push_back((sender, request)),
         }
     }
+
+    fn get_start_tag(&self, flow: Flow) -> u64 {
+        self.finish_tags.get(&flow).map_or(self.start_tag, |tag| self.start_tag.max(*tag))
+    }
+
+    /// A few bytes can take long to read, so the pause also follows the measured time.
+    fn charge_last_response(&mut self, now_us: u64) {
+        if let Some((flow, start_us, pause_us)) = self.unmeasured.take() {
+            let duration_us = MAX_DURATION_US.min(now_us - start_us);
+            let cost_us = pause_us.max((1 + PAUSE_FACTOR) * duration_us);
+            self.finish_tags.insert(flow, self.start_tag + cost_us);
+            self.next_response_us = start_us + cost_us;
+        }
+    }
 }
 
 impl<S: Store> Replica<S> {
-    /// Returns when the next request can be served, if one waits.
-    pub(crate) fn serve_next_sync_request(&mut self) -> Fallible<Option<u64>> {
-        if self.now.monotonic_us >= self.serving.next_response_us
-            && let Some((bank, request)) = self.serving.requests.pop_front()
-        {
-            let message = match request {
-                PeerRequest::Sync(request) => {
-                    self.record_progress(bank, request.progress);
-                    Message::SyncResponse(Arc::new(self.build_sync_response(&request)?))
-                }
-                PeerRequest::Entries(request) => Message::EntryResponse(Arc::new(
-                    self.build_entry_range(request, self.get_response_limit())?,
-                )),
-            };
-            let byte_count = borsh::object_length(&message).unwrap_or(PAGE_BYTES);
-            self.serving.next_response_us =
-                self.now.monotonic_us + PAUSE_PER_RESPONSE_US + byte_count as u64 / BYTES_PER_US;
-            self.send_to(bank, message);
+    /// Returns true while the link carries the last response to a member without a vote.
+    fn is_observer_served(&mut self) -> bool {
+        let Some((bank, progress_us)) = &mut self.serving.served_observer else { return false };
+        if !self.uplink.is_stalled(*bank, self.now.monotonic_us) {
+            *progress_us = self.now.monotonic_us;
         }
-        Ok((!self.serving.requests.is_empty()).then_some(self.serving.next_response_us))
+        self.uplink.has_queued(Traffic::Sync, *bank) && self.now.monotonic_us < *progress_us + MAX_STALL_US
+    }
+
+    /// Returns the index and the flow of the next request. A peer gets no response while its last
+    /// one waits for the link, so a repeated request repeats no bytes.
+    fn select_request(&mut self) -> Option<(usize, Flow)> {
+        let is_observer_served = self.is_observer_served();
+        let is_queued = |bank| self.uplink.has_queued(Traffic::Sync, bank);
+        let requests = self.serving.requests.iter().enumerate().filter(|(_, (bank, _))| !is_queued(*bank));
+        requests
+            .map(|(index, (bank, _))| (index, self.epoch.membership.find_index(*bank).map(|_| *bank)))
+            .filter(|(_, flow)| flow.is_some() || !is_observer_served)
+            .min_by_key(|(_, flow)| self.serving.get_start_tag(*flow))
+    }
+
+    /// Returns when it must run again. It must be the last work of a poll.
+    pub(crate) fn serve_next_sync_request(&mut self) -> Fallible<Option<u64>> {
+        let now_us = self.now.monotonic_us;
+        self.serving.charge_last_response(now_us);
+        if self.serving.requests.is_empty() || now_us < self.serving.next_response_us {
+            return Ok((!self.serving.requests.is_empty()).then_some(self.serving.next_response_us));
+        }
+        let Some((index, flow)) = self.select_request() else { return Ok(Some(now_us + RETRY_INTERVAL_US)) };
+        let (bank, request) = self.serving.requests.remove(index).expect("the index is that of a request");
+        let message = match request {
+            PeerRequest::Sync(request) => {
+                self.record_progress(bank, request.progress);
+                Message::SyncResponse(Arc::new(self.build_sync_response(&request)?))
+            }
+            PeerRequest::Entries(request) => {
+                Message::EntryResponse(Arc::new(self.build_entry_range(request, PAGE_BYTES)?))
+            }
+            PeerRequest::Repair(range) => {
+                Message::RepairResponse { range, bytes: self.store.read_stored_bytes(range)?.into() }
+            }
+        };
+        let pause_us = PAUSE_PER_RESPONSE_US + message.compute_encoded_length() as u64 / BYTES_PER_US;
+        self.serving.start_tag = self.serving.get_start_tag(flow);
+        self.serving.unmeasured = Some((flow, now_us, pause_us));
+        if flow.is_none() {
+            self.serving.served_observer = Some((bank, now_us));
+        }
+        self.send_to(bank, message);
+        Ok(Some(now_us + 1))
     }
 
     fn build_sync_response(&self, request: &SyncRequest) -> Fallible<SyncResponse> {
@@ -88,7 +165,7 @@ impl<S: Store> Replica<S> {
             progress: self.get_progress(),
         };
         let mut byte_count = 0;
-        if !self.add_snapshot(request, &mut response)?
+        if ignore_missing_data(self.add_snapshot(request, &mut response))? != Some(true)
             && self.add_committed_state(request, &mut response, &mut byte_count)?
         {
             self.add_uncommitted_state(request, &mut response, &mut byte_count);
@@ -97,6 +174,7 @@ impl<S: Store> Replica<S> {
         Ok(response)
     }
 
+    /// Limits the pages that this node serves, and the ranges that it requests.
     pub(crate) fn get_response_limit(&self) -> usize {
         self.config.settings.target_block_bytes.clamp(1, PAGE_BYTES)
     }
@@ -123,16 +201,13 @@ impl<S: Store> Replica<S> {
                 response.commit = Some(certificate);
                 break;
             }
-            if position > size
-                || position < self.get_first_served_position()
-                || size > self.log.stored_size
-                || *byte_count >= self.get_response_limit()
-            {
+            if position > size || size > self.log.stored_size || *byte_count >= self.get_response_limit() {
                 return Ok(false);
             }
 
             let page =
-                self.build_page(position, u64::MAX, self.get_response_limit() - *byte_count, certificate)?;
+                self.build_page(position, u64::MAX, self.get_response_limit() - *byte_count, certificate);
+            let Some(page) = ignore_missing_data(page)? else { return Ok(false) };
             position += page.entries.len() as u64;
             *byte_count += borsh::object_length(&page).unwrap_or(PAGE_BYTES);
             response.pages.push(page);

@@ -14,8 +14,8 @@ use meridel_types::{
 };
 
 use crate::{
-    CertifiedSnapshot, EncodedEntries, EntryRequest, Fallible, FatalError, Replica, Store, SyncRequest,
-    SyncResponse,
+    CertifiedSnapshot, EncodedEntries, EntryRequest, Fallible, FatalError, Progress, Replica, Store,
+    SyncRequest, SyncResponse,
     chain::{Chain, compute_block_key},
     log::Record,
     state::{EpochState, ViewState},
@@ -117,8 +117,6 @@ impl<S: Store> Replica<S> {
         first_epoch: u64,
         response: &'a SyncResponse,
     ) -> Result<Option<(Verified<Certificate>, &'a CertifiedSnapshot)>, Error> {
-        let snapshot =
-            response.snapshot.as_deref().filter(|snapshot| self.is_useful_snapshot(&snapshot.certificate));
         let membership = &self.epoch.membership;
         let chain =
             self.state_sync.chain.get_or_insert_with(|| EpochChain::from_membership(Arc::clone(membership)));
@@ -129,22 +127,38 @@ impl<S: Store> Replica<S> {
         if links.first().is_some_and(|link| link.certificate.header.epoch == first_epoch) {
             chain.extend(links)?;
         }
-        let Some(snapshot) = snapshot else { return Ok(None) };
+        let Some(snapshot) = response.snapshot.as_deref() else { return Ok(None) };
         let Ok(membership) = chain.get_membership(snapshot.certificate.header.epoch) else { return Ok(None) };
+        if !self.is_useful_snapshot(&snapshot.certificate) {
+            return Ok(None);
+        }
         let certificate = membership.verify_commit(&snapshot.certificate)?;
         snapshot.ledger.verify(&membership, &certificate.header.ledger)?;
         snapshot.verify_window()?;
         Ok(Some((certificate, snapshot)))
     }
 
-    /// There is only one gap per run, so a snapshot is refused if f + 1 peers claim much more.
+    /// Returns true for a voter of the newest verified epoch, which state sync may not have entered yet.
+    pub(crate) fn is_verified_voter(&self, bank: BankId) -> bool {
+        let verified = self.state_sync.chain.as_ref().map(EpochChain::get_newest);
+        let newer = verified.filter(|verified| verified.get_epoch() > self.epoch.membership.get_epoch());
+        newer.unwrap_or(&self.epoch.membership).find_index(bank).is_some()
+    }
+
+    /// Counts the connected voters of that epoch whose claim satisfies `predicate`.
+    pub(crate) fn count_voters(&self, predicate: impl Fn(&Progress) -> bool) -> usize {
+        let peers =
+            self.peers.by_bank.iter().filter(|(_, peer)| peer.is_connected && predicate(&peer.progress));
+        peers.filter(|(bank, _)| self.is_verified_voter(**bank)).count()
+    }
+
+    /// There is only one gap per run, so a snapshot is refused if f + 1 voters claim much more.
     fn is_useful_snapshot(&self, certificate: &Certificate) -> bool {
         let (header, own) = (&certificate.header, self.get_progress());
         let outdated_size = header.ledger.size.saturating_add(self.config.settings.snapshot_distance);
-        let peers = self.peers.by_bank.values().filter(|peer| peer.is_connected);
         (header.epoch, header.get_rank()) >= (own.epoch, own.committed_rank)
             && header.ledger.size > own.ledger_size
-            && peers.filter(|peer| peer.progress.ledger_size > outdated_size).count()
+            && self.count_voters(|progress| progress.ledger_size > outdated_size)
                 <= usize::from(self.epoch.membership.get_fault_bound())
     }
 

@@ -37,7 +37,6 @@ impl<S: Store> Replica<S> {
             .iter()
             .filter(|record| matches!(record.status, MemberStatus::Excluded { .. }));
         let uncommitted_items = self.chain.get_blocks().flat_map(|block| &block.proposal.payload.items);
-        let gap = self.store.get_history_gap().unwrap_or_default();
         NodeStatus {
             chain_id: membership.get_chain_id(),
             bank: self.config.bank,
@@ -53,7 +52,9 @@ impl<S: Store> Replica<S> {
             halt: ledger.get_halt(),
             excluded: excluded.map(|record| record.member.bank).collect(),
             ledger_size: ledger.get_size(),
-            missing_entry_count: gap.end - gap.start + ledger.get_size().saturating_sub(self.log.stored_size),
+            missing_entry_count: self.count_history_defects()
+                + self.chain.root.get_ledger().size.saturating_sub(self.log.stored_size),
+            full_copy_count: self.count_full_copies(),
             ledger_time_ms: ledger.get_time_ms(),
             rules_version: ledger.get_rules_version(),
             allowances: ledger.list_allowances(now.unix_ms.max(ledger.get_time_ms())),

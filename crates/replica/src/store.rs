@@ -7,12 +7,47 @@ use meridel_types::{
     merkle::{Frontier, ProofSource},
 };
 
-use crate::EncodedEntries;
+use crate::{EncodedEntries, Fallible, FatalError};
 
-/// A failed or damaged disk. It stops the node.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct StoreError(pub String);
+pub enum StoreError {
+    /// A failed or damaged disk. It stops the node.
+    #[error("{0}")]
+    Failed(String),
+    /// A read needs entries of the gap, or a damaged page whose repair is scheduled. The store stays usable.
+    #[error("{0}")]
+    Missing(String),
+}
+
+/// Returns `None` for a read that failed with [`StoreError::Missing`].
+pub(crate) fn ignore_missing_data<T>(result: Fallible<T>) -> Fallible<Option<T>> {
+    match result {
+        Err(FatalError::Store(StoreError::Missing(_))) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Bytes of the entries in their stored form, which is the same on every node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+pub struct StoredRange {
+    /// The entry from whose first byte `offset` counts.
+    pub position: u64,
+    pub offset: u64,
+    pub length: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RepairStep {
+    /// No damage is known.
+    Complete,
+    Working,
+    /// The repair waits for these bytes from a peer.
+    Needs(StoredRange),
+    /// Some of the supplied bytes were false, and the repair needs all of them again.
+    Rejected,
+    /// A page depends on too many other damaged ones, and has been postponed.
+    Blocked,
+}
 
 /// Identifies a call of [`Store::request_sync`]. Later calls return greater values.
 pub type SyncId = u64;
@@ -43,7 +78,7 @@ pub struct Recovered {
 /// A write-ahead log, the committed history and its indexes. Reads see all earlier writes at once.
 /// No method waits for a sync. `ProofSource` covers the leaves of all appended entries.
 ///
-/// The history can have one gap. While it does, entries and proofs are readable only from its end on.
+/// The history can have one gap, and damaged pages. A read that needs them fails with [`StoreError::Missing`].
 pub trait Store: ProofSource<Error = StoreError> {
     /// Appends an opaque record of at most 16 MiB to the log.
     fn append_record(&mut self, record: Vec<u8>) -> Result<(), StoreError>;
@@ -69,12 +104,30 @@ pub trait Store: ProofSource<Error = StoreError> {
     /// appended entry goes. [`Self::can_skip_history`] must be true.
     fn skip_history(&mut self, frontier: &Frontier) -> Result<(), StoreError>;
 
-    /// Returns the positions of the gap, or `None`. A store can also open with damaged entries as its gap.
+    /// Returns the positions of the gap, or `None`.
     fn get_history_gap(&self) -> Option<Range<u64>>;
 
     /// Stores the first entries of the gap, without changing the duplicate table. They are durable
     /// with the next checkpoint.
     fn fill_history_gap(&mut self, entries: &[Entry]) -> Result<(), StoreError>;
+
+    /// Returns the entries of the gap, or 1 until a checkpoint holds those that filled it.
+    fn count_gap_entries(&self) -> u64;
+
+    /// Returns the number of pages that are known to be damaged.
+    fn count_damaged_pages(&self) -> u64;
+
+    /// Works on the repair of damaged pages for a few milliseconds.
+    fn advance_repair(&mut self) -> Result<RepairStep, StoreError>;
+
+    /// Passes a peer's answer to [`RepairStep::Needs`]. It may be short or false: the store verifies it.
+    fn supply_stored_bytes(&mut self, range: StoredRange, bytes: &[u8]);
+
+    /// Turns to the next damaged page, because no peer has supplied this one.
+    fn postpone_repair(&mut self);
+
+    /// Returns the bytes of `range` up to the first that the store lacks.
+    fn read_stored_bytes(&self, range: StoredRange) -> Result<Vec<u8>, StoreError>;
 
     /// Returns the entries of `start..end`, which must be a non-empty range of appended entries.
     /// It stops early, after at least one, once their encodings reach `max_bytes`.

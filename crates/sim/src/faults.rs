@@ -116,6 +116,17 @@ impl Cluster {
         self.checker.coverage.record(mark);
     }
 
+    /// Damages one stored entry, which the node knows at once.
+    pub fn damage_entry(&mut self, node: NodeIndex, position: u64) {
+        trace!(self, "damage entry {position} of {node}");
+        self.nodes[node].store.0.borrow_mut().disk.damage_entry(position);
+    }
+
+    /// The settings apply from the node's next start.
+    pub fn set_settings(&mut self, node: NodeIndex, settings: meridel_replica::Settings) {
+        self.nodes[node].settings = settings;
+    }
+
     /// Returns the nodes that still count among the f because they lost a disk. A node stops
     /// counting once it has no data loss mark and a newer commit vote on a durable disk.
     pub(crate) fn list_lost_disks(&mut self) -> Vec<NodeIndex> {

@@ -87,7 +87,9 @@ impl MessageKind {
             Message::SyncRequest(_)
             | Message::SyncResponse(_)
             | Message::EntryRequest(_)
-            | Message::EntryResponse(_) => MessageKind::Sync,
+            | Message::EntryResponse(_)
+            | Message::RepairRequest(_)
+            | Message::RepairResponse { .. } => MessageKind::Sync,
             Message::RecoveryRequest { .. } | Message::RecoveryAnswer(_) => MessageKind::Recovery,
             _ => MessageKind::Other,
         }

@@ -205,7 +205,7 @@ impl Cluster {
     }
 
     fn handle_fatal_error(&mut self, node: NodeIndex, error: &FatalError) -> Result<(), Violation> {
-        let is_injected = matches!(error, FatalError::Store(error) if error.0 == INJECTED_FAILURE);
+        let is_injected = matches!(error, FatalError::Store(error) if error.to_string() == INJECTED_FAILURE);
         require!(is_injected, Fatal, "node {node} stops: {error}");
         self.checker.coverage.record(Mark::CrashAtWrite);
         self.check_disk(node)?;

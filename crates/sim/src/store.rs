@@ -2,9 +2,9 @@
 
 mod table;
 
-use std::{cell::RefCell, ops::Range, rc::Rc};
+use std::{cell::RefCell, collections::BTreeSet, ops::Range, rc::Rc};
 
-use meridel_replica::{Checkpoint, Recovered, Store, StoreError, SyncId};
+use meridel_replica::{Checkpoint, Recovered, RepairStep, Store, StoreError, StoredRange, SyncId};
 use meridel_types::{
     BankId, BatchKey, BatchRecord, DAY_MS, Entry, EpochLink, ExecutedEntry, Hash, Uetr,
     merkle::{self, Frontier, ProofSource, Tree},
@@ -15,6 +15,7 @@ use self::table::Table;
 use crate::{Coverage, Mark, Random};
 
 const MAX_RECORD_BYTES: usize = 16 << 20;
+const PAGE_BYTES: usize = 4 << 10;
 
 /// The message of the error that ends a node at a planned write.
 pub(crate) const INJECTED_FAILURE: &str = "injected write failure";
@@ -53,6 +54,11 @@ pub struct Disk {
     has_lost_data: bool,
     /// Since the last opening.
     has_had_gap: bool,
+    /// The positions of entries that are known to be damaged, each of which stands for one page.
+    damaged: BTreeSet<u64>,
+    /// The position from which the next damaged entry is selected.
+    repair_cursor: u64,
+    is_repair_rejected: bool,
 }
 
 impl Disk {
@@ -65,6 +71,7 @@ impl Disk {
     pub(crate) fn is_durable(&self) -> bool {
         !self.has_lost_data
             && self.synced_count == self.get_record_count()
+            && self.damaged.is_empty()
             && self.gap.get_range().is_none()
             && self.checkpoint_gap.get_range().is_none()
             && self.pending_checkpoint.as_ref().is_none_or(|(_, gap, _)| gap.get_range().is_none())
@@ -72,6 +79,15 @@ impl Disk {
 
     pub(crate) fn has_gap(&self) -> bool {
         self.gap.get_range().is_some()
+    }
+
+    /// Does nothing unless the disk holds that entry.
+    pub(crate) fn damage_entry(&mut self, position: u64) {
+        self.damaged.extend(self.find_entry(position).map(|_| position));
+    }
+
+    fn find_entry(&self, position: u64) -> Option<&ExecutedEntry> {
+        self.entries.get(position as usize)?.as_ref().filter(|_| !self.damaged.contains(&position))
     }
 
     fn extend_tree(&mut self) {
@@ -151,6 +167,7 @@ impl Disk {
             .into_iter()
             .flatten()
             .for_each(|position| self.entries[position as usize] = None);
+        self.damaged.retain(|position| self.entries.get(*position as usize).is_some_and(Option::is_some));
         self.extend_tree();
         self.has_had_gap = self.has_gap();
         self.table.recover(&self.entries);
@@ -186,7 +203,7 @@ pub(crate) struct StoreState {
 pub struct MemoryStore(pub(crate) Rc<RefCell<StoreState>>);
 
 fn build_contract_error(message: String) -> StoreError {
-    StoreError(format!("store contract broken: {message}"))
+    StoreError::Failed(format!("store contract broken: {message}"))
 }
 
 fn check_contract(condition: bool, build_message: impl FnOnce() -> String) -> Result<(), StoreError> {
@@ -198,7 +215,7 @@ impl MemoryStore {
         let mut state = self.0.borrow_mut();
         if state.write_budget == Some(0) {
             state.has_failed = true;
-            return Err(StoreError(INJECTED_FAILURE.into()));
+            return Err(StoreError::Failed(INJECTED_FAILURE.into()));
         }
         state.write_budget = state.write_budget.map(|budget| budget - 1);
         Ok(state)
@@ -209,8 +226,10 @@ impl ProofSource for MemoryStore {
     type Error = StoreError;
 
     fn get_subtree_hash(&self, level: u32, index: u64) -> Result<Hash, StoreError> {
-        let hash = self.0.borrow().disk.find_subtree_hash(level, index);
-        hash.ok_or_else(|| build_contract_error(format!("subtree {index} of level {level} is not stored")))
+        let (disk, describe) =
+            (&self.0.borrow().disk, || format!("subtree {index} of level {level} is not stored"));
+        check_contract(index < (disk.entries.len() as u64).unbounded_shr(level), describe)?;
+        disk.find_subtree_hash(level, index).ok_or_else(|| StoreError::Missing(describe()))
     }
 }
 
@@ -296,16 +315,59 @@ impl Store for MemoryStore {
         )
     }
 
+    fn count_gap_entries(&self) -> u64 {
+        let disk = &self.0.borrow().disk;
+        let is_unsynced = disk.pending_checkpoint.is_some() && disk.checkpoint_gap.get_range().is_some();
+        disk.gap.get_range().map_or(is_unsynced.into(), |gap| gap.end - gap.start)
+    }
+
+    fn count_damaged_pages(&self) -> u64 {
+        self.0.borrow().disk.damaged.len() as u64
+    }
+
+    fn advance_repair(&mut self) -> Result<RepairStep, StoreError> {
+        let disk = &mut self.0.borrow_mut().disk;
+        if std::mem::take(&mut disk.is_repair_rejected) {
+            return Ok(RepairStep::Rejected);
+        }
+        let next = disk.damaged.range(disk.repair_cursor..).next().or(disk.damaged.first());
+        let Some(&position) = next else { return Ok(RepairStep::Complete) };
+        let length = disk.entries[position as usize].as_ref().map_or(0, |executed| executed.encoded.len());
+        disk.repair_cursor = position;
+        Ok(RepairStep::Needs(StoredRange { position, offset: 0, length: length.min(PAGE_BYTES) as u32 }))
+    }
+
+    fn supply_stored_bytes(&mut self, range: StoredRange, bytes: &[u8]) {
+        let disk = &mut self.0.borrow_mut().disk;
+        if let Some(Some(executed)) = disk.entries.get(range.position as usize)
+            && let Some(page) = bytes.get(..range.length as usize)
+        {
+            disk.is_repair_rejected = !executed.encoded.starts_with(page);
+            disk.damaged.retain(|position| *position != range.position || disk.is_repair_rejected);
+        }
+    }
+
+    fn postpone_repair(&mut self) {
+        self.0.borrow_mut().disk.repair_cursor += 1;
+    }
+
+    fn read_stored_bytes(&self, range: StoredRange) -> Result<Vec<u8>, StoreError> {
+        let disk = &self.0.borrow().disk;
+        let bytes = disk.find_entry(range.position).into_iter().flat_map(|executed| &executed.encoded);
+        Ok(bytes.skip(range.offset as usize).take(range.length as usize).copied().collect())
+    }
+
     fn read_entries(&self, start: u64, end: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError> {
-        let entries = &self.0.borrow().disk.entries;
+        let disk = &self.0.borrow().disk;
+        let entries = &disk.entries;
         check_contract(start < end && end <= entries.len() as u64, || {
             format!("range {start}..{end} is not within the {} entries", entries.len())
         })?;
         let (mut page, mut page_bytes) = (Vec::new(), 0);
-        for executed in &entries[start as usize..end as usize] {
-            let executed = executed
-                .as_ref()
-                .ok_or_else(|| build_contract_error(format!("range {start}..{end} meets the gap")))?;
+        for position in start..end {
+            let executed = disk
+                .find_entry(position)
+                .ok_or_else(|| StoreError::Missing(format!("entry {position} is damaged or in the gap")))?;
             page.push(executed.entry.clone());
             page_bytes += executed.encoded.len();
             if page_bytes >= max_bytes {

@@ -8,7 +8,7 @@ use meridel_types::BankId;
 use crate::{
     StoreOptions,
     file_system::{BLOCK_BYTES, Directory},
-    history::{HISTORY_DIRECTORY, History},
+    history::{Damage, HISTORY_DIRECTORY, History},
     log::LOG_DIRECTORY,
     manifest::Manifest,
     table::TABLE_DIRECTORY,
@@ -36,12 +36,14 @@ fn link_or_copy_files(source: &Path, output: &Path, is_immutable: impl Fn(u64) -
 /// ever voted could sign conflicting statements.
 #[doc(hidden)]
 pub fn clone_store(directory: &Path, output_directory: &Path, bank: BankId) -> Result<(), StoreError> {
-    let build_error = |cause: String| StoreError(format!("cannot clone {}: {cause}", directory.display()));
+    let build_error =
+        |cause: String| StoreError::Failed(format!("cannot clone {}: {cause}", directory.display()));
     let root = Directory::from_os_path(directory)?;
     let _lock = root.lock()?;
     let (mut manifest, _) = Manifest::read(&root)?.ok_or_else(|| build_error("it has no manifest".into()))?;
     // Afterwards, the checkpoint covers every full segment, so no opening truncates a shared file.
-    History::recover(&root, &manifest, &StoreOptions::default())?;
+    let damage = Damage::load(&root, manifest.identity.history_segment_pages)?;
+    History::recover(&root, &manifest, &StoreOptions::default(), &damage)?;
     let segment_bytes = manifest.identity.history_segment_pages * BLOCK_BYTES as u64;
     fs::create_dir(output_directory).map_err(|error| build_error(error.to_string()))?;
     for name in [LOG_DIRECTORY, HISTORY_DIRECTORY, TABLE_DIRECTORY] {

@@ -20,13 +20,19 @@ pub enum Error {
     /// A failed system call or a refused request. It never triggers a repair.
     #[error("{0}")]
     Failed(String),
+    /// The read needs entries of the gap.
+    #[error("{0}")]
+    Missing(String),
     #[error("damaged data: {1}")]
     Damaged(Location, String),
 }
 
 impl From<Error> for StoreError {
     fn from(error: Error) -> Self {
-        Self(error.to_string())
+        match error {
+            Error::Missing(message) => Self::Missing(message),
+            error => Self::Failed(error.to_string()),
+        }
     }
 }
 

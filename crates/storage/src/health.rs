@@ -50,8 +50,8 @@ impl Health {
         let mut is_first = false;
         let failure = self.failure.get_or_init(|| {
             is_first = true;
-            StoreError(match &error {
-                Error::Failed(message) => message.clone(),
+            StoreError::Failed(match &error {
+                Error::Failed(message) | Error::Missing(message) => message.clone(),
                 Error::Damaged(location, _) => match write_damage_marker(&self.root, *location) {
                     Ok(()) => format!("{error}; the next start repairs it"),
                     Err(marker_error) => format!("{error}; no repair is scheduled: {marker_error}"),

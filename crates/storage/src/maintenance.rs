@@ -11,7 +11,7 @@ use crate::{
     error::{Error, Result},
     file_system::{Directory, File},
     health::Health,
-    history::{Archiver, Chunk, HistoryState, STREAM_COUNT, StreamKind, StreamWriter},
+    history::{Archiver, Chunk, HistoryState, STREAM_COUNT, StreamKind, StreamWriter, reconcile_copies},
     log::{LogStart, Releaser},
     manifest::{Identity, Manifest},
     table::{Frozen, TableWriter},
@@ -22,14 +22,14 @@ pub struct CheckpointJob {
     pub history: HistoryState,
     /// True if the prefix has absorbed the suffix, whose files can go after this checkpoint.
     pub is_suffix_obsolete: bool,
-    /// True while damaged pages wait for their entries. Archiving would stop the store at them.
-    pub has_damaged_pages: bool,
     pub records: Frozen,
     pub log_start: mpsc::Receiver<LogStart>,
     /// The reader's segments. Closing an archived one frees its blocks, which takes time.
     pub _closed_files: VecDeque<(u64, File)>,
     /// The checkpoint is in progress while this exists.
     pub _token: Arc<()>,
+    /// The entries that have filled a gap are not durable while this exists.
+    pub _fill_token: Option<Arc<()>>,
 }
 
 pub enum Job {
@@ -48,6 +48,8 @@ pub struct Maintenance {
     pub table: TableWriter,
     pub releaser: Releaser,
     pub archiver: Archiver,
+    /// The pages of each of [`StreamKind::LINKS`] that have a second copy.
+    pub copied_page_counts: [u64; 2],
 }
 
 impl Maintenance {
@@ -98,8 +100,10 @@ impl Maintenance {
         if job.is_suffix_obsolete {
             StreamKind::SUFFIX.iter().try_for_each(|kind| self.streams[*kind as usize].files.truncate(0))?;
         }
-        if job.has_damaged_pages {
-            return Ok(());
+        for (kind, copied_count) in std::iter::zip(StreamKind::LINKS, &mut self.copied_page_counts) {
+            let page_count = manifest.history.streams[kind as usize].page_count;
+            let pages = std::mem::replace(copied_count, page_count)..page_count;
+            reconcile_copies(&self.root, &self.streams[kind as usize].files, pages)?;
         }
         self.archiver.start(manifest.history.streams[StreamKind::Entries as usize].page_count)
     }

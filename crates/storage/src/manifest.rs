@@ -94,7 +94,7 @@ impl Manifest {
         let length = u64::from_le_bytes(get_array(copy, 12)) as usize;
         let body = copy[HEADER_BYTES..].get(..length).unwrap_or_default();
         let manifest = if version == 1 {
-            let (identity, has_lost_data, log_start, history, _, checkpoint): (
+            let (identity, has_lost_data, log_start, (streams, suffix_base), _, checkpoint): (
                 _,
                 _,
                 _,
@@ -102,6 +102,7 @@ impl Manifest {
                 Version1TableState,
                 _,
             ) = decode_checked(body, "the manifest")?;
+            let history = HistoryState { streams, suffix_base, frontiers: None };
             Self { identity, has_lost_data, log_start, history, table: None, checkpoint }
         } else {
             decode_checked(body, "the manifest")?

@@ -29,7 +29,7 @@ impl StoreOptions {
         if range.contains(&interval) {
             return Ok(());
         }
-        Err(StoreError(format!(
+        Err(StoreError::Failed(format!(
             "checkpoint_interval_bytes is {interval}, expected {} to {}",
             range.start(),
             range.end()

@@ -10,14 +10,14 @@ use crate::{
     StoreOptions,
     error::{Error, Location, Result},
     file_system::{Directory, format_numbered_name},
-    history::{HISTORY_DIRECTORY, History, Patch, StreamKind},
+    history::{Damage, HISTORY_DIRECTORY, History, LINK_COPY_DIRECTORY, StreamKind},
     log::{LOG_DIRECTORY, LogScan, Segments, scan_log},
     manifest::{Identity, MANIFEST_NAME, Manifest},
     table::{TABLE_DIRECTORY, Table, TableState, TableWriter, Window},
     upgrade::upgrade_table,
 };
 
-/// Holds a numbered directory for each repair, and the marker that requests one.
+/// Holds a numbered directory for each repair, and the markers that request one.
 pub const DAMAGED_DIRECTORY: &str = "damaged";
 const MARKER_NAME: &str = "marker";
 const REPAIR_PREFIX: &str = "repair";
@@ -29,7 +29,7 @@ pub fn write_damage_marker(root: &Directory, location: Location) -> Result<()> {
     directory.replace_file(MARKER_NAME, |file| file.write(0, &encode(&location)))
 }
 
-pub fn remove_damage_marker(root: &Directory) -> Result<()> {
+fn remove_damage_marker(root: &Directory) -> Result<()> {
     let directory = root.join(DAMAGED_DIRECTORY);
     directory.remove(MARKER_NAME)?;
     directory.sync()
@@ -62,7 +62,10 @@ fn move_aside(root: &Directory, names: &[&str]) -> Result<()> {
 
 /// Makes `root` an empty store. The manifest goes first and comes last.
 pub fn initialize_store(root: &Directory, identity: Identity, has_lost_data: bool) -> Result<Manifest> {
-    move_aside(root, &[MANIFEST_NAME, LOG_DIRECTORY, HISTORY_DIRECTORY, TABLE_DIRECTORY])?;
+    move_aside(
+        root,
+        &[MANIFEST_NAME, LOG_DIRECTORY, HISTORY_DIRECTORY, LINK_COPY_DIRECTORY, TABLE_DIRECTORY],
+    )?;
     root.sync_ancestors()?;
     let manifest = Manifest::new(identity, has_lost_data);
     let segments = Segments::new(root, &identity);
@@ -75,8 +78,7 @@ pub fn initialize_store(root: &Directory, identity: Identity, has_lost_data: boo
 pub struct Recovery {
     pub manifest: Manifest,
     pub history: History,
-    /// Set if the replica must fetch some entries again. The marker stays until it has.
-    pub patch: Option<Patch>,
+    pub damage: Damage,
     pub table: Table,
     pub table_writer: TableWriter,
     pub log: LogScan,
@@ -85,19 +87,17 @@ pub struct Recovery {
 
 /// Opens and, if necessary, repairs the store in `root`, which the caller has locked.
 pub fn recover_store(root: &Directory, identity: Identity, options: &StoreOptions) -> Result<Recovery> {
-    // One pass for each of the table, the tree and the rest, and one more for a marker.
-    const MAX_REPAIR_COUNT: usize = 4;
+    // One pass for the table, one for the rest, and one more for a marker.
+    const MAX_REPAIR_COUNT: usize = 3;
     let mut manifest = load_manifest(root, identity)?;
-    let (mut damage, mut patch) = match read_damage_marker(root, &manifest, options)? {
-        Some(Repair::Local(location)) => (Some(location), None),
-        Some(Repair::FromPeers(patch)) => (None, Some(*patch)),
-        None => (None, None),
-    };
+    let damage = Damage::load(root, manifest.identity.history_segment_pages)?;
+    let mut location = read_damage_marker(root, &damage)?;
     for _ in 0..=MAX_REPAIR_COUNT {
-        let result = damage.take().map_or(Ok(()), |location| repair(root, &mut manifest, location, options));
+        let result =
+            location.take().map_or(Ok(()), |location| repair(root, &mut manifest, location, options));
         let result = result.and_then(|()| {
             root.join(HISTORY_DIRECTORY).create()?;
-            let history = History::recover(root, &manifest, options)?;
+            let history = History::recover(root, &manifest, options, &damage)?;
             let table = match manifest.table.clone() {
                 Some(table) => table,
                 None => upgrade_table(root, &mut manifest, &history, options)?,
@@ -107,12 +107,11 @@ pub fn recover_store(root: &Directory, identity: Identity, options: &StoreOption
         match result {
             Ok((history, (table, table_writer))) => {
                 let (log, log_segments) = recover_log(root, &mut manifest)?;
-                return Ok(Recovery { manifest, history, patch, table, table_writer, log, log_segments });
+                return Ok(Recovery { manifest, history, damage, table, table_writer, log, log_segments });
             }
-            Err(Error::Damaged(location, message)) => {
+            Err(Error::Damaged(found, message)) => {
                 tracing::error!(damage = message, "the store is damaged");
-                // This repair may replace the history. If it does not, a read finds the pages again.
-                (damage, patch) = (Some(location), None);
+                location = Some(found);
             }
             Err(error) => return Err(error),
         }
@@ -150,67 +149,19 @@ fn load_manifest(root: &Directory, identity: Identity) -> Result<Manifest> {
     initialize_store(root, identity, true)
 }
 
-enum Repair {
-    Local(Location),
-    FromPeers(Box<Patch>),
-}
-
-/// Checks the segment that holds `page`, which the checkpoint covers.
-fn plan_segment_repair(
-    history: &History,
-    kind: StreamKind,
-    page: u64,
-    page_count: u64,
-) -> Result<Option<Repair>> {
-    let files = &history.get_streams()[kind as usize].files;
-    let Some(pages) = files.find_damaged_pages(page / files.segment_pages, page_count)? else {
-        tracing::info!(?kind, page, "the damaged page is valid again");
-        return Ok(None);
-    };
-    if kind == StreamKind::Entries
-        && let Some(patch) = Patch::plan(history.get_parts()[0], pages.clone())?
-    {
-        tracing::warn!(?pages, positions = ?patch.positions, "fetching damaged entries from the peers");
-        return Ok(Some(Repair::FromPeers(Box::new(patch))));
-    }
-    tracing::error!(?kind, ?pages, "the store is damaged");
-    Ok(Some(Repair::Local(Location::Page(kind, pages.start))))
-}
-
-/// Returns the repair that the marker requests, unless it names a page that an operator has restored
-/// since or that the checkpoint does not cover.
-fn read_damage_marker(
-    root: &Directory,
-    manifest: &Manifest,
-    options: &StoreOptions,
-) -> Result<Option<Repair>> {
+/// Returns the location that the marker names, unless it is a page: [`History::recover`] restores
+/// those of the links, and the others are repaired while the store runs.
+fn read_damage_marker(root: &Directory, damage: &Damage) -> Result<Option<Location>> {
     let Some(bytes) = root.join(DAMAGED_DIRECTORY).read_file(MARKER_NAME)? else { return Ok(None) };
-    let get_page_count = |kind| manifest.history.streams[kind as usize].page_count;
-    let repair = match decode(&bytes) {
-        Ok(location @ (Location::Table | Location::Page(StreamKind::Tree, _))) => {
-            Some(Repair::Local(location))
-        }
-        Ok(Location::Page(kind, page)) if page < get_page_count(kind) => {
-            match plan_segment_repair(
-                &History::new(root, manifest, options)?,
-                kind,
-                page,
-                get_page_count(kind),
-            ) {
-                Err(Error::Damaged(location, message)) => {
-                    tracing::error!(damage = message, "the store is damaged");
-                    Some(Repair::Local(location))
-                }
-                result => result?,
-            }
+    match decode(&bytes) {
+        Ok(Location::Table) => return Ok(Some(Location::Table)),
+        Ok(location @ Location::Page(kind, _)) if !StreamKind::LINKS.contains(&kind) => {
+            damage.schedule_repair(Error::Damaged(location, format!("the marker names {location:?}")))?;
         }
         // If the marker itself is damaged, the next read of the damaged data writes another.
-        _ => None,
-    };
-    if repair.is_none() {
-        remove_damage_marker(root)?;
+        _ => {}
     }
-    Ok(repair)
+    remove_damage_marker(root).map(|()| None)
 }
 
 fn repair(
@@ -228,10 +179,6 @@ fn repair(
                 move_aside(root, &[TABLE_DIRECTORY])?;
                 rebuild_table(root, manifest, &History::new(root, manifest, options)?, &window, options)?;
             }
-        }
-        Location::Page(StreamKind::Tree, _) => {
-            tracing::warn!("rebuilding the Merkle tree from the entries");
-            History::new(root, manifest, options)?.rebuild_tree()?;
         }
         // The checkpoint is opaque, so no shorter history has a state that matches it.
         Location::Page(..) | Location::Manifest => {

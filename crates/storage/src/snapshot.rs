@@ -22,6 +22,8 @@ pub struct StoreSummary {
     pub chain_id: Hash,
     pub bank: BankId,
     pub ledger_size: u64,
+    /// The entries that a state sync has skipped, and that the node had yet to fetch.
+    pub missing_entry_count: u64,
     pub epoch: u64,
     /// Null if the data that it derives from is damaged.
     pub ledger_root: Option<Hash>,
@@ -78,6 +80,7 @@ impl Snapshot {
             chain_id: self.manifest.identity.chain_id,
             bank: self.manifest.identity.bank,
             ledger_size,
+            missing_entry_count: self.history.get_gap().map_or(0, |gap| gap.end - gap.start),
             epoch: self.history.get_link_count(),
             ledger_root: self
                 .history

@@ -3,10 +3,12 @@
 use std::{
     ops::Range,
     path::Path,
-    sync::{Arc, mpsc},
+    sync::{Arc, Weak, mpsc},
 };
 
-use meridel_replica::{Checkpoint, EncodedEntries, Recovered, Store, StoreError, SyncId};
+use meridel_replica::{
+    Checkpoint, EncodedEntries, Recovered, RepairStep, Store, StoreError, StoredRange, SyncId,
+};
 use meridel_types::{
     BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash, Uetr,
     merkle::{Frontier, ProofSource},
@@ -17,11 +19,11 @@ use crate::{
     error::{Error, Result},
     file_system::{Directory, Lock},
     health::{Health, SyncCallback, Worker},
-    history::{Archiver, History, Patch, StreamKind, StreamWriter, decode_entry},
+    history::{Archiver, Damage, History, Repair, StreamKind, StreamWriter, decode_entry},
     log::{Log, Segments},
     maintenance::{CheckpointJob, Job, Maintenance},
     manifest::{Identity, MANIFEST_NAME},
-    recovery::{Recovery, initialize_store, recover_store, remove_damage_marker},
+    recovery::{Recovery, initialize_store, recover_store},
     table::{Table, get_day},
 };
 
@@ -33,10 +35,9 @@ const ABSORB_BYTES: usize = if cfg!(test) { 1 << 10 } else { 32 << 10 };
 /// A store in a directory. Its writes run on three threads of its own. Dropping it waits for them.
 pub struct DiskStore {
     health: Arc<Health>,
-    root: Directory,
     history: History,
-    /// The replica sees its entries as a gap, after any gap that a state sync has left.
-    patch: Option<Patch>,
+    damage: Damage,
+    repair: Repair,
     table: Table,
     checkpoint_interval_bytes: u64,
     /// The growth that makes the next checkpoint due.
@@ -45,6 +46,9 @@ pub struct DiskStore {
     checkpoint_history_bytes: u64,
     /// Each checkpoint in progress holds a clone.
     checkpoint_token: Arc<()>,
+    /// Set from the end of a gap until the next checkpoint takes it. The observer outlasts that checkpoint.
+    fill_token: Option<Arc<()>>,
+    fill_observer: Weak<()>,
     chunk_threshold: usize,
     // The rest is dropped in this order: each thread stops after those that send to it.
     jobs: mpsc::Sender<Job>,
@@ -99,7 +103,7 @@ impl DiskStore {
     ) -> Result<(Self, Recovered)> {
         root.create()?;
         let lock = root.lock()?;
-        let Recovery { manifest, history, patch, table, table_writer, log: scan, log_segments } =
+        let Recovery { manifest, history, damage, table, table_writer, log: scan, log_segments } =
             recover_store(root, identity, options)?;
         let health = Health::new(root.clone(), on_synced);
         let (log, releaser) = Log::start(
@@ -119,7 +123,9 @@ impl DiskStore {
             streams: history.get_streams().map(|stream| StreamWriter::new(stream.files.clone())),
             table: table_writer,
             releaser,
-            archiver: Archiver::new(entry_files, options.local_segment_count, health.clone()),
+            archiver: Archiver::new(entry_files, options.local_segment_count, health.clone(), damage.clone()),
+            copied_page_counts: StreamKind::LINKS
+                .map(|kind| manifest.history.streams[kind as usize].page_count),
         };
         let store = Self {
             _maintenance: health.spawn("store-write", move || maintenance.run())?,
@@ -128,10 +134,12 @@ impl DiskStore {
             checkpoint_threshold: apply_jitter(options.checkpoint_interval_bytes),
             checkpoint_history_bytes: history.get_byte_count(),
             checkpoint_token: Arc::default(),
+            fill_token: None,
+            fill_observer: Weak::new(),
             chunk_threshold: apply_jitter(CHUNK_BYTES as u64) as usize,
-            root: root.clone(),
             history,
-            patch,
+            damage,
+            repair: Repair::default(),
             table,
             jobs,
             log,
@@ -163,16 +171,26 @@ impl DiskStore {
         Ok(())
     }
 
-    /// Runs a read. Damage fails the store for good.
+    /// Runs a read. Damage that cannot be repaired in place fails the store for good.
     fn run_read<T>(&self, read: impl FnOnce() -> Result<T>) -> Result<T, StoreError> {
         self.health.check()?;
         read().map_err(|error| self.report_read_error(error))
     }
 
+    fn ignore_missing_data(&self, result: Result<()>) -> Result<(), StoreError> {
+        match result.map_err(|error| self.report_read_error(error)) {
+            Err(StoreError::Missing(_)) => Ok(()),
+            result => result,
+        }
+    }
+
     fn report_read_error(&self, error: Error) -> StoreError {
         match error {
-            Error::Damaged(..) => self.health.fail(error),
-            Error::Failed(_) => error.into(),
+            Error::Damaged(..) => match self.damage.schedule_repair(error.clone()) {
+                Ok(()) => StoreError::Missing(error.to_string()),
+                Err(error) => self.health.fail(error),
+            },
+            error => error.into(),
         }
     }
 }
@@ -207,7 +225,7 @@ impl Store for DiskStore {
         self.health.check()?;
         let (size, link_count) = (self.history.get_size(), self.history.get_link_count());
         if (checkpoint.ledger_size, checkpoint.epoch) != (size, link_count) {
-            return Err(StoreError(format!(
+            return Err(StoreError::Failed(format!(
                 "a checkpoint has ledger_size {} and epoch {}, but the store has {size} entries and {link_count} links",
                 checkpoint.ledger_size, checkpoint.epoch
             )));
@@ -215,16 +233,16 @@ impl Store for DiskStore {
         self.submit_chunks(0)?;
         self.checkpoint_history_bytes = self.history.get_byte_count();
         self.checkpoint_threshold = apply_jitter(self.checkpoint_interval_bytes);
-        let history = self.history.get_state();
+        let history = self.history.get_state()?;
         let job = CheckpointJob {
             checkpoint,
             is_suffix_obsolete: self.history.has_used_suffix() && history.suffix_base.get_size() == 0,
-            has_damaged_pages: self.patch.is_some(),
             history,
             records: self.table.freeze(),
             log_start: self.log.cut()?,
             _closed_files: self.history.get_streams_mut()[StreamKind::Entries as usize].close_files(),
             _token: self.checkpoint_token.clone(),
+            _fill_token: self.fill_token.take(),
         };
         self.send_job(Job::Checkpoint(Box::new(job)))
     }
@@ -237,7 +255,7 @@ impl Store for DiskStore {
         }
         let byte_count: usize = entries.iter().map(|entry| entry.encoded.len()).sum();
         let result = self.history.absorb_suffix((ABSORB_BYTES + 2 * byte_count) as u64);
-        result.map_err(|error| self.report_read_error(error))?;
+        self.ignore_missing_data(result)?;
         self.submit_chunks(self.chunk_threshold)
     }
 
@@ -251,20 +269,44 @@ impl Store for DiskStore {
     }
 
     fn get_history_gap(&self) -> Option<Range<u64>> {
-        self.history.get_gap().or_else(|| Some(self.patch.as_ref()?.positions.clone()))
+        self.history.get_gap()
     }
 
     fn fill_history_gap(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
         self.health.check()?;
-        if let Some(patch) = self.patch.as_mut().filter(|_| self.history.get_gap().is_none()) {
-            patch.write_entries(entries).map_err(|error| self.health.fail(error))?;
-            if self.patch.take_if(|patch| patch.positions.is_empty()).is_some() {
-                remove_damage_marker(&self.root).map_err(|error| self.health.fail(error))?;
-            }
-            return Ok(());
-        }
         self.history.fill_gap(entries)?;
+        if self.history.get_gap().is_none() {
+            self.fill_observer = Arc::downgrade(self.fill_token.insert(Arc::default()));
+        }
         self.submit_chunks(self.chunk_threshold)
+    }
+
+    fn count_gap_entries(&self) -> u64 {
+        self.history.get_gap().map_or(self.fill_observer.strong_count() as u64, |gap| gap.end - gap.start)
+    }
+
+    fn count_damaged_pages(&self) -> u64 {
+        self.damage.count_pages()
+    }
+
+    fn advance_repair(&mut self) -> Result<RepairStep, StoreError> {
+        self.health.check()?;
+        self.repair.advance(&mut self.history, &self.damage).map_err(|error| self.health.fail(error))
+    }
+
+    fn supply_stored_bytes(&mut self, range: StoredRange, bytes: &[u8]) {
+        self.repair.supply_bytes(range, bytes);
+    }
+
+    fn postpone_repair(&mut self) {
+        self.repair.select_next_target();
+    }
+
+    fn read_stored_bytes(&self, range: StoredRange) -> Result<Vec<u8>, StoreError> {
+        self.health.check()?;
+        let mut bytes = Vec::new();
+        self.ignore_missing_data(self.history.read_stored_bytes(range, &mut bytes))?;
+        Ok(bytes)
     }
 
     fn read_entries(&self, start: u64, end: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError> {

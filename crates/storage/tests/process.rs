@@ -157,7 +157,7 @@ fn a_second_process_is_refused_until_the_first_has_died() {
     let directory = create_store();
     let mut writer = Writer::spawn(directory.path());
     writer.wait_for_blocks(1);
-    assert!(open_store(directory.path()).err().unwrap().0.contains("in use by another process"));
+    assert!(open_store(directory.path()).err().unwrap().to_string().contains("in use by another process"));
     assert!(DiskStore::create(directory.path(), CHAIN_ID, get_bank()).is_err());
     let synced_count = writer.wait_for_blocks(2);
     drop(writer);
@@ -194,12 +194,15 @@ fn another_chain_or_bank_is_refused() {
     for (chain_id, bank) in [(Hash([2; 32]), get_bank()), (CHAIN_ID, BankId::from_devnet_index(1))] {
         let error =
             DiskStore::open(directory.path(), chain_id, bank, StoreOptions::default(), drop).err().unwrap();
-        assert!(error.0.contains(&format!("belongs to bank B001ZZT0 on chain {CHAIN_ID}")), "{error}");
+        assert!(
+            error.to_string().contains(&format!("belongs to bank B001ZZT0 on chain {CHAIN_ID}")),
+            "{error}"
+        );
     }
     assert!(
         DiskStore::create(directory.path(), CHAIN_ID, get_bank())
             .unwrap_err()
-            .0
+            .to_string()
             .contains("already holds a store")
     );
     assert!(!open_store(directory.path()).unwrap().1.has_lost_data);
@@ -212,7 +215,7 @@ fn a_missing_or_empty_directory_has_lost_data_and_holds_nothing_to_verify() {
         assert!(
             verify_store(directory, &StoreOptions::default(), |_, _| ())
                 .unwrap_err()
-                .0
+                .to_string()
                 .contains("holds no store")
         );
         for _ in 0..2 {
@@ -234,6 +237,6 @@ fn a_checkpoint_interval_out_of_range_is_refused() {
     for checkpoint_interval_bytes in [0, u64::MAX] {
         let options = StoreOptions { checkpoint_interval_bytes, ..StoreOptions::default() };
         let error = DiskStore::open(directory.path(), CHAIN_ID, get_bank(), options, drop).err().unwrap();
-        assert!(error.0.ends_with("expected 4096 to 1073741824"), "{error}");
+        assert!(error.to_string().ends_with("expected 4096 to 1073741824"), "{error}");
     }
 }

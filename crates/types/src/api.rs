@@ -107,8 +107,10 @@ define_formats! {
         pub halt: Option<Halt>,
         pub excluded: Vec<BankId>,
         pub ledger_size: u64,
-        /// The entries below `ledger_size` that the node has yet to fetch after a state sync.
+        /// The entries below `ledger_size` that the node has yet to fetch, plus its damaged pages.
         pub missing_entry_count: u64,
+        /// The connected voters, this node included, that report the whole history.
+        pub full_copy_count: u16,
         pub ledger_time_ms: u64,
         pub rules_version: u8,
         pub allowances: Vec<Allowance>,
@@ -153,6 +155,26 @@ define_formats! {
         pub dismissed: Vec<FlagRecord>,
         pub proven_count: u64,
         pub dismissed_counts: BTreeMap<DismissalReason, u64>,
+    }
+}
+
+impl NodeStatus {
+    /// Fails while stopping the next node, or replacing its disk, would rely on something that this one lacks.
+    pub fn check_readiness(&self) -> Result<(), Error> {
+        let cause = match self.phase {
+            NodePhase::Recovering => "the node's phase is recovering".into(),
+            NodePhase::CatchingUp => "the node's phase is catching_up".into(),
+            NodePhase::Fenced => "the node's phase is fenced".into(),
+            _ if self.data_loss_id.is_some() => "the node has lost data and has not recovered yet".into(),
+            _ if self.missing_entry_count > 0 => {
+                format!(
+                    "the node is no full copy of the history: missing_entry_count is {}",
+                    self.missing_entry_count
+                )
+            }
+            NodePhase::Voting | NodePhase::Observing => return Ok(()),
+        };
+        Err(crate::ErrorCode::Unavailable.with(cause))
     }
 }
 

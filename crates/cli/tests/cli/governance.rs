@@ -23,7 +23,7 @@ pub fn rotate_key(workspace: &Workspace, index: usize, role: &str) -> String {
     format!("{bank}-{role}.json")
 }
 
-fn install_key(workspace: &Workspace, index: usize, role: &str) {
+pub fn install_key(workspace: &Workspace, index: usize, role: &str) {
     let get_path = |suffix| workspace.get_path(&format!("banks/{}/keys/{role}{suffix}.key", get_bank(index)));
     std::fs::rename(get_path("-new"), get_path("")).unwrap();
 }

@@ -4,6 +4,7 @@ mod ceremony;
 mod fixtures;
 mod governance;
 mod harness;
+mod history;
 mod host_events;
 mod lifecycle;
 mod offline;

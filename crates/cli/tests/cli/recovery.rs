@@ -1,6 +1,9 @@
 use serde_json::json;
 
-use crate::harness::{OPENING_BALANCE, PROGRAM, READY_TIMEOUT, Workspace, get_config};
+use crate::{
+    governance::{install_key, restart_node, rotate_key},
+    harness::{OPENING_BALANCE, PROGRAM, READY_TIMEOUT, Workspace, get_bank, get_config},
+};
 
 #[test]
 fn node_is_restored_from_an_online_backup() {
@@ -90,4 +93,57 @@ fn recovery_order_for_two_voters_is_applied_one_after_the_other() {
     }
     devnet.wait_until_ready(READY_TIMEOUT).unwrap();
     assert_eq!(workspace.settle_payment(5, "after")["position"], 1);
+}
+
+#[test]
+fn recovery_order_resumes_a_cluster_in_which_all_but_f_plus_1_disks_come_from_backups() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(5);
+    let get_node_config = |index| format!("--node-config banks/{}/node.toml", get_bank(index));
+    workspace.settle_payment(0, "before");
+    for index in 2..5 {
+        workspace.run_json(&format!("backup {} --output-directory backup-{index}", get_node_config(index)));
+    }
+    let position = workspace.settle_payment(0, "after-backups")["position"].take();
+    devnet.kill_all();
+    for index in 2..5 {
+        devnet.get_node(index).wipe_disk().unwrap();
+        workspace.run_json(&format!("restore {} --backup-directory backup-{index}", get_node_config(index)));
+    }
+    devnet.start_all(PROGRAM.as_ref()).unwrap();
+    for node in devnet.get_nodes() {
+        node.wait_for_status(READY_TIMEOUT, |_| true).unwrap();
+    }
+    let order = workspace.run_json(&format!("recovery propose {} --output order.json", get_config(0)));
+    let files = workspace.approve_file("recovery", "order.json", 0..4);
+    for index in (2..5).filter(|index| order["banks"].as_array().unwrap().contains(&json!(get_bank(*index))))
+    {
+        workspace.run_text(&format!("recovery apply {} {files}", get_config(index)));
+    }
+    devnet.wait_until_ready(READY_TIMEOUT).unwrap();
+    assert_eq!(workspace.settle_payment(0, "after-backups")["position"], position);
+    assert_eq!(workspace.get_balance(1), OPENING_BALANCE + 2000);
+}
+
+#[test]
+fn empty_disk_rejoins_by_the_advice_of_doctor_after_all_peers_changed_their_transport_keys() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    for index in 1..4 {
+        workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, index, "transport")));
+        install_key(&workspace, index, "transport");
+        restart_node(&workspace, &devnet, index);
+    }
+    let node = devnet.get_node(0);
+    node.wipe_disk().unwrap();
+    node.start().unwrap();
+    node.wait_for_status(READY_TIMEOUT, |_| true).unwrap();
+    let report = workspace.run_failing(&format!("doctor {}", get_config(0)), "checks failed").json;
+    assert!(report.to_string().contains("`meridel members --bootstrap`"), "{report}");
+
+    let sections = workspace.run_text(&format!("members {} --bootstrap", get_config(1)));
+    let path = format!("banks/{}/node.toml", get_bank(0));
+    workspace.write_file(&path, workspace.read_file(&path) + "\n" + &sections);
+    restart_node(&workspace, &devnet, 0);
+    assert_eq!(node.fetch_status().unwrap().epoch, 3);
 }

@@ -36,8 +36,10 @@ impl<S: Store> Replica<S> {
     /// store must have the last entry of the ledger.
     pub(crate) fn find_window_start(&self) -> Fallible<Option<u64>> {
         let last_entry = self.read_entry(self.log.stored_size - 1)?;
-        let (window, gap_end) =
-            (self.chain.ledger.get_duplicate_window(last_entry.time_ms), self.get_first_served_position());
+        let (window, gap_end) = (
+            self.chain.ledger.get_duplicate_window(last_entry.time_ms),
+            self.store.get_history_gap().map_or(0, |gap| gap.end),
+        );
         let (mut low, mut high) = (window.start_range.start.max(gap_end), window.start_range.end - 1);
         while low < high {
             let middle = low.midpoint(high);

@@ -23,6 +23,7 @@ pub(super) const FAULTS: &[WeightedAction] = &[
     (Schedule::skip_days, 1),
     (Schedule::break_disk, 4),
     (Schedule::break_several_disks, 1),
+    (Schedule::damage_entries, 1),
     (Schedule::raise_storm, 1),
 ];
 
@@ -277,6 +278,17 @@ impl Schedule {
     fn break_several_disks(&mut self) -> Result<(), Violation> {
         self.triggering_node = None;
         (0..2 * self.plan.disk_loss_limit.min(8)).try_for_each(|_| self.break_disk())
+    }
+
+    /// Damages an entry on every node. Each position belongs to one node, so others keep it.
+    fn damage_entries(&mut self) -> Result<(), Violation> {
+        let (size, node_count) = (self.cluster.checker.get_entries().len(), self.cluster.nodes.len());
+        if self.plan.fault_model == FaultModel::WithinFaultBound {
+            let start = self.cluster.random.random_range(0..=size);
+            (start..start + node_count)
+                .for_each(|position| self.cluster.damage_entry(position % node_count, position as u64));
+        }
+        Ok(())
     }
 
     fn has_capacity_for_disk_loss(&mut self, node: NodeIndex) -> bool {

@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering},
 };
 
-use super::StreamFiles;
+use super::{Damage, StreamFiles};
 use crate::{
     error::{Error, Result},
     file_system::Directory,
@@ -16,6 +16,7 @@ pub struct Archiver {
     files: StreamFiles,
     local_segment_count: u64,
     health: Arc<Health>,
+    damage: Damage,
     is_stopping: Arc<AtomicBool>,
     /// Yields the segment below which all are archived.
     worker: Option<Worker<Option<u64>>>,
@@ -23,11 +24,12 @@ pub struct Archiver {
 }
 
 impl Archiver {
-    pub fn new(files: StreamFiles, local_segment_count: u64, health: Arc<Health>) -> Self {
+    pub fn new(files: StreamFiles, local_segment_count: u64, health: Arc<Health>, damage: Damage) -> Self {
         Self {
             files,
             local_segment_count,
             health,
+            damage,
             is_stopping: Arc::default(),
             worker: None,
             archived_end: 0,
@@ -42,15 +44,18 @@ impl Archiver {
             self.archived_end = worker.join()?.unwrap_or(self.archived_end);
         }
         let end = (page_count / self.files.segment_pages).saturating_sub(self.local_segment_count);
-        if self.worker.is_some() || end <= self.archived_end {
+        // A repair may be rewriting the segments.
+        if self.worker.is_some() || end <= self.archived_end || self.damage.count_pages() > 0 {
             return Ok(());
         }
-        let (files, health, is_stopping) =
-            (self.files.clone(), self.health.clone(), self.is_stopping.clone());
+        let (files, health, damage, is_stopping) =
+            (self.files.clone(), self.health.clone(), self.damage.clone(), self.is_stopping.clone());
         self.worker = Some(Worker::spawn_background("store-archive", move || {
             match move_segments(&files, &archive, end, &is_stopping) {
                 Ok(()) => return Some(end),
-                Err(error @ Error::Damaged(..)) => drop(health.fail(error)),
+                Err(error @ Error::Damaged(..)) => {
+                    _ = damage.schedule_repair(error).map_err(|error| health.fail(error))
+                }
                 // The local copy remains, so an unavailable archive need not stop the node.
                 Err(error) => tracing::warn!(%error, "archiving stopped; it resumes at the next checkpoint"),
             }

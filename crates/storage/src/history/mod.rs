@@ -5,9 +5,11 @@
 //! files end up the same as on any other node.
 
 mod archive;
+mod damage;
+mod link_copy;
 mod part;
-mod patch;
 mod records;
+mod repair;
 mod stream;
 mod tree;
 
@@ -15,13 +17,16 @@ use std::ops::Range;
 
 pub use archive::Archiver;
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use damage::Damage;
+pub use link_copy::{LINK_COPY_DIRECTORY, reconcile_copies};
+use meridel_replica::StoredRange;
 use meridel_types::{
     Entry, EpochLink, ExecutedEntry, Hash, encode,
     merkle::{self, Frontier, ProofSource},
 };
 pub use part::Part;
-pub use patch::Patch;
 use records::Records;
+pub use repair::Repair;
 pub use stream::{Chunk, Stream, StreamFiles, StreamKind, StreamState, StreamWriter};
 pub use tree::RecentNodes;
 
@@ -41,6 +46,9 @@ pub struct HistoryState {
     pub streams: [StreamState; STREAM_COUNT],
     /// The history before the suffix. Its size is 0 if there is no suffix.
     pub suffix_base: Frontier,
+    /// The history up to the ends of the prefix and of the suffix, so that no damaged page can
+    /// prevent a start. Format version 1 has none.
+    pub frontiers: Option<[Frontier; 2]>,
 }
 
 pub struct History {
@@ -81,13 +89,27 @@ impl History {
     }
 
     /// Returns the history as of `manifest`, for appending, and discards anything later.
-    pub fn recover(root: &Directory, manifest: &Manifest, options: &StoreOptions) -> Result<Self> {
+    pub fn recover(
+        root: &Directory,
+        manifest: &Manifest,
+        options: &StoreOptions,
+        damage: &Damage,
+    ) -> Result<Self> {
         let mut history = Self::new(root, manifest, options)?;
-        for (stream, state) in history.get_streams().into_iter().zip(&manifest.history.streams) {
-            stream.files.truncate(state.page_count)?;
+        for (Stream { files, .. }, state) in history.get_streams().into_iter().zip(&manifest.history.streams)
+        {
+            if StreamKind::LINKS.contains(&files.kind) {
+                reconcile_copies(root, files, 0..state.page_count)?;
+            }
+            files.check_segments(state.page_count).or_else(|error| damage.schedule_repair(error))?;
+            files.truncate(state.page_count)?;
         }
-        history.prefix.load_peaks()?;
-        history.suffix.load_peaks()?;
+        for (index, part) in [&mut history.prefix, &mut history.suffix].into_iter().enumerate() {
+            match &manifest.history.frontiers {
+                Some(frontiers) => part.set_peaks(&frontiers[index]),
+                None => part.load_peaks()?,
+            }
+        }
         Ok(history)
     }
 
@@ -121,11 +143,13 @@ impl History {
     }
 
     /// Valid after `take_chunk(0)` on every stream.
-    pub fn get_state(&self) -> HistoryState {
-        HistoryState {
+    pub fn get_state(&self) -> Result<HistoryState> {
+        let [prefix, suffix] = self.get_parts().map(|part| part.build_frontier(part.get_end()));
+        Ok(HistoryState {
             streams: self.get_streams().map(Stream::get_state),
             suffix_base: self.suffix.base.clone(),
-        }
+            frontiers: Some([prefix?, suffix?]),
+        })
     }
 
     pub fn get_parts(&self) -> [&Part; 2] {
@@ -228,6 +252,13 @@ impl History {
         max_bytes: u64,
         mut visit: impl FnMut(&[u8]) -> Result<()>,
     ) -> Result<()> {
+        let positions = match self.get_gap() {
+            Some(gap) if gap.contains(&positions.start) => {
+                return Err(Error::Missing(format!("entry {} is in the gap {gap:?}", positions.start)));
+            }
+            Some(gap) if positions.start < gap.start => positions.start..positions.end.min(gap.start),
+            _ => positions,
+        };
         let split = self.suffix.get_start();
         if positions.start >= split || positions.end <= split {
             return self.select_part(positions.start).visit_entries(positions, max_bytes, visit).map(drop);
@@ -259,9 +290,20 @@ impl History {
         self.select_part(position).read_entry(position)
     }
 
-    /// Rewrites the stored tree of the prefix from its entries.
-    pub fn rebuild_tree(&self) -> Result<()> {
-        self.prefix.rebuild_tree()
+    /// Appends the bytes of `range` to `bytes`, up to the end of their part or the first error.
+    pub fn read_stored_bytes(&self, range: StoredRange, bytes: &mut Vec<u8>) -> Result<()> {
+        let part = self.select_part(range.position);
+        if range.position < part.get_end() {
+            let start =
+                part.entries.read_start(range.position - part.get_start())?.saturating_add(range.offset);
+            let end = start.saturating_add(range.length.into()).min(part.entries.data.get_length());
+            for offset in (start..end).step_by(stream::PAGE_DATA_BYTES) {
+                bytes.extend(
+                    part.entries.data.read(offset..end.min(offset + stream::PAGE_DATA_BYTES as u64))?,
+                );
+            }
+        }
+        Ok(())
     }
 }
 

@@ -8,9 +8,9 @@ use meridel_types::{
 };
 
 use super::{
-    RecentNodes, Stream, StreamState, StreamWriter, decode_entry,
+    RecentNodes, Stream, StreamState, decode_entry,
     records::Records,
-    tree::{STORED_LEVEL, read_stored_node},
+    tree::{STORED_LEVEL, locate_stored_node},
 };
 use crate::{
     checksum::get_array,
@@ -26,6 +26,15 @@ fn get_encoded_length(record_length: u64) -> u64 {
     if record_length > MAX_UNHASHED_BYTES { record_length - 32 } else { record_length }
 }
 
+pub fn compute_record_length(encoded_length: u64) -> u64 {
+    if encoded_length > MAX_UNHASHED_BYTES { encoded_length + 32 } else { encoded_length }
+}
+
+/// The inverse of [`select_record_parts`].
+pub fn split_record(record: &[u8]) -> (&[u8], &[u8]) {
+    record.split_at(get_encoded_length(record.len() as u64) as usize)
+}
+
 /// Returns the parts whose concatenation is the stored form of an entry.
 pub fn select_record_parts<'a>(encoded: &'a [u8], leaf_hash: &'a Hash) -> [&'a [u8]; 2] {
     [encoded, if encoded.len() as u64 > MAX_UNHASHED_BYTES { &leaf_hash.0 } else { &[] }]
@@ -36,7 +45,7 @@ pub struct Part {
     pub base: Frontier,
     pub entries: Records,
     pub tree: Stream,
-    recent_nodes: RecentNodes,
+    pub recent_nodes: RecentNodes,
 }
 
 impl Part {
@@ -44,10 +53,9 @@ impl Part {
         Self { base, entries: Records { data, offsets }, tree, recent_nodes: RecentNodes::default() }
     }
 
-    /// Must run before the first append.
-    pub fn load_peaks(&mut self) -> Result<()> {
-        self.recent_nodes = RecentNodes::from_peaks(self.get_end(), self.get_peaks(0, self.get_end())?);
-        Ok(())
+    /// Must run before the first append. `frontier` is that of all entries up to the end of the part.
+    pub fn set_peaks(&mut self, frontier: &Frontier) {
+        self.recent_nodes = RecentNodes::from_peaks(frontier.get_size(), frontier.get_peaks().to_vec());
     }
 
     /// Forgets all entries, and continues from `base`. The files stay.
@@ -55,7 +63,7 @@ impl Part {
         for stream in [&mut self.entries.data, &mut self.entries.offsets, &mut self.tree] {
             *stream = Stream::new(stream.files.clone(), &StreamState::default());
         }
-        self.recent_nodes = RecentNodes::from_peaks(base.get_size(), base.get_peaks().to_vec());
+        self.set_peaks(&base);
         self.base = base;
     }
 
@@ -78,6 +86,10 @@ impl Part {
         self.entries.read_ranges(positions.start - start..positions.end.saturating_sub(start))
     }
 
+    pub fn read_range(&self, position: u64) -> Result<Range<u64>> {
+        Ok(self.read_ranges(position..position + 1)?.remove(0))
+    }
+
     /// Passes encoded entries to `visit`, and stops after at least one once they reach `max_bytes`.
     /// Returns their bytes.
     pub fn visit_entries(
@@ -95,9 +107,7 @@ impl Part {
                 byte_count >= max_bytes
             });
             ranges.truncate(last_index.map_or(usize::MAX, |index| index + 1));
-            let visit_record =
-                |record: &[u8]| visit(&record[..get_encoded_length(record.len() as u64) as usize]);
-            self.entries.visit_ranges(&ranges, visit_record)?;
+            self.entries.visit_ranges(&ranges, |record| visit(split_record(record).0))?;
             positions.start = end;
             if last_index.is_some() || positions.is_empty() {
                 return Ok(byte_count);
@@ -106,7 +116,7 @@ impl Part {
     }
 
     pub fn read_entry(&self, position: u64) -> Result<Entry> {
-        let Range { start, end } = self.read_ranges(position..position + 1)?.remove(0);
+        let Range { start, end } = self.read_range(position)?;
         decode_entry(&self.entries.data.read(start..start + get_encoded_length(end - start))?)
     }
 
@@ -126,23 +136,6 @@ impl Part {
         }
         Ok(frontier.compute_root())
     }
-
-    /// Rewrites the stored tree of a part that starts at position 0. The result is the same byte for byte.
-    pub fn rebuild_tree(&self) -> Result<()> {
-        let files = &self.tree.files;
-        files.truncate(0)?;
-        let mut stream = Stream::new(files.clone(), &StreamState::default());
-        let (mut writer, mut nodes) = (StreamWriter::new(files.clone()), RecentNodes::default());
-        let mut position = 0;
-        while position < self.get_end() {
-            self.visit_entries(position..self.get_end(), 1 << 20, |encoded| {
-                position += 1;
-                nodes.push(merkle::hash_leaf(encoded), |node| stream.append(&node.0));
-                stream.take_chunk(0).map_or(Ok(()), |chunk| writer.write(&chunk))
-            })?;
-        }
-        writer.sync()
-    }
 }
 
 impl ProofSource for Part {
@@ -150,16 +143,19 @@ impl ProofSource for Part {
 
     fn get_subtree_hash(&self, level: u32, index: u64) -> Result<Hash> {
         let (start, end) = (self.get_start(), self.get_end());
-        let build_error =
-            || Error::Failed(format!("subtree {index} of level {level} is outside entries {start}..{end}"));
+        let describe = || format!("subtree {index} of level {level} is outside entries {start}..{end}");
         if index >= end.checked_shr(level).unwrap_or(0) {
-            return Err(build_error());
+            return Err(Error::Failed(describe()));
         }
         let positions = index << level..(index + 1) << level;
         match self.recent_nodes.get(level, index) {
             Some(hash) => Ok(hash),
-            None if positions.end <= start => self.base.find_peak(level, index).ok_or_else(build_error),
-            None if level >= STORED_LEVEL => read_stored_node(&self.tree, start, level, index),
+            None if positions.end <= start => {
+                self.base.find_peak(level, index).ok_or_else(|| Error::Missing(describe()))
+            }
+            None if level >= STORED_LEVEL => {
+                Ok(Hash(get_array(&self.tree.read(locate_stored_node(start, level, index))?, 0)))
+            }
             None if positions.start >= start => self.compute_subtree_hash(positions),
             None => Ok(merkle::hash_children(
                 &self.get_subtree_hash(level - 1, 2 * index)?,

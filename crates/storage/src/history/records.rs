@@ -8,7 +8,7 @@ use crate::{
     error::{Error, Result},
 };
 
-const OFFSET_BYTES: u64 = 8;
+pub const OFFSET_BYTES: u64 = 8;
 
 pub struct Records {
     pub data: Stream,
@@ -27,6 +27,13 @@ impl Records {
         self.offsets.append(&self.data.get_length().to_le_bytes());
     }
 
+    /// Returns where the record starts in `data`, without reading where it ends.
+    pub fn read_start(&self, index: u64) -> Result<u64> {
+        let Some(previous) = index.checked_sub(1) else { return Ok(0) };
+        let end = self.offsets.read(previous * OFFSET_BYTES..index * OFFSET_BYTES)?;
+        Ok(u64::from_le_bytes(get_array(&end, 0)))
+    }
+
     /// Returns the range in `data` of each record.
     pub fn read_ranges(&self, indexes: Range<u64>) -> Result<Vec<Range<u64>>> {
         let count = self.get_count();
@@ -38,6 +45,9 @@ impl Records {
             self.offsets.read(indexes.start.saturating_sub(1) * OFFSET_BYTES..indexes.end * OFFSET_BYTES)?;
         let ends = bytes.chunks_exact(OFFSET_BYTES as usize).map(|end| u64::from_le_bytes(get_array(end, 0)));
         let offsets: Vec<u64> = (indexes.start == 0).then_some(0).into_iter().chain(ends).collect();
+        if !offsets.is_sorted() {
+            return Err(Error::Failed(format!("the offsets of records {indexes:?} decrease")));
+        }
         Ok(offsets.windows(2).map(|pair| pair[0]..pair[1]).collect())
     }
 

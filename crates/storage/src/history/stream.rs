@@ -4,7 +4,7 @@
 //! that a checkpoint covers, and recovery is a truncation.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     mem,
     ops::Range,
     sync::{Arc, Mutex, PoisonError, Weak},
@@ -24,7 +24,7 @@ use crate::{
 pub const PAGE_DATA_BYTES: usize = BLOCK_BYTES - CHECKSUM_BYTES;
 const MAX_OPEN_FILES: usize = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum StreamKind {
     Entries,
     EntryOffsets,
@@ -47,6 +47,7 @@ impl StreamKind {
         Self::SuffixOffsets,
         Self::SuffixTree,
     ];
+    pub const LINKS: [Self; 2] = [Self::Links, Self::LinkOffsets];
     pub const SUFFIX: [Self; 3] = [Self::SuffixEntries, Self::SuffixOffsets, Self::SuffixTree];
 
     pub fn get_prefix(self) -> &'static str {
@@ -120,7 +121,7 @@ impl StreamFiles {
     }
 
     /// An absent sealed segment of entries usually means an archive that is not mounted or not
-    /// configured. That must not count as damage, whose repair would replace the whole history.
+    /// configured. That must not count as damage, whose repair would fetch the whole archive again.
     fn build_missing_error(&self, segment: u64, page_count: u64) -> Error {
         let message =
             format!("{} is missing from {}", self.format_name(segment), self.directory.path.display());
@@ -148,7 +149,10 @@ impl StreamFiles {
         if !file.try_read(self.get_offset(pages.start), &mut bytes)? {
             let first_missing =
                 pages.start - pages.start % self.segment_pages + file.get_length()? / BLOCK_BYTES as u64;
-            return Err(self.build_damage(first_missing, format!("{} is truncated", file.path.display())));
+            return Err(self.build_damage(
+                first_missing.max(pages.start),
+                format!("{} is truncated", file.path.display()),
+            ));
         }
         for (page, block) in pages.zip(bytes.chunks_exact(BLOCK_BYTES)) {
             if verify_block(self.get_address(page), block).is_none() {
@@ -178,22 +182,23 @@ impl StreamFiles {
         Ok(())
     }
 
-    /// Returns the pages from the first damaged one of `segment` to its last, if there is one.
-    pub fn find_damaged_pages(&self, segment: u64, page_count: u64) -> Result<Option<Range<u64>>> {
-        let (file, mut damaged) = (self.open_segment(segment, page_count)?, None::<Range<u64>>);
-        for page in segment * self.segment_pages..page_count.min((segment + 1) * self.segment_pages) {
-            match self.read_pages(&file, page..page + 1) {
-                Ok(_) => {}
-                Err(Error::Damaged(..)) => damaged.get_or_insert(page..page).end = page + 1,
-                Err(error) => return Err(error),
-            }
+    /// Overwrites whole pages of one segment, durably, also in the archive.
+    pub fn rewrite_pages(&self, first_page: u64, data: &[u8]) -> Result<()> {
+        let segment = first_page / self.segment_pages;
+        let mut files = self.clone();
+        if let Some(archive) = &self.archive
+            && !self.list_local_segments()?.contains(&segment)
+            && archive.list_numbers(self.kind.get_prefix())?.contains(&segment)
+        {
+            files.directory = archive.clone();
         }
-        Ok(damaged)
+        let mut writer = StreamWriter { has_new_file: true, ..StreamWriter::new(files) };
+        writer.write(&Chunk { kind: self.kind, first_page, data: data.to_vec() })?;
+        writer.sync()
     }
 
-    /// Removes all pages from `page_count` on, and checks that the earlier segments exist.
-    pub fn truncate(&self, page_count: u64) -> Result<()> {
-        let segment_count = page_count.div_ceil(self.segment_pages);
+    /// Checks that the segments of the first `page_count` pages exist, and that the last page is valid.
+    pub fn check_segments(&self, page_count: u64) -> Result<()> {
         let local = self.list_local_segments()?;
         let archived = self.archive.as_ref().map(|archive| archive.list_numbers(self.kind.get_prefix()));
         let archived = archived.transpose()?.unwrap_or_default();
@@ -201,17 +206,26 @@ impl StreamFiles {
             let is_sealed = *segment < page_count / self.segment_pages;
             local.binary_search(segment).is_err() && !(is_sealed && archived.binary_search(segment).is_ok())
         };
-        if let Some(segment) = (0..segment_count).find(is_missing) {
+        if let Some(segment) = (0..page_count.div_ceil(self.segment_pages)).find(is_missing) {
             return Err(self.build_missing_error(segment, page_count));
         }
-        for &segment in local.iter().filter(|&&segment| segment >= segment_count) {
-            self.directory.remove(&self.format_name(segment))?;
-        }
         if !page_count.is_multiple_of(self.segment_pages) {
-            let file = self.directory.open(&self.format_name(segment_count - 1), Mode::Write)?;
+            let file = self.open_segment(page_count / self.segment_pages, page_count)?;
             self.read_pages(&file, page_count - 1..page_count)?;
-            if file.get_length()? > self.get_offset(page_count) {
-                file.truncate(self.get_offset(page_count))?;
+        }
+        Ok(())
+    }
+
+    /// Removes all pages from `page_count` on.
+    pub fn truncate(&self, page_count: u64) -> Result<()> {
+        for segment in self.list_local_segments()? {
+            if segment * self.segment_pages >= page_count {
+                self.directory.remove(&self.format_name(segment))?;
+            } else if segment == page_count / self.segment_pages {
+                let file = self.directory.open(&self.format_name(segment), Mode::Write)?;
+                if file.get_length()? > self.get_offset(page_count) {
+                    file.truncate(self.get_offset(page_count))?;
+                }
             }
         }
         Ok(())
@@ -228,6 +242,8 @@ pub struct Chunk {
 /// Appends in memory and reads from anywhere.
 pub struct Stream {
     pub files: StreamFiles,
+    /// The data that replaces damaged pages during one attempt of a repair.
+    pub overlay: BTreeMap<u64, Vec<u8>>,
     /// The number of pages before `tail`.
     page_count: u64,
     tail: Vec<u8>,
@@ -240,12 +256,17 @@ pub struct Stream {
 impl Stream {
     pub fn new(files: StreamFiles, state: &StreamState) -> Self {
         let StreamState { page_count, tail } = state.clone();
-        Self { files, page_count, tail, queued_chunks: VecDeque::new(), open_files: Mutex::default() }
+        let (overlay, queued_chunks, open_files) = Default::default();
+        Self { files, overlay, page_count, tail, queued_chunks, open_files }
     }
 
     /// Valid after `take_chunk(0)`.
     pub fn get_state(&self) -> StreamState {
         StreamState { page_count: self.page_count, tail: self.tail.clone() }
+    }
+
+    pub fn get_page_count(&self) -> u64 {
+        self.page_count
     }
 
     pub fn get_length(&self) -> u64 {
@@ -276,6 +297,10 @@ impl Stream {
         mem::take(self.open_files.get_mut().unwrap_or_else(PoisonError::into_inner))
     }
 
+    pub fn read_page(&self, page: u64) -> Result<Vec<u8>> {
+        self.read(page * PAGE_DATA_BYTES as u64..(page + 1) * PAGE_DATA_BYTES as u64)
+    }
+
     pub fn read(&self, range: Range<u64>) -> Result<Vec<u8>> {
         if range.start > range.end || range.end > self.get_length() {
             let (name, length) = (self.files.kind.get_prefix(), self.get_length());
@@ -300,9 +325,12 @@ impl Stream {
             } else if page >= written_count {
                 let chunk = &chunks[chunks.partition_point(|chunk| chunk.first_page <= page) - 1];
                 copy_from(chunk.first_page, &chunk.data, &mut output);
+            } else if let Some(data) = self.overlay.get(&page) {
+                copy_from(page, data, &mut output);
             } else {
                 let segment_end = (page + 1).next_multiple_of(self.files.segment_pages);
                 let end = range.end.div_ceil(page_bytes).min(written_count).min(segment_end);
+                let end = self.overlay.range(page..end).next().map_or(end, |(replaced, _)| *replaced);
                 for (page, block) in (page..).zip(self.read_pages(page..end)?.chunks_exact(BLOCK_BYTES)) {
                     copy_from(page, &block[..PAGE_DATA_BYTES], &mut output);
                 }
@@ -317,7 +345,10 @@ impl Stream {
         let index = open_files.iter().position(|(open, _)| *open == segment);
         let entry = match index.and_then(|index| open_files.remove(index)) {
             Some(entry) => entry,
-            None => (segment, self.files.open_segment(segment, self.page_count)?),
+            None => match self.files.open_segment(segment, self.page_count) {
+                Err(Error::Damaged(_, message)) => return Err(self.files.build_damage(pages.start, message)),
+                file => (segment, file?),
+            },
         };
         open_files.truncate(MAX_OPEN_FILES - 1);
         open_files.push_front(entry);

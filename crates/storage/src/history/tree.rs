@@ -1,11 +1,8 @@
 //! The interior nodes of the Merkle tree.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 use meridel_types::{Hash, merkle::hash_children};
-
-use super::stream::Stream;
-use crate::{checksum::get_array, error::Result};
 
 /// Nodes from this level up are stored, in post-order. Lower ones are recomputed from entries.
 pub const STORED_LEVEL: u32 = 4;
@@ -61,10 +58,11 @@ fn count_stored_bytes(size: u64) -> u64 {
     (2 * group_count - u64::from(group_count.count_ones())) * HASH_BYTES
 }
 
-/// Reads a complete node of at least [`STORED_LEVEL`] that ends after leaf `start`, where `stream` begins.
-pub fn read_stored_node(stream: &Stream, start: u64, level: u32, index: u64) -> Result<Hash> {
+/// Returns the bytes of a complete node of at least [`STORED_LEVEL`] that ends after leaf `start`, in a
+/// stream that begins there.
+pub fn locate_stored_node(start: u64, level: u32, index: u64) -> Range<u64> {
     // The node follows the nodes over all earlier groups of leaves, and its own right edge.
     let earlier_bytes = count_stored_bytes(((index + 1) << level) - 1) - count_stored_bytes(start);
     let offset = earlier_bytes + u64::from(level - STORED_LEVEL) * HASH_BYTES;
-    Ok(Hash(get_array(&stream.read(offset..offset + HASH_BYTES)?, 0)))
+    offset..offset + HASH_BYTES
 }

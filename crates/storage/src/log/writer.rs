@@ -175,7 +175,7 @@ impl Log {
     pub fn append(&mut self, record: Vec<u8>) -> Result<(), StoreError> {
         if record.len() > MAX_RECORD_BYTES {
             let length = record.len();
-            return Err(StoreError(format!(
+            return Err(StoreError::Failed(format!(
                 "a log record has {length} bytes; the limit is {MAX_RECORD_BYTES}"
             )));
         }

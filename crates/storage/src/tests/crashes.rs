@@ -44,11 +44,11 @@ fn inject_everywhere(fault: Fault, mut check: impl FnMut(&mut Harness, bool)) {
 
 fn assert_failure_is_sticky(harness: &mut Harness) {
     let store = harness.get_store();
-    let error = store.request_sync().unwrap_err().0;
+    let error = store.request_sync().unwrap_err().to_string();
     assert!(error.starts_with("cannot ") && error.contains(ROOT), "{error}");
-    assert_eq!(store.append_record(vec![1]).unwrap_err().0, error);
-    assert_eq!(store.append_entries(&[]).unwrap_err().0, error);
-    assert_eq!(store.find_batch_record(&BatchKey([0; 16])).unwrap_err().0, error);
+    assert_eq!(store.append_record(vec![1]).unwrap_err().to_string(), error);
+    assert_eq!(store.append_entries(&[]).unwrap_err().to_string(), error);
+    assert_eq!(store.find_batch_record(&BatchKey([0; 16])).unwrap_err().to_string(), error);
 }
 
 /// Checks that the store recovers, and that what it writes next survives a power loss too.

@@ -97,7 +97,7 @@ fn complete_history(
     write_checkpoint(store, size)
 }
 
-fn read_history_files(harness: &Harness) -> Vec<(String, Vec<u8>)> {
+pub fn read_history_files(harness: &Harness) -> Vec<(String, Vec<u8>)> {
     let read_file =
         |(path, _): (String, usize)| (path.clone(), harness.disk.edit_file(&path, |bytes| bytes.clone()));
     harness.disk.list_files("/data/history").into_iter().map(read_file).collect()

@@ -6,6 +6,7 @@ mod damage;
 mod gaps;
 mod harness;
 mod model;
+mod repair;
 mod simulated_disk;
 mod time_reset;
 mod upgrade;

@@ -114,7 +114,7 @@ fn archived_segments_serve_reads_and_a_missing_archive_is_refused() {
     harness.compare_reads().unwrap();
     for archive_directory in [None, Some("/unmounted".into())] {
         let original = std::mem::replace(&mut harness.options.archive_directory, archive_directory);
-        let error = harness.open().unwrap_err().0;
+        let error = harness.open().unwrap_err().to_string();
         assert!(
             error.contains("entries-000000000000 is missing") && error.contains("restore the file"),
             "{error}"
@@ -129,7 +129,13 @@ fn invalid_requests_are_refused_and_the_store_stays_usable() {
     let mut harness = Harness::start(0);
     harness.run(&[AppendEntries { count: 5 }]).unwrap();
     let store = harness.get_store();
-    assert!(store.append_record(vec![0; (16 << 20) + 1]).unwrap_err().0.contains("the limit is 16777216"));
+    assert!(
+        store
+            .append_record(vec![0; (16 << 20) + 1])
+            .unwrap_err()
+            .to_string()
+            .contains("the limit is 16777216")
+    );
     assert!(store.write_checkpoint(Checkpoint { ledger_size: 4, epoch: 0, state: Vec::new() }).is_err());
     for (start, end) in [(2, 2), (3, 2), (4, 6), (0, u64::MAX), (u64::MAX, u64::MAX)] {
         assert!(store.read_entries(start, end, 1).is_err(), "{start}..{end}");

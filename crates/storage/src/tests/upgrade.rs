@@ -34,7 +34,15 @@ fn build_version_1_store() -> Harness {
     let Manifest { identity, has_lost_data, log_start, history, checkpoint, .. } =
         Manifest::read(&root).unwrap().unwrap().0;
     let table: Version1TableState = (1, 0, 0, Vec::new());
-    let body = encode(&(identity, has_lost_data, log_start, history, table, checkpoint));
+    let body = encode(&(
+        identity,
+        has_lost_data,
+        log_start,
+        history.streams,
+        history.suffix_base,
+        table,
+        checkpoint,
+    ));
     let mut copy = encode(&(*b"MERIDEL\0", 1_u32, body.len() as u64));
     copy.extend(body);
     copy.resize(copy.len().next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES, 0);
@@ -80,7 +88,7 @@ fn damage_in_the_window_stops_the_upgrade_and_changes_no_file() {
     let files = harness.disk.list_files(ROOT);
     let (path, _) = files.iter().filter(|file| file.0.contains("/entries-")).nth_back(2).unwrap();
     harness.disk.edit_file(path, |content| content[100] ^= 1);
-    let error = harness.open().unwrap_err().0;
+    let error = harness.open().unwrap_err().to_string();
     assert!(error.contains("cannot upgrade") && error.contains(path), "{error}");
     assert_eq!(harness.disk.list_files(ROOT), files);
     harness.disk.edit_file(path, |content| content[100] ^= 1);

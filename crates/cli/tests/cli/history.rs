@@ -1,0 +1,126 @@
+//! The history survives replaced and damaged disks.
+
+use std::{fs, os::unix::fs::FileExt};
+
+use meridel_devnet::{Devnet, Node, ShiftedClock};
+use meridel_types::{DAY_MS, Date, api::NodePhase};
+
+use crate::harness::{PROGRAM, READY_TIMEOUT, Workspace, get_config, wait_until};
+
+const OLD_BATCH_COUNT: u64 = 8;
+
+/// Returns a stopped cluster whose history has many pages from ten days ago, and one recent batch.
+fn create_old_cluster(workspace: &Workspace) -> Devnet {
+    let devnet = workspace.create_cluster(4);
+    let today = ShiftedClock::build(&workspace.get_path(".")).unwrap();
+    let start_nodes = |clock: &ShiftedClock| {
+        devnet.kill_all();
+        devnet.get_nodes().iter().for_each(|node| node.set_clock(clock));
+        devnet.start_all(PROGRAM.as_ref()).unwrap();
+        devnet.wait_until_ready(READY_TIMEOUT).unwrap();
+    };
+    for node in devnet.get_nodes() {
+        let update = node.update_config(|config| {
+            (config.replica.snapshot_distance, config.storage.checkpoint_interval_bytes) = (2, 4096)
+        });
+        update.unwrap();
+    }
+    let past = today.add_offset(-10 * DAY_MS as i64 / 1000);
+    start_nodes(&past);
+    let row = format!("B002ZZT0,EUR,0.01,{}\n", "r".repeat(100));
+    workspace.write_file("old.csv", format!("creditor,currency,amount,reference\n{}", row.repeat(200)));
+    let date = Date::from_unix_ms(past.get_unix_ms());
+    for index in 0..OLD_BATCH_COUNT {
+        let mut command = workspace
+            .build_command(&format!("submit {} old.csv --batch-id {index} --date {date}", get_config(0)));
+        past.apply_to_command(&mut command);
+        let output = command.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    start_nodes(&today);
+    workspace.settle_payment(0, "recent");
+    for node in devnet.get_nodes() {
+        node.wait_for_status(READY_TIMEOUT, |status| status.ledger_size > OLD_BATCH_COUNT).unwrap();
+    }
+    devnet.get_nodes().iter().for_each(|node| _ = node.stop().unwrap());
+    devnet
+}
+
+const ENTRY_FILE: &str = "history/entries-000000000000";
+
+fn read_entry_file(node: &Node) -> Vec<u8> {
+    fs::read(node.get_data_directory().join(ENTRY_FILE)).unwrap()
+}
+
+/// A second call undoes the first.
+fn flip_bit(node: &Node, page: usize) {
+    let offset = 4096 * page + 9;
+    let file = fs::File::options().write(true).open(node.get_data_directory().join(ENTRY_FILE)).unwrap();
+    file.write_all_at(&[read_entry_file(node)[offset] ^ 1], offset as u64).unwrap();
+}
+
+fn is_probe_passing(node: &Node) -> bool {
+    let agent =
+        ureq::Agent::from(ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build());
+    agent.get(format!("http://{}/readyz", node.get_member().addresses.http)).call().unwrap().status() == 200
+}
+
+#[test]
+fn no_command_or_probe_passes_before_a_replaced_disk_is_a_full_copy() {
+    let workspace = Workspace::new();
+    let devnet = create_old_cluster(&workspace);
+    let (node, config, node_config) =
+        (devnet.get_node(3), get_config(3), "--node-config banks/B004ZZT0/node.toml");
+    // Nobody can supply the first entry.
+    (0..3).for_each(|index| flip_bit(devnet.get_node(index), 1));
+    node.wipe_disk().unwrap();
+    devnet.start_all(PROGRAM.as_ref()).unwrap();
+    let status = node.wait_for_status(READY_TIMEOUT, |status| {
+        (status.phase, status.data_loss_id, status.full_copy_count) == (NodePhase::Voting, None, 0)
+    });
+    assert!(status.unwrap().missing_entry_count > 0);
+    workspace.run_failing(&format!("node-status {config} --wait --timeout-s 1"), "no full copy");
+    assert!(!is_probe_passing(node));
+    let doctor = format!("doctor {config} {node_config} --verify-data");
+    wait_until(|| {
+        let checks = workspace.run_failing(&doctor, "checks failed").json["checks"].take();
+        let errors = checks.as_array().unwrap().iter().filter(|check| check["level"] == "error");
+        errors.map(|check| &check["name"]).eq(["own_node", "history_copies", "data"])
+    });
+    workspace.run_failing(&format!("backup {node_config} --output-directory backup"), "no full copy");
+
+    flip_bit(devnet.get_node(0), 1);
+    for (index, node) in devnet.get_nodes().iter().enumerate().rev() {
+        if index < 3 {
+            node.wipe_disk().unwrap();
+            node.start().unwrap();
+        }
+        workspace.run_text(&format!("node-status {} --wait --timeout-s 120", get_config(index)));
+        assert!(is_probe_passing(node));
+    }
+    assert_eq!(workspace.run_json(&doctor)["healthy"], true);
+    assert_eq!(workspace.run_json(&format!("audit {config}"))["counts"]["batch_count"], OLD_BATCH_COUNT + 1);
+}
+
+#[test]
+fn nodes_that_are_all_damaged_in_the_same_entries_repair_each_other_while_they_vote() {
+    let workspace = Workspace::new();
+    let devnet = create_old_cluster(&workspace);
+    let original = read_entry_file(devnet.get_node(0));
+    for (index, node) in devnet.get_nodes().iter().enumerate() {
+        // Only one node holds each of pages 20 to 23.
+        (20..24).filter(|page| *page != 20 + index).chain([index]).for_each(|page| flip_bit(node, page));
+    }
+    devnet.start_all(PROGRAM.as_ref()).unwrap();
+    devnet.wait_until_ready(READY_TIMEOUT).unwrap();
+    for (index, node) in devnet.get_nodes().iter().enumerate() {
+        let audit = format!("audit {} --node {}", get_config(index), node.get_bank());
+        wait_until(|| {
+            workspace.run_command(&audit).status.success()
+                && read_entry_file(node)[..24 * 4096] == original[..24 * 4096]
+        });
+        let status = node.wait_for_status(READY_TIMEOUT, |status| status.missing_entry_count == 0).unwrap();
+        assert_eq!(status.counters.get("data_losses"), None);
+    }
+    workspace.settle_payment(3, "after");
+}

@@ -1,0 +1,107 @@
+//! Nodes that each lack some of the history restore it from each other.
+
+use meridel_replica::Message;
+use meridel_sim::{Cluster, DiskFault, MessageKind, Retry, RuleAction, SECOND_US, Violation};
+use meridel_types::{
+    DAY_MS, ErrorCode,
+    api::{Request, Response},
+};
+
+use crate::{fault_cases::Editor, support::*};
+
+fn fetch_receipt(cluster: &mut Cluster, node: usize, position: u64) -> Result<Option<ErrorCode>, Violation> {
+    let operation = cluster.send_request(node, Request::GetReceipt { position }, Retry::Never);
+    cluster.wait_until("the node responds", |cluster| cluster.find_response(operation).is_some())?;
+    Ok(match cluster.find_response(operation) {
+        Some(Response::Error(error)) => Some(error.code),
+        _ => None,
+    })
+}
+
+fn count_full_copies(cluster: &Cluster, node: usize) -> u16 {
+    cluster.get_status(node).full_copy_count
+}
+
+#[test]
+fn an_entry_that_only_an_observer_holds_is_restored_past_a_liar() -> TestResult {
+    let (mut cluster, liar, observer) = (create_cluster(5, 1), 3, 4);
+    let falsify = |message: &mut Message| {
+        if let Message::RepairResponse { range, bytes } = message {
+            *bytes = vec![7; range.length as usize].into();
+        }
+    };
+    cluster.set_interceptor(liar, Box::new(Editor(falsify)));
+    cluster.start_and_settle()?;
+    (0..8).try_for_each(|index| cluster.commit_batch(0, &format!("batch-{index}")).map(drop))?;
+    cluster.submit_proof(0, observer);
+    cluster.settle()?;
+    cluster.run_for(SECOND_US)?;
+    assert_eq!(count_full_copies(&cluster, 0), 4);
+
+    let rule = cluster.block_kinds(RuleAction::Drop, &[MessageKind::Sync], &[0, 1, 2]);
+    (0..3).for_each(|node| {
+        [node as u64, 5].into_iter().for_each(|position| cluster.damage_entry(node, position))
+    });
+    cluster.run_for(SECOND_US)?;
+    assert_eq!((count_full_copies(&cluster, 0), cluster.get_status(0).missing_entry_count), (1, 2));
+    assert_eq!(fetch_receipt(&mut cluster, 0, 5)?, Some(ErrorCode::Unavailable));
+    assert_eq!(fetch_receipt(&mut cluster, 0, 3)?, None);
+
+    cluster.remove_rule(rule);
+    cluster.settle()?;
+    cluster.run_for(SECOND_US)?;
+    assert_eq!((count_full_copies(&cluster, 0), fetch_receipt(&mut cluster, 0, 5)?), (4, None));
+    assert!(cluster.get_status(0).counters["rejected_repairs"] > 0);
+    Ok(())
+}
+
+#[test]
+fn an_entry_that_nobody_holds_delays_the_repair_of_no_other() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    (0..4).try_for_each(|index| cluster.commit_batch(0, &format!("batch-{index}")).map(drop))?;
+    cluster.settle()?;
+    (0..4).for_each(|node| cluster.damage_entry(node, 0));
+    cluster.damage_entry(1, 2);
+    cluster.wait_until("entry 2 is restored", |cluster| cluster.get_status(1).missing_entry_count == 1)?;
+    assert_eq!((fetch_receipt(&mut cluster, 1, 2)?, cluster.commit_batch(1, "next")?.position), (None, 4));
+    Ok(())
+}
+
+/// Nodes 0 and 1 hold only the old entries and the newest, and nodes 2 and 3 all but the old.
+#[test]
+fn nodes_with_disjoint_gaps_fill_each_other() -> TestResult {
+    let mut config = build_config(4, 1);
+    config.settings.snapshot_distance = 1;
+    let mut cluster = Cluster::new(config, 1);
+    cluster.start_and_settle()?;
+    let commit_week = |cluster: &mut Cluster, name: &str| {
+        (0..4).try_for_each(|index| cluster.commit_batch(0, &format!("{name}-{index}")).map(drop))?;
+        cluster.skip_time(8 * DAY_MS);
+        cluster.commit_batch(0, name)?;
+        cluster.wait_for_catch_up()
+    };
+    let restore_disk = |cluster: &mut Cluster, node, fault| {
+        cluster.break_disk(node, fault);
+        cluster.start_node(node)?;
+        cluster.wait_for_catch_up()?;
+        cluster.run_for(SECOND_US)
+    };
+    commit_week(&mut cluster, "old")?;
+    cluster.run_for(SECOND_US)?;
+    let backups = [0, 1].map(|node| cluster.copy_disk(node));
+    let block_gaps = |cluster: &mut Cluster, size| {
+        cluster.add_rule(RuleAction::Drop, move |envelope| {
+            matches!(&envelope.message, Message::EntryRequest(request) if request.size == size)
+        })
+    };
+    let rules = [3, 8].map(|gap_end| block_gaps(&mut cluster, gap_end));
+    [2, 3].into_iter().try_for_each(|node| restore_disk(&mut cluster, node, DiskFault::Empty))?;
+    commit_week(&mut cluster, "recent")?;
+    for (node, backup) in backups.into_iter().enumerate() {
+        restore_disk(&mut cluster, node, DiskFault::Old(backup))?;
+    }
+    assert!((0..4).all(|node| cluster.get_status(node).missing_entry_count > 0));
+    assert_eq!(count_full_copies(&cluster, 0), 0);
+    rules.into_iter().for_each(|rule| cluster.remove_rule(rule));
+    cluster.settle()
+}
