@@ -36,10 +36,13 @@ At a boundary no block is in flight, and consensus needed no change, since an ep
 - A reset that named only the target time could be held back by one approver and submitted months later. It now names the exact ledger
   time that it corrects, which stands still while it is ahead. The simulator then showed a reset rejected because one more block had moved
   the time by 3 ms just before the clocks were corrected; the runbook says to propose it again.
+- A node that synced while time was ahead has the week before the jump in its gap. I let it stop at the reset, and relied on the runbook
+  to wait for complete histories. The random campaign hit that once in 30,000 schedules, and a motion must not stop a node. It now stays
+  detached until the gap is filled. Filled entries are durable only with the next checkpoint, so after a crash in between the log holds
+  blocks that cannot be executed yet. The node then treats the rest of its log as lost, which is the existing, safe path.
 
 ## Limits
 
-- A node that synced while time was ahead, and has not yet fetched the week before the jump, stops at the reset and needs an empty data
-  directory. Waiting for the entries instead would need one more state of the replica for an event that the runbook's first step excludes.
+- A node that meets a damaged entry while it restores its table stops, and needs an empty data directory.
 - Release 0.1.0 deleted expired motions at each motion. If one executed there while time was ahead, the motions of the 31 days before it are
   forgotten. The runbook says to let them expire before the reset.

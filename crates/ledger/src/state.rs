@@ -216,6 +216,10 @@ impl Ledger {
         self.time_ms
     }
 
+    pub fn has_time_reset(&self) -> bool {
+        !self.rules.get_time_resets().is_empty()
+    }
+
     /// The history must not be empty. `last_entry_ms` is the time of its last entry.
     pub fn get_duplicate_window(&self, last_entry_ms: u64) -> DuplicateWindow {
         DuplicateWindow::new(self.rules.get_time_resets(), self.get_size(), self.time_ms.min(last_entry_ms))

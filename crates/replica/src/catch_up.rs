@@ -235,6 +235,8 @@ impl<S: Store> Replica<S> {
         let (start, size) = (page.frontier.get_size(), self.chain.ledger.get_size());
         let is_newer = self.is_new_certificate(StatementKind::Commit, header.get_rank());
         if header.epoch != self.epoch.membership.get_epoch()
+            // The previous page may have ended with a reset of ledger time.
+            || self.chain.is_restoring
             || start > size
             || !(is_newer || start + page.entries.len() as u64 > size)
         {

@@ -144,10 +144,26 @@ impl<S: Store> Replica<S> {
             self.log.stored_size = checkpoint.ledger_size;
             self.restore_snapshot(decode_versioned(&checkpoint.state)?)?;
         }
+        let mut has_unusable_records = false;
         for record in recovered.records {
-            self.replay_record(decode_versioned(&record)?)?;
+            let record = decode_versioned(&record)?;
+            // The gap was filled, but the crash came before the checkpoint that makes this durable.
+            has_unusable_records = self.is_awaiting_gap()
+                && matches!(record, Record::Block(_) | Record::Page(_) | Record::Snapshot(_));
+            if has_unusable_records {
+                break;
+            }
+            self.replay_record(record)?;
         }
         self.log.is_replaying = false;
+        if has_unusable_records {
+            tracing::warn!(
+                "the log cannot be replayed past a reset of ledger time; repairing it from the peers"
+            );
+            let id = self.generate_nonce();
+            self.set_data_loss(Some(id))?;
+            self.write_checkpoint()?;
+        }
         // What was read may be in the page cache only.
         self.log.is_sync_needed = true;
         self.counters.clear();
@@ -161,7 +177,8 @@ impl<S: Store> Replica<S> {
         self.epoch = EpochState::new(&ledger, signer, self.config.bank);
         self.view = ViewState::new(&self.epoch, self.now.monotonic_us);
         self.chain = Chain::new(ledger, genesis);
-        self.chain.is_restoring = self.log.stored_size < self.chain.ledger.get_size();
+        self.chain.is_restoring =
+            self.log.stored_size < self.chain.ledger.get_size() || self.is_window_in_gap()?;
         if let Some(certificate) = snapshot.commit.map(Verified::assume_verified) {
             self.inform_signer(&certificate);
             self.chain.move_root(certificate.clone());

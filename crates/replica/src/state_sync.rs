@@ -278,8 +278,6 @@ impl<S: Store> Replica<S> {
         self.append_entries(&pending)?;
         if self.log.stored_size == self.chain.ledger.get_size() {
             self.restore_duplicate_table()?;
-            self.chain.is_restoring = false;
-            (self.due.view_review, self.due.deferred_retry) = (true, true);
         }
         Ok(())
     }

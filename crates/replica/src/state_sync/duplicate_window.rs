@@ -2,7 +2,7 @@
 
 use meridel_types::{Error, ErrorCode, LedgerCommitment};
 
-use crate::{CertifiedSnapshot, Fallible, FatalError, Replica, Store};
+use crate::{CertifiedSnapshot, Fallible, Replica, Store};
 
 impl CertifiedSnapshot {
     /// Checks that the duplicate window starts in `window_start`. `self.ledger` must be verified. It
@@ -48,24 +48,51 @@ impl<S: Store> Replica<S> {
         Ok((gap_end == 0 || low > gap_end).then_some(low))
     }
 
-    /// Restores the records that the store deleted while ledger time was ahead. It runs when a reset
-    /// takes effect, and when a state sync has stored its entries.
+    /// Returns true if the duplicate window reaches back over a reset of ledger time.
+    fn has_time_reset_in_window(&self) -> Fallible<bool> {
+        let last_entry_ms = self.read_entry(self.log.stored_size - 1)?.time_ms;
+        Ok(self.chain.ledger.get_duplicate_window(last_entry_ms).has_time_reset)
+    }
+
+    /// Returns true if a reset has moved the start of the window into the history's gap. The store
+    /// must have the last entry of the ledger.
+    pub(crate) fn is_window_in_gap(&self) -> Fallible<bool> {
+        Ok(self.store.get_history_gap().is_some()
+            && self.chain.ledger.has_time_reset()
+            && self.has_time_reset_in_window()?
+            && self.find_window_start()?.is_none())
+    }
+
+    /// Returns true while nothing can be executed until the gap is filled.
+    pub(crate) fn is_awaiting_gap(&self) -> bool {
+        self.chain.is_restoring && self.log.stored_size == self.chain.ledger.get_size()
+    }
+
+    /// Restores the records that the store deleted while ledger time was ahead, or keeps the chain
+    /// detached until it can. It runs when a reset takes effect, when a state sync has stored its
+    /// entries, and when the awaited gap is filled.
     ///
     /// Rule: docs/architecture.md#the-ledger. Test: crates/sim/tests/scenarios/rules.rs.
     pub(crate) fn restore_duplicate_table(&mut self) -> Fallible {
-        let last_entry_ms = self.read_entry(self.log.stored_size - 1)?.time_ms;
-        if !self.chain.ledger.get_duplicate_window(last_entry_ms).has_time_reset {
-            return Ok(());
+        if self.has_time_reset_in_window()? {
+            let Some(first_position) = self.find_window_start()? else {
+                tracing::warn!(
+                    "ledger time has been reset; this node votes again once its history is complete"
+                );
+                self.chain.is_restoring = true;
+                return Ok(());
+            };
+            let time_ms =
+                self.chain.ledger.get_time_ms().min(self.read_entry(self.log.stored_size - 1)?.time_ms);
+            tracing::info!(
+                first_position,
+                time_ms,
+                "restoring the duplicate table after a reset of ledger time"
+            );
+            self.store.restore_records(first_position, time_ms)?;
         }
-        let first_position = self.find_window_start()?.ok_or_else(|| {
-            FatalError::Inconsistent(
-                "ledger time has been reset, and this node has not fetched the entries of the duplicate window \
-                 yet; start it with an empty data directory"
-                    .into(),
-            )
-        })?;
-        let time_ms = self.chain.ledger.get_time_ms().min(last_entry_ms);
-        tracing::info!(first_position, time_ms, "restoring the duplicate table after a reset of ledger time");
-        Ok(self.store.restore_records(first_position, time_ms)?)
+        self.chain.is_restoring = false;
+        (self.due.view_review, self.due.deferred_retry) = (true, true);
+        Ok(())
     }
 }

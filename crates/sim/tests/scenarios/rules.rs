@@ -13,7 +13,7 @@ use meridel_types::{
     Accusation, Batch, BatchResult, DAY_MS, DEFAULT_VALIDITY_MS, Date, Decision, EntryBody, ErrorCode, Item,
     MAX_AMOUNT, MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT, MotionAction, Outcome, StatementKind, Transfer,
     Uetr,
-    api::{Request, Response, Verdict},
+    api::{NodePhase, Request, Response, Verdict},
     testing::get_euro,
 };
 
@@ -281,5 +281,72 @@ fn nothing_executes_twice_after_a_reset_of_ledger_time() -> TestResult {
         assert_eq!(commit_payment(&mut cluster, 2, "copy", 2)?, Outcome::DuplicateUetr);
         cluster.settle()?;
     }
+    Ok(())
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Crash {
+    Never,
+    WhileWaiting,
+    BeforeFilledGapIsDurable,
+}
+
+#[test]
+fn a_node_whose_gap_hides_the_window_at_a_reset_waits_for_its_history() -> TestResult {
+    const NODE: NodeIndex = 3;
+    let cases = [Crash::Never, Crash::WhileWaiting, Crash::BeforeFilledGapIsDurable];
+    let mut repair_count = 0;
+    for (crash, seed) in cases.into_iter().flat_map(|crash| (0..8).map(move |seed| (crash, seed))) {
+        let checkpoint_record_count = if seed % 2 == 0 { 1 } else { 10_000 };
+        // A checkpoint takes 20 times as long as a sync.
+        let max_sync_latency_us = 20 * MILLISECOND_US;
+        let mut config = ClusterConfig { checkpoint_record_count, max_sync_latency_us, ..build_config(4, 1) };
+        config.settings.snapshot_distance = 1;
+        let mut cluster = Cluster::new(config, seed);
+        cluster.start_and_settle()?;
+        commit_payment(&mut cluster, 0, "early", 1)?;
+        commit_payment(&mut cluster, 0, "also early", 2)?;
+        set_clock_offsets(&mut cluster, YEAR_MS);
+        let ahead = build_payment(&cluster, "ahead", 3, YEAR_MS);
+        commit_item(&mut cluster, 0, &ahead)?;
+        cluster.run_for(SECOND_US)?;
+        set_clock_offsets(&mut cluster, 0);
+        let rule = cluster.add_rule(
+            RuleAction::Drop,
+            |envelope| matches!(&envelope.message, Message::EntryRequest(request) if request.start == 0),
+        );
+        cluster.break_disk(NODE, DiskFault::Empty);
+        cluster.start_node(NODE)?;
+        cluster
+            .wait_until("the node votes", |cluster| cluster.get_status(NODE).phase == NodePhase::Voting)?;
+
+        let (from_ms, to_ms) = (cluster.get_status(0).ledger_time_ms, cluster.get_unix_ms());
+        cluster.submit_motion(0, MotionAction::ResetTime { from_ms, to_ms });
+        cluster.wait_for_responses()?;
+        assert_eq!(commit_payment(&mut cluster, 0, "copy", 1)?, Outcome::DuplicateUetr);
+        cluster.run_for(SECOND_US)?;
+        if crash == Crash::WhileWaiting {
+            cluster.crash_node(NODE);
+            cluster.start_node(NODE)?;
+            cluster.run_for(SECOND_US)?;
+        }
+        let status = cluster.get_status(NODE);
+        assert_eq!((status.phase, status.epoch, status.data_loss_id), (NodePhase::CatchingUp, 1, None));
+        cluster.take_rule(rule);
+        if crash == Crash::BeforeFilledGapIsDurable {
+            let size = cluster.get_ledger_size() as u64;
+            cluster.wait_until("the node has caught up", |cluster| {
+                cluster.get_status(NODE).ledger_size == size
+            })?;
+            cluster.commit_batch(NODE, "syncs the log")?;
+            cluster.crash_node(NODE);
+            cluster.start_node(NODE)?;
+            repair_count += usize::from(cluster.get_status(NODE).data_loss_id.is_some());
+        }
+        cluster.settle()?;
+        assert_eq!(commit_payment(&mut cluster, NODE, "another copy", 1)?, Outcome::DuplicateUetr);
+        cluster.settle()?;
+    }
+    assert!(repair_count > 0, "no crash left a log that depends on the filled gap");
     Ok(())
 }
