@@ -16,9 +16,9 @@ const MAX_RULE_COUNT: usize = 6;
 const MAX_BYTES: u32 = 8_000_000;
 
 /// The kinds that a steady view sends. Half of all draws are among these.
-const FREQUENT_KINDS: [MessageKind; 6] = {
+const FREQUENT_KINDS: [MessageKind; 7] = {
     use MessageKind::*;
-    [Any, Proposal, PrepareVote, CommitVote, Certificate, Forward]
+    [Any, Proposal, PrepareVote, CommitVote, Certificate, Forward, Acknowledgment]
 };
 
 struct Generator<'a, R>(&'a mut R);
@@ -142,7 +142,8 @@ impl<R: Rng> Generator<'_, R> {
 
     fn draw_template(&mut self) -> Template {
         let (view_offset, claim, bytes) = (self.draw_offset(), self.draw_claim(), self.draw_bytes());
-        match self.0.random_range(0..17) {
+        let voter_index = self.0.random_range(0..1000);
+        match self.0.random_range(0..28) {
             0 => Template::Proposal { bytes },
             1 => {
                 Template::Vote { view_offset, height_offset: self.draw_offset(), is_commit: self.0.random() }
@@ -156,7 +157,17 @@ impl<R: Rng> Generator<'_, R> {
             8 => Template::EntryRequest { entry_count: self.draw_magnitude(1, 100_000) },
             9 => Template::RecoveryRequest { claim },
             10 => Template::Relay,
-            11 | 12 => Template::Replay(self.draw_kind()),
+            11 => Template::HandoverGrant { view_offset, requester_index: voter_index },
+            12 => Template::Probe,
+            13 => Template::Fragment,
+            14 => Template::Site { voter_index },
+            15 => Template::BlockOffer { height_offset: view_offset },
+            16 => Template::BlockRequest,
+            17 => Template::BatchOffer { debtor_index: voter_index },
+            18 => Template::BatchAnswer { is_held: self.0.random() },
+            19 => Template::LeaderStatement,
+            20 => Template::Padding { bytes },
+            21 | 22 => Template::Replay(self.draw_kind()),
             _ => Template::Forward {
                 work: self.choose_value(WorkKind::VARIANTS),
                 bytes,

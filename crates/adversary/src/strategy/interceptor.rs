@@ -6,7 +6,7 @@ use std::{
 };
 
 use meridel_replica::{Interceptor, Message, Now, Proposal, Routed};
-use meridel_types::{BankId, Genesis, Hash, MemberSecrets, api::NodeStatus, encode};
+use meridel_types::{BankId, Genesis, Hash, MemberSecrets, api::NodeStatus};
 
 use super::{
     Action, Coalition, Peers, Rule, Strategy, Template, Trigger, observer::Observer, synthesis::Synthesizer,
@@ -47,7 +47,7 @@ impl Budget {
         if !self.has_tokens(now) {
             return 0;
         }
-        let byte_count = MIN_MESSAGE_BYTES.max(encode(message).len() as u64);
+        let byte_count = MIN_MESSAGE_BYTES.max(message.compute_encoded_length() as u64);
         (0..count).take_while(|_| self.acquire_bytes(now, byte_count)).count()
     }
 }

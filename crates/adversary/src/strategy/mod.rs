@@ -236,6 +236,37 @@ pub enum Template {
     RecoveryRequest {
         claim: Claim,
     },
+    /// `requester_index` counts among the voters.
+    HandoverGrant {
+        view_offset: i16,
+        requester_index: u16,
+    },
+    Probe,
+    Padding {
+        bytes: u32,
+    },
+    /// The start of a large message that never ends.
+    Fragment,
+    /// A claim to be near the voter with this index.
+    Site {
+        voter_index: u16,
+    },
+    /// The header of the newest block, at another height unless the offset is 0.
+    BlockOffer {
+        height_offset: i16,
+    },
+    /// Asks for the newest block.
+    BlockRequest,
+    /// An offer of a batch that does not exist, of the voter with this index.
+    BatchOffer {
+        debtor_index: u16,
+    },
+    /// An answer to the newest offer of a batch.
+    BatchAnswer {
+        is_held: bool,
+    },
+    /// A statement on the newest block's rank that its leader did not sign.
+    LeaderStatement,
     /// The newest block, with a request to pass it on to every voter.
     Relay,
     /// The newest message of this kind that the member has sent or received.
@@ -299,6 +330,20 @@ pub enum MessageKind {
     EntryResponse,
     RecoveryRequest,
     RecoveryAnswer,
+    HandoverGrant,
+    Probe,
+    Acknowledgment,
+    Fragment,
+    Site,
+    BlockOffer,
+    BlockRequest,
+    BatchOffer,
+    BatchRequest,
+    LargeBatch,
+    BatchHeld,
+    CompactProposal,
+    LeaderStatement,
+    Padding,
 }
 
 impl MessageKind {
@@ -325,7 +370,20 @@ impl MessageKind {
             Message::EntryResponse(_) => Self::EntryResponse,
             Message::RecoveryRequest { .. } => Self::RecoveryRequest,
             Message::RecoveryAnswer(_) => Self::RecoveryAnswer,
-            _ => Self::Any,
+            Message::HandoverGrant { .. } => Self::HandoverGrant,
+            Message::Probe { .. } => Self::Probe,
+            Message::Acknowledgment { .. } => Self::Acknowledgment,
+            Message::Fragment(_) => Self::Fragment,
+            Message::Site(_) => Self::Site,
+            Message::BlockOffer(_) => Self::BlockOffer,
+            Message::BlockRequest { .. } => Self::BlockRequest,
+            Message::BatchOffer { .. } => Self::BatchOffer,
+            Message::BatchRequest { .. } => Self::BatchRequest,
+            Message::LargeBatch(_) => Self::LargeBatch,
+            Message::BatchHeld { .. } => Self::BatchHeld,
+            Message::CompactProposal(_) => Self::CompactProposal,
+            Message::LeaderStatement(_) => Self::LeaderStatement,
+            Message::Padding(_) => Self::Padding,
         }
     }
 

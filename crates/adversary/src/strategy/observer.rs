@@ -140,19 +140,26 @@ impl Observer {
             Message::Forward { work, .. } => {
                 work.iter().any(|work| matches!(work, Work::Item(item) if is_accusation(item)))
             }
+            Message::LeaderStatement(signed) => {
+                self.coalition.contains_bank(self.find_leader_of(signed.statement.view))
+            }
             Message::Proposal(proposal) => proposal.payload.items.iter().any(is_accusation),
             _ => false,
         }
     }
 
+    /// Returns this member before the first status.
+    fn find_leader_of(&self, view: u64) -> BankId {
+        let index = self.first_leader_index.wrapping_add(view).checked_rem(self.voters.len() as u64);
+        index.map_or(self.bank, |index| self.voters[index as usize])
+    }
+
     fn find_leader(&self, view_offset: usize) -> BankId {
-        let index = self.first_leader_index + self.progress.view + view_offset as u64;
-        self.voters[(index % self.voters.len() as u64) as usize]
+        self.find_leader_of(self.progress.view + view_offset as u64)
     }
 
     pub fn is_leader_of(&self, epoch: u64, view: u64) -> bool {
-        let index = self.first_leader_index.wrapping_add(view).checked_rem(self.voters.len() as u64);
-        epoch == self.progress.epoch && index.is_some_and(|index| self.voters[index as usize] == self.bank)
+        epoch == self.progress.epoch && self.find_leader_of(view) == self.bank
     }
 
     /// No rule is active before the first status.

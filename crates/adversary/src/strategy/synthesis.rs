@@ -3,17 +3,19 @@
 use std::sync::Arc;
 
 use meridel_replica::{
-    EntryRequest, Message, Now, Proposal, Relay, Relayed, SyncRequest, Timeout, VoteRouting, Work,
+    EntryRequest, Fragment, Message, Now, Proposal, Relay, Relayed, SyncRequest, Timeout, VoteRouting, Work,
 };
 use meridel_types::{
     Accusation, Batch, Hash, Header, Item, MAX_AMOUNT, MAX_TRANSFER_COUNT, Nonce, Payload, SecretKey,
-    SignedBatch, Statement, StatementKind, TimeoutStatement, Transfer, encode,
+    SignedBatch, SignedStatement, Statement, StatementKind, TimeoutStatement, Transfer, encode,
 };
 use rand::RngExt;
 
-use super::{Template, WorkKind, observer::Observer};
+use super::{MessageKind, Template, WorkKind, observer::Observer};
 use crate::context::Context;
 
+/// The only length that a replica accepts before the last fragment.
+const FRAGMENT_BYTES: usize = 16 << 10;
 const MARKER_BYTES: usize = size_of::<Hash>();
 
 pub struct Synthesizer {
@@ -111,6 +113,7 @@ impl Synthesizer {
             (progress.epoch, |offset: i16| progress.view.saturating_add_signed(offset.into()));
         let build_statement =
             |view, height, kind, block_hash| Statement { chain_id, epoch, view, height, kind, block_hash };
+        let get_voter = |index: u16| observer.voters[usize::from(index) % observer.voters.len()];
         Some(match template {
             Template::Proposal { bytes } => self.build_block(observer, bytes)?,
             Template::Vote { view_offset, height_offset, is_commit } => {
@@ -174,6 +177,47 @@ impl Synthesizer {
                 needs_witnesses: true,
                 progress: observer.build_claim(claim),
             },
+            Template::HandoverGrant { view_offset, requester_index } => Message::HandoverGrant {
+                epoch,
+                through_view: get_view(view_offset),
+                requester: get_voter(requester_index),
+            },
+            Template::Probe => Message::Probe { token: self.context.random.random() },
+            Template::Padding { bytes } => Message::Padding(vec![0; bytes as usize]),
+            Template::Fragment => Message::Fragment(Arc::new(Fragment {
+                offset: 0,
+                is_last: false,
+                bytes: vec![0; FRAGMENT_BYTES],
+            })),
+            Template::Site { voter_index } => Message::Site(Some(get_voter(voter_index))),
+            Template::BlockOffer { height_offset } => {
+                let header = observer.newest_proposal.as_ref()?.header;
+                let height = header.height.saturating_add_signed(height_offset.into());
+                Message::BlockOffer(Arc::new(Header { height, ..header }))
+            }
+            Template::BlockRequest => {
+                let header = observer.newest_proposal.as_ref()?.header;
+                Message::BlockRequest { height: header.height, hash: header.compute_hash() }
+            }
+            Template::BatchOffer { debtor_index } => {
+                Message::BatchOffer { id: self.context.generate_hash(), debtor: get_voter(debtor_index) }
+            }
+            Template::BatchAnswer { is_held } => {
+                let &Message::BatchOffer { id, .. } =
+                    observer.newest_messages.get(&MessageKind::BatchOffer)?
+                else {
+                    return None;
+                };
+                if is_held { Message::BatchHeld { id } } else { Message::BatchRequest { id } }
+            }
+            Template::LeaderStatement => {
+                let Header { view, height, .. } = observer.newest_proposal.as_ref()?.header;
+                let statement = build_statement(view, height, StatementKind::Proposal, chain_id);
+                Message::LeaderStatement(Box::new(SignedStatement {
+                    statement,
+                    signature: self.context.voting_key.sign(&chain_id),
+                }))
+            }
             Template::Relay => {
                 let message = Relayed::Proposal(observer.newest_proposal.clone()?);
                 Message::Relay(Box::new(Relay { message, recipients: observer.honest_voters.clone() }))
