@@ -12,7 +12,8 @@ use crate::{Cluster, LoadOptions, LoadReport, NodeIndex, SECOND_US, Violation, v
 pub struct Impact {
     /// The share of their batches that committed while the load lasted.
     pub committed_share: f64,
-    pub p50_ratio: f64,
+    /// Of the median second, so it shows lasting damage and no single pause.
+    pub steady_p99_ratio: f64,
     pub p99_ratio: f64,
     pub worst_bank_p99_ratio: f64,
     /// Of all nodes together. The time that the simulation takes follows it.
@@ -26,7 +27,8 @@ pub struct Impact {
 impl Impact {
     /// Returns the fitness of the strategy. A halt is specified behavior, so it has none.
     pub fn compute_damage(&self) -> f64 {
-        let latency = self.p99_ratio.ln() + self.p50_ratio.ln() / 2.0 + self.worst_bank_p99_ratio.ln() / 4.0;
+        let latency =
+            self.steady_p99_ratio.ln() + self.p99_ratio.ln() / 2.0 + self.worst_bank_p99_ratio.ln() / 4.0;
         if self.is_halted { 0.0 } else { latency + 5.0 * (1.0 - self.committed_share) }
     }
 
@@ -37,11 +39,11 @@ impl Impact {
 
 impl fmt::Display for Impact {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { p50_ratio, p99_ratio, worst_bank_p99_ratio, view_change_count, .. } = self;
+        let Self { steady_p99_ratio, p99_ratio, worst_bank_p99_ratio, view_change_count, .. } = self;
         write!(
             formatter,
-            "{:.0}% committed, p50 x{p50_ratio:.1}, p99 x{p99_ratio:.1} ({} ms), worst bank x{worst_bank_p99_ratio:.1}, \
-             {view_change_count} view changes{}",
+            "{:.0}% committed, p99 x{p99_ratio:.1} ({} ms), median second x{steady_p99_ratio:.1}, \
+             worst bank x{worst_bank_p99_ratio:.1}, {view_change_count} view changes{}",
             100.0 * self.committed_share,
             self.p99_us / 1000,
             if self.is_halted { ", halted" } else { "" }
@@ -78,7 +80,12 @@ impl Evaluator {
             committed_share: compute_ratio(|report| {
                 report.count_committed_under_load() as f64 / report.total.submitted_count.max(1) as f64
             }),
-            p50_ratio: compute_ratio(|report| report.total.latencies.p50_us.max(1) as f64),
+            steady_p99_ratio: compute_ratio(|report| {
+                let seconds = report.seconds.iter().take(report.duration_s as usize);
+                let mut p99s_us = Vec::from_iter(seconds.map(|second| second.submitted.latencies.p99_us));
+                p99s_us.sort_unstable();
+                p99s_us[p99s_us.len() / 2].max(1) as f64
+            }),
             p99_ratio: compute_ratio(|report| report.total.latencies.p99_us.max(1) as f64),
             worst_bank_p99_ratio: compute_ratio(|report| {
                 report.find_worst_bank().map_or(0, |(_, bank)| bank.latencies.p99_us).max(1) as f64
