@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use meridel_types::{BankId, Hash, Header, StatementKind};
 
 use crate::{
-    Message, Relayed, Replica, Store,
-    chain::{MAX_VIEW_DEPTH, compute_block_key},
+    Message, Proposal, Relayed, Replica, Store,
+    chain::{BlockKey, MAX_VIEW_DEPTH, compute_block_key},
     replica::Disposition,
 };
 
@@ -53,21 +53,27 @@ impl<S: Store> Replica<S> {
             return Disposition::Done;
         }
         // A copy may be waiting for its parent. If it is forged, the next retry of this offer asks.
-        let is_copy = |message: &Message| match message {
-            Message::Proposal(proposal) => proposal.header == *header,
-            Message::Relay(relay) => {
-                matches!(&relay.message, Relayed::Proposal(proposal) if proposal.header == *header)
-            }
-            _ => false,
-        };
         if !self.view.block_repair.requests.contains(&(height, sender))
-            && !self.deferred.get_messages().any(is_copy)
+            && !self.has_deferred_block((height, hash))
         {
             self.view.block_repair.requests.insert((height, sender));
             self.send_to(sender, Message::BlockRequest { height, hash });
             self.count_event("block_requests");
         }
         Disposition::Deferred
+    }
+
+    pub(crate) fn has_deferred_block(&self, key: BlockKey) -> bool {
+        let is_copy = |proposal: &Proposal| {
+            proposal.header.height == key.0 && compute_block_key(&proposal.header) == key
+        };
+        self.deferred.get_messages().any(|message| match message {
+            Message::Proposal(proposal) => is_copy(proposal),
+            Message::Relay(relay) => {
+                matches!(&relay.message, Relayed::Proposal(proposal) if is_copy(proposal))
+            }
+            _ => false,
+        })
     }
 
     pub(crate) fn handle_block_request(&mut self, sender: BankId, height: u64, hash: Hash) {
@@ -79,6 +85,8 @@ impl<S: Store> Replica<S> {
         {
             self.send_to(sender, Message::Proposal(Arc::clone(&block.proposal)));
             self.view.relaying.blame_relay(height, sender);
+        } else {
+            self.serve_block_pull(sender, (height, hash));
         }
     }
 }

@@ -3,6 +3,7 @@
 mod admission;
 mod aggregation;
 mod backoff;
+mod block_pull;
 mod block_repair;
 mod block_window;
 mod catch_up;

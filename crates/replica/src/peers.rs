@@ -22,6 +22,8 @@ pub(crate) struct Peer {
     last_sample_us: Option<u64>,
     min_round_trip_us: Option<u64>,
     last_pong_id: u64,
+    /// When the peer last failed to send a block that it had voted for.
+    pub failed_pull_us: u64,
     pub muted_until_us: u64,
     /// The peer has said that it is starting and far behind, so it cannot follow a view or lead.
     pub restoring_until_us: u64,

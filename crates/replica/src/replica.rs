@@ -305,6 +305,7 @@ impl<S: Store> Replica<S> {
             forward_deadline_us,
             self.publish_remaining_certificates(),
             self.repair_deliveries(),
+            self.pull_missing_blocks(),
             self.send_aggregates(),
         ];
         self.uplink.release_messages(self.now.monotonic_us, &mut self.outputs);

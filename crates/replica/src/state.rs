@@ -12,9 +12,9 @@ use meridel_types::{
 };
 
 use crate::{
-    Vote, aggregation::Aggregation, block_repair::BlockRepair, block_window::BlockWindow, chain::BlockKey,
-    forwarding::Forwarding, handover::Grant, overdue::Lateness, publishing::Publishing, relay::Relaying,
-    staging::Staging,
+    Vote, aggregation::Aggregation, block_pull::BlockPull, block_repair::BlockRepair,
+    block_window::BlockWindow, chain::BlockKey, forwarding::Forwarding, handover::Grant, overdue::Lateness,
+    publishing::Publishing, relay::Relaying, staging::Staging,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -106,6 +106,7 @@ pub(crate) struct ViewState {
     pub commit_queue: VecDeque<Verified<Certificate>>,
     pub publishing: Publishing,
     pub relaying: Relaying,
+    pub block_pull: BlockPull,
     pub block_repair: BlockRepair,
     pub staging: Staging,
     pub aggregation: Aggregation,
@@ -135,6 +136,7 @@ impl ViewState {
             commit_queue: VecDeque::new(),
             publishing: Publishing::default(),
             relaying: Relaying::default(),
+            block_pull: BlockPull::default(),
             block_repair: BlockRepair::default(),
             staging: Staging::default(),
             aggregation: Aggregation::default(),

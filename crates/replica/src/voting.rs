@@ -74,6 +74,9 @@ impl<S: Store> Replica<S> {
         {
             self.view.unpublished_vote = Some(vote);
         }
+        if statement.kind == StatementKind::Prepare {
+            self.view.block_pull.keep_block(key, &block.proposal, block.byte_count);
+        }
         let is_relayed = block.proposal.routing == VoteRouting::Relays && !self.is_leader();
         let return_path = if is_relayed { self.take_return_path(vote) } else { None };
         let recipients = return_path
@@ -141,7 +144,11 @@ impl<S: Store> Replica<S> {
             Recorded::First { is_quorum } => {
                 self.compare_leader_signature(sender, vote);
                 let key = (rank.height, statement.block_hash);
-                if is_quorum && self.chain.find_block(key).is_none() {
+                let is_missing = self.chain.find_block(key).is_none();
+                if is_missing && statement.kind == StatementKind::Prepare {
+                    self.record_vote_on_missing_block(sender, &statement);
+                }
+                if is_quorum && is_missing {
                     self.record_claim(
                         sender,
                         Progress { epoch: statement.epoch, highest_rank: rank, ..Progress::default() },
