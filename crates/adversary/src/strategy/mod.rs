@@ -344,6 +344,9 @@ pub enum MessageKind {
     CompactProposal,
     LeaderStatement,
     Padding,
+    RepairRequest,
+    RepairResponse,
+    HistoryReport,
 }
 
 impl MessageKind {
@@ -384,6 +387,9 @@ impl MessageKind {
             Message::CompactProposal(_) => Self::CompactProposal,
             Message::LeaderStatement(_) => Self::LeaderStatement,
             Message::Padding(_) => Self::Padding,
+            Message::RepairRequest(_) => Self::RepairRequest,
+            Message::RepairResponse { .. } => Self::RepairResponse,
+            Message::HistoryReport { .. } => Self::HistoryReport,
         }
     }
 
