@@ -174,6 +174,9 @@ impl<S: Store> Replica<S> {
         if std::mem::take(&mut self.admission.is_governance_check_due) {
             for item in self.mempool.collect_governance_items() {
                 self.recheck_item(&item)?;
+                if let Item::Proof(proof) = &item {
+                    self.restore_hidden_proof(proof.offender)?;
+                }
             }
         }
         let mut pending = std::mem::take(&mut self.admission.pending).into_iter();

@@ -196,6 +196,20 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
+    /// The mempool holds one proof for each offender. If a motion has voided that one, a proven flag
+    /// under another key takes its place.
+    pub(crate) fn restore_hidden_proof(&mut self, offender: BankId) -> Fallible {
+        let records = self.monitor.proven.iter().filter(|record| record.accusation.accused == offender);
+        let proofs = records.filter_map(|record| Some((record.source, record.accusation.to_proof().ok()?)));
+        for (source, proof) in proofs.collect::<Vec<_>>() {
+            if self.mempool.contains_key(&compute_proof_key(offender)) {
+                break;
+            }
+            self.submit_proof(source, proof)?;
+        }
+        Ok(())
+    }
+
     fn record_verdict(
         &mut self,
         source: FlagSource,

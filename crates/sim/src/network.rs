@@ -83,8 +83,9 @@ impl MessageKind {
                 MessageKind::Complaint
             }
             Message::Timeout(_) | Message::ViewOpener(_) => MessageKind::Timeout,
-            Message::Forward { .. } | Message::Flag(_) => MessageKind::Forward,
+            Message::Forward { .. } | Message::LargeBatch(_) | Message::Flag(_) => MessageKind::Forward,
             Message::SyncRequest(_)
+            | Message::Fragment(_)
             | Message::SyncResponse(_)
             | Message::EntryRequest(_)
             | Message::EntryResponse(_)

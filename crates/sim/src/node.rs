@@ -214,11 +214,13 @@ impl Cluster {
     }
 
     pub(crate) fn handle_input(&mut self, node: NodeIndex, input: Input) -> Result<(), Violation> {
-        let now_us = self.now_us;
+        let (now_us, free_us) = (self.now_us, self.nodes[node].processor.get_free_us());
         let Some(process) = &mut self.nodes[node].process else { return Ok(()) };
         match input {
             Input::Timer if process.timer_us <= now_us => process.timer_us = u64::MAX,
             Input::Timer => {}
+            // The processor has changed its speed, and another event marks the new end.
+            Input::TurnEnd if now_us < free_us => {}
             Input::TurnEnd => {
                 process.is_turn_end_scheduled = false;
                 self.flush_streams(node);

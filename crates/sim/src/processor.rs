@@ -74,6 +74,12 @@ impl Processor {
         duration_ns
     }
 
+    /// Applies a new cost to what is left of the previous turn.
+    pub fn rescale_turn(&mut self, now_us: u64, old_percent: u64, new_percent: u64) {
+        let remaining_ns = self.free_ns.saturating_sub(now_us * 1_000);
+        self.free_ns = self.free_ns - remaining_ns + remaining_ns * new_percent / old_percent.max(1);
+    }
+
     pub fn get_free_us(&self) -> u64 {
         self.free_ns / 1_000
     }

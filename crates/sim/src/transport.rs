@@ -194,7 +194,13 @@ impl Cluster {
     /// Changes the limits of a node's machine, at any time. No rate may be 0.
     pub fn set_capacity(&mut self, node: NodeIndex, capacity: Capacity) {
         trace!(self, "capacity of {node}: {capacity:?}");
-        self.nodes[node].capacity = capacity;
+        let old_percent = std::mem::replace(&mut self.nodes[node].capacity, capacity).processor_cost_percent;
+        let processor = &mut self.nodes[node].processor;
+        if old_percent != capacity.processor_cost_percent && processor.get_free_us() > self.now_us {
+            processor.rescale_turn(self.now_us, old_percent, capacity.processor_cost_percent);
+            let free_us = processor.get_free_us();
+            self.schedule_input(free_us, node, Input::TurnEnd);
+        }
     }
 
     pub fn get_capacity(&self, node: NodeIndex) -> Capacity {

@@ -17,7 +17,7 @@ use meridel_types::{
     testing::get_euro,
 };
 
-use crate::support::{Script, TestResult, build_config, create_cluster, start_cluster};
+use crate::support::{COMMIT_MESSAGES, Script, TestResult, build_config, create_cluster, start_cluster};
 
 const YEAR_MS: u64 = 365 * DAY_MS;
 
@@ -209,6 +209,30 @@ fn the_monitor_accepts_a_flag_under_a_retired_key() -> TestResult {
     let response = call_node(&mut cluster, 0, Request::RaiseFlag(accusation))?;
     assert!(matches!(response, Response::Flag(record) if record.verdict == Verdict::Proven));
     cluster.wait_until("the offender is excluded", |cluster| !cluster.is_voter(4))
+}
+
+#[test]
+fn a_proof_under_a_stolen_key_does_not_hide_one_under_the_next_key() -> TestResult {
+    const OFFENDER: NodeIndex = 4;
+    let mut cluster = start_cluster(5, 1)?;
+    let (bank, old_proof) = (get_bank(OFFENDER), cluster.build_proof(OFFENDER));
+    let key = cluster.checker.model.members[&bank].voting_key.key;
+    let voting_key = cluster.find_next_voting_key(OFFENDER).expect("the bank has another key");
+    cluster.submit_motion(0, MotionAction::ReplaceVotingKey { bank, voting_key });
+    cluster.settle()?;
+
+    // Both flags are proven while the motion is in a block that has not committed.
+    let (leader, follower) = (cluster.get_leader(), cluster.list_followers()[0]);
+    let rule = cluster.block_kinds(RuleAction::Hold, COMMIT_MESSAGES, &[0, 1, 2, 3, 4]);
+    cluster.submit_motion(leader, MotionAction::DeclareKeyStolen { bank, key, replacement: None });
+    cluster.run_for(10 * MILLISECOND_US)?;
+    for proof in [old_proof, cluster.build_proof(OFFENDER)] {
+        let response =
+            call_node(&mut cluster, follower, Request::RaiseFlag(Box::new(Accusation::from(&proof))))?;
+        assert!(matches!(response, Response::Flag(record) if record.verdict == Verdict::Proven));
+    }
+    cluster.remove_rule(rule);
+    cluster.wait_until("the offender is excluded", |cluster| !cluster.is_voter(OFFENDER))
 }
 
 fn set_clock_offsets(cluster: &mut Cluster, offset_ms: u64) {

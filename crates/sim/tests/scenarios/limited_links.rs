@@ -1,0 +1,63 @@
+//! Production settings under open-loop load, on links and processors that limit it.
+
+use meridel_sim::{LoadOptions, LoadReport, MILLISECOND_US, PROGRESS_TIMEOUT_US, run_load};
+
+use crate::support::TestResult;
+
+/// Peak load on 31 voters at five sites, with 100 Mbit/s for each.
+fn build_options() -> LoadOptions {
+    LoadOptions { duration_s: 3, drain_s: 5, ..LoadOptions::default() }
+}
+
+#[track_caller]
+fn assert_overload_is_refused_and_drained(report: &LoadReport) {
+    let load_seconds = &report.seconds[..report.duration_s as usize];
+    assert!(load_seconds.iter().all(|second| second.committed_count > 0), "{report}");
+    assert!(report.total.refused_count > 0 && report.total.max_refusal_us < PROGRESS_TIMEOUT_US, "{report}");
+    assert_eq!(report.total.unanswered_count, 0, "{report}");
+}
+
+#[test]
+fn peak_load_settles_on_100_mbit_links_without_a_view_change() -> TestResult {
+    let report = run_load(&build_options())?;
+    assert_eq!(report.total.receipt_count, report.total.submitted_count, "{report}");
+    assert_eq!(report.view_change_count, 0, "{report}");
+    assert!(report.seconds[2].submitted.latencies.p99_us < 200 * MILLISECOND_US, "{report}");
+    Ok(())
+}
+
+#[test]
+fn peak_load_on_10_mbit_links_commits_in_every_second() -> TestResult {
+    let report = run_load(&LoadOptions { link_mbit_s: Some(10), duration_s: 6, ..build_options() })?;
+    assert_overload_is_refused_and_drained(&report);
+    Ok(())
+}
+
+#[test]
+fn a_site_with_20_mbit_links_does_not_delay_the_other_banks() -> TestResult {
+    let slow_nodes = Vec::from_iter((4..31).step_by(5));
+    let report = run_load(&LoadOptions { slow_nodes: slow_nodes.clone(), ..build_options() })?;
+    for (bank, bank_report) in report.banks.iter().filter(|(bank, _)| !slow_nodes.contains(bank)) {
+        assert_eq!(bank_report.receipt_count, bank_report.submitted_count, "bank {bank}: {report}");
+        assert!(bank_report.latencies.p99_us < 400 * MILLISECOND_US, "bank {bank}: {bank_report}");
+    }
+    assert_eq!(report.total.unanswered_count, 0, "{report}");
+    Ok(())
+}
+
+#[test]
+fn load_beyond_the_processors_is_refused() -> TestResult {
+    let options =
+        LoadOptions { voter_count: 7, link_mbit_s: None, processor_cost_percent: 5_000, ..build_options() };
+    assert_overload_is_refused_and_drained(&run_load(&options)?);
+    Ok(())
+}
+
+#[test]
+fn small_clusters_keep_the_required_share_of_their_links() -> TestResult {
+    for (voter_count, site_count) in [(4, 1), (7, 5), (13, 5)] {
+        let options = LoadOptions { voter_count, site_count, link_mbit_s: Some(10), ..build_options() };
+        options.build_cluster().check_overload(10)?;
+    }
+    Ok(())
+}
