@@ -18,8 +18,8 @@ clock. The order is: retry, conflict, repeated transfers, times. A repeated paym
 
 | Choice | Instead of | Why |
 |---|---|---|
-| A retry is the same id and transfers, under any date | The ledger's content hash | `--date "$(date +%F)"` and a new `CreDtTm` change the date of the same payment. |
-| The same id with other transfers is a conflict for 90 days | A new payment after the ledger's window | A file that is edited and sent again would pay its unchanged rows twice. |
+| A retry is the same id and transfers, with any `CreDtTm` | The ledger's content hash | A message that is sent again after midnight has another date. |
+| The same id with other transfers or another stated date is a conflict for 90 days | A new payment after the ledger's window | A file that is edited and sent again would pay its unchanged rows twice. |
 | A transaction id becomes a derived UETR | A table of ids in the journal | The history holds no `TxId`, so a new journal would not know it, and two journals would race. |
 | A fingerprint with and without derived UETRs | One fingerprint | Derived UETRs change the content, so a retry of a batch of 0.1.0 would have become a conflict. |
 | Numeric ids are compared as numbers, and their transfers get derived UETRs | Signing the id without its zeros | The feed must show the id that the bank wrote. |
@@ -31,6 +31,8 @@ clock. The order is: retry, conflict, repeated transfers, times. A repeated paym
 
 Wrong guesses:
 
+- I first took a CSV file under another `--date` for a retry too. That changed the documented exit code 3 to 0, and told the sender of a
+  standing order that today's run had succeeded. It is a conflict again, with AM05 for its transfers.
 - I derived UETRs for numeric ids only in CSV, since only spreadsheets rewrite ids. The randomized test then paid `MsgId` `0009205` and
   `9205` from two hosts at once, in 1 of 5,400 attempts. The rule is now the same for every format.
 - That UETR first covered the row's index. With a row inserted above it, a settled row was reported as DU01, which means unpaid. It now

@@ -355,7 +355,7 @@ fn report_receipt(client: &Client, receipt: &Receipt, output: &Output) -> Result
     })?;
     match &receipt.entry.body {
         EntryBody::Batch { batch, result: BatchResult::Conflict } => Err(SubmitFailure::Conflict(format!(
-            "batch id {:?} was already used with other content; nothing from this file settled",
+            "batch id {:?} was already used with another date or content; nothing from this file settled",
             batch.batch_id
         )))?,
         EntryBody::Batch { result: BatchResult::Expired, .. } => Err(SubmitFailure::Expired(

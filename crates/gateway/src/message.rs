@@ -51,6 +51,12 @@ impl Payment {
         Ok(Self::from_message(batch, file.original.clone(), file.window.clone()))
     }
 
+    /// Whether a copy whose date window ends at `window_end_ms` has a date that this payment can have.
+    /// `CreDtTm` changes when a message is sent again, but CSV and JSON state the date on purpose.
+    pub(crate) fn matches_date(&self, window_end_ms: u64) -> bool {
+        self.original.is_iso_message() || self.batch.get_window_ms().end == window_end_ms
+    }
+
     /// Returns the last ledger time at which the payment may settle, if it has been due for
     /// `validity_ms` by then.
     pub fn compute_expiry_ms(&self, accepted_at_ms: u64, validity_ms: u64) -> u64 {

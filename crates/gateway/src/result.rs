@@ -89,7 +89,7 @@ impl Refusal {
         };
         Self {
             reason: Reason::DuplicateMessage,
-            message: format!("batch id {other_id:?} was already used with other transfers or times"),
+            message: format!("batch id {other_id:?} was already used with another date or other transfers"),
             duplicates: batch.transfers.iter().enumerate().filter_map(find_duplicate).collect(),
         }
     }

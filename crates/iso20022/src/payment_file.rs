@@ -189,6 +189,10 @@ impl PaymentFile {
 }
 
 impl OriginalMessage {
+    pub fn is_iso_message(&self) -> bool {
+        self.message_name != NOT_PROVIDED
+    }
+
     /// Describes a batch that came from no ISO 20022 message.
     pub fn from_batch(batch: &Batch) -> Self {
         let transfers = batch.transfers.iter().map(|transfer| (&transfer.reference, transfer.uetr));

@@ -17,11 +17,13 @@ const PUBLIC_MODE: u32 = 0o644;
 
 /// Creates `path` and its parents. Only the owner can enter those that it creates.
 pub fn create_private_directory(path: &Path) -> Result<(), KeystoreError> {
+    let new_directories: Vec<_> =
+        path.ancestors().take_while(|path| path.file_name().is_some() && !path.exists()).collect();
     DirBuilder::new()
         .recursive(true)
         .mode(0o700)
         .create(path)
-        .and_then(|()| sync_parent(path))
+        .and_then(|()| new_directories.into_iter().try_for_each(sync_parent))
         .map_err(|cause| KeystoreError::from_io(path, cause))
 }
 

@@ -146,7 +146,13 @@ fn submit_pays_a_batch_id_once_and_only_on_its_value_date() {
     workspace.write_file("c.csv", "creditor,currency,amount\nB002ZZT0,EUR,3.00\n");
     for config in ["client", "stateless"] {
         for (position, file, batch_id) in [(0, file, "first"), (1, file, "09408"), (2, "b.csv", "dated")] {
-            assert_eq!(workspace.run_json(&submit(config, file, batch_id, date))["position"], position);
+            let command = submit(config, file, batch_id, date) + " --pacs002 report.xml";
+            assert_eq!(workspace.run_failing(&command, "already used").exit_code, 3);
+            assert!(workspace.read_file("report.xml").contains(&format!("settled at position {position}")));
+            assert_eq!(
+                workspace.run_json(&submit(config, file, batch_id, workspace.date))["position"],
+                position
+            );
         }
         assert_eq!(
             workspace.run_failing(&submit(config, "c.csv", "first", date), "already used").exit_code,
@@ -158,7 +164,7 @@ fn submit_pays_a_batch_id_once_and_only_on_its_value_date() {
 
     // A settled file gets its receipt without a quorum.
     (2..4).for_each(|index| devnet.get_node(index).kill());
-    assert_eq!(workspace.run_json(&submit("client", file, "first", date))["position"], 0);
+    assert_eq!(workspace.run_json(&submit("client", file, "first", workspace.date))["position"], 0);
 }
 
 #[test]

@@ -44,9 +44,18 @@ pub enum Finding {
     Conflict {
         position: u64,
         reserved_until_ms: u64,
+        /// Only the date differs.
+        is_copy: bool,
     },
     Duplicates(Vec<Duplicate>),
     Refusal(Rejection),
+}
+
+impl Finding {
+    /// Whether an entry holds the same transfers under the same id.
+    fn is_copy(&self) -> bool {
+        matches!(self, Self::Retry { .. } | Self::Conflict { is_copy: true, .. })
+    }
 }
 
 impl Journal {
@@ -172,7 +181,7 @@ impl Journal {
             let (ledger, candidate) = (self.scan_history().await?, Arc::clone(&payment));
             let finding =
                 self.database.run_operation(move |records| find_id_use(records, &candidate)).await?;
-            let finding = finding.filter(|finding| matches!(finding, Finding::Retry { .. }));
+            let finding = finding.filter(Finding::is_copy);
             let result = self
                 .resolve_finding(&payment, finding.unwrap_or(Finding::Refusal(rejection)), ledger)
                 .await?;
@@ -236,22 +245,21 @@ fn find_id_use(records: Records, payment: &Payment) -> Result<Option<Finding>> {
     // Several batches have the id only if another client, or version 0.1.0, used it again.
     let copies = ordered.iter().filter(|other| other.fingerprint.is_same_payment(&payment.fingerprint));
     let rank_copy = |copy: &&OrderedBatch| {
-        (
-            copy.has_settled_transfer,
-            copy.batch_id == batch.batch_id,
-            copy.window_end_ms == batch.get_window_ms().end,
-        )
+        let has_same_date = copy.window_end_ms == batch.get_window_ms().end;
+        (copy.has_settled_transfer, has_same_date, copy.batch_id == batch.batch_id)
     };
-    if let Some(copy) = copies.max_by_key(rank_copy) {
-        return Ok(Some(Finding::Retry { position: copy.position }));
-    }
-    if let Some(finding) = find_placeholder_copy(records, payment)? {
-        return Ok(Some(finding));
-    }
-    Ok(ordered.last().map(|other| {
+    let build_conflict = |other: &OrderedBatch, is_copy| {
         let reserved_until_ms = if other.batch_id == batch.batch_id { other.window_end_ms } else { 0 };
-        Finding::Conflict { position: other.position, reserved_until_ms }
-    }))
+        Finding::Conflict { position: other.position, reserved_until_ms, is_copy }
+    };
+    Ok(match copies.max_by_key(rank_copy) {
+        Some(copy) if payment.matches_date(copy.window_end_ms) => {
+            Some(Finding::Retry { position: copy.position })
+        }
+        Some(copy) => Some(build_conflict(copy, true)),
+        None => find_placeholder_copy(records, payment)?
+            .or(ordered.last().map(|other| build_conflict(other, false))),
+    })
 }
 
 /// Finds a copy that version 0.1.0 ordered under the message's placeholder `MsgId`. With another date,
@@ -261,8 +269,11 @@ fn find_placeholder_copy(records: Records, payment: &Payment) -> Result<Option<F
     let mut copies = history::list_ordered_batches(records, placeholder_id)?;
     copies.retain(|copy| copy.has_settled_transfer && copy.fingerprint.is_same_payment(&payment.fingerprint));
     let retry = copies.iter().find(|copy| copy.window_end_ms == payment.batch.get_window_ms().end);
-    let conflict =
-        copies.last().map(|copy| Finding::Conflict { position: copy.position, reserved_until_ms: 0 });
+    let conflict = copies.last().map(|copy| Finding::Conflict {
+        position: copy.position,
+        reserved_until_ms: 0,
+        is_copy: true,
+    });
     Ok(retry.map(|copy| Finding::Retry { position: copy.position }).or(conflict))
 }
 
@@ -287,8 +298,7 @@ fn check_payment(
     // A copy at a node can still settle, so only the ledger can reject the payment.
     let may_settle = signed_until_ms >= Some(ledger_time_ms);
     let verdict = match find_earlier_use(records, payment)? {
-        Some(finding @ Finding::Retry { .. }) => Verdict::Stop(finding),
-        Some(finding) if !may_settle => Verdict::Stop(finding),
+        Some(finding) if finding.is_copy() || !may_settle => Verdict::Stop(finding),
         _ => check_times(payment, ledger_time_ms, may_settle),
     };
     if matches!(verdict, Verdict::Sign) {

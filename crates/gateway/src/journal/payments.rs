@@ -192,7 +192,9 @@ fn is_retry(stored: &StoredPayment, payment: &Payment) -> bool {
     let has_other_times = stored.result.is_none()
         && !stored.payment.window.is_unrestricted()
         && get_limits(&stored.payment) != get_limits(payment);
-    stored.payment.fingerprint.is_same_payment(&payment.fingerprint) && !has_other_times
+    stored.payment.fingerprint.is_same_payment(&payment.fingerprint)
+        && payment.matches_date(stored.payment.batch.get_window_ms().end)
+        && !has_other_times
 }
 
 /// Returns the sequence number of the new pending payment.

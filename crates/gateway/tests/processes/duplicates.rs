@@ -44,6 +44,8 @@ pub fn batch_id_settles_once_under_any_date_and_spelling() {
     let assert_repetitions = |gateway: &Caller, day_count| {
         for (batch_id, expected) in [("payroll", "0-0"), ("9408", "1-0"), ("09408.0", "1-0")] {
             let answer = post_csv(gateway, batch_id, day_count, first_row);
+            assert_eq!((answer.status, answer.list_codes()), (409, vec!["AM05".into()]));
+            let answer = post_csv(gateway, batch_id, 0, first_row);
             assert_eq!(answer.list_elements("ClrSysRef"), [expected], "{answer:?}");
             let answer = post_csv(gateway, batch_id, day_count, &[second_row, first_row].concat());
             assert_eq!((answer.status, answer.list_codes()), (409, vec!["DU01".into(), "AM05".into()]));
@@ -103,7 +105,7 @@ pub fn two_journals_pay_each_payment_once() {
             ["ACSC", "AM05"]
         );
         let codes = send_both(&|caller, index| post_csv(caller, &format!("date-{round}"), index as i16, row));
-        assert_eq!(codes, ["ACSC", "ACSC"]);
+        assert_eq!(codes, ["ACSC", "AM05"]);
         let codes =
             send_both(&|caller, index| post_csv(caller, &format!("{}{round}", "0".repeat(index)), 0, row));
         assert!(codes == ["ACSC", "ACSC"] || codes == ["ACSC", "AM05"], "{codes:?}");
