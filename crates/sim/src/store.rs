@@ -86,6 +86,10 @@ impl Disk {
         self.damaged.extend(self.find_entry(position).map(|_| position));
     }
 
+    pub(crate) fn repair_entries(&mut self) {
+        self.damaged.clear();
+    }
+
     fn find_entry(&self, position: u64) -> Option<&ExecutedEntry> {
         self.entries.get(position as usize)?.as_ref().filter(|_| !self.damaged.contains(&position))
     }

@@ -16,7 +16,7 @@ use meridel_types::{
 
 use crate::{
     StoreOptions,
-    error::{Error, Result},
+    error::{Error, Location, Result},
     file_system::{Directory, Lock},
     health::{Health, SyncCallback, Worker},
     history::{Archiver, Damage, History, Repair, StreamKind, StreamWriter, decode_entry},
@@ -353,8 +353,14 @@ impl Store for DiskStore {
             let _ = receiver.recv();
             self.health.check().map_err(|error| Error::Failed(error.to_string()))
         });
-        // A table that lacks records must give no answer.
-        result.map_err(|error| self.health.fail(error))
+        // A table that lacks records must give no answer, so the node cannot wait for a repair.
+        result.map_err(|error| match error {
+            Error::Damaged(Location::Page(..), damage) => self.health.fail(Error::Failed(format!(
+                "cannot restore the duplicate table after a reset of ledger time: {damage}; replace that file \
+                 with the copy of a backup or of another member, or start with an empty data directory"
+            ))),
+            error => self.health.fail(error),
+        })
     }
 
     fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError> {

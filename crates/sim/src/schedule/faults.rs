@@ -283,7 +283,7 @@ impl Schedule {
     /// Damages an entry on every node. Each position belongs to one node, so others keep it.
     fn damage_entries(&mut self) -> Result<(), Violation> {
         let (size, node_count) = (self.cluster.checker.get_entries().len(), self.cluster.nodes.len());
-        if self.plan.fault_model == FaultModel::WithinFaultBound {
+        if self.plan.allows_damaged_entries {
             let start = self.cluster.random.random_range(0..=size);
             (start..start + node_count)
                 .for_each(|position| self.cluster.damage_entry(position % node_count, position as u64));

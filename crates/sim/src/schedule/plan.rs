@@ -46,6 +46,8 @@ pub struct Plan {
     pub split_step: Option<usize>,
     /// Large batches are costly to simulate, so few schedules have them.
     pub has_excess_load: bool,
+    /// A reset of ledger time ends it: a node stops if it then finds damage in the duplicate window.
+    pub allows_damaged_entries: bool,
     pub is_overload_checked: bool,
     pub max_step_delay_us: u64,
     pub max_fault_duration_us: u64,
@@ -216,6 +218,7 @@ impl Plan {
             fault_model,
             disk_loss_limit: limit - faulty_count,
             dead_nodes: Vec::new(),
+            allows_damaged_entries: fault_model == FaultModel::WithinFaultBound,
             hostile_members,
             step_count: if random.random_bool(0.02) { 200 } else { random.random_range(5..30) },
             split_step: is_split.then(|| random.random_range(0..3)),
