@@ -13,13 +13,13 @@ have found none.
 | One voter ends every view with handover requests | Faulty voters ran an unchanged replica and edited its output. None invented a well-formed message, or timed one | The search over messages that a member can sign |
 | A leader buys time with padding | The same, and padding cost nothing. `Progress` also passed a ledger that ordered one batch in each block time | The search, which scores honest throughput and latency; a `Progress` allowance by bytes |
 | n - 2f - 1 liars and a replaced disk fork the ledger | The design counted a lost disk among the liars, and both tools were built from the design: the schedules drew `limit - liars` lost disks, and no model had an extra liar and a restart. The published promise had no such condition | Any number of known losses besides the liars, and twins that coordinate; the same in the model |
-| f + 1 excluded members keep a voter from catching up | At most f banks were ever faulty, also after exclusions | Up to f + 2 further hostile members without a vote |
+| f + 1 excluded members keep a voter from catching up | At most f banks were ever faulty, also after exclusions | A scripted scenario. The campaign now draws up to f + 2 hostile members without a vote, but 10,000 schedules on the old replica did not hit this fault: their lies are too random |
 | One forward blocks the voting thread for a second | Computation took no simulated time | Processor time that follows the work done |
 | Batches that settle nothing fill every disk | No check bounded a resource that the rules left unbounded | The allowance is a ledger rule, which the reference replays |
-| A key replacement voids a proof; an equivocating leader is never exposed | The check excused a flag whose proof no longer verified, which is the fault itself. It required that no correct key is convicted, never that a guilty one is | Scripted scenarios |
+| A key replacement voids a proof; an equivocating leader is never exposed | The check excused a flag whose proof no longer verified, which is the fault itself. It required that no correct key is convicted, never that a guilty one is | Scripted scenarios. A flag is now due for as long as the reference accepts its proof, which found bug 24 |
 | Replacing every disk in turn loses history | The simulated operator waited for `missing_entry_count == 0`. The commands that a real operator waits on did not | Tests of those commands |
 | Disjoint damage is never repaired | Simulated damage hit only the log, never the history | Storage and repair tests |
-| Ledger time stays ahead for good | Found once, as bug 3 in `simulation-bugs.md`. I fixed the votes, and then limited shared clock errors to ten minutes, with a comment that a larger one closes the batches' windows. That comment described the fault | A reset motion, and its rehearsed runbook |
+| Ledger time stays ahead for good | Found once, as bug 3 in `simulation-bugs.md`. I fixed the votes, and then limited shared clock errors to ten minutes, with a comment that a larger one closes the batches' windows. That comment described the fault | A reset motion and its runbook. Schedules set all clocks eight days ahead and demand the reset, which found bug 23 |
 | Reads, idle streams, dead connections and a full log pipe stop a node or a gateway | The API, sockets and logging are outside the simulator, and their tests used well-behaved peers | Tests on real processes |
 | An emptied node crawls, or never rejoins | All nodes shared one set of settings, and transport keys never change in the simulator | Catch-up settings for each node; tests on real processes |
 

@@ -44,4 +44,9 @@ retransmission are the likely cause. So a pass here is necessary, and the lab's 
 
 "A share of what the links allow" needs a denominator that no implementation can beat and that is close enough to bind. One copy for each link is the floor for any
 design, but a leader with one level of relays sends 6 copies at 31 voters, so a share of the floor would have to be so low that it says little at 4 voters.
-The allowed rate is therefore the slowest link divided by the copies of that tree.
+The allowed rate is therefore the slowest link divided by the copies of that tree. I set the share of 25%, the one second to adapt and the 5 s for an answer
+before flow control existed. The replica of 5b3c9e1 failed 190 of 190 overloads, and the first draft of flow control about 90 of 105.
+
+Three things changed after failures, because the first version asked for what physics denies. The overload phase has no slow processors, since with BLS at a
+fourth of the speed a node used 0.88 cores while its link was a fifth full. Clusters above 31 voters draw at least 100 Mbit/s, since one Ed25519 certificate for each of 150 voters is
+a megabyte. And a block's allowance includes its signature checks.

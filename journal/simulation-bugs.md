@@ -26,6 +26,13 @@ cost progress. Seeds apply to the commit of their time: any change to the code o
 | 16 | A batch that a leader ignored waited over 5 s at another bank's node | `Progress`, 1 of 1,000,000 | The allowance for a client's second copy, 16 timeouts, was multiplied by that of a large cluster | They no longer multiply |
 | 17 | A batch with a stale UETR check stayed at its node, hid a newer copy, and could count against a correct leader | `Progress`, 1 of 1,000,000, and a review | Only an overdue item was checked again, at most once per timeout and never in a short view | Each tick drops stale batches from the head of each watched queue |
 | 18 | A bank could depose correct leaders twice a second | A review, on real processes, **not** the simulator | It sent the leader a copy that was about to become stale, which hid the forwards of a valid copy | A forward with another UETR check is held under a second key until the leader takes it |
+| 19 | A recovering node on a 10 Mbit/s downlink never caught up | `Progress`, 151 voters, 1 of 15,000, in the first campaign with links | It repeated its request to every voter several times a second, and each answer carried two certificates: 4,610 requests, with the catch-up queued behind their answers | Witnesses are requested only while they can reveal something |
+| 20 | A batch whose one forward was lost waited for ever at another bank's node | `Progress`, healing under load, 1 of 5,000, on a draft of flow control | Any commit of that debtor restarted its timer | The first of a queue is repeated whether or not the debtor is served |
+| 21 | A node 700 KB behind was still behind after 3 idle seconds | `Throughput`, one node with a slow downlink, 3 of 30,000 | Requests timed out while their answers were arriving, so all peers sent every range | A request does not time out while its bytes arrive |
+| 22 | Catch-up took one entry a second from each peer | `Progress`, block sizes that differ between nodes, 1 of 12,000 | A response shorter than the requester's own limit counted as a failure. A review had reported it; the campaign found it once it drew settings for each node | Catch-up no longer assumes the peer's block size |
+| 23 | A reset of ledger time stopped a node that was in a state sync | `Fatal`, 1 of 30,000, minutes after resets were first drawn | It lacked the entries from which the duplicate table is rebuilt | It waits for them |
+| 24 | A proven flag was never decided | `Progress`, 2 of 30,000 | The mempool holds one proof for each offender. The held one was under a key that a motion then declared stolen, and had hidden a valid one | The monitor submits its other proven flags when a proof is voided |
+| 25 | Under overload an accepted batch waited 5 to 7 s | `Throughput`, 55 of 179 overloads at 12 voters | A backlog shows only after it has formed, and the last 24 KiB of a queue were never refused. A twelfth of a 10 Mbit/s ledger takes that long for them | A queue keeps what its recent rate orders within 3 s: 2 of 179. Only lowering the 24 KiB to 2 gave the same count |
 
 Bug 9 escaped because the simulated operator issued up to four orders. A second mark is now a violation.
 Bug 3 appeared only after I added an error shared by all clocks, and bug 11 only after I kept the load running
@@ -49,8 +56,12 @@ and refuses an entry that would leave a gap. With only that change the same seed
 | `Fence` | A voter never signs below the highest (epoch, view) of an earlier run | Per epoch. With an old disk it may help to close an earlier epoch again, above that epoch's fence |
 | `Interface` | No response follows a cancellation | The response may already be in the outputs. At most one response |
 | `Justification` | The timeouts in the proposal must allow the block | Any quorum of timeouts may, because a voter can use its own |
-| `Progress` | Everything finishes within 5 s | Plus one block time per entry of the backlog. With one batch per block and 20 ms links, 200 batches took 8 s while blocks committed throughout |
+| `Progress` | Everything finishes within 5 s | Plus the backlog's bytes at the required rate, and the blocks that small settings force. The first correction, one block time per entry, hid a stall: see `missed-faults.md`. With one batch per block and 20 ms links, 200 batches took 8 s while blocks committed throughout |
 | `Progress` | A proven flag always leads to an exclusion or a refusal | Not if a motion's refusal stood at the time and was then withdrawn. The proof must be submitted again. The node may lag behind the withdrawal, so any withdrawal for that bank exempts the flag |
+| `VoteAfterTimeout` | A message is signed when it is sent | A proposal can wait in the send budget past its leader's timeout. Votes are checked as before |
+| `Throughput` | A ledger that runs when the overload starts keeps running | A liar's exclusion can halt it |
+| `Progress` | The history stops growing, and every bank's batch is owed a receipt | A faulty bank with a generated strategy submits without end, and fills its own queue. Nodes must reach the size at the start of the wait, and that bank may be refused for overload |
+| `Progress` | Ledger time is that of the last entry | A block without entries advances it too |
 | `Fork` | A node's status shows only entries that some disk holds | Not between an injected failure of that append and the node's stop |
 
 With the UETR check, I first made `Progress` too weak: it excused a batch once its check was stale. A review found that. Such a batch
@@ -88,3 +99,9 @@ supply the conflicting valid histories instead.
 
 A schedule has about 4,000 events and 1.2 simulated seconds. On a loaded machine it took 11 to 13 ms of one
 thread with simulated signatures. One of 31 voters took 0.2 s and one of 151 voters 9 s, hence their small shares.
+
+With links, processors, overload and generated strategies, a schedule has about 9,000 events and 1.6 simulated seconds, and took 20 to 28 ms on a machine
+that eight other jobs shared. That is 10 to 15 minutes for a million on 32 cores. Links and processors alone left it at 11 to 13 ms; the overload in 2% of the schedules is most of the rest.
+
+The simulator had two bugs of its own. A turn that began on a throttled processor lasted for seconds after the fault had ended, and the simulated operator
+named hostile members without a vote in a recovery order, which the nodes rightly refused.
