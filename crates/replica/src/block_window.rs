@@ -11,6 +11,8 @@ pub(crate) struct BlockWindow {
     /// Set by the view's first block.
     byte_count: Option<usize>,
     reduced_us: u64,
+    /// The part of a wait that no smaller window removes, as on a slow processor.
+    min_wait_us: Option<u64>,
 }
 
 impl BlockWindow {
@@ -34,6 +36,9 @@ impl BlockWindow {
     ) {
         let Some(byte_count) = &mut self.byte_count else { return };
         let wait_us = now_us - proposed_us;
+        let min_wait_us =
+            *self.min_wait_us.insert(self.min_wait_us.map_or(wait_us, |min_us| min_us.min(wait_us)));
+        let target_us = target_us.max(min_wait_us * 5 / 4);
         if wait_us < target_us && 2 * in_flight_bytes >= *byte_count {
             *byte_count += block_bytes;
         } else if wait_us > target_us * 3 / 2 && proposed_us >= self.reduced_us {

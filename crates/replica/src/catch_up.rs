@@ -81,7 +81,9 @@ impl<S: Store> Replica<S> {
                 peer.claim.filter(|(claim, _)| claim.is_ahead_of(&own)).map(|(_, time_us)| time_us);
             let since_us = claim_us.into_iter().chain(self.deferred.find_oldest_arrival_us(bank)).min();
             is_behind |= since_us.is_some();
-            if since_us.is_some_and(|since_us| now_us >= since_us + delay_us)
+            // A node that keeps adopting certificates is only behind a queue, which a response would lengthen.
+            if since_us
+                .is_some_and(|since_us| now_us >= since_us.max(self.view.relaying.certified_us) + delay_us)
                 && now_us >= peer.sync_backoff.until_us.max(peer.muted_until_us)
                 && !(peer.sync_request_id.is_some() && self.is_receiving_from(bank))
             {

@@ -194,17 +194,25 @@ impl<S: Store> Replica<S> {
         Ok(true)
     }
 
+    pub(crate) fn choose_block_interval_us(&self) -> u64 {
+        self.choose_pacing().interval_us
+    }
+
     /// Returns what the send budget and the block window leave for a child of `parent_key`.
     fn choose_batch_bytes(&self, parent_key: BlockKey) -> usize {
-        let target_bytes = self.config.settings.target_block_bytes.clamp(1, MAX_BLOCK_BYTES / 2);
-        let budget_bytes = self.uplink.compute_free_bytes(self.now.monotonic_us) / self.count_block_copies();
-        let window_bytes = self.view.block_window.get_byte_count();
-        let free_bytes = window_bytes.saturating_sub(self.count_uncertified_bytes(parent_key));
+        let (copy_count, window_bytes) = (self.count_block_copies(), self.view.block_window.get_byte_count());
+        let free_bytes = (self.uplink.compute_free_bytes(self.now.monotonic_us) / copy_count)
+            .min(window_bytes.saturating_sub(self.count_uncertified_bytes(parent_key)));
         // Even blocks keep the leader's hop and the relays' busy at once.
-        let block_count = 1
-            + (self.peers.distance_us / self.choose_pacing().interval_us.max(1))
-                .clamp(1, WIDE_AREA_BLOCKS_PER_ROUND_TRIP);
-        target_bytes.min(budget_bytes).min(free_bytes).min(window_bytes / block_count as usize)
+        let interval_count = self.peers.distance_us / self.choose_block_interval_us().max(1);
+        let block_count = 1 + interval_count.clamp(1, WIDE_AREA_BLOCKS_PER_ROUND_TRIP) as usize;
+        let even_bytes = (window_bytes.min(self.uplink.compute_budget_bytes() as usize / copy_count)
+            / block_count)
+            .min(self.config.settings.target_block_bytes.min(MAX_BLOCK_BYTES / 2))
+            .max(1);
+        // Under a backlog, a sliver of a block is not worth its votes.
+        let is_sliver = 2 * free_bytes < even_bytes.min(self.mempool.compute_unsent_batch_bytes());
+        if is_sliver { 0 } else { free_bytes.min(even_bytes) }
     }
 
     fn fill_block(&mut self, parent_key: BlockKey) -> Fallible<Option<(BlockRef, Payload, ExecutedBlock)>> {

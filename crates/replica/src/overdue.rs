@@ -84,10 +84,35 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// A leader that orders half of what this node's link would allow is no slower than its successor.
+    /// Returns the batch bytes a second that this node's link would allow it as the leader.
+    fn estimate_link_capacity(&self) -> usize {
+        self.uplink.estimate_bytes(SECOND_US) / self.count_block_copies()
+    }
+
+    /// With votes and a short queue, a correct leader orders about two thirds of what its link would allow.
+    /// One that orders half of that on this node's link is not worth replacing.
     fn is_link_full(&self) -> bool {
-        let link_bytes = self.uplink.estimate_bytes(SECOND_US) / self.count_block_copies();
-        2 * self.mempool.get_service().estimate_ordered_bytes(SECOND_US) >= link_bytes
+        3 * self.mempool.get_service().estimate_ordered_bytes(SECOND_US) >= self.estimate_link_capacity()
+    }
+
+    /// The estimate is in doubt if work is late on a link that is not full, or the ledger orders more than it allows.
+    fn measure_link(&mut self, has_late_work: bool) {
+        if self.is_recovering() || self.epoch.signer.get_index().is_none() {
+            return;
+        }
+        let is_exceeded =
+            self.mempool.get_service().estimate_ordered_bytes(SECOND_US) > 2 * self.estimate_link_capacity();
+        let is_in_doubt = match self.is_link_full() {
+            true => self.uplink.is_reduced() && is_exceeded,
+            false => self.uplink.is_reduced() || has_late_work,
+        };
+        let needs_estimate = is_in_doubt || self.may_gain_direct_route();
+        if self.uplink.is_measurement_due(needs_estimate, self.now.monotonic_us) {
+            let voters = Vec::from_iter(
+                self.epoch.other_voters.iter().copied().filter(|bank| self.peers.is_connected(*bank)),
+            );
+            self.uplink.measure_link(voters, self.now.monotonic_us, &mut self.outputs);
+        }
     }
 
     /// A full link has a queue, which doubles `limit_us`, and lets a debtor that gets its share wait.
@@ -129,7 +154,7 @@ impl<S: Store> Replica<S> {
                 >= timeout_us + 2 * self.estimate_staging_us(head.work.compute_encoded_length())
         });
         heads.retain(|head| self.compute_wait_us(head) >= base_limit_us);
-        self.uplink.measure_link(&self.epoch.other_voters, !heads.is_empty(), now_us);
+        self.measure_link(!heads.is_empty());
         self.repeat_work(&heads, base_us);
         let is_on_time = !heads.iter().any(|head| self.is_late(head, base_limit_us));
         heads.retain(|head| self.is_late(head, limit_us));

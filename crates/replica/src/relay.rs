@@ -17,7 +17,9 @@ use crate::{
 
 const MAX_VOTERS_WITHOUT_RELAYS: usize = 64;
 /// About what a relay's hop costs. Copies that take longer go through relays.
-const MAX_DIRECT_US: u64 = 4_000;
+const MAX_DIRECT_US: u64 = 5_000;
+/// More go directly only on a link that has shown its rate for long.
+const MAX_UNMEASURED_BYTES: usize = 56 << 10;
 /// Certificates go directly while their copies take at most one part in this many of the link.
 const CERTIFICATE_SHARE: u64 = 6;
 /// Bounds the leader's traffic to 20 times the payload.
@@ -136,14 +138,31 @@ impl<S: Store> Replica<S> {
             .map_or(recipient_count, |group_size| group_size.saturating_sub(1).max(relay_count))
     }
 
+    fn has_direct_route(&self) -> bool {
+        !self.is_large_cluster() && self.config.settings.relay_count.is_none()
+    }
+
     fn can_send_directly(&self, recipient_count: usize, message: &Relayed) -> bool {
-        let duration_us =
-            self.uplink.estimate_duration_us(recipient_count * message.to_message().compute_encoded_length());
+        let byte_count = recipient_count * message.to_message().compute_encoded_length();
         let limit_us = match message {
             Relayed::Certificate(_) => self.compute_publication_interval_us() / CERTIFICATE_SHARE,
             _ => MAX_DIRECT_US,
         };
-        duration_us <= limit_us && !self.is_large_cluster() && self.config.settings.relay_count.is_none()
+        let is_small =
+            byte_count <= MAX_UNMEASURED_BYTES && self.uplink.estimate_duration_us(byte_count) <= limit_us;
+        self.has_direct_route() && (is_small || self.uplink.can_sustain(byte_count, limit_us))
+    }
+
+    /// Returns true if this node leads now or next, and a faster link than it knows of would spare the relays.
+    pub(crate) fn may_gain_direct_route(&self) -> bool {
+        let block_bytes =
+            self.mempool.get_service().estimate_demand_bytes(2 * self.choose_block_interval_us());
+        let byte_count = block_bytes * self.epoch.members.len();
+        (self.is_leader() || self.epoch.find_leader(self.view.number + 1) == self.config.bank)
+            && self.has_direct_route()
+            && self.get_relay_count() > 0
+            && byte_count > MAX_UNMEASURED_BYTES
+            && !self.uplink.can_sustain(byte_count, MAX_DIRECT_US)
     }
 
     /// Sends a message of this node as the leader.

@@ -4,6 +4,7 @@
 //! change can cancel it. A probe follows the payload, and its acknowledgment frees the budget.
 //! See docs/architecture.md#flow-control.
 
+mod measurement;
 mod rate;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use meridel_types::{BankId, Hash};
 
 use crate::{Message, Output, fragments::Fragmenter};
+use measurement::Measurements;
 use rate::{Departure, MinRoundTrip, RateEstimator};
 
 /// The queue that urgent payload may build on the link, and that bulk may.
@@ -28,9 +30,8 @@ const STALLED_DELAY_US: u64 = 100_000;
 const PROBED_BYTES: u64 = 2 << 10;
 const MAX_QUEUED_BYTES_PER_PEER: u64 = 8 << 20;
 const MAX_SYNC_MESSAGES_PER_PEER: usize = 2;
-/// Twice the burst of a common shaper.
-const MEASUREMENT_BYTES: usize = 256 << 10;
-const MEASUREMENT_INTERVAL_US: u64 = 10_000_000;
+/// Padding counts as waste at its recipient.
+const MAX_PADDING_BYTES: usize = 96 << 10;
 const MAX_MEASURED_VOTER_COUNT: usize = 96;
 /// Catch-up replaces an older block.
 const MAX_BLOCK_AGE_US: u64 = 1_000_000;
@@ -40,7 +41,7 @@ const MAX_BLOCK_AGE_US: u64 = 1_000_000;
 pub(crate) enum Traffic {
     Block,
     Work,
-    /// Bulk for a peer that catches up, and padding. It alone outlasts its view.
+    /// Bulk for a peer that catches up. It alone outlasts its view.
     Sync,
     /// Bulk that no block waits for: large batches, and work for the voters that watch it.
     Background,
@@ -104,7 +105,7 @@ pub(crate) struct Uplink {
     is_sync_next: bool,
     /// When bulk may exceed the budget.
     next_bulk_us: u64,
-    next_measurement_us: u64,
+    measurements: Measurements,
     /// The newest probe of each peer that this node has yet to acknowledge.
     due_acknowledgments: BTreeMap<BankId, u64>,
 }
@@ -121,7 +122,7 @@ impl Uplink {
             queues: Default::default(),
             is_sync_next: false,
             next_bulk_us: 0,
-            next_measurement_us: 0,
+            measurements: Measurements::default(),
             due_acknowledgments: BTreeMap::new(),
         }
     }
@@ -136,11 +137,11 @@ impl Uplink {
     }
 
     fn compute_bulk_budget_bytes(&self) -> u64 {
-        self.estimate_bytes(self.rate.get_base_us() + BULK_QUEUE_US) as u64
+        self.estimate_bytes(self.rate.find_base_us().unwrap_or(self.round_trip_us) + BULK_QUEUE_US) as u64
     }
 
-    fn compute_budget_bytes(&self) -> u64 {
-        (self.estimate_bytes(self.rate.get_base_us().max(self.round_trip_us) + URGENT_QUEUE_US)
+    pub fn compute_budget_bytes(&self) -> u64 {
+        (self.estimate_bytes(self.rate.find_base_us().unwrap_or(0).max(self.round_trip_us) + URGENT_QUEUE_US)
             + BLOCK_BURST_BYTES) as u64
     }
 
@@ -285,18 +286,36 @@ impl Uplink {
         (!is_pending).then(|| (now_us - queued_us).saturating_sub(path.min_round_trip.get_us()))
     }
 
-    /// A node that does not lead sends too little to know its link. So it sends padding when it
-    /// `needs_estimate`, and while a reduced estimate may be out of date.
-    pub fn measure_link(&mut self, voters: &[BankId], needs_estimate: bool, now_us: u64) {
-        if (needs_estimate || self.rate.is_reduced())
-            && now_us >= self.next_measurement_us
-            && !voters.is_empty()
-        {
-            self.next_measurement_us = now_us + MEASUREMENT_INTERVAL_US;
-            let voters = &voters[..voters.len().min(MAX_MEASURED_VOTER_COUNT)];
-            let padding = Message::Padding(vec![0; MEASUREMENT_BYTES / voters.len()]);
-            self.enqueue_message(Traffic::Sync, voters, &padding, now_us);
+    pub fn is_reduced(&self) -> bool {
+        self.rate.is_reduced()
+    }
+
+    /// The first measurement is due whether or not this node `needs_estimate`.
+    pub fn is_measurement_due(&self, needs_estimate: bool, now_us: u64) -> bool {
+        self.measurements.is_due(needs_estimate, self.rate.get_bytes_per_ms(), now_us)
+    }
+
+    /// Sends padding in one burst, outside the budget.
+    pub fn measure_link(&mut self, mut voters: Vec<BankId>, now_us: u64, outputs: &mut Vec<Output>) {
+        voters.retain(|bank| !self.is_stalled(*bank, now_us));
+        voters.truncate(MAX_MEASURED_VOTER_COUNT);
+        if !voters.is_empty() {
+            let byte_count = self.measurements.start_measurement(self.rate.get_bytes_per_ms(), now_us);
+            let padding_bytes = (byte_count / voters.len()).min(MAX_PADDING_BYTES);
+            outputs.push(Output::Send {
+                recipients: voters.clone(),
+                message: Message::Padding(vec![0; padding_bytes]),
+            });
+            for bank in voters {
+                self.paths.entry(bank).or_default().unprobed_bytes += padding_bytes as u64;
+                self.send_probe(bank, now_us, now_us, outputs);
+            }
         }
+    }
+
+    /// Returns true if the link has shown that it sends `byte_count` within `duration_us` for long.
+    pub fn can_sustain(&self, byte_count: usize, duration_us: u64) -> bool {
+        byte_count as u64 * 1000 <= self.rate.get_sustained_bytes_per_ms() * duration_us
     }
 
     /// Sends the acknowledgments that are due, and what the budget allows.

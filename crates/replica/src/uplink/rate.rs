@@ -6,10 +6,14 @@ use meridel_types::BankId;
 
 /// 100 Mbit/s, until acknowledgments show more or less.
 const INITIAL_BYTES_PER_MS: u64 = 12_500;
-/// Delay that is not this node's own, as on a busy host, must not stop it. A slower link gets a longer queue.
-const MIN_BYTES_PER_MS: u64 = 400;
-/// A shaper passes a short burst at the speed of the wire, so no sample covers less time.
+/// 1 Mbit/s. A slower link gets a longer queue.
+const MIN_BYTES_PER_MS: u64 = 125;
+/// A common shaper passes this much at the speed of the wire, which says nothing about its rate.
+pub(super) const SHAPER_BURST_BYTES: u64 = 128 << 10;
+/// Acknowledgments are not timed more exactly.
 const MIN_SAMPLE_US: u64 = 10_000;
+/// More than the burst of a generous shaper.
+const SUSTAINED_BYTES: u64 = 1 << 20;
 const KEPT_DEPARTURE_COUNT: usize = 256;
 const CONGESTED_DELAY_US: u64 = 60_000;
 /// A full link shows its rate only over a time that is long beside its queue.
@@ -37,7 +41,9 @@ pub(super) struct Departure {
 pub(super) struct RateEstimator {
     bytes_per_ms: u64,
     /// The median round trip without queueing.
-    base_us: u64,
+    base_us: Option<u64>,
+    /// The highest rate since the last congestion that has lasted for `SUSTAINED_BYTES`.
+    sustained_bytes_per_ms: u64,
     departures: VecDeque<Departure>,
     reduced_us: u64,
     /// The highest rate that a sample of this round has shown.
@@ -49,7 +55,8 @@ impl Default for RateEstimator {
     fn default() -> Self {
         Self {
             bytes_per_ms: INITIAL_BYTES_PER_MS,
-            base_us: 0,
+            base_us: None,
+            sustained_bytes_per_ms: 0,
             departures: VecDeque::new(),
             reduced_us: 0,
             round_bytes_per_ms: 0,
@@ -67,7 +74,11 @@ impl RateEstimator {
         self.bytes_per_ms < INITIAL_BYTES_PER_MS
     }
 
-    pub fn get_base_us(&self) -> u64 {
+    pub fn get_sustained_bytes_per_ms(&self) -> u64 {
+        self.sustained_bytes_per_ms
+    }
+
+    pub fn find_base_us(&self) -> Option<u64> {
         self.base_us
     }
 
@@ -77,19 +88,22 @@ impl RateEstimator {
         self.departures.push_front(departure);
         let oldest_us = self.departures.back().map_or(start_us, |oldest| oldest.sent_us);
         let long_start_us = oldest_us.max(departure.left_us.saturating_sub(LONG_SAMPLE_US)).min(start_us);
-        let measure_rate = |start_us: u64| {
+        for start_us in [departure.sent_us, start_us, long_start_us] {
             let is_within =
                 |other: &&Departure| other.sent_us >= start_us && other.left_us <= departure.left_us;
             let byte_count: u64 =
                 self.departures.iter().filter(is_within).map(|other| other.byte_count).sum();
-            byte_count * 1000 / (departure.left_us - start_us).max(MIN_SAMPLE_US)
-        };
-        let sample = measure_rate(start_us).max(measure_rate(long_start_us));
-        self.bytes_per_ms = self.bytes_per_ms.max(sample);
-        self.round_bytes_per_ms = self.round_bytes_per_ms.max(sample);
+            let elapsed_us = (departure.left_us - start_us).max(MIN_SAMPLE_US);
+            let proven_bytes_per_ms = byte_count.saturating_sub(SHAPER_BURST_BYTES) * 1000 / elapsed_us;
+            self.bytes_per_ms = self.bytes_per_ms.max(proven_bytes_per_ms);
+            self.round_bytes_per_ms = self.round_bytes_per_ms.max(byte_count * 1000 / elapsed_us);
+            if byte_count >= SUSTAINED_BYTES {
+                self.sustained_bytes_per_ms = self.sustained_bytes_per_ms.max(proven_bytes_per_ms);
+            }
+        }
     }
 
-    /// Lowers the estimate after a round in which nearly all voters, and more than `fault_bound`, saw a
+    /// Lowers the estimate after a round in which three in four voters, and more than `fault_bound`, saw a
     /// queue. Busy hosts delay some of them, and only this node's own link delays them all.
     pub fn record_delay(&mut self, voter: BankId, delay: Delay, fault_bound: usize, now_us: u64) {
         let fault_bound = fault_bound.min(MAX_IGNORED_VOTER_COUNT);
@@ -100,17 +114,20 @@ impl RateEstimator {
         self.round_delays.insert(voter, delay);
         let congested = self.round_delays.values().filter(|delay| delay.queueing_us > CONGESTED_DELAY_US);
         let (congested_count, voter_count) = (congested.count(), self.round_delays.len());
-        let is_congested = congested_count > fault_bound && 8 * congested_count > 7 * voter_count;
-        let is_clear = voter_count > fault_bound && 8 * congested_count <= 7 * voter_count;
+        let is_congested = congested_count > fault_bound && 4 * congested_count >= 3 * voter_count;
+        let is_clear = voter_count > fault_bound && voter_count - congested_count > fault_bound.min(2);
         if !(is_congested || is_clear) {
             return;
         }
         if is_congested {
-            self.bytes_per_ms = self.round_bytes_per_ms.max(self.bytes_per_ms / 8).max(MIN_BYTES_PER_MS);
-            self.reduced_us = now_us;
+            self.bytes_per_ms = self
+                .round_bytes_per_ms
+                .clamp(self.bytes_per_ms / 16, self.bytes_per_ms)
+                .max(MIN_BYTES_PER_MS);
+            (self.reduced_us, self.sustained_bytes_per_ms) = (now_us, 0);
         }
         let mut bases: Vec<_> = self.round_delays.values().map(|delay| delay.base_us).collect();
-        self.base_us = *bases.select_nth_unstable(voter_count / 2).1;
+        self.base_us = Some(*bases.select_nth_unstable(voter_count / 2).1);
         self.round_delays.clear();
         self.round_bytes_per_ms = 0;
     }
