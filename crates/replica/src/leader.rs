@@ -126,7 +126,8 @@ impl<S: Store> Replica<S> {
         {
             let (in_flight_bytes, target_us) = (
                 self.count_uncertified_bytes(tip),
-                (self.compute_base_timeout_us() / 5).max(self.peers.round_trip_us * 5 / 2),
+                // A certificate may wait for voters that pull the block.
+                (self.compute_base_timeout_us() / 5).max(self.peers.round_trip_us * 7 / 2),
             );
             let (block_bytes, now_us) = (block.wire_bytes, self.now.monotonic_us);
             self.view.block_window.record_certificate(

@@ -26,11 +26,14 @@ const CERTIFICATE_SHARE: u64 = 6;
 const MAX_RELAY_COUNT: usize = 20;
 /// Each group's traffic is spread over this many of its members, in turn.
 const ROTATION_LENGTH: usize = 4;
+/// More than the blocks in flight, so that a lost block names one relay of its group.
+const BLOCKS_PER_RELAY_TURN: u64 = 16;
 /// After this many attempts through relays, the leader sends directly.
 const MAX_RELAYED_ATTEMPTS: u32 = 2;
 const MAX_TRACKED_DELIVERIES: usize = 64;
-/// Faulty voters can fall silent to discredit a relay, but cannot delay a certificate by that alone.
-const LATE_CERTIFICATE_PENALTY: usize = 16;
+/// For each vote that a relay has evidently lost. Other votes that a late certificate lacks count as 1.
+const FAILED_RELAY_PENALTY: usize = 16;
+const SLOW_RELAY_PENALTY: usize = 4 * FAILED_RELAY_PENALTY;
 
 /// A relayed message whose votes the leader has yet to look at.
 #[derive(Debug)]
@@ -76,7 +79,7 @@ impl Relaying {
     /// A voter that asks for a block shows that its relay failed, even if it could not have voted.
     pub fn blame_relay(&mut self, height: u64, voter: BankId) {
         if let Some(relay) = self.suspects.remove(&(height, voter)) {
-            *self.penalties.entry(relay).or_default() += LATE_CERTIFICATE_PENALTY;
+            *self.penalties.entry(relay).or_default() += FAILED_RELAY_PENALTY;
         }
     }
 
@@ -211,14 +214,23 @@ impl<S: Store> Replica<S> {
         let candidates = group.iter().copied().filter(|bank| {
             self.epoch.membership.find_index(*bank).is_some() && !relaying.banned_relays.contains(bank)
         });
+        // Pings show a slow member before it has failed in this view.
+        let get_round_trip_us = |bank: BankId| self.peers.by_bank.get(&bank)?.round_trip_us;
+        let nearest_us = candidates.clone().filter_map(get_round_trip_us).min().unwrap_or(0);
+        let slow_us = nearest_us.max(self.peers.round_trip_us) + self.compute_base_timeout_us() / 20;
         let rate_relay = |bank: &BankId| {
+            let is_slow = get_round_trip_us(*bank) > Some(slow_us);
             let is_stalled = self.uplink.is_stalled(*bank, self.now.monotonic_us);
-            (is_stalled, relaying.penalties.get(bank).copied().unwrap_or(0))
+            (
+                is_stalled,
+                relaying.penalties.get(bank).copied().unwrap_or(0)
+                    + usize::from(is_slow) * SLOW_RELAY_PENALTY,
+            )
         };
         let best_rating = candidates.clone().map(|bank| rate_relay(&bank)).min()?;
         let best: Vec<_> =
             candidates.filter(|bank| rate_relay(bank) == best_rating).take(ROTATION_LENGTH).collect();
-        Some(best[height as usize % best.len()])
+        Some(best[(height / BLOCKS_PER_RELAY_TURN) as usize % best.len()])
     }
 
     /// The timer starts when the bytes have left, and allows the second hop what the first has taken.
@@ -282,9 +294,11 @@ impl<S: Store> Replica<S> {
             let is_lost =
                 |bank: &&BankId| delivery.attempt_count > 1 || has_vote(bank, cause, StatementKind::Prepare);
             let lost_count = silent.iter().filter(is_lost).count();
+            // A few silent voters would otherwise soon rank every correct relay below a faulty one.
+            let has_failed = 2 * lost_count > recipients.iter().filter(is_lost).count();
             *self.view.relaying.penalties.entry(relay).or_default() +=
-                lost_count * if is_late { LATE_CERTIFICATE_PENALTY } else { 1 };
-            if 2 * lost_count > recipients.len() {
+                lost_count * if has_failed { FAILED_RELAY_PENALTY } else { is_late.into() };
+            if has_failed {
                 self.count_event("failed_relays");
             }
             if is_late && delivery.attempt_count == 1 {

@@ -105,7 +105,7 @@ impl<S: Store> Replica<S> {
         if !self.uplink.is_stalled(*bank, self.now.monotonic_us) {
             *progress_us = self.now.monotonic_us;
         }
-        self.uplink.has_queued(Traffic::Sync, *bank) && self.now.monotonic_us < *progress_us + MAX_STALL_US
+        self.uplink.is_carrying_bulk(*bank) && self.now.monotonic_us < *progress_us + MAX_STALL_US
     }
 
     /// Returns the index and the flow of the next request. A peer gets no response while its last

@@ -24,6 +24,10 @@ const BULK_QUEUE_US: u64 = 12_000;
 const BLOCK_BURST_BYTES: usize = 64 << 10;
 /// Bulk gets at least one part in this many of a link that blocks would fill.
 const BULK_SHARE: u64 = 8;
+/// For this long after a block, catch-up gets only that part. Any member can ask for it without end.
+const BLOCK_MEMORY_US: u64 = 100_000;
+/// For this long, the bytes of a stalled peer still count against catch-up.
+const SYNC_MEMORY_US: u64 = 1_000_000;
 /// A peer whose acknowledgment is this late gets no more, and its bytes no longer count in the budget.
 const STALLED_DELAY_US: u64 = 100_000;
 /// Smaller messages share a probe.
@@ -105,6 +109,7 @@ pub(crate) struct Uplink {
     is_sync_next: bool,
     /// When bulk may exceed the budget.
     next_bulk_us: u64,
+    sync_limited_until_us: u64,
     measurements: Measurements,
     /// The newest probe of each peer that this node has yet to acknowledge.
     due_acknowledgments: BTreeMap<BankId, u64>,
@@ -122,6 +127,7 @@ impl Uplink {
             queues: Default::default(),
             is_sync_next: false,
             next_bulk_us: 0,
+            sync_limited_until_us: 0,
             measurements: Measurements::default(),
             due_acknowledgments: BTreeMap::new(),
         }
@@ -180,6 +186,13 @@ impl Uplink {
 
     pub fn has_queued(&self, traffic: Traffic, bank: BankId) -> bool {
         self.queues[traffic as usize].iter().any(|queued| queued.recipient == bank)
+    }
+
+    /// Returns true until `bank` has acknowledged all but the last fragments of its catch-up.
+    pub fn is_carrying_bulk(&self, bank: BankId) -> bool {
+        let flights = self.paths.get(&bank).into_iter().flat_map(|path| &path.flights);
+        self.has_queued(Traffic::Sync, bank)
+            || flights.map(|flight| flight.byte_count).sum::<u64>() > BLOCK_BURST_BYTES as u64
     }
 
     /// Returns true while anything waits for the budget or for an acknowledgment.
@@ -330,6 +343,9 @@ impl Uplink {
         let mut used_bytes = self.count_in_flight_bytes(now_us);
         let mut recipients = BTreeSet::new();
         let stalled_before_us = self.compute_stall_time_us(now_us);
+        if !self.queues[Traffic::Block as usize].is_empty() {
+            self.sync_limited_until_us = now_us + BLOCK_MEMORY_US;
+        }
         let urgent_bytes = self.compute_budget_bytes();
         for traffic in [Traffic::Block, Traffic::Work] {
             while used_bytes < urgent_bytes
@@ -363,7 +379,16 @@ impl Uplink {
         self.is_sync_next = !self.is_sync_next;
         let mut classes = [Traffic::Sync, Traffic::Background];
         classes.rotate_left(self.is_sync_next.into());
-        classes.into_iter().find_map(|traffic| self.release_message(traffic, now_us, outputs))
+        // Peers also stall because catch-up has filled this link, and must then not make room for more.
+        let flights = self.busy_peers.iter().flat_map(|bank| &self.paths[bank].flights);
+        let recent_bytes: u64 = flights
+            .filter(|flight| now_us < flight.sent_us + SYNC_MEMORY_US)
+            .map(|flight| flight.byte_count)
+            .sum();
+        let is_full = now_us < self.sync_limited_until_us || recent_bytes >= self.compute_budget_bytes();
+        let is_sync_limited = is_full && now_us < self.next_bulk_us;
+        let mut classes = classes.into_iter().filter(|traffic| *traffic != Traffic::Sync || !is_sync_limited);
+        classes.find_map(|traffic| self.release_message(traffic, now_us, outputs))
     }
 
     /// Sends the oldest message, or its next fragment, whose recipient keeps up. Peers that catch up
