@@ -2,6 +2,8 @@
 
 mod limits;
 mod service;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -21,6 +23,8 @@ const QUANTUM_BYTES: usize = 1 << 10;
 const BACKLOG_WAIT_US: u64 = 500_000;
 const MAX_PARKED_US: u64 = 2_000_000;
 const EXCESS_WAIT_US: u64 = 1_000_000;
+/// A queue then keeps only what its recent rate orders before its oldest batch is this old.
+const MAX_WAIT_US: u64 = 3_000_000;
 /// The window of a queue beyond what has lately committed. The own bank's is larger until it has a backlog.
 const MIN_WINDOW_BYTES: usize = 2 << 10;
 const OWN_WINDOW_BYTES: usize = 24 << 10;
@@ -136,6 +140,8 @@ struct Element {
     /// The arrival on the clock of `Service`.
     arrival_clock_us: u64,
     is_proposed: bool,
+    /// Another node or a block has had the work, in any view, so it may still commit.
+    is_shared: bool,
 }
 
 #[derive(Debug, Default)]
@@ -345,7 +351,8 @@ impl Mempool {
             return false;
         }
         // The caller does not verify work whose id is known, so the held copy is the one to keep.
-        let work = self.remove_work(&id).unwrap_or(work);
+        let held = self.remove_work(&id);
+        let (is_shared, work) = (held.is_some(), held.unwrap_or(work));
         let (queue_id, sequence) = (QueueId::new(source, Kind::from_work(&work)), self.next_sequence);
         let byte_count = work.compute_encoded_length() + OVERHEAD_BYTES;
         let arrival_clock_us = self.service.get_clock_us();
@@ -358,6 +365,7 @@ impl Mempool {
             arrival_us: now_us,
             arrival_clock_us,
             is_proposed: false,
+            is_shared,
         };
         self.next_sequence += 1;
         self.byte_count += byte_count;
@@ -442,14 +450,16 @@ impl Mempool {
         &self.service
     }
 
-    /// Returns the newest unsent batch of a queue that accepted more than the ledger then ordered.
+    /// Returns the newest batch of a queue that accepted more than the ledger then ordered, if it has never
+    /// left this node. The first of a queue may have, as overdue work.
     pub fn find_excess_batch(&self) -> Option<WorkId> {
         let mut queues = self.get_watched_queues().filter(|(id, _)| id.get_class() == Class::Batch);
         queues.find_map(|(id, queue)| {
-            let (sequence, newest) = queue.ids.last_key_value()?;
+            let newest = queue.ids.values().next_back().filter(|_| queue.ids.len() > 1)?;
             let waited_us = self.service.get_clock_us() - self.find_first(queue)?.arrival_clock_us;
-            let max_bytes = OWN_WINDOW_BYTES + 3 * self.service.get_recent_bytes(id.owner);
-            (waited_us >= EXCESS_WAIT_US && queue.byte_count > max_bytes && *sequence >= queue.cursor)
+            let remaining_us = MAX_WAIT_US.saturating_sub(waited_us);
+            let max_bytes = MIN_WINDOW_BYTES + self.service.estimate_held_bytes(id.owner, remaining_us);
+            (waited_us >= EXCESS_WAIT_US && queue.byte_count > max_bytes && !self.elements[newest].is_shared)
                 .then_some(*newest)
         })
     }
@@ -465,19 +475,21 @@ impl Mempool {
             let (schedule, queue) = (&mut self.schedules[class as usize], self.queues.get_mut(&id)?);
             let has_window = queue.sent_bytes - queue.proposed_bytes < window_bytes;
             let mut unsent = queue.ids.range(queue.cursor..).take_while(|_| has_window);
-            let (next, has_more) = (unsent.next().map(|(_, id)| &self.elements[id]), unsent.next().is_some());
-            if next.is_some_and(|element| element.byte_count > queue.credit_bytes) {
+            let next = unsent.next().and_then(|(_, id)| self.elements.get_mut(id));
+            let has_more = unsent.next().is_some();
+            if next.as_ref().is_some_and(|element| element.byte_count > queue.credit_bytes) {
                 queue.credit_bytes +=
                     if class == Class::LargeBatch { MAX_SMALL_BATCH_BYTES } else { QUANTUM_BYTES };
                 schedule.rotate_left(1);
                 continue;
             }
-            queue.credit_bytes -= next.map_or(0, |element| element.byte_count);
+            queue.credit_bytes -= next.as_ref().map_or(0, |element| element.byte_count);
             if !has_more {
                 (queue.is_scheduled, queue.credit_bytes) = (false, 0);
                 schedule.pop_front();
             }
             if let Some(element) = next {
+                element.is_shared = true;
                 queue.cursor = element.sequence + 1;
                 queue.sent_bytes += element.byte_count;
                 return Some(element.work.clone());
@@ -571,18 +583,17 @@ impl Mempool {
         work.filter_map(|work| if let Work::Item(item) = work { Some(item.clone()) } else { None }).collect()
     }
 
-    /// Returns the work after the first of a queue, up to `max_bytes`.
-    pub fn collect_successors(&self, queue_id: QueueId, max_bytes: usize) -> Vec<Work> {
+    /// Returns the work after the first of a queue, up to `max_bytes`, which the caller sends to another node.
+    pub fn collect_successors(&mut self, queue_id: QueueId, max_bytes: usize) -> Vec<Work> {
         let ids = self.queues.get(&queue_id).into_iter().flat_map(|queue| queue.ids.values().skip(1));
         let mut byte_count = 0;
-        let has_capacity = |element: &&Element| {
+        let share_work = |id| {
+            let element = self.elements.get_mut(id)?;
             byte_count += element.byte_count;
-            byte_count <= max_bytes
+            element.is_shared |= byte_count <= max_bytes;
+            (byte_count <= max_bytes).then(|| element.work.clone())
         };
-        ids.map(|id| &self.elements[id])
-            .take_while(has_capacity)
-            .map(|element| element.work.clone())
-            .collect()
+        ids.map_while(share_work).collect()
     }
 
     pub fn collect_governance_items(&self) -> Vec<Item> {

@@ -56,6 +56,11 @@ impl Service {
         self.debtors.get(&debtor).map_or(0, |service| service.held.get_bytes(self.clock_us))
     }
 
+    /// Returns [`Self::get_recent_bytes`] as a rate, times `duration_us`.
+    pub fn estimate_held_bytes(&self, debtor: BankId, duration_us: u64) -> usize {
+        (self.get_recent_bytes(debtor) as u64 * duration_us / WINDOW_MEMORY_US) as usize
+    }
+
     /// Returns the bytes of small batches that the ledger has lately ordered in `duration_us`.
     pub fn estimate_ordered_bytes(&self, duration_us: u64) -> usize {
         (self.total.get_bytes(self.clock_us) as u64 * duration_us / SHARE_MEMORY_US) as usize
