@@ -3,7 +3,11 @@
 //! A restarted voter needs a new view before it votes, and a voter that the leader delays needs a new
 //! leader. Nobody can check either claim, so each voter has a budget. It takes the leader's grant, or
 //! those of 2f + 1 voters, to end a view. So every node learns whom to charge, whichever nodes the
-//! requester asked, and f liars can have nobody charged.
+//! requester asked. A faulty leader can name any requester, so its word alone only keeps later leaders
+//! from granting by themselves: f liars cannot touch the budget with which a voter gets 2f + 1 grants.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 
@@ -26,6 +30,7 @@ pub(crate) struct Grant {
 pub(crate) struct ViewSummary {
     pub number: u64,
     pub leader: BankId,
+    pub is_leading: bool,
     pub fault_bound: usize,
     pub term_us: u64,
     /// The view has committed, and its leader has had the time to order the waiting work.
@@ -43,6 +48,15 @@ impl ViewSummary {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+struct Budget {
+    /// Pays for the handovers that more than f voters have granted, and thus a correct one.
+    confirmed: RateLimit,
+    /// Also pays for those that only the leader has granted. It can owe a second burst, so that a requester
+    /// who uses both ways gets no higher rate.
+    total: RateLimit,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Handovers {
     /// The last view that each voter wants to leave.
@@ -54,7 +68,7 @@ pub(crate) struct Handovers {
     agreed_view: Option<u64>,
     /// The last view that each requester has paid for.
     paid_views: BTreeMap<BankId, u64>,
-    budgets: BTreeMap<BankId, RateLimit>,
+    budgets: BTreeMap<BankId, Budget>,
 }
 
 impl Handovers {
@@ -76,7 +90,9 @@ impl Handovers {
         let is_paid = |grant: &Grant| self.paid_views.get(&grant.requester) >= Some(&grant.through_view);
         let can_pay = |grant: &Grant| {
             let budget = self.budgets.get(&grant.requester).copied().unwrap_or_default();
-            view.has_had_turn && budget.can_pay(now_us, view.compute_cost_us(), view.compute_burst_us())
+            let needs_total = view.is_leading && self.count_grants(grant) < 2 * view.fault_bound;
+            let limit = if needs_total { budget.total } else { budget.confirmed };
+            view.has_had_turn && limit.can_pay(now_us, view.compute_cost_us(), view.compute_burst_us())
         };
         let requests =
             self.requests.iter().map(|(&requester, &through_view)| Grant { requester, through_view });
@@ -105,17 +121,21 @@ impl Handovers {
             grant.through_view >= view.number
                 && (**voter == view.leader || self.count_grants(grant) > view.fault_bound)
         };
-        for grant in Vec::from_iter(self.grants.iter().filter(is_granted).map(|(_, grant)| *grant)) {
+        let mut grants = Vec::from_iter(self.grants.iter().filter(is_granted).map(|(_, grant)| *grant));
+        // A requester pays once, and the leader's grant must not stand in for a confirmed one.
+        grants.sort_by_key(|grant| self.count_grants(grant) <= view.fault_bound);
+        for grant in grants {
             if self.paid_views.get(&grant.requester) < Some(&view.number) {
                 self.paid_views.insert(grant.requester, grant.through_view.min(view.number + 1));
                 let cost_us = if is_free { 0 } else { view.compute_cost_us() };
-                self.budgets.entry(grant.requester).or_default().pay(
-                    now_us,
-                    cost_us,
-                    view.compute_burst_us(),
-                );
+                let confirmed_us = if self.count_grants(&grant) > view.fault_bound { cost_us } else { 0 };
+                let budget = self.budgets.entry(grant.requester).or_default();
+                budget.confirmed.pay(now_us, confirmed_us, view.compute_burst_us());
+                budget.total.pay(now_us, cost_us, 2 * view.compute_burst_us());
             }
         }
+        // This node may lead next, and its grant as a follower must not end that view unpaid.
+        self.own_grant = None;
     }
 
     /// Views start at 0 again. The budgets stay.

@@ -115,6 +115,7 @@ impl<S: Store> Replica<S> {
         ViewSummary {
             number: self.view.number,
             leader: self.view.leader,
+            is_leading: self.is_leader(),
             fault_bound: self.epoch.membership.get_fault_bound().into(),
             term_us: 1000 * self.config.settings.leader_term_ms,
             // Many restarts thus share one handover, and batches commit between handovers.
