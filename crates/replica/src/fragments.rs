@@ -77,3 +77,50 @@ impl Assembler {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FULL: usize = FRAGMENT_BYTES;
+
+    fn push_fragment(
+        assembler: &mut Assembler,
+        (offset, byte_count, is_last): (usize, usize, bool),
+    ) -> Assembled {
+        assembler.push_fragment(&Fragment { offset: offset as u32, is_last, bytes: vec![7; byte_count] }, 0)
+    }
+
+    #[test]
+    fn every_byte_is_delivered_or_reported_as_abandoned() {
+        use Assembled::*;
+        // After one full fragment: the offset, the size and the end mark of the next, its result and the held bytes.
+        for (fragment, expected, held_bytes) in [
+            ((FULL, FULL, false), Incomplete, 2 * FULL),
+            ((FULL, 1, true), Complete(vec![7; FULL + 1]), 0),
+            ((0, FULL, false), Abandoned(FULL), FULL),
+            ((0, 1, true), Abandoned(FULL + 1), 0),
+            ((2 * FULL, FULL, false), Abandoned(2 * FULL), 0),
+            ((u32::MAX as usize, 1, true), Abandoned(FULL + 1), 0),
+            ((FULL, 0, false), Abandoned(FULL), 0),
+            ((FULL, FULL + 1, false), Abandoned(2 * FULL + 1), 0),
+        ] {
+            let mut assembler = Assembler::default();
+            assert_eq!(push_fragment(&mut assembler, (0, FULL, false)), Incomplete);
+            assert!(push_fragment(&mut assembler, fragment) == expected, "{fragment:?}");
+            assert_eq!(assembler.encoded.len(), held_bytes, "{fragment:?}");
+        }
+    }
+
+    #[test]
+    fn a_message_ends_at_the_limit_of_the_lane() {
+        let (mut assembler, limit_bytes) = (Assembler::default(), Lane::Payload.get_max_message_bytes());
+        for offset in (0..limit_bytes).step_by(FULL) {
+            assert_eq!(push_fragment(&mut assembler, (offset, FULL, false)), Assembled::Incomplete);
+        }
+        assert!(
+            push_fragment(&mut assembler, (limit_bytes, 1, true)) == Assembled::Abandoned(limit_bytes + 1)
+        );
+        assert_eq!(assembler.get_last_fragment_us(), None);
+    }
+}

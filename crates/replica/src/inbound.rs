@@ -1,10 +1,13 @@
 //! What happens to a peer's message before it is dispatched: its sender's budget, and reassembly.
 
+use std::sync::Arc;
+
 use meridel_types::{BankId, decode};
 
 use crate::{
-    Fallible, Fragment, Lane, Message, Output, Replica, Store, deferred::DeferredMessage,
-    fragments::Assembled, leader::INTERVAL_PER_VOTER_US, replica::Disposition, waste::MESSAGE_COSTS,
+    Fallible, Fragment, Lane, Message, Output, Proposal, Replica, Store, deferred::DeferredMessage,
+    fragments::Assembled, leader::INTERVAL_PER_VOTER_US, proposals::MAX_BLOCK_BYTES, replica::Disposition,
+    waste::MESSAGE_COSTS,
 };
 
 /// Three times the cost of a vote: a voter sends two for each block.
@@ -17,10 +20,49 @@ impl<S: Store> Replica<S> {
         if let Message::Fragment(fragment) = &message {
             return self.receive_fragment(sender, fragment);
         }
-        let lane = message.get_lane();
-        if !self.charge_peer(sender, lane, message.compute_encoded_length()) {
-            return Ok(());
+        let is_read = self.charge_peer(sender, message.get_lane(), message.compute_encoded_length());
+        let block = self.find_block_beyond_budget(sender, &message);
+        if is_read {
+            self.read_message(sender, message)?;
         }
+        // A block that was new has been refunded by now.
+        if let Some((proposal, byte_count, debt_bytes)) = block
+            && self.peers.by_bank[&sender].waste[Lane::Payload as usize].get_byte_count() == debt_bytes
+            && self.is_authentic_copy(&proposal)
+            && let Some(peer) = self.peers.by_bank.get_mut(&sender)
+        {
+            let block = (proposal.header.epoch, proposal.header.get_rank());
+            peer.waste[Lane::Payload as usize].discount_block(block, byte_count, self.view.number);
+        }
+        Ok(())
+    }
+
+    /// Returns the block in a voter's `message` that has left it over its budget, with the message's size and the debt.
+    fn find_block_beyond_budget(
+        &self,
+        sender: BankId,
+        message: &Message,
+    ) -> Option<(Arc<Proposal>, usize, u64)> {
+        let waste = self.peers.by_bank.get(&sender)?.waste[Lane::Payload as usize];
+        waste.find_excess_us().filter(|_| sender != self.view.leader)?;
+        self.epoch.membership.find_index(sender)?;
+        let proposal = match message {
+            Message::Proposal(proposal) => Arc::clone(proposal),
+            Message::CompactProposal(compact) => self.expand_proposal(compact)?,
+            _ => return None,
+        };
+        Some((proposal, message.compute_encoded_length(), waste.get_byte_count()))
+    }
+
+    /// A correct node passes on only valid blocks, and without their justification.
+    fn is_authentic_copy(&self, proposal: &Proposal) -> bool {
+        proposal.header.epoch == self.epoch.membership.get_epoch()
+            && proposal.justification.is_none()
+            && proposal.payload.compute_encoded_length() <= MAX_BLOCK_BYTES
+            && self.is_signed_by_leader(proposal)
+    }
+
+    fn read_message(&mut self, sender: BankId, message: Message) -> Fallible {
         let sync_bytes = matches!(message, Message::SyncResponse(_) | Message::EntryResponse(_))
             .then(|| (message.compute_encoded_length(), self.get_progress(), self.fetcher.target.is_some()));
         if self.dispatch_message(sender, &message)? == Disposition::Deferred {
@@ -42,9 +84,6 @@ impl<S: Store> Replica<S> {
         let wasted_bytes = match peer.assembler.push_fragment(fragment, now_us) {
             Assembled::Incomplete => return Ok(()),
             Assembled::Abandoned(byte_count) => byte_count,
-            Assembled::Complete(encoded) if now_us < peer.throttled_until_us[Lane::Payload as usize] => {
-                encoded.len()
-            }
             Assembled::Complete(encoded) => match decode(&encoded) {
                 Ok(Message::Fragment(_)) | Err(_) => encoded.len(),
                 Ok(message) => return self.receive_message(sender, message),
@@ -89,7 +128,9 @@ impl<S: Store> Replica<S> {
     /// Runs once the messages of a turn have earned their refunds.
     pub(crate) fn throttle_indebted_peers(&mut self) {
         for (bank, lane) in std::mem::take(&mut self.peers.indebted) {
-            if let Some(peer) = self.peers.by_bank.get_mut(&bank)
+            // The peer's view may have begun during the turn.
+            if bank != self.view.leader
+                && let Some(peer) = self.peers.by_bank.get_mut(&bank)
                 && let Some(excess_us) = peer.waste[lane as usize].find_excess_us()
             {
                 let duration_us = excess_us.max(MIN_THROTTLE_US);

@@ -167,12 +167,7 @@ impl<S: Store> Replica<S> {
         let signed = self.build_leader_statement(proposal);
         let leader = compute_leader(&self.epoch.membership, header.view);
         let is_oversized = header.read_count as usize > MAX_MARKER_COUNT;
-        let is_authentic = self.epoch.membership.verify_signature(
-            leader,
-            &signed.statement.compute_digest(),
-            &signed.signature,
-        ) && payload.read_markers.len() == header.read_count as usize
-            && payload.compute_hash() == header.payload_hash
+        let is_authentic = self.is_signed_by_leader(proposal)
             && (is_oversized || payload.build_read_tree().compute_root() == header.read_root);
         if !is_authentic {
             self.mute_peer(sender, "the proposal does not match its signature");
@@ -195,6 +190,15 @@ impl<S: Store> Replica<S> {
                 Ok(())
             }
         }
+    }
+
+    /// Checks the signature, the items and the number of read markers.
+    pub(crate) fn is_signed_by_leader(&self, proposal: &Proposal) -> bool {
+        let (Proposal { header, payload, .. }, membership) = (proposal, &self.epoch.membership);
+        let digest = self.build_leader_statement(proposal).statement.compute_digest();
+        membership.verify_signature(compute_leader(membership, header.view), &digest, &proposal.signature)
+            && payload.read_markers.len() == header.read_count as usize
+            && payload.compute_hash() == header.payload_hash
     }
 
     fn verify_batches(&self, items: &[Item]) -> bool {

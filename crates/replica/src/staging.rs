@@ -263,6 +263,10 @@ impl<S: Store> Replica<S> {
         }
         requests.remove(&sender);
         if self.is_leader() {
+            // This node has asked two peers for the batch, which is no waste of the slower one.
+            if self.mempool.contains_batch(batch) {
+                self.refund_payload(sender, batch.get_encoded_length());
+            }
             self.admit_large_batch(sender, batch.clone());
         } else {
             self.refund_payload(sender, batch.get_encoded_length());
@@ -288,12 +292,17 @@ impl<S: Store> Replica<S> {
         sender: BankId,
         compact: &CompactProposal,
     ) -> Fallible<Disposition> {
-        let Some(batch) = self.find_large_batch(compact.batch_id) else {
-            return Ok(self.handle_block_offer(sender, &compact.proposal.header));
-        };
+        match self.expand_proposal(compact) {
+            Some(proposal) => self.dispatch_message(sender, &Message::Proposal(proposal)),
+            None => Ok(self.handle_block_offer(sender, &compact.proposal.header)),
+        }
+    }
+
+    pub(crate) fn expand_proposal(&self, compact: &CompactProposal) -> Option<Arc<Proposal>> {
+        let batch = self.find_large_batch(compact.batch_id)?;
         let mut proposal = compact.proposal.clone();
         let items = &mut proposal.payload.items;
         items.insert(items.len().min(compact.index as usize), Item::Batch(batch));
-        self.dispatch_message(sender, &Message::Proposal(Arc::new(proposal)))
+        Some(Arc::new(proposal))
     }
 }
