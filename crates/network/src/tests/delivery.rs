@@ -125,3 +125,26 @@ async fn silent_connection_behind_a_proxy_is_replaced() {
     .await;
     assert_eq!(nodes[0].get_connection_history(1)[..3], [true, false, true]);
 }
+
+#[tokio::test]
+async fn a_throttled_lane_is_not_read_and_loses_nothing() {
+    let mut nodes = start_connected_nodes(3).await;
+    nodes[0].network.throttle_peer(get_bank(1), Lane::Payload, TIMEOUT * 2);
+    let payloads: Vec<_> = (0..4).map(|tag| build_payload(tag, 1 << 20)).collect();
+    for message in payloads.iter().chain([&build_ping(1)]) {
+        nodes[1].network.send_message(&[get_bank(0)], message);
+    }
+    nodes[2].network.send_message(&[get_bank(0)], &build_payload(9, 100));
+    run_until(&mut nodes, |nodes| nodes[0].messages.len() >= 2).await;
+    run_during(&mut nodes, sleep(Duration::from_millis(500))).await;
+    let mut received = std::mem::take(&mut nodes[0].messages);
+    received.sort_by_key(|(sender, _)| *sender);
+    assert!(received == [(get_bank(1), build_ping(1)), (get_bank(2), build_payload(9, 100))]);
+    assert!(nodes[0].network.get_counters().bytes_received < 64 << 10);
+    assert_eq!(nodes[0].get_connection_history(1), [true]);
+
+    // The newest duration holds, and its end needs no further byte from the sender.
+    nodes[0].network.throttle_peer(get_bank(1), Lane::Payload, Duration::from_millis(200));
+    run_until(&mut nodes, |nodes| nodes[0].messages.len() == payloads.len()).await;
+    assert!(nodes[0].messages.iter().map(|(_, message)| message).eq(&payloads));
+}

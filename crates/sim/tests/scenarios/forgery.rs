@@ -1,0 +1,82 @@
+//! Builds what a faulty member sends.
+
+use std::sync::{Arc, Mutex};
+
+use meridel_replica::{Message, Proposal, VoteRouting};
+use meridel_sim::{Cluster, ClusterConfig, MILLISECOND_US, NodeIndex, RuleAction, Violation, get_secrets};
+use meridel_types::{Hash, Item, MAX_AMOUNT, MAX_REFERENCE_BYTES, SignatureScheme, StatementKind, Transfer};
+
+use crate::support::*;
+
+/// The most read markers in a valid block.
+pub const VALID_MARKER_COUNT: u32 = 16 << 10;
+
+/// Returns a settled cluster with default routing, in which `faulty_nodes` run correct replicas.
+pub fn start_default_cluster(
+    config: ClusterConfig,
+    faulty_nodes: &[NodeIndex],
+) -> Result<Cluster, Violation> {
+    let mut cluster = Cluster::new(ClusterConfig { is_encoding_checked: false, ..config }, 1);
+    faulty_nodes.iter().for_each(|&node| cluster.declare_faulty(node));
+    cluster.start_and_settle()?;
+    Ok(cluster)
+}
+
+pub fn build_marker(index: u32) -> Hash {
+    let mut marker = Hash([0xff; 32]);
+    marker.0[..4].copy_from_slice(&index.to_le_bytes());
+    marker
+}
+
+/// Returns a batch that settles nothing, with about 170 bytes for each transfer.
+pub fn build_padding_batch(
+    cluster: &Cluster,
+    debtor: NodeIndex,
+    batch_id: &str,
+    transfer_count: usize,
+) -> Item {
+    let mut batch = cluster.build_batch(debtor, batch_id, MAX_AMOUNT);
+    let reference = Some("p".repeat(MAX_REFERENCE_BYTES));
+    batch.transfers = vec![Transfer { reference, ..batch.transfers.remove(0) }; transfer_count];
+    cluster.sign_batch(batch)
+}
+
+/// Gives `proposal` `marker_count` read markers, routes its votes to `leader`, and signs it again.
+pub fn pad_proposal(
+    mut proposal: Proposal,
+    marker_count: u32,
+    leader: NodeIndex,
+    chain_id: Hash,
+) -> Arc<Proposal> {
+    proposal.routing = VoteRouting::Collector;
+    proposal.payload.read_markers = (0..marker_count).map(build_marker).collect();
+    let header = &mut proposal.header;
+    header.payload_hash = proposal.payload.compute_hash();
+    (header.read_count, header.read_root) = (marker_count, proposal.payload.build_read_tree().compute_root());
+    let digest = header.build_statement(chain_id, StatementKind::Proposal).compute_digest();
+    proposal.signature = get_secrets(leader, 0, SignatureScheme::Ed25519).voting_key.sign(&digest);
+    Arc::new(proposal)
+}
+
+/// Returns the leader's next block, which no other node receives.
+pub fn intercept_proposal(cluster: &mut Cluster) -> Result<Proposal, Violation> {
+    cluster.run_for(100 * MILLISECOND_US)?;
+    let (leader, intercepted) = (cluster.get_leader(), Arc::new(Mutex::new(None)));
+    let slot = Arc::clone(&intercepted);
+    let rule = cluster.add_rule(RuleAction::Drop, move |envelope| {
+        let message = match &envelope.message {
+            Message::Relay(relay) => relay.message.to_message(),
+            message => message.clone(),
+        };
+        if let Message::Proposal(proposal) = message {
+            slot.lock().unwrap().get_or_insert(proposal);
+        }
+        envelope.sender == leader
+    });
+    let item = cluster.sign_batch(cluster.build_batch(leader, "intercepted", 1));
+    cluster.send_request(leader, meridel_types::api::Request::Submit(item), meridel_sim::Retry::Never);
+    cluster.wait_until("the leader has proposed", |_| intercepted.lock().unwrap().is_some())?;
+    cluster.take_rule(rule);
+    let proposal = intercepted.lock().unwrap().take().expect("the wait has ended");
+    Ok(Arc::unwrap_or_clone(proposal))
+}

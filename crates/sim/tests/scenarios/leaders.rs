@@ -1,0 +1,153 @@
+//! Faulty leaders that keep committing.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use meridel_replica::{Message, Proposal, Relay, Relayed, Work};
+use meridel_sim::{
+    Capacity, Cluster, ClusterConfig, Envelope, MILLISECOND_US, MessageKind, NodeIndex, Retry, RuleAction,
+    SECOND_US, get_bank,
+};
+use meridel_types::{Header, Payload, api::Request};
+
+use crate::{fault_cases::Editor, forgery::*, support::*};
+
+const LEADER: NodeIndex = 2;
+const STEP_US: u64 = 10 * MILLISECOND_US;
+
+/// Each follower submits 65 batches a second, and the leader takes ten of them. `add_padding` runs every `STEP_US`.
+fn check_slow_leader_is_replaced(capacity: Capacity, add_padding: impl Fn(&mut Cluster, u32)) -> TestResult {
+    let mut cluster =
+        start_default_cluster(ClusterConfig { capacity, ..ClusterConfig::new(4, 1) }, &[LEADER])?;
+    assert_eq!(cluster.get_leader(), LEADER);
+    let (followers, mut forwards) = (cluster.list_followers(), BTreeMap::<_, VecDeque<_>>::new());
+    let mut step = 0;
+    while cluster.get_leader() == LEADER {
+        assert!(
+            u64::from(step) * STEP_US < 3 * SECOND_US,
+            "the leader stays: {}",
+            cluster.describe_status(0)
+        );
+        let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::Forward], &[LEADER]);
+        for &node in followers.iter().filter(|_| step % 20 < 13) {
+            cluster.submit_batch(node, &format!("batch-{step}"));
+        }
+        // The leader takes the padding and the batches in one turn, and thus into one block.
+        cluster.pause_node(LEADER);
+        add_padding(&mut cluster, step);
+        for (&sender, queue) in forwards.iter_mut().filter(|_| step % 10 == 0) {
+            let message = Message::Forward { work: Vec::from_iter(queue.pop_front()), is_overdue: false };
+            cluster.inject_message(Envelope { sender, recipient: LEADER, message });
+        }
+        cluster.run_for(MILLISECOND_US)?;
+        cluster.resume_node(LEADER)?;
+        cluster.run_for(STEP_US - MILLISECOND_US)?;
+        for Envelope { sender, message, .. } in cluster.take_rule(rule) {
+            if let Message::Forward { work, .. } = message {
+                forwards.entry(sender).or_default().extend(work);
+            }
+        }
+        step += 1;
+    }
+    assert!(cluster.get_ledger_size() > 0, "the leader committed nothing, so no padding was tested");
+    cluster.settle()
+}
+
+fn submit_own_padding(cluster: &mut Cluster, step: u32) {
+    for index in 0..2 {
+        let item = build_padding_batch(cluster, LEADER, &format!("padding-{step}-{index}"), 220);
+        cluster.send_request(LEADER, Request::Submit(item), Retry::Never);
+    }
+}
+
+#[test]
+fn a_slow_leader_that_pads_with_read_markers_is_replaced() -> TestResult {
+    check_slow_leader_is_replaced(Capacity::default(), |cluster, step| {
+        let indexes = (step * 2048..).take(if step % 10 == 0 { 2048 } else { 0 });
+        let work = indexes.map(|index| Work::ReadMarker(build_marker(index))).collect();
+        let message = Message::Forward { work, is_overdue: false };
+        cluster.inject_message(Envelope { sender: 0, recipient: LEADER, message });
+    })
+}
+
+#[test]
+fn a_slow_leader_that_pads_with_its_own_batches_is_replaced() -> TestResult {
+    check_slow_leader_is_replaced(Capacity::default(), |cluster, step| {
+        if step % 10 == 0 {
+            submit_own_padding(cluster, step);
+        }
+    })
+}
+
+#[test]
+fn a_slow_leader_that_fills_the_links_with_its_own_batches_is_replaced() -> TestResult {
+    check_slow_leader_is_replaced(Capacity::new(Some(100)), submit_own_padding)
+}
+
+#[test]
+fn a_leader_that_gives_one_voter_other_blocks_and_collects_the_votes_is_excluded() -> TestResult {
+    const VICTIM: NodeIndex = 5;
+    let mut cluster = Cluster::new(ClusterConfig::new(7, 1), 1);
+    let chain_id = cluster.chain_id;
+    let route_to_leader = move |message: &mut Message| {
+        if let Message::Proposal(proposal) = message {
+            *proposal = pad_proposal(Proposal::clone(proposal), 0, LEADER, chain_id);
+        }
+    };
+    cluster.set_interceptor(LEADER, Box::new(Editor(route_to_leader)));
+    cluster.start_and_settle()?;
+    cluster.run_for(100 * MILLISECOND_US)?;
+    assert_eq!(cluster.get_leader(), LEADER);
+    cluster.add_rule(RuleAction::Drop, |envelope| {
+        let ends = [envelope.sender, envelope.recipient];
+        matches!(envelope.message, Message::Vote(_)) && ends.contains(&LEADER) && ends.contains(&VICTIM)
+    });
+
+    // One conflicting block must be enough.
+    let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::Proposal], &[VICTIM]);
+    let operation = cluster.submit_batch(LEADER, "batch");
+    cluster.run_for(1)?;
+    let envelope = cluster.take_rule(rule).pop().expect("the leader proposes at once");
+    let Message::Proposal(proposal) = &envelope.message else { panic!("{envelope:?} is no proposal") };
+    let message = Message::Proposal(pad_proposal(Proposal::clone(proposal), 1, LEADER, chain_id));
+    cluster.inject_message(Envelope { message, ..envelope });
+    cluster.wait_until("the leader is excluded", |cluster| !cluster.is_voter(LEADER))?;
+    cluster.settle()?;
+    cluster.get_receipt(operation);
+    Ok(())
+}
+
+/// Every follower gets each block from the leader, and is told to relay it to the others too.
+#[test]
+fn a_leader_cannot_have_correct_voters_throttled_for_the_copies_that_it_orders() -> TestResult {
+    let config = ClusterConfig { capacity: Capacity::new(Some(1_000)), ..ClusterConfig::new(4, 1) };
+    let mut cluster = start_default_cluster(config, &[LEADER])?;
+    let (followers, mut next) = (cluster.list_followers(), intercept_proposal(&mut cluster)?);
+    cluster.isolate_nodes(&[LEADER]);
+    for _ in 0..8 {
+        let proposal = pad_proposal(next.clone(), VALID_MARKER_COUNT, LEADER, cluster.chain_id);
+        for &recipient in &followers {
+            let recipients = followers.iter().filter(|&&node| node != recipient).map(|&node| get_bank(node));
+            let relay =
+                Relay { message: Relayed::Proposal(Arc::clone(&proposal)), recipients: recipients.collect() };
+            cluster.inject_message(Envelope {
+                sender: LEADER,
+                recipient,
+                message: Message::Relay(relay.into()),
+            });
+        }
+        let (height, parent_hash) = (proposal.header.height + 1, proposal.header.compute_hash());
+        (next.header, next.payload) = (Header { height, parent_hash, ..proposal.header }, Payload::default());
+    }
+    cluster.wait_until("the leader is replaced", |cluster| cluster.get_leader() != LEADER)?;
+    assert!(cluster.get_status(0).counters["relayed_blocks"] >= 8);
+
+    // The next leader must read what the others forward.
+    cluster.run_for(SECOND_US)?;
+    followers.iter().for_each(|&node| _ = cluster.submit_batch(node, "batch"));
+    cluster.run_for(50 * MILLISECOND_US)?;
+    assert_eq!(cluster.get_ledger_size(), followers.len());
+    Ok(())
+}
