@@ -437,6 +437,9 @@ impl Mempool {
 
     pub fn remove_committed_batch(&mut self, batch: &SignedBatch, now_us: u64) {
         let watched_bytes = self.remove_key(&batch.get_content_hash());
+        if is_large_batch(batch) {
+            self.service.record_large_commit(batch.debtor, batch.get_encoded_length(), now_us);
+        }
         let byte_count = if is_large_batch(batch) { 0 } else { batch.get_encoded_length() };
         self.service.record_commit(
             batch.debtor,

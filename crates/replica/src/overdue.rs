@@ -149,10 +149,7 @@ impl<S: Store> Replica<S> {
         }
         let (large, mut heads): (Vec<_>, Vec<_>) =
             heads.into_iter().partition(|head| head.queue_id.get_class() == Class::LargeBatch);
-        let is_large_batch_late = large.iter().any(|head| {
-            self.compute_wait_us(head)
-                >= timeout_us + 2 * self.estimate_staging_us(head.work.compute_encoded_length())
-        });
+        let is_large_batch_late = large.iter().any(|head| self.is_large_batch_late(head, timeout_us));
         heads.retain(|head| self.compute_wait_us(head) >= base_limit_us);
         self.measure_link(!heads.is_empty());
         self.repeat_work(&heads, base_us);

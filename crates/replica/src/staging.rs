@@ -12,12 +12,14 @@ use meridel_types::{BankId, Hash, Item, SignedBatch};
 
 use crate::{
     CompactProposal, Fallible, Message, Proposal, Relayed, Replica, Store, Work,
-    mempool::{Class, Source, WorkId, is_large_batch},
+    mempool::{Class, Head, Source, WorkId, is_large_batch},
     replica::Disposition,
     uplink::Traffic,
 };
 
 const MAX_CACHED_BATCH_COUNT: usize = 8;
+/// About the largest batch.
+const UNKNOWN_BATCH_BYTES: usize = 2 << 20;
 /// A request without an answer is forgotten after this time.
 const REQUEST_TIMEOUT_US: u64 = 1_000_000;
 
@@ -60,6 +62,8 @@ pub(crate) struct Staging {
     distribution: Option<Distribution>,
     /// The last offer to the leader for each debtor, and its time.
     offers: BTreeMap<BankId, (Hash, u64)>,
+    /// The batch that the leader has last offered to this node, and its debtor.
+    leader_offer: Option<(Hash, BankId)>,
     /// When each peer was last sent each batch, which it may ask for again after a timeout.
     sent_us: BTreeMap<(BankId, Hash), u64>,
     /// The batch that each peer has been asked for, with its debtor and the time.
@@ -99,9 +103,22 @@ impl Relayed {
 }
 
 impl<S: Store> Replica<S> {
-    /// Returns the time that a link like this node's needs for a copy to each member.
-    pub(crate) fn estimate_staging_us(&self, byte_count: usize) -> u64 {
-        self.uplink.estimate_duration_us(byte_count * self.epoch.members.len())
+    /// The leader distributes one large batch at a time, and debtors take turns. So `head` is allowed twice the
+    /// time that a link like this node's needs to copy it, and one batch of each other debtor, to each member.
+    pub(crate) fn is_large_batch_late(&self, head: &Head, timeout_us: u64) -> bool {
+        let (service, debtor) = (self.mempool.get_service(), head.queue_id.owner);
+        let start_us = head.arrival_us.max(self.view.started_us).max(service.get_large_commit_us(debtor));
+        let offered_bytes = match self.view.staging.leader_offer {
+            Some((id, other)) if other != debtor => self
+                .staged_batches
+                .find_batch(id)
+                .map_or(UNKNOWN_BATCH_BYTES, SignedBatch::get_encoded_length),
+            _ => 0,
+        };
+        let byte_count =
+            head.work.compute_encoded_length() + offered_bytes + service.count_large_bytes(start_us);
+        let staging_us = self.uplink.estimate_duration_us(byte_count * self.epoch.members.len());
+        self.now.monotonic_us >= start_us + timeout_us + 2 * staging_us
     }
 
     fn get_offered_batches(&self) -> impl Iterator<Item = SignedBatch> {
@@ -195,6 +212,9 @@ impl<S: Store> Replica<S> {
     pub(crate) fn handle_batch_offer(&mut self, sender: BankId, id: Hash, debtor: BankId) {
         let now_us = self.now.monotonic_us;
         let held = self.find_large_batch(id);
+        if sender == self.view.leader {
+            self.view.staging.leader_offer = Some((id, debtor));
+        }
         if self.is_leader() {
             let source = Source { is_watched: false, bank: sender };
             if !self.mempool.has_capacity_for_large_batch(source, debtor) {

@@ -35,6 +35,8 @@ struct DebtorService {
     held: RecentBytes<WINDOW_MEMORY_US>,
     ordered: RecentBytes<SHARE_MEMORY_US>,
     served_us: u64,
+    /// When the last large batch committed, and its size.
+    large_commit: (u64, usize),
 }
 
 #[derive(Debug, Default)]
@@ -81,6 +83,20 @@ impl Service {
     /// Returns when a batch of `debtor` last committed.
     pub fn get_served_us(&self, debtor: BankId) -> u64 {
         self.debtors.get(&debtor).map_or(0, |service| service.served_us)
+    }
+
+    pub fn get_large_commit_us(&self, debtor: BankId) -> u64 {
+        self.debtors.get(&debtor).map_or(0, |service| service.large_commit.0)
+    }
+
+    /// Sums the large batches that have committed after `since_us`, one for each debtor.
+    pub fn count_large_bytes(&self, since_us: u64) -> usize {
+        let commits = self.debtors.values().map(|service| service.large_commit);
+        commits.filter(|(time_us, _)| *time_us > since_us).map(|(_, byte_count)| byte_count).sum()
+    }
+
+    pub fn record_large_commit(&mut self, debtor: BankId, byte_count: usize, now_us: u64) {
+        self.debtors.entry(debtor).or_default().large_commit = (now_us, byte_count);
     }
 
     /// `held_bytes` is 0 unless the batch waited at this node.

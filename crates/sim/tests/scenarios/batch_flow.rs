@@ -1,9 +1,40 @@
 //! Batches that cannot go straight into the next block: large ones, and those with a predecessor.
 
-use meridel_sim::{Capacity, Cluster, ClusterConfig, MILLISECOND_US, Retry};
+use meridel_sim::{Capacity, Cluster, ClusterConfig, LoadOptions, MILLISECOND_US, Retry};
 use meridel_types::{Batch, MAX_TRANSFER_COUNT, api::Request};
 
 use crate::{forgery::*, support::*};
+
+/// Two banks submit three batches of `MAX_TRANSFER_COUNT` transfers during a load of small ones.
+fn check_large_batches(options: LoadOptions, max_p99_ms: u64) -> TestResult {
+    let (mut cluster, mut operations) = (options.build_cluster(), Vec::new());
+    let report = cluster.run_load(&options, |cluster, second| {
+        if second == 1 {
+            operations.extend([0, 5, 5].map(|node| cluster.submit_load_batch(node, MAX_TRANSFER_COUNT)));
+        }
+        Ok(())
+    })?;
+    assert_eq!(operations.len(), 3);
+    operations.into_iter().for_each(|operation| _ = cluster.get_receipt(operation));
+    assert_eq!(report.view_change_count, 0, "{report}");
+    assert_eq!(report.total.receipt_count, report.total.submitted_count, "{report}");
+    assert!(report.total.latencies.p99_us < max_p99_ms * MILLISECOND_US, "{report}");
+    Ok(())
+}
+
+#[test]
+fn large_batches_commit_beside_small_ones_on_100_mbit_s() -> TestResult {
+    check_large_batches(
+        LoadOptions { voter_count: 16, batches_per_s: 50, duration_s: 4, ..LoadOptions::default() },
+        250,
+    )
+}
+
+#[test]
+fn large_batches_commit_beside_small_ones_on_10_mbit_s() -> TestResult {
+    let options = LoadOptions { voter_count: 10, link_mbit_s: Some(10), ..LoadOptions::default() };
+    check_large_batches(LoadOptions { batches_per_s: 20, duration_s: 18, ..options }, 500)
+}
 
 #[test]
 fn a_large_batch_through_two_nodes_gets_neither_throttled() -> TestResult {

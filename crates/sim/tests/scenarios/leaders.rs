@@ -151,3 +151,20 @@ fn a_leader_cannot_have_correct_voters_throttled_for_the_copies_that_it_orders()
     assert_eq!(cluster.get_ledger_size(), followers.len());
     Ok(())
 }
+
+#[test]
+fn a_leader_that_orders_only_its_own_large_batches_is_replaced() -> TestResult {
+    let config = ClusterConfig { capacity: Capacity::new(Some(100)), ..ClusterConfig::new(4, 1) };
+    let mut cluster = start_default_cluster(config, &[LEADER])?;
+    cluster.add_rule(RuleAction::Drop, |envelope| {
+        envelope.recipient == LEADER && matches!(envelope.message, Message::BatchOffer { .. })
+    });
+    let operation = cluster.submit_item(0, build_padding_batch(&cluster, 0, "large", 1_000));
+    for index in 0..15 {
+        let item = build_padding_batch(&cluster, LEADER, &format!("padding-{index}"), 1_000);
+        cluster.send_request(LEADER, Request::Submit(item), Retry::Never);
+        cluster.run_for(200 * MILLISECOND_US)?;
+    }
+    assert!(cluster.get_receipt(operation).position > 0, "the leader ordered none of its own batches first");
+    Ok(())
+}
