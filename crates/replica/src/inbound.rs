@@ -43,15 +43,11 @@ impl<S: Store> Replica<S> {
         sender: BankId,
         message: &Message,
     ) -> Option<(Arc<Proposal>, usize, u64)> {
+        let Message::Proposal(proposal) = message else { return None };
         let waste = self.peers.by_bank.get(&sender)?.waste[Lane::Payload as usize];
         waste.find_excess_us().filter(|_| sender != self.view.leader)?;
         self.epoch.membership.find_index(sender)?;
-        let proposal = match message {
-            Message::Proposal(proposal) => Arc::clone(proposal),
-            Message::CompactProposal(compact) => self.expand_proposal(compact)?,
-            _ => return None,
-        };
-        Some((proposal, message.compute_encoded_length(), waste.get_byte_count()))
+        Some((Arc::clone(proposal), message.compute_encoded_length(), waste.get_byte_count()))
     }
 
     /// A correct node passes on only valid blocks, and without their justification.

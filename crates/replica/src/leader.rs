@@ -238,15 +238,14 @@ impl<S: Store> Replica<S> {
         }
         let mut unorderable = Vec::new();
         // Batches go first, because none may follow an entry that halts the ledger or closes the epoch.
-        for (class, max_bytes) in [(Class::Batch, batch_bytes), (Class::Control, control_bytes)] {
+        'classes: for (class, max_bytes) in [(Class::Batch, batch_bytes), (Class::Control, control_bytes)] {
             let mut byte_count = 0;
             while has_capacity && byte_count < max_bytes {
                 let is_staged = staged_batch.is_some();
                 let Some(work) = staged_batch.take().or_else(|| self.mempool.take_unsent_work(class)) else {
                     break;
                 };
-                let weight =
-                    if let Work::ReadMarker(_) = work { MARKER_WEIGHT } else { usize::from(!is_staged) };
+                let weight = if let Work::ReadMarker(_) = work { MARKER_WEIGHT } else { 1 };
                 let length = weight * work.compute_encoded_length();
                 match work {
                     Work::ReadMarker(marker) => payload.read_markers.push(marker),
@@ -260,6 +259,10 @@ impl<S: Store> Replica<S> {
                         }
                         payload.items.push(item);
                     }
+                }
+                // Relays pass on a block with a large batch at once only if it holds nothing else.
+                if is_staged {
+                    break 'classes;
                 }
                 byte_count += length;
             }

@@ -334,8 +334,13 @@ impl<S: Store> Replica<S> {
         let Some(block) = self.chain.find_block(compute_block_key(header)).filter(|_| is_from_leader) else {
             return Ok(disposition);
         };
-        let is_offer = matches!(relay.message, Relayed::BlockOffer(_));
-        let message = if is_offer { relay.message.clone() } else { Relayed::from_proposal(&block.proposal) };
+        // A recipient without the large batch cannot verify the rest of the block, and would charge this node.
+        let is_offer = matches!(relay.message, Relayed::BlockOffer(_))
+            || (block.proposal.has_large_batch() && block.wire_bytes > 0);
+        let message = match is_offer {
+            true => Relayed::BlockOffer(Arc::new(*header)),
+            false => Relayed::from_proposal(&block.proposal),
+        };
         let kind = if is_offer { RelayedKind::Offer } else { RelayedKind::Block };
         if self.view.relaying.relayed.insert((header.get_rank(), kind)) {
             self.open_collection(header, StatementKind::Prepare, &recipients);

@@ -318,7 +318,7 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    pub(crate) fn expand_proposal(&self, compact: &CompactProposal) -> Option<Arc<Proposal>> {
+    fn expand_proposal(&self, compact: &CompactProposal) -> Option<Arc<Proposal>> {
         let batch = self.find_large_batch(compact.batch_id)?;
         let mut proposal = compact.proposal.clone();
         let items = &mut proposal.payload.items;
