@@ -39,9 +39,19 @@ Wrong guesses:
   covers the row's content and the number of equal rows before it.
 - The first test of the rescan after a reset of ledger time also passed without the rescan, because its journal had no cursor yet.
 
-Two gaps remain. Copies of one batch id with different dates and no other identifier, sent through two journals at once, both settle if the
-first one's date window ends between their two entries. And a signed batch that was refused as late while ledger time was ahead could be
-ordered after a reset of that time, if a node kept it.
+## A check that has become old
+
+A node can keep a signed batch, which left two faults. One batch id under two dates, sent through two journals, settled twice if the
+older date's window ended between the entries. And a batch that was rejected as late while ledger time was ahead settled after a reset.
+`crates/gateway/tests/processes/delayed_copies.rs` shows both, with a batch that it takes from a discarded copy of the cluster.
+
+| Option | Verdict |
+|---|---|
+| A derived UETR for every row | Closes only the first, not for an edited file, and puts every transfer into the UETR table. |
+| Expire each batch at midnight | An expired batch uses up its id, and the reset revives it. |
+| Void every batch that was signed before a reset | The ledger cannot tell when a batch was signed, unless every client states it. |
+| Keep the payment pending until an entry decides it | Outside its date window it gets no entry, so it would be pending for ever. |
+| **Sign the size and the day of the check into the batch** | Chosen: 10 bytes for each batch. Unlike `uetr_check`, it does not depend on other journals. A payment in flight at 00:00 UTC is signed again, 0.5 to 1 s later. |
 
 ## Order
 

@@ -44,5 +44,16 @@ At a boundary no block is in flight, and consensus needed no change, since an ep
 ## Limits
 
 - A node that meets a damaged entry while it restores its table stops, and needs an empty data directory.
-- Release 0.1.0 deleted expired motions at each motion. If one executed there while time was ahead, the motions of the 31 days before it are
-  forgotten. The runbook says to let them expire before the reset.
+- A batch without `history_check`, as the libraries and 0.1.0 sign it, can be ordered after a reset until it expires. The libraries never
+  call such a batch rejected. The gateway of 0.1.0 did, and its batches expire within a day by default.
+
+## Motions that 0.1.0 has forgotten
+
+Release 0.1.0 deleted expired motions at each motion. If one executed there while time was ahead, a reset made the earlier ones valid again.
+
+| Option | Why not, or why |
+|---|---|
+| A runbook step: wait until they have expired | Up to 31 days without payments, and it is not enforced. |
+| Refuse every motion that expires before the upgrade | A ledger that was upgraded while a year ahead could pass no motion for a year. |
+| Derive the executed motions from the history | Every node would need the whole history. |
+| **Give new motions version 2, and apply that floor to version 1 only** | Chosen. Rules version 1 never executed a motion of version 2. |

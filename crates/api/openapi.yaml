@@ -201,7 +201,7 @@ components:
         outside_date_window, invalid_key, invalid_genesis, invalid_certificate, invalid_proof,
         invalid_epoch_link, unknown_epoch, invalid_evidence, invalid_motion, motion_expired,
         insufficient_approvals, not_found, overloaded, unavailable, halted, timeout, unauthorized,
-        stale_uetr_check, predecessor_missing, not_yet_valid, allowance_exceeded]
+        stale_uetr_check, predecessor_missing, not_yet_valid, allowance_exceeded, stale_history_check]
     Transfer:
       type: object
       additionalProperties: false
@@ -228,6 +228,14 @@ components:
         uetr_check: { $ref: "#/components/schemas/UetrCheck" }
         predecessor: { type: string }
         not_before_ms: { type: integer, minimum: 0 }
+        history_check: { $ref: "#/components/schemas/HistoryCheck" }
+    HistoryCheck:
+      type: object
+      additionalProperties: false
+      required: [ledger_size, date]
+      properties:
+        ledger_size: { type: integer, minimum: 0 }
+        date: { $ref: "#/components/schemas/Date" }
     UetrCheck:
       type: object
       additionalProperties: false

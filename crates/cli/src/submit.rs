@@ -32,6 +32,9 @@ use crate::{
 
 /// How often a submission without an answer checks whether the ledger is halted.
 const HALT_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// A check is repeated if the day ends before the batch is ordered. The delay outlasts the skew of clocks.
+const STALE_CHECK_DELAY: Duration = Duration::from_secs(1);
+const MAX_STALE_CHECK_COUNT: u32 = 3;
 
 #[derive(Args)]
 pub struct SubmitArguments {
@@ -258,8 +261,7 @@ async fn submit_payment(
     start: Instant,
     validity_ms: u64,
 ) -> Result<Answer, MissingReceipt> {
-    let build_batch = |expires_at_ms| Batch { expires_at_ms, ..payment.batch.clone() };
-    let mut conflict_receipt = None;
+    let (mut conflict_receipt, mut stale_check_count) = (None, 0);
     let mut result = journal.find_complete_receipt(payment).await?.map(PaymentResult::Ordered);
     let result = loop {
         if let Some(result) = result {
@@ -268,12 +270,20 @@ async fn submit_payment(
         let ledger = journal.read_ledger().await?;
         let accepted_at_ms = ledger.time_ms.saturating_sub(1 + start.elapsed().as_millis() as u64);
         let expires_at_ms = payment.compute_expiry_ms(accepted_at_ms, validity_ms);
+        let build_batch = |expires_at_ms| payment.build_checked_batch(&ledger, expires_at_ms);
         journal.prune_history(ledger.time_ms).await?;
         journal.index_history(ledger).await?;
         result = match journal.check_payment(payment, ledger.time_ms, expires_at_ms).await? {
-            Verdict::Sign => {
-                journal.resolve_receipt(wait_for_receipt(client, build_batch(expires_at_ms)).await?).await?
-            }
+            Verdict::Sign => match wait_for_receipt(client, build_batch(expires_at_ms)).await {
+                Err(MissingReceipt { refusal: Some(ErrorCode::StaleHistoryCheck), .. })
+                    if stale_check_count < MAX_STALE_CHECK_COUNT =>
+                {
+                    stale_check_count += 1;
+                    tokio::time::sleep(STALE_CHECK_DELAY).await;
+                    None
+                }
+                result => journal.resolve_receipt(result?).await?,
+            },
             Verdict::Hold(rejection) => {
                 let message =
                     format!("{rejection}; submit it then, or send it to the gateway, which holds it");

@@ -163,6 +163,7 @@ impl Client {
             uetr_check: None,
             predecessor: None,
             not_before_ms: None,
+            history_check: None,
         }
     }
 

@@ -8,7 +8,9 @@ use meridel_iso20022::{
     Directory, OriginalMessage, ParseOptions, PaymentFile, Reason, Rejection, SettlementWindow, decode_text,
     parse_payment_file,
 };
-use meridel_types::{BankId, Batch, Currency, Date, ErrorCode, Transfer, Uetr};
+use meridel_types::{
+    BankId, Batch, Currency, Date, ErrorCode, HistoryCheck, LedgerCommitment, Transfer, Uetr,
+};
 use serde::{Deserialize, Deserializer};
 
 use crate::identity::{Fingerprint, RowUetrs, derive_transaction_uetr};
@@ -16,7 +18,7 @@ use crate::identity::{Fingerprint, RowUetrs, derive_transaction_uetr};
 /// One message of the core banking system.
 #[derive(Clone, Debug)]
 pub struct Payment {
-    /// Its expiry and its predecessor are set each time that it is signed.
+    /// Its expiry, predecessor and history check are set each time that it is signed.
     pub batch: Batch,
     pub original: OriginalMessage,
     pub window: SettlementWindow,
@@ -55,6 +57,13 @@ impl Payment {
     /// `CreDtTm` changes when a message is sent again, but CSV and JSON state the date on purpose.
     pub(crate) fn matches_date(&self, window_end_ms: u64) -> bool {
         self.original.is_iso_message() || self.batch.get_window_ms().end == window_end_ms
+    }
+
+    /// Returns the batch to sign after a check against `ledger`. A copy that is delayed beyond that day
+    /// or a reset of ledger time cannot be ordered, since the check may no longer hold.
+    pub fn build_checked_batch(&self, ledger: &LedgerCommitment, expires_at_ms: u64) -> Batch {
+        let check = HistoryCheck { ledger_size: ledger.size, date: Date::from_unix_ms(ledger.time_ms) };
+        Batch { expires_at_ms, history_check: Some(check), ..self.batch.clone() }
     }
 
     /// Returns the last ledger time at which the payment may settle, if it has been due for

@@ -178,7 +178,10 @@ impl Submitter {
                     let predecessor;
                     (predecessor, predecessor_progress) =
                         queue.start_submission(sequence, expires_at_ms).unzip();
-                    let batch = Batch { expires_at_ms, predecessor, ..candidate.payment.batch.clone() };
+                    let batch = Batch {
+                        predecessor,
+                        ..candidate.payment.build_checked_batch(&ledger, expires_at_ms)
+                    };
                     Action::Submit(batch, Arc::clone(payment_key))
                 }
                 Verdict::Hold(rejection) => {

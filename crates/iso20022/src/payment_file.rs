@@ -184,6 +184,7 @@ impl PaymentFile {
             uetr_check: None,
             predecessor: None,
             not_before_ms: Some(self.window.get_earliest_ms()).filter(|&time_ms| time_ms > 0),
+            history_check: None,
         })
     }
 }

@@ -1,9 +1,9 @@
 //! Which items can be ordered. A block that holds any other item is invalid.
 
 use meridel_types::{
-    Approval, BatchKey, BatchRecord, DismissalReason, EquivocationProof, Error, ErrorCode, Hash, Item,
-    KeyRole, MAX_AMOUNT, MAX_MEMBER_COUNT, MAX_MOTION_NOTE_BYTES, MAX_MOTION_VALIDITY_MS, MOTION_VERSION,
-    MemberStatus, Motion, MotionAction, SignatureScheme, SignedBatch, SignedMotion,
+    Approval, BatchKey, BatchRecord, Date, DismissalReason, EquivocationProof, Error, ErrorCode, Hash,
+    HistoryCheck, Item, KeyRole, MAX_AMOUNT, MAX_MEMBER_COUNT, MAX_MOTION_NOTE_BYTES, MAX_MOTION_VALIDITY_MS,
+    MOTION_VERSION, MemberStatus, Motion, MotionAction, SignatureScheme, SignedBatch, SignedMotion,
 };
 
 use crate::{BatchIndex, Ledger};
@@ -55,8 +55,8 @@ fn require(condition: bool, code: ErrorCode, build_message: impl FnOnce() -> Str
 
 /// Checks the limits and the proofs of possession, which depend on no ledger state.
 pub fn validate_motion(motion: &Motion, scheme: SignatureScheme) -> Result<(), Error> {
-    require(motion.version == MOTION_VERSION, ErrorCode::UnsupportedVersion, || {
-        format!("motion version is {}, expected {MOTION_VERSION}", motion.version)
+    require((1..=MOTION_VERSION).contains(&motion.version), ErrorCode::UnsupportedVersion, || {
+        format!("motion version is {}, expected 1 to {MOTION_VERSION}", motion.version)
     })?;
     require(motion.note.len() <= MAX_MOTION_NOTE_BYTES, ErrorCode::InvalidMotion, || {
         format!("note exceeds {MAX_MOTION_NOTE_BYTES} bytes")
@@ -177,6 +177,7 @@ impl Ledger {
         require(batch.get_window_ms().contains(&time_ms), ErrorCode::OutsideDateWindow, || {
             format!("date {} is more than 1 day ahead of ledger time or 5 days behind it", batch.date)
         })?;
+        batch.history_check.map_or(Ok(()), |check| self.validate_history_check(check, time_ms))?;
         if self.is_halted() || self.is_closing() {
             return Err(Unorderable::Deferred);
         }
@@ -192,6 +193,19 @@ impl Ledger {
             }
             _ => Ok(()),
         }
+    }
+
+    fn validate_history_check(&self, check: HistoryCheck, time_ms: u64) -> Result<(), Error> {
+        let (HistoryCheck { ledger_size, date }, ledger_date) = (check, Date::from_unix_ms(time_ms));
+        require(date == ledger_date, ErrorCode::StaleHistoryCheck, || {
+            format!("history_check.date is {date}, and the ledger's date is {ledger_date}")
+        })?;
+        let reset_size = self.rules.get_time_resets().last().map_or(0, |reset| reset.position);
+        require(ledger_size >= reset_size, ErrorCode::StaleHistoryCheck, || {
+            format!(
+                "history_check.ledger_size is {ledger_size}, and ledger time was reset at size {reset_size}"
+            )
+        })
     }
 
     pub(crate) fn check_proof(&self, proof: &EquivocationProof) -> Result<(), Unorderable> {
@@ -237,10 +251,11 @@ impl Ledger {
         require(time_ms <= expires_at_ms, ErrorCode::MotionExpired, || {
             format!("expires_at_ms is {expires_at_ms}, and ledger time is {time_ms}")
         })?;
-        let min_expiry_ms = self.get_policy().map_or(0, |policy| policy.min_motion_expiry_ms);
+        let min_expiry_ms = self.get_policy().map_or(0, |policy| policy.get_min_expiry_ms(motion.version));
         require(expires_at_ms >= min_expiry_ms, ErrorCode::MotionExpired, || {
             format!(
-                "expires_at_ms is {expires_at_ms}, expected at least {min_expiry_ms} after a reset of ledger time"
+                "expires_at_ms is {expires_at_ms}, expected at least {min_expiry_ms} for a motion of version {} after a reset of ledger time",
+                motion.version
             )
         })?;
         require(expires_at_ms - time_ms <= MAX_MOTION_VALIDITY_MS, ErrorCode::InvalidMotion, || {

@@ -29,6 +29,8 @@ pub(crate) struct Policy {
     pub next_time_ms: Option<u64>,
     /// A motion that expires before this time may have executed, although its record is deleted.
     pub min_motion_expiry_ms: u64,
+    /// The ledger time at which rules version 1 ended. They kept no record of an expired motion.
+    pub upgrade_time_ms: u64,
 }
 
 impl Default for Policy {
@@ -40,6 +42,7 @@ impl Default for Policy {
             time_resets: Vec::new(),
             next_time_ms: None,
             min_motion_expiry_ms: 0,
+            upgrade_time_ms: 0,
         }
     }
 }
@@ -47,6 +50,11 @@ impl Default for Policy {
 impl Policy {
     pub fn get_daily_bytes(&self, bank: BankId) -> u64 {
         self.daily_bytes.get(&bank).copied().unwrap_or(self.default_daily_bytes)
+    }
+
+    /// Returns the earliest expiry with which a motion of `version` without a record has never executed.
+    pub fn get_min_expiry_ms(&self, version: u8) -> u64 {
+        self.min_motion_expiry_ms.max(if version == 1 { self.upgrade_time_ms } else { 0 })
     }
 
     /// Returns one key at most, so that a forged proof costs the same however many there are.

@@ -35,8 +35,8 @@ pub(crate) struct State {
 
 impl State {
     fn new(time_ms: u64) -> Self {
-        let mut state =
-            Self { policy: Arc::default(), policy_hash: None, usages: Vec::new(), last_batch_ms: time_ms };
+        let policy = Arc::new(Policy { upgrade_time_ms: time_ms, ..Policy::default() });
+        let mut state = Self { policy, policy_hash: None, usages: Vec::new(), last_batch_ms: time_ms };
         state.update_policy_hash();
         state
     }
@@ -121,15 +121,18 @@ impl Rules {
         let needs_upgrade = match item {
             Item::Batch(batch) => {
                 batch.uetr_check.map_or(Ok(()), |check| journals.validate_check(batch.debtor, check))?;
-                batch.predecessor.is_some() || batch.not_before_ms.is_some()
+                batch.predecessor.is_some() || batch.not_before_ms.is_some() || batch.history_check.is_some()
             }
             Item::Proof(_) => false,
-            Item::Motion(signed) => matches!(
-                signed.motion.action,
-                MotionAction::ChangeAllowance { .. }
-                    | MotionAction::DeclareKeyStolen { .. }
-                    | MotionAction::ResetTime { .. }
-            ),
+            Item::Motion(signed) => {
+                signed.motion.version > 1
+                    || matches!(
+                        signed.motion.action,
+                        MotionAction::ChangeAllowance { .. }
+                            | MotionAction::DeclareKeyStolen { .. }
+                            | MotionAction::ResetTime { .. }
+                    )
+            }
         };
         if needs_upgrade {
             return Err(

@@ -4,7 +4,7 @@ mod support;
 
 use meridel_ledger::Unorderable;
 use meridel_types::{
-    DAY_MS, Decision, ErrorCode, MotionAction, MotionRejection,
+    Batch, DAY_MS, Date, Decision, ErrorCode, HistoryCheck, MotionAction, MotionRejection,
     testing::{TEST_TIME_MS, get_euro},
 };
 use support::{Fixture, get_bank, get_error_code};
@@ -64,6 +64,44 @@ fn no_motion_executes_again_after_a_reset() {
     assert_eq!(fixture.decide_item(motions[6].clone()), Err(Unorderable::Duplicate { position: 6 }));
     fixture.time_ms += 2000;
     fixture.apply_motion(build_funding()).unwrap();
+}
+
+#[test]
+fn no_motion_that_rules_version_1_forgot_executes_again() {
+    let mut fixture = Fixture::with_rules(4, 1, 1);
+    let forgotten = fixture.build_motion(build_funding());
+    fixture.decide_item(forgotten.clone()).unwrap();
+    fixture.time_ms = AHEAD_MS;
+    fixture.apply_motion(build_funding()).unwrap();
+    let pending = fixture.build_motion(build_funding());
+    fixture.apply_item(fixture.ledger.build_due_upgrade().unwrap()).unwrap();
+    fixture.decide_item(pending).unwrap();
+    reset_time(&mut fixture);
+    assert_eq!(get_error_code(fixture.decide_item(forgotten)), ErrorCode::MotionExpired);
+    assert_eq!(fixture.apply_motion(build_funding()), Ok(Decision::Applied { excluded: vec![] }));
+}
+
+#[test]
+fn a_history_check_ends_with_its_day_and_with_a_reset() {
+    let build_checked = |fixture: &Fixture, batch_id| {
+        let (ledger_size, date) = (fixture.ledger.get_size(), Date::from_unix_ms(fixture.time_ms));
+        let history_check = Some(HistoryCheck { ledger_size, date });
+        Batch { history_check, ..fixture.build_batch(0, batch_id, &[(1, 1, 0)]) }
+    };
+    let mut fixture = Fixture::new(4, 1);
+    let (first, second) = (build_checked(&fixture, "first"), build_checked(&fixture, "second"));
+    fixture.time_ms = first.date.get_start_ms() + DAY_MS - 1;
+    fixture.submit_batch(first.clone()).unwrap();
+    fixture.time_ms += 1;
+    assert_eq!(get_error_code(fixture.submit_batch(second.clone())), ErrorCode::StaleHistoryCheck);
+    assert_eq!(fixture.submit_batch(first), Err(Unorderable::Duplicate { position: 0 }));
+
+    fixture.time_ms = TEST_TIME_MS;
+    let before_reset = build_checked(&fixture, "second");
+    fixture.time_ms = AHEAD_MS;
+    reset_time(&mut fixture);
+    assert_eq!(get_error_code(fixture.submit_batch(before_reset)), ErrorCode::StaleHistoryCheck);
+    fixture.submit_batch(build_checked(&fixture, "second")).unwrap();
 }
 
 #[test]

@@ -4,9 +4,10 @@ mod support;
 
 use meridel_ledger::{Ledger, Unorderable};
 use meridel_types::{
-    Batch, BatchResult, ErrorCode, Item, MotionAction, Outcome::*, SignedMotion, UetrCheck, decode, encode,
+    Batch, BatchResult, Date, ErrorCode, HistoryCheck, Item, MotionAction, Outcome::*, SignedMotion,
+    UetrCheck, decode, encode, testing::get_euro,
 };
-use support::{Fixture, get_error_code};
+use support::{Fixture, get_bank, get_error_code};
 
 fn upgrade_rules(fixture: &mut Fixture) {
     fixture.apply_item(fixture.ledger.build_due_upgrade().unwrap()).unwrap();
@@ -48,9 +49,17 @@ fn a_uetr_check_counts_only_before_the_upgrade() {
     submit_checked(&mut fixture, "b", 7, 0).unwrap();
     assert_eq!(get_error_code(submit_checked(&mut fixture, "c", 8, 1)), ErrorCode::StaleUetrCheck);
     submit_checked(&mut fixture, "c", 8, 2).unwrap();
-    assert_eq!(get_error_code(submit_checked(&mut fixture, "d", 7, 2)), ErrorCode::StaleUetrCheck);
+    submit_checked(&mut fixture, "d", 8, 2).unwrap();
+    // Journal 8 has missed batch b, and journal 7 batch d.
+    for (journal_id, ledger_size) in [(8, 1), (7, 3)] {
+        let result = submit_checked(&mut fixture, "e", journal_id, ledger_size);
+        assert_eq!(get_error_code(result), ErrorCode::StaleUetrCheck);
+    }
+    let uetr_check = Some(UetrCheck { journal_id: 9, ledger_size: 0 });
+    fixture.submit_batch(Batch { uetr_check, ..fixture.build_batch(1, "a", &[(2, 1, 0)]) }).unwrap();
     upgrade_rules(&mut fixture);
-    submit_checked(&mut fixture, "d", 7, 2).unwrap();
+    assert_eq!(submit_checked(&mut fixture, "b", 7, 0), Err(Unorderable::Duplicate { position: 1 }));
+    submit_checked(&mut fixture, "e", 7, 3).unwrap();
 }
 
 #[test]
@@ -59,15 +68,20 @@ fn new_conditions_and_motions_cannot_precede_the_upgrade() {
     let batch = Batch { not_before_ms: Some(0), ..fixture.build_batch(0, "a", &[(1, 1, 0)]) };
     let batch = Item::Batch(batch.sign(&fixture.consortium.secrets[0].payment_key));
     let motion = fixture.build_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 << 20 });
+    let history_check = Some(HistoryCheck { ledger_size: 0, date: Date::from_unix_ms(fixture.time_ms) });
+    let checked = Batch { history_check, ..fixture.build_batch(0, "b", &[(1, 1, 0)]) };
+    let checked = Item::Batch(checked.sign(&fixture.consortium.secrets[0].payment_key));
+    let funding = MotionAction::Fund { bank: get_bank(0), currency: get_euro(), amount: 1 };
+    let funding = fixture.build_versioned_motion(funding, 2);
     let upgrade = fixture.ledger.build_due_upgrade().unwrap();
     assert!(fixture.ledger.is_under_current_rules(&[]));
     assert!(fixture.ledger.is_under_current_rules(&[upgrade.clone(), batch.clone()]));
     assert!(!fixture.ledger.is_under_current_rules(&[batch.clone(), upgrade]));
-    for item in [&batch, &motion] {
+    for item in [&batch, &motion, &checked, &funding] {
         assert_eq!(get_error_code(fixture.apply_item(item.clone())), ErrorCode::UnsupportedVersion);
     }
     upgrade_rules(&mut fixture);
-    for item in [batch, motion] {
+    for item in [batch, motion, checked, funding] {
         fixture.apply_item(item).unwrap();
     }
 }

@@ -26,7 +26,10 @@ impl Reference {
         let (position, debtor, day) = (self.size, batch.debtor, get_day(time_ms));
         let is_well_formed = batch.chain_id == self.chain_id
             && batch.validate().is_ok()
-            && (self.rules_version >= 2 || (batch.predecessor.is_none() && batch.not_before_ms.is_none()));
+            && (self.rules_version >= 2
+                || (batch.predecessor.is_none()
+                    && batch.not_before_ms.is_none()
+                    && batch.history_check.is_none()));
         require!(findings, is_well_formed, Admission, "the batch at position {position} is malformed");
         require!(
             findings,
@@ -34,6 +37,15 @@ impl Reference {
             LedgerTime,
             "the batch at position {position} is ordered on day {day}, but its date is day {}",
             batch.date.0
+        );
+        let is_checked = batch
+            .history_check
+            .is_none_or(|check| u32::from(check.date.0) == day && check.ledger_size >= self.reset_size);
+        require!(
+            findings,
+            is_checked,
+            LedgerTime,
+            "the batch at position {position} has a stale history check"
         );
         let is_signed = self.members.get(&debtor).is_some_and(|member| {
             signature == BatchSignature::Skip

@@ -68,12 +68,13 @@ impl Reference {
                 "position {position} holds an invalid upgrade of the rules"
             );
         }
-        let needs_rules_2 = matches!(
-            signed.motion.action,
-            MotionAction::ChangeAllowance { .. }
-                | MotionAction::DeclareKeyStolen { .. }
-                | MotionAction::ResetTime { .. }
-        );
+        let needs_rules_2 = signed.motion.version > 1
+            || matches!(
+                signed.motion.action,
+                MotionAction::ChangeAllowance { .. }
+                    | MotionAction::DeclareKeyStolen { .. }
+                    | MotionAction::ResetTime { .. }
+            );
         require!(
             findings,
             self.rules_version >= 2 || !needs_rules_2,
@@ -92,7 +93,8 @@ impl Reference {
             Admission,
             "the motion at position {position} has {approval_count} approvals, expected {quorum} for this chain"
         );
-        let is_current = time_ms <= signed.motion.expires_at_ms;
+        let is_current = time_ms <= signed.motion.expires_at_ms
+            && (signed.motion.version > 1 || self.upgrade_time_ms <= signed.motion.expires_at_ms);
         require!(findings, is_current, LedgerTime, "the motion at position {position} has expired");
     }
 
@@ -297,7 +299,7 @@ impl Reference {
             }
             MotionAction::UpgradeRules { version } => {
                 findings.events.push(Event::RulesUpgraded);
-                self.rules_version = version;
+                (self.rules_version, self.upgrade_time_ms) = (version, self.time_ms);
             }
             MotionAction::ChangeAllowance { bank, daily_bytes } => {
                 self.allowances.set_daily_bytes(bank, daily_bytes)

@@ -58,6 +58,10 @@ pub struct Reference {
     exclusion_count: usize,
     /// The time at which the next epoch starts, if a motion has reset it.
     reset_time_ms: Option<u64>,
+    /// The size at the last boundary that turned ledger time back.
+    reset_size: u64,
+    /// The ledger time of the upgrade entry.
+    upgrade_time_ms: u64,
     /// The times from which motions have turned ledger time back.
     reset_origins: BTreeSet<u64>,
     /// The replaced keys that can still convict their bank, the oldest first, each with its last epoch.
@@ -84,6 +88,8 @@ impl Reference {
             closing_time_ms: None,
             exclusion_count: 0,
             reset_time_ms: None,
+            reset_size: 0,
+            upgrade_time_ms: 0,
             reset_origins: BTreeSet::new(),
             retired_keys: Vec::new(),
             allowances: Allowances::default(),
@@ -117,7 +123,9 @@ impl Reference {
         findings.record_if(self.exclusion_count > 1, Event::SeveralExclusionsInOneEpoch);
         self.voters_in_force =
             self.next_voters.iter().map(|bank| (*bank, self.members[bank].voting_key.key)).collect();
-        self.time_ms = self.reset_time_ms.take().unwrap_or(self.time_ms);
+        if let Some(time_ms) = self.reset_time_ms.take() {
+            (self.time_ms, self.reset_size) = (time_ms, self.size);
+        }
         (self.epoch, self.closing_time_ms, self.exclusion_count) = (self.epoch + 1, None, 0);
     }
 

@@ -218,3 +218,31 @@ fn time_goes_back_only_by_a_reset_and_no_uetr_is_forgotten() {
         assert_eq!(history.pass(MotionAction::ResetTime { from_ms, to_ms }), [Rule::LedgerTime]);
     }
 }
+
+#[test]
+fn a_history_check_ends_with_its_day_and_with_a_reset() {
+    let pay_checked = |history: &mut History, debtor, ledger_size, time_ms| {
+        let check = HistoryCheck { ledger_size, date: Date::from_unix_ms(time_ms) };
+        history.pay_with(debtor, &[(1, Settled)], |batch| batch.history_check = Some(check))
+    };
+    assert_eq!(pay_checked(&mut History::new(1), 0, 0, TEST_TIME_MS), [Rule::Admission]);
+    let mut history = History::new(2);
+    assert_eq!(pay_checked(&mut history, 0, 0, TEST_TIME_MS), []);
+    assert_eq!(pay_checked(&mut history, 1, 0, TEST_TIME_MS - DAY_MS), [Rule::LedgerTime]);
+    assert_eq!(history.pass(MotionAction::ResetTime { from_ms: TEST_TIME_MS, to_ms: 0 }), []);
+    assert_eq!(pay_checked(&mut history, 2, 2, TEST_TIME_MS), [Rule::LedgerTime]);
+    assert_eq!(pay_checked(&mut history, 3, 3, TEST_TIME_MS), []);
+}
+
+#[test]
+fn a_motion_of_version_1_does_not_expire_before_the_upgrade() {
+    let (mut history, from_ms) = (History::new(1), TEST_TIME_MS + DAY_MS);
+    history.time_ms = from_ms;
+    assert_eq!(history.upgrade(), []);
+    assert_eq!(history.pass(MotionAction::ResetTime { from_ms, to_ms: TEST_TIME_MS }), []);
+    history.time_ms = TEST_TIME_MS;
+    assert_eq!(
+        history.pass(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 }),
+        [Rule::LedgerTime]
+    );
+}

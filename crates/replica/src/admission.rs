@@ -228,6 +228,7 @@ impl<S: Store> Replica<S> {
                 | ErrorCode::PredecessorMissing
                 | ErrorCode::NotYetValid
                 | ErrorCode::AllowanceExceeded
+                | ErrorCode::StaleHistoryCheck
         ) && let Some(peer) = self.peers.by_bank.get_mut(&submission.source.bank)
         {
             peer.forwards_muted_until_us[submission.get_class() as usize] =

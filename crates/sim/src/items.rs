@@ -51,6 +51,7 @@ impl Cluster {
             uetr_check: None,
             predecessor: None,
             not_before_ms: None,
+            history_check: None,
         }
     }
 

@@ -70,6 +70,7 @@ fn build_entry(position: u64, time_ms: u64, banks: &[BankId]) -> ExecutedEntry {
         uetr_check: None,
         predecessor: None,
         not_before_ms: None,
+        history_check: None,
     };
     let body = EntryBody::Batch {
         batch: SignedBatch::new(batch, Signature(rand::random())),

@@ -39,6 +39,15 @@ define_formats! {
         pub ledger_size: u64,
     }
 
+    /// The ledger against which the sender has checked a batch. The ledger forgets ids and UETRs only
+    /// at the end of a day, so within `date` it remembers every entry that the sender has not seen.
+    #[derive(Copy)]
+    pub struct HistoryCheck {
+        pub ledger_size: u64,
+        /// The day of that ledger's time.
+        pub date: Date,
+    }
+
     struct BatchWithSignature {
         batch: Batch,
         signature: Signature,
@@ -68,12 +77,16 @@ pub struct Batch {
     /// The earliest ledger time at which the batch can be ordered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub not_before_ms: Option<u64>,
+    /// The batch can be ordered only on the day of this check, and before any later reset of ledger time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history_check: Option<HistoryCheck>,
 }
 
 // One byte has a bit for each optional condition, so that a new one changes no existing encoding.
 const UETR_CHECK_FLAG: u8 = 1;
 const PREDECESSOR_FLAG: u8 = 2;
 const NOT_BEFORE_FLAG: u8 = 4;
+const HISTORY_CHECK_FLAG: u8 = 8;
 
 struct Conditions<'a>(&'a Batch);
 
@@ -82,14 +95,16 @@ impl BorshSerialize for Conditions<'_> {
         fn write_present(value: &Option<impl BorshSerialize>, writer: &mut impl io::Write) -> io::Result<()> {
             value.iter().try_for_each(|value| value.serialize(writer))
         }
-        let Batch { expires_at_ms, uetr_check, predecessor, not_before_ms, .. } = self.0;
+        let Batch { expires_at_ms, uetr_check, predecessor, not_before_ms, history_check, .. } = self.0;
         let flags = uetr_check.map_or(0, |_| UETR_CHECK_FLAG)
             | predecessor.as_ref().map_or(0, |_| PREDECESSOR_FLAG)
-            | not_before_ms.map_or(0, |_| NOT_BEFORE_FLAG);
+            | not_before_ms.map_or(0, |_| NOT_BEFORE_FLAG)
+            | history_check.map_or(0, |_| HISTORY_CHECK_FLAG);
         BorshSerialize::serialize(&(expires_at_ms, flags), writer)?;
         write_present(uetr_check, writer)?;
         write_present(predecessor, writer)?;
-        write_present(not_before_ms, writer)
+        write_present(not_before_ms, writer)?;
+        write_present(history_check, writer)
     }
 }
 
@@ -107,7 +122,7 @@ impl BorshDeserialize for Batch {
         }
         let (version, chain_id, debtor, batch_id, date, atomic, transfers, expires_at_ms, flags) =
             <(_, _, _, _, _, _, _, _, u8)>::deserialize_reader(reader)?;
-        if flags & !(UETR_CHECK_FLAG | PREDECESSOR_FLAG | NOT_BEFORE_FLAG) != 0 {
+        if flags & !(UETR_CHECK_FLAG | PREDECESSOR_FLAG | NOT_BEFORE_FLAG | HISTORY_CHECK_FLAG) != 0 {
             let message = format!("the condition flags {flags:#04x} name an unknown condition");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
@@ -123,6 +138,7 @@ impl BorshDeserialize for Batch {
             uetr_check: read_if(flags & UETR_CHECK_FLAG, reader)?,
             predecessor: read_if(flags & PREDECESSOR_FLAG, reader)?,
             not_before_ms: read_if(flags & NOT_BEFORE_FLAG, reader)?,
+            history_check: read_if(flags & HISTORY_CHECK_FLAG, reader)?,
         })
     }
 }

@@ -45,6 +45,8 @@ define_formats! {
         NotYetValid,
         /// The debtor has used up its byte allowance.
         AllowanceExceeded,
+        /// The day of the batch's `history_check` has ended, or ledger time has been reset since.
+        StaleHistoryCheck,
     }
 
     /// A refusal or a failed verification.

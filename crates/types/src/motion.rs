@@ -5,7 +5,8 @@ use crate::{
     Signature, VotingKey,
 };
 
-pub const MOTION_VERSION: u8 = 1;
+/// Version 2 has the fields of version 1, and cannot be ordered under rules version 1.
+pub const MOTION_VERSION: u8 = 2;
 pub const MAX_MOTION_VALIDITY_MS: u64 = 31 * DAY_MS;
 pub const MAX_MOTION_NOTE_BYTES: usize = 500;
 
@@ -92,7 +93,7 @@ impl SignedMotion {
     /// Builds the only motion that needs no approval: a voter votes for it if its program has these rules.
     pub fn build_upgrade(chain_id: Hash, version: u8) -> Self {
         let motion = Motion {
-            version: MOTION_VERSION,
+            version: 1,
             chain_id,
             nonce: Nonce([0; 16]),
             expires_at_ms: 0,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use crate::{
     Addresses, Approval, BATCH_VERSION, BankId, Batch, Certificate, Currency, CurrencyDefinition,
     DEFAULT_VALIDITY_MS, Date, EquivocationProof, GENESIS_VERSION, Genesis, GenesisAccount, Hash, Header,
-    MOTION_VERSION, Member, MemberSecrets, Membership, Motion, MotionAction, Nonce, SignatureScheme,
-    SignedBatch, SignedMotion, SignedStatement, Statement, StatementKind, Transfer, VoterIndex,
+    Member, MemberSecrets, Membership, Motion, MotionAction, Nonce, SignatureScheme, SignedBatch,
+    SignedMotion, SignedStatement, Statement, StatementKind, Transfer, VoterIndex,
 };
 
 /// 2027-01-01T12:00:00Z.
@@ -88,6 +88,7 @@ impl TestConsortium {
             uetr_check: None,
             predecessor: None,
             not_before_ms: None,
+            history_check: None,
         }
     }
 
@@ -98,7 +99,8 @@ impl TestConsortium {
     /// Builds a motion that every bank in `secrets` approves.
     pub fn approve_motion(&self, action: MotionAction, nonce: u128) -> SignedMotion {
         let motion = Motion {
-            version: MOTION_VERSION,
+            // Valid under every version of the rules.
+            version: 1,
             chain_id: self.chain_id,
             nonce: Nonce(nonce.to_le_bytes()),
             expires_at_ms: TEST_TIME_MS + DEFAULT_VALIDITY_MS,

@@ -161,6 +161,14 @@ class UetrCheck:
 
 
 @dataclass(frozen=True)
+class HistoryCheck:
+    """Limits a batch to the ledger day `date`, and to before any reset of time after `ledger_size`."""
+
+    ledger_size: U64
+    date: Date
+
+
+@dataclass(frozen=True)
 class Batch(FlaggedOptions):
     """The fields from `expires_at_ms` on are conditions: signed, but not content."""
 
@@ -175,6 +183,7 @@ class Batch(FlaggedOptions):
     uetr_check: UetrCheck | None = None
     predecessor: str | None = None
     not_before_ms: U64 | None = None
+    history_check: HistoryCheck | None = None
 
     def _encode_conditions(self) -> bytes:
         return encode(U64, self.expires_at_ms) + encode_options(self)

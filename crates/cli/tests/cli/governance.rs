@@ -162,7 +162,13 @@ fn halt_is_shown_with_its_reason_and_an_admission_ends_it() {
     // Nodes may have kept both copies through the halt, so either can be the one that settles.
     let mut codes = submissions.map(|submission| {
         workspace.run_command(&format!("{submission} --pacs002 report.xml"));
-        ["ACSC", "AM05"].map(|code| workspace.read_file("report.xml").contains(code))
+        let report = workspace.read_file("report.xml");
+        if report.contains("ACSC") {
+            assert_eq!(workspace.run_json(&submission)["outcomes"], json!(["settled"]));
+        } else {
+            assert!(report.contains("settled at position"), "{report}");
+        }
+        ["ACSC", "AM05"].map(|code| report.contains(code))
     });
     codes.sort();
     assert_eq!(codes, [[false, true], [true, false]]);

@@ -95,6 +95,11 @@ fn concurrent_journals_of_one_bank_pay_each_uetr_once() {
             [0, 1, 2].map(|machine| ["ACSC", "AM05"].map(|code| read_report(machine).contains(code)));
         codes[..2].sort();
         assert_eq!(codes, [[false, true], [true, false], [true, false]], "{outputs:?}");
+        for (machine, output) in outputs.iter().enumerate() {
+            let report = read_report(machine);
+            let is_paid = report.contains("ACSC") && output.status.success();
+            assert!(is_paid || report.contains("settled at position"), "{report} {output:?}");
+        }
     }
     assert_eq!(workspace.get_balance(1), OPENING_BALANCE + 2 * ROUND_COUNT);
 }

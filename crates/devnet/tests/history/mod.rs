@@ -60,6 +60,7 @@ impl PageBuilder {
             uetr_check: None,
             predecessor: None,
             not_before_ms: None,
+            history_check: None,
         };
         Item::Batch(SignedBatch::new(batch, UNCHECKED_SIGNATURE))
     }

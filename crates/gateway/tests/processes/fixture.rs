@@ -102,6 +102,14 @@ impl Cluster {
         runtime.block_on(client.submit_motion(&signed)).unwrap();
     }
 
+    /// Turns ledger time back to the clock of the nodes.
+    pub fn reset_time(&self, gateway: &Caller) {
+        let find_time_ms = || gateway.get_path("/v1/status").to_json()["ledger_time_ms"].as_u64();
+        let (from_ms, to_ms) = (find_time_ms().unwrap(), self.clock.as_ref().unwrap().get_unix_ms());
+        self.pass_motion(MotionAction::ResetTime { from_ms, to_ms });
+        wait_until(|| find_time_ms().is_some_and(|time_ms| time_ms < from_ms));
+    }
+
     /// Builds the batch of `build_json`, without an expiry. UETR number 0 stands for no UETR.
     pub fn build_batch(&self, batch_id: &str, transfers: &[(u64, u64)]) -> Batch {
         let build_transfer = |&(number, amount): &(u64, u64)| Transfer {

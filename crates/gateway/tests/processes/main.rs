@@ -2,6 +2,7 @@
 
 mod crashes;
 mod damage;
+mod delayed_copies;
 mod duplicates;
 mod fixture;
 mod ordering;
@@ -52,6 +53,9 @@ fn list_tests() -> Vec<Trial> {
         damage::altered_or_missing_payment_stops_the_gateway,
         damage::random_bit_flips_stop_the_gateway_or_change_no_payment,
         damage::damaged_index_does_not_hide_a_settled_uetr,
+        delayed_copies::batch_id_settles_once_across_the_end_of_its_window,
+        delayed_copies::rejected_payment_never_settles_after_ledger_time_is_reset,
+        delayed_copies::delayed_batch_pays_only_what_another_client_has_not_paid,
         duplicates::transaction_id_settles_once_under_any_message_id,
         duplicates::batch_id_settles_once_under_any_date_and_spelling,
         duplicates::two_journals_pay_each_payment_once,

@@ -106,7 +106,14 @@ pub fn concurrent_messages_with_one_uetr_settle_once() {
             move || gateway.post_json("format=pacs002", &build_json(&format!("id-{}", index / 2), &[(1, 5)]))
         };
         let senders: Vec<_> = (0..16).map(|index| scope.spawn(send(index))).collect();
-        senders.into_iter().flat_map(|sender| sender.join().unwrap().list_codes()).collect::<Vec<_>>()
+        let answers = senders.into_iter().map(|sender| sender.join().unwrap());
+        // A copy that the ledger has rejected has a receipt, and therefore the status 200.
+        let assert_answer = |answer: &Answer| {
+            let is_duplicate = answer.text.contains("settled at position 0");
+            assert_eq!(is_duplicate, answer.list_codes() == ["AM05"], "{answer:?}");
+            assert!(answer.status == 200 || (answer.status == 409 && is_duplicate), "{answer:?}");
+        };
+        answers.inspect(assert_answer).flat_map(|answer| answer.list_codes()).collect::<Vec<_>>()
     });
     codes.sort();
     assert_eq!(codes, [["ACSC"; 2].as_slice(), &["AM05"; 14]].concat());

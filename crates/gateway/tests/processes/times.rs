@@ -2,7 +2,6 @@
 
 use std::{thread, time::Duration};
 
-use meridel_types::MotionAction;
 use serde_json::json;
 
 use crate::fixture::*;
@@ -181,16 +180,7 @@ pub fn index_is_rebuilt_after_ledger_time_is_reset() {
     wait_until(|| gateway.get_path("/v1/payments/m1").status == 404);
 
     cluster.advance_clock(-356 * DAY_S);
-    let from_ms = gateway.get_path("/v1/status").to_json()["ledger_time_ms"].as_u64().unwrap();
-    cluster.pass_motion(MotionAction::ResetTime {
-        from_ms,
-        to_ms: cluster.clock.as_ref().unwrap().get_unix_ms(),
-    });
-    wait_until(|| {
-        gateway.get_path("/v1/status").to_json()["ledger_time_ms"]
-            .as_u64()
-            .is_some_and(|time_ms| time_ms < from_ms)
-    });
+    cluster.reset_time(&gateway);
     let message = change_creation_date(&build_pacs("pacs.009", "again", &[(1, 1), (2, 1), (3, 1)]), 9);
     assert_eq!(gateway.post_xml("", &message).list_codes(), ["AM05", "AM05", "NARR"]);
 }

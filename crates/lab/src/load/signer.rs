@@ -63,6 +63,7 @@ impl BatchSigner {
             uetr_check: None,
             predecessor: None,
             not_before_ms: None,
+            history_check: None,
         }
         .sign(&self.payment_keys[&bank])
     }

@@ -170,6 +170,7 @@ fn parse_line(text: &str, bank_count: usize, previous_us: u64) -> Result<TraceLi
             uetr_check: None,
             predecessor: None,
             not_before_ms: None,
+            history_check: None,
         };
         batch.validate()?;
     }

@@ -109,8 +109,13 @@ impl Fixture {
 
     /// Builds an approved motion that expires an hour after the current time.
     pub fn build_motion(&mut self, action: MotionAction) -> Item {
+        self.build_versioned_motion(action, self.ledger.get_rules_version())
+    }
+
+    pub fn build_versioned_motion(&mut self, action: MotionAction, version: u8) -> Item {
         self.motion_count += 1;
         let mut motion = self.consortium.approve_motion(action, self.motion_count).motion;
+        motion.version = version;
         motion.expires_at_ms = self.time_ms + DEFAULT_VALIDITY_MS;
         let digest = motion.compute_digest();
         let secrets = self.consortium.secrets.iter();

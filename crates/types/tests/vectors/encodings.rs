@@ -64,6 +64,7 @@ fn generate_valid_cases() -> Vec<Value> {
         Batch { uetr_check: batch.uetr_check, ..plain.clone() },
         Batch { predecessor: batch.predecessor.clone(), ..plain.clone() },
         Batch { not_before_ms: batch.not_before_ms, ..plain.clone() },
+        Batch { history_check: Some(HistoryCheck { ledger_size: 7, date: batch.date }), ..plain.clone() },
         plain,
     ] {
         let signed = variant.sign(&consortium.secrets[1].payment_key);
@@ -89,7 +90,7 @@ fn generate_vectors() -> Value {
     padded_batch.push(0);
     let mut flagged_batch = encode(&testing::TestConsortium::new(5, 1).sign_batch(0, "a", &[(1, 1)]));
     let flags_index = flagged_batch.len() - 65;
-    flagged_batch[flags_index] = 8;
+    flagged_batch[flags_index] = 16;
     let invalid_binary = [
         ("BankId", "lower case", encode_text("b001zzt0")),
         ("BankId", "nine characters", encode_text("B001ZZT00")),

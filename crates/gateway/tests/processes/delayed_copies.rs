@@ -1,0 +1,92 @@
+//! Batches that a gateway has signed, and that a node keeps and proposes much later.
+
+use std::{fs, process::Command};
+
+use meridel_types::{Batch, EntryBody, ErrorCode, ReceiptFile, SignedBatch};
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+/// Returns the batch that a gateway signs for `payment`, which stays pending in its journal. A copy of
+/// the cluster orders the batch, and is then discarded. The nodes are stopped afterwards.
+fn capture_signed_batch(cluster: &Cluster, payment: &Value) -> SignedBatch {
+    let gateway = cluster.start_gateway(0);
+    cluster.devnet.stop_all().unwrap();
+    assert_eq!(gateway.post_json("wait_ms=0", payment).status, 202);
+    drop(gateway);
+    let directories = Vec::from_iter(cluster.devnet.get_nodes().iter().map(|node| node.get_directory()));
+    for directory in &directories {
+        let status =
+            Command::new("cp").arg("-a").arg(directory).arg(directory.with_extension("copy")).status();
+        assert!(status.unwrap().success());
+    }
+    cluster.start_nodes();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("wait_ms=90000", payment).to_json()["status"], "settled");
+    let answer = gateway.get_path(&format!("/v1/payments/{}/receipt", payment["batch_id"].as_str().unwrap()));
+    drop(gateway);
+    cluster.devnet.stop_all().unwrap();
+    for directory in &directories {
+        fs::remove_dir_all(directory).unwrap();
+        fs::rename(directory.with_extension("copy"), directory).unwrap();
+    }
+    let file: ReceiptFile = serde_json::from_str(&answer.text).unwrap();
+    let EntryBody::Batch { batch, .. } = file.receipt.entry.body else { panic!("{answer:?}") };
+    batch
+}
+
+fn assert_stale(cluster: &Cluster, batch: &SignedBatch) {
+    let (client, runtime) = (cluster.open_client(1), tokio::runtime::Runtime::new().unwrap());
+    let result = runtime.block_on(client.submit_batch(batch)).map(|receipt| receipt.entry.body);
+    assert_eq!(result.map_err(|error| error.get_code()), Err(Some(ErrorCode::StaleHistoryCheck)));
+}
+
+pub fn batch_id_settles_once_across_the_end_of_its_window() {
+    let mut cluster = Cluster::start_at_noon();
+    let mut payment = build_json("payroll", &[(0, 100)]);
+    let delayed = capture_signed_batch(&cluster, &payment);
+    // Another journal pays the same id under a date whose window ends at midnight.
+    cluster.delete_journal();
+    cluster.start_nodes();
+    payment["date"] = json!(get_later_date(-5));
+    assert_eq!(cluster.start_gateway(0).post_json("", &payment).to_json()["status"], "settled");
+
+    cluster.advance_clock(DAY_S / 2);
+    assert_stale(&cluster, &delayed);
+    let gateway = cluster.start_gateway(0);
+    payment["date"] = json!(get_date());
+    assert_eq!(gateway.post_json("format=pacs002", &payment).list_codes(), ["AM05"]);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
+}
+
+pub fn rejected_payment_never_settles_after_ledger_time_is_reset() {
+    let mut cluster = Cluster::start_at_noon();
+    let payment = build_json("late", &[(1, 100)]);
+    let delayed = capture_signed_batch(&cluster, &payment);
+    cluster.advance_clock(365 * DAY_S);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.get_path("/v1/payments/late?format=pacs002&wait_ms=90000").list_codes(), ["TM01"]);
+
+    cluster.advance_clock(-365 * DAY_S);
+    cluster.reset_time(&gateway);
+    assert_stale(&cluster, &delayed);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE);
+    assert_eq!(gateway.post_json("", &payment).to_json()["status"], "settled");
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
+}
+
+/// The gateway learns the result only after the ledger has forgotten the batch.
+pub fn delayed_batch_pays_only_what_another_client_has_not_paid() {
+    let mut cluster = Cluster::start_at_noon();
+    let delayed = capture_signed_batch(&cluster, &build_json("delayed", &[(1, 100), (2, 5)]));
+    cluster.start_nodes();
+    cluster.submit_batch(cluster.build_batch("elsewhere", &[(1, 100)]));
+    cluster.submit_batch(Batch::clone(&delayed));
+
+    cluster.advance_clock(10 * DAY_S);
+    let gateway = cluster.start_gateway(0);
+    let answer = gateway.get_path("/v1/payments/delayed?format=pacs002&wait_ms=90000");
+    assert_eq!(answer.list_codes(), ["AM05", "ACSC"]);
+    assert!(answer.text.contains("settled at position 0"), "{answer:?}");
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 105);
+}
