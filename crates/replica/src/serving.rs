@@ -18,10 +18,10 @@ use crate::{
 
 const PAUSE_PER_RESPONSE_US: u64 = 200;
 const BYTES_PER_US: u64 = 40;
-/// A response is followed by a pause of this many times its own duration.
-const PAUSE_FACTOR: u64 = 4;
-/// A longer duration is a stall of the process.
-const MAX_DURATION_US: u64 = 50_000;
+/// A few bytes can take long to read, so the next response also waits for this many times the reading.
+const READ_TIME_FACTOR: u64 = 5;
+/// A longer read is a stall of the process.
+const MAX_READ_TIME_US: u64 = 200_000;
 /// A member without a vote that takes no bytes for this long holds up no other.
 const MAX_STALL_US: u64 = 1_000_000;
 const RETRY_INTERVAL_US: u64 = 10_000;
@@ -49,8 +49,6 @@ pub(crate) struct Serving {
     start_tag: u64,
     /// The last member without a vote that got a response, and when it last took bytes.
     served_observer: Option<(BankId, u64)>,
-    /// The flow, the start and the pause of a response whose duration the next poll reveals.
-    unmeasured: Option<(Flow, u64, u64)>,
 }
 
 impl Serving {
@@ -86,16 +84,6 @@ impl Serving {
     fn get_start_tag(&self, flow: Flow) -> u64 {
         self.finish_tags.get(&flow).map_or(self.start_tag, |tag| self.start_tag.max(*tag))
     }
-
-    /// A few bytes can take long to read, so the pause also follows the measured time.
-    fn charge_last_response(&mut self, now_us: u64) {
-        if let Some((flow, start_us, pause_us)) = self.unmeasured.take() {
-            let duration_us = MAX_DURATION_US.min(now_us - start_us);
-            let cost_us = pause_us.max((1 + PAUSE_FACTOR) * duration_us);
-            self.finish_tags.insert(flow, self.start_tag + cost_us);
-            self.next_response_us = start_us + cost_us;
-        }
-    }
 }
 
 impl<S: Store> Replica<S> {
@@ -120,15 +108,15 @@ impl<S: Store> Replica<S> {
             .min_by_key(|(_, flow)| self.serving.get_start_tag(*flow))
     }
 
-    /// Returns when it must run again. It must be the last work of a poll.
+    /// Returns when it must run again.
     pub(crate) fn serve_next_sync_request(&mut self) -> Fallible<Option<u64>> {
         let now_us = self.now.monotonic_us;
-        self.serving.charge_last_response(now_us);
         if self.serving.requests.is_empty() || now_us < self.serving.next_response_us {
             return Ok((!self.serving.requests.is_empty()).then_some(self.serving.next_response_us));
         }
         let Some((index, flow)) = self.select_request() else { return Ok(Some(now_us + RETRY_INTERVAL_US)) };
         let (bank, request) = self.serving.requests.remove(index).expect("the index is that of a request");
+        let earlier_read_us = self.store.get_read_time_us();
         let message = match request {
             PeerRequest::Sync(request) => {
                 self.record_progress(bank, request.progress);
@@ -143,12 +131,15 @@ impl<S: Store> Replica<S> {
         };
         let pause_us = PAUSE_PER_RESPONSE_US + message.compute_encoded_length() as u64 / BYTES_PER_US;
         self.serving.start_tag = self.serving.get_start_tag(flow);
-        self.serving.unmeasured = Some((flow, now_us, pause_us));
+        let read_us = MAX_READ_TIME_US.min(self.store.get_read_time_us() - earlier_read_us);
+        let cost_us = pause_us.max(READ_TIME_FACTOR * read_us);
+        self.serving.finish_tags.insert(flow, self.serving.start_tag + cost_us);
+        self.serving.next_response_us = now_us + cost_us;
         if flow.is_none() {
             self.serving.served_observer = Some((bank, now_us));
         }
         self.send_to(bank, message);
-        Ok(Some(now_us + 1))
+        Ok((!self.serving.requests.is_empty()).then_some(self.serving.next_response_us))
     }
 
     fn build_sync_response(&self, request: &SyncRequest) -> Fallible<SyncResponse> {
@@ -197,9 +188,10 @@ impl<S: Store> Replica<S> {
                 break;
             }
             // Even a detached node serves this: it may be the only correct node with the certificate.
-            if is_current && request.held_blocks.contains(&self.chain.root.get_hash()) {
+            // That also holds for a closed epoch, whose entries may be damaged here.
+            if epoch == requester.epoch && request.held_blocks.contains(&certificate.header.compute_hash()) {
                 response.commit = Some(certificate);
-                break;
+                return Ok(is_current);
             }
             if position > size || size > self.log.stored_size || *byte_count >= self.get_response_limit() {
                 return Ok(false);

@@ -111,6 +111,11 @@ pub trait Store: ProofSource<Error = StoreError> {
     /// with the next checkpoint.
     fn fill_history_gap(&mut self, entries: &[Entry]) -> Result<(), StoreError>;
 
+    /// Returns the time that reads of the history have taken since the opening.
+    fn get_read_time_us(&self) -> u64 {
+        0
+    }
+
     /// Returns the entries of the gap, or 1 until a checkpoint holds those that filled it.
     fn count_gap_entries(&self) -> u64;
 

@@ -1,9 +1,11 @@
 //! The store as the replica sees it.
 
 use std::{
+    cell::Cell,
     ops::Range,
     path::Path,
     sync::{Arc, Weak, mpsc},
+    time::{Duration, Instant},
 };
 
 use meridel_replica::{
@@ -38,6 +40,7 @@ pub struct DiskStore {
     history: History,
     damage: Damage,
     repair: Repair,
+    history_read_time: Cell<Duration>,
     table: Table,
     checkpoint_interval_bytes: u64,
     /// The growth that makes the next checkpoint due.
@@ -140,6 +143,7 @@ impl DiskStore {
             history,
             damage,
             repair: Repair::default(),
+            history_read_time: Cell::default(),
             table,
             jobs,
             log,
@@ -177,6 +181,13 @@ impl DiskStore {
         read().map_err(|error| self.report_read_error(error))
     }
 
+    fn read_history<T>(&self, read: impl FnOnce(&History) -> Result<T>) -> Result<T, StoreError> {
+        let start_time = Instant::now();
+        let result = self.run_read(|| read(&self.history));
+        self.history_read_time.update(|time| time + start_time.elapsed());
+        result
+    }
+
     fn ignore_missing_data(&self, result: Result<()>) -> Result<(), StoreError> {
         match result.map_err(|error| self.report_read_error(error)) {
             Err(StoreError::Missing(_)) => Ok(()),
@@ -199,7 +210,7 @@ impl ProofSource for DiskStore {
     type Error = StoreError;
 
     fn get_subtree_hash(&self, level: u32, index: u64) -> Result<Hash, StoreError> {
-        self.run_read(|| self.history.get_subtree_hash(level, index))
+        self.read_history(|history| history.get_subtree_hash(level, index))
     }
 }
 
@@ -281,6 +292,10 @@ impl Store for DiskStore {
         self.submit_chunks(self.chunk_threshold)
     }
 
+    fn get_read_time_us(&self) -> u64 {
+        self.history_read_time.get().as_micros() as u64
+    }
+
     fn count_gap_entries(&self) -> u64 {
         self.history.get_gap().map_or(self.fill_observer.strong_count() as u64, |gap| gap.end - gap.start)
     }
@@ -303,16 +318,17 @@ impl Store for DiskStore {
     }
 
     fn read_stored_bytes(&self, range: StoredRange) -> Result<Vec<u8>, StoreError> {
-        self.health.check()?;
         let mut bytes = Vec::new();
-        self.ignore_missing_data(self.history.read_stored_bytes(range, &mut bytes))?;
+        self.ignore_missing_data(
+            self.read_history(|history| Ok(history.read_stored_bytes(range, &mut bytes)))?,
+        )?;
         Ok(bytes)
     }
 
     fn read_entries(&self, start: u64, end: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError> {
         let mut entries = Vec::new();
         let push_entry = |encoded: &[u8]| decode_entry(encoded).map(|entry| entries.push(entry));
-        self.run_read(|| self.history.visit_entries(start..end, max_bytes as u64, push_entry))?;
+        self.read_history(|history| history.visit_entries(start..end, max_bytes as u64, push_entry))?;
         Ok(entries)
     }
 
@@ -327,7 +343,7 @@ impl Store for DiskStore {
             entries.push(encoded);
             Ok(())
         };
-        self.run_read(|| self.history.visit_entries(start..end, max_bytes as u64, push_entry))?;
+        self.read_history(|history| history.visit_entries(start..end, max_bytes as u64, push_entry))?;
         Ok(entries)
     }
 
@@ -370,6 +386,6 @@ impl Store for DiskStore {
     }
 
     fn read_epoch_link(&self, epoch: u64) -> Result<EpochLink, StoreError> {
-        self.run_read(|| self.history.read_link(epoch))
+        self.read_history(|history| history.read_link(epoch))
     }
 }

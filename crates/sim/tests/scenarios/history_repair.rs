@@ -105,3 +105,18 @@ fn nodes_with_disjoint_gaps_fill_each_other() -> TestResult {
     rules.into_iter().for_each(|rule| cluster.remove_rule(rule));
     cluster.settle()
 }
+
+#[test]
+fn the_only_node_that_closed_an_epoch_serves_its_certificate_despite_a_damaged_entry() -> TestResult {
+    let (mut cluster, others) = (start_cluster(5, 1)?, [1, 2, 3, 4]);
+    let rule = cluster.block_kinds(RuleAction::Drop, COMMIT_MESSAGES, &others);
+    cluster.submit_proof(0, 4);
+    cluster.wait_until("node 0 has closed the epoch", |cluster| cluster.get_status(0).epoch == 1)?;
+    cluster.damage_entry(0, 0);
+    // Without node 0, the others have no quorum that could commit the block again.
+    others.into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.remove_rule(rule);
+    others[..3].iter().try_for_each(|&node| cluster.start_node(node))?;
+    cluster.commit_batch(1, "after")?;
+    cluster.settle()
+}
