@@ -33,6 +33,7 @@ cost progress. Seeds apply to the commit of their time: any change to the code o
 | 23 | A reset of ledger time stopped a node that was in a state sync | `Fatal`, 1 of 30,000, minutes after resets were first drawn | It lacked the entries from which the duplicate table is rebuilt | It waits for them |
 | 24 | A proven flag was never decided | `Progress`, 2 of 30,000 | The mempool holds one proof for each offender. The held one was under a key that a motion then declared stolen, and had hidden a valid one | The monitor submits its other proven flags when a proof is voided |
 | 25 | Under overload an accepted batch waited 5 to 7 s | `Throughput`, 55 of 179 overloads at 12 voters | A backlog shows only after it has formed, and the last 24 KiB of a queue were never refused. A twelfth of a 10 Mbit/s ledger takes that long for them | A queue keeps what its recent rate orders within 3 s: 2 of 179. Only lowering the 24 KiB to 2 gave the same count |
+| 26 | After a total power loss nothing committed again | `Progress`, 1 of 36,000 | Only one node had kept the commit of a closing block, and its entry was damaged. It served a closed epoch's certificate only with a page of entries | A peer that holds the block gets the certificate alone |
 
 Bug 9 escaped because the simulated operator issued up to four orders. A second mark is now a violation.
 Bug 3 appeared only after I added an error shared by all clocks, and bug 11 only after I kept the load running
@@ -41,6 +42,22 @@ No faulty voter passed on another leader's blocks, so bug 12 was out of reach; `
 
 The first version of fix 1 counted an empty list's 4 bytes against the response limit. With one-byte blocks no
 catch-up response then held a block, and 2.5% of schedules failed. Absurdly small settings pay for themselves.
+
+## Overload in the first seconds after a link slows
+
+With bugs 19 to 25 fixed, 15 of 30,000 schedules (seeds from 200,000) still failed `Throughput`, and none any other check. In 14 a batch waited 5.1 to 8.9 s, and in one 27 voters
+committed 20% of the allowed rate. With every schedule forced into overload, 22 of 37 failed at 31 voters, against 2 of about 180 at 12.
+
+On 10 Mbit/s, one batch of 4 KB from each of 31 banks takes over a second, which is three timeouts. So every bank sees starved work, the view changes once or twice a second, and each
+view starts with small blocks and new forwards. What I tried, at 31 voters:
+
+| Change | Failed, of about 37 |
+|---|---|
+| None | 22 |
+| A batch's timer starts after one such round, by the node's own link estimate | 34: more commits, but each bank's first window of 24 KiB is at the leader, cannot be refused, and takes 7 s |
+| That, a first window of 6 KiB, and handovers only for starved work | 32 |
+
+Neither was kept. A smaller failure has another cause: a node with 10 Mbit/s among peers with 25 lags behind the quorum, and its clients wait until it has caught up.
 
 ## A fork that was none
 
