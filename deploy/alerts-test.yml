@@ -75,7 +75,8 @@ tests:
               summary: "A member lost its vote in the last 15 minutes."
   - interval: 1m
     input_series:
-      - { series: 'meridel_connected_voters', values: 24x9 23x9 }
+      - { series: 'meridel_connected_voters', values: 31x19 }
+      - { series: 'meridel_available_voters', values: 24x9 23x9 }
       - { series: 'meridel_quorum', values: 24x19 }
     alert_rule_test:
       - { alertname: MeridelQuorumUnreachable, eval_time: 9m }
@@ -84,10 +85,10 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: "The node reaches 23 voters, fewer than a quorum."
+              summary: "Only 23 voters can vote, fewer than a quorum."
   - interval: 1m
     input_series:
-      - { series: 'meridel_connected_voters', values: 25x9 24x9 }
+      - { series: 'meridel_available_voters', values: 25x9 24x9 }
       - { series: 'meridel_quorum', values: 24x19 }
     alert_rule_test:
       - { alertname: MeridelQuorumAtRisk, eval_time: 9m }
@@ -148,13 +149,11 @@ tests:
               summary: "The node lost data and has not recovered. It counts among the f faulty voters."
   - interval: 1m
     input_series:
-      - { series: 'meridel_mempool_items', values: 5x19 0x9 5x9 }
-      - { series: 'meridel_ledger_time_seconds', values: 0+60x9 540x29 }
-      - { series: 'meridel_halted', values: 0x29 1x9 }
+      - { series: 'meridel_stalled', values: 0x9 1x9 0x19 }
     alert_rule_test:
       - { alertname: MeridelLedgerStalled, eval_time: 9m }
       - { alertname: MeridelLedgerStalled, eval_time: 25m }
-      - { alertname: MeridelLedgerStalled, eval_time: 35m }
+      - { alertname: MeridelLedgerStalled, eval_time: 10m }
       - alertname: MeridelLedgerStalled
         eval_time: 13m
         exp_alerts:

@@ -37,13 +37,13 @@ groups:
         annotations:
           summary: "A member lost its vote in the last 15 minutes."
       - alert: MeridelQuorumUnreachable
-        expr: meridel_connected_voters < meridel_quorum
+        expr: meridel_available_voters < meridel_quorum
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "The node reaches {{ $value }} voters, fewer than a quorum."
+          summary: "Only {{ $value }} voters can vote, fewer than a quorum."
       - alert: MeridelQuorumAtRisk
-        expr: meridel_connected_voters == meridel_quorum
+        expr: meridel_available_voters == meridel_quorum
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -73,9 +73,8 @@ groups:
         annotations:
           summary: "The node lacks entries, and no peer supplies them."
       - alert: MeridelLedgerStalled
-        expr: >-
-          meridel_mempool_items > 0 and changes(meridel_ledger_time_seconds[2m]) == 0 and meridel_halted == 0
-        for: 1m
+        expr: meridel_stalled == 1
+        for: 30s
         labels: { severity: critical }
         annotations:
           summary: "Work is waiting, but no block is committed."

@@ -109,7 +109,7 @@ paths:
   /v1/overview:
     get:
       operationId: getOverview
-      summary: Returns the node status with the halt's reason and next step as text.
+      summary: Returns the node status with its problems as text. If nothing has committed for 5 s, it starts a read, which reveals a stall.
       responses:
         "200": { description: The overview., content: { application/json: { schema: { $ref: "#/components/schemas/Overview" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -894,14 +894,19 @@ components:
       properties:
         view: { type: integer, minimum: 0 }
         height: { type: integer, minimum: 0 }
+    MemberState:
+      type: string
+      description: A voter counts towards the quorum only in the state `voting`.
+      enum: [voting, observing, disconnected, unresponsive, data_loss, recovering, catching_up, fenced, lagging]
     PeerStatus:
       type: object
       additionalProperties: false
-      required: [bank, is_voter, is_connected, round_trip_us, epoch, ledger_size]
+      required: [bank, is_voter, is_connected, state, round_trip_us, epoch, ledger_size]
       properties:
         bank: { $ref: "#/components/schemas/BankId" }
         is_voter: { type: boolean }
         is_connected: { type: boolean }
+        state: { $ref: "#/components/schemas/MemberState" }
         round_trip_us: { oneOf: [{ type: integer, minimum: 0 }, { type: "null" }] }
         epoch: { type: integer, minimum: 0 }
         ledger_size: { type: integer, minimum: 0 }
@@ -916,11 +921,13 @@ components:
     NodeStatus:
       type: object
       additionalProperties: false
-      required: [chain_id, bank, phase, data_loss_id, epoch, view, leader, voter_count, fault_bound, quorum, exclusions_left, halt, excluded, ledger_size, missing_entry_count, full_copy_count, ledger_time_ms, rules_version, allowances, history_root, committed_rank, uncommitted_batch_count, mempool_count, mempool_bytes, view_timeout_us, clock_ms, peers, counters]
+      required: [chain_id, bank, is_voter, phase, state, data_loss_id, epoch, view, leader, voter_count, fault_bound, quorum, exclusions_left, halt, excluded, decision_positions, ledger_size, missing_entry_count, full_copy_count, ledger_time_ms, rules_version, allowances, history_root, committed_rank, commit_age_ms, commit_wait_ms, uncommitted_batch_count, mempool_count, mempool_bytes, view_timeout_us, clock_ms, peers, counters]
       properties:
         chain_id: { $ref: "#/components/schemas/Hex32" }
         bank: { $ref: "#/components/schemas/BankId" }
+        is_voter: { type: boolean }
         phase: { $ref: "#/components/schemas/NodePhase" }
+        state: { $ref: "#/components/schemas/MemberState" }
         data_loss_id: { oneOf: [{ $ref: "#/components/schemas/Hex16" }, { type: "null" }] }
         epoch: { type: integer, minimum: 0 }
         view: { type: integer, minimum: 0 }
@@ -937,6 +944,9 @@ components:
         allowances: { type: array, items: { $ref: "#/components/schemas/Allowance" } }
         history_root: { $ref: "#/components/schemas/Hex32" }
         committed_rank: { $ref: "#/components/schemas/Rank" }
+        commit_age_ms: { type: integer, minimum: 0, description: "The time since the node last committed a block, or since it started." }
+        commit_wait_ms: { oneOf: [{ type: integer, minimum: 0 }, { type: "null" }], description: "How long work that can be ordered has waited without a commit." }
+        decision_positions: { type: array, items: { type: integer, minimum: 0 }, description: "The entries of the exclusions and refusals in force, and of the newest 100 unexpired motions." }
         uncommitted_batch_count: { type: integer, minimum: 0 }
         missing_entry_count: { type: integer, minimum: 0, description: "Entries below ledger_size that the node has yet to fetch, plus its damaged pages." }
         full_copy_count: { type: integer, minimum: 0, description: "Connected voters, this node included, that report the whole history." }
@@ -946,13 +956,25 @@ components:
         clock_ms: { type: integer, minimum: 0 }
         peers: { type: array, items: { $ref: "#/components/schemas/PeerStatus" } }
         counters: { type: object, additionalProperties: { type: integer } }
+    Problem:
+      type: object
+      additionalProperties: false
+      required: [name, is_critical, title, reason, next_step]
+      properties:
+        name: { type: string, enum: [halted, quorum_unreachable, quorum_at_risk, ledger_stalled, ledger_time_ahead, allowance_used, node_not_ready] }
+        is_critical: { type: boolean }
+        title: { type: string }
+        reason: { type: string }
+        next_step: { type: string }
     Overview:
       type: object
       additionalProperties: false
-      required: [name, currencies, halt_reason, next_step, status]
+      required: [name, currencies, halt_reason, next_step, available_voter_count, problems, status]
       properties:
         name: { type: string }
         currencies: { type: array, items: { $ref: "#/components/schemas/CurrencyDefinition" } }
         halt_reason: { oneOf: [{ type: string }, { type: "null" }] }
         next_step: { oneOf: [{ type: string }, { type: "null" }] }
+        available_voter_count: { type: integer, minimum: 0 }
+        problems: { type: array, items: { $ref: "#/components/schemas/Problem" } }
         status: { $ref: "#/components/schemas/NodeStatus" }

@@ -249,7 +249,7 @@ impl ExtremeValues {
             Message::RepairRequest(range) | Message::RepairResponse { range, .. } => {
                 self.mutate_fields(&mut [&mut range.position, &mut range.offset])
             }
-            Message::HistoryReport { is_full } => *is_full = !*is_full,
+            Message::HealthReport { is_full, .. } => *is_full = !*is_full,
             Message::SyncResponse(response) => self.mutate_sync_response(Arc::make_mut(response)),
             Message::RecoveryRequest { progress, .. } => self.mutate_progress(progress),
             Message::RecoveryAnswer(answer) => {

@@ -1,305 +1,162 @@
-// The read-only console. Every value reaches the page as a text node, never as markup.
+// The read-only console: the refresh loops, the banners, the figures and the user's input.
+
+import { fetchJson, fetchText, session, signIn, signOut } from "./api.js";
+import { renderActivity } from "./charts.js";
+import { createElement, createNote, formatName, formatNumber, getElement, setChildren, setText } from "./dom.js";
+import { createEntryList, setCurrencies } from "./entries.js";
+import { renderFlags } from "./flags.js";
+import { history, refreshHistory } from "./history.js";
+import { showMoreTransfers, showReceipt } from "./lookup.js";
+import { renderMembers } from "./members.js";
 
 const REFRESH_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 8000;
-const CHART_SPAN_MS = 60_000;
-const LATENCY_SAMPLE_COUNT = 5;
-const MAX_FLAG_ROWS = 50;
-const MAX_TRANSFER_ROWS = 200;
-const PHASE_TONES = { voting: "good", observing: "neutral" };
+const HISTORY_INTERVAL_MS = 2000;
 
-let token = "";
-let exponents = new Map();
-let samples = [];
+/** The node's last answer. */
+let overview = null;
+let selectedBank = null;
 
-const getElement = (id) => document.getElementById(id);
-const formatNumber = (value) => value.toLocaleString("en-US", { maximumFractionDigits: value < 100 ? 1 : 0 });
-const formatName = (name) => name.replaceAll("_", " ");
-const formatTime = (timeMs) => new Date(timeMs).toISOString().slice(0, 19).replace("T", " ");
-const sum = (values) => values.reduce((total, value) => total + value, 0);
-
-/** Returns the name and the value of an enum variant: "name" or {"name": value}. */
-const splitVariant = (variant) => (typeof variant === "string" ? [variant] : Object.entries(variant)[0]);
-
-function createElement(tag, className, ...children) {
-  const isSvg = tag === "svg" || tag === "path";
-  const element = isSvg ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
-  if (className) element.setAttribute("class", className);
-  element.append(...children);
-  return element;
-}
-
-const createBadge = (tone, text) => createElement("span", `badge ${tone}`, text);
-const createNote = (text) => createElement("p", "muted", text);
-
-function createTable(titles, rows) {
-  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
-  return createElement("table", "", createRow("th", titles), ...rows.map((row) => createRow("td", row)));
-}
-
-function setText(id, text, className) {
-  const element = getElement(id);
-  // Replacing equal text would clear the user's selection.
-  if (element.textContent !== String(text)) element.textContent = text;
-  if (className !== undefined) element.className = className;
-}
-
-function setChildren(id, ...children) {
-  const [current, next] = [getElement(id), getElement(id).cloneNode()];
-  next.append(...children);
-  if (!current.isEqualNode(next)) current.replaceChildren(...next.childNodes);
-}
-
-async function fetchText(path) {
-  const headers = token ? { authorization: `Bearer ${token}` } : {};
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (response.ok) return response.text();
-  const { code, message } = await response.json();
-  throw Object.assign(new Error(message), { code });
-}
-
-/** Amounts have up to 18 digits, which a JavaScript number would round. */
-const parseJson = (text) => JSON.parse(text, (key, value, context) => (key === "amount" ? context.source : value));
-const fetchJson = async (path) => parseJson(await fetchText(path));
-
-function formatAmount(digits, currency) {
-  const exponent = exponents.get(currency);
-  if (exponent === undefined) return `${digits} minor units of ${currency}`;
-  const padded = digits.padStart(exponent + 1, "0");
-  const major = BigInt(padded.slice(0, padded.length - exponent)).toLocaleString("en-US");
-  return `${major}${exponent ? `.${padded.slice(-exponent)}` : ""} ${currency}`;
-}
-
-/** Returns the labels and the value of each sample of one metric. */
-function parseMetric(metrics, name) {
-  return [...metrics.matchAll(new RegExp(`^${name}(?:\\{(.*)\\})? (\\S+)$`, "gm"))].map(([, labels, value]) => ({
-    ...Object.fromEntries([...(labels ?? "").matchAll(/(\w+)="([^"]*)"/g)].map((match) => match.slice(1))),
-    value: Number(value),
-  }));
-}
-
-/** Returns the cumulative count of submissions for each upper bound in milliseconds. */
-function parseLatencyBuckets(metrics) {
-  const buckets = new Map();
-  for (const { request, le, value } of parseMetric(metrics, "meridel_api_request_duration_seconds_bucket")) {
-    const bound = le === "+Inf" ? Infinity : 1000 * le;
-    if (request === "submit") buckets.set(bound, value + (buckets.get(bound) ?? 0));
-  }
-  return buckets;
-}
-
-/** Interpolates a quantile of the submissions between two samples, as Prometheus does. */
-function computeQuantile(quantile, buckets, earlierBuckets) {
-  const getCount = (bound) => (buckets.get(bound) ?? 0) - (earlierBuckets.get(bound) ?? 0);
-  const rank = quantile * getCount(Infinity);
-  if (rank <= 0) return null;
-  const bounds = [0, ...buckets.keys()];
-  const index = bounds.findIndex((bound) => getCount(bound) >= rank);
-  const [lower, upper] = bounds.slice(index - 1);
-  if (upper === Infinity) return lower;
-  return lower + ((upper - lower) * (rank - getCount(lower))) / (getCount(upper) - getCount(lower));
-}
-
-function addSample(status, metrics) {
-  const sample = { timeMs: performance.now(), size: status.ledger_size, buckets: parseLatencyBuckets(metrics) };
-  samples = samples.filter(({ timeMs }) => timeMs > sample.timeMs - CHART_SPAN_MS);
-  const previous = samples.at(-1);
-  const earlier = samples.at(-LATENCY_SAMPLE_COUNT) ?? samples[0] ?? sample;
-  sample.rate = previous ? (1000 * Math.max(0, sample.size - previous.size)) / (sample.timeMs - previous.timeMs) : null;
-  sample.p50 = computeQuantile(0.5, sample.buckets, earlier.buckets);
-  sample.p99 = computeQuantile(0.99, sample.buckets, earlier.buckets);
-  samples.push(sample);
-}
-
-/** `tones` maps each plotted field of the samples to its colour. */
-function renderChart(id, tones) {
-  const peak = Math.max(1, ...samples.flatMap((sample) => Object.keys(tones).map((field) => sample[field])));
-  const magnitude = 10 ** Math.floor(Math.log10(peak));
-  const maximum = magnitude * [1, 2, 3, 5, 10].find((factor) => factor * magnitude >= peak);
-  const createPath = (className, data) => {
-    const path = createElement("path", className);
-    path.setAttribute("d", data);
-    return path;
-  };
-  const svg = createElement("svg", "", createPath("grid", "M0 0H1M0 .5H1M0 1H1"));
-  svg.setAttribute("viewBox", "0 0 1 1");
-  svg.setAttribute("preserveAspectRatio", "none");
-  for (const [field, tone] of Object.entries(tones)) {
-    const segments = samples.map((sample, index) => {
-      if (sample[field] === null) return "";
-      const point = `${1 - (samples.at(-1).timeMs - sample.timeMs) / CHART_SPAN_MS} ${1 - sample[field] / maximum}`;
-      return (samples[index - 1]?.[field] ?? null) === null ? `M${point}h0` : `L${point}`;
-    });
-    svg.append(createPath(tone, segments.join("")));
-  }
-  const labels = { maximum: formatNumber(maximum), zero: "0", start: `${CHART_SPAN_MS / 1000} s ago`, end: "now" };
-  setChildren(id, svg, ...Object.entries(labels).map(([name, text]) => createElement("span", name, text)));
-}
-
-function renderActivity() {
-  const { rate, p50, p99 } = samples.at(-1);
-  setChildren("rate", createElement("b", "accent", rate === null ? "–" : formatNumber(rate)), " entries/s");
-  const createValue = (tone, valueMs) => createElement("b", tone, `${formatNumber(valueMs)} ms`);
-  if (p50 === null) setChildren("latency", "No recent submission");
-  else setChildren("latency", "p50 ", createValue("accent", p50), " · p99 ", createValue("warning", p99));
-  renderChart("rate-chart", { rate: "accent" });
-  renderChart("latency-chart", { p99: "warning", p50: "accent" });
-}
-
-function renderFigures(status) {
-  const connectedPeers = status.peers.filter((peer) => peer.is_voter && peer.is_connected);
-  const connectedCount = connectedPeers.length + status.voter_count - status.peers.filter((peer) => peer.is_voter).length;
-  const margin = connectedCount - status.quorum;
+function renderFigures({ status, available_voter_count }) {
+  const margin = available_voter_count - status.quorum;
   setText("epoch", formatNumber(status.epoch));
   setText("view", `view ${formatNumber(status.view)} · ${status.leader} leads`);
   setText("voter-count", status.voter_count);
-  setText("connected-count", `${connectedCount} connected · ${status.excluded.length} excluded`);
+  setText("available-count", `${available_voter_count} can vote · ${status.excluded.length} excluded`);
   setText("fault-bound", status.fault_bound);
-  setText("quorum", status.quorum);
-  if (margin < 0) setText("quorum-margin", `${-margin} more must connect`, "detail danger");
+  setText("quorum", status.quorum, margin < 0 ? "danger" : "");
+  if (margin < 0) setText("quorum-margin", `${-margin} more needed`, "detail danger");
+  else if (overview.problems.some(({ name }) => name === "ledger_stalled")) setText("quorum-margin", "nothing commits", "detail danger");
   else setText("quorum-margin", `${margin} more may fail`, margin ? "detail" : "detail warning");
   setText("exclusions-left", status.exclusions_left, ["danger", "warning", "warning"][status.exclusions_left] ?? "");
   setText("exclusion-floor", `halts below ${3 * status.fault_bound + 1} voters`);
   setText("ledger-size", formatNumber(status.ledger_size));
-  setText("waiting-count", `${formatNumber(status.mempool_count)} in the mempool`);
+  setText("waiting-count", `${formatNumber(status.mempool_count)} waiting · rules version ${status.rules_version}`);
 }
 
-/** Returns the tone and the text of a member's state. `peer` is undefined for this node. */
-function describeMember(bank, peer, status) {
-  if (status.excluded.includes(bank)) return ["danger", "excluded"];
-  if (status.halt?.refusals.some((refusal) => refusal.bank === bank)) return ["danger", "exclusion refused"];
-  if (peer && !peer.is_connected) return ["warning", "disconnected"];
-  if (peer && peer.epoch < status.epoch) return ["warning", `behind, in epoch ${peer.epoch}`];
-  const isVoter = peer ? peer.is_voter : status.phase !== "observing";
-  const [tone, role] = bank === status.leader ? ["accent", "leader"] : isVoter ? ["good", "voter"] : ["neutral", "observer"];
-  if (!peer) return [tone, `${role} · this node`];
-  return [tone, peer.round_trip_us === null ? role : `${role} · ${formatNumber(peer.round_trip_us / 1000)} ms`];
+function createBanner({ name, is_critical, title, reason, next_step }) {
+  const formatCode = (text) => text.split("`").map((part, index) => (index % 2 ? createElement("code", "", part) : part));
+  const createLine = (label, text) => createElement("p", "", createElement("b", "", label), ...formatCode(` ${text}.`));
+  // Only the title is an alert, or a screen reader would repeat the banner whenever a figure in it changes.
+  const heading = createElement("h2", "", title);
+  const alert = createElement("div", "", heading);
+  alert.role = "alert";
+  const lines = [createLine("Reason:", reason), createLine("Next step:", next_step)];
+  const banner = createElement("section", `banner ${is_critical ? "danger" : "warning"}`, alert, ...lines);
+  banner.id = name;
+  return banner;
 }
 
-function renderMembers(status) {
-  const peers = new Map(status.peers.map((peer) => [peer.bank, peer]));
-  const items = [...new Set([status.bank, ...peers.keys(), ...status.excluded])].sort().map((bank) => {
-    const [tone, text] = describeMember(bank, peers.get(bank), status);
-    return createElement("li", tone, createElement("b", "", bank), createElement("span", "", text));
-  });
-  setChildren("members", ...items);
+function describeFailure({ code, message }) {
+  const problem = { name: "no_status", is_critical: true };
+  if (code === "unauthorized") return { ...problem, title: "Sign in", reason: message, next_step: "enter a client or operator token" };
+  const reason = `${code ? message : "the request failed or timed out"}. Any values below are out of date`;
+  return { ...problem, title: "The node does not answer", reason, next_step: "check the node's process and its log" };
 }
 
-function createFlagRow({ time_ms, source, accusation, verdict }) {
-  const [, reason] = splitVariant(verdict);
-  return [
-    formatTime(time_ms).slice(5),
-    accusation.accused,
-    splitVariant(source)[0] === "peer" ? source.peer : splitVariant(source)[0],
-    reason ? createBadge("neutral", `dismissed: ${formatName(reason)}`) : createBadge("danger", "proven"),
-  ];
+/** `error` is set if the last request for the overview failed. */
+function renderProblems(error) {
+  const problems = [...(error ? [describeFailure(error)] : []), ...(overview?.problems ?? [])];
+  const critical = problems.find(({ is_critical }) => is_critical);
+  setChildren("problems", ...problems.map(createBanner));
+  document.title = [critical?.title, overview?.status.bank, "Meridel console"].filter(Boolean).join(" · ");
+  document.body.classList.toggle("critical", Boolean(critical));
+  getElement("content").classList.toggle("stale", Boolean(error));
+  getElement("phase").hidden = Boolean(error);
 }
 
-/** `flags` is null without the operator token. The totals come from the metrics. */
-function renderFlags(flags, metrics) {
-  const provenCount = sum(parseMetric(metrics, "meridel_flags_proven_total").map(({ value }) => value));
-  const dismissed = parseMetric(metrics, "meridel_flags_dismissed_total").sort((a, b) => a.reason.localeCompare(b.reason));
-  const dismissedCount = sum(dismissed.map(({ value }) => value));
-  setText("flag-totals", `${formatNumber(provenCount)} proven · ${formatNumber(dismissedCount)} dismissed`);
-  if (provenCount + dismissedCount === 0) return setChildren("flags", createNote("No flag since this node started."));
-  if (!flags) {
-    const rows = dismissed.map(({ reason, value }) => [formatName(reason), formatNumber(value)]);
-    const table = rows.length ? createTable(["Dismissal reason", "Flags"], rows) : "";
-    return setChildren("flags", createNote("Sign in with the operator token to see each flag."), table);
-  }
-  const takeNewest = (records) => records.toSorted((a, b) => b.time_ms - a.time_ms).slice(0, MAX_FLAG_ROWS);
-  const rows = [...takeNewest(flags.proven), ...takeNewest(flags.dismissed)].map(createFlagRow);
-  setChildren("flags", createTable(["Time (UTC)", "Accused", "Raised by", "Verdict"], rows));
-}
-
-function renderOverview({ name, currencies, halt_reason, next_step, status }) {
-  exponents = new Map(currencies.map(({ code, exponent }) => [code, exponent]));
-  document.title = `${status.halt ? "Halted · " : ""}${status.bank} · Meridel console`;
+function renderOverview() {
+  const { name, currencies, status } = overview;
+  setCurrencies(currencies);
   setText("ledger-name", name);
   setText("node-identity", `Node ${status.bank} · chain ${status.chain_id.slice(0, 16)}`);
-  const phase = formatName(status.phase) + (status.data_loss_id ? " · data loss" : "");
-  setText("phase", phase, `badge ${PHASE_TONES[status.phase] ?? "warning"}`);
-  getElement("halt").hidden = !status.halt;
-  setText("halt-reason", halt_reason ?? "");
-  setText("halt-next-step", next_step ?? "");
-  renderFigures(status);
-  renderMembers(status);
+  const hasCriticalProblem = overview.problems.some(({ is_critical }) => is_critical);
+  const tone = { voting: hasCriticalProblem ? "neutral" : "good", observing: "neutral" }[status.state] ?? "warning";
+  setText("phase", formatName(status.state), `badge ${tone}`);
+  renderFigures(overview);
+  renderMembers(status, selectedBank);
+  getElement("content").hidden = false;
 }
 
-function renderNotice(error) {
-  getElement("notice").hidden = !error;
-  getElement("phase").hidden = Boolean(error);
-  getElement("content").classList.toggle("stale", Boolean(error));
-  if (!error) getElement("content").hidden = false;
-  else if (error.code === "unauthorized") setText("notice", `Sign in with a token: ${error.message}.`);
-  else setText("notice", `The node does not answer (${error.message}). The values below are out of date.`);
-}
-
-async function refreshForever() {
+async function refreshOverview() {
+  const token = session.token;
   try {
-    const fetchFlags = () => (token ? fetchJson("v1/flags").catch(() => null) : null);
-    const [overview, metrics, flags] = await Promise.all([fetchJson("v1/overview"), fetchText("metrics"), fetchFlags()]);
-    addSample(overview.status, metrics);
-    renderOverview(overview);
-    renderActivity();
-    renderFlags(flags, metrics);
-    renderNotice(null);
+    overview = await fetchJson("v1/overview");
+    renderOverview();
+    renderProblems(null);
   } catch (error) {
-    renderNotice(error);
+    if (error.code !== "unauthorized" || !token) return renderProblems(error);
+    // The node has reloaded its tokens. A loopback listener still answers without one.
+    if (session.token === token) signOut();
+    setText("token-status", "The token is no longer accepted.", "danger");
   }
-  setTimeout(refreshForever, REFRESH_INTERVAL_MS);
 }
 
-function describeBatch({ batch: { batch }, result }) {
-  const [resultName, outcomes] = splitVariant(result);
-  const rows = batch.transfers.slice(0, MAX_TRANSFER_ROWS).map((transfer, index) => {
-    const outcome = outcomes?.[index] ?? resultName;
-    const badge = createBadge(outcome === "settled" ? "good" : "danger", formatName(outcome));
-    const reference = createElement("bdi", "", transfer.reference ?? "");
-    return [transfer.creditor, formatAmount(transfer.amount, transfer.currency), reference, badge];
-  });
-  const settledCount = outcomes?.filter((outcome) => outcome === "settled").length ?? 0;
-  const summary = ` of ${batch.debtor}: ${formatNumber(settledCount)} of ${formatNumber(batch.transfers.length)} settled`;
-  return [
-    createElement("p", "", "Batch ", createElement("b", "", createElement("bdi", "", batch.batch_id)), summary),
-    createTable(["Creditor", "Amount", "Reference", "Outcome"], rows),
-    rows.length < batch.transfers.length ? createNote(`Only the first ${rows.length} transfers are shown.`) : "",
-  ];
+async function refreshMetrics() {
+  const fetchFlags = () => (session.role === "operator" ? fetchJson("v1/flags").catch(() => null) : null);
+  const [metrics, flags] = await Promise.all([fetchText("metrics").catch(() => null), fetchFlags()]);
+  if (metrics === null) return;
+  renderActivity(metrics);
+  renderFlags(flags, metrics);
 }
 
-function describeDecision({ proof, motion, decision }) {
-  const [name, detail] = splitVariant(decision);
-  const effect = { applied: detail.excluded?.length ? `, excludes ${detail.excluded.join(", ")}` : "", rejected: `, ${detail}` };
-  const [action, fields] = motion ? splitVariant(motion.motion.action) : [];
-  const subject = proof ? `Proof against ${proof.offender}` : `Motion: ${action} ${fields.bank ?? fields.member.bank}`;
-  return [
-    createElement("p", "", createElement("b", "", formatName(subject)), ` (${name}${formatName(effect[name] ?? "")})`),
-    createElement("p", "", createElement("bdi", "", motion?.motion.note ?? "")),
-  ];
+async function refreshEntries() {
+  await refreshHistory(overview.status);
+  renderMembers(overview.status, selectedBank);
+  // A list that moves would take the entry from under the keyboard's focus.
+  const isPaused = getElement("recent").querySelector(":focus-visible") !== null;
+  setText("recent-state", isPaused ? "Paused while it has the focus" : "Newest first");
+  if (isPaused) return;
+  const emptyText = overview.status.ledger_size ? "" : "The ledger is empty.";
+  const note = history.error ? `Some entries are not available: ${history.error.message}.` : emptyText;
+  setChildren("recent", createEntryList(history.recent), note && createNote(note));
 }
 
-async function lookUpReceipt() {
-  const [key, debtor] = [getElement("receipt-key").value.trim(), getElement("receipt-debtor").value.trim()];
-  if (!debtor && !/^\d+$/.test(key)) throw new Error("Enter a position, or a batch id with its debtor's BIC");
-  const query = new URLSearchParams({ debtor: debtor.toUpperCase().replace(/^(.{8})XXX$/, "$1"), batch_id: key });
-  const { position, entry, certificate } = await fetchJson(debtor ? `v1/receipts?${query}` : `v1/receipts/${key}`);
-  const [kind, body] = splitVariant(entry.body);
-  const signerCount = certificate.votes.signers.length;
-  return [
-    createNote(`Position ${position} · epoch ${entry.epoch} · ${formatTime(entry.time_ms)} UTC · ${signerCount} signers`),
-    ...(kind === "batch" ? describeBatch(body) : describeDecision(body)),
-  ];
+/** Each part of the page has its own loop, so that no failure of another part can hide a problem. */
+async function repeatForever(refresh, intervalMs) {
+  try {
+    if (overview || refresh === refreshOverview) await refresh();
+  } finally {
+    setTimeout(repeatForever, intervalMs, refresh, intervalMs);
+  }
 }
 
-getElement("token-form").addEventListener("submit", (event) => {
+getElement("token-form").addEventListener("submit", async (event) => {
   event.preventDefault();
-  token = getElement("token").value.trim();
+  const token = getElement("token").value.trim();
+  getElement("token").value = "";
+  if (!token) return setText("token-status", "Enter a token.", "danger");
+  try {
+    if (await signIn(token)) setText("token-status", `Signed in with the ${session.role} token.`, "");
+    else setText("token-status", "That is not one of this node's tokens.", "danger");
+  } catch {
+    setText("token-status", "The node could not check the token. Try again.", "danger");
+  }
 });
 
-getElement("receipt-form").addEventListener("submit", async (event) => {
+getElement("receipt-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  const children = await lookUpReceipt().catch((error) => [createElement("p", "danger", error.message)]);
-  setChildren("receipt", ...children);
+  showReceipt(getElement("receipt-key").value.trim(), getElement("receipt-debtor").value.trim(), overview.status);
 });
 
-refreshForever();
+const BUTTON_HANDLERS = {
+  "show-more": showMoreTransfers,
+  "show-member": (bank) => {
+    selectedBank = bank;
+    renderMembers(overview.status, selectedBank);
+    getElement("member-history").focus();
+  },
+  "show-receipt": async (position) => {
+    [getElement("receipt-key").value, getElement("receipt-debtor").value] = [position, ""];
+    await showReceipt(position, "", overview.status);
+    getElement("receipt").focus();
+  },
+};
+
+document.addEventListener("click", ({ target }) => {
+  const { action, value } = target.closest("[data-action]")?.dataset ?? {};
+  BUTTON_HANDLERS[action]?.(value);
+});
+
+await repeatForever(refreshOverview, REFRESH_INTERVAL_MS);
+repeatForever(refreshMetrics, REFRESH_INTERVAL_MS);
+repeatForever(refreshEntries, HISTORY_INTERVAL_MS);

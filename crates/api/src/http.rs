@@ -11,7 +11,7 @@ use axum::{
     routing::{get, post},
 };
 use meridel_types::{
-    BankId, Error, ErrorCode, Halt, Item, ReadQuery,
+    BankId, Error, ErrorCode, Halt, Item, Nonce, ReadQuery,
     api::{FlagList, MAX_REQUEST_BYTES, NodeStatus, Request, Response},
 };
 use serde::{Deserialize, de::DeserializeOwned};
@@ -31,13 +31,23 @@ use crate::{
 /// JSON is up to four times as large as the binary form.
 const MAX_BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 const DEFAULT_HISTORY_LIMIT: u32 = 100;
+const MAX_IDLE_MS: u64 = 5000;
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
+const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 /// The path, content type and text of each file that holds no ledger data.
-const PUBLIC_FILES: [(&str, &str, &str); 5] = [
+const PUBLIC_FILES: [(&str, &str, &str); 13] = [
     ("/", "text/html; charset=utf-8", include_str!("../console/index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("../console/console.css")),
-    ("/console.js", "text/javascript; charset=utf-8", include_str!("../console/console.js")),
+    ("/api.js", JAVASCRIPT, include_str!("../console/api.js")),
+    ("/charts.js", JAVASCRIPT, include_str!("../console/charts.js")),
+    ("/console.js", JAVASCRIPT, include_str!("../console/console.js")),
+    ("/dom.js", JAVASCRIPT, include_str!("../console/dom.js")),
+    ("/entries.js", JAVASCRIPT, include_str!("../console/entries.js")),
+    ("/flags.js", JAVASCRIPT, include_str!("../console/flags.js")),
+    ("/history.js", JAVASCRIPT, include_str!("../console/history.js")),
+    ("/lookup.js", JAVASCRIPT, include_str!("../console/lookup.js")),
+    ("/members.js", JAVASCRIPT, include_str!("../console/members.js")),
     ("/icon.svg", "image/svg+xml", include_str!("../console/icon.svg")),
     ("/openapi.yaml", "application/yaml", include_str!("../openapi.yaml")),
 ];
@@ -223,12 +233,15 @@ async fn get_consistency_proof(caller: Authorized, Query(query): Query<Consisten
 /// The status with the texts that the console shows beside it.
 async fn get_overview(caller: Authorized) -> HttpResult<Json<Value>> {
     let status = fetch_status(&caller.shared, caller.connection.permit.get_meter().as_ref()).await?;
+    request_commit_if_idle(&caller.shared, &status);
     let genesis = &caller.shared.genesis;
     Ok(Json(json!({
         "name": genesis.name,
         "currencies": genesis.currencies,
         "halt_reason": status.halt.as_ref().map(Halt::to_string),
         "next_step": status.halt.as_ref().map(|_| Halt::NEXT_STEP),
+        "available_voter_count": status.count_available_voters(),
+        "problems": status.list_problems(),
         "status": status,
     })))
 }
@@ -237,8 +250,19 @@ async fn get_metrics(caller: Authorized) -> HttpResult {
     let (shared, meter) = (&caller.shared, caller.connection.permit.get_meter());
     let (status, flags) =
         tokio::try_join!(fetch_status(shared, meter.as_ref()), fetch_flags(shared, meter.as_ref()))?;
+    request_commit_if_idle(shared, &status);
     Ok(([(CONTENT_TYPE, metrics::CONTENT_TYPE)], caller.shared.metrics.encode(&status, &flags))
         .into_response())
+}
+
+/// An idle ledger and a stalled one look alike until work waits. A read needs a commit but adds no entry,
+/// and its marker waits in the mempool after the call has timed out.
+fn request_commit_if_idle(shared: &Shared, status: &NodeStatus) {
+    if status.commit_wait_ms.is_none() && status.commit_age_ms >= MAX_IDLE_MS {
+        let (commands, timeout) = (shared.commands.clone(), shared.limits.get_handshake_timeout());
+        let query = ReadQuery { nonce: Nonce([0; 16]), bank: None, include_members: false };
+        tokio::spawn(async move { call_node(&commands, Request::Read(query), None, timeout).await });
+    }
 }
 
 /// Succeeds if the node's loop answers.

@@ -7,7 +7,7 @@ use std::{
 
 use meridel_types::{
     Allowance, ErrorCode,
-    api::{FlagList, NodePhase, NodeStatus, PeerStatus, Request},
+    api::{FlagList, MemberState, NodePhase, NodeStatus, PeerStatus, Request},
 };
 use prometheus_client::{
     encoding::{EncodeLabelValue, LabelValueEncoder, text},
@@ -163,6 +163,12 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         ("view", "The current view of the epoch", status.view),
         ("voters", "The number of voters, n", status.voter_count.into()),
         ("connected_voters", "Voters that this node reaches, itself included", connected_count),
+        (
+            "available_voters",
+            "Voters that can vote, as this node sees them",
+            status.count_available_voters() as u64,
+        ),
+        ("stalled", "1 while work has waited too long for a commit", status.find_stall().is_some().into()),
         ("fault_bound", "The fault bound, f", status.fault_bound.into()),
         ("quorum", "The votes that a certificate needs, n - f", status.quorum.into()),
         ("exclusions_left", "Exclusions that fit before the ledger halts", status.exclusions_left.into()),
@@ -190,6 +196,11 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
     let times = [
         ("ledger_time_seconds", "The time of the newest committed block", status.ledger_time_ms as f64 / 1e3),
         ("clock_seconds", "This node's wall clock", status.clock_ms as f64 / 1e3),
+        (
+            "commit_wait_seconds",
+            "How long work has waited without a commit",
+            status.commit_wait_ms.unwrap_or(0) as f64 / 1e3,
+        ),
         ("view_timeout_seconds", "The current view timeout", status.view_timeout_us as f64 / 1e6),
     ];
     for (name, help, value) in times {
@@ -229,6 +240,9 @@ fn register_peers(registry: &mut Registry, peers: &[PeerStatus]) {
     };
     register("peer_connected", "1 if the peer is connected", |peer| Some(peer.is_connected.into()));
     register("peer_voter", "1 if the peer is a voter", |peer| Some(peer.is_voter.into()));
+    register("peer_available", "1 if the peer is a voter that can vote", |peer| {
+        Some((peer.is_voter && peer.state == MemberState::Voting).into())
+    });
     register("peer_epoch", "The epoch that the peer claims", |peer| Some(peer.epoch as f64));
     register("peer_ledger_entries", "The entries that the peer claims", |peer| Some(peer.ledger_size as f64));
     register("peer_round_trip_seconds", "The round trip to the peer", |peer| {

@@ -16,6 +16,7 @@ use meridel_storage::StoreSummary;
 use meridel_types::{
     BankId, KeyRole, Member,
     api::{NodePhase, NodeStatus},
+    health::{MAX_LEDGER_LEAD_MS, Problem},
 };
 use serde::Serialize;
 use serde_json::json;
@@ -30,8 +31,6 @@ use crate::{
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_PROBE_COUNT: usize = 128;
 const MAX_CLOCK_OFFSET_MS: u64 = 1000;
-/// Twice what voters allow a leader.
-const MAX_LEDGER_LEAD_MS: i128 = 60_000;
 /// About ten days of history at 400 GB a year.
 const MIN_FREE_BYTES: u64 = 10 << 30;
 const MAX_SYNC_TIME: Duration = Duration::from_millis(20);
@@ -159,6 +158,12 @@ async fn check_cluster(checks: &mut Checks, client: &Client) -> Option<Member> {
         }
     });
     if let Some(status) = checks.add_step("own_node", probe_node(client, own_bank).await, check_own_node) {
+        checks.add_check(
+            "quorum",
+            report_problem(status.find_quorum_problem(), status.describe_available_voters()),
+        );
+        let commit_detail = format!("the node last committed a block {} s ago", status.commit_age_ms / 1000);
+        checks.add_check("progress", report_problem(status.find_stall(), commit_detail));
         checks.add_check("history_copies", check_history_copies(&status));
     }
     let offsets = probe_nodes(client, |status| i128::from(get_unix_ms()) - i128::from(status.clock_ms)).await;
@@ -201,6 +206,12 @@ fn check_own_node(status: &NodeStatus) -> Result<Finding> {
     warn_if(!disconnected.is_empty() || status.excluded.contains(&status.bank), detail)
 }
 
+fn report_problem(problem: Option<Problem>, ok_detail: String) -> Result<Finding> {
+    let Some(Problem { is_critical, title, reason, .. }) = problem else { return Ok((Level::Ok, ok_detail)) };
+    ensure!(!is_critical, "{title}: {reason}");
+    Ok((Level::Warning, format!("{title}: {reason}")))
+}
+
 fn check_history_copies(status: &NodeStatus) -> Result<Finding> {
     let detail =
         format!("{} of {} voters report the whole history", status.full_copy_count, status.voter_count);
@@ -228,7 +239,7 @@ fn compute_median(offsets_ms: impl Iterator<Item = i128>) -> Option<i128> {
 fn check_ledger_time(ledger_time_ms: u64, clock_ms: i128) -> Result<Finding> {
     let (time, lead_ms) = (format_time(ledger_time_ms), i128::from(ledger_time_ms) - clock_ms);
     ensure!(
-        lead_ms <= MAX_LEDGER_LEAD_MS,
+        lead_ms <= MAX_LEDGER_LEAD_MS.into(),
         "ledger time is {time}, {} s ahead of the clocks, because the voters' clocks were once ahead; \
          new batches and motions expire or are refused\n\
          next step: correct the clocks, and pass the motion `reset-time {ledger_time_ms}` (docs/runbooks.md)",

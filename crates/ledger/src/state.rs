@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use meridel_types::{
     Allowance, BankAccounts, BankId, Error, ErrorCode, Genesis, Halt, Hash, LeafPath, LedgerCommitment,
-    MemberRecord, Membership, MembershipDelta, PreparedKey, PublicKey, StateSummary, Voter,
+    MemberRecord, MemberStatus, Membership, MembershipDelta, PreparedKey, PublicKey, StateSummary, Voter,
     compute_members_hash,
     merkle::{self, Frontier},
 };
@@ -242,6 +242,24 @@ impl Ledger {
 
     pub fn get_halt(&self) -> Option<Halt> {
         self.registry.governance.get_halt()
+    }
+
+    /// Returns, ascending, the positions of the exclusions and refusals in force, and of the newest
+    /// `max_motion_count` motions that the state remembers.
+    pub fn list_decision_positions(&self, max_motion_count: usize) -> Vec<u64> {
+        let governance = &self.registry.governance;
+        let mut positions: Vec<_> =
+            governance.executed_motions.values().map(|motion| motion.position).collect();
+        positions.sort_unstable();
+        positions.drain(..positions.len().saturating_sub(max_motion_count));
+        positions.extend(governance.refusals.iter().map(|refusal| refusal.position));
+        positions.extend(governance.members.iter().filter_map(|record| match record.status {
+            MemberStatus::Excluded { position } => Some(position),
+            _ => None,
+        }));
+        positions.sort_unstable();
+        positions.dedup();
+        positions
     }
 
     pub fn is_halted(&self) -> bool {

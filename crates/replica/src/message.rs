@@ -7,7 +7,7 @@ use meridel_ledger::LedgerSnapshot;
 use meridel_types::{
     BankId, Certificate, EpochLink, Flag, Hash, Header, HistoryPage, Item, MultiSignature, Nonce, Payload,
     Rank, SignedBatch, SignedStatement, Statement, TimeoutCertificate, TimeoutStatement, VoteSignature,
-    merkle::Frontier,
+    api::MemberState, merkle::Frontier,
 };
 
 use crate::{EncodedEntries, StoredRange, uplink::Traffic};
@@ -318,8 +318,9 @@ pub enum Message {
         range: StoredRange,
         bytes: Arc<Vec<u8>>,
     },
-    /// Whether the sender holds the whole history.
-    HistoryReport {
+    /// Whether the sender can vote, and whether it holds the whole history.
+    HealthReport {
+        state: MemberState,
         is_full: bool,
     },
 }

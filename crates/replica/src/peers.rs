@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meridel_types::{BankId, VoterIndex};
+use meridel_types::{BankId, VoterIndex, api::MemberState};
 
 use crate::{Lane, Message, Progress, Replica, Store, fragments::Assembler, waste::Waste};
 
@@ -13,6 +13,10 @@ const MUTE_US: u64 = 2_000_000;
 pub(crate) struct Peer {
     pub is_connected: bool,
     pub progress: Progress,
+    /// Whether `progress` was behind this node when it arrived.
+    pub is_lagging: bool,
+    pub reported_state: Option<MemberState>,
+    pub has_full_history: bool,
     /// The oldest claim that this node has not reached, and when it arrived.
     pub claim: Option<(Progress, u64)>,
     /// When the oldest ping went out that no message has followed.
@@ -162,7 +166,7 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn record_progress(&mut self, sender: BankId, progress: Progress) {
         if let Some(peer) = self.peers.by_bank.get_mut(&sender) {
-            peer.progress = progress;
+            (peer.progress, peer.is_lagging) = (progress, self.health.is_lagging(&progress));
         }
         self.record_claim(sender, progress);
     }

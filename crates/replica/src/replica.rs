@@ -13,7 +13,7 @@ use crate::{
     chain::Chain,
     deferred::Deferred,
     fetcher::Fetcher,
-    history_copies::HistoryCopies,
+    health::Health,
     log::LogState,
     mempool::Mempool,
     monitor::Monitor,
@@ -68,7 +68,7 @@ pub struct Replica<S> {
     pub(crate) state_sync: StateSync,
     pub(crate) fetcher: Fetcher,
     pub(crate) page_repair: PageRepair,
-    pub(crate) history_copies: HistoryCopies,
+    pub(crate) health: Health,
     pub(crate) serving: Serving,
     pub(crate) admission: Admission,
     pub(crate) mempool: Mempool,
@@ -108,7 +108,7 @@ impl<S: Store> Replica<S> {
             state_sync: StateSync::default(),
             fetcher: Fetcher::default(),
             page_repair: PageRepair::default(),
-            history_copies: HistoryCopies::default(),
+            health: Health::default(),
             serving: Serving::default(),
             admission: Admission::default(),
             requests: Requests::default(),
@@ -164,7 +164,7 @@ impl<S: Store> Replica<S> {
                 replica.fetcher.forget_source(bank);
                 replica.send_ping(bank);
                 replica.request_recovery_answers(&[bank]);
-                replica.send_history_report(vec![bank]);
+                replica.send_health_report(vec![bank]);
                 if bank == replica.view.leader {
                     replica.mempool.rewind_queues(false);
                 }
@@ -268,7 +268,7 @@ impl<S: Store> Replica<S> {
             Message::EntryResponse(range) => self.handle_entry_response(sender, range)?,
             &Message::RepairRequest(range) => self.serving.enqueue_repair_request(sender, range),
             Message::RepairResponse { range, bytes } => self.handle_repair_response(sender, *range, bytes),
-            &Message::HistoryReport { is_full } => self.history_copies.record_report(sender, is_full),
+            &Message::HealthReport { state, is_full } => self.handle_health_report(sender, state, is_full),
             &Message::RecoveryRequest { nonce, progress, needs_witnesses } => {
                 self.handle_recovery_request(sender, nonce, progress, needs_witnesses)
             }
@@ -292,7 +292,7 @@ impl<S: Store> Replica<S> {
         let forward_deadline_us = self.forward_work();
         let fetch_deadline_us = self.request_missing_entries()?;
         let repair_deadline_us = self.repair_damaged_pages()?;
-        self.report_history();
+        self.review_health();
         self.flush_log()?;
         self.send_ready_receipts()?;
         let serving_deadline_us = self.serve_next_sync_request()?;

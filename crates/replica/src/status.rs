@@ -7,8 +7,10 @@ use meridel_types::{
 
 use crate::{Now, Replica, Store};
 
+const MAX_LISTED_MOTION_COUNT: usize = 100;
+
 impl<S: Store> Replica<S> {
-    fn get_phase(&self) -> NodePhase {
+    pub(crate) fn get_phase(&self) -> NodePhase {
         if self.chain.is_detached() {
             NodePhase::CatchingUp
         } else if self.is_recovering() {
@@ -28,6 +30,7 @@ impl<S: Store> Replica<S> {
             bank,
             is_voter: membership.find_index(bank).is_some(),
             is_connected: peer.is_connected,
+            state: self.get_peer_state(peer, now.monotonic_us),
             round_trip_us: peer.round_trip_us,
             epoch: peer.progress.epoch,
             ledger_size: peer.progress.ledger_size,
@@ -40,7 +43,9 @@ impl<S: Store> Replica<S> {
         NodeStatus {
             chain_id: membership.get_chain_id(),
             bank: self.config.bank,
+            is_voter: membership.find_index(self.config.bank).is_some(),
             phase: self.get_phase(),
+            state: self.get_own_state(),
             data_loss_id: self.recovery.data_loss_id,
             epoch: membership.get_epoch(),
             view: self.view.number,
@@ -51,6 +56,7 @@ impl<S: Store> Replica<S> {
             exclusions_left: membership.get_exclusions_left() as u16,
             halt: ledger.get_halt(),
             excluded: excluded.map(|record| record.member.bank).collect(),
+            decision_positions: ledger.list_decision_positions(MAX_LISTED_MOTION_COUNT),
             ledger_size: ledger.get_size(),
             missing_entry_count: self.count_history_defects()
                 + self.chain.root.get_ledger().size.saturating_sub(self.log.stored_size),
@@ -60,6 +66,8 @@ impl<S: Store> Replica<S> {
             allowances: ledger.list_allowances(now.unix_ms.max(ledger.get_time_ms())),
             history_root: ledger.get_frontier().compute_root(),
             committed_rank: self.chain.root.get_rank(),
+            commit_age_ms: self.compute_commit_age_us(now.monotonic_us) / 1000,
+            commit_wait_ms: self.compute_commit_wait_us(now.monotonic_us).map(|wait_us| wait_us / 1000),
             uncommitted_batch_count: uncommitted_items.filter(|item| matches!(item, Item::Batch(_))).count()
                 as u64,
             mempool_count: self.mempool.get_count() as u64,

@@ -80,10 +80,29 @@ define_formats! {
         Observing,
     }
 
+    /// A voter counts towards the quorum only in the state `Voting`.
+    #[derive(Copy)]
+    pub enum MemberState {
+        Voting,
+        /// Follows the ledger, but is no voter or lacks its voting key.
+        Observing,
+        Disconnected,
+        /// Connected, but it answers no ping, or is ignored after an invalid message.
+        Unresponsive,
+        DataLoss,
+        Recovering,
+        CatchingUp,
+        Fenced,
+        /// Lacks a commit that others have held for several seconds.
+        Lagging,
+    }
+
     pub struct PeerStatus {
         pub bank: BankId,
         pub is_voter: bool,
         pub is_connected: bool,
+        /// What the peer reports, unless this node observes a fault.
+        pub state: MemberState,
         pub round_trip_us: Option<u64>,
         /// What the peer last claimed, unverified.
         pub epoch: u64,
@@ -94,7 +113,9 @@ define_formats! {
     pub struct NodeStatus {
         pub chain_id: Hash,
         pub bank: BankId,
+        pub is_voter: bool,
         pub phase: NodePhase,
+        pub state: MemberState,
         /// Set while the node knows that it lost data. A recovery order names this id.
         pub data_loss_id: Option<Nonce>,
         pub epoch: u64,
@@ -106,6 +127,8 @@ define_formats! {
         pub exclusions_left: u16,
         pub halt: Option<Halt>,
         pub excluded: Vec<BankId>,
+        /// Ascending: the entries of the exclusions and refusals in force, and of the newest unexpired motions.
+        pub decision_positions: Vec<u64>,
         pub ledger_size: u64,
         /// The entries below `ledger_size` that the node has yet to fetch, plus its damaged pages.
         pub missing_entry_count: u64,
@@ -116,6 +139,10 @@ define_formats! {
         pub allowances: Vec<Allowance>,
         pub history_root: Hash,
         pub committed_rank: Rank,
+        /// The time since the node last committed a block, or since it started.
+        pub commit_age_ms: u64,
+        /// How long work that can be ordered has waited without a commit, if any waits.
+        pub commit_wait_ms: Option<u64>,
         /// The batches in proposed, uncommitted blocks.
         pub uncommitted_batch_count: u64,
         pub mempool_count: u64,

@@ -16,6 +16,7 @@ mod error;
 mod evidence;
 mod genesis;
 mod hash;
+pub mod health;
 mod identifiers;
 mod member;
 mod membership;

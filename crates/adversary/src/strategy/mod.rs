@@ -346,7 +346,7 @@ pub enum MessageKind {
     Padding,
     RepairRequest,
     RepairResponse,
-    HistoryReport,
+    HealthReport,
 }
 
 impl MessageKind {
@@ -389,7 +389,7 @@ impl MessageKind {
             Message::Padding(_) => Self::Padding,
             Message::RepairRequest(_) => Self::RepairRequest,
             Message::RepairResponse { .. } => Self::RepairResponse,
-            Message::HistoryReport { .. } => Self::HistoryReport,
+            Message::HealthReport { .. } => Self::HealthReport,
         }
     }
 

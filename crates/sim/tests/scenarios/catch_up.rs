@@ -148,6 +148,8 @@ fn prepare_excluded_attackers(attack: Attack, is_disk_empty: bool) -> Result<Clu
     if is_disk_empty {
         cluster.break_disk(NODE, DiskFault::Empty)
     } else {
+        // The votes for this batch sync the exclusions to the disk. Otherwise the crash can drop them.
+        cluster.commit_batch(NODE, "before the crash")?;
         cluster.crash_node(NODE)
     }
     commit_batches(&mut cluster, 25, 1000)?;

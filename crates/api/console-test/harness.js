@@ -1,0 +1,152 @@
+// A real local cluster, and a browser page on the console of its first node.
+
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { promisify } from "node:util";
+
+export const CLIENT_CONFIG = ["--config", "banks/B001ZZT0/client.toml"];
+export const GENESIS = ["--genesis", "genesis.json"];
+export const PHONE_VIEWPORT = { width: 390, height: 800 };
+const DESKTOP_VIEWPORT = { width: 1280, height: 800 };
+
+const [program, screenshotDirectory] = process.argv.slice(2).map((path) => resolve(path));
+
+class Cluster {
+  directory = mkdtempSync(join(tmpdir(), "meridel-console-"));
+  children = [];
+
+  async start(voterCount) {
+    const devnet = this.spawnMeridel("devnet", "--directory", ".", "--voters", String(voterCount), "--fault-bound", "1", "--json");
+    let output = "";
+    for await (const chunk of devnet.stdout.iterator({ destroyOnReturn: false })) if (/^(\{.*)?\}\n$/m.test((output += chunk))) break;
+    this.nodes = new Map(JSON.parse(output).nodes.map((node) => [node.bank, node]));
+  }
+
+  spawnMeridel(...words) {
+    const child = spawn(program, words, { cwd: this.directory, stdio: ["ignore", "pipe", "ignore"] });
+    this.children.push({ child, exit: once(child, "exit") });
+    return child;
+  }
+
+  runMeridel = (...words) => promisify(execFile)(program, words, { cwd: this.directory });
+  readFile = (path) => readFileSync(join(this.directory, path), "utf8");
+  writeFile = (path, text) => writeFileSync(join(this.directory, path), text);
+  signalNode = (bank, signal) => process.kill(this.nodes.get(bank).pid, signal);
+
+  /** The node must have exited. */
+  startNode(bank) {
+    this.nodes.get(bank).pid = this.spawnMeridel("node", "--config", `banks/${bank}/node.toml`).pid;
+  }
+
+  deleteData = (bank) => rmSync(join(this.directory, "banks", bank, "data"), { recursive: true });
+
+  submitBatch(batchId, rows) {
+    this.writeFile("payment.csv", ["creditor,currency,amount,reference", ...rows].join("\n"));
+    return this.runMeridel("submit", ...CLIENT_CONFIG, "payment.csv", "--batch-id", batchId, "--date", new Date().toISOString().slice(0, 10));
+  }
+
+  /** `motion submit` also fails for a motion that is recorded as rejected or refused. */
+  async passMotion(note, ...action) {
+    const name = crypto.randomUUID();
+    await this.runMeridel("motion", "propose", ...GENESIS, "--output", name, "--note", note, ...action);
+    const approve = async (bank) => {
+      const [key, output] = [`banks/${bank}/keys/governance.key`, `${name}.${bank}`];
+      await this.runMeridel("motion", "approve", name, ...GENESIS, "--key", key, "--output", output);
+      return output;
+    };
+    const approvals = await Promise.all([...this.nodes.keys()].map(approve));
+    await this.runMeridel("motion", "submit", name, ...approvals, ...CLIENT_CONFIG).catch((error) => assert.match(error.stdout + error.stderr, /position \d+/));
+  }
+
+  async stop() {
+    for (const { child } of this.children) child.kill("SIGTERM");
+    await Promise.all(this.children.map(({ exit }) => exit));
+  }
+}
+
+class ConsolePage {
+  constructor(page, origin) {
+    Object.assign(this, { page, origin });
+  }
+
+  waitForText = (selector, text) => this.page.locator(selector).filter({ hasText: text }).first().waitFor();
+  waitForAbsence = (selector) => this.page.locator(selector).first().waitFor({ state: "detached" });
+
+  async waitForFigures(figures) {
+    for (const [id, value] of Object.entries(figures)) await this.waitForText(`#${id}`, new RegExp(`^${value}$`));
+  }
+
+  /** Presses Tab until the element that `selector` selects has the focus, which must be visible. */
+  async tabTo(selector) {
+    for (let pressCount = 0; pressCount < 80; pressCount++) {
+      await this.page.keyboard.press("Tab");
+      const outline = await this.page.evaluate(
+        (selector) => document.activeElement.matches(selector) && getComputedStyle(document.activeElement).outlineStyle,
+        selector,
+      );
+      if (outline) return assert.equal(outline, "solid");
+    }
+    assert.fail(`the Tab key does not reach ${selector}`);
+  }
+
+  async signIn(token, expectedText) {
+    await this.tabTo("#token");
+    await this.page.keyboard.insertText(token);
+    await this.page.keyboard.press("Enter");
+    await this.waitForText("#token-status", expectedText);
+  }
+
+  async lookUpReceipt(key, debtor, expectedText) {
+    await this.page.fill("#receipt-key", key);
+    await this.page.fill("#receipt-debtor", debtor);
+    await this.page.keyboard.press("Enter");
+    await this.waitForText("#receipt", expectedText);
+  }
+
+  /** Checks at both widths that nothing needs horizontal scrolling, and that each critical banner starts on the first screen. */
+  async checkLayout(name) {
+    for (const viewport of [PHONE_VIEWPORT, DESKTOP_VIEWPORT]) {
+      await this.page.setViewportSize(viewport);
+      if (screenshotDirectory) {
+        await this.page.screenshot({ path: join(screenshotDirectory, `${name}-${viewport.width}.png`), fullPage: true });
+      }
+      const faults = await this.page.evaluate(() => {
+        const isClipped = (element) => element.scrollWidth > element.clientWidth;
+        const isBelowFirstScreen = (element) => element.getBoundingClientRect().top + scrollY > innerHeight;
+        const clipped = [...document.querySelectorAll("html, .scroll, .card, #members button")].filter(isClipped);
+        const hidden = [...document.querySelectorAll(".banner.danger")].filter(isBelowFirstScreen);
+        return [...clipped, ...hidden].map((element) => element.cloneNode().outerHTML);
+      });
+      assert.deepEqual(faults, [], `the layout of ${name} at ${viewport.width} px`);
+    }
+  }
+}
+
+/** Runs `scenario(cluster, consolePage)`, and fails if the page throws, violates its policy or requests another origin. */
+export async function runScenario(browser, voterCount, scenario) {
+  const cluster = new Cluster();
+  const page = await browser.newPage({ viewport: DESKTOP_VIEWPORT });
+  try {
+    await cluster.start(voterCount);
+    const origin = `http://${cluster.nodes.get("B001ZZT0").addresses.http}`;
+    const errors = [];
+    page.setDefaultTimeout(60_000);
+    page.on("pageerror", (error) => errors.push(error.message));
+    page.on("console", (message) => /Content.Security.Policy/.test(message.text()) && errors.push(message.text()));
+    page.on("request", (request) => request.url().startsWith(`${origin}/`) || errors.push(request.url()));
+    await page.goto(origin);
+    await scenario(cluster, new ConsolePage(page, origin));
+    assert.deepEqual(errors, []);
+  } catch (error) {
+    console.error(await page.innerText("body"));
+    throw error;
+  } finally {
+    await page.close();
+    await cluster.stop();
+    rmSync(cluster.directory, { recursive: true });
+  }
+}

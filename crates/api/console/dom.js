@@ -1,0 +1,69 @@
+// Elements and text. Every value reaches the page as a text node, never as markup.
+
+export const getElement = (id) => document.getElementById(id);
+export const formatNumber = (value) => value.toLocaleString("en-US", { maximumFractionDigits: value < 100 ? 1 : 0 });
+export const formatName = (name) => name.replaceAll("_", " ");
+export const formatTime = (timeMs) => new Date(timeMs).toJSON()?.slice(0, -5).replace("T", " ") ?? `${timeMs} ms`;
+export const formatBytes = (byteCount) => `${formatNumber(byteCount / 2 ** 20)} MiB`;
+
+/** Returns the name and the value of an enum variant: "name" or {"name": value}. */
+export const splitVariant = (variant) => (typeof variant === "string" ? [variant] : Object.entries(variant)[0]);
+
+export function createElement(tag, className, ...children) {
+  const isSvg = tag === "svg" || tag === "path";
+  const element = isSvg ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
+  if (className) element.setAttribute("class", className);
+  element.append(...children);
+  return element;
+}
+
+export const createBadge = (tone, text) => createElement("span", `badge ${tone}`, text);
+export const createNote = (text) => createElement("p", "muted", text);
+
+/** Isolates text that a bank wrote, so that its direction marks cannot reorder the text around it. */
+export const createUserText = (text) => createElement("bdi", "", text ?? "");
+
+/** console.js handles the click by `action`. */
+export function createButton(action, value, ...children) {
+  const button = createElement("button", "plain", ...children);
+  Object.assign(button.dataset, { action, value });
+  return button;
+}
+
+/** On a narrow screen each row becomes a block, in which a cell shows its `data-title`. */
+export function createTable(titles, rows) {
+  const createCell = (cell, index) => {
+    const element = createElement("td", "", cell);
+    element.dataset.title = titles[index];
+    return element;
+  };
+  const header = createElement("tr", "titles", ...titles.map((title) => createElement("th", "", title)));
+  return createElement("table", "", header, ...rows.map((row) => createElement("tr", "", ...row.map(createCell))));
+}
+
+export function setText(id, text, className) {
+  const element = getElement(id);
+  // Replacing equal text would clear the user's selection.
+  if (element.textContent !== String(text)) element.textContent = text;
+  if (className !== undefined) element.className = className;
+}
+
+/** Changes only the nodes that differ, so that focus, selection and a click in progress survive a refresh. */
+function updateChildren(parent, nextNodes) {
+  for (const [index, next] of nextNodes.entries()) {
+    const current = parent.childNodes[index];
+    if (!current) parent.append(next);
+    else if (current.isEqualNode(next)) continue;
+    else if (current.cloneNode().isEqualNode(next.cloneNode())) updateChildren(current, [...next.childNodes]);
+    else if (current.nodeName !== "LI" || next.nodeName !== "LI") current.replaceWith(next);
+    else {
+      current.className = next.className;
+      updateChildren(current, [...next.childNodes]);
+    }
+  }
+  while (parent.childNodes.length > nextNodes.length) parent.lastChild.remove();
+}
+
+export function setChildren(id, ...children) {
+  updateChildren(getElement(id), [...createElement("div", "", ...children).childNodes]);
+}

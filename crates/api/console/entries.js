@@ -1,0 +1,137 @@
+// The text of entries: batches, proofs and motions.
+
+import { createBadge, createButton, createElement, createNote, createTable, createUserText } from "./dom.js";
+import { formatBytes, formatName, formatNumber, formatTime, splitVariant } from "./dom.js";
+
+const TRANSFER_PAGE_SIZE = 200;
+const OUTCOME_TEXTS = {
+  duplicate_uetr: "duplicate UETR: settled earlier",
+  repeated_uetr: "UETR repeated in the batch",
+  conflict: "conflict: batch id already used",
+};
+
+let exponents = new Map();
+
+export function setCurrencies(currencies) {
+  exponents = new Map(currencies.map(({ code, exponent }) => [code, exponent]));
+}
+
+function formatAmount(digits, currency) {
+  const exponent = exponents.get(currency);
+  if (exponent === undefined) return `${digits} minor units of ${currency}`;
+  const padded = digits.padStart(exponent + 1, "0");
+  const major = BigInt(padded.slice(0, padded.length - exponent)).toLocaleString("en-US");
+  return `${major}${exponent ? `.${padded.slice(-exponent)}` : ""} ${currency}`;
+}
+
+const ACTION_FORMATTERS = {
+  exclude: ({ bank }) => `exclude ${bank}`,
+  withdraw_exclusion: ({ bank }) => `withdraw the refused exclusion of ${bank}`,
+  register: ({ member }) => `register ${member.bank} as an observer`,
+  admit: ({ member }) => `admit ${member.bank} as a voter`,
+  readmit: ({ bank }) => `readmit ${bank} with a new voting key`,
+  replace_voting_key: ({ bank }) => `replace the voting key of ${bank}`,
+  replace_key: ({ bank, role }) => `replace the ${role} key of ${bank}`,
+  change_addresses: ({ bank, addresses: { peer, stream, http } }) =>
+    `change the addresses of ${bank} to peer ${peer}, stream ${stream}, http ${http}`,
+  fund: ({ bank, currency, amount }) =>
+    amount.startsWith("-")
+      ? `withdraw ${formatAmount(amount.slice(1), currency)} from ${bank}`
+      : `fund ${bank} with ${formatAmount(amount, currency)}`,
+  change_limit: ({ bank, currency, credit_limit }) => `set the credit limit of ${bank} to ${formatAmount(credit_limit, currency)}`,
+  upgrade_rules: ({ version }) => `start version ${version} of the ledger's rules`,
+  change_allowance: ({ bank, daily_bytes }) =>
+    `set the daily allowance of ${bank ?? "every bank without its own"} to ${formatBytes(daily_bytes)}`,
+  declare_key_stolen: ({ bank, key, replacement }) =>
+    `declare voting key ${splitVariant(key)[1].slice(0, 16)}… of ${bank} stolen${replacement ? " and replace it" : ""}, which voids every proof under it`,
+  reset_time: ({ from_ms, to_ms }) => `turn ledger time back from ${formatTime(from_ms)} to ${formatTime(to_ms)} UTC`,
+};
+
+/** A conflict or an expired batch has one result, which stands for every transfer. */
+function listOutcomes({ batch: { batch }, result }) {
+  const [resultName, outcomes] = splitVariant(result);
+  return outcomes ?? batch.transfers.map(() => resultName);
+}
+
+function summarizeBatch(body) {
+  const [{ debtor, batch_id }, outcomes] = [body.batch.batch, listOutcomes(body)];
+  const settledCount = outcomes.filter((outcome) => outcome === "settled").length;
+  const prefix = typeof body.result === "string" ? `${body.result}: ` : "";
+  return {
+    subject: `Batch of ${debtor}`,
+    userText: batch_id,
+    verdict: `${prefix}${formatNumber(settledCount)} of ${formatNumber(outcomes.length)} settled`,
+    tone: settledCount === outcomes.length ? "good" : "danger",
+    banks: [debtor],
+    excluded: [],
+  };
+}
+
+function summarizeDecision({ proof, motion, decision }) {
+  const [name, detail] = splitVariant(decision);
+  const [action, fields] = motion ? splitVariant(motion.motion.action) : [];
+  const excluded = detail.excluded ?? [];
+  const verdicts = {
+    applied: () => (excluded.length ? `applied, excludes ${excluded.join(", ")}` : "applied"),
+    refused: () => `refused: fewer than ${detail.required_count} voters would remain`,
+    rejected: () => `rejected: ${formatName(detail)}`,
+  };
+  return {
+    subject: proof ? `Proof that ${proof.offender} signed conflicting statements` : `Motion to ${ACTION_FORMATTERS[action](fields)}`,
+    userText: motion?.motion.note,
+    verdict: verdicts[name](),
+    tone: name === "applied" && !excluded.length ? "good" : "danger",
+    banks: [proof?.offender ?? fields.bank ?? fields.member?.bank, ...excluded],
+    excluded,
+    // Any other motion only makes room for an exclusion that was refused earlier.
+    cause: proof ? "by proof" : action === "exclude" ? "by motion" : "after a halt",
+  };
+}
+
+/** Returns what a list shows of an entry, without its transfers. `banks` are the members that it concerns. */
+export function summarizeEntry({ position, entry }) {
+  const [kind, body] = splitVariant(entry.body);
+  return { position, kind, timeMs: entry.time_ms, ...(kind === "batch" ? summarizeBatch(body) : summarizeDecision(body)) };
+}
+
+export function createEntryList(summaries) {
+  const items = summaries.map(({ position, timeMs, subject, userText, verdict, tone }) => {
+    const time = createElement("span", "muted", `Position ${position} · ${formatTime(timeMs)} UTC`);
+    const text = createElement("span", "subject", createElement("b", "", subject), " ", createUserText(userText));
+    return createElement("li", "", createButton("show-receipt", position, time, createBadge(tone, verdict), text));
+  });
+  return createElement("ul", "entries", ...items);
+}
+
+function describeTransfers(body, pageCount) {
+  const [{ transfers, atomic, date, predecessor, not_before_ms }, outcomes] = [body.batch.batch, listOutcomes(body)];
+  // The transfer that failed an atomic batch comes before those that it took along.
+  const getRank = (index) => ({ settled: 2, atomic_batch_rejected: 1 })[outcomes[index]] ?? 0;
+  const indexes = [...transfers.keys()].sort((left, right) => getRank(left) - getRank(right));
+  const rows = indexes.slice(0, pageCount * TRANSFER_PAGE_SIZE).map((index) => {
+    const [{ creditor, amount, currency, reference, uetr }, outcome] = [transfers[index], outcomes[index]];
+    const details = createElement("span", "", createUserText(reference), uetr ? createElement("code", "", uetr) : "");
+    const badge = createBadge(outcome === "settled" ? "good" : "danger", OUTCOME_TEXTS[outcome] ?? formatName(outcome));
+    return [String(index + 1), creditor, formatAmount(amount, currency), details, badge];
+  });
+  const conditions = [`Dated ${date}`, atomic ? " · atomic" : ""];
+  if (not_before_ms !== undefined) conditions.push(` · not before ${formatTime(not_before_ms)} UTC`);
+  if (predecessor !== undefined) conditions.push(" · after batch ", createUserText(predecessor));
+  const remainingCount = transfers.length - rows.length;
+  return [
+    createElement("p", "muted", ...conditions),
+    createTable(["Transfer", "Creditor", "Amount", "Reference", "Outcome"], rows),
+    remainingCount ? createButton("show-more", "", `Show more (${formatNumber(remainingCount)} left)`) : "",
+  ];
+}
+
+/** Lists `pageCount` pages of a batch's transfers, the rejected ones first. */
+export function describeReceipt(receipt, pageCount) {
+  const { position, timeMs, subject, userText, verdict, tone } = summarizeEntry(receipt);
+  const { entry, certificate } = receipt;
+  return [
+    createNote(`Position ${position} · epoch ${entry.epoch} · ${formatTime(timeMs)} UTC · ${certificate.votes.signers.length} signers`),
+    createElement("p", "", createElement("b", "", subject), " ", createUserText(userText), " ", createBadge(tone, verdict)),
+    ...(entry.body.batch ? describeTransfers(entry.body.batch, pageCount) : []),
+  ];
+}

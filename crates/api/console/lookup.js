@@ -1,0 +1,44 @@
+// The receipt lookup.
+
+import { fetchJson } from "./api.js";
+import { createElement, formatNumber, getElement, setChildren } from "./dom.js";
+import { describeReceipt } from "./entries.js";
+
+const MAX_BATCH_ID_CHARACTERS = 35;
+
+let receipt = null;
+let pageCount = 1;
+let lookupCount = 0;
+
+/** Throws an error whose message is for the user. */
+async function fetchReceipt(key, debtorText, status) {
+  const debtor = debtorText.toUpperCase().replace(/^(.{8})XXX$/, "$1");
+  if (!key) throw new Error("Enter a position or a batch id.");
+  if (!debtor && !/^\d+$/.test(key)) throw new Error("A position is a whole number. For a batch id, enter its debtor's BIC too.");
+  if (debtor && ![status, ...status.peers].some(({ bank }) => bank === debtor)) throw new Error(`No member has the BIC ${debtor}.`);
+  const range = status.ledger_size ? `The last position is ${formatNumber(status.ledger_size - 1)}.` : "The ledger is empty.";
+  const notFoundMessage = debtor
+    ? `This node finds no recent batch of ${debtor} with this id. Check its case, or look an older batch up by position.`
+    : `This node has no entry at this position. ${range}`;
+  if (debtor ? [...key].length > MAX_BATCH_ID_CHARACTERS : !Number.isSafeInteger(Number(key))) throw new Error(notFoundMessage);
+  const path = debtor ? `v1/receipts?${new URLSearchParams({ debtor, batch_id: key })}` : `v1/receipts/${Number(key)}`;
+  return fetchJson(path).catch(({ code, message }) => {
+    if (code === "not_found") throw new Error(notFoundMessage);
+    throw new Error(code ? `The node cannot look this up now: ${message}.` : "The node does not answer. Try again.");
+  });
+}
+
+export async function showReceipt(key, debtor, status) {
+  const lookupNumber = ++lookupCount;
+  const result = await fetchReceipt(key, debtor, status).catch((error) => error);
+  // A slow answer must not replace that of a later lookup.
+  if (lookupNumber !== lookupCount) return;
+  if (result instanceof Error) return setChildren("receipt", createElement("p", "danger", result.message));
+  [receipt, pageCount] = [result, 1];
+  setChildren("receipt", ...describeReceipt(receipt, pageCount));
+  getElement("receipt").scrollTop = 0;
+}
+
+export function showMoreTransfers() {
+  setChildren("receipt", ...describeReceipt(receipt, ++pageCount));
+}

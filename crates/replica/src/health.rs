@@ -1,0 +1,156 @@
+//! Tracks which members can vote, and how long work has waited for a commit. The peers' reports are
+//! unverified, and steer only operators.
+
+use meridel_types::{
+    BankId, Rank,
+    api::{MemberState, NodePhase},
+};
+
+use crate::{Message, Progress, Replica, Store, Work, mempool::Class, peers::Peer};
+
+/// A report is repeated, because it can be lost.
+const REPORT_INTERVAL_US: u64 = 10_000_000;
+/// A member lags if it lacks a commit that is one to two of these intervals old.
+const BASELINE_INTERVAL_US: u64 = 5_000_000;
+const PING_TIMEOUT_US: u64 = 5_000_000;
+
+/// An epoch, and the rank of its newest committed block.
+type CommitPoint = (u64, Rank);
+
+fn get_commit_point(progress: &Progress) -> CommitPoint {
+    (progress.epoch, progress.committed_rank)
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Baseline {
+    own: CommitPoint,
+    /// What f + 1 voters claim, so a correct one has reached it.
+    claimed: CommitPoint,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Health {
+    /// The older one first.
+    baselines: [Baseline; 2],
+    next_baseline_us: u64,
+    /// The newest commit and the ledger size, each with the time at which it was first seen.
+    last_commit: Option<(CommitPoint, u64)>,
+    last_entry: Option<(u64, u64)>,
+    /// The `state` and `is_full` that this node last sent.
+    report: Option<(MemberState, bool)>,
+    next_report_us: u64,
+}
+
+impl Health {
+    pub fn is_lagging(&self, progress: &Progress) -> bool {
+        get_commit_point(progress) < self.baselines[0].own
+    }
+}
+
+fn record_change<T: PartialEq>(last: &mut Option<(T, u64)>, value: T, now_us: u64) {
+    if last.as_ref().is_none_or(|(last_value, _)| *last_value != value) {
+        *last = Some((value, now_us));
+    }
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn get_own_state(&self) -> MemberState {
+        let is_lagging = get_commit_point(&self.get_progress()) < self.health.baselines[0].claimed;
+        match self.get_phase() {
+            // Such a node signs no timeout, so it cannot help to replace a leader.
+            _ if self.recovery.data_loss_id.is_some() => MemberState::DataLoss,
+            NodePhase::Recovering => MemberState::Recovering,
+            NodePhase::CatchingUp => MemberState::CatchingUp,
+            NodePhase::Fenced => MemberState::Fenced,
+            _ if is_lagging => MemberState::Lagging,
+            NodePhase::Voting => MemberState::Voting,
+            NodePhase::Observing => MemberState::Observing,
+        }
+    }
+
+    /// What this node observes overrides a peer's claim to be well.
+    pub(crate) fn get_peer_state(&self, peer: &Peer, now_us: u64) -> MemberState {
+        let is_silent = peer.silent_since_us.is_some_and(|since_us| now_us >= since_us + PING_TIMEOUT_US);
+        match peer.reported_state {
+            _ if !peer.is_connected => MemberState::Disconnected,
+            _ if is_silent || now_us < peer.muted_until_us => MemberState::Unresponsive,
+            None => MemberState::Unresponsive,
+            Some(MemberState::Voting | MemberState::Observing) if peer.is_lagging => MemberState::Lagging,
+            Some(state) => state,
+        }
+    }
+
+    pub(crate) fn compute_commit_age_us(&self, now_us: u64) -> u64 {
+        self.health.last_commit.map_or(0, |(_, time_us)| now_us.saturating_sub(time_us))
+    }
+
+    /// Returns the longest wait of work that can be ordered. Blocks without entries end only that of a read.
+    pub(crate) fn compute_commit_wait_us(&self, now_us: u64) -> Option<u64> {
+        let entry_age_us = self.health.last_entry.map_or(0, |(_, time_us)| now_us.saturating_sub(time_us));
+        let waits_us = self.mempool.get_watched_heads().filter_map(|head| {
+            let wait_us = now_us.saturating_sub(head.arrival_us);
+            match (&head.work, head.queue_id.get_class()) {
+                (Work::ReadMarker(_), _) => Some(wait_us.min(self.compute_commit_age_us(now_us))),
+                (_, Class::Batch | Class::LargeBatch) if self.chain.ledger.is_halted() => None,
+                (work, Class::LargeBatch) => {
+                    let byte_count = work.compute_encoded_length() * self.epoch.members.len();
+                    let staging_us = 2 * self.uplink.estimate_duration_us(byte_count);
+                    Some(wait_us.min(entry_age_us).saturating_sub(staging_us))
+                }
+                _ => Some(wait_us.min(entry_age_us)),
+            }
+        });
+        waits_us.max()
+    }
+
+    pub(crate) fn send_health_report(&mut self, recipients: Vec<BankId>) {
+        if let Some((state, is_full)) = self.health.report {
+            self.send_message(recipients, Message::HealthReport { state, is_full });
+        }
+    }
+
+    pub(crate) fn handle_health_report(&mut self, sender: BankId, state: MemberState, is_full: bool) {
+        if let Some(peer) = self.peers.by_bank.get_mut(&sender) {
+            (peer.reported_state, peer.has_full_history) = (Some(state), is_full);
+        }
+    }
+
+    fn has_full_history(&self) -> bool {
+        !self.is_recovering() && self.count_history_defects() == 0
+    }
+
+    pub(crate) fn count_history_defects(&self) -> u64 {
+        self.store.count_gap_entries() + self.store.count_damaged_pages()
+    }
+
+    pub(crate) fn count_full_copies(&self) -> u16 {
+        let is_voter = self.epoch.membership.find_index(self.config.bank).is_some();
+        let peer_count = self.get_connected_voters().filter(|peer| peer.has_full_history).count();
+        peer_count as u16 + u16::from(is_voter && self.has_full_history())
+    }
+
+    fn get_connected_voters(&self) -> impl Iterator<Item = &Peer> {
+        let voters = self.epoch.other_voters.iter().filter_map(|bank| self.peers.by_bank.get(bank));
+        voters.filter(|peer| peer.is_connected)
+    }
+
+    pub(crate) fn review_health(&mut self) {
+        let (now_us, own) = (self.now.monotonic_us, get_commit_point(&self.get_progress()));
+        record_change(&mut self.health.last_commit, own, now_us);
+        record_change(&mut self.health.last_entry, self.log.stored_size, now_us);
+        if now_us >= self.health.next_baseline_us {
+            let mut claims: Vec<_> =
+                self.get_connected_voters().map(|peer| get_commit_point(&peer.progress)).collect();
+            claims.sort_unstable();
+            let claimed = claims.into_iter().nth_back(self.epoch.membership.get_fault_bound().into());
+            let baseline = Baseline { own, claimed: claimed.unwrap_or_default() };
+            self.health.baselines = [self.health.baselines[1], baseline];
+            self.health.next_baseline_us = now_us + BASELINE_INTERVAL_US;
+        }
+        let report = (self.get_own_state(), self.has_full_history());
+        if self.health.report.replace(report) != Some(report) || now_us >= self.health.next_report_us {
+            self.health.next_report_us = now_us + REPORT_INTERVAL_US;
+            self.send_health_report(self.epoch.collect_other_members());
+        }
+    }
+}
