@@ -10,13 +10,18 @@ use std::{
 
 use meridel_types::{BankId, Statement};
 
-use crate::{Message, Proposal, Replica, Store, chain::BlockKey};
+use crate::{
+    Message, Proposal, Replica, Store,
+    chain::{Block, BlockKey},
+};
 
 const SOURCE_COUNT: u64 = 5;
 /// A source may have committed a block by the time that the request arrives.
 const KEPT_BLOCK_COUNT: usize = 32;
 const MAX_KEPT_BLOCK_BYTES: usize = 256 << 10;
 const MIN_WAIT_US: u64 = 5_000;
+/// The newest blocks, whose largest shows how long a correct relay may take.
+const SAMPLED_BLOCK_COUNT: usize = 12;
 
 #[derive(Debug, Default)]
 struct MissingBlock {
@@ -28,21 +33,28 @@ struct MissingBlock {
     due_us: Option<u64>,
 }
 
+#[derive(Debug)]
+struct KeptBlock {
+    key: BlockKey,
+    proposal: Arc<Proposal>,
+    byte_count: usize,
+    served_peers: BTreeSet<BankId>,
+}
+
 /// The state of one view.
 #[derive(Debug, Default)]
 pub(crate) struct BlockPull {
     missing: BTreeMap<BlockKey, MissingBlock>,
-    /// The newest blocks that this node has voted for, each with the peers that have been sent it.
-    kept: VecDeque<(BlockKey, Arc<Proposal>, BTreeSet<BankId>)>,
-    newest_block_bytes: usize,
+    /// The blocks that this node has voted for, the newest first.
+    kept: VecDeque<KeptBlock>,
 }
 
 impl BlockPull {
-    pub fn keep_block(&mut self, key: BlockKey, proposal: &Arc<Proposal>, byte_count: usize) {
-        if byte_count <= MAX_KEPT_BLOCK_BYTES {
-            self.newest_block_bytes = byte_count;
+    pub fn keep_block(&mut self, key: BlockKey, block: &Block) {
+        if block.byte_count <= MAX_KEPT_BLOCK_BYTES {
+            let (proposal, byte_count) = (Arc::clone(&block.proposal), block.byte_count);
             self.kept.truncate(KEPT_BLOCK_COUNT - 1);
-            self.kept.push_front((key, Arc::clone(proposal), BTreeSet::new()));
+            self.kept.push_front(KeptBlock { key, proposal, byte_count, served_peers: BTreeSet::new() });
         }
     }
 }
@@ -59,6 +71,13 @@ impl<S: Store> Replica<S> {
             })
     }
 
+    /// Votes pass payload, so a correct leader and relay get the time to send their copies.
+    fn compute_pull_wait_us(&self) -> u64 {
+        let sizes = self.view.block_pull.kept.iter().take(SAMPLED_BLOCK_COUNT).map(|block| block.byte_count);
+        MIN_WAIT_US
+            .max(self.uplink.estimate_duration_us(2 * self.count_block_copies() * sizes.max().unwrap_or(0)))
+    }
+
     /// Counts the first prepare vote of `voter` at a height, which names a block that this node lacks.
     pub(crate) fn record_vote_on_missing_block(&mut self, voter: BankId, statement: &Statement) {
         // Without relays, no other voter is a quicker source than the leader.
@@ -66,9 +85,7 @@ impl<S: Store> Replica<S> {
             return;
         }
         let is_source = self.is_pull_source(voter, self.config.bank, statement.height);
-        // Votes pass payload, so a correct relay gets the time to send its copies.
-        let copied_bytes = 2 * self.count_block_copies() * self.view.block_pull.newest_block_bytes;
-        let due_us = self.now.monotonic_us + MIN_WAIT_US.max(self.uplink.estimate_duration_us(copied_bytes));
+        let due_us = self.now.monotonic_us + self.compute_pull_wait_us();
         let block = self.view.block_pull.missing.entry((statement.height, statement.block_hash)).or_default();
         block.vote_count += 1;
         block.sources.extend(is_source.then_some(voter));
@@ -112,11 +129,10 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn serve_block_pull(&mut self, requester: BankId, key: BlockKey) {
         if self.is_pull_source(self.config.bank, requester, key.0)
-            && let Some((_, proposal, served)) =
-                self.view.block_pull.kept.iter_mut().find(|(kept_key, ..)| *kept_key == key)
-            && served.insert(requester)
+            && let Some(block) = self.view.block_pull.kept.iter_mut().find(|block| block.key == key)
+            && block.served_peers.insert(requester)
         {
-            let message = Message::Proposal(Arc::clone(proposal));
+            let message = Message::Proposal(Arc::clone(&block.proposal));
             self.send_to(requester, message);
         }
     }

@@ -75,7 +75,7 @@ impl<S: Store> Replica<S> {
             self.view.unpublished_vote = Some(vote);
         }
         if statement.kind == StatementKind::Prepare {
-            self.view.block_pull.keep_block(key, &block.proposal, block.byte_count);
+            self.view.block_pull.keep_block(key, block);
         }
         let is_relayed = block.proposal.routing == VoteRouting::Relays && !self.is_leader();
         let return_path = if is_relayed { self.take_return_path(vote) } else { None };
