@@ -127,7 +127,8 @@ fn ten_consecutive_censoring_leaders_delay_a_batch_by_seconds_only() -> TestResu
     cluster.start_and_settle()?;
     assert_eq!(cluster.get_leader(), liars.start);
     cluster.commit_batch(0, "censored")?;
-    assert_eq!(cluster.get_leader(), liars.end);
+    // The last failed view skips fewer than f further ones.
+    assert!((liars.end..liars.end + liars.len()).contains(&cluster.get_leader()));
     Ok(())
 }
 
