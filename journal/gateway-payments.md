@@ -53,6 +53,16 @@ older date's window ended between the entries. And a batch that was rejected as 
 | Keep the payment pending until an entry decides it | Outside its date window it gets no entry, so it would be pending for ever. |
 | **Sign the size and the day of the check into the batch** | Chosen: 10 bytes for each batch. Unlike `uetr_check`, it does not depend on other journals. A payment in flight at 00:00 UTC is signed again, 0.5 to 1 s later. |
 
+## A transaction id beside a UETR
+
+A pacs.008 with a UETR and a `TxId`, followed by an export with the `TxId` alone, was paid twice, and so was the reverse. So was a
+`transaction_id` that a spreadsheet had saved without its zeros.
+
+- A transfer with a UETR is now also checked under the UETR that its `TxId` would derive, which the history shows to every journal.
+- The other direction is not in the history. The journal notes each `TxId` when it signs, and not with the receipt, which a `submit` that
+  timed out never gets. Another journal lacks that note. Closing that needs a second identifier in each transfer, and in the ledger's table.
+- The ledger cannot decide between two such copies, so the later one is pending until the first has a result.
+
 ## Order
 
 | Option | Verdict |

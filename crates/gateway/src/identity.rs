@@ -5,24 +5,15 @@
 use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_iso20022::OriginalTransaction;
+use meridel_iso20022::{OriginalTransaction, find_whole_number};
 use meridel_types::{Batch, Date, Hash, Transfer, Uetr};
 
 /// The UUID version for custom layouts. A bank's own UETRs have version 4.
 const DERIVED_VERSION: u8 = 8;
 
-/// Returns the digits of a whole number, without the zeros that a spreadsheet removes or appends.
-fn find_number(batch_id: &str) -> Option<&str> {
-    let (digits, fraction) = batch_id.split_once(['.', ',']).unwrap_or((batch_id, "0"));
-    let is_number = !digits.is_empty()
-        && digits.bytes().all(|byte| byte.is_ascii_digit())
-        && matches!(fraction, "0" | "00");
-    is_number.then(|| &digits[digits.find(|digit| digit != '0').unwrap_or(digits.len() - 1)..])
-}
-
 /// Returns the form in which batch ids are compared: `0009408`, `9408` and `9408.0` are one id.
 pub(crate) fn normalize_batch_id(batch_id: &str) -> &str {
-    find_number(batch_id).unwrap_or(batch_id)
+    find_whole_number(batch_id).unwrap_or(batch_id)
 }
 
 fn derive_uetr(domain: &str, name: impl BorshSerialize, transfer: &Transfer) -> Uetr {
@@ -56,8 +47,8 @@ pub(crate) struct RowUetrs {
 
 impl RowUetrs {
     pub fn derive_uetr(&mut self, batch_id: &str, transfer: &Transfer) -> Option<Uetr> {
-        let reference = transfer.reference.as_deref().map(|text| find_number(text).unwrap_or(text));
-        let row = derive_uetr("meridel/row/1", (find_number(batch_id)?, reference), transfer);
+        let reference = transfer.reference.as_deref().map(|text| find_whole_number(text).unwrap_or(text));
+        let row = derive_uetr("meridel/row/1", (find_whole_number(batch_id)?, reference), transfer);
         let row_count = self.row_counts.entry(row).or_default();
         *row_count += 1;
         Some(derive_uetr("meridel/row-uetr/1", (row, *row_count), transfer))

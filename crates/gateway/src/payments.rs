@@ -229,7 +229,7 @@ impl TrackedPayment {
     async fn wait_for_report(mut self, gateway: &Gateway, wait: Duration) -> Result<Report, Error> {
         let finish = self.progress.wait_for(Progress::is_finished);
         let _ = tokio::time::timeout(wait, finish).await.map(drop);
-        let (progress, payment) = (self.progress.borrow().clone(), &*self.payment);
+        let (progress, payment) = (self.progress.borrow().clone(), &self.payment);
         Ok(match progress {
             Progress::Finished(result) => {
                 let report = gateway.journal.build_report(&payment.original, Some(payment), &result).await?;

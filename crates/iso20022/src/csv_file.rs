@@ -253,6 +253,17 @@ fn parse_date(column_name: &str, text: &str) -> Result<Date, Rejection> {
     })
 }
 
+/// A payment whose identifier a spreadsheet has rounded would be paid again.
+fn parse_identifier(column: &str, cell: &str) -> Result<String, Rejection> {
+    if cell.contains('+') && is_scientific_notation(cell) {
+        return Err(Reason::Malformed.with(format!(
+            "{column} {} was rounded by a spreadsheet; format the column as text",
+            quote_excerpt(cell)
+        )));
+    }
+    Ok(cell.to_owned())
+}
+
 fn parse_boolean(text: &str) -> Result<bool, Rejection> {
     match text.to_ascii_lowercase().as_str() {
         "true" | "yes" | "1" => Ok(true),
@@ -281,14 +292,7 @@ impl BatchReader<'_> {
 
     fn read_batch_cells(&mut self, row: &Row) -> Result<(), Rejection> {
         if let Some(cell) = self.header.find_cell(row, "batchid") {
-            // A file that is saved again would get another id, and be paid again.
-            if cell.contains('+') && is_scientific_notation(cell) {
-                return Err(Reason::Malformed.with(format!(
-                    "batch_id {} was rounded by a spreadsheet; format the column as text",
-                    quote_excerpt(cell)
-                )));
-            }
-            merge_value("batch_id", &mut self.batch_id, cell.to_owned())?;
+            merge_value("batch_id", &mut self.batch_id, parse_identifier("batch_id", cell)?)?;
         }
         if let Some(cell) = self.header.find_cell(row, "date") {
             merge_value("date", &mut self.date, parse_date("date", cell)?)?;
@@ -382,7 +386,10 @@ pub(crate) fn parse_csv(
     let references = transfers.iter().map(|transfer| (&transfer.reference, transfer.uetr));
     let mut original = OriginalMessage::from_references(&batch_id, references);
     for (transaction, row) in std::iter::zip(&mut original.transactions, &rows) {
-        transaction.transaction_id = header.find_cell(row, "transactionid").map(str::to_owned);
+        transaction.transaction_id = header
+            .find_cell(row, "transactionid")
+            .map(|cell| parse_identifier("transaction_id", cell))
+            .transpose()?;
     }
     let file = PaymentFile {
         format: FileFormat::Csv,

@@ -66,7 +66,8 @@ impl OriginalTransaction {
     /// UETRs in the ledger are derived from this text, so it must never change.
     pub fn get_payment_id(&self) -> Option<String> {
         let select = |identifier: &Option<String>| identifier.clone().filter(|text| !is_placeholder(text));
-        select(&self.transaction_id).map(|identifier| format!("TxId \"{identifier}\"")).or_else(|| {
+        let format_id = |text: String| format!("TxId \"{}\"", find_whole_number(&text).unwrap_or(&text));
+        select(&self.transaction_id).map(format_id).or_else(|| {
             let end_to_end_id = select(&self.end_to_end_id).unwrap_or_default();
             Some(format!("InstrId \"{}\" with EndToEndId \"{end_to_end_id}\"", select(&self.instruction_id)?))
         })
@@ -220,6 +221,18 @@ impl OriginalMessage {
 
 /// The ISO 20022 convention for a mandatory identifier that has no value.
 pub(crate) const NOT_PROVIDED: &str = "NOTPROVIDED";
+
+/// Returns the digits of an identifier that is a whole number, without what a spreadsheet removes or
+/// appends: zeros, and the marks of a text cell. UETRs are derived from the result, so it must never change.
+pub fn find_whole_number(identifier: &str) -> Option<&str> {
+    let formula_text = identifier.strip_prefix("=\"").and_then(|rest| rest.strip_suffix('"'));
+    let text = formula_text.or(identifier.strip_prefix('\'')).unwrap_or(identifier);
+    let (digits, fraction) = text.split_once(['.', ',']).unwrap_or((text, "0"));
+    let is_number = !digits.is_empty()
+        && digits.bytes().all(|byte| byte.is_ascii_digit())
+        && matches!(fraction, "0" | "00");
+    is_number.then(|| &digits[digits.find(|digit| digit != '0').unwrap_or(digits.len() - 1)..])
+}
 
 /// Whether a sender wrote `identifier` only to fill a mandatory element.
 pub(crate) fn is_placeholder(identifier: &str) -> bool {

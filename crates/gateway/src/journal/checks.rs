@@ -3,15 +3,16 @@
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use meridel_iso20022::{OriginalMessage, PaymentStatus, Reason, Rejection, StatusReport};
-use meridel_types::{Batch, DAY_MS, Date, Entry, EntryBody, Error, Hash, LedgerCommitment, Receipt, Uetr};
+use meridel_types::{Batch, DAY_MS, Date, Entry, EntryBody, Error, Hash, LedgerCommitment, Receipt};
 
 use super::{
     Journal,
     history::{self, OrderedBatch, RETENTION_MS},
     keys::Table,
     records::Records,
+    transaction_ids::{find_pending_copy, find_settled_copies, record_signed_ids},
 };
 use crate::{
     identity::{Fingerprint, derive_transaction_uetr, normalize_batch_id},
@@ -48,6 +49,8 @@ pub enum Finding {
         is_copy: bool,
     },
     Duplicates(Vec<Duplicate>),
+    /// The ledger would settle both copies, so the payment has no result until the other has one.
+    PendingCopy(Duplicate),
     Refusal(Rejection),
 }
 
@@ -103,6 +106,7 @@ impl Journal {
                 refuse_conflict(&payment.batch, &self.client.get_receipt(position).await?)
             }
             Finding::Duplicates(duplicates) => Refusal::from_duplicates(&payment.batch, duplicates),
+            Finding::PendingCopy(copy) => bail!("transfer {} {copy}", copy.transfer_index + 1),
             Finding::Refusal(rejection) => Refusal::from_rejection(rejection),
         }))
     }
@@ -154,20 +158,25 @@ impl Journal {
     pub async fn build_report(
         &self,
         original: &OriginalMessage,
-        payment: Option<&Payment>,
+        payment: Option<&Arc<Payment>>,
         result: &PaymentResult,
     ) -> Result<StatusReport, Error> {
         let mut report = result.build_report(original.clone());
-        let get_uetr = |index: usize| {
-            payment.map_or(original.transactions[index].uetr, |payment| payment.batch.transfers[index].uetr)
-        };
-        let rejected = report.statuses.iter().enumerate();
-        let rejected = rejected.filter(|(_, status)| matches!(status, PaymentStatus::Rejected { .. }));
-        let uetrs: Vec<_> = rejected.filter_map(|(index, _)| Some((get_uetr(index)?, index))).collect();
-        if !uetrs.is_empty() {
-            let find = move |records: Records| history::find_duplicates(records, uetrs);
-            mark_duplicates(&mut report, &self.database.run_operation(find).await?);
+        let is_rejected = |index: usize| matches!(report.statuses[index], PaymentStatus::Rejected { .. });
+        if !(0..report.statuses.len()).any(is_rejected) {
+            return Ok(report);
         }
+        let transactions = original.transactions.iter().enumerate();
+        let uetrs =
+            transactions.filter_map(|(index, transaction)| Some((transaction.uetr?, index))).collect();
+        let payment = payment.cloned();
+        let find = move |records: Records| match payment {
+            Some(payment) => find_settled_copies(records, &payment),
+            None => history::find_duplicates(records, uetrs),
+        };
+        let mut duplicates = self.database.run_operation(find).await?;
+        duplicates.retain(|duplicate| is_rejected(duplicate.transfer_index));
+        mark_duplicates(&mut report, &duplicates);
         Ok(report)
     }
 
@@ -209,9 +218,12 @@ pub(super) fn refuse_conflict(batch: &Batch, receipt: &Receipt) -> Refusal {
     Refusal::from_conflict(batch, other_id, Some(receipt.position), settled)
 }
 
+pub(super) fn compute_signed_hash(batch: &Batch, fingerprint: &Fingerprint) -> Hash {
+    Hash::digest_value("meridel/signed-batch/1", &(&batch.batch_id, batch.date, fingerprint.get_hash()))
+}
+
 pub(super) fn build_signed_key(batch: &Batch, fingerprint: &Fingerprint) -> Vec<u8> {
-    let content = (&batch.batch_id, batch.date, fingerprint.get_hash());
-    Table::Signed.build_key(&[&Hash::digest_value("meridel/signed-batch/1", &content).0])
+    Table::Signed.build_key(&[&compute_signed_hash(batch, fingerprint).0])
 }
 
 /// Notes that a copy of the payment may be at a node until `expires_at_ms`.
@@ -222,6 +234,7 @@ pub(super) fn record_signature(records: Records, payment: &Payment, expires_at_m
     if stored_ms < Some(last_ms) {
         records.put_value(&key, &last_ms)?;
         history::schedule_deletion(records, end_ms, &[key])?;
+        record_signed_ids(records, payment)?;
     }
     Ok(())
 }
@@ -281,10 +294,7 @@ fn find_earlier_use(records: Records, payment: &Payment) -> Result<Option<Findin
     if let Some(finding) = find_id_use(records, payment)? {
         return Ok(Some(finding));
     }
-    let transfers = payment.batch.transfers.iter().enumerate();
-    let uetrs: Vec<(Uetr, _)> =
-        transfers.filter_map(|(index, transfer)| Some((transfer.uetr?, index))).collect();
-    let duplicates = history::find_duplicates(records, uetrs)?;
+    let duplicates = find_settled_copies(records, payment)?;
     Ok((!duplicates.is_empty()).then_some(Finding::Duplicates(duplicates)))
 }
 
@@ -302,6 +312,9 @@ fn check_payment(
         _ => check_times(payment, ledger_time_ms, may_settle),
     };
     if matches!(verdict, Verdict::Sign) {
+        if !may_settle && let Some(copy) = find_pending_copy(records, payment, ledger_time_ms)? {
+            return Ok(Verdict::Stop(Finding::PendingCopy(copy)));
+        }
         record_signature(records, payment, expires_at_ms)?;
     }
     Ok(verdict)

@@ -31,6 +31,8 @@ pub(super) enum Table {
     Batches = 12,
     /// By UETR and position of a settled transfer: nothing.
     Uetrs = 13,
+    /// By the UETR derived from a transaction id, the UETR that was signed, and content: the batch id.
+    TransactionIds = 14,
 }
 
 impl Table {

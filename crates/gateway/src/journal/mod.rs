@@ -9,6 +9,7 @@ mod keys;
 mod migration;
 mod payments;
 mod records;
+mod transaction_ids;
 
 use std::{
     path::{Path, PathBuf},

@@ -38,6 +38,63 @@ pub fn transaction_id_settles_once_under_any_message_id() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 5500);
 }
 
+pub fn transaction_id_settles_once_with_and_without_a_uetr() {
+    let cluster = Cluster::start();
+    let build_with_uetr = |message_id, uetr_number, number: u64| {
+        let message = build_pacs("pacs.008", message_id, &[(uetr_number, 1)]);
+        message.replace("<UETR>", &format!("<TxId>{number:012x}</TxId><UETR>"))
+    };
+    let build_without = |message_id, number| build_pacs_without_uetrs(message_id, &[(number, 1)]);
+    let gateway = cluster.start_gateway(0);
+    for (message, expected) in [
+        (build_with_uetr("a", 1, 1), "ACSC"),
+        (build_without("b", 1), "AM05"),
+        // Two UETRs name two payments.
+        (build_with_uetr("c", 2, 1), "ACSC"),
+        (build_without("d", 3), "ACSC"),
+        (build_with_uetr("e", 3, 3), "AM05"),
+    ] {
+        assert_eq!(gateway.post_xml("", &message).list_codes(), [expected], "{message}");
+    }
+
+    cluster.devnet.stop_all().unwrap();
+    for message in
+        [build_with_uetr("f", 4, 4), build_without("g", 4), build_without("h", 5), build_with_uetr("i", 5, 5)]
+    {
+        assert_eq!(gateway.post_xml("wait_ms=0", &message).status, 202);
+    }
+    cluster.start_nodes();
+    gateway.wait_for_empty_backlog();
+    let get_code = |id| gateway.get_path(&format!("/v1/payments/{id}?format=pacs002")).list_codes().concat();
+    assert_eq!(["f", "g", "h", "i"].map(get_code), ["ACSC", "AM05", "ACSC", "AM05"]);
+    drop(gateway);
+
+    cluster.delete_journal();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_xml("", &build_with_uetr("j", 3, 3)).list_codes(), ["AM05"]);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 500);
+}
+
+pub fn spreadsheet_changes_no_identifier() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway(0);
+    let post = |batch_id: &str, transaction_id: &str| {
+        let header = "batch_id;creditor;currency;amount;transaction_id";
+        let text = format!("{header}\n{batch_id};B002ZZT0;EUR;1,00;{transaction_id}\n");
+        gateway.post_payment(&format!("format=pacs002&date={}", get_date()), "text/csv", &text)
+    };
+    for (index, number) in
+        ["\"=\"\"0009408\"\"\"", "'0009408", "0009408", "9408", "9408,0"].iter().enumerate()
+    {
+        assert_eq!(post(number, "").list_elements("ClrSysRef"), ["0-0"], "{number}");
+        let expected = if index == 0 { "ACSC" } else { "AM05" };
+        assert_eq!(post(&format!("file-{index}"), number).list_codes(), [expected], "{number}");
+    }
+    let answer = post("rounded", "1,23457E+11");
+    assert!(answer.status == 422 && answer.text.contains("rounded by a spreadsheet"), "{answer:?}");
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 200);
+}
+
 pub fn batch_id_settles_once_under_any_date_and_spelling() {
     let mut cluster = Cluster::start_at_noon();
     let (first_row, second_row) = ("B002ZZT0,EUR,1.00,A\n", "B002ZZT0,EUR,2.00,B\n");

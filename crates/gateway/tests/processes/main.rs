@@ -57,6 +57,8 @@ fn list_tests() -> Vec<Trial> {
         delayed_copies::rejected_payment_never_settles_after_ledger_time_is_reset,
         delayed_copies::delayed_batch_pays_only_what_another_client_has_not_paid,
         duplicates::transaction_id_settles_once_under_any_message_id,
+        duplicates::transaction_id_settles_once_with_and_without_a_uetr,
+        duplicates::spreadsheet_changes_no_identifier,
         duplicates::batch_id_settles_once_under_any_date_and_spelling,
         duplicates::two_journals_pay_each_payment_once,
         duplicates::settled_payment_is_never_reported_as_unpaid,
