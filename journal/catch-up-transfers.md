@@ -16,7 +16,7 @@
 | Members without a vote | Still asked, one at a time, and never waited for | Never asking them. An observer may hold the only copy. |
 | Order of peers | Random | In turn. With a doubling delay, f adjacent liars would cost 2^f timeouts. |
 | A slow response | A delay that doubles on expiry and halves on a quick response | A delay from measured durations: a liar that answers just in time doubles it with each response. A size announced by the server: a liar announces 8 MiB. |
-| The server's share | A pause of four times the measured duration, and fair queueing with all non-voters as one flow | Bytes alone. One old entry costs some 40 page reads for its proof. |
+| The server's share | At most a fifth of the time in the store's reads, and fair queueing with all non-voters as one flow | Bytes alone: one old entry costs some 40 page reads for its proof. The time until the next poll: see below. |
 
 A slow link cannot be told from a peer that sends slowly on purpose without asking a second peer. So a few copies at the start of a download are the price of
 assuming no link speed.
@@ -41,3 +41,19 @@ arriving response extends all requests, only one late peer is asked at a time, a
 
 A server at first skipped stalled observers when it chose whom to serve next. Under a flood most of them look stalled, so up to twelve responses shared the link with one voter's, whose
 catch-up took 1,270 ms instead of 375. Now the next observer is served only after the last one has taken no bytes for a second.
+
+## Fast links
+
+Real processes, 7 voters under load on a shared machine (load average 33 to 49 on 32 cores), run alternately. The time is from the adopted snapshot to the end of recovery.
+
+    meridel-lab bench --voters 7 --rate 8000 --duration-s 18 --fault 15:restart_empty_disk:3 --keep DIRECTORY
+
+| Version; about 120,000 entries | Seconds |
+|---|---|
+| 0.1.0 | 0.82, 0.56, 0.57, 0.59, 0.78, 0.72 |
+| A pause of four times the time until the next poll | 2.16, 2.90, 2.01 |
+| A pause by the store's read time (chosen) | 1.59, 1.48, 1.71 |
+
+The time until the next poll included all other work of a busy server. What remains is over twice the time of 0.1.0, and only partly explained. With about 100,000 entries at 10,000 batches/s, the chosen
+version took 2.04 and 1.59 s; without the pause for reads, 1.88 and 1.74; and with responses that bypass the send budget, 1.42 and 1.20. The rest was not traced. One untested guess is the UETR table, which the
+receiver now fills too. The rejoin behind ten million batches was not measured again.
