@@ -10,6 +10,7 @@ use crate::{
 };
 
 const SECOND_US: u64 = 1_000_000;
+const MIN_DETOUR_BYTES: usize = 4 << 10;
 const MAX_DETOUR_BYTES: usize = 64 << 10;
 /// A longer gap between two reviews is this node's own pause.
 const MAX_STEP_US: u64 = 20_000;
@@ -222,7 +223,11 @@ impl<S: Store> Replica<S> {
             let message = Message::Forward { work: vec![head.work], is_overdue: true };
             self.uplink.enqueue_message(Traffic::Background, &voters, &message, now_us);
             self.count_event("overdue_broadcasts");
-            let max_bytes = MAX_DETOUR_BYTES.min(self.uplink.estimate_bytes(timeout_us / 16));
+            // These batches can no longer be refused, and the link's estimate may be out of date.
+            let ordered_bytes = self.mempool.get_service().estimate_demand_bytes(timeout_us / 8);
+            let max_bytes = MAX_DETOUR_BYTES
+                .min(self.uplink.estimate_bytes(timeout_us / 16))
+                .min(MIN_DETOUR_BYTES + ordered_bytes);
             let work = self.mempool.collect_successors(head.queue_id, max_bytes);
             if !work.is_empty() && !watchers.is_empty() {
                 let nonce = self.generate_nonce().0;
