@@ -46,7 +46,7 @@ catch-up response then held a block, and 2.5% of schedules failed. Absurdly smal
 ## Overload in the first seconds after a link slows
 
 With bugs 19 to 25 fixed, 15 of 30,000 schedules (seeds from 200,000) still failed `Throughput`, and none any other check. In 14 a batch waited 5.1 to 8.9 s, and in one 27 voters
-committed 20% of the allowed rate. With every schedule forced into overload, 22 of 37 failed at 31 voters, against 2 of about 180 at 12.
+committed 20% of the allowed rate. With every schedule forced into overload, 22 of 37 failed at 31 voters.
 
 On 10 Mbit/s, one batch of 4 KB from each of 31 banks takes over a second, which is three timeouts. So every bank sees starved work, the view changes once or twice a second, and each
 view starts with small blocks and new forwards. What I tried, at 31 voters:
@@ -57,7 +57,14 @@ view starts with small blocks and new forwards. What I tried, at 31 voters:
 | A batch's timer starts after one such round, by the node's own link estimate | 34: more commits, but each bank's first window of 24 KiB is at the leader, cannot be refused, and takes 7 s |
 | That, a first window of 6 KiB, and handovers only for starved work | 32 |
 
-Neither was kept. A smaller failure has another cause: a node with 10 Mbit/s among peers with 25 lags behind the quorum, and its clients wait until it has caught up.
+Neither was kept.
+
+Fix 25 left 2 of 179 at 12 voters, but it refused batches that an earlier leader might still order. A review limited it to batches that have never left the node, which gave 65.
+Most of those had gone to a watcher, 64 KiB at a time by an outdated link estimate. Bounding that detour by what the ledger lately orders gave 24; a first window of 8 KiB
+instead gave 59, and raised a busy bank's p99 at peak from 181 to 275 ms. With the bounded detour, 6 of 15,000 ordinary schedules fail: four waits of 5.2 to 6.2 s, and two bursts
+that drain too slowly with BLS and one batch in each block, which I have not traced.
+
+A smaller failure has another cause: a node with 10 Mbit/s among peers with 25 lags behind the quorum, and its clients wait until it has caught up.
 
 ## A fork that was none
 
