@@ -102,3 +102,9 @@ Four voters on a 32-core machine that was shared, with a load average of 16 to 4
   nothing, and was dropped.
 - At first the 10,000 UETRs were indexed before the answer, and pacs.009 took 364 and 355 ms against 236 and 264. They are now indexed
   after it. The next payment still waits for those writes.
+- Letting a round's checks share the commit of its last indexed page saves two syncs in each round, but showed no gain, and was dropped. With 64
+  senders and no UETRs, in the test profile at a load average of 25 to 40: 1,853 and 949 messages a second before (a third run timed out), and 1,747, 1,811 and 1,847 with it.
+- The fresh read cannot be skipped. An older read of the same day would let the ledger reject each repeated UETR, but the other transfers of
+  that message, which may have no identifier, would be paid again.
+- Transaction ids beside the UETRs cost a lookup and a write before the signature: pacs.009 with 10,000 transfers took 504 ms against 264, and with
+  10 transfers 12.2 against 12.0 (medians of nine, one run, test profile).

@@ -2,7 +2,7 @@
 
 use std::{fs, process::Command};
 
-use meridel_types::{Batch, EntryBody, ErrorCode, ReceiptFile, SignedBatch};
+use meridel_types::{BankId, Batch, EntryBody, ErrorCode, MotionAction, ReceiptFile, SignedBatch};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -89,4 +89,24 @@ pub fn delayed_batch_pays_only_what_another_client_has_not_paid() {
     assert_eq!(answer.list_codes(), ["AM05", "ACSC"]);
     assert!(answer.text.contains("settled at position 0"), "{answer:?}");
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 105);
+}
+
+/// The nodes hold the batches through a halt, which ends after midnight.
+pub fn payments_in_flight_at_midnight_are_signed_again_in_their_order() {
+    let mut cluster = Cluster::start_at_noon();
+    let bank = BankId::from_devnet_index(3);
+    cluster.pass_motion(MotionAction::Exclude { bank });
+    cluster.advance_clock(DAY_S / 2 - 5);
+    let gateway = cluster.start_gateway(0);
+    let batch_ids = ["first", "second", "third"];
+    for batch_id in batch_ids {
+        assert_eq!(gateway.post_json("wait_ms=0", &build_json(batch_id, &[(0, 100)])).status, 202);
+    }
+    wait_until(|| cluster.clock.as_ref().unwrap().get_unix_ms() > get_later_date(1).get_start_ms());
+    cluster.pass_motion(MotionAction::WithdrawExclusion { bank });
+    for (position, batch_id) in (2..).zip(batch_ids) {
+        let report = gateway.get_path(&format!("/v1/payments/{batch_id}?wait_ms=90000")).to_json();
+        assert_eq!((&report["status"], &report["position"]), (&json!("settled"), &json!(position)));
+    }
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 300);
 }

@@ -93,8 +93,10 @@ fn time_gateway(cluster: &Cluster, generate_transfers: impl Fn() -> Vec<(u64, u6
     });
     let build_message = || build_pacs("pacs.009", &generate_id(), &generate_transfers());
     print_time("gateway: pacs.009", build_message, |body| post("", "application/xml", body));
+    let add_ids = || build_message().replace("EndToEndId>", "TxId>");
+    print_time("gateway: pacs.009 with TxIds", add_ids, |body| post("", "application/xml", body));
 
-    println!("  over those {} batches:", 5 * RUN_COUNT);
+    println!("  over those {} batches:", 6 * RUN_COUNT);
     let get = |target: &String| assert_eq!(gateway.get_path(target).status, 200);
     print_time("gateway: whole feed", || (), |()| drop(read_feed(&gateway)));
     print_time("gateway: UETR lookup", || format!("/v1/transfers/{}", build_uetr(0)), get);
