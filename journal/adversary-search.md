@@ -1,0 +1,85 @@
+# A search for strategies of faulty members
+
+## Problem
+
+One faulty voter could stop the ledger with handover requests, and a leader could keep its view with padding. A million
+schedules had shown neither: each scripted liar did what its author had thought of, alone, and the checks asked only for
+safety and eventual progress. All figures below are simulated unless they say otherwise, and labels are model-labelled.
+
+## Design
+
+- **Rules, not scripts.** A strategy is up to six rules and a placement. A rule filters one kind of message or sends one,
+  and no rule knows an attack. The same value is an `Interceptor` in the simulator and in a real node.
+- **One finding for each set of actions.** With one ranked population, the first strong attack would fill it with copies
+  that carry idle rules. So each improvement loses the rules that add nothing, and parents are drawn by action name.
+- **Fitness** first used p50 and p99. In a 4 s run one silent leader decides p99 (4.7 times), so every way to lose a view
+  looked alike. The p99 of the median second separates lasting damage from a pause.
+- **Floods dominated the time.** With 100 Mbit/s for each faulty member, six threads made 3 evaluations a second, mostly
+  hashing read markers. Making the budget a mutated field, and drawing parents in inverse proportion to their simulated
+  processor time, gave 7. Runs without floods give 15 to 30.
+
+## On the old replica
+
+Commits 518a837 and dabe766 have the search with the pacemaker and mempool of 0.1.0. Every run has seed 0, `--mbit 0` and `--drain 1`.
+A count is the end of the generation that found the strategy.
+
+| Run | Commit | Options | Start | Result |
+|---|---|---|---|---|
+| 1 | 518a837 | `--voters 9 --rate 200 --duration 4` | random | 184: handover requests, 19 view changes. 330: **one abandoned block of 4 MB**, p99 25 times. 3,411: with three more rules, 14% commit. |
+| 2 | 518a837 | `--voters 31 --rate 10 --duration 3 --without batch,markers,send-proposal,pad,replay,repeat` | random | 1,316: a handover request at each view change, 32 view changes. Seven silent leaders fill the 3 s, and hide the rest. |
+| 3 | 518a837 | as 2, with `--duration 10`, and also without `incoming,delay,throttle,distort,forge,route,send-vote` | that finding | 1,306: **nothing commits**, 284 view changes (`handover-requests.json`) |
+| 4 | 518a837 | `--voters 4 --rate 200 --duration 6 --without batch,send-proposal,pad-outgoing,replay,repeat,handover` | random | No padding leader in 6,098 |
+| 5 | dabe766 | as 4, with `--voters 9 --duration 5` | random | 1,104: a leader throttles forwards, feeds itself read markers, and keeps its view. 91% commit, p99 18 times. |
+| 6 | dabe766 | `--voters 4 --rate 200 --duration 6 --without batch,send-proposal,outgoing,replay,repeat,handover,delay,drop` | two findings of 5 | 3,453: **throttle and pad each forward, 22% commit** (`padding-leader.json`) |
+
+Only the abandoned block and the weak form of the handover attack came from an unrestricted search. The full forms needed runs
+whose actions were narrowed by someone who knew the faults. After run 4, a hand-written strategy showed that the rules can express
+the padding leader, and that neither of its two rules gains much alone. Commit dabe766 then added the mutation that gives a rule's
+messages a second action. So these runs show that the search composes the attacks, and not that it would have found them unaided.
+
+The search also found a panic in the adversary itself, and a leader that keeps its view while it throttles a few banks, without padding.
+
+## On the new replica
+
+| Search | Evaluations |
+|---|---|
+| `--voters 9 --rate 500 --mbit 30`, seed 0, on the first flow control | 588 |
+| `--voters 9 --rate 300 --mbit 30`, seed 0 | 1,596 |
+| `--voters 4 --rate 300 --mbit 20`, seed 4 | 2,639 |
+| `--voters 7 --rate 300 --mbit 0`, seed 7 | 1,510 |
+| `--voters 9 --rate 300 --mbit 100`, seed 9, on b2816e7, after the changes below | 855 |
+
+One simulated second of 31 voters at peak takes about a second, so findings were only confirmed there, on five sites with 100 Mbit/s.
+`history-requests`, `slow-followers`, `silent-relays` and `read-marker-flood` are findings reduced or varied by hand to isolate a cause.
+
+| Finding | Cause | Change | Before | After |
+|---|---|---|---|---|
+| Any lost view, even a dead leader's | The backlog made each successor look slow | Work under a backlog is judged by its share, and the timer for it backs off | 3 view changes a second for good | recovers |
+| Seven silent relays; most floods too, because they fill the member's own link | A voter without one block votes on no later one, and one honest complaint joins f faulty ones | Voters pull the block from designated peers | 79% commit, 7 view changes | 98%, none |
+| Followers 90 ms late | A pull takes 2.8 round trips, and the block window grew only below 2.5. Their silence counted against honest relays. | 3.5 round trips; blame only a relay that loses most recipients; 16 blocks a turn | 89%, p99 7.6 times | 100%, 1.6 |
+| Requests for the history | Responses filled the relays' links | Catch-up gets an eighth of a link that sends blocks | 85%, median second 9.5 times | 100%, 1.2 |
+| Seven adjacent silent leaders | A timeout each | Skip up to f - 1 views from the second failure on | p99 4.0 s in an 8 s run | 1.2 to 2.0 s |
+
+Wrong guesses:
+
+- **That pulls add load on full links.** Nearly all of them are duplicates there, so three gates were tried: on recent deliveries, on observed
+  duplicates, and on the ledger's rate. The last was compared on three seeds of 6 s at 50 Mbit/s: 8,700 to 8,900 receipts and no view change
+  with ungated pulls, 7,800 to 7,900 and three with the gate, 7,500 to 8,100 and three or four without pulls. A pull uses an idle follower's link. No gate stayed.
+- **Rating relays at an earlier checkpoint** made every case worse. Its timer started at the acknowledgment from the leader's own site, before any other could vote.
+- **Withholding bulk from a peer with a queue** changed little: the full links were the honest relays'.
+
+## What remains
+
+Commit b2816e7, 31 voters, 15 s from the start of the strategy, one run each. The fault-free p99 is 110 ms.
+Runs of 90 s did not finish in the time that they were given, so these overstate a single pause about sixfold in its share of the batches.
+
+| Strategy | Committed | p99 | Median second | Cause |
+|---|---|---|---|---|
+| `overdue-batch-flood`, `read-marker-flood`, `large-batch-flood` | 100% | 1.2 to 2.1 times | 1.0 to 1.3 times | |
+| `padded-blocks`, `abandoned-large-blocks` | 96%, 94% | 1.8 s | 1.0, 1.1 | Two or more timeouts before a skip leaves the faulty leaders |
+| `forged-batch-flood` | 97% | 0.9 s | 5.6 | Not traced. No view changes. |
+| `small-batch-flood` | 91% | 1.2 s | 10.3 | Valid batches get an equal share of a full link, so the busiest honest bank queues |
+| `throttled-forwards` | 82% | 2.0 s | 11.8 | Each leader delays too few banks for f + 1 complaints, and a handover skips no view |
+
+On real processes (9 voters, 200 batches/s, five sites, 20 s, a shared machine), `handover-requests` and `padding-leader` each left 99.9% or
+more of the load and a p99 within 1.1 times. The padding leader's longest wait was 954 ms.
