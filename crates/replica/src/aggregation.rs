@@ -115,6 +115,13 @@ impl<S: Store> Replica<S> {
         self.view.aggregation.collections.values().filter_map(|collection| collection.deadline_us).min()
     }
 
+    /// Runs before a relay adopts a certificate that it has built itself, whose votes the leader still lacks.
+    pub(crate) fn flush_collection(&mut self, rank: Rank, kind: StatementKind) {
+        if let Some(collection) = self.view.aggregation.collections.remove(&(rank, kind)) {
+            self.send_aggregate(collection.statement, &collection.received);
+        }
+    }
+
     /// Sends only valid votes, because the leader blames the relay for an invalid aggregate.
     fn send_aggregate(&mut self, statement: Statement, voters: &[VoterIndex]) {
         let find_vote = |&voter: &VoterIndex| {

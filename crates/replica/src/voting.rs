@@ -194,6 +194,8 @@ impl<S: Store> Replica<S> {
         };
         if self.epoch.find_leader(proposal.header.view) == self.config.bank {
             self.publish_certificate(&proposal, &certificate);
+        } else {
+            self.flush_collection(proposal.header.get_rank(), kind);
         }
         self.adopt_certificate(certificate)
     }
