@@ -21,6 +21,8 @@ const LINK_ALLOWANCE_BYTES_PER_VOTER: usize = 8 << 10;
 const BUSY_INTERVAL_US: u64 = 100_000;
 /// Long enough to clear the backlog of the previous view change.
 const MIN_BUSY_TURN_US: u64 = 1_000_000;
+/// A view change takes about four round trips, so a shorter term would leave little time for blocks.
+const MIN_TERM_ROUND_TRIPS: u64 = 16;
 const BUSY_BLOCK_COUNT: u64 = 10;
 
 #[derive(Debug, Default)]
@@ -270,7 +272,8 @@ impl<S: Store> Replica<S> {
 
     fn find_cause_to_leave(&mut self) -> Option<&'static str> {
         let now_us = self.now.monotonic_us;
-        let term_us = 1000 * self.config.settings.leader_term_ms;
+        let term_us =
+            (1000 * self.config.settings.leader_term_ms).max(MIN_TERM_ROUND_TRIPS * self.peers.round_trip_us);
         let leading_us = self.view.first_entry_us.map_or(0, |since_us| now_us - since_us);
         if self.is_leader() {
             return (!self.can_lead() || leading_us > term_us).then_some("this node gives up the lead");
