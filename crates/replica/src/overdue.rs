@@ -10,6 +10,8 @@ use crate::{
 };
 
 const SECOND_US: u64 = 1_000_000;
+/// A follower cannot measure the leader's processor or disk, so it expects no leader to order more.
+const MAX_EXPECTED_BYTES_PER_S: usize = 5_000_000;
 const MIN_DETOUR_BYTES: usize = 4 << 10;
 const MAX_DETOUR_BYTES: usize = 64 << 10;
 /// A longer gap between two reviews is this node's own pause.
@@ -87,7 +89,7 @@ impl<S: Store> Replica<S> {
 
     /// Returns the batch bytes a second that this node's link would allow it as the leader.
     fn estimate_link_capacity(&self) -> usize {
-        self.uplink.estimate_bytes(SECOND_US) / self.count_block_copies()
+        (self.uplink.estimate_bytes(SECOND_US) / self.count_block_copies()).min(MAX_EXPECTED_BYTES_PER_S)
     }
 
     /// With votes and a short queue, a correct leader orders about two thirds of what its link would allow.
