@@ -31,7 +31,8 @@ Recovery answers work the same way, so one protocol serves gaps, lagging views, 
 
 Timing every waiting batch changes leaders whenever the cluster is overloaded. Timing only the first of each fair queue
 lets a slow leader serve one batch per timeout. So a batch is timed from its arrival, and a queue's timer restarts
-only when a block of at least 64 kB served it.
+only when a block of at least 64 kB served it. A leader could pad its blocks to that size, so [flow control](flow-control.md#telling-a-backlog-from-censorship)
+has replaced this rule.
 
 ## Blocks are logged when certified
 

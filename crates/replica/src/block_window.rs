@@ -4,6 +4,8 @@
 //! voters' processors, because it follows the time that a quorum takes to vote.
 
 const MIN_BYTES: usize = 4 << 10;
+/// The window is divided evenly among at most this many blocks.
+pub(crate) const MAX_PART_COUNT: usize = 4;
 
 /// The state of one view.
 #[derive(Debug, Default)]
@@ -39,7 +41,9 @@ impl BlockWindow {
         let min_wait_us =
             *self.min_wait_us.insert(self.min_wait_us.map_or(wait_us, |min_us| min_us.min(wait_us)));
         let target_us = target_us.max(min_wait_us * 5 / 4);
-        if wait_us < target_us && 2 * in_flight_bytes >= *byte_count {
+        // A block takes only its part of the window, which limits a leader whose certificates come early.
+        let is_limiting = (2 * in_flight_bytes).max(MAX_PART_COUNT * block_bytes) >= *byte_count;
+        if wait_us < target_us && is_limiting {
             *byte_count += block_bytes;
         } else if wait_us > target_us * 3 / 2 && proposed_us >= self.reduced_us {
             (*byte_count, self.reduced_us) = ((*byte_count * 2 / 3).max(MIN_BYTES), now_us);

@@ -8,6 +8,7 @@ use meridel_types::{Header, Item, Payload};
 
 use crate::{
     Fallible, Justification, Message, Proposal, Relayed, Replica, Store, VoteRouting, Work,
+    block_window::MAX_PART_COUNT,
     chain::{Block, BlockKey, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key},
     mempool::{Class, Condition, Mempool, WorkId},
     proposals::MAX_BLOCK_BYTES,
@@ -23,8 +24,11 @@ const VOTE_BYTES_PER_VOTER: usize = 600;
 const VOTE_SHARE: usize = 3;
 const WIDE_AREA_WINDOW: u64 = 12;
 const WIDE_AREA_BLOCKS_PER_ROUND_TRIP: u64 = 3;
+/// About 3,700 batches of 10 transfers a second. From here on, processors and disks may be the limit.
+pub(crate) const HIGH_BYTES_PER_S: usize = 5_000_000 / 3;
 const BACKLOG_BYTES: usize = 192 << 10;
 const BACKLOG_WINDOW: u64 = 3;
+const MIN_BLOCKS_IN_FLIGHT: usize = 2;
 /// With more voters, a relay needs most of a block's time, so consecutive blocks overlap on different relays.
 const VOTERS_PER_OVERLAPPING_BLOCK: u64 = 400;
 const FIRST_WINDOW_BYTES: usize = 16 << 10;
@@ -53,7 +57,8 @@ impl<S: Store> Replica<S> {
         let min_interval_us = link_interval_us.max(INTERVAL_PER_VOTER_US * voter_count as u64);
         // Overlapping small blocks costs more than it gains. Large ones overlap sending and executing.
         let choose_window = |window: u64| {
-            let has_backlog = self.mempool.compute_unsent_batch_bytes() >= BACKLOG_BYTES;
+            let block_bytes = self.compute_in_flight_limit_bytes() / MIN_BLOCKS_IN_FLIGHT;
+            let has_backlog = self.mempool.compute_unsent_batch_bytes() >= BACKLOG_BYTES.min(block_bytes);
             if has_backlog { window.max(BACKLOG_WINDOW) } else { window }
         };
         let default = if self.is_large_cluster() {
@@ -124,11 +129,13 @@ impl<S: Store> Replica<S> {
         if let Some((tip, _)) = self.view.last_proposal
             && let Some(block) = self.chain.find_block(compute_block_key(header))
         {
-            let (in_flight_bytes, target_us) = (
-                self.count_uncertified_bytes(tip),
-                // A certificate may wait for voters that pull the block.
-                (self.compute_base_timeout_us() / 5).max(self.peers.round_trip_us * 7 / 2),
-            );
+            // Busy processors need large blocks, and voters allow twice the time at such a rate.
+            let is_rate_high =
+                self.mempool.get_service().estimate_demand_bytes(1_000_000) >= HIGH_BYTES_PER_S;
+            let target_us = self.compute_base_timeout_us() / 5 * if is_rate_high { 2 } else { 1 };
+            // A certificate may wait for voters that pull the block.
+            let target_us = target_us.max(self.peers.round_trip_us * 7 / 2);
+            let in_flight_bytes = self.count_uncertified_bytes(tip);
             let (block_bytes, now_us) = (block.wire_bytes, self.now.monotonic_us);
             self.view.block_window.record_certificate(
                 block_bytes,
@@ -199,6 +206,11 @@ impl<S: Store> Replica<S> {
         self.choose_pacing().interval_us
     }
 
+    fn compute_in_flight_limit_bytes(&self) -> usize {
+        let budget_bytes = self.uplink.compute_budget_bytes() as usize / self.count_block_copies();
+        self.view.block_window.get_byte_count().min(budget_bytes)
+    }
+
     /// Returns what the send budget and the block window leave for a child of `parent_key`.
     fn choose_batch_bytes(&self, parent_key: BlockKey) -> usize {
         let (copy_count, window_bytes) = (self.count_block_copies(), self.view.block_window.get_byte_count());
@@ -206,9 +218,8 @@ impl<S: Store> Replica<S> {
             .min(window_bytes.saturating_sub(self.count_uncertified_bytes(parent_key)));
         // Even blocks keep the leader's hop and the relays' busy at once.
         let interval_count = self.peers.distance_us / self.choose_block_interval_us().max(1);
-        let block_count = 1 + interval_count.clamp(1, WIDE_AREA_BLOCKS_PER_ROUND_TRIP) as usize;
-        let even_bytes = (window_bytes.min(self.uplink.compute_budget_bytes() as usize / copy_count)
-            / block_count)
+        let block_count = (1 + interval_count as usize).clamp(MIN_BLOCKS_IN_FLIGHT, MAX_PART_COUNT);
+        let even_bytes = (self.compute_in_flight_limit_bytes() / block_count)
             .min(self.config.settings.target_block_bytes.min(MAX_BLOCK_BYTES / 2))
             .max(1);
         // Under a backlog, a sliver of a block is not worth its votes.
