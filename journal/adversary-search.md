@@ -71,7 +71,7 @@ Wrong guesses:
 ## What remains
 
 Commit b2816e7, 31 voters, 15 s from the start of the strategy, one run each. The fault-free p99 is 110 ms.
-Runs of 90 s did not finish in the time that they were given, so these overstate a single pause about sixfold in its share of the batches.
+Runs of 90 s did not finish in the time that they were given. In 15 s, a single pause delays six times the share of the batches.
 
 | Strategy | Committed | p99 | Median second | Cause |
 |---|---|---|---|---|
@@ -83,3 +83,16 @@ Runs of 90 s did not finish in the time that they were given, so these overstate
 
 On real processes (9 voters, 200 batches/s, five sites, 20 s, a shared machine), `handover-requests` and `padding-leader` each left 99.9% or
 more of the load and a p99 within 1.1 times. The padding leader's longest wait was 954 ms.
+
+**`small-batch-flood` is far worse on real processes, and is not fixed.** With 31 voters on 100 Mbit/s, on a heavily shared machine, 46% of the honest load had
+no receipt in 40 s, with 77 view changes, and 22,539 operations stayed unanswered. The simulator gives 94% and 9 view changes in 20 s. The history had no violation.
+
+| Tried on real processes | Result |
+|---|---|
+| The same voters without the flood | All served, p99 264 ms |
+| `min_view_timeout_ms=900` | An honest leader still commits only about 700 batches/s, so the timers are not the cause |
+| Refunding a peer's forwards only up to 128 KiB and twice what its bank lately had committed | 48% without a receipt, 45 view changes in 20 s. Not kept. |
+| That, with a burst of 192 KiB instead of 1 MiB | No better, on a machine too busy to compare |
+
+By reading, each new leader takes 5 MiB from every flooding peer, which is 3 s of its link. Limiting that was not enough. Untested
+suspects are the clients' repeats at other nodes, and the flood's delay of the acknowledgments from which a leader estimates its link.

@@ -37,11 +37,14 @@ pub fn follow_strategy(drill: &Drill<'_>) -> Result<()> {
     cluster.schedule_strategy(get_strategy(drill.options)?, coalition, unix_ms)?;
     let during_us = drill.hold_state();
     let seconds = select_seconds(during_us.clone());
+    let drops_refused = drill.options.workload.drop_refused;
     let limit_percent = (100.0 * (1.0 - MIN_COMMITTED_SHARE)).round();
     drill.add_measure("honest load without a receipt meanwhile, %", Some(limit_percent), move |statistics| {
         let rows = statistics.seconds.iter().take(seconds.end as usize).skip(seconds.start as usize);
-        let receipt_count: u64 = rows.map(|second| second.receipt_count).sum();
-        let scheduled_count = statistics.collect_latencies(seconds).count().max(1);
+        let receipt_count: u64 = rows.clone().map(|second| second.receipt_count).sum();
+        // A batch that is given up after its refusal has no latency.
+        let dropped_count: u64 = rows.map(|second| u64::from(drops_refused) * second.refused_count).sum();
+        let scheduled_count = (statistics.collect_latencies(seconds).count() + dropped_count).max(1);
         100.0 * scheduled_count.saturating_sub(receipt_count) as f64 / scheduled_count as f64
     });
     drill.measure_p99_ratio(fault_us, during_us, Some(MAX_P99_RATIO));
