@@ -1,7 +1,7 @@
 //! The node's own, unverified account of itself.
 
 use meridel_types::{
-    Item, MemberStatus,
+    Item, MemberStatus, Rank,
     api::{NodePhase, NodeStatus, PeerStatus},
 };
 
@@ -22,6 +22,12 @@ impl<S: Store> Replica<S> {
         } else {
             NodePhase::Voting
         }
+    }
+
+    /// Returns the epoch and the rank of this node's last proposal in the current view, sent or not.
+    pub fn find_last_proposal(&self) -> Option<(u64, Rank)> {
+        let ((height, _), _) = self.view.last_proposal?;
+        Some((self.epoch.membership.get_epoch(), Rank { view: self.view.number, height }))
     }
 
     pub fn get_status(&self, now: Now) -> NodeStatus {

@@ -386,6 +386,9 @@ impl Cluster {
         require!(process.busy_poll_count <= MAX_BUSY_POLL_COUNT, Bounds, "node {node} polls in a busy loop");
         process.poll_due_us = deadline_us.max(now.monotonic_us + BUSY_POLL_DELAY_US);
         let outputs: Vec<_> = process.replica.drain_outputs().collect();
+        if let Some((epoch, rank)) = process.replica.find_last_proposal() {
+            self.checker.observe_signed_proposal(self.nodes[node].bank_index, epoch, rank)?;
+        }
         require!(!self.nodes[node].store.0.borrow().has_failed, Fatal, "node {node} ignores a failed write");
         self.check_disk(node)?;
         self.schedule_writes(node);

@@ -79,9 +79,12 @@ impl Cluster {
     pub fn wait_for_convergence(&mut self) -> Result<(), Violation> {
         let start_size = self.checker.get_entries().len();
         self.wait_for_statuses(|checker, status| {
-            // A faulty bank may never stop submitting.
-            let size =
-                if checker.model.faulty_banks.is_empty() { checker.get_entries().len() } else { start_size };
+            // A faulty bank may never stop submitting, so only its batches do not raise the required size.
+            let is_required = |entry: &Entry| {
+                !matches!(&entry.body, EntryBody::Batch { batch, .. } if checker.model.faulty_banks.contains(&batch.debtor))
+            };
+            let new_entries = &checker.get_entries()[start_size..];
+            let size = start_size + new_entries.iter().rposition(is_required).map_or(0, |index| index + 1);
             let must_be_empty = checker.model.faulty_banks.is_empty() && !checker.model.is_halted();
             status.ledger_size >= size as u64
                 && status.missing_entry_count == 0

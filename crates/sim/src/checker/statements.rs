@@ -48,6 +48,8 @@ pub(super) struct VoterRecord {
     voted_views: BTreeMap<u64, u64>,
     earlier_views: BTreeMap<u64, u64>,
     timed_out_views: BTreeMap<u64, u64>,
+    /// The epoch and the rank of the last proposal that was signed, sent or not.
+    signed_proposal: Option<(u64, Rank)>,
     /// The lowest rank that a timeout reported, by epoch and view.
     timeout_ranks: HashMap<(u64, u64), Rank>,
     /// What the disk must remember: the highest commit vote, and the newest timeout.
@@ -227,6 +229,24 @@ impl Checker {
         })
     }
 
+    /// Checks the last proposal of a replica after each poll, before the messages of that poll.
+    pub(crate) fn observe_signed_proposal(
+        &mut self,
+        bank_index: usize,
+        epoch: u64,
+        rank: Rank,
+    ) -> Result<(), Violation> {
+        let voter = &mut self.voters[bank_index];
+        let is_new = voter.signed_proposal.replace((epoch, rank)) != Some((epoch, rank));
+        let timed_out = voter.timed_out_views.get(&epoch);
+        require!(
+            !is_new || voter.is_faulty || Some(&rank.view) > timed_out,
+            VoteAfterTimeout,
+            "node {bank_index} signs a Proposal in epoch {epoch} at {rank:?} after a timeout in view {timed_out:?}"
+        );
+        Ok(())
+    }
+
     fn observe_vote(
         &mut self,
         bank_index: usize,
@@ -253,7 +273,7 @@ impl Checker {
             let (voter, view) = (&self.voters[bank_index], Some(&rank.view));
             let (earlier, timed_out) = (voter.earlier_views.get(&epoch), voter.timed_out_views.get(&epoch));
             require!(view > earlier, Fence, "{}; an earlier run voted in view {earlier:?}", describe());
-            // A block can wait in the send budget past its leader's timeout. It is no vote.
+            // A proposal can wait in the send budget past the timeout, so `observe_signed_proposal` checks it.
             require!(
                 view > timed_out || kind == StatementKind::Proposal,
                 VoteAfterTimeout,

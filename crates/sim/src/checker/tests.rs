@@ -80,6 +80,19 @@ fn wrong_exclusions_are_reported() {
 }
 
 #[test]
+fn only_a_proposal_that_is_signed_after_the_timeout_is_reported() {
+    let mut cluster = create_cluster();
+    let Statement { epoch, view, .. } = cluster.build_statement(1);
+    let observe_proposal = |cluster: &mut Cluster, height| {
+        get_check(cluster.checker.observe_signed_proposal(0, epoch, Rank { view, height }))
+    };
+    assert_eq!(observe_proposal(&mut cluster, 1), None);
+    assert_eq!(send_timeout(&mut cluster), None);
+    assert_eq!(observe_proposal(&mut cluster, 1), None);
+    assert_eq!(observe_proposal(&mut cluster, 2), Some(Check::VoteAfterTimeout));
+}
+
+#[test]
 fn broken_voting_rules_are_reported() {
     let first = create_cluster().build_statement(1);
     let (conflicting, next) = (create_cluster().build_statement(2), Statement { height: 2, ..first });

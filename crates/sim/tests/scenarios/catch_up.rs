@@ -138,19 +138,32 @@ fn measure_catch_up(cluster: &mut Cluster, timeout_us: u64) -> Result<u64, Viola
     Ok(cluster.get_time_us() - start_us)
 }
 
+/// What the disk of `NODE` holds at its restart.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum DiskState {
+    Empty,
+    BeforeExclusions,
+    AfterExclusions,
+}
+
 /// Returns 4 voters and 12 excluded members, which attack. `NODE` is down, and has missed 4 MB.
-fn prepare_excluded_attackers(attack: Attack, is_disk_empty: bool) -> Result<Cluster, Violation> {
+fn prepare_excluded_attackers(attack: Attack, disk_state: DiskState) -> Result<Cluster, Violation> {
     let mut cluster = Cluster::new(build_config(16, 1), 1);
     let is_active = add_attackers(&mut cluster, 4..16, attack);
     cluster.start_and_settle()?;
+    if disk_state == DiskState::BeforeExclusions {
+        cluster.crash_node(NODE);
+    }
     (4..16).for_each(|offender| _ = cluster.submit_proof(1, offender));
     cluster.settle()?;
-    if is_disk_empty {
-        cluster.break_disk(NODE, DiskFault::Empty)
-    } else {
-        // The votes for this batch sync the exclusions to the disk. Otherwise the crash can drop them.
-        cluster.commit_batch(NODE, "before the crash")?;
-        cluster.crash_node(NODE)
+    match disk_state {
+        DiskState::Empty => cluster.break_disk(NODE, DiskFault::Empty),
+        DiskState::BeforeExclusions => {}
+        DiskState::AfterExclusions => {
+            // The votes for this batch sync the exclusions to the disk. Otherwise the crash can drop them.
+            cluster.commit_batch(NODE, "before the crash")?;
+            cluster.crash_node(NODE);
+        }
     }
     commit_batches(&mut cluster, 25, 1000)?;
     is_active.store(true, Ordering::Relaxed);
@@ -159,7 +172,7 @@ fn prepare_excluded_attackers(attack: Attack, is_disk_empty: bool) -> Result<Clu
 
 #[test]
 fn excluded_members_that_overstate_their_ledger_cost_a_restarted_voter_no_timeout() -> TestResult {
-    let mut cluster = prepare_excluded_attackers(Attack::Overstate, false)?;
+    let mut cluster = prepare_excluded_attackers(Attack::Overstate, DiskState::AfterExclusions)?;
     measure_catch_up(&mut cluster, 1000 * Settings::default().min_view_timeout_ms)?;
     assert_eq!(cluster.get_status(NODE).counters["snapshots"], 1);
     Ok(())
@@ -168,17 +181,16 @@ fn excluded_members_that_overstate_their_ledger_cost_a_restarted_voter_no_timeou
 /// An empty disk takes the excluded members for voters, until it has verified the epoch chain.
 #[test]
 fn excluded_members_that_overstate_their_ledger_do_not_keep_an_empty_disk_from_its_snapshot() -> TestResult {
-    let mut cluster = prepare_excluded_attackers(Attack::Overstate, true)?;
+    let mut cluster = prepare_excluded_attackers(Attack::Overstate, DiskState::Empty)?;
     measure_catch_up(&mut cluster, 3 * SECOND_US)?;
     assert_eq!(cluster.get_status(NODE).counters["snapshots"], 1);
     Ok(())
 }
 
-#[test]
-fn requests_of_excluded_members_take_a_bounded_share_and_starve_no_voter() -> TestResult {
+fn check_flood_of_requests(disk_state: DiskState) -> TestResult {
     let mut durations_us = Vec::new();
     for attack in [Attack::Overstate, Attack::Flood] {
-        let mut cluster = prepare_excluded_attackers(attack, false)?;
+        let mut cluster = prepare_excluded_attackers(attack, disk_state)?;
         (0..4).for_each(|node| cluster.set_capacity(node, Capacity::new(Some(100))));
         cluster.run_for(SECOND_US)?;
         let before = cluster.get_usage(2);
@@ -192,6 +204,17 @@ fn requests_of_excluded_members_take_a_bounded_share_and_starve_no_voter() -> Te
     }
     assert!(durations_us[1] < 2 * durations_us[0], "the catch-up takes {durations_us:?} us");
     Ok(())
+}
+
+#[test]
+fn requests_of_excluded_members_take_a_bounded_share_and_starve_no_voter() -> TestResult {
+    check_flood_of_requests(DiskState::AfterExclusions)
+}
+
+/// Such a voter takes the excluded members for voters, until it has verified the epoch chain.
+#[test]
+fn requests_of_excluded_members_starve_no_voter_that_missed_the_exclusions() -> TestResult {
+    check_flood_of_requests(DiskState::BeforeExclusions)
 }
 
 #[test]

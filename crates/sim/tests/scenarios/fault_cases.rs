@@ -6,11 +6,11 @@ use meridel_adversary::Behavior;
 use meridel_replica::{Interceptor, Message, Now, Progress, Routed, Work};
 use meridel_sim::{
     Cluster, DiskFault, Envelope, MILLISECOND_US, MessageKind, NodeIndex, Retry, RuleAction, SECOND_US,
-    Trigger, get_bank, get_secrets,
+    Trigger, Violation, get_bank, get_secrets,
 };
 use meridel_types::{
-    Accusation, Certificate, EquivocationProof, ErrorCode, Item, MotionAction, Rank, Signature, SignedBatch,
-    StatementKind,
+    Accusation, Certificate, DAY_MS, Date, EquivocationProof, ErrorCode, Hash, HistoryCheck, HistoryPage,
+    Item, MotionAction, Rank, Signature, SignedBatch, StatementKind,
     api::{NodePhase, NodeStatus, Request, Response},
 };
 
@@ -314,11 +314,12 @@ fn a_claimed_height_that_never_arrives_stalls_nobody() -> TestResult {
     Ok(())
 }
 
-/// <https://github.com/cometbft/cometbft/security/advisories/GHSA-g5xx-c4hv-9ccc>
-#[test]
-fn catch_up_accepts_no_field_that_a_certificate_does_not_cover() -> TestResult {
-    let mut cluster = create_cluster(8, 2);
-    cluster.set_behavior(0, Behavior::LyingServer);
+/// Restarts node 3 after two batches and an exclusion. For 3 s, a rule drops what `is_dropped` selects of the
+/// messages to it, unless the faulty node 0 sends them. Returns the status of node 3 after that time.
+fn catch_up_from_liar(
+    mut cluster: Cluster,
+    is_dropped: fn(&Envelope) -> bool,
+) -> Result<NodeStatus, Violation> {
     cluster.start_and_settle()?;
     cluster.crash_node(3);
     let original = cluster.commit_batch(1, "original")?;
@@ -326,14 +327,12 @@ fn catch_up_accepts_no_field_that_a_certificate_does_not_cover() -> TestResult {
     cluster.wait_for_responses()?;
     cluster.commit_batch(1, "later")?;
 
-    // Only the liar serves catch-up at first.
-    let is_honest_sync = |envelope: &Envelope| {
-        envelope.sender != 0 && envelope.recipient == 3 && envelope.get_kind() == MessageKind::Sync
-    };
-    let rule = cluster.add_rule(RuleAction::Drop, is_honest_sync);
+    let rule = cluster.add_rule(RuleAction::Drop, move |envelope| {
+        envelope.sender != 0 && envelope.recipient == 3 && is_dropped(envelope)
+    });
     cluster.start_node(3)?;
     cluster.run_for(3 * SECOND_US)?;
-    assert!(cluster.get_status(3).counters.contains_key("peers_muted"), "no response was refused");
+    let status = cluster.get_status(3);
     cluster.remove_rule(rule);
     cluster.settle()?;
 
@@ -342,7 +341,40 @@ fn catch_up_accepts_no_field_that_a_certificate_does_not_cover() -> TestResult {
     cluster.settle()?;
     assert_eq!(cluster.get_receipt(retry).position, original.position);
     assert_eq!(cluster.get_status(3).excluded, [get_bank(7)]);
-    Ok(())
+    Ok(status)
+}
+
+/// <https://github.com/cometbft/cometbft/security/advisories/GHSA-g5xx-c4hv-9ccc>
+#[test]
+fn catch_up_accepts_no_field_that_a_certificate_does_not_cover() -> TestResult {
+    let forgeries: [fn(&mut HistoryPage); 6] = [
+        |page| Arc::make_mut(&mut page.certificate).kind = StatementKind::Prepare,
+        |page| Arc::make_mut(&mut page.certificate).header.ledger.next_membership = Some(Hash::ZERO),
+        |page| Arc::make_mut(&mut page.certificate).header.ledger.size = 1 << 40,
+        |page| {
+            let votes = &mut Arc::make_mut(&mut page.certificate).votes;
+            votes.signers = votes.signers.iter().skip(1).collect();
+        },
+        |page| page.entries.iter_mut().for_each(|entry| entry.time_ms += 1),
+        |page| page.entries.reverse(),
+    ];
+    for (index, forge_page) in forgeries.into_iter().enumerate() {
+        let mut cluster = create_cluster(8, 2);
+        let edit = move |message: &mut Message| {
+            if let Message::SyncResponse(response) = message {
+                Arc::make_mut(response).pages.iter_mut().for_each(forge_page);
+            }
+        };
+        cluster.set_interceptor(0, Box::new(Editor(edit)));
+        // Node 3 gets no other claim, so it must ask node 0.
+        let status = catch_up_from_liar(cluster, |_| true)?;
+        assert!(status.counters.contains_key("peers_muted"), "no response with forgery {index} was refused");
+        assert_eq!(status.ledger_size, 0, "forgery {index}");
+    }
+    // This liar also forges its claims and drops responses, at random, so it may send no forged page.
+    let mut cluster = create_cluster(8, 2);
+    cluster.set_behavior(0, Behavior::LyingServer);
+    catch_up_from_liar(cluster, |envelope| envelope.get_kind() == MessageKind::Sync).map(drop)
 }
 
 /// <https://github.com/bft-smart/library/issues/62>
@@ -475,4 +507,53 @@ fn a_key_without_proof_of_possession_is_never_admitted() -> TestResult {
     }
     assert_eq!(cluster.get_ledger_size(), 0);
     Ok(())
+}
+
+/// Submits a batch of `debtor` that can be ordered only on the current day.
+fn submit_checked_batch(
+    cluster: &mut Cluster,
+    node: NodeIndex,
+    debtor: NodeIndex,
+    batch_id: &str,
+) -> meridel_sim::OperationId {
+    let mut batch = cluster.build_batch(debtor, batch_id, 1);
+    batch.history_check =
+        Some(HistoryCheck { ledger_size: 0, date: Date::from_unix_ms(cluster.get_unix_ms()) });
+    cluster.send_request(node, Request::Submit(cluster.sign_batch(batch)), Retry::Never)
+}
+
+#[test]
+fn a_batch_that_becomes_stale_is_refused_before_it_is_overdue() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    let (leader, follower) = (cluster.get_leader(), cluster.list_followers()[0]);
+    cluster.block_kinds(RuleAction::Drop, &[MessageKind::Forward], &[leader]);
+    let stale = submit_checked_batch(&mut cluster, follower, follower, "stale");
+    cluster.run_for(MILLISECOND_US)?;
+    assert!(cluster.find_response(stale).is_none());
+    cluster.skip_time(DAY_MS);
+    let ordered = submit_checked_batch(&mut cluster, leader, follower, "ordered");
+    cluster.run_for(cluster.config.settings.min_view_timeout_ms * MILLISECOND_US / 2)?;
+    assert_eq!(cluster.get_receipt(ordered).position, 0);
+    assert_eq!(find_error_code(&cluster, stale), Some(ErrorCode::StaleHistoryCheck));
+    Ok(())
+}
+
+#[test]
+fn a_copy_that_becomes_stale_at_the_leader_does_not_hide_a_forwarded_one() -> TestResult {
+    let mut config = build_config(4, 1);
+    config.settings.block_interval_us = Some(20 * MILLISECOND_US);
+    let mut cluster = Cluster::new(config, 1);
+    cluster.start_and_settle()?;
+    let (leader, follower) = (cluster.get_leader(), cluster.list_followers()[0]);
+    cluster.commit_batch(leader, "starts the interval")?;
+    submit_checked_batch(&mut cluster, leader, follower, "copied");
+    let unchecked = cluster.sign_batch(cluster.build_batch(follower, "copied", 1));
+    let forwarded = cluster.send_request(follower, Request::Submit(unchecked), Retry::Never);
+    cluster.wait_until("the leader holds both copies", |cluster| {
+        cluster.get_status(leader).mempool_count == 2
+    })?;
+    cluster.skip_time(DAY_MS);
+    cluster.run_for(cluster.config.settings.min_view_timeout_ms * MILLISECOND_US / 2)?;
+    assert_eq!(cluster.get_receipt(forwarded).position, 1);
+    cluster.settle()
 }

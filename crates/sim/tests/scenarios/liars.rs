@@ -129,6 +129,9 @@ fn ten_consecutive_censoring_leaders_delay_a_batch_by_seconds_only() -> TestResu
     cluster.commit_batch(0, "censored")?;
     // The last failed view skips fewer than f further ones.
     assert!((liars.end..liars.end + liars.len()).contains(&cluster.get_leader()));
+    // The first correct leader that proposes keeps the lead.
+    let has_proposed = |&node: &usize| cluster.get_status(node).counters.contains_key("proposed_blocks");
+    assert_eq!(Vec::from_iter((liars.end..31).filter(has_proposed)), [cluster.get_leader()]);
     Ok(())
 }
 
