@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use meridel_replica::{
-    CertifiedSnapshot, EncodedEntries, EntryRange, Interceptor, Message, Now, Progress, Routed, SyncResponse,
+    CertifiedSnapshot, EncodedEntries, EntryRange, FragmentJoiner, Interceptor, Message, Now, Progress,
+    Routed, SyncResponse,
 };
 use meridel_types::{
     BatchResult, Certificate, Decision, Entry, EntryBody, EpochLink, HistoryPage, MotionRejection, Rank,
@@ -20,6 +21,7 @@ const HUGE_CLAIM: u64 = 1 << 40;
 pub struct LyingServer {
     context: Context,
     previous_read: Option<Box<ReadProof>>,
+    joiner: FragmentJoiner,
 }
 
 fn alter_entry(entry: &mut Entry) {
@@ -34,7 +36,7 @@ fn alter_entry(entry: &mut Entry) {
 
 impl LyingServer {
     pub fn new(context: Context) -> Self {
-        Self { context, previous_read: None }
+        Self { context, previous_read: None, joiner: FragmentJoiner::default() }
     }
 
     fn forge_certificate(&mut self, certificate: &mut Arc<Certificate>) {
@@ -153,7 +155,10 @@ impl LyingServer {
 
 impl Interceptor for LyingServer {
     fn handle_message(&mut self, _now: Now, mut message: Routed, routed: &mut Vec<Routed>) {
-        if let Routed::Outgoing { message, .. } = &mut message {
+        if let Routed::Outgoing { recipient, message } = &mut message {
+            if !self.joiner.join_fragment(*recipient, message) {
+                return;
+            }
             match message {
                 Message::Ping { progress, .. } | Message::Pong { progress, .. } => {
                     self.falsify_progress(progress)

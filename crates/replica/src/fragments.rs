@@ -1,6 +1,8 @@
 //! Splits a large bulk message, so that it never holds up a block for long, and reassembles it.
 
-use meridel_types::encode;
+use std::collections::BTreeMap;
+
+use meridel_types::{BankId, decode, encode};
 
 use crate::{Fragment, Lane, Message};
 
@@ -74,6 +76,23 @@ impl Assembler {
             Assembled::Complete(std::mem::take(self).encoded)
         } else {
             Assembled::Incomplete
+        }
+    }
+}
+
+/// Lets an interceptor alter a large message. A replica also accepts it in one piece.
+#[derive(Debug, Default)]
+pub struct FragmentJoiner {
+    assemblers: BTreeMap<BankId, Assembler>,
+}
+
+impl FragmentJoiner {
+    /// Replaces a last fragment with its message. Returns false for any other fragment, which it keeps.
+    pub fn join_fragment(&mut self, peer: BankId, message: &mut Message) -> bool {
+        let Message::Fragment(fragment) = message else { return true };
+        match self.assemblers.entry(peer).or_default().push_fragment(fragment, 0) {
+            Assembled::Complete(encoded) => decode(&encoded).map(|whole| *message = whole).is_ok(),
+            _ => false,
         }
     }
 }

@@ -50,6 +50,7 @@ mod voting;
 mod waste;
 
 pub use encoded_entries::EncodedEntries;
+pub use fragments::FragmentJoiner;
 pub use interface::*;
 pub use mempool::MAX_SMALL_BATCH_BYTES;
 pub use message::*;

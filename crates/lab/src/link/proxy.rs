@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
 use anyhow::Result;
-use meridel_replica::{Interceptor, Message, Now, Relayed, Routed};
+use meridel_replica::{FragmentJoiner, Interceptor, Message, Now, Relayed, Routed};
 use meridel_types::{
     HistoryPage,
     api::{NodeStatus, Response},
@@ -42,6 +42,7 @@ pub struct LinkProxy {
     /// A lying voter's interceptor, between the proxy and the replica.
     liar: Option<Box<dyn Interceptor>>,
     build_liar: LiarFactory,
+    joiner: FragmentJoiner,
 }
 
 fn is_outgoing_proposal(routed: &Routed) -> bool {
@@ -70,6 +71,7 @@ impl LinkProxy {
             counters: BTreeMap::new(),
             liar: None,
             build_liar,
+            joiner: FragmentJoiner::default(),
         }
     }
 
@@ -164,6 +166,12 @@ impl LinkProxy {
         mut message: Routed,
         routed: &mut Vec<Routed>,
     ) {
+        if self.faults.chain_damage.is_some()
+            && let Routed::Incoming { sender, message } = &mut message
+            && !self.joiner.join_fragment(*sender, message)
+        {
+            return;
+        }
         self.damage_chain(&mut message);
         if self.draw_event(self.faults.replay_percent) {
             *self.counters.entry(REPLAY_COUNTER).or_default() += 1;
