@@ -8,6 +8,7 @@ a model-made review, and no audit. Its only change to the code was `bench --hist
 | First, from [Setup](#setup) on | 60b3c2d | No wrong answer and no loss. Two speed targets were missed, both because catch-up was slow. |
 | [Second](#second-check), by another model | 72d8152 | No wrong answer and no loss. One of 95 heals took over 3 s, while eight voters were faulty. |
 | [Third](#third-check), by a third model | 3784909 | No wrong answer, no loss and no UETR paid twice by journals. Every heal took under 3 s. Its review found two ways to depose honest leaders, both fixed before the run. |
+| [Fourth](#fourth-check), by a fourth model | 089f1fa | No wrong answer and no loss. 13,990 batches were unanswered when the load ended, and three heals with f voters cut off took over 3 s. |
 
 ## Setup
 
@@ -352,3 +353,46 @@ With a single journal, the same scripts caused no view change.
 
 A journal keeps its id if a snapshot is rolled back or cloned without a reboot, and a superseded batch holds its other UETRs until it
 expires. [payment-files.md](../docs/payment-files.md#several-journals) now states both.
+
+## Fourth check
+
+This model-made check covers 089f1fa, after the rework of flow control, handovers, catch-up and disk repair. Its model wrote none of that code.
+Later commits also changed the protocol, and are not covered.
+
+31 voters ran on virtual machines of 2 cores in five sites, with a 30 ms round trip and 100 Mbit/s for each node. One more machine, 2 ms from
+every node, sent all banks' load through the same limited links: 2,000 batches/s of 10 transfers, and 200 reads/s at random nodes. Speeds vary between such machines.
+
+| Run | Faults | Record |
+|---|---|---|
+| 1, 420 s | 5 partitions, one of them one-way; a pause of the leader and of all nodes; power loss of all nodes twice, and of one site; SIGKILL of one site and of the leader; 3 empty disks and an old one; 2% packet loss; 20 IOPS at one site; 10 Mbit/s at one site, then at all | 840,056 receipts, 83,619 reads, none unanswered |
+| 2, 290 s, on the same ledger | 4 partitions, one of them one-way; 10 Mbit/s at all nodes; 7 empty disks at once, and power loss of all nodes during their repair; 4 exclusions and 3 readmissions | 566,109 receipts, 57,876 reads, 13,990 unanswered |
+
+The lab checked every answer against the final history. A separate script checked unique positions, signer counts, real-time order and fresh reads.
+Both can fail: the script reported all four kinds in an edited record, and `merge` reported `disagreement` for an edited root.
+
+### Verdicts at 089f1fa
+
+| | Promise | Verdict | Evidence |
+|---|---|---|---|
+| 1, 3, 4 | No loss or reordering; fresh reads; at most once | held | Neither checker found a violation. In run 1, entries and receipts match one to one. |
+| 2 | One entry at each position | held | 9,632 comparisons of sampled roots agree. All 31 nodes ended with the root that `meridel audit` computed from 1,410,583 entries. |
+| 5 | Money is conserved | held | The lab's sums equal genesis, and `meridel audit` passed after each run. |
+| 7, 9, 10 | Exclusions | held | Only the targets of the 2 planted proofs and the 2 exclusion motions were excluded. |
+| 11 | Progress resumes | held for the ledger; **not shown for every batch** | After each of 8 losses of the quorum, a receipt arrived within 1.6 s, and one for a new batch within 2.4 s. See findings 1 to 4. |
+| 12 | Old and empty disks repair themselves | held | All 11 finished their repair, and none was excluded. The old disk took 21 s, 3 empty ones 24 to 49 s, and 7 at once 72 to 93 s. |
+| 14 | Bounded input | no crash; fairness in doubt | No log holds a panic or an error. Memory was not measured. See finding 1. |
+
+**Not exercised:** promises 6, 8, 13 and 15 to 18; lying voters and servers; wrong clocks; a replaced machine; clients that share a machine with their node.
+
+### Findings at 089f1fa
+
+The causes were not isolated.
+
+1. **One bank's backlog did not drain.** All 13,990 unanswered batches name B025ZZT0's node, which refused them as `overloaded` or timed out. The oldest had
+   been repeated for over 190 s, and the last partition had healed 75 s before. The ledger then ordered about 3,000 batches/s, and new batches took
+   about 0.25 s at the median. In run 1, a partition of 10 s likewise left waits of up to 52 s. Without the backlog, a further 15 s of load had a longest wait of 0.83 s.
+2. **A quorum that needs lagging voters misses the 3 s target.** Three times, one site returned just as another was cut off. Receipts paused for 3.5 s
+   and 3.1 s after 22 s of lag. After 42 s of lag and an epoch change, they paused for 2.0 s and 2.2 s in a row, and resumed 6 s after the heal.
+3. **The repair of f empty disks slows the ledger.** It delivered 280 to 1,800 batches/s for 70 s, outages aside, with repeated view changes. Two empty disks had no such effect.
+4. **A drop of all links to 10 Mbit/s under peak load nearly stops the ledger.** It delivered 36 to 144 batches/s, with repeated view changes. The clients'
+   retries shared those links. With one site at 10 Mbit/s, the full rate went on.
