@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use meridel_types::{BankId, Statement};
+use meridel_types::{BankId, Hash, Statement};
 
 use crate::{
     Message, Proposal, Replica, Store,
@@ -19,6 +19,7 @@ const SOURCE_COUNT: u64 = 5;
 /// A source may have committed a block by the time that the request arrives.
 const KEPT_BLOCK_COUNT: usize = 32;
 const MAX_KEPT_BLOCK_BYTES: usize = 256 << 10;
+const MAX_PARALLEL_PULLS: usize = 4;
 const MIN_WAIT_US: u64 = 5_000;
 /// The newest blocks, whose largest shows how long a correct relay may take.
 const SAMPLED_BLOCK_COUNT: usize = 12;
@@ -94,18 +95,32 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// Many absent blocks are more likely queued on this node's downlink than lost, and copies would
+    /// lengthen that queue. Returns the last block to pull then, which is the first absent one.
+    fn find_pull_limit(&self, missing: &BTreeMap<BlockKey, MissingBlock>) -> Option<BlockKey> {
+        missing.values().find(|block| block.due_us.is_some_and(|due_us| self.now.monotonic_us >= due_us))?;
+        if self.chain.is_detached() {
+            return Some((0, Hash::ZERO));
+        }
+        let mut absent =
+            missing.iter().filter(|(key, block)| block.due_us.is_some() && !self.has_deferred_block(**key));
+        let (first_key, _) = absent.next()?;
+        absent.nth(MAX_PARALLEL_PULLS - 1).map(|_| *first_key)
+    }
+
     /// Sends the requests that are due, and returns when the next one is.
     pub(crate) fn pull_missing_blocks(&mut self) -> Option<u64> {
         let (now_us, root_height) = (self.now.monotonic_us, self.chain.root.get_rank().height);
         let mut missing = std::mem::take(&mut self.view.block_pull.missing);
         missing.retain(|key, _| key.0 > root_height && self.chain.find_block(*key).is_none());
+        let max_key = self.find_pull_limit(&missing);
         for (&(height, hash), block) in &mut missing {
             if block.due_us.is_none_or(|due_us| now_us < due_us) {
                 continue;
             }
             let asked_source = block.asked_source.take();
             // A copy waits for its parent. It may be forged, so it only delays the request.
-            if self.has_deferred_block((height, hash)) {
+            if self.has_deferred_block((height, hash)) || max_key.is_some_and(|key| (height, hash) > key) {
                 block.due_us = Some(now_us + MIN_WAIT_US);
                 continue;
             }

@@ -18,16 +18,18 @@ pub const MAX_SMALL_BATCH_BYTES: usize = 64 << 10;
 /// Approximates the memory of an element beyond its encoding.
 const OVERHEAD_BYTES: usize = 256;
 /// About one ordinary batch, so that a small block still serves many queues.
-const QUANTUM_BYTES: usize = 1 << 10;
+pub(crate) const QUANTUM_BYTES: usize = 1 << 10;
 /// A debtor has a backlog once its oldest batch has waited this long while others committed.
 const BACKLOG_WAIT_US: u64 = 500_000;
 const MAX_PARKED_US: u64 = 2_000_000;
 const EXCESS_WAIT_US: u64 = 1_000_000;
 /// A queue then keeps only what its recent rate orders before its oldest batch is this old.
 const MAX_WAIT_US: u64 = 3_000_000;
-/// The window of a queue beyond what has lately committed. The own bank's is larger until it has a backlog.
+/// The window of a queue beyond what has lately committed. The own bank's is larger for a burst.
 const MIN_WINDOW_BYTES: usize = 2 << 10;
-const OWN_WINDOW_BYTES: usize = 24 << 10;
+const OWN_WINDOW_BYTES: usize = 12 << 10;
+/// Batches that arrive further apart, while the first still waits, are no burst.
+const MAX_BURST_US: u64 = 150_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Class {
@@ -301,10 +303,18 @@ impl Mempool {
     /// A queue has at the leader what the ledger lately took of it, so a backlog waits at its origin.
     fn compute_window_bytes(&self, queue_id: QueueId) -> usize {
         let is_own = queue_id.owner == self.own_bank;
+        let is_burst = is_own && self.compute_arrival_span_us(queue_id) < Some(MAX_BURST_US);
         let initial_bytes =
-            if is_own && !self.has_backlog(queue_id) { OWN_WINDOW_BYTES } else { MIN_WINDOW_BYTES };
+            if is_burst && !self.has_backlog(queue_id) { OWN_WINDOW_BYTES } else { MIN_WINDOW_BYTES };
         let max_bytes = self.limits.get_forwarded_bytes() / if is_own { 2 } else { 8 };
         max_bytes.min(initial_bytes + self.service.get_recent_bytes(queue_id.owner))
+    }
+
+    /// Returns the time between the arrivals of the first and the last work of a queue.
+    fn compute_arrival_span_us(&self, queue_id: QueueId) -> Option<u64> {
+        let queue = self.queues.get(&queue_id)?;
+        let last = self.elements.get(queue.ids.last_key_value()?.1)?;
+        Some(last.arrival_us.saturating_sub(self.find_first(queue)?.arrival_us))
     }
 
     /// Returns true if the ledger orders batches, but would not reach a further one of the queue soon.

@@ -5,13 +5,17 @@
 
 use crate::{
     Fallible, Message, Replica, Store, Work,
-    mempool::{Class, Head},
+    leader::HIGH_BYTES_PER_S,
+    mempool::{Class, Head, QUANTUM_BYTES},
     uplink::Traffic,
 };
 
 const SECOND_US: u64 = 1_000_000;
 /// A follower cannot measure the leader's processor or disk, so it expects no leader to order more.
-const MAX_EXPECTED_BYTES_PER_S: usize = 5_000_000;
+const MAX_EXPECTED_BYTES_PER_S: usize = 3 * HIGH_BYTES_PER_S;
+/// A round may take this many times its time on the link: with small blocks, a correct leader orders
+/// a third of what its link allows, and the estimate of a link that has just slowed is too high.
+const ROUND_TOLERANCE: usize = 5;
 const MIN_DETOUR_BYTES: usize = 4 << 10;
 const MAX_DETOUR_BYTES: usize = 64 << 10;
 /// A longer gap between two reviews is this node's own pause.
@@ -59,7 +63,20 @@ impl<S: Store> Replica<S> {
     }
 
     fn is_starved(&self, head: &Head, wait_us: u64) -> bool {
-        self.compute_wait_us(head).min(self.now.monotonic_us - head.served_us) >= wait_us
+        let unserved_us = self.compute_wait_us(head).min(self.now.monotonic_us - head.served_us);
+        unserved_us >= wait_us && unserved_us >= wait_us + self.estimate_round_us(head, unserved_us)
+    }
+
+    /// A fair leader serves every other debtor once before `head`. Returns the time that this node's link
+    /// allows for the part of that round which has committed in the last `duration_us`.
+    fn estimate_round_us(&self, head: &Head, duration_us: u64) -> u64 {
+        if head.queue_id.get_class() != Class::Batch {
+            return 0;
+        }
+        let max_bytes = head.work.compute_encoded_length() + QUANTUM_BYTES;
+        let byte_count =
+            self.mempool.get_service().count_round_bytes(self.now.monotonic_us - duration_us, max_bytes);
+        self.uplink.estimate_duration_us(ROUND_TOLERANCE * byte_count * self.count_block_copies())
     }
 
     /// Returns the first work of each watched queue that can be ordered now and has waited for `wait_us`.
@@ -121,6 +138,7 @@ impl<S: Store> Replica<S> {
     /// A full link has a queue, which doubles `limit_us`, and lets a debtor that gets its share wait.
     fn is_late(&self, head: &Head, limit_us: u64) -> bool {
         let wait_us = self.compute_wait_us(head);
+        let wait_us = wait_us.saturating_sub(self.estimate_round_us(head, wait_us));
         let has_share = || {
             head.queue_id.get_class() == Class::Batch
                 && self.mempool.get_service().has_fair_share(head.queue_id.owner)

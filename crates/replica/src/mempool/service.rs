@@ -85,6 +85,12 @@ impl Service {
         self.debtors.get(&debtor).map_or(0, |service| service.served_us)
     }
 
+    /// Sums the recent bytes of the debtors that were served after `since_us`, up to `max_bytes` for each.
+    pub fn count_round_bytes(&self, since_us: u64, max_bytes: usize) -> usize {
+        let served = self.debtors.values().filter(|service| service.served_us > since_us);
+        served.map(|service| max_bytes.min(service.ordered.byte_count as usize)).sum()
+    }
+
     pub fn get_large_commit_us(&self, debtor: BankId) -> u64 {
         self.debtors.get(&debtor).map_or(0, |service| service.large_commit.0)
     }
