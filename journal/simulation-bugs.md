@@ -34,6 +34,8 @@ cost progress. Seeds apply to the commit of their time: any change to the code o
 | 24 | A proven flag was never decided | `Progress`, 2 of 30,000 | The mempool holds one proof for each offender. The held one was under a key that a motion then declared stolen, and had hidden a valid one | The monitor submits its other proven flags when a proof is voided |
 | 25 | Under overload an accepted batch waited 5 to 7 s | `Throughput`, 55 of 179 overloads at 12 voters | A backlog shows only after it has formed, and the last 24 KiB of a queue were never refused. A twelfth of a 10 Mbit/s ledger takes that long for them | A queue keeps what its recent rate orders within 3 s: 2 of 179. Only lowering the 24 KiB to 2 gave the same count |
 | 26 | After a total power loss nothing committed again | `Progress`, 1 of 36,000 | Only one node had kept the commit of a closing block, and its entry was damaged. It served a closed epoch's certificate only with a page of entries | A peer that holds the block gets the certificate alone |
+| 27 | With one relay, a burst drained at one block in 100 ms | `Progress`, 1 of 15,000 | The relay's group was a quorum. It built the certificate itself, and dropped the votes that it had collected for the leader, who waited for its repair timer | The relay sends them first |
+| 28 | With a term of 100 ms and round trips of 30 ms, a view ordered one or two blocks | `Progress`, 1 of 15,000 | The term ended as soon as the view change had | A term lasts at least 16 round trips |
 
 Bug 9 escaped because the simulated operator issued up to four orders. A second mark is now a violation.
 Bug 3 appeared only after I added an error shared by all clocks, and bug 11 only after I kept the load running
@@ -62,9 +64,30 @@ Neither was kept.
 Fix 25 left 2 of 179 at 12 voters, but it refused batches that an earlier leader might still order. A review limited it to batches that have never left the node, which gave 65.
 Most of those had gone to a watcher, 64 KiB at a time by an outdated link estimate. Bounding that detour by what the ledger lately orders gave 24; a first window of 8 KiB
 instead gave 59, and raised a busy bank's p99 at peak from 181 to 275 ms. With the bounded detour, 6 of 15,000 ordinary schedules fail: four waits of 5.2 to 6.2 s, and two bursts
-that drain too slowly with BLS and one batch in each block, which I have not traced.
+that drain too slowly with BLS and one batch in each block (bugs 27 and 28).
 
-A smaller failure has another cause: a node with 10 Mbit/s among peers with 25 lags behind the quorum, and its clients wait until it has caught up.
+The timer and the window work only together. With default settings and overload forced in every schedule:
+
+| Change | Failed of 86, 12 voters | Failed of 32, 24 voters |
+|---|---|---|
+| None | 6 | 26 |
+| A: a batch's timer excludes 3 times the link time of one round over the debtors that were really served | 5 | 25 |
+| B: the first window ends once a queue spans 150 ms | 4 | 23 |
+| A and B | 0 | 23 |
+| A and B, a first window of 8 KiB | | 15; p99 at peak rose from 169 to 211 ms |
+| A with a factor of 5, B, 12 KiB (kept) | 0 | 8 to 12; p99 at peak 168 ms |
+| The same with a factor of 8; with 24 KiB; without B | | 10; 18; 15 |
+
+Rows from the fifth on include the limit on pulls below. Some also had a smaller detour and a lower threshold for a full link, which changed no more than the noise and were dropped.
+
+A node with 10 Mbit/s among peers with 25 received up to three copies of a block for each original. Votes overtook the blocks queued on its downlink, so it pulled them, which
+lengthened the queue. The longest wait in four such schedules was 3.0, 4.9, 6.3 and 4.5 s. Pulling only the first of over four absent blocks gave 2.8, 2.3, 1.6 and 2.1 s, and a limit of six
+2.8, 2.6, 5.0 and 3.4 s. No pulls while the ledger orders a quarter of the node's link left 6.1 s in one, whose downlink alone was slow.
+
+Now 1 of 15,000 ordinary schedules fails, and 6 of 716 forced overloads, from 9. Two causes remain:
+
+- With over 20 voters on 10 Mbit/s, the first second still has several view changes, because link estimates are out of date and no round has begun. Waits are then 5.0 to 5.7 s, or the rate is 8% to 15%.
+- A node that has fallen behind catches up from one voter at a time, at an eighth of that voter's link while blocks flow. The ledger orders more, so the node's clients wait until the load ends.
 
 ## A fork that was none
 

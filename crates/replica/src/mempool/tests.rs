@@ -107,6 +107,26 @@ fn a_follower_forwards_a_window_which_proposals_move() {
 }
 
 #[test]
+fn a_queue_that_outlasts_a_burst_has_the_minimum_window() {
+    let mut fixture = Fixture::new(false);
+    let batches = fixture.add_batches(get_source(0, true), 0, 200, 1);
+    let last = fixture.build_batch(0, 1);
+    let (id, work) = (WorkId::from_batch(&last), Work::Item(Item::Batch(last)));
+    assert!(fixture.mempool.insert_work(id, get_source(0, true), work, MAX_BURST_US));
+    let window_count = MIN_WINDOW_BYTES.div_ceil(batches[0].get_encoded_length() + OVERHEAD_BYTES);
+    assert_eq!(fixture.take_batches(), batches[..window_count]);
+}
+
+#[test]
+fn a_round_counts_each_debtor_once() {
+    let mut fixture = Fixture::new(false);
+    fixture.commit_other_batches();
+    let service = fixture.mempool.get_service();
+    assert_eq!(service.count_round_bytes(0, 100), 100);
+    assert_eq!(service.count_round_bytes(1_500_000, 100), 0);
+}
+
+#[test]
 fn an_unverified_copy_never_replaces_the_held_batch() {
     let mut fixture = Fixture::new(false);
     let batch = fixture.add_batches(get_source(1, false), 1, 1, 1).remove(0);

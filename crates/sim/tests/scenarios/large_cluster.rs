@@ -82,3 +82,17 @@ fn a_restart_costs_a_number_of_messages_that_is_linear_in_the_voters() -> TestRe
     assert!(count.get() < 10 * VOTER_COUNT, "{}", count.get());
     Ok(())
 }
+
+#[test]
+fn a_relay_whose_group_is_a_quorum_passes_on_the_votes() -> TestResult {
+    let mut config = ClusterConfig::new(7, 2);
+    (config.settings.vote_routing, config.settings.relay_count) = (Some(VoteRouting::Relays), Some(1));
+    let mut cluster = Cluster::new(config, 1);
+    cluster.start_and_settle()?;
+    let count = count_messages(&mut cluster, |envelope| matches!(envelope.message, Message::BlockOffer(_)));
+    for index in 0..5 {
+        cluster.commit_batch(index, "batch")?;
+    }
+    assert_eq!(count.get(), 0, "the leader has repeated a block");
+    Ok(())
+}
