@@ -62,20 +62,26 @@ impl<S: Store> Replica<S> {
         self.now.monotonic_us - head.arrival_us.max(self.view.started_us)
     }
 
+    fn compute_unserved_us(&self, head: &Head) -> u64 {
+        self.compute_wait_us(head).min(self.now.monotonic_us - head.served_us)
+    }
+
     fn is_starved(&self, head: &Head, wait_us: u64) -> bool {
-        let unserved_us = self.compute_wait_us(head).min(self.now.monotonic_us - head.served_us);
-        unserved_us >= wait_us && unserved_us >= wait_us + self.estimate_round_us(head, unserved_us)
+        let unserved_us = self.compute_unserved_us(head);
+        unserved_us >= wait_us && unserved_us >= wait_us + self.estimate_round_us(head)
     }
 
     /// A fair leader serves every other debtor once before `head`. Returns the time that this node's link
-    /// allows for the part of that round which has committed in the last `duration_us`.
-    fn estimate_round_us(&self, head: &Head, duration_us: u64) -> u64 {
+    /// allows for the part of that round which has committed while the debtor of `head` has had nothing.
+    fn estimate_round_us(&self, head: &Head) -> u64 {
         if head.queue_id.get_class() != Class::Batch {
             return 0;
         }
         let max_bytes = head.work.compute_encoded_length() + QUANTUM_BYTES;
-        let byte_count =
-            self.mempool.get_service().count_round_bytes(self.now.monotonic_us - duration_us, max_bytes);
+        let byte_count = self
+            .mempool
+            .get_service()
+            .count_round_bytes(self.now.monotonic_us - self.compute_unserved_us(head), max_bytes);
         self.uplink.estimate_duration_us(ROUND_TOLERANCE * byte_count * self.count_block_copies())
     }
 
@@ -137,8 +143,7 @@ impl<S: Store> Replica<S> {
 
     /// A full link has a queue, which doubles `limit_us`, and lets a debtor that gets its share wait.
     fn is_late(&self, head: &Head, limit_us: u64) -> bool {
-        let wait_us = self.compute_wait_us(head);
-        let wait_us = wait_us.saturating_sub(self.estimate_round_us(head, wait_us));
+        let wait_us = self.compute_wait_us(head).saturating_sub(self.estimate_round_us(head));
         let has_share = || {
             head.queue_id.get_class() == Class::Batch
                 && self.mempool.get_service().has_fair_share(head.queue_id.owner)
