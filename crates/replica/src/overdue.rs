@@ -74,7 +74,11 @@ impl<S: Store> Replica<S> {
     /// A fair leader serves every other debtor once before `head`. Returns the time that this node's link
     /// allows for the part of that round which has committed while the debtor of `head` has had nothing.
     fn estimate_round_us(&self, head: &Head) -> u64 {
-        if head.queue_id.get_class() != Class::Batch {
+        let ordered_bytes = self.mempool.get_service().estimate_ordered_bytes(SECOND_US);
+        // A ledger that leaves the link nearly idle has no round to wait for.
+        if head.queue_id.get_class() != Class::Batch
+            || 2 * ROUND_TOLERANCE * ordered_bytes < self.estimate_link_capacity()
+        {
             return 0;
         }
         let max_bytes = head.work.compute_encoded_length() + QUANTUM_BYTES;

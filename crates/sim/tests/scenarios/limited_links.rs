@@ -64,6 +64,6 @@ fn small_clusters_keep_the_required_share_of_their_links() -> TestResult {
 
 #[test]
 fn a_round_over_all_debtors_may_take_longer_than_the_timeout() -> TestResult {
-    let options = LoadOptions { voter_count: 24, site_count: 1, link_mbit_s: Some(10), ..build_options() };
+    let options = LoadOptions { voter_count: 19, site_count: 1, link_mbit_s: Some(10), ..build_options() };
     options.build_cluster().check_overload(100)
 }
