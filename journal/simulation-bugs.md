@@ -75,18 +75,20 @@ The timer and the window work only together. With default settings and overload 
 | B: the first window ends once a queue spans 150 ms | 4 | 23 |
 | A and B | 0 | 23 |
 | A and B, a first window of 8 KiB | | 15; p99 at peak rose from 169 to 211 ms |
-| A with a factor of 5, B, 12 KiB (kept) | 0 | 8 to 12; p99 at peak 168 ms |
+| A with a factor of 5, B, 12 KiB | 0 | 8 to 12; p99 at peak 168 ms |
 | The same with a factor of 8; with 24 KiB; without B | | 10; 18; 15 |
+| The same, but the round counts only since the debtor's last commit, and while the ledger orders a tenth of the link (kept) | 0 | 12 |
 
 Rows from the fifth on include the limit on pulls below. Some also had a smaller detour and a lower threshold for a full link, which changed no more than the noise and were dropped.
+Without the last two conditions, three padding leaders in a row lasted into the sixth second, which `no_kept_strategy_does_lasting_damage` refuses.
 
 A node with 10 Mbit/s among peers with 25 received up to three copies of a block for each original. Votes overtook the blocks queued on its downlink, so it pulled them, which
 lengthened the queue. The longest wait in four such schedules was 3.0, 4.9, 6.3 and 4.5 s. Pulling only the first of over four absent blocks gave 2.8, 2.3, 1.6 and 2.1 s, and a limit of six
 2.8, 2.6, 5.0 and 3.4 s. No pulls while the ledger orders a quarter of the node's link left 6.1 s in one, whose downlink alone was slow.
 
-Now 1 of 15,000 ordinary schedules fails, and 6 of 716 forced overloads, from 9. Two causes remain:
+Now 2 of 15,000 ordinary schedules fail, and 5 of 716 forced overloads, from 9. Two causes remain:
 
-- With over 20 voters on 10 Mbit/s, the first second still has several view changes, because link estimates are out of date and no round has begun. Waits are then 5.0 to 5.7 s, or the rate is 8% to 15%.
+- With over 20 voters on 10 Mbit/s, the first second still has several view changes, because link estimates are out of date and no round has begun. Waits then reach 7.5 s, or the rate stays below 25%.
 - A node that has fallen behind catches up from one voter at a time, at an eighth of that voter's link while blocks flow. The ledger orders more, so the node's clients wait until the load ends.
 
 ## A fork that was none
@@ -105,9 +107,9 @@ and refuses an entry that would leave a gap. With only that change the same seed
 | `Justification` | The timeouts in the proposal must allow the block | Any quorum of timeouts may, because a voter can use its own |
 | `Progress` | Everything finishes within 5 s | Plus the backlog's bytes at the required rate, and the blocks that small settings force. The first correction, one block time per entry, hid a stall: see `missed-faults.md`. With one batch per block and 20 ms links, 200 batches took 8 s while blocks committed throughout |
 | `Progress` | A proven flag always leads to an exclusion or a refusal | Not if a motion's refusal stood at the time and was then withdrawn. The proof must be submitted again. The node may lag behind the withdrawal, so any withdrawal for that bank exempts the flag |
-| `VoteAfterTimeout` | A message is signed when it is sent | A proposal can wait in the send budget past its leader's timeout. Votes are checked as before |
+| `VoteAfterTimeout` | A message is signed when it is sent | A proposal can wait in the send budget past its leader's timeout. Proposals are checked after the poll that signs them |
 | `Throughput` | A ledger that runs when the overload starts keeps running | A liar's exclusion can halt it |
-| `Progress` | The history stops growing, and every bank's batch is owed a receipt | A faulty bank with a generated strategy submits without end, and fills its own queue. Nodes must reach the size at the start of the wait, and that bank may be refused for overload |
+| `Progress` | The history stops growing, and every bank's batch is owed a receipt | A faulty bank with a generated strategy submits without end, and fills its own queue. Only the batches that faulty banks add during the wait are exempt, and such a bank may be refused for overload |
 | `Progress` | Ledger time is that of the last entry | A block without entries advances it too |
 | `Fork` | A node's status shows only entries that some disk holds | Not between an injected failure of that append and the node's stop |
 
