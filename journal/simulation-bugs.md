@@ -91,6 +91,9 @@ Now 2 of 15,000 ordinary schedules fail, and 5 of 716 forced overloads, from 9. 
 - With over 20 voters on 10 Mbit/s, the first second still has several view changes, because link estimates are out of date and no round has begun. Waits then reach 7.5 s, or the rate stays below 25%.
 - A node that has fallen behind catches up from one voter at a time, at an eighth of that voter's link while blocks flow. The ledger orders more, so the node's clients wait until the load ends.
 
+Of 30,000 further schedules (seeds from 300,000), two fail `Throughput` and one `Progress`. In that one (316974), a large batch is still being copied to 12 members on 25 Mbit/s
+after 5 s, and three views in a row see no commit. The client's failover has made several nodes send copies at once. It is not fixed.
+
 ## A fork that was none
 
 One of 1,000,000 schedules failed `Fork`. The trace showed the same blocks on every node. A node had committed positions 9 and 10,
