@@ -96,3 +96,8 @@ no receipt in 40 s, with 77 view changes, and 22,539 operations stayed unanswere
 
 By reading, each new leader takes 5 MiB from every flooding peer, which is 3 s of its link. Limiting that was not enough. Untested
 suspects are the clients' repeats at other nodes, and the flood's delay of the acknowledgments from which a leader estimates its link.
+
+On 31 separate machines the last variant did help. With the limited refund and a burst of 256 KiB, two runs of 50 s ended in views 21 and 26 with 410,000 and 357,000
+entries, against views 84 and 56 with 198,000 and 326,000. Those counts include the flood's own batches, and about ten views of the start. It was not kept:
+with it, `excluded_members_cannot_fill_the_mempool_of_a_follower_or_the_leader` fails, because a correct follower's own batches are late. By reading, the follower is
+throttled for the copies that hostile members gave both it and the leader. A next attempt needs credit that the leader grants before a peer sends, not a debt afterwards.

@@ -81,7 +81,9 @@ impl Schedule {
         };
         let Some(voting_key) = self.cluster.find_next_voting_key(index) else { return Ok(()) };
         let (bank, proof) = (get_bank(index), self.cluster.build_proof(index));
-        let key = self.cluster.checker.model.members[&bank].voting_key.key;
+        // The accused may be a bank whose admission has not committed.
+        let Some(member) = self.cluster.checker.model.members.get(&bank) else { return Ok(()) };
+        let key = member.voting_key.key;
         if self.draw_bool(0.3) {
             self.submit_motion(MotionAction::DeclareKeyStolen {
                 bank,
