@@ -396,3 +396,9 @@ The causes were not isolated.
 3. **The repair of f empty disks slows the ledger.** It delivered 280 to 1,800 batches/s for 70 s, outages aside, with repeated view changes. Two empty disks had no such effect.
 4. **A drop of all links to 10 Mbit/s under peak load nearly stops the ledger.** It delivered 36 to 144 batches/s, with repeated view changes. The clients'
    retries shared those links. With one site at 10 Mbit/s, the full rate went on.
+
+### Repeat at 9de6db2
+
+The author of the flow control ran that check's scripts again, with a shorter list of faults, so this run is not independent. In 130 s on the same kind of machines it had
+a partition without a quorum, a pause of one site, an old and an empty disk, and a power loss of all nodes. All 259,819 batches and 25,876 reads were answered, the lab's
+checker found no violation, `meridel audit` passed, and nobody was excluded. The separate script was not run.

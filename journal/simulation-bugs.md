@@ -157,3 +157,8 @@ that eight other jobs shared. That is 10 to 15 minutes for a million on 32 cores
 
 The simulator had two bugs of its own. A turn that began on a throttled processor lasted for seconds after the fault had ended, and the simulated operator
 named hostile members without a vote in a recovery order, which the nodes rightly refused.
+
+## A million schedules with links, at 9de6db2
+
+Seeds 0 to 1,000,007 gave 143 `Throughput` and 44 `Progress` failures, and no other violation. They are not traced one by one. Seed 380749 panicked in the schedule
+generator, which replaced the key of a bank that was no member yet; it passes since that is fixed.
