@@ -40,3 +40,9 @@ The additional reports shifted the simulator's random stream, and `requests_of_e
 failed. Without them it failed too, at 1 of 12 seeds. Its crash sometimes dropped the unsynced exclusions, so the restarted voter took
 12 silent members for voters, and needed 0.4 to 2.4 s depending on its draws. That is the case of the empty disk, which has its own test.
 With one batch before the crash, and the same seed and limits, the 12 seeds need 0.38 to 0.43 s.
+
+## Another ledger at the same address
+
+The page cached entries by position. After a tunnel was moved or a devnet was created again, it showed the old entries under the new chain id.
+Five modules hold state of a ledger, and each has requests in flight. Clearing each one would leave the next cache open to the same fault, and a late
+answer could fill it again. So the page reloads when the chain id changes. The operator must then sign in again, as the other node requires anyway.

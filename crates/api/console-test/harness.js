@@ -15,7 +15,7 @@ const DESKTOP_VIEWPORT = { width: 1280, height: 800 };
 
 const [program, screenshotDirectory] = process.argv.slice(2).map((path) => resolve(path));
 
-class Cluster {
+export class Cluster {
   directory = mkdtempSync(join(tmpdir(), "meridel-console-"));
   children = [];
 

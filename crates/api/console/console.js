@@ -77,10 +77,18 @@ function renderOverview() {
   getElement("content").hidden = false;
 }
 
+/** Loading the page again drops everything of the previous ledger: entries, charts, the token and requests in flight. */
+function discardLedger() {
+  getElement("content").hidden = true;
+  location.reload();
+}
+
 async function refreshOverview() {
   const token = session.token;
   try {
-    overview = await fetchJson("v1/overview");
+    const answer = await fetchJson("v1/overview");
+    if (overview && answer.status.chain_id !== overview.status.chain_id) return discardLedger();
+    overview = answer;
     renderOverview();
     renderProblems(null);
   } catch (error) {
