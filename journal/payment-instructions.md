@@ -20,8 +20,7 @@ Judgements that could have gone the other way:
 - `TillTm` is a deadline. T2 only warns when it passes, but the schema defines it as the time until which the payment may settle.
 - `SttlmTmIndctn` is descriptive. It says that a payment was booked, which suggests a refusal, but CBPR+ forwards it from an earlier leg.
 - `SttlmAcct` is refused with every method, also `CLRG`, where the message rules forbid it.
-- A time of day with an offset is read on the value date in that offset. Taking the occurrence inside the business day instead would read
-  `23:00-05:00` as 04:00 UTC, and refuse at noon a payment that has 16 hours left.
+- A time of day with an offset was first read on the value date in that offset. That was wrong: see [business-days.md](business-days.md).
 - Two value dates refuse the file. Splitting it needs derived batch ids, and a retry through another client would have to derive the same.
 
 ## CSV columns
@@ -30,8 +29,31 @@ Judgements that could have gone the other way:
 |---|---|
 | Ignore and warn, as before | `status=cancelled` and `due date` pay at once |
 | Refuse cells that look like dates | Misses `status` and `hold` |
-| Refuse every unknown column | Breaks each export with a `Remarks` column |
-| **Refuse, unless the name ends in a descriptive word or the caller names it** | Chosen. Words, not suffixes: `paid` and `void` end in `id`. |
+| Refuse, unless the name ends in a descriptive word or the caller names it | Chosen for 0.2.0, and wrong. `Approved (yes/no)`, `Status ID` and `status_name` end in such a word, so cancelled rows were paid. |
+| A list of whole descriptive names | Still a guess: `Remarks` can hold `do not pay` |
+| **Refuse every unknown column that has a value, unless the bank declares it** | Chosen. It was first rejected because it breaks each export with a `Remarks` column. That now costs one refusal, which names all columns, and one line in `client.toml`. |
+
+Three smaller guesses went with the word list:
+
+- A first column without a name was taken for row numbers, whatever it held. It must now hold increasing whole numbers, so `x` or `CANCELLED` there
+  refuses the file. Refusing it always would break the default export of a data frame.
+- Names were compared without punctuation, so declaring `#` also ignored `%` and every column without a name. Such names now match only themselves.
+- A declared name was mapped to its synonym, and then had no effect on a column that is read. It now applies first, so an export with
+  `payment_date` and `value_date` can drop either.
+
+An unknown column that is empty is let through, since it states nothing about any row.
+
+## Quotation marks
+
+The `csv` crate never fails: it reads `"Order "A" paid"` as `Order A" paid"`, and `"12"5` as the amount 125. It has no strict mode.
+
+| Option | Result |
+|---|---|
+| Keep the inner marks | A guess. In `"a "b", c"` it would also have to guess where the cell ends. |
+| A parser of our own | A second implementation of RFC 4180 |
+| **Encode each quoted cell again, and compare it with the row as written** | Chosen. It also finds a last cell that is never closed. |
+
+The refusal carries the batch as the lenient reader built it, because an earlier release may have paid that.
 
 ## Retries across the upgrade
 

@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use clap::Args;
-use meridel_client::{Client, ClientConfig};
+use meridel_client::{BusinessTimeZone, Client, ClientConfig};
 use meridel_types::{BankId, Currency};
 
 /// Limits a read of the member list that is not the command's own work.
@@ -47,6 +47,10 @@ impl ClientArguments {
     /// Opens a client that has not read the payment key, which only `submit` needs.
     pub fn open_client(&self) -> Result<Client> {
         self.call.open_client(&ClientConfig { payment_key: None, ..ClientConfig::read(&self.config)? })
+    }
+
+    pub fn read_time_zone(&self) -> Result<BusinessTimeZone> {
+        Ok(ClientConfig::read(&self.config)?.business_time_zone.unwrap_or_default())
     }
 
     /// Opens a client for requests to one node: `--node`, else the bank's own and never another.

@@ -124,14 +124,15 @@ pub struct LookupArguments {
     client: ClientArguments,
     #[arg(value_parser = |text: &str| text.trim().to_ascii_lowercase().parse::<Uetr>())]
     uetr: Uetr,
-    /// The first day to search, in ledger time [default: 7 days ago]
+    /// The first day to search, in the configuration's business_time_zone [default: 7 days ago]
     #[arg(long, value_name = "YYYY-MM-DD")]
     since: Option<Date>,
 }
 
 pub async fn find_transfers(arguments: LookupArguments, output: &Output) -> Result<()> {
     let client = arguments.client.open_client()?;
-    let lookup = look_up_uetr(&client, arguments.uetr, arguments.since).await?;
+    let lookup =
+        look_up_uetr(&client, arguments.uetr, arguments.since, &arguments.client.read_time_zone()?).await?;
     refresh_members(&client).await;
     output.print_result(&lookup, || {
         let describe =

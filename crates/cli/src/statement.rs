@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use meridel_client::{Statement, StatementQuery};
 use meridel_iso20022::StatementFormat;
-use meridel_types::{BankId, Currency, DAY_MS, Date};
+use meridel_types::{BankId, Currency, Date};
 
 use crate::{
     connect::{ClientArguments, parse_currency, refresh_members},
@@ -22,7 +22,7 @@ pub struct StatementArguments {
     /// The currency code, such as EUR
     #[arg(long, value_name = "CODE", value_parser = parse_currency)]
     currency: Currency,
-    /// The first day, in ledger time (UTC)
+    /// The first day, in the configuration's business_time_zone
     #[arg(long, value_name = "YYYY-MM-DD")]
     from: Date,
     /// The last day [default: the first]
@@ -42,9 +42,15 @@ pub struct StatementArguments {
 pub async fn write_statement(arguments: StatementArguments, output: &Output) -> Result<()> {
     let StatementArguments { currency, from, to, format, .. } = arguments;
     let client = arguments.client.open_client()?;
-    let period_ms = from.get_start_ms()..to.unwrap_or(from).get_start_ms() + DAY_MS;
-    let query =
-        StatementQuery { bank: arguments.bank.unwrap_or(client.get_bank()), currency, period_ms, format };
+    let time_zone = arguments.client.read_time_zone()?;
+    let period_ms = time_zone.get_period_ms(from, to.unwrap_or(from));
+    let query = StatementQuery {
+        bank: arguments.bank.unwrap_or(client.get_bank()),
+        currency,
+        period_ms,
+        time_zone,
+        format,
+    };
     let file = OutputFile::open(&arguments.output)?;
     let statement = client.write_statement(&query, file.get_file()).await?;
     file.finish()?;

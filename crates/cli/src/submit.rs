@@ -81,7 +81,9 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
     let (start, bytes) = (Instant::now(), read_bounded(&arguments.file, MAX_FILE_BYTES)?);
     let config = match arguments.config.as_deref().map(ClientConfig::read).transpose() {
         Err(error) if arguments.dry_run => {
-            print_note(&format!("warning: dates are read in UTC, because {error}"));
+            print_note(&format!(
+                "warning: business_time_zone and ignore_columns do not apply, because {error}"
+            ));
             None
         }
         result => result?,
@@ -95,7 +97,12 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
             .as_ref()
             .and_then(|config| config.business_time_zone.clone())
             .unwrap_or_default(),
-        ignored_columns: arguments.ignore_column.clone(),
+        ignored_columns: config
+            .iter()
+            .flat_map(|config| &config.ignore_columns)
+            .chain(&arguments.ignore_column)
+            .cloned()
+            .collect(),
     };
     let Some(config) = config.filter(|_| !arguments.dry_run) else {
         return print_dry_run(&arguments.file, &bytes, &options, output);

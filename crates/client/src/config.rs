@@ -25,8 +25,11 @@ pub struct ClientConfig {
     /// It is sent only to the node of `bank`.
     pub operator_token: Option<PathBuf>,
     pub state_directory: Option<PathBuf>,
-    /// The zone of the value dates in payment files. The default is UTC.
+    /// The zone of the days in payment files, statements and lookups. The default is UTC.
     pub business_time_zone: Option<BusinessTimeZone>,
+    /// CSV columns that hold no instruction.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ignore_columns: Vec<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub protect_loopback: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -35,7 +35,7 @@ pub use connection::PING_REQUEST;
 pub use error::{ClientError, NodeFailure};
 pub use feed::{Feed, FeedPage};
 pub use history::HistoryReader;
-pub use meridel_iso20022::{Movement, MovementSource, list_movements};
+pub use meridel_iso20022::{BusinessTimeZone, Movement, MovementSource, list_movements};
 pub use node_table::NodeEndpoint;
 pub use read::{Balance, LedgerStatus, VerifiedRead};
 pub use statement::{Statement, StatementQuery};

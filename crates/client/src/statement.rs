@@ -2,8 +2,10 @@
 
 use std::{io::Write, ops::Range};
 
-use meridel_iso20022::{Movement, StatementFormat, StatementHeader, StatementSummary, StatementWriter};
-use meridel_types::{BankId, Currency, Date, ErrorCode, LedgerCommitment};
+use meridel_iso20022::{
+    BusinessTimeZone, Movement, StatementFormat, StatementHeader, StatementSummary, StatementWriter,
+};
+use meridel_types::{BankId, Currency, ErrorCode, LedgerCommitment};
 use serde::Serialize;
 
 use crate::{Client, ClientError, feed::list_page_movements};
@@ -12,8 +14,10 @@ use crate::{Client, ClientError, feed::list_page_movements};
 pub struct StatementQuery {
     pub bank: BankId,
     pub currency: Currency,
-    /// In ledger time.
+    /// In ledger time. [`BusinessTimeZone::get_period_ms`] returns that of whole business days.
     pub period_ms: Range<u64>,
+    /// The zone of every date and time in the statement.
+    pub time_zone: BusinessTimeZone,
     pub format: StatementFormat,
 }
 
@@ -37,8 +41,13 @@ impl Client {
         query: &StatementQuery,
         output: impl Write,
     ) -> Result<Statement, ClientError> {
-        let &StatementQuery { bank, currency, format, period_ms: Range { start: start_ms, end: end_ms } } =
-            query;
+        let &StatementQuery {
+            bank,
+            currency,
+            format,
+            ref time_zone,
+            period_ms: Range { start: start_ms, end: end_ms },
+        } = query;
         if end_ms <= start_ms {
             return Err(ClientError::Invalid(ErrorCode::Malformed.with("the period ends before it starts")));
         }
@@ -46,9 +55,9 @@ impl Client {
         let (balance, ledger) = (read.find_account(bank, currency)?.balance, read.ledger);
         if start_ms > ledger.time_ms {
             return Err(ClientError::Invalid(ErrorCode::Malformed.with(format!(
-                "the period starts on {}, but has not begun in ledger time, which is on {} (UTC)",
-                Date::from_unix_ms(start_ms),
-                Date::from_unix_ms(ledger.time_ms)
+                "the period starts on {}, but has not begun in ledger time, which is on {} ({time_zone})",
+                time_zone.get_date(start_ms),
+                time_zone.get_date(ledger.time_ms)
             ))));
         }
         let is_final = end_ms <= ledger.time_ms;
@@ -68,6 +77,7 @@ impl Client {
             start_ms,
             end_ms: last_ms + 1,
             is_final,
+            time_zone: time_zone.clone(),
         };
         let convert_error = |error: std::io::Error| ClientError::Output(error.to_string());
         let mut writer = StatementWriter::new(format, header, output).map_err(convert_error)?;

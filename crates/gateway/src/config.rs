@@ -28,6 +28,8 @@ pub(crate) struct GatewayConfig {
     pub certificate: Option<CertificateFiles>,
     /// For a gateway whose client.toml does not state it.
     business_time_zone: Option<BusinessTimeZone>,
+    /// CSV columns that hold no instruction, in addition to those of client.toml.
+    pub ignore_columns: Vec<String>,
     /// The time after acceptance from which the ledger records a batch as expired.
     pub expires_in_s: u32,
     /// How long the batch id and the report of a finished payment are remembered.
@@ -45,6 +47,7 @@ impl Default for GatewayConfig {
             read_tokens: Vec::new(),
             certificate: None,
             business_time_zone: None,
+            ignore_columns: Vec::new(),
             expires_in_s: 86_400,
             retention_days: 90,
             max_pending_payments: 10_000,

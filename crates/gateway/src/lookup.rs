@@ -1,6 +1,6 @@
 //! The search for a UETR that the gateway and `meridel lookup` share.
 
-use meridel_client::{Client, ClientError};
+use meridel_client::{BusinessTimeZone, Client, ClientError};
 use meridel_types::{BankId, BatchResult, DAY_MS, Date, EntryBody, Outcome, Receipt, Transfer, Uetr};
 use serde::Serialize;
 
@@ -51,15 +51,19 @@ fn build_match(receipt: &Receipt, transfer_index: usize) -> Option<TransferMatch
     })
 }
 
-/// Returns every transfer with `uetr` from the day `since` on, by default of the last 7 days of ledger time.
-pub async fn look_up_uetr(client: &Client, uetr: Uetr, since: Option<Date>) -> Result<Lookup, ClientError> {
+/// Returns every transfer with `uetr` from the business day `since` on, by default of the last 7 days of ledger time.
+pub async fn look_up_uetr(
+    client: &Client,
+    uetr: Uetr,
+    since: Option<Date>,
+    time_zone: &BusinessTimeZone,
+) -> Result<Lookup, ClientError> {
     let since = match since {
         Some(since) => since,
-        None => Date::from_unix_ms(
-            client.get_status().await?.ledger_time_ms.saturating_sub(DEFAULT_DAY_COUNT * DAY_MS),
-        ),
+        None => time_zone
+            .get_date(client.get_status().await?.ledger_time_ms.saturating_sub(DEFAULT_DAY_COUNT * DAY_MS)),
     };
-    let found = client.find_transfers_by_uetr(uetr, since.get_start_ms()).await?;
+    let found = client.find_transfers_by_uetr(uetr, time_zone.get_period_ms(since, since).start).await?;
     let transfers = found.iter().filter_map(|(receipt, index)| build_match(receipt, *index)).collect();
     Ok(Lookup { uetr, since, transfers })
 }

@@ -144,7 +144,7 @@ fn select_body_type(
         atomic: query.atomic.unwrap_or(false),
         encoding: encoding.map_err(|rejection: Rejection| refuse_type(&rejection.message))?,
         business_time_zone: gateway.business_time_zone.clone(),
-        ignored_columns: columns.map(str::to_owned).collect(),
+        ignored_columns: columns.map(str::to_owned).chain(gateway.ignored_columns.clone()).collect(),
     };
     let has_file_options = query.batch_id.is_some() || query.date.is_some() || query.atomic.is_some();
     match media_type.essence_str() {

@@ -11,7 +11,7 @@ use axum::{
 };
 use meridel_client::{LedgerStatus, Movement, StatementQuery};
 use meridel_iso20022::StatementFormat;
-use meridel_types::{Currency, DAY_MS, Date, Error, ErrorCode, Uetr};
+use meridel_types::{Currency, Date, Error, ErrorCode, Uetr};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::{sync::SemaphorePermit, time::Instant};
@@ -90,7 +90,11 @@ pub(crate) async fn find_transfers(
 ) -> HttpResult<Json<Lookup>> {
     let uetr: Uetr = uetr.to_ascii_lowercase().parse()?;
     let _permit = acquire_scan_permit(&gateway)?;
-    Ok(Json(look_up_uetr(&gateway.client, uetr, query.since).await.map_err(convert_client_error)?))
+    Ok(Json(
+        look_up_uetr(&gateway.client, uetr, query.since, &gateway.business_time_zone)
+            .await
+            .map_err(convert_client_error)?,
+    ))
 }
 
 /// Writes the statement to a temporary file first, so that a failure yields an error response
@@ -101,8 +105,9 @@ pub(crate) async fn get_statement(
 ) -> HttpResult<Response> {
     let PeriodQuery { currency, from, to, format } = query;
     let format = format.unwrap_or(StatementFormat::Camt053);
-    let period_ms = from.get_start_ms()..to.unwrap_or(from).get_start_ms() + DAY_MS;
-    let query = StatementQuery { bank: gateway.client.get_bank(), currency, period_ms, format };
+    let time_zone = gateway.business_time_zone.clone();
+    let period_ms = time_zone.get_period_ms(from, to.unwrap_or(from));
+    let query = StatementQuery { bank: gateway.client.get_bank(), currency, period_ms, time_zone, format };
     let _permit = acquire_scan_permit(&gateway)?;
     let file_permit = Arc::clone(&gateway.statement_permits).try_acquire_owned().map_err(|_| {
         ErrorCode::Overloaded.with(format!("{} statements are still being sent", crate::MAX_STATEMENT_COUNT))

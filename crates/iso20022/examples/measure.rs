@@ -32,8 +32,9 @@ fn write_statement(format: StatementFormat, entry_count: u64) -> io::Result<()> 
         start_ms: TEST_TIME_MS,
         end_ms: TEST_TIME_MS + DAY_MS,
         is_final: true,
+        time_zone: Default::default(),
     };
-    let mut writer = StatementWriter::new(format, header, tempfile::tempfile()?)?;
+    let mut writer = StatementWriter::new(format, header.clone(), tempfile::tempfile()?)?;
     for position in 0..entry_count {
         let source = MovementSource::Transfer {
             debtor: BankId::from_devnet_index(1),

@@ -72,7 +72,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                 eprintln!("version 2 is not validated, because {} does not exist", schema_path.display());
                 continue;
             }
-            validate_xml(&schema_path, &fixtures::write_statement(format, header, &entries)?)?;
+            validate_xml(&schema_path, &fixtures::write_statement(format, header.clone(), &entries)?)?;
         }
     }
     eprintln!("{} status reports and the statements are valid", reports.len());

@@ -5,14 +5,12 @@ use std::{
     io::{self, BufReader, BufWriter, Seek, Write},
 };
 
-use meridel_types::{BankId, Currency, Date, Hash};
+use meridel_types::{BankId, Currency, Hash};
 
 use crate::{
     Movement, MovementSource, StatementHeader, StatementSummary, format_amount,
     statement::build_input_error,
-    xml_writer::{
-        XmlWriter, format_time_in_seconds, format_transfer_reference, has_country_code, is_version_4,
-    },
+    xml_writer::{XmlWriter, convert_time, format_transfer_reference, has_country_code, is_version_4},
 };
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -69,6 +67,11 @@ fn format_magnitude(minor_units: i128, exponent: u8) -> io::Result<String> {
         )));
     }
     Ok(text)
+}
+
+/// Some importers fail on a fraction or on `Z`.
+fn format_time_in_seconds(header: &StatementHeader, time_ms: u64) -> String {
+    format!("{:.0}", convert_time(time_ms).display_with_offset(header.time_zone.get_offset(time_ms)))
 }
 
 fn write_signed_amount(xml: &mut XmlWriter, header: &StatementHeader, amount: i64) -> io::Result<()> {
@@ -157,7 +160,7 @@ impl Schema {
         movement: &Movement,
         entry_id: &str,
     ) -> io::Result<()> {
-        let time = format_time_in_seconds(movement.time_ms);
+        let time = format_time_in_seconds(header, movement.time_ms);
         xml.open_element("NtryDtls/TxDtls");
         match &movement.source {
             MovementSource::Transfer {
@@ -241,16 +244,16 @@ fn build_preamble(
     xml.open_element("BkToCstmrStmt");
     xml.open_element("GrpHdr");
     xml.write_text("MsgId", statement_id);
-    xml.write_text("CreDtTm", &format_time_in_seconds(end_ms));
+    xml.write_text("CreDtTm", &format_time_in_seconds(header, end_ms));
     xml.close_element();
     xml.open_element("Stmt");
     xml.write_text("Id", statement_id);
     // Statements of consecutive days have consecutive numbers.
-    xml.write_text("ElctrncSeqNb", &Date::from_unix_ms(start_ms).0.to_string());
-    xml.write_text("CreDtTm", &format_time_in_seconds(end_ms));
+    xml.write_text("ElctrncSeqNb", &header.time_zone.get_date(start_ms).0.to_string());
+    xml.write_text("CreDtTm", &format_time_in_seconds(header, end_ms));
     xml.open_element("FrToDt");
-    xml.write_text("FrDtTm", &format_time_in_seconds(start_ms));
-    xml.write_text("ToDtTm", &format_time_in_seconds(header.get_last_ms()));
+    xml.write_text("FrDtTm", &format_time_in_seconds(header, start_ms));
+    xml.write_text("ToDtTm", &format_time_in_seconds(header, header.get_last_ms()));
     xml.close_element();
     write_account(&mut xml, header);
     let last_code = if is_final { "CLBD" } else { "ITBD" };
@@ -261,7 +264,7 @@ fn build_preamble(
         xml.open_element("Bal");
         xml.write_text("Tp/CdOrPrtry/Cd", code);
         write_signed_amount(&mut xml, header, balance)?;
-        xml.write_text("Dt/Dt", &Date::from_unix_ms(time_ms).to_string());
+        xml.write_text("Dt/Dt", &header.time_zone.get_date(time_ms).to_string());
         xml.close_element();
     }
     write_totals(&mut xml, summary, header.exponent);
@@ -276,7 +279,8 @@ impl<W: Write> CamtWriter<W> {
 
     pub(crate) fn write_entry(&mut self, movement: &Movement) -> io::Result<()> {
         let xml = &mut self.entry_xml;
-        let (entry_id, date) = (format_entry_id(movement), Date::from_unix_ms(movement.time_ms).to_string());
+        let (entry_id, date) =
+            (format_entry_id(movement), self.header.time_zone.get_date(movement.time_ms).to_string());
         let transaction_code = match (&movement.source, movement.amount < 0) {
             (MovementSource::Transfer { .. }, true) => ["PMNT", "ICDT", "FICT"],
             (MovementSource::Transfer { .. }, false) => ["PMNT", "RCDT", "FICT"],

@@ -1,6 +1,5 @@
 //! CSV batches as spreadsheets and people save them.
 
-use csv::StringRecord;
 use meridel_types::{Date, MAX_TRANSFER_COUNT};
 
 use crate::{
@@ -8,8 +7,10 @@ use crate::{
     Rejection, SettlementWindow,
     csv_amount::{infer_decimal_mark, is_scientific_notation, is_split_amount, parse_csv_amount},
     csv_columns::{
-        OPTIONAL_COLUMNS, REQUIRED_COLUMNS, is_descriptive_column, is_read_column, normalize_column_name,
+        Column, IgnoredColumns, OPTIONAL_COLUMNS, REQUIRED_COLUMNS, check_unknown_columns,
+        list_ignored_columns,
     },
+    csv_rows::{Row, read_rows},
     directory::reject_unknown_bank,
     payment_file::{TransferList, check_batch_id, check_transfer_count, merge_value, parse_uetr},
     rejection::quote_excerpt,
@@ -21,55 +22,21 @@ const MAX_LINE_BYTES: usize = 64 << 10;
 const MAX_COLUMN_COUNT: usize = 256;
 const MAX_REPORTED_ROW_COUNT: usize = 10;
 
-struct Row {
-    /// The row number that a spreadsheet shows.
-    number: usize,
-    cells: StringRecord,
-    /// The row as written, with its quotation marks.
-    text: String,
-    /// Whether the file ends in this row, without a line break.
-    is_unterminated: bool,
-}
-
-/// Iterates over the rows that have content. `text` has only `\n` line breaks.
-fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
-    let mut reader = csv::ReaderBuilder::new()
-        .has_headers(false)
-        .flexible(true)
-        .delimiter(delimiter)
-        .from_reader(text.as_bytes());
-    let (mut number, mut cells) = (0, StringRecord::new());
-    std::iter::from_fn(move || {
-        loop {
-            let start = reader.position().byte() as usize;
-            let remainder = &text.as_bytes()[start..];
-            number += 1 + remainder.iter().take_while(|&&byte| byte == b'\n').count();
-            if !reader.read_record(&mut cells).expect("a flexible reader of UTF-8 in memory cannot fail") {
-                return None;
-            }
-            if cells.iter().any(|cell| !cell.trim().is_empty()) {
-                let end = reader.position().byte() as usize;
-                let is_unterminated = end == text.len() && !text.ends_with('\n');
-                let (cells, text) = (std::mem::take(&mut cells), text[start..end].to_owned());
-                return Some(Row { number, cells, text, is_unterminated });
-            }
-        }
-    })
-}
-
 struct Header {
     delimiter: u8,
     row: Row,
-    names: Vec<String>,
+    columns: Vec<Column>,
 }
 
 impl Header {
     /// Finds the first row that names the required columns, with any delimiter.
-    fn find(text: &str) -> Result<Self, Rejection> {
+    fn find(text: &str, ignored_columns: &IgnoredColumns) -> Result<Self, Rejection> {
         let candidates = DELIMITERS.into_iter().flat_map(|delimiter| {
             read_rows(text, delimiter).take(MAX_TITLE_ROW_COUNT + 1).map(move |row| {
-                let names = row.cells.iter().take(MAX_COLUMN_COUNT + 1).map(normalize_column_name).collect();
-                Self { delimiter, row, names }
+                let cells = row.cells.iter().take(MAX_COLUMN_COUNT + 1).enumerate();
+                let columns =
+                    cells.map(|(index, cell)| ignored_columns.classify_column(index, cell)).collect();
+                Self { delimiter, row, columns }
             })
         });
         let best = candidates.min_by_key(|header| (header.list_missing_columns().len(), header.row.number));
@@ -85,10 +52,10 @@ impl Header {
     }
 
     fn validate(&self) -> Result<(), Rejection> {
-        if self.names.len() > MAX_COLUMN_COUNT {
+        if self.columns.len() > MAX_COLUMN_COUNT {
             return Err(Reason::TooLarge.with(format!("the header has more than {MAX_COLUMN_COUNT} columns")));
         }
-        self.check_quotes(&self.row)?;
+        self.check_merged_rows(&self.row)?;
         let missing_columns = self.list_missing_columns();
         if !missing_columns.is_empty() {
             return Err(Reason::Malformed.with(format!(
@@ -96,7 +63,8 @@ impl Header {
                 missing_columns.join(", ")
             )));
         }
-        let is_repeated = |name: &&str| self.names.iter().filter(|other| other == name).count() > 1;
+        let is_repeated =
+            |&name: &_| self.columns.iter().filter(|&&column| column == Column::Read(name)).count() > 1;
         match REQUIRED_COLUMNS.into_iter().chain(OPTIONAL_COLUMNS).find(is_repeated) {
             Some(name) => Err(Reason::Malformed.with(format!("the header has the column {name} twice"))),
             None => Ok(()),
@@ -104,47 +72,15 @@ impl Header {
     }
 
     fn find_index(&self, name: &str) -> Option<usize> {
-        self.names.iter().position(|other| other == name)
+        self.columns.iter().position(|column| matches!(column, Column::Read(other) if *other == name))
     }
 
     fn find_cell<'a>(&self, row: &'a Row, name: &str) -> Option<&'a str> {
-        row.cells.get(self.find_index(name)?).map(str::trim).filter(|cell| !cell.is_empty())
+        row.find_cell(self.find_index(name)?)
     }
 
     fn get_cell<'a>(&self, row: &'a Row, name: &str) -> Result<&'a str, Rejection> {
         self.find_cell(row, name).ok_or_else(|| Reason::Malformed.with(format!("{name} is empty")))
-    }
-
-    fn list_ignored_columns(&self) -> Vec<String> {
-        let columns = std::iter::zip(&self.names, &self.row.cells);
-        columns
-            .filter(|(name, _)| !name.is_empty() && !is_read_column(name))
-            .map(|(_, cell)| cell.trim().into())
-            .collect()
-    }
-
-    /// Refuses a value in a column that is neither read nor known to hold no instruction.
-    fn check_other_columns(&self, rows: &[Row], options: &ParseOptions) -> Result<(), Rejection> {
-        for (index, (name, header_cell)) in std::iter::zip(&self.names, &self.row.cells).enumerate() {
-            let is_declared =
-                options.ignored_columns.iter().any(|other| normalize_column_name(other) == *name);
-            // A first column without a name holds row numbers.
-            let is_descriptive = is_descriptive_column(header_cell) || (index == 0 && name.is_empty());
-            if is_read_column(name) || is_declared || is_descriptive {
-                continue;
-            }
-            let has_value = |row: &&Row| row.cells.get(index).is_some_and(|cell| !cell.trim().is_empty());
-            if let Some(row) = rows.iter().find(has_value) {
-                return Err(Reason::Malformed.with(format!(
-                    "row {}: column {}, {}, is not known, and may say whether, when or how much to pay; \
-                     if it does not, remove it, or name it in --ignore-column or the ignore_columns parameter",
-                    row.number,
-                    index + 1,
-                    quote_excerpt(header_cell.trim())
-                )));
-            }
-        }
-        Ok(())
     }
 
     fn read_window(&self, rows: &[Row], options: &ParseOptions) -> Result<SettlementWindow, Rejection> {
@@ -178,7 +114,7 @@ impl Header {
     }
 
     /// Refuses a cell with several lines that look like rows, which would otherwise go unpaid.
-    fn check_quotes(&self, row: &Row) -> Result<(), Rejection> {
+    fn check_merged_rows(&self, row: &Row) -> Result<(), Rejection> {
         let is_row_like = |line: &str| line.bytes().filter(|&byte| byte == self.delimiter).count() >= 2;
         if row.cells.iter().any(|cell| cell.lines().skip(1).any(is_row_like)) {
             return Err(Reason::Malformed
@@ -219,9 +155,9 @@ impl Header {
                  quote an amount or a reference that contains the delimiter",
             );
         }
-        self.check_quotes(row)?;
+        self.check_merged_rows(row)?;
         let ends_in_amount = self.find_index("amount") == Some(row.cells.len() - 1);
-        if row.is_unterminated && ends_in_amount && row.cells.len() < self.names.len() {
+        if row.is_unterminated && ends_in_amount && row.cells.len() < self.columns.len() {
             return reject("the file ends within the row, so its amount may be truncated");
         }
         Ok(())
@@ -329,7 +265,9 @@ impl BatchReader<'_> {
         let rejections: Vec<Rejection> = rows
             .iter()
             .filter_map(|row| {
-                Some(self.read_row(row).err()?.add_location(format_args!("row {}", row.number)))
+                let rejection = self.read_row(row).err()?.add_location(format_args!("row {}", row.number));
+                // A stray quotation mark shifts the cells, and so is the cause of the row's other errors.
+                Some(row.check_quoting().err().unwrap_or(rejection))
             })
             .collect();
         let Some(first) = rejections.first() else { return Ok(()) };
@@ -355,13 +293,14 @@ pub(crate) fn parse_csv(
     directory: &Directory,
 ) -> Result<PaymentFile, Rejection> {
     // The same table must give the same batch on every platform, also with line breaks in a cell.
-    let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    // The reader would skip a second byte-order mark, which `Row::text` must not have either.
+    let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
     if let Some(index) = text.lines().position(|line| line.len() > MAX_LINE_BYTES) {
         return Err(
             Reason::TooLarge.with(format!("line {} exceeds the limit of {MAX_LINE_BYTES} bytes", index + 1))
         );
     }
-    let header = Header::find(&text)?;
+    let header = Header::find(&text, &IgnoredColumns::new(&options.ignored_columns)?)?;
     let mut all_rows = read_rows(&text, header.delimiter);
     all_rows
         .by_ref()
@@ -400,9 +339,13 @@ pub(crate) fn parse_csv(
         atomic: reader.atomic.unwrap_or(false),
         transfers,
         window: SettlementWindow::default(),
-        ignored_columns: header.list_ignored_columns(),
+        ignored_columns: list_ignored_columns(&header.row, &header.columns, &rows),
     };
     file.apply_instructions(
-        header.check_other_columns(&rows, options).and_then(|()| header.read_window(&rows, options)),
+        std::iter::once(&header.row)
+            .chain(&rows)
+            .try_for_each(Row::check_quoting)
+            .and_then(|()| check_unknown_columns(&header.row, &header.columns, &rows))
+            .and_then(|()| header.read_window(&rows, options)),
     )
 }

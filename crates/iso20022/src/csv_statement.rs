@@ -2,9 +2,13 @@
 
 use std::io::{self, Write};
 
+use jiff::tz::Offset;
 use serde::Serialize;
 
-use crate::{Movement, MovementSource, StatementHeader, format_amount, xml_writer::format_time};
+use crate::{
+    Movement, MovementSource, StatementHeader, format_amount,
+    xml_writer::{convert_time, format_time},
+};
 
 const BUFFER_BYTES: usize = 64 << 10;
 
@@ -47,15 +51,19 @@ impl<W: Write> CsvWriter<W> {
     pub(crate) fn new(header: StatementHeader, output: W) -> io::Result<Self> {
         let output = csv::WriterBuilder::new().buffer_capacity(BUFFER_BYTES).from_writer(output);
         let mut writer = Self { header, output };
-        let row = writer.build_row("opening_balance", header.start_ms, header.opening_balance);
+        let row = writer.build_row("opening_balance", writer.header.start_ms, writer.header.opening_balance);
         writer.output.serialize(row)?;
         Ok(writer)
     }
 
     fn build_row(&self, r#type: &'static str, time_ms: u64, balance: i64) -> StatementRow {
+        let time = match self.header.time_zone.get_offset(time_ms) {
+            Offset::UTC => format_time(time_ms),
+            offset => format!("{:.3}", convert_time(time_ms).display_with_offset(offset)),
+        };
         StatementRow {
             r#type,
-            time: format_time(time_ms),
+            time,
             currency: self.header.currency.to_string(),
             balance: format_amount(balance, self.header.exponent),
             ..StatementRow::default()

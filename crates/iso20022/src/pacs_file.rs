@@ -308,7 +308,7 @@ impl<'a> Message<'a> {
             original: original.clone(),
         };
         let window = Instructions::collect(self.document, self.application_header).and_then(|instructions| {
-            build_window(&instructions.time_fields, &options.business_time_zone, date)
+            build_window(&instructions.time_fields, &options.business_time_zone, self.group_header)
         });
         file.apply_instructions(window)
     }

@@ -1,20 +1,20 @@
 //! Converts the dates and times of a pacs message to a settlement window.
 
-use jiff::{
-    fmt::temporal::Pieces,
-    tz::{AmbiguousTimestamp, TimeZone},
-};
+use std::ops::Range;
+
+use jiff::{Span, civil::DateTime, fmt::temporal::Pieces, tz::TimeZone};
 use meridel_types::Date;
 
 use crate::{
-    BusinessTimeZone, Reason, Rejection, SettlementWindow,
-    pacs_elements::TimeField,
-    rejection::quote_excerpt,
-    settlement_window::{convert_date, convert_to_ms},
-    xml_reader::Element,
+    BusinessTimeZone, Reason, Rejection, SettlementWindow, pacs_elements::TimeField,
+    rejection::quote_excerpt, time_zone::convert_to_ms, xml_reader::Element, xml_writer::convert_time,
 };
 
 const CENTRAL_EUROPEAN_TIME: &str = "CET-1CEST,M3.5.0,M10.5.0/3";
+const DATE_TIME_FORM: &str = "YYYY-MM-DDThh:mm:ss with an optional UTC offset";
+const TIME_FORM: &str = "hh:mm:ss with an optional UTC offset";
+/// UTC offsets span 26 hours, so the dates of one instant differ by at most this many days.
+const MAX_DATE_DIFFERENCE: i64 = 2;
 
 fn reject_value(element: Element, text: &str, form: &str) -> Rejection {
     let cause = format!("{} is {}, expected {form}", element.get_name(), quote_excerpt(text));
@@ -29,57 +29,111 @@ pub(crate) fn read_value_date(element: Element) -> Result<Date, Rejection> {
     date.ok_or_else(|| reject_value(element, &text, "YYYY-MM-DD"))
 }
 
-/// Parses an `xs:dateTime`. `zone` applies if the text has no UTC offset.
-fn parse_date_time(text: &str, zone: &TimeZone) -> Option<AmbiguousTimestamp> {
-    // XML Schema writes the end of a day as 24:00:00.
-    let (text, day_count) = match text.split_once("T24:00:00") {
-        Some((date, rest)) => (format!("{date}T00:00:00{rest}"), 1),
-        None => (text.to_owned(), 0),
-    };
-    let pieces = Pieces::parse(&text).ok().filter(|pieces| pieces.time_zone_annotation().is_none())?;
-    let date = pieces.date().checked_add(jiff::Span::new().days(day_count)).ok()?;
-    let zone = pieces.to_numeric_offset().map_or_else(|| zone.clone(), TimeZone::fixed);
-    Some(zone.to_ambiguous_timestamp(date.to_datetime(pieces.time()?)))
+/// The Unix times that a text can mean. They differ only where the clocks change.
+#[derive(Clone, Copy)]
+struct Readings {
+    first_ms: u64,
+    last_ms: u64,
+}
+
+/// A date and time as written, and the zone in which it is read.
+struct StatedTime {
+    date_time: DateTime,
+    zone: TimeZone,
+}
+
+impl StatedTime {
+    /// Parses an `xs:dateTime`. `zone` applies if the text has no UTC offset.
+    fn parse(text: &str, zone: &TimeZone) -> Option<Self> {
+        // XML Schema writes the end of a day as 24:00:00.
+        let (text, day_count) = match text.split_once("T24:00:00") {
+            Some((date, rest)) => (format!("{date}T00:00:00{rest}"), 1),
+            None => (text.to_owned(), 0),
+        };
+        let pieces = Pieces::parse(&text).ok().filter(|pieces| pieces.time_zone_annotation().is_none())?;
+        let date = pieces.date().checked_add(Span::new().days(day_count)).ok()?;
+        let zone = pieces.to_numeric_offset().map_or_else(|| zone.clone(), TimeZone::fixed);
+        Some(Self { date_time: date.to_datetime(pieces.time()?), zone })
+    }
+
+    /// Returns the readings of this time, `day_count` days after the stated date.
+    fn get_readings(&self, day_count: i64) -> Readings {
+        let time =
+            self.zone.to_ambiguous_timestamp(self.date_time.saturating_add(Span::new().days(day_count)));
+        // A valid time fails to convert only at the end of the year 9999.
+        let [first_ms, last_ms] =
+            [time.earlier(), time.later()].map(|time| time.map_or(u64::MAX, convert_to_ms));
+        Readings { first_ms, last_ms }
+    }
+
+    /// Returns the occurrences of this time of day in `day_ms`, a business day of `business_zone`. In
+    /// another offset than the bank's, they may have another calendar date.
+    fn find_in_day(&self, day_ms: Range<u64>, business_zone: &BusinessTimeZone) -> Readings {
+        let stated = self.get_readings(0);
+        let is_local =
+            business_zone.get_offset(stated.first_ms) == self.zone.to_offset(convert_time(stated.first_ms));
+        if is_local {
+            return stated;
+        }
+        // A day of 25 hours has some times twice. One of 23 hours lacks some, which keep their stated date.
+        (-MAX_DATE_DIFFERENCE..=MAX_DATE_DIFFERENCE)
+            .map(|day_count| self.get_readings(day_count))
+            .filter(|readings| day_ms.contains(&readings.first_ms))
+            .reduce(|first, last| Readings { first_ms: first.first_ms, last_ms: last.last_ms })
+            .unwrap_or(stated)
+    }
 }
 
 struct WindowBuilder<'a> {
     window: SettlementWindow,
     zone: &'a BusinessTimeZone,
-    creation_date: Date,
+    group_header: Element<'a>,
 }
 
 impl WindowBuilder<'_> {
-    /// Without a value date, a time of day refers to the day of `CreDtTm`, and to no later day.
-    fn select_day(&mut self) -> Date {
-        self.window.value_date.unwrap_or_else(|| {
-            self.window.restrict_to_day(self.creation_date, self.zone, "SttlmTmReq on the day of CreDtTm");
-            self.creation_date
-        })
+    /// Without a value date, a time of day refers to the business day of `CreDtTm`, and to no later day.
+    fn select_day(&mut self) -> Result<Date, Rejection> {
+        if let Some(date) = self.window.value_date {
+            return Ok(date);
+        }
+        let text = self.group_header.get_text("CreDtTm")?;
+        let time = StatedTime::parse(&text, &self.zone.0).ok_or_else(|| {
+            Reason::Malformed.with(format!("CreDtTm is {}, expected {DATE_TIME_FORM}", quote_excerpt(&text)))
+        })?;
+        let date = self.zone.get_date(time.get_readings(0).last_ms);
+        self.window.restrict_to_day(date, self.zone, "SttlmTmReq on the day of CreDtTm");
+        Ok(date)
     }
 
     fn add_limit(&mut self, field: TimeField, element: Element) -> Result<(), Rejection> {
         use TimeField::*;
         let text = element.read_text()?;
-        let (date_time, form) = match field {
-            ValueDate => return Ok(()),
-            Earliest | Latest => (text.clone(), "YYYY-MM-DDThh:mm:ss with an optional UTC offset"),
-            EarliestTimeOfDay | LatestTimeOfDay | LatestCentralEuropeanTime => {
-                let day = convert_date(self.select_day());
-                (format!("{day}T{text}"), "hh:mm:ss with an optional UTC offset")
-            }
-        };
+        let is_earliest = matches!(field, Earliest | EarliestTimeOfDay);
         let zone = match field {
             LatestCentralEuropeanTime => TimeZone::posix(CENTRAL_EUROPEAN_TIME).expect("the rule is valid"),
             _ => self.zone.0.clone(),
         };
-        let time = parse_date_time(&date_time, &zone).ok_or_else(|| reject_value(element, &text, form))?;
-        let source = format_args!("{} {text}", element.get_name());
-        // A local time that a clock change repeats or skips has two readings, and both must hold.
-        // A valid time fails to convert only at the end of the year 9999.
-        if matches!(field, Earliest | EarliestTimeOfDay) {
-            self.window.restrict_earliest(time.later().map_or(u64::MAX, convert_to_ms), source);
+        let parse_time = |date_time: &str, form| {
+            StatedTime::parse(date_time, &zone).ok_or_else(|| reject_value(element, &text, form))
+        };
+        let mut source = format!("{} {text}", element.get_name());
+        let readings = match field {
+            ValueDate => return Ok(()),
+            Earliest | Latest => parse_time(&text, DATE_TIME_FORM)?.get_readings(0),
+            EarliestTimeOfDay | LatestTimeOfDay | LatestCentralEuropeanTime => {
+                let date = self.select_day()?;
+                source += &format!(" on {date} ({})", self.zone);
+                // The bank's midnight starts the day as an earliest time, and ends it as a latest one.
+                let (day_ms, shift_ms) = (self.zone.get_period_ms(date, date), u64::from(!is_earliest));
+                parse_time(&format!("{date}T{text}"), TIME_FORM)?
+                    .find_in_day(day_ms.start + shift_ms..day_ms.end + shift_ms, self.zone)
+            }
+        };
+        // Every reading must hold.
+        if is_earliest {
+            self.window.restrict_earliest(readings.last_ms, source);
         } else {
-            self.window.restrict_latest(time.earlier().map_or(u64::MAX, convert_to_ms), source);
+            self.window.restrict_latest(readings.first_ms, source);
         }
         Ok(())
     }
@@ -88,9 +142,9 @@ impl WindowBuilder<'_> {
 pub(crate) fn build_window(
     time_fields: &[(TimeField, Element)],
     zone: &BusinessTimeZone,
-    creation_date: Date,
+    group_header: Element,
 ) -> Result<SettlementWindow, Rejection> {
-    let mut builder = WindowBuilder { window: SettlementWindow::default(), zone, creation_date };
+    let mut builder = WindowBuilder { window: SettlementWindow::default(), zone, group_header };
     for &(_, element) in time_fields.iter().filter(|(field, _)| *field == TimeField::ValueDate) {
         builder.window.add_value_date(read_value_date(element)?, zone, element.get_name());
     }

@@ -94,7 +94,7 @@ pub struct PaymentFile {
     pub debtor: Option<BankName>,
     pub atomic: bool,
     pub transfers: Vec<FileTransfer>,
-    /// The CSV columns that only describe the payments, or that the caller declared as such.
+    /// The CSV columns that are not read: those that the caller declared, and unknown ones that are empty.
     pub ignored_columns: Vec<String>,
     #[serde(skip_serializing_if = "SettlementWindow::is_unrestricted")]
     pub window: SettlementWindow,

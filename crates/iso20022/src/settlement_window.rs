@@ -1,74 +1,11 @@
 //! The ledger times at which a file allows its batch to settle.
 
-use std::{fmt, str::FromStr};
+use std::fmt;
 
-use jiff::{Timestamp, civil, tz::TimeZone};
 use meridel_types::{DAY_MS, Date};
 use serde::{Deserialize, Serialize};
 
-use crate::{Reason, Rejection, rejection::quote_excerpt, xml_writer::format_time};
-
-/// The time zone of a bank's value dates, and of its times without a UTC offset. The default is UTC.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct BusinessTimeZone(pub(crate) TimeZone);
-
-impl Default for BusinessTimeZone {
-    fn default() -> Self {
-        Self(TimeZone::UTC)
-    }
-}
-
-impl FromStr for BusinessTimeZone {
-    type Err = String;
-
-    fn from_str(name: &str) -> Result<Self, String> {
-        TimeZone::get(name).ok().filter(|zone| !zone.is_unknown()).map(Self).ok_or_else(|| {
-            format!("the time zone is {}, expected an IANA name such as Europe/Berlin", quote_excerpt(name))
-        })
-    }
-}
-
-impl fmt::Display for BusinessTimeZone {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(self.0.iana_name().unwrap_or("UTC"))
-    }
-}
-
-impl TryFrom<String> for BusinessTimeZone {
-    type Error = String;
-
-    fn try_from(name: String) -> Result<Self, String> {
-        name.parse()
-    }
-}
-
-impl From<BusinessTimeZone> for String {
-    fn from(zone: BusinessTimeZone) -> Self {
-        zone.to_string()
-    }
-}
-
-impl BusinessTimeZone {
-    /// Returns the first and the last millisecond of `date`.
-    fn get_day_bounds_ms(&self, date: Date) -> (u64, u64) {
-        let get_start_ms = |date: civil::Date| {
-            let start = date.to_zoned(self.0.clone()).expect("a Date is far inside the range of jiff");
-            convert_to_ms(start.timestamp())
-        };
-        let day = convert_date(date);
-        (get_start_ms(day), get_start_ms(day.saturating_add(jiff::Span::new().days(1))).saturating_sub(1))
-    }
-}
-
-pub(crate) fn convert_date(date: Date) -> civil::Date {
-    civil::date(1970, 1, 1).saturating_add(jiff::Span::new().days(date.0))
-}
-
-/// Returns Unix time, or zero for an earlier time.
-pub(crate) fn convert_to_ms(time: Timestamp) -> u64 {
-    time.as_millisecond().try_into().unwrap_or(0)
-}
+use crate::{BusinessTimeZone, Reason, Rejection, xml_writer::format_time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct TimeLimit {
@@ -171,7 +108,8 @@ impl SettlementWindow {
     }
 
     pub(crate) fn restrict_to_day(&mut self, date: Date, zone: &BusinessTimeZone, field_name: &str) {
-        let (first_ms, last_ms) = zone.get_day_bounds_ms(date);
+        let day_ms = zone.get_period_ms(date, date);
+        let (first_ms, last_ms) = (day_ms.start, day_ms.end.saturating_sub(1));
         let ends_with_day = self.ends_with_day || last_ms < self.get_latest_ms();
         self.restrict_earliest(first_ms, format_args!("{field_name} {date} ({zone})"));
         self.restrict_latest(last_ms, format_args!("{field_name} {date} ({zone})"));

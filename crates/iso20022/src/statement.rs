@@ -9,7 +9,7 @@ use meridel_types::{BankId, Currency, Hash};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Movement,
+    BusinessTimeZone, Movement,
     camt053::{CamtWriter, VERSION_2, VERSION_8},
     csv_statement::CsvWriter,
 };
@@ -38,7 +38,7 @@ impl FromStr for StatementFormat {
 }
 
 /// The account and the period. With the movements, it determines every byte of a statement.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StatementHeader {
     pub chain_id: Hash,
     pub bank: BankId,
@@ -52,6 +52,8 @@ pub struct StatementHeader {
     pub end_ms: u64,
     /// False if the period is still open, and `end_ms` only follows the current ledger time.
     pub is_final: bool,
+    /// The zone of every date and time in the statement.
+    pub time_zone: BusinessTimeZone,
 }
 
 impl StatementHeader {
@@ -94,9 +96,13 @@ impl<W: Write> StatementWriter<W> {
             return Err(build_input_error(format!("end_ms {end_ms} is before start_ms {start_ms}")));
         }
         let backend = match format {
-            StatementFormat::Camt053 => Backend::Camt053(CamtWriter::new(&VERSION_8, header, output)?),
-            StatementFormat::Camt053v2 => Backend::Camt053(CamtWriter::new(&VERSION_2, header, output)?),
-            StatementFormat::Csv => Backend::Csv(Box::new(CsvWriter::new(header, output)?)),
+            StatementFormat::Camt053 => {
+                Backend::Camt053(CamtWriter::new(&VERSION_8, header.clone(), output)?)
+            }
+            StatementFormat::Camt053v2 => {
+                Backend::Camt053(CamtWriter::new(&VERSION_2, header.clone(), output)?)
+            }
+            StatementFormat::Csv => Backend::Csv(Box::new(CsvWriter::new(header.clone(), output)?)),
         };
         let summary = StatementSummary {
             opening_balance,

@@ -113,7 +113,7 @@ pub(crate) fn is_version_4(uetr: &Uetr) -> bool {
 }
 
 /// Saturates in the year 9999.
-fn convert_time(time_ms: u64) -> jiff::Timestamp {
+pub(crate) fn convert_time(time_ms: u64) -> jiff::Timestamp {
     let time =
         i64::try_from(time_ms).ok().and_then(|time_ms| jiff::Timestamp::from_millisecond(time_ms).ok());
     time.unwrap_or(jiff::Timestamp::MAX)
@@ -122,11 +122,6 @@ fn convert_time(time_ms: u64) -> jiff::Timestamp {
 /// Formats Unix time as UTC with milliseconds.
 pub(crate) fn format_time(time_ms: u64) -> String {
     format!("{:.3}", convert_time(time_ms))
-}
-
-/// For statements, because some importers fail on a fraction or on `Z`.
-pub(crate) fn format_time_in_seconds(time_ms: u64) -> String {
-    format!("{:.0}", convert_time(time_ms).display_with_offset(jiff::tz::Offset::UTC))
 }
 
 /// Returns the ledger's name of a transfer, as both pacs.002 and camt.053 give it.

@@ -1,4 +1,4 @@
-use meridel_client::{Client, ClientError, StatementQuery};
+use meridel_client::{BusinessTimeZone, Client, ClientError, StatementQuery};
 use meridel_types::{
     api::{Request, Response},
     testing::{TEST_BALANCE, TEST_TIME_MS, get_euro},
@@ -117,6 +117,7 @@ async fn consecutive_statements_add_up_to_the_balance() {
             bank: get_bank(1),
             currency: get_euro(),
             period_ms: TEST_TIME_MS + 1000 * seconds.start..TEST_TIME_MS + 1000 * seconds.end,
+            time_zone: BusinessTimeZone::default(),
             format: meridel_iso20022::StatementFormat::Csv,
         };
         let statement = client.write_statement(&query, std::io::sink()).await.unwrap();
@@ -129,6 +130,7 @@ async fn consecutive_statements_add_up_to_the_balance() {
         bank: get_bank(1),
         currency: get_euro(),
         period_ms: TEST_TIME_MS + DAY_MS..TEST_TIME_MS + 2 * DAY_MS,
+        time_zone: BusinessTimeZone::default(),
         format: meridel_iso20022::StatementFormat::Camt053,
     };
     let error = client.write_statement(&query, std::io::sink()).await.unwrap_err();

@@ -1,5 +1,6 @@
 //! Real gateway processes in front of real nodes. This program is also each of them.
 
+mod bank_settings;
 mod crashes;
 mod damage;
 mod delayed_copies;
@@ -38,6 +39,8 @@ fn list_tests() -> Vec<Trial> {
         .into_iter()
         .map(|trial| trial.with_ignored_flag(true));
     let mut trials = build_trials![
+        bank_settings::ignored_columns_of_both_configurations_and_the_request_add_up,
+        bank_settings::limits_and_statements_follow_the_business_day,
         requests::creditor_reconciles_payments_in_every_format,
         requests::repeated_payment_settles_once_under_any_message_id,
         requests::concurrent_messages_with_one_uetr_settle_once,

@@ -25,7 +25,11 @@ pub fn creditor_reconciles_payments_in_every_format() {
 
     let csv = "\u{feff}creditor;currency;amount;memo\r\nB002ZZT0;EUR;12,50;x\r\n";
     let report = debtor
-        .post_payment(&format!("batch_id=C&date={}", get_date()), "text/csv; charset=utf-8", csv)
+        .post_payment(
+            &format!("batch_id=C&date={}&ignore_columns=memo", get_date()),
+            "text/csv; charset=utf-8",
+            csv,
+        )
         .to_json();
     assert_eq!((&report["status"], &report["ignored_columns"]), (&json!("settled"), &json!(["memo"])));
     let transfers: Vec<_> = (10..10_010).map(|number| (number, 1)).collect();

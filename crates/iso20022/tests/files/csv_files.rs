@@ -224,7 +224,7 @@ fn names_the_cause_of_undecodable_bytes() {
 fn batch_id_and_date_come_from_columns_or_the_caller() {
     let parse = |cells: &str, options: &ParseOptions| {
         let text = format!(
-            "Batch ID,Date,Atomic,Amount,Currency,Creditor,Note\n{cells},1,EUR,B002ZZT0,x\n,,,2,EUR,B002ZZT0,\n"
+            "Batch ID,Date,Atomic,Amount,Currency,Creditor,Note\n{cells},1,EUR,B002ZZT0,\n,,,2,EUR,B002ZZT0,\n"
         );
         parse_payment_file(text.as_bytes(), options, &Directory::without_ledger())
     };

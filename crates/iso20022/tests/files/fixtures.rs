@@ -77,6 +77,7 @@ pub fn build_header() -> StatementHeader {
         start_ms,
         end_ms: start_ms + DAY_MS,
         is_final: true,
+        time_zone: Default::default(),
     }
 }
 
@@ -86,7 +87,7 @@ pub fn write_statement(
     entries: &[Entry],
 ) -> io::Result<String> {
     let mut output = Vec::new();
-    let mut writer = StatementWriter::new(format, header, &mut output)?;
+    let mut writer = StatementWriter::new(format, header.clone(), &mut output)?;
     for (position, entry) in std::iter::zip(0.., entries) {
         list_movements(header.bank, position, entry)
             .iter()

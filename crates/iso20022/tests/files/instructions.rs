@@ -1,6 +1,6 @@
-//! Every element and column is read, known to be descriptive, or a cause of refusal.
+//! Every element is read, known to be descriptive, or a cause of refusal.
 
-use meridel_iso20022::{Directory, ParseOptions, Reason, parse_payment_file};
+use meridel_iso20022::Reason;
 
 use crate::{PACS009, assert_rejected, build_envelope, insert_elements, parse_xml, replace_first};
 
@@ -68,27 +68,6 @@ fn descriptive_elements_change_nothing() {
         <UndrlygFICdtTrf><IntrBkSttlmDt>2020-01-01</IntrBkSttlmDt></UndrlygFICdtTrf>\
         <SplmtryData><Envlp><Any/></Envlp></SplmtryData>";
     assert_eq!(parse_xml(insert_elements("<BtchBookg>true</BtchBookg>", elements)), parse_xml(PACS009));
-}
-
-#[test]
-fn refuses_a_value_in_an_unclassified_column() {
-    for name in
-        ["Status", "hold", "Due date", "not_before", "Fee", "amount_usd", "Paid", "void", "Priority", ""]
-    {
-        assert_rejected(
-            parse_xml(build_csv(name, "x")),
-            Reason::Malformed,
-            &format!("row 2: column 6, {name:?},"),
-        );
-        assert!(parse_xml(build_csv(name, " ")).is_ok(), "{name}");
-    }
-    for name in ["Note", "Creditor name", "cost_center", "invoiceNo", "Customer ID", "Address 2"] {
-        assert_eq!(parse_xml(build_csv(name, "x")).unwrap().ignored_columns, [name]);
-    }
-    let options = ParseOptions { ignored_columns: vec!["due_date".into()], ..ParseOptions::default() };
-    let file =
-        parse_payment_file(build_csv("Due date", "x").as_bytes(), &options, &Directory::without_ledger());
-    assert_eq!(file.unwrap().ignored_columns, ["Due date"]);
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Tests through the public interface.
 
 mod amounts;
+mod csv_columns;
 mod csv_files;
+mod csv_quoting;
 mod encodings;
 mod fixtures;
 mod instructions;

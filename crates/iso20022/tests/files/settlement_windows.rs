@@ -101,9 +101,81 @@ fn every_time_request_narrows_the_value_date() {
 }
 
 #[test]
-fn a_time_without_a_value_date_is_on_the_day_of_creation() {
-    let file = parse_xml(insert_elements("", "<SttlmTmReq><FrTm>18:00:00Z</FrTm></SttlmTmReq>")).unwrap();
-    assert_window(&file, "2027-01-08T18:00Z", "2027-01-08T23:59:59.999Z", "DT01");
+fn a_time_of_day_is_the_same_instant_in_every_offset() {
+    let offsets = [-12 * 60, -8 * 60, 0, 60, 5 * 60 + 45, 13 * 60, 14 * 60];
+    for zone in
+        ["Pacific/Auckland", "America/Los_Angeles", "Pacific/Kiritimati", "Etc/GMT+12", "Asia/Kolkata", "UTC"]
+    {
+        let date = "2027-01-11".parse().unwrap();
+        let day_ms = zone.parse::<BusinessTimeZone>().unwrap().get_period_ms(date, date);
+        for (time_ms, offset_min) in (day_ms.start + 1000..day_ms.end)
+            .step_by(30 * 60_000)
+            .flat_map(|time_ms| offsets.map(|offset_min| (time_ms, offset_min)))
+        {
+            let offset = jiff::tz::Offset::from_seconds(60 * offset_min).unwrap();
+            let text = jiff::Timestamp::from_millisecond(time_ms as i64)
+                .unwrap()
+                .display_with_offset(offset)
+                .to_string();
+            let time = text.split_once('T').unwrap().1;
+            for name in ["TillTm", "RjctTm", "CLSTm"] {
+                let message = build_time_request(&format!("<FrTm>{time}</FrTm><{name}>{time}</{name}>"));
+                let window = parse_in_zone(&message, zone).unwrap().window;
+                assert_eq!([window.get_earliest_ms(), window.get_latest_ms()], [time_ms; 2], "{zone} {text}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_time_of_day_lies_inside_the_value_date() {
+    for (zone, date, times, earliest, latest, late_code) in [
+        ("Pacific/Auckland", "01-11", "<RjctTm>21:00:00Z</RjctTm>", "01-10T11:00", "01-10T21:00", "TM01"),
+        (
+            "Pacific/Auckland",
+            "01-11",
+            "<FrTm>20:00:00Z</FrTm><TillTm>04:00:00Z</TillTm>",
+            "01-10T20:00",
+            "01-11T04:00",
+            "TM01",
+        ),
+        ("America/Los_Angeles", "01-11", "<RjctTm>01:00:00Z</RjctTm>", "01-11T08:00", "01-12T01:00", "TM01"),
+        // The bank's midnight starts or ends the day.
+        (
+            "America/Los_Angeles",
+            "01-11",
+            "<FrTm>08:00:00Z</FrTm><RjctTm>08:00:00Z</RjctTm>",
+            "01-11T08:00",
+            "01-12T07:59:59.999",
+            "DT01",
+        ),
+        // A day of 25 hours has 22:30 UTC twice, but 23:30 in the bank's own offset once.
+        ("Europe/Berlin", "10-31", "<RjctTm>22:30:00Z</RjctTm>", "10-30T22:00", "10-30T22:30", "TM01"),
+        ("Europe/Berlin", "10-31", "<FrTm>22:30:00Z</FrTm>", "10-31T22:30", "10-31T22:59:59.999", "DT01"),
+        ("Europe/Berlin", "10-31", "<RjctTm>23:30:00+01:00</RjctTm>", "10-30T22:00", "10-31T22:30", "TM01"),
+        // A day of 23 hours does not have it.
+        ("Europe/Berlin", "03-28", "<RjctTm>22:30:00Z</RjctTm>", "03-27T23:00", "03-28T21:59:59.999", "DT01"),
+    ] {
+        let file = parse_in_zone(&build_time_request(times).replace("01-11", date), zone).unwrap();
+        assert_window(&file, &format!("2027-{earliest}Z"), &format!("2027-{latest}Z"), late_code);
+    }
+}
+
+#[test]
+fn a_time_without_a_value_date_is_on_the_business_day_of_creation() {
+    let message = insert_elements("", "<SttlmTmReq><FrTm>22:00:00Z</FrTm></SttlmTmReq>");
+    for (zone, creation_time, latest) in [
+        ("UTC", "2027-01-08T09:00:00Z", "2027-01-08T23:59:59.999Z"),
+        ("Pacific/Auckland", "2027-01-08T21:00:00Z", "2027-01-09T10:59:59.999Z"),
+        ("Pacific/Auckland", "2027-01-09T10:00:00+13:00", "2027-01-09T10:59:59.999Z"),
+        ("Pacific/Auckland", "2027-01-09T10:00:00", "2027-01-09T10:59:59.999Z"),
+        ("America/Los_Angeles", "2027-01-09T01:00:00Z", "2027-01-09T07:59:59.999Z"),
+    ] {
+        let message = crate::replace_first(&message, "2027-01-08T23:30:00-05:00", creation_time);
+        let file = parse_in_zone(&message, zone).unwrap();
+        assert_window(&file, "2027-01-08T22:00Z", latest, "DT01");
+        assert_eq!(file.date.to_string(), creation_time[..10]);
+    }
 }
 
 #[test]

@@ -1,4 +1,5 @@
 use meridel_iso20022::{
+    BusinessTimeZone,
     StatementFormat::{Camt053, Camt053v2, Csv},
     StatementHeader,
 };
@@ -68,7 +69,7 @@ fn version_2_has_the_same_entries_in_its_own_elements() {
 #[test]
 fn an_open_period_has_an_interim_balance_and_its_own_id() {
     let interim_header = StatementHeader { is_final: false, ..build_header() };
-    let [closed, open] = [build_header(), interim_header]
+    let [closed, open] = [build_header(), interim_header.clone()]
         .map(|header| write_statement(Camt053, header, &build_entries()).unwrap());
     assert_eq!(select_texts(&closed, "CdOrPrtry/Cd"), ["OPBD", "CLBD"]);
     assert_eq!(select_texts(&open, "CdOrPrtry/Cd"), ["OPBD", "ITBD"]);
@@ -99,6 +100,44 @@ fn csv_has_a_running_balance_and_no_formula() {
     assert_eq!(select_column("batch_id")[1], "'-out");
     assert_eq!(select_column("reference")[1], "INV-1");
     assert!(select_column("reference")[2].starts_with("'=1+1;'@SUM(A1) <b>"));
+}
+
+#[test]
+fn dates_and_times_are_those_of_the_business_time_zone() {
+    for (zone, date, entry_time, start_time, last_time) in [
+        ("Europe/Berlin", "2027-01-09", "2027-01-09T00:01:00+01:00", "00:00:00+01:00", "23:59:59+01:00"),
+        ("Europe/Berlin", "2027-03-28", "2027-03-28T23:30:00+02:00", "00:00:00+01:00", "23:59:59+02:00"),
+        (
+            "America/Los_Angeles",
+            "2027-01-09",
+            "2027-01-09T23:00:00-08:00",
+            "00:00:00-08:00",
+            "23:59:59-08:00",
+        ),
+    ] {
+        let (time_zone, day) = (zone.parse::<BusinessTimeZone>().unwrap(), date.parse().unwrap());
+        let period_ms = time_zone.get_period_ms(day, day);
+        let header =
+            StatementHeader { start_ms: period_ms.start, end_ms: period_ms.end, time_zone, ..build_header() };
+        let mut entries = build_entries();
+        let time_ms = entry_time.parse::<jiff::Timestamp>().unwrap().as_millisecond() as u64;
+        entries.iter_mut().for_each(|entry| entry.time_ms = time_ms);
+        for format in [Camt053, Camt053v2] {
+            let xml = write_statement(format, header.clone(), &entries).unwrap();
+            assert_eq!(select_texts(&xml, "ValDt/Dt"), [date; 5]);
+            assert_eq!(select_texts(&xml, "BookgDt/Dt"), [date; 5]);
+            assert_eq!(select_texts(&xml, "Bal/Dt/Dt"), [date; 2]);
+            assert_eq!(select_texts(&xml, "TxDtTm"), [entry_time; 5]);
+            assert_eq!(select_texts(&xml, "FrDtTm"), [format!("{date}T{start_time}")]);
+            assert_eq!(select_texts(&xml, "ToDtTm"), [format!("{date}T{last_time}")]);
+            assert_eq!(select_texts(&xml, "ElctrncSeqNb"), [day.0.to_string()]);
+        }
+        let (csv, (time, offset)) =
+            (write_statement(Csv, header, &entries).unwrap(), entry_time.split_at(19));
+        assert!(csv.contains(&format!("\ndebit,{time}.000{offset},")), "{csv}");
+    }
+    let csv = write_statement(Csv, build_header(), &[]).unwrap();
+    assert!(csv.contains("\nopening_balance,2027-01-01T00:00:00.000Z,"), "{csv}");
 }
 
 #[test]

@@ -1,0 +1,76 @@
+//! Splits CSV text into rows and cells.
+
+use csv::StringRecord;
+
+use crate::{Reason, Rejection, rejection::quote_excerpt};
+
+pub(crate) struct Row {
+    /// The row number that a spreadsheet shows.
+    pub number: usize,
+    pub cells: StringRecord,
+    /// The row as written, with its quotation marks.
+    pub text: String,
+    /// Whether the file ends in this row, without a line break.
+    pub is_unterminated: bool,
+}
+
+impl Row {
+    /// Returns the trimmed cell, unless it is blank.
+    pub(crate) fn find_cell(&self, index: usize) -> Option<&str> {
+        self.cells.get(index).map(str::trim).filter(|cell| !cell.is_empty())
+    }
+
+    /// Refuses a quoted cell that RFC 4180 does not allow, from which the reader drops quotation marks.
+    pub(crate) fn check_quoting(&self) -> Result<(), Rejection> {
+        let mut remainder = self.text.trim_start_matches('\n');
+        for (index, cell) in self.cells.iter().enumerate() {
+            let byte_count = measure_written_cell(remainder, cell).ok_or_else(|| {
+                Reason::Malformed.with(format!(
+                    "row {}: a quotation mark is not closed at the end of column {}: {}; \
+                     enclose the whole cell in quotation marks, and double each one inside it",
+                    self.number,
+                    index + 1,
+                    quote_excerpt(remainder.trim_end())
+                ))
+            })?;
+            remainder = remainder.get(byte_count + 1..).unwrap_or_default();
+        }
+        Ok(())
+    }
+}
+
+/// Returns the length of `cell` as it is written at the start of `text`, or `None` if `text` is not
+/// its exact encoding. White space may follow the closing quotation mark.
+fn measure_written_cell(text: &str, cell: &str) -> Option<usize> {
+    let Some(quoted_text) = text.strip_prefix('"') else { return Some(cell.len()) };
+    let content = cell.trim_end();
+    let suffix = quoted_text.strip_prefix(&content.replace('"', "\"\""))?;
+    let (closing, remainder) = suffix.split_at_checked(cell.len() - content.len() + 1)?;
+    (closing.trim() == "\"").then_some(text.len() - remainder.len())
+}
+
+/// Iterates over the rows that have content. `text` has only `\n` line breaks.
+pub(crate) fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
+    let mut reader = csv::ReaderBuilder::new()
+        .has_headers(false)
+        .flexible(true)
+        .delimiter(delimiter)
+        .from_reader(text.as_bytes());
+    let (mut number, mut cells) = (0, StringRecord::new());
+    std::iter::from_fn(move || {
+        loop {
+            let start = reader.position().byte() as usize;
+            let remainder = &text.as_bytes()[start..];
+            number += 1 + remainder.iter().take_while(|&&byte| byte == b'\n').count();
+            if !reader.read_record(&mut cells).expect("a flexible reader of UTF-8 in memory cannot fail") {
+                return None;
+            }
+            if cells.iter().any(|cell| !cell.trim().is_empty()) {
+                let end = reader.position().byte() as usize;
+                let is_unterminated = end == text.len() && !text.ends_with('\n');
+                let (cells, text) = (std::mem::take(&mut cells), text[start..end].to_owned());
+                return Some(Row { number, cells, text, is_unterminated });
+            }
+        }
+    })
+}

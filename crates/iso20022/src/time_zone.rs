@@ -1,0 +1,90 @@
+//! A bank's business days.
+
+use std::{fmt, ops::Range, str::FromStr};
+
+use jiff::{
+    Timestamp, civil,
+    tz::{Offset, TimeZone, TimeZoneDatabase},
+};
+use meridel_types::Date;
+use serde::{Deserialize, Serialize};
+
+use crate::{rejection::quote_excerpt, xml_writer::convert_time};
+
+/// The time zone of a bank's value dates and statements, and of its times without a UTC offset. The default is UTC.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct BusinessTimeZone(pub(crate) TimeZone);
+
+impl Default for BusinessTimeZone {
+    fn default() -> Self {
+        Self(TimeZone::UTC)
+    }
+}
+
+impl FromStr for BusinessTimeZone {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        // The host's database may be older or lack names, and a day must be the same on every host.
+        TimeZoneDatabase::bundled().get(name).ok().filter(|zone| !zone.is_unknown()).map(Self).ok_or_else(
+            || {
+                format!(
+                    "the time zone is {}, expected an IANA name such as Europe/Berlin",
+                    quote_excerpt(name)
+                )
+            },
+        )
+    }
+}
+
+impl fmt::Display for BusinessTimeZone {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.0.iana_name().unwrap_or("UTC"))
+    }
+}
+
+impl TryFrom<String> for BusinessTimeZone {
+    type Error = String;
+
+    fn try_from(name: String) -> Result<Self, String> {
+        name.parse()
+    }
+}
+
+impl From<BusinessTimeZone> for String {
+    fn from(zone: BusinessTimeZone) -> Self {
+        zone.to_string()
+    }
+}
+
+impl BusinessTimeZone {
+    /// Returns the Unix times from the start of `first_date` to the end of `last_date`.
+    pub fn get_period_ms(&self, first_date: Date, last_date: Date) -> Range<u64> {
+        let get_start_ms = |date: civil::Date| {
+            let start = date.to_zoned(self.0.clone()).expect("a Date is far inside the range of jiff");
+            convert_to_ms(start.timestamp())
+        };
+        let end_date = convert_date(last_date).saturating_add(jiff::Span::new().days(1));
+        get_start_ms(convert_date(first_date))..get_start_ms(end_date)
+    }
+
+    /// Returns the business day of a Unix time.
+    pub fn get_date(&self, time_ms: u64) -> Date {
+        let offset_ms = 1000 * i64::from(self.get_offset(time_ms).seconds());
+        Date::from_unix_ms(time_ms.saturating_add_signed(offset_ms))
+    }
+
+    pub(crate) fn get_offset(&self, time_ms: u64) -> Offset {
+        self.0.to_offset(convert_time(time_ms))
+    }
+}
+
+fn convert_date(date: Date) -> civil::Date {
+    civil::date(1970, 1, 1).saturating_add(jiff::Span::new().days(date.0))
+}
+
+/// Returns Unix time, or zero for an earlier time.
+pub(crate) fn convert_to_ms(time: Timestamp) -> u64 {
+    time.as_millisecond().try_into().unwrap_or(0)
+}
