@@ -98,10 +98,19 @@ pub fn validate_motion(motion: &Motion, scheme: SignatureScheme) -> Result<(), E
     }
 }
 
-/// What the duplicate table says about a batch that is not a retry.
+/// The treatment of a retry whose id another batch took while ledger time was ahead.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DisplacedRetries {
+    Refuse,
+    /// Release 0.2.0 ordered them, so a certified block can hold one.
+    RecordAsConflict,
+}
+
+/// What the duplicate table says about a batch that can be ordered.
 pub(crate) struct NewBatch {
-    /// The record of another batch with the same id, which makes this one a conflict.
-    pub conflicting: Option<BatchRecord>,
+    /// The record of another batch with the same id. If it is live, this batch is a conflict.
+    pub previous: Option<BatchRecord>,
+    pub is_displaced_retry: bool,
 }
 
 impl Ledger {
@@ -116,7 +125,9 @@ impl Ledger {
         index: &I,
     ) -> Result<Result<(), Unorderable>, I::Error> {
         Ok(match item {
-            Item::Batch(batch) => self.check_batch(batch, time_ms, index)?.map(drop),
+            Item::Batch(batch) => {
+                self.check_batch(batch, time_ms, index, DisplacedRetries::Refuse)?.map(drop)
+            }
             Item::Proof(proof) => self.check_proof(proof),
             Item::Motion(signed) => self.check_motion(signed, time_ms),
         })
@@ -144,6 +155,7 @@ impl Ledger {
         batch: &SignedBatch,
         time_ms: u64,
         index: &I,
+        displaced_retries: DisplacedRetries,
     ) -> Result<Result<NewBatch, Unorderable>, I::Error> {
         if let Err(error) = self.validate_batch(batch) {
             return Ok(Err(error.into()));
@@ -151,12 +163,17 @@ impl Ledger {
         let find_live_record =
             |key| Ok(index.find_batch_record(&key)?.filter(|record| record.is_live(time_ms)));
         let content_key = BatchKey::from_content(batch);
-        let id_record = find_live_record(batch.get_id_key())?;
-        let original = match id_record {
-            Some(record) if record.content_key != content_key => find_live_record(content_key)?,
-            _ => id_record,
+        let previous = index.find_batch_record(&batch.get_id_key())?;
+        let (original, displaced) = match previous.filter(|record| record.is_live(time_ms)) {
+            Some(record) if record.content_key != content_key => (
+                find_live_record(content_key)?,
+                find_live_record(BatchKey::from_displaced_content(content_key))?,
+            ),
+            id_record => (id_record, None),
         };
-        if let Some(BatchRecord { position, .. }) = original {
+        // If both exist, `original` is the conflict as which the retry was recorded.
+        let refused = displaced.filter(|_| displaced_retries == DisplacedRetries::Refuse);
+        if let Some(BatchRecord { position, .. }) = refused.or(original) {
             return Ok(Err(Unorderable::Duplicate { position }));
         }
         if let Err(reason) = self.check_new_batch(batch, time_ms) {
@@ -170,7 +187,7 @@ impl Ledger {
             let is_expired = time_ms > batch.expires_at_ms;
             return Ok(Err(if is_expired { wait.to_error().into() } else { Unorderable::Waiting(wait) }));
         }
-        Ok(Ok(NewBatch { conflicting: id_record }))
+        Ok(Ok(NewBatch { previous, is_displaced_retry: displaced.is_some() }))
     }
 
     fn check_new_batch(&self, batch: &SignedBatch, time_ms: u64) -> Result<(), Unorderable> {

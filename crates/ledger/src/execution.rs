@@ -9,6 +9,7 @@ use meridel_types::{
 use crate::{
     BatchIndex, BatchRecords, Ledger, Unorderable,
     accounts::Accounts,
+    admission::{DisplacedRetries, NewBatch},
     governance::{ExecutedMotion, Governance},
     index::Overlay,
     motions::MotionExecutor,
@@ -22,6 +23,9 @@ pub struct ExecutedBlock {
     pub entries: Vec<ExecutedEntry>,
     /// The block's writes to the duplicate table.
     pub records: BatchRecords,
+    /// True if an entry is a conflict that [`Execution::apply_item`] refuses as a retry. A voter votes
+    /// for no such block, but follows one that is certified.
+    pub has_displaced_retry: bool,
 }
 
 /// A block under execution.
@@ -30,7 +34,12 @@ pub struct Execution(ExecutedBlock);
 
 impl Execution {
     pub fn new(parent: &Ledger) -> Self {
-        Self(ExecutedBlock { ledger: parent.clone(), entries: Vec::new(), records: BatchRecords::default() })
+        Self(ExecutedBlock {
+            ledger: parent.clone(),
+            entries: Vec::new(),
+            records: BatchRecords::default(),
+            has_displaced_retry: false,
+        })
     }
 
     /// Sets the time of the following entries. Ledger time never decreases within an epoch.
@@ -45,6 +54,35 @@ impl Execution {
         item: &Item,
         index: &I,
     ) -> Result<Result<(), Unorderable>, I::Error> {
+        self.apply_unchecked_item(item, index, DisplacedRetries::Refuse)
+    }
+
+    /// Like [`Self::apply_item`], for an item that a leader of any release has already ordered. It
+    /// may set [`ExecutedBlock::has_displaced_retry`].
+    pub fn apply_ordered_item<I: BatchIndex>(
+        &mut self,
+        item: &Item,
+        index: &I,
+    ) -> Result<Result<(), Unorderable>, I::Error> {
+        self.apply_unchecked_item(item, index, DisplacedRetries::RecordAsConflict)
+    }
+
+    /// Like [`Self::apply_ordered_item`], but does not check a proof or a motion. The caller must have
+    /// verified that a commit certificate covers `item` at this position.
+    pub fn apply_certified_item<I: BatchIndex>(
+        &mut self,
+        item: &Item,
+        index: &I,
+    ) -> Result<Result<(), Unorderable>, I::Error> {
+        self.execute_item(item, index, DisplacedRetries::RecordAsConflict)
+    }
+
+    fn apply_unchecked_item<I: BatchIndex>(
+        &mut self,
+        item: &Item,
+        index: &I,
+        displaced_retries: DisplacedRetries,
+    ) -> Result<Result<(), Unorderable>, I::Error> {
         let ledger = &self.0.ledger;
         let verdict = match item {
             Item::Batch(_) => Ok(()),
@@ -52,28 +90,31 @@ impl Execution {
             Item::Motion(_) if ledger.build_due_upgrade().as_ref() == Some(item) => Ok(()),
             Item::Motion(signed) => ledger.check_motion(signed, ledger.time_ms),
         };
-        if verdict.is_ok() { self.apply_certified_item(item, index) } else { Ok(verdict) }
+        if verdict.is_ok() { self.execute_item(item, index, displaced_retries) } else { Ok(verdict) }
     }
 
-    /// Like [`Self::apply_item`], but does not check a proof or a motion. The caller must have
-    /// verified that a commit certificate covers `item` at this position.
-    pub fn apply_certified_item<I: BatchIndex>(
+    fn execute_item<I: BatchIndex>(
         &mut self,
         item: &Item,
         index: &I,
+        displaced_retries: DisplacedRetries,
     ) -> Result<Result<(), Unorderable>, I::Error> {
-        let ExecutedBlock { ledger, records, .. } = &mut self.0;
+        let ExecutedBlock { ledger, records, has_displaced_retry, .. } = &mut self.0;
         if let Err(error) = ledger.rules.check_item(item) {
             return Ok(Err(error.into()));
         }
         let (body, previous) = match item {
             Item::Batch(batch) => {
-                let conflicting = match ledger.check_batch(batch, ledger.time_ms, &Overlay(records, index))? {
-                    Ok(new) => new.conflicting,
+                let verdict =
+                    ledger.check_batch(batch, ledger.time_ms, &Overlay(records, index), displaced_retries)?;
+                let NewBatch { previous, is_displaced_retry } = match verdict {
+                    Ok(new) => new,
                     Err(reason) => return Ok(Err(reason)),
                 };
-                let result = ledger.execute_batch(batch, conflicting.is_some(), records, index)?;
-                (EntryBody::Batch { batch: batch.clone(), result }, conflicting)
+                *has_displaced_retry |= is_displaced_retry;
+                let is_conflict = previous.is_some_and(|record| record.is_live(ledger.time_ms));
+                let result = ledger.execute_batch(batch, is_conflict, records, index)?;
+                (EntryBody::Batch { batch: batch.clone(), result }, previous)
             }
             Item::Proof(proof) => {
                 let position = ledger.get_size();
@@ -92,7 +133,7 @@ impl Execution {
     }
 
     fn append_entry(&mut self, body: EntryBody, previous: Option<BatchRecord>) {
-        let ExecutedBlock { ledger, entries, records } = &mut self.0;
+        let ExecutedBlock { ledger, entries, records, .. } = &mut self.0;
         let entry = Entry { epoch: ledger.membership.get_epoch(), time_ms: ledger.time_ms, body };
         let executed = ExecutedEntry::new(entry, ledger.get_size(), previous);
         ledger.frontier.push(executed.leaf_hash);

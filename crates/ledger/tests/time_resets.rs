@@ -2,9 +2,10 @@
 
 mod support;
 
-use meridel_ledger::Unorderable;
+use meridel_ledger::{Execution, Unorderable};
 use meridel_types::{
-    Batch, DAY_MS, Date, Decision, ErrorCode, HistoryCheck, MotionAction, MotionRejection,
+    Batch, BatchResult, DAY_MS, Date, Decision, EntryBody, ErrorCode, HistoryCheck, Item, MotionAction,
+    MotionRejection, Outcome,
     testing::{TEST_TIME_MS, get_euro},
 };
 use support::{Fixture, get_bank, get_error_code};
@@ -125,4 +126,64 @@ fn the_window_reaches_back_over_a_reset_while_a_batch_before_it_is_live() {
             assert_eq!((window.start_range, window.has_time_reset), expected);
         }
     }
+}
+
+fn turn_time_back(fixture: &mut Fixture, to_ms: u64) {
+    let decision = fixture.apply_motion(MotionAction::ResetTime { from_ms: fixture.time_ms, to_ms });
+    assert_eq!(decision, Ok(Decision::Applied { excluded: vec![] }));
+    fixture.cross_boundary();
+    fixture.time_ms = to_ms;
+}
+
+/// Settles one id and one UETR in each of `week_count` weeks. The index of a batch is its position.
+fn settle_weekly_batches(fixture: &mut Fixture, week_count: u64) -> Vec<Batch> {
+    Vec::from_iter((0..week_count).map(|week| {
+        fixture.time_ms = TEST_TIME_MS + week * 7 * DAY_MS;
+        let batch = fixture.build_batch(0, "payroll", &[(1, week + 1, 1)]);
+        assert_eq!(fixture.submit_batch(batch.clone()), Ok(BatchResult::Executed(vec![Outcome::Settled])));
+        batch
+    }))
+}
+
+#[test]
+fn every_batch_of_a_reused_id_is_a_retry_after_resets() {
+    let mut fixture = Fixture::new(4, 1);
+    let batches = settle_weekly_batches(&mut fixture, 4);
+    for week in [2, 1, 0] {
+        turn_time_back(&mut fixture, TEST_TIME_MS + week as u64 * 7 * DAY_MS);
+        for (position, batch) in std::iter::zip(0.., &batches).skip(week) {
+            assert_eq!(fixture.submit_batch(batch.clone()), Err(Unorderable::Duplicate { position }));
+        }
+        let (other, position) = (fixture.build_batch(0, "payroll", &[(1, 9, 0)]), fixture.ledger.get_size());
+        assert_eq!(fixture.submit_batch(other.clone()), Ok(BatchResult::Conflict));
+        assert_eq!(fixture.submit_batch(other), Err(Unorderable::Duplicate { position }));
+        let outcomes = fixture.execute_payments(0, false, &[(1, 1, 1), (1, 1, 0)]);
+        assert_eq!(outcomes, [Outcome::DuplicateUetr, Outcome::Settled]);
+    }
+    fixture.time_ms = TEST_TIME_MS + 7 * DAY_MS;
+    assert_eq!(get_error_code(fixture.submit_batch(batches[0].clone())), ErrorCode::OutsideDateWindow);
+}
+
+#[test]
+fn a_retry_that_release_0_2_0_ordered_replays_as_a_conflict_and_keeps_its_first_receipt() {
+    let mut fixture = Fixture::new(4, 1);
+    let retry = settle_weekly_batches(&mut fixture, 2).remove(0);
+    turn_time_back(&mut fixture, TEST_TIME_MS);
+    let other = fixture.build_batch(0, "payroll", &[(1, 9, 0)]);
+    for (batch, is_retry) in [(other, false), (retry.clone(), true)] {
+        let item = Item::Batch(batch.sign(&fixture.consortium.secrets[0].payment_key));
+        let (mut execution, position) = (Execution::new(&fixture.ledger), fixture.ledger.get_size());
+        assert_eq!(execution.apply_ordered_item(&item, &fixture.records), Ok(Ok(())));
+        let repetition = execution.apply_ordered_item(&item, &fixture.records);
+        assert_eq!(repetition, Ok(Err(Unorderable::Duplicate { position })));
+        let block = execution.finish();
+        assert!(matches!(
+            block.entries[0].entry.body,
+            EntryBody::Batch { result: BatchResult::Conflict, .. }
+        ));
+        assert_eq!(block.has_displaced_retry, is_retry);
+        fixture.ledger = block.ledger;
+        fixture.records.extend(block.records);
+    }
+    assert_eq!(fixture.submit_batch(retry), Err(Unorderable::Duplicate { position: 0 }));
 }

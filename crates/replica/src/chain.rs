@@ -61,7 +61,7 @@ impl Chain {
         Self { ledger, is_restoring: false, root: genesis, commit: None, blocks: BTreeMap::new() }
     }
 
-    /// Returns true while committed entries are missing. There are no uncommitted blocks then.
+    /// Returns true while committed entries, or their records, are missing. No block executes then.
     pub fn is_detached(&self) -> bool {
         self.is_restoring || self.ledger.get_size() < self.root.get_ledger().size
     }
@@ -81,8 +81,11 @@ impl Chain {
 
     /// Returns the block or the root, with the state that its children start from.
     pub fn find_state(&self, key: BlockKey) -> Option<(&BlockRef, &Ledger)> {
+        if self.is_detached() {
+            return None;
+        }
         if key == get_block_key(&self.root) {
-            return (!self.is_detached()).then_some((&self.root, &self.ledger));
+            return Some((&self.root, &self.ledger));
         }
         self.find_block(key).map(|block| (&block.reference, &block.executed.ledger))
     }

@@ -55,7 +55,7 @@ impl<S: Store> Replica<S> {
     /// Returns the positions to download now, and points the fetcher at a root that covers them.
     fn select_missing_range(&mut self) -> Fallible<Option<Range<u64>>> {
         let (root, is_detached) =
-            (*self.chain.root.get_ledger(), self.chain.is_detached() && !self.is_awaiting_gap());
+            (*self.chain.root.get_ledger(), self.chain.is_detached() && !self.is_awaiting_table());
         let missing =
             if is_detached { Some(self.log.stored_size..root.size) } else { self.store.get_history_gap() };
         let Some(missing) = missing else {
@@ -160,7 +160,7 @@ impl<S: Store> Replica<S> {
     }
 
     fn store_fetched_entries(&mut self, entries: EncodedEntries) -> Fallible {
-        if self.chain.is_detached() && !self.is_awaiting_gap() {
+        if self.chain.is_detached() && !self.is_awaiting_table() {
             self.add_to_counter("fetched_entries", entries.len() as u64);
             let record = Record::Entries(entries);
             self.append_record(&record)?;
@@ -173,7 +173,7 @@ impl<S: Store> Replica<S> {
         }
         tracing::info!("the history is complete");
         self.count_event("filled_gaps");
-        if self.is_awaiting_gap() {
+        if self.is_awaiting_table() {
             self.restore_duplicate_table()?;
         }
         // These entries are not logged.

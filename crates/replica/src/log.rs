@@ -40,6 +40,8 @@ pub(crate) enum Record {
     Snapshot(Box<SnapshotRecord>),
     /// The next entries that a detached chain lacks.
     Entries(EncodedEntries),
+    /// Only in a checkpoint: its duplicate table reflects every reset of ledger time.
+    TableRestored,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -120,6 +122,7 @@ impl<S: Store> Replica<S> {
             .chain(self.epoch.highest.as_ref().map(|certificate| Record::Highest(certificate.to_arc())))
             .chain(self.epoch.opener.as_ref().map(|certificate| Record::Opener(certificate.to_arc())))
             .chain(self.epoch.signer.get_state().timed_out_view.map(|view| Record::Timeout { view }))
+            .chain(self.build_table_record())
             .chain([
                 Record::DataLoss(self.recovery.data_loss_id),
                 Record::LossAccepted(self.recovery.is_loss_accepted),
@@ -147,9 +150,12 @@ impl<S: Store> Replica<S> {
         let mut has_unusable_records = false;
         for record in recovered.records {
             let record = decode_versioned(&record)?;
-            // The gap was filled, but the crash came before the checkpoint that makes this durable.
-            has_unusable_records = self.is_awaiting_gap()
-                && matches!(record, Record::Block(_) | Record::Page(_) | Record::Snapshot(_));
+            // Release 0.2.0 logged these before the restore of its duplicate table was durable.
+            has_unusable_records = self.is_awaiting_table()
+                && matches!(
+                    record,
+                    Record::Block(_) | Record::Page(_) | Record::Snapshot(_) | Record::Entries(_)
+                );
             if has_unusable_records {
                 break;
             }
@@ -177,8 +183,7 @@ impl<S: Store> Replica<S> {
         self.epoch = EpochState::new(&ledger, signer, self.config.bank);
         self.view = ViewState::new(&self.epoch, self.now.monotonic_us);
         self.chain = Chain::new(ledger, genesis);
-        self.chain.is_restoring =
-            self.log.stored_size < self.chain.ledger.get_size() || self.is_window_in_gap()?;
+        self.load_table_state(&snapshot.records)?;
         if let Some(certificate) = snapshot.commit.map(Verified::assume_verified) {
             self.inform_signer(&certificate);
             self.chain.move_root(certificate.clone());
@@ -215,6 +220,7 @@ impl<S: Store> Replica<S> {
             Record::Snapshot(snapshot) => self.install_snapshot(*snapshot)?,
             Record::Entries(entries) if self.chain.is_restoring => self.restore_entries(&entries)?,
             Record::Entries(entries) => self.execute_certified_entries(&entries.decode_entries()?)?,
+            Record::TableRestored => {}
         }
         Ok(())
     }

@@ -33,10 +33,14 @@ impl<S: Store> Replica<S> {
     /// Returns when it must run again, if pages are damaged.
     pub(crate) fn repair_damaged_pages(&mut self) -> Fallible<Option<u64>> {
         let (now_us, damaged_count) = (self.now.monotonic_us, self.store.count_damaged_pages());
-        let repair = &mut self.page_repair;
-        if damaged_count < std::mem::replace(&mut repair.damaged_count, damaged_count) {
-            repair.rejected_peers.clear();
+        if damaged_count < std::mem::replace(&mut self.page_repair.damaged_count, damaged_count) {
+            self.page_repair.rejected_peers.clear();
+            // A restore reads the whole duplicate window, so it is repeated only when the repair pauses.
+            if damaged_count == 0 {
+                self.retry_blocked_restore();
+            }
         }
+        let repair = &mut self.page_repair;
         if damaged_count == 0 || now_us < repair.next_step_us {
             return Ok((damaged_count > 0).then_some(repair.next_step_us));
         }
@@ -50,6 +54,9 @@ impl<S: Store> Replica<S> {
             }
             RepairStep::Needs(range) => self.request_stored_bytes(range),
         };
+        if interval_us == BLOCKED_INTERVAL_US {
+            self.retry_blocked_restore();
+        }
         self.page_repair.next_step_us = now_us + interval_us;
         Ok(Some(self.page_repair.next_step_us))
     }

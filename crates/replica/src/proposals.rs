@@ -222,7 +222,7 @@ impl<S: Store> Replica<S> {
         let mut execution = Execution::new(ledger);
         execution.advance_time(header.ledger.time_ms);
         for item in &payload.items {
-            if execution.apply_item(item, &index)?.is_err() {
+            if execution.apply_ordered_item(item, &index)?.is_err() {
                 return Ok(None);
             }
         }

@@ -292,6 +292,7 @@ impl<S: Store> Replica<S> {
         let forward_deadline_us = self.forward_work();
         let fetch_deadline_us = self.request_missing_entries()?;
         let repair_deadline_us = self.repair_damaged_pages()?;
+        let restore_deadline_us = self.advance_table_restore()?;
         self.review_health();
         self.flush_log()?;
         self.send_ready_receipts()?;
@@ -302,6 +303,7 @@ impl<S: Store> Replica<S> {
             serving_deadline_us,
             fetch_deadline_us,
             repair_deadline_us,
+            restore_deadline_us,
             forward_deadline_us,
             self.publish_remaining_certificates(),
             self.repair_deliveries(),

@@ -1,6 +1,7 @@
 //! Lets a starting node that is far behind jump to a certified snapshot. See docs/architecture.md.
 
 mod duplicate_window;
+mod table_restore;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -13,6 +14,7 @@ use meridel_types::{
     merkle::{Frontier, hash_leaf},
 };
 
+use self::table_restore::TableRestore;
 use crate::{
     CertifiedSnapshot, EncodedEntries, EntryRequest, Fallible, FatalError, Progress, Replica, Store,
     SyncRequest, SyncResponse,
@@ -35,6 +37,7 @@ pub(crate) struct StateSync {
     chain: Option<EpochChain>,
     /// The links of the snapshot that the log holds next, by epoch.
     logged_links: BTreeMap<u64, EpochLink>,
+    table_restore: TableRestore,
 }
 
 /// A verified snapshot in the log.
@@ -217,6 +220,8 @@ impl<S: Store> Replica<S> {
         self.inform_signer(&certificate);
         self.chain.move_root(certificate.clone());
         (self.chain.ledger, self.chain.is_restoring) = (ledger, true);
+        // The last entry below the snapshot starts the next restore.
+        self.state_sync.table_restore = TableRestore::Complete;
         self.admission.is_governance_check_due = true;
         self.finish_commit(&certificate)
     }

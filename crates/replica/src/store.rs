@@ -90,6 +90,9 @@ pub trait Store: ProofSource<Error = StoreError> {
     /// Returns true if the log has grown enough to be cut, and no checkpoint is in progress.
     fn is_checkpoint_due(&self) -> bool;
 
+    /// Returns true from [`Self::write_checkpoint`] until that checkpoint is durable or the store has failed.
+    fn is_checkpoint_in_progress(&self) -> bool;
+
     /// Starts a checkpoint that replaces all records appended so far. They are kept until the
     /// checkpoint, and the history, links and duplicate table before it, are durable.
     fn write_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), StoreError>;
@@ -162,8 +165,9 @@ pub trait Store: ProofSource<Error = StoreError> {
     ) -> Result<Vec<bool>, StoreError>;
 
     /// Follows a reset of ledger time to `time_ms`, which then counts as the time of the newest entry.
-    /// Restores the records and UETRs of the entries from `first_position` on, which must be readable.
-    /// It blocks while it reads them. The result is durable with the next checkpoint.
+    /// Restores the records and UETRs of the entries from `first_position` on, which must be past the gap,
+    /// with the live records that they displaced. It blocks while it reads them. The result is durable with
+    /// the next checkpoint. After [`StoreError::Missing`], the table is unusable until a call succeeds.
     fn restore_records(&mut self, first_position: u64, time_ms: u64) -> Result<(), StoreError>;
 
     /// Appends the link that closes the next epoch, starting with epoch 0.

@@ -36,6 +36,7 @@ impl<S: Store> Replica<S> {
                 || header.ledger.time_ms.abs_diff(self.now.unix_ms) <= MAX_CLOCK_SKEW_MS;
             if is_timely
                 && ledger.is_under_current_rules(&block.proposal.payload.items)
+                && !block.executed.has_displaced_retry
                 && header.get_rank() > self.epoch.signer.get_highest().get_rank()
                 && let Ok(signed) = self.epoch.signer.sign_prepare(header, parent, block.basis.as_ref())
             {

@@ -86,10 +86,6 @@ impl Disk {
         self.damaged.extend(self.find_entry(position).map(|_| position));
     }
 
-    pub(crate) fn repair_entries(&mut self) {
-        self.damaged.clear();
-    }
-
     fn find_entry(&self, position: u64) -> Option<&ExecutedEntry> {
         self.entries.get(position as usize)?.as_ref().filter(|_| !self.damaged.contains(&position))
     }
@@ -257,6 +253,10 @@ impl Store for MemoryStore {
         state.disk.pending_checkpoint.is_none() && state.disk.records.len() >= state.checkpoint_record_count
     }
 
+    fn is_checkpoint_in_progress(&self) -> bool {
+        self.0.borrow().disk.pending_checkpoint.is_some()
+    }
+
     fn write_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), StoreError> {
         let StoreState { disk, pending_writes, .. } = &mut *self.begin_write()?;
         let expected = (disk.entries.len() as u64, disk.links.len() as u64);
@@ -409,9 +409,12 @@ impl Store for MemoryStore {
     }
 
     fn restore_records(&mut self, first_position: u64, time_ms: u64) -> Result<(), StoreError> {
-        let Disk { table, entries, .. } = &mut self.begin_write()?.disk;
+        let Disk { table, entries, damaged, .. } = &mut self.begin_write()?.disk;
         let is_readable = entries.iter().skip(first_position as usize).all(Option::is_some);
         check_contract(is_readable, || format!("the entries from {first_position} on meet the gap"))?;
+        if let Some(position) = damaged.range(first_position..).next() {
+            return Err(StoreError::Missing(format!("entry {position} is damaged")));
+        }
         table.restore_records(entries, first_position as usize, time_ms);
         Ok(())
     }

@@ -18,7 +18,7 @@ use meridel_types::{
 
 use crate::{
     StoreOptions,
-    error::{Error, Location, Result},
+    error::{Error, Result},
     file_system::{Directory, Lock},
     health::{Health, SyncCallback, Worker},
     history::{Archiver, Damage, History, Repair, StreamKind, StreamWriter, decode_entry},
@@ -153,11 +153,6 @@ impl DiskStore {
         Ok((store, Recovered { checkpoint, records: scan.records, has_lost_data }))
     }
 
-    /// Returns true from `write_checkpoint` until that checkpoint is durable or the store has failed.
-    pub fn is_checkpoint_in_progress(&self) -> bool {
-        Arc::strong_count(&self.checkpoint_token) > 1
-    }
-
     fn send_job(&self, job: Job) -> Result<(), StoreError> {
         // Fail while the job is alive, for the reason given in `Maintenance::run`.
         self.jobs
@@ -230,6 +225,10 @@ impl Store for DiskStore {
         let history_bytes = self.history.get_byte_count().abs_diff(self.checkpoint_history_bytes);
         let growth = self.log.get_bytes_since_cut().max(history_bytes);
         growth > self.checkpoint_threshold && !self.is_checkpoint_in_progress()
+    }
+
+    fn is_checkpoint_in_progress(&self) -> bool {
+        Arc::strong_count(&self.checkpoint_token) > 1
     }
 
     fn write_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), StoreError> {
@@ -369,12 +368,8 @@ impl Store for DiskStore {
             let _ = receiver.recv();
             self.health.check().map_err(|error| Error::Failed(error.to_string()))
         });
-        // A table that lacks records must give no answer, so the node cannot wait for a repair.
         result.map_err(|error| match error {
-            Error::Damaged(Location::Page(..), damage) => self.health.fail(Error::Failed(format!(
-                "cannot restore the duplicate table after a reset of ledger time: {damage}; replace that file \
-                 with the copy of a backup or of another member, or start with an empty data directory"
-            ))),
+            Error::Damaged(..) => self.report_read_error(error),
             error => self.health.fail(error),
         })
     }

@@ -30,6 +30,11 @@ impl BatchKey {
     pub fn from_content(batch: &SignedBatch) -> Self {
         Self::from_hash(batch.get_content_hash())
     }
+
+    /// Returns the key under which the batch with `content_key` is found once its id has been reused.
+    pub fn from_displaced_content(content_key: Self) -> Self {
+        Self::from_hash(Hash::digest_parts(&[b"meridel/displaced-batch/1\0", &content_key.0]))
+    }
 }
 
 /// The value stored under a [`BatchKey`]. A later record for the same key replaces an earlier one.
@@ -52,7 +57,8 @@ impl BatchRecord {
 pub type IndexUpdates = [Option<(BatchKey, BatchRecord)>; 2];
 
 /// Derives the writes for the entry at `position`, in execution and when the table is rebuilt.
-/// `previous` is the record under the batch's id key before the entry; only conflicts use it.
+/// `previous` is the record under the batch's id key before the entry. A conflict requires it. Any other
+/// batch displaces it, and requires it only if a reset of ledger time has made it live again.
 pub fn derive_index_updates(entry: &Entry, position: u64, previous: Option<BatchRecord>) -> IndexUpdates {
     let EntryBody::Batch { batch, result } = &entry.body else {
         return [None, None];
@@ -60,7 +66,10 @@ pub fn derive_index_updates(entry: &Entry, position: u64, previous: Option<Batch
     let end_day = (batch.get_window_ms().end / DAY_MS) as u32;
     let record = BatchRecord { content_key: BatchKey::from_content(batch), position, end_day };
     if *result != BatchResult::Conflict {
-        return [Some((batch.get_id_key(), record)), None];
+        let displaced = previous
+            .filter(|previous| previous.content_key != record.content_key)
+            .map(|previous| (BatchKey::from_displaced_content(previous.content_key), previous));
+        return [Some((batch.get_id_key(), record)), displaced];
     }
     // The id stays reserved until the window of every entry that bears it has ended.
     let id_record =

@@ -122,7 +122,7 @@ impl Replay {
         let mut execution = Execution::new(&self.ledger);
         for (position, entry) in std::iter::zip(start.., entries) {
             execution.advance_time(entry.time_ms);
-            let Ok(result) = execution.apply_item(&entry.to_item(), &self.records);
+            let Ok(result) = execution.apply_ordered_item(&entry.to_item(), &self.records);
             result.map_err(|cause| {
                 anyhow!("the entry at position {position} must not have been ordered: {cause:?}")
             })?;

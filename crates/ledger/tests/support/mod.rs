@@ -12,7 +12,7 @@ pub struct Fixture {
     pub consortium: TestConsortium,
     pub ledger: Ledger,
     pub time_ms: u64,
-    records: BatchRecords,
+    pub records: BatchRecords,
     motion_count: u128,
 }
 

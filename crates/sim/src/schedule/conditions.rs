@@ -63,9 +63,6 @@ impl Schedule {
     pub(super) fn reset_ledger_time(&mut self) -> Result<(), Violation> {
         if self.is_ledger_time_ahead() {
             self.cluster.checker.coverage.record(Mark::LedgerTimeAhead);
-            self.plan.allows_damaged_entries = false;
-            self.cluster.nodes.iter().for_each(|node| node.store.0.borrow_mut().disk.repair_entries());
-            self.backups.iter_mut().for_each(|(_, disk)| disk.repair_entries());
             let (from_ms, to_ms) = (self.cluster.get_next_ledger_time_ms(), self.cluster.get_unix_ms());
             let (node, motion) =
                 (self.choose_voter(), self.cluster.build_motion(MotionAction::ResetTime { from_ms, to_ms }));

@@ -1,4 +1,4 @@
-//! The ledger's rules on a cluster: the upgrade, UETRs, allowances, retired keys and a reset of time.
+//! The ledger's rules on a cluster: the upgrade, UETRs, allowances and retired keys.
 
 use std::sync::Arc;
 
@@ -10,16 +10,12 @@ use meridel_sim::{
     SECOND_US, Violation, get_bank,
 };
 use meridel_types::{
-    Accusation, Batch, BatchResult, DAY_MS, DEFAULT_VALIDITY_MS, Date, Decision, EntryBody, ErrorCode, Item,
-    MAX_AMOUNT, MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT, MotionAction, Outcome, StatementKind, Transfer,
-    Uetr,
-    api::{NodePhase, Request, Response, Verdict},
-    testing::get_euro,
+    Accusation, Batch, BatchResult, DEFAULT_VALIDITY_MS, Date, EntryBody, ErrorCode, Item, MAX_AMOUNT,
+    MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT, MotionAction, Outcome, StatementKind, Transfer, Uetr,
+    api::{Request, Response, Verdict},
 };
 
 use crate::support::{COMMIT_MESSAGES, Script, TestResult, build_config, create_cluster, start_cluster};
-
-const YEAR_MS: u64 = 365 * DAY_MS;
 
 fn call_node(cluster: &mut Cluster, node: NodeIndex, request: Request) -> Result<Response, Violation> {
     let operation = cluster.send_request(node, request, Retry::Never);
@@ -28,7 +24,7 @@ fn call_node(cluster: &mut Cluster, node: NodeIndex, request: Request) -> Result
 }
 
 /// Builds a batch of bank 0 whose date and expiry follow a clock that is `offset_ms` ahead.
-fn build_payment(cluster: &Cluster, batch_id: &str, uetr_byte: u8, offset_ms: u64) -> Item {
+pub fn build_payment(cluster: &Cluster, batch_id: &str, uetr_byte: u8, offset_ms: u64) -> Item {
     let (mut batch, time_ms) = (cluster.build_batch(0, batch_id, 1), cluster.get_unix_ms() + offset_ms);
     batch.transfers[0].uetr = Some(Uetr([uetr_byte; 16]));
     cluster.sign_batch(Batch {
@@ -38,14 +34,18 @@ fn build_payment(cluster: &Cluster, batch_id: &str, uetr_byte: u8, offset_ms: u6
     })
 }
 
-fn commit_item(cluster: &mut Cluster, node: NodeIndex, item: &Item) -> Result<(u64, EntryBody), Violation> {
+pub fn commit_item(
+    cluster: &mut Cluster,
+    node: NodeIndex,
+    item: &Item,
+) -> Result<(u64, EntryBody), Violation> {
     let operation = cluster.submit_item(node, item.clone());
     cluster.wait_for_responses()?;
     let receipt = cluster.get_receipt(operation);
     Ok((receipt.position, receipt.entry.body))
 }
 
-fn commit_payment(
+pub fn commit_payment(
     cluster: &mut Cluster,
     node: NodeIndex,
     batch_id: &str,
@@ -57,7 +57,7 @@ fn commit_payment(
     }
 }
 
-fn sync_from_snapshot(cluster: &mut Cluster, node: NodeIndex) -> TestResult {
+pub fn sync_from_snapshot(cluster: &mut Cluster, node: NodeIndex) -> TestResult {
     cluster.break_disk(node, DiskFault::Empty);
     cluster.start_node(node)?;
     cluster.settle()?;
@@ -233,144 +233,4 @@ fn a_proof_under_a_stolen_key_does_not_hide_one_under_the_next_key() -> TestResu
     }
     cluster.remove_rule(rule);
     cluster.wait_until("the offender is excluded", |cluster| !cluster.is_voter(OFFENDER))
-}
-
-fn set_clock_offsets(cluster: &mut Cluster, offset_ms: u64) {
-    (0..4).for_each(|node| cluster.set_clock_offset(node, offset_ms as i64));
-}
-
-fn reset_time(cluster: &mut Cluster) -> TestResult {
-    cluster.run_for(SECOND_US)?;
-    let (from_ms, to_ms) = (cluster.get_status(0).ledger_time_ms, cluster.get_unix_ms());
-    let operation = cluster.submit_motion(0, MotionAction::ResetTime { from_ms, to_ms });
-    cluster.settle()?;
-    let body = cluster.get_receipt(operation).entry.body;
-    assert!(matches!(body, EntryBody::Motion { decision: Decision::Applied { .. }, .. }), "{body:?}");
-    Ok(())
-}
-
-/// Every node executes every block, so a node whose table differs fails `settle`.
-#[test]
-fn nothing_executes_twice_after_a_reset_of_ledger_time() -> TestResult {
-    for has_batch_ahead in [false, true] {
-        let mut config = build_config(4, 1);
-        config.settings.snapshot_distance = 1;
-        let mut cluster = Cluster::new(config, 1);
-        cluster.start_and_settle()?;
-        cluster.commit_batch(1, "before the window")?;
-        cluster.commit_batch(1, "also before the window")?;
-        cluster.skip_time(8 * DAY_MS);
-        let funding = MotionAction::Fund { bank: get_bank(0), currency: get_euro(), amount: 1 };
-        let early_items =
-            [build_payment(&cluster, "early", 1, 0), Item::Motion(cluster.build_motion(funding))];
-        for item in &early_items {
-            commit_item(&mut cluster, 0, item)?;
-        }
-        set_clock_offsets(&mut cluster, YEAR_MS);
-        let ahead = build_payment(&cluster, "ahead", 2, YEAR_MS);
-        if has_batch_ahead {
-            commit_item(&mut cluster, 0, &ahead)?;
-        } else {
-            cluster.submit_proof(0, 3);
-            cluster.settle()?;
-            let voting_key = cluster.find_next_voting_key(3).expect("the bank has another key");
-            cluster.submit_motion(0, MotionAction::Readmit { bank: get_bank(3), voting_key });
-        }
-        cluster.settle()?;
-        set_clock_offsets(&mut cluster, 0);
-        reset_time(&mut cluster)?;
-
-        // Node 0 has followed the reset, node 1 replays it, and node 2 gets a snapshot from after it.
-        cluster.crash_node(1);
-        cluster.start_node(1)?;
-        cluster.settle()?;
-        sync_from_snapshot(&mut cluster, 2)?;
-        for node in 0..3 {
-            for (position, item) in std::iter::zip(2.., &early_items) {
-                assert_eq!(commit_item(&mut cluster, node, item)?.0, position);
-            }
-            assert_eq!(
-                commit_payment(&mut cluster, node, &format!("copy-{node}"), 1)?,
-                Outcome::DuplicateUetr
-            );
-        }
-        assert_eq!(commit_payment(&mut cluster, 0, "new", 3)?, Outcome::Settled);
-
-        cluster.skip_time(YEAR_MS - DAY_MS);
-        cluster.commit_batch(1, "a day before")?;
-        sync_from_snapshot(&mut cluster, 2)?;
-        cluster.skip_time(DAY_MS);
-        let expected_position = if has_batch_ahead { 4 } else { cluster.get_ledger_size() as u64 };
-        assert_eq!(commit_item(&mut cluster, 2, &ahead)?.0, expected_position);
-        assert_eq!(commit_payment(&mut cluster, 2, "copy", 2)?, Outcome::DuplicateUetr);
-        cluster.settle()?;
-    }
-    Ok(())
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Crash {
-    Never,
-    WhileWaiting,
-    BeforeFilledGapIsDurable,
-}
-
-#[test]
-fn a_node_whose_gap_hides_the_window_at_a_reset_waits_for_its_history() -> TestResult {
-    const NODE: NodeIndex = 3;
-    let cases = [Crash::Never, Crash::WhileWaiting, Crash::BeforeFilledGapIsDurable];
-    let mut repair_count = 0;
-    for (crash, seed) in cases.into_iter().flat_map(|crash| (0..8).map(move |seed| (crash, seed))) {
-        let checkpoint_record_count = if seed % 2 == 0 { 1 } else { 10_000 };
-        // A checkpoint takes 20 times as long as a sync.
-        let max_sync_latency_us = 20 * MILLISECOND_US;
-        let mut config = ClusterConfig { checkpoint_record_count, max_sync_latency_us, ..build_config(4, 1) };
-        config.settings.snapshot_distance = 1;
-        let mut cluster = Cluster::new(config, seed);
-        cluster.start_and_settle()?;
-        commit_payment(&mut cluster, 0, "early", 1)?;
-        commit_payment(&mut cluster, 0, "also early", 2)?;
-        set_clock_offsets(&mut cluster, YEAR_MS);
-        let ahead = build_payment(&cluster, "ahead", 3, YEAR_MS);
-        commit_item(&mut cluster, 0, &ahead)?;
-        cluster.run_for(SECOND_US)?;
-        set_clock_offsets(&mut cluster, 0);
-        let rule = cluster.add_rule(
-            RuleAction::Drop,
-            |envelope| matches!(&envelope.message, Message::EntryRequest(request) if request.start == 0),
-        );
-        cluster.break_disk(NODE, DiskFault::Empty);
-        cluster.start_node(NODE)?;
-        cluster
-            .wait_until("the node votes", |cluster| cluster.get_status(NODE).phase == NodePhase::Voting)?;
-
-        let (from_ms, to_ms) = (cluster.get_status(0).ledger_time_ms, cluster.get_unix_ms());
-        cluster.submit_motion(0, MotionAction::ResetTime { from_ms, to_ms });
-        cluster.wait_for_responses()?;
-        assert_eq!(commit_payment(&mut cluster, 0, "copy", 1)?, Outcome::DuplicateUetr);
-        cluster.run_for(SECOND_US)?;
-        if crash == Crash::WhileWaiting {
-            cluster.crash_node(NODE);
-            cluster.start_node(NODE)?;
-            cluster.run_for(SECOND_US)?;
-        }
-        let status = cluster.get_status(NODE);
-        assert_eq!((status.phase, status.epoch, status.data_loss_id), (NodePhase::CatchingUp, 1, None));
-        cluster.take_rule(rule);
-        if crash == Crash::BeforeFilledGapIsDurable {
-            let size = cluster.get_ledger_size() as u64;
-            cluster.wait_until("the node has caught up", |cluster| {
-                cluster.get_status(NODE).ledger_size == size
-            })?;
-            cluster.commit_batch(NODE, "syncs the log")?;
-            cluster.crash_node(NODE);
-            cluster.start_node(NODE)?;
-            repair_count += usize::from(cluster.get_status(NODE).data_loss_id.is_some());
-        }
-        cluster.settle()?;
-        assert_eq!(commit_payment(&mut cluster, NODE, "another copy", 1)?, Outcome::DuplicateUetr);
-        cluster.settle()?;
-    }
-    assert!(repair_count > 0, "no crash left a log that depends on the filled gap");
-    Ok(())
 }

@@ -263,9 +263,10 @@ impl Table {
         history.scan_entries(first_position..history.get_size(), |position, encoded| {
             let entry = decode_entry(encoded)?;
             self.window.record_entry(position, entry.time_ms, day.min(get_day(entry.time_ms)));
-            // Only a conflict depends on the previous record.
+            // Only a batch from after `day` can have displaced a record that is live on `day`.
+            let is_ahead = get_day(entry.time_ms) > day;
             let previous = match &entry.body {
-                EntryBody::Batch { batch, result: BatchResult::Conflict } => {
+                EntryBody::Batch { batch, result } if is_ahead || *result == BatchResult::Conflict => {
                     self.find(&batch.get_id_key())?
                 }
                 _ => None,

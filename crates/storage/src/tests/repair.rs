@@ -17,7 +17,7 @@ pub fn start_copy(original: &Harness) -> Harness {
     harness
 }
 
-fn read_bytes(peer: &Harness, range: StoredRange) -> Vec<u8> {
+pub fn read_bytes(peer: &Harness, range: StoredRange) -> Vec<u8> {
     peer.store.as_ref().unwrap().read_stored_bytes(range).unwrap()
 }
 
@@ -44,7 +44,7 @@ pub fn repair_until_readable(harness: &mut Harness, peer: &Harness) -> Result<()
     panic!("the repair does not end");
 }
 
-fn damage_page(harness: &Harness, path: &str, index: usize) {
+pub fn damage_page(harness: &Harness, path: &str, index: usize) {
     harness.disk.edit_file(path, |content| content[index * BLOCK_BYTES + 9] ^= 1);
 }
 

@@ -1,0 +1,125 @@
+//! Restores the records that the store deleted or replaced while ledger time was ahead.
+//!
+//! The chain is detached until a checkpoint holds the result. So no logged block depends on entries
+//! that a replay could find damaged, or in the gap.
+//!
+//! Rule: docs/architecture.md#the-ledger. Test: crates/sim/tests/scenarios/time_resets.rs.
+
+use crate::{Fallible, Replica, Store, log::Record, store::ignore_missing_data};
+
+const CHECKPOINT_POLL_INTERVAL_US: u64 = 2_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum TableRestore {
+    #[default]
+    Complete,
+    Due,
+    /// The duplicate window has a damaged page, or starts in the history's gap.
+    Blocked,
+    CheckpointDue,
+    CheckpointInProgress,
+}
+
+impl<S: Store> Replica<S> {
+    /// Returns true while the store has all entries since the gap, and nothing can be executed yet.
+    pub(crate) fn is_awaiting_table(&self) -> bool {
+        self.chain.is_restoring && self.log.stored_size == self.chain.ledger.get_size()
+    }
+
+    /// Returns the record with which a checkpoint states that its table needs no restore.
+    pub(crate) fn build_table_record(&self) -> Option<Record> {
+        let is_pending = matches!(self.state_sync.table_restore, TableRestore::Due | TableRestore::Blocked);
+        (self.chain.ledger.has_time_reset() && !is_pending).then_some(Record::TableRestored)
+    }
+
+    /// Runs at a start, with the `records` of the checkpoint whose ledger the chain has.
+    pub(crate) fn load_table_state(&mut self, records: &[Record]) -> Fallible {
+        self.chain.is_restoring = self.log.stored_size < self.chain.ledger.get_size();
+        let is_restored = records.iter().any(|record| matches!(record, Record::TableRestored));
+        if self.chain.ledger.has_time_reset() && !is_restored && !self.chain.is_restoring {
+            self.state_sync.table_restore = TableRestore::Due;
+            // Otherwise a table of release 0.2.0 lacks only displaced records, which no replay needs.
+            self.chain.is_restoring = self.is_window_in_gap()?;
+        }
+        Ok(())
+    }
+
+    fn is_window_in_gap(&self) -> Fallible<bool> {
+        let is_hidden = || Ok(self.find_restore_time_ms()?.is_some() && self.find_window_start()?.is_none());
+        Ok(self.store.get_history_gap().is_some() && ignore_missing_data(is_hidden())? == Some(true))
+    }
+
+    /// Returns the time for the table, if the duplicate window reaches back over a reset of ledger time.
+    fn find_restore_time_ms(&self) -> Fallible<Option<u64>> {
+        let ledger = &self.chain.ledger;
+        if !ledger.has_time_reset() {
+            return Ok(None);
+        }
+        let last_entry_ms = self.read_entry(self.log.stored_size - 1)?.time_ms;
+        let has_time_reset = ledger.get_duplicate_window(last_entry_ms).has_time_reset;
+        Ok(has_time_reset.then_some(ledger.get_time_ms().min(last_entry_ms)))
+    }
+
+    fn restore_window_records(&mut self) -> Fallible<TableRestore> {
+        let Some(time_ms) = self.find_restore_time_ms()? else { return Ok(TableRestore::Complete) };
+        let Some(first_position) = self.find_window_start()? else { return Ok(TableRestore::Blocked) };
+        tracing::info!(first_position, time_ms, "restoring the duplicate table after a reset of ledger time");
+        self.store.restore_records(first_position, time_ms)?;
+        Ok(TableRestore::CheckpointDue)
+    }
+
+    /// Runs when a reset takes effect, when a state sync has stored its entries, and when the history has
+    /// gained entries that a restore may lack. The store must have the last entry of the ledger.
+    pub(crate) fn restore_duplicate_table(&mut self) -> Fallible {
+        let state = ignore_missing_data(self.restore_window_records())?.unwrap_or(TableRestore::Blocked);
+        if state == TableRestore::Blocked {
+            tracing::warn!("ledger time has been reset; this node votes again once its history is complete");
+        }
+        self.set_table_restore(state);
+        Ok(())
+    }
+
+    fn set_table_restore(&mut self, state: TableRestore) {
+        self.state_sync.table_restore = state;
+        self.chain.is_restoring = match state {
+            TableRestore::Complete => false,
+            // In a log of release 0.2.0, blocks follow at once.
+            TableRestore::CheckpointDue => !self.log.is_replaying,
+            _ => true,
+        };
+        if !self.chain.is_restoring {
+            (self.due.view_review, self.due.deferred_retry) = (true, true);
+        }
+    }
+
+    pub(crate) fn retry_blocked_restore(&mut self) {
+        if self.state_sync.table_restore == TableRestore::Blocked {
+            self.state_sync.table_restore = TableRestore::Due;
+        }
+    }
+
+    /// Returns when it must run again, unless the restore is blocked or was complete.
+    pub(crate) fn advance_table_restore(&mut self) -> Fallible<Option<u64>> {
+        if self.state_sync.table_restore == TableRestore::Complete {
+            return Ok(None);
+        }
+        if self.state_sync.table_restore == TableRestore::Due {
+            self.restore_duplicate_table()?;
+        }
+        if self.state_sync.table_restore == TableRestore::CheckpointDue {
+            self.set_table_restore(TableRestore::CheckpointInProgress);
+            self.write_checkpoint()?;
+        }
+        if self.state_sync.table_restore == TableRestore::CheckpointInProgress
+            && !self.store.is_checkpoint_in_progress()
+        {
+            self.set_table_restore(TableRestore::Complete);
+        }
+        // A closing block that the log held at the start can have committed meanwhile.
+        if let Some(commit) = self.chain.commit.clone().filter(|commit| commit.header.ledger.is_closing()) {
+            self.finish_commit(&commit)?;
+        }
+        let is_blocked = self.state_sync.table_restore == TableRestore::Blocked;
+        Ok((!is_blocked).then_some(self.now.monotonic_us + CHECKPOINT_POLL_INTERVAL_US))
+    }
+}
