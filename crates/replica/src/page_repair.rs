@@ -18,8 +18,11 @@ pub(crate) struct PageRepair {
     /// The bytes that the store needs, and the peers that have been asked for them.
     range: Option<StoredRange>,
     asked_peers: BTreeSet<BankId>,
-    /// The peers whose bytes ended in a rejection, since a page was last repaired or postponed.
+    /// The peers that began an attempt which was rejected, since a page was last repaired or postponed.
     rejected_peers: BTreeSet<BankId>,
+    /// The peer that supplied the first bytes of the current attempt. A rejection does not tell whose
+    /// bytes were false, but a correct peer that holds all of them completes what it begins.
+    first_supplier: Option<BankId>,
     /// It stays the source while it supplies everything, so that liars spoil only their own turns.
     source: Option<BankId>,
     /// When the open request was sent.
@@ -34,7 +37,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn repair_damaged_pages(&mut self) -> Fallible<Option<u64>> {
         let (now_us, damaged_count) = (self.now.monotonic_us, self.store.count_damaged_pages());
         if damaged_count < std::mem::replace(&mut self.page_repair.damaged_count, damaged_count) {
-            self.page_repair.rejected_peers.clear();
+            (self.page_repair.rejected_peers, self.page_repair.first_supplier) = Default::default();
             // A restore reads the whole duplicate window, so it is repeated only when the repair pauses.
             if damaged_count == 0 {
                 self.retry_blocked_restore();
@@ -46,9 +49,12 @@ impl<S: Store> Replica<S> {
         }
         let interval_us = match self.store.advance_repair()? {
             RepairStep::Complete | RepairStep::Working => STEP_INTERVAL_US,
-            RepairStep::Blocked => BLOCKED_INTERVAL_US,
+            RepairStep::Blocked => {
+                repair.first_supplier = None;
+                BLOCKED_INTERVAL_US
+            }
             RepairStep::Rejected => {
-                repair.rejected_peers.extend(repair.source.take());
+                repair.rejected_peers.extend(repair.first_supplier.take());
                 self.count_event("rejected_repairs");
                 STEP_INTERVAL_US
             }
@@ -81,7 +87,7 @@ impl<S: Store> Replica<S> {
             if std::mem::take(&mut repair.has_expiry) {
                 repair.timeout.extend();
             }
-            (repair.range, repair.rejected_peers) = Default::default();
+            (repair.range, repair.rejected_peers, repair.first_supplier) = Default::default();
             self.store.postpone_repair();
             return BLOCKED_INTERVAL_US;
         };
@@ -108,6 +114,7 @@ impl<S: Store> Replica<S> {
         let Some(sent_us) = repair.sent_us.take_if(|_| is_awaited) else { return };
         repair.next_step_us = 0;
         if !bytes.is_empty() {
+            repair.first_supplier.get_or_insert(sender);
             repair.timeout.record_response(self.now.monotonic_us - sent_us, timeout_us / 4);
         }
         self.store.supply_stored_bytes(range, bytes);

@@ -1,12 +1,12 @@
 //! The path that every start takes before it signs, because a node cannot tell an old disk from a
 //! current one. See docs/architecture.md.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_consensus::{DurableState, Fence};
 use meridel_types::{
-    BankId, Certificate, Error, ErrorCode, Nonce, SignedRecoveryOrder, TimeoutCertificate, Verified,
-    VoterIndex,
+    BankId, Certificate, EpochLink, Error, ErrorCode, Nonce, SignedRecoveryOrder, TimeoutCertificate,
+    Verified, VoterIndex,
 };
 
 use crate::{
@@ -51,10 +51,12 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
-    /// Runs at each epoch boundary. Answers count only in the epoch that they name.
+    /// Runs at each epoch boundary. Answers count only in the epoch of their request.
     pub(crate) fn restart_recovery(&mut self) {
         self.recovery.answers.clear();
         if self.is_recovering() {
+            // An answer to a request of an earlier epoch has no witnesses.
+            self.recovery.nonce = Some(self.generate_nonce());
             self.count_event("recoveries_across_boundary");
             self.recovery.next_request_us = self.recovery.next_request_us.min(self.now.monotonic_us + 10_000);
         }
@@ -149,17 +151,25 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    fn is_disk_unverified(&self) -> bool {
+        let is_known = self.epoch.signer.has_lost_data() || self.recovery.is_loss_accepted;
+        !is_known && !self.log.is_replaying && self.is_before_first_commit_vote()
+    }
+
     /// Returns this node's voter index, if its signature on a certificate can reveal a loss now.
     fn find_unverified_index(&self) -> Option<VoterIndex> {
-        let is_known = self.epoch.signer.has_lost_data() || self.recovery.is_loss_accepted;
-        let is_open = !is_known && !self.log.is_replaying && self.is_before_first_commit_vote();
-        self.epoch.signer.get_index().filter(|_| is_open)
+        self.epoch.signer.get_index().filter(|_| self.is_disk_unverified())
+    }
+
+    /// `index` is that of this node in the epoch of `commit`.
+    fn is_vote_newer_than_disk(&self, commit: &Certificate, index: Option<VoterIndex>) -> bool {
+        let disk = self.recovery.disk_state;
+        index.is_some_and(|index| commit.votes.signers.contains(index))
+            && (commit.header.epoch, commit.header.get_rank()) > (disk.epoch, disk.highest_rank)
     }
 
     fn has_lost_commit_vote(&self, commit: &Certificate) -> bool {
-        let disk = self.recovery.disk_state;
-        self.find_unverified_index().is_some_and(|index| commit.votes.signers.contains(index))
-            && (commit.header.epoch, commit.header.get_rank()) > (disk.epoch, disk.highest_rank)
+        self.is_vote_newer_than_disk(commit, self.find_unverified_index())
     }
 
     fn has_lost_timeout(&self, timeouts: &TimeoutCertificate) -> bool {
@@ -201,6 +211,26 @@ impl<S: Store> Replica<S> {
             self.mark_data_loss("a certificate holds a signature of this node that is newer than its disk")?;
         }
         Ok(())
+    }
+
+    /// Like [`Self::detect_data_loss`], before a snapshot with the verified `commit` is logged. The verified
+    /// `links` lead from the current epoch to that of `commit`.
+    pub(crate) fn detect_data_loss_in_snapshot(
+        &mut self,
+        links: &[EpochLink],
+        commit: &Certificate,
+    ) -> Fallible {
+        if !self.is_disk_unverified() {
+            return Ok(());
+        }
+        let (mut membership, bank) = (Arc::clone(&self.epoch.membership), self.config.bank);
+        for link in links {
+            self.recovery.is_loss_witnessed |=
+                self.is_vote_newer_than_disk(&link.certificate, membership.find_index(bank));
+            membership = Arc::new(membership.apply_delta(&link.delta)?);
+        }
+        self.recovery.is_loss_witnessed |= self.is_vote_newer_than_disk(commit, membership.find_index(bank));
+        self.detect_data_loss(None)
     }
 
     /// An answer counts once this node holds the certificates for all that it claims.

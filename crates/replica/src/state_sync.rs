@@ -180,6 +180,7 @@ impl<S: Store> Replica<S> {
             .filter(|link| (own_epoch..epoch).contains(&link.certificate.header.epoch))
             .cloned()
             .collect();
+        self.detect_data_loss_in_snapshot(&links, &certificate)?;
         let gap_end = &snapshot.window_start.frontier;
         let has_gap = gap_end.get_size() > self.log.stored_size && self.store.can_skip_history();
         let (size, first_position) =

@@ -16,6 +16,8 @@ use crate::{Coverage, Mark, Random};
 
 const MAX_RECORD_BYTES: usize = 16 << 20;
 const PAGE_BYTES: usize = 4 << 10;
+/// The damaged bytes of an entry. Its pages are requested one by one, and can be verified only together.
+const MAX_DAMAGED_BYTES: usize = 2 * PAGE_BYTES;
 
 /// The message of the error that ends a node at a planned write.
 pub(crate) const INJECTED_FAILURE: &str = "injected write failure";
@@ -58,6 +60,8 @@ pub struct Disk {
     damaged: BTreeSet<u64>,
     /// The position from which the next damaged entry is selected.
     repair_cursor: u64,
+    /// The supplied bytes of that entry that are not verified yet.
+    unverified_bytes: Vec<u8>,
     is_repair_rejected: bool,
 }
 
@@ -168,6 +172,7 @@ impl Disk {
             .flatten()
             .for_each(|position| self.entries[position as usize] = None);
         self.damaged.retain(|position| self.entries.get(*position as usize).is_some_and(Option::is_some));
+        self.unverified_bytes.clear();
         self.extend_tree();
         self.has_had_gap = self.has_gap();
         self.table.recover(&self.entries);
@@ -337,22 +342,34 @@ impl Store for MemoryStore {
         let next = disk.damaged.range(disk.repair_cursor..).next().or(disk.damaged.first());
         let Some(&position) = next else { return Ok(RepairStep::Complete) };
         let length = disk.entries[position as usize].as_ref().map_or(0, |executed| executed.encoded.len());
-        disk.repair_cursor = position;
-        Ok(RepairStep::Needs(StoredRange { position, offset: 0, length: length.min(PAGE_BYTES) as u32 }))
+        if std::mem::replace(&mut disk.repair_cursor, position) != position {
+            disk.unverified_bytes.clear();
+        }
+        let offset = disk.unverified_bytes.len();
+        let length = (length - offset).min(PAGE_BYTES) as u32;
+        Ok(RepairStep::Needs(StoredRange { position, offset: offset as u64, length }))
     }
 
     fn supply_stored_bytes(&mut self, range: StoredRange, bytes: &[u8]) {
         let disk = &mut self.0.borrow_mut().disk;
         if let Some(Some(executed)) = disk.entries.get(range.position as usize)
             && let Some(page) = bytes.get(..range.length as usize)
+            && (range.position, range.offset) == (disk.repair_cursor, disk.unverified_bytes.len() as u64)
         {
-            disk.is_repair_rejected = !executed.encoded.starts_with(page);
+            disk.unverified_bytes.extend(page);
+            if disk.unverified_bytes.len() < executed.encoded.len().min(MAX_DAMAGED_BYTES) {
+                return;
+            }
+            disk.is_repair_rejected =
+                !executed.encoded.starts_with(&std::mem::take(&mut disk.unverified_bytes));
             disk.damaged.retain(|position| *position != range.position || disk.is_repair_rejected);
         }
     }
 
     fn postpone_repair(&mut self) {
-        self.0.borrow_mut().disk.repair_cursor += 1;
+        let disk = &mut self.0.borrow_mut().disk;
+        disk.repair_cursor += 1;
+        disk.unverified_bytes.clear();
     }
 
     fn read_stored_bytes(&self, range: StoredRange) -> Result<Vec<u8>, StoreError> {

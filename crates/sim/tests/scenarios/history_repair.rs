@@ -3,7 +3,7 @@
 use meridel_replica::Message;
 use meridel_sim::{Cluster, DiskFault, MessageKind, Retry, RuleAction, SECOND_US, Violation};
 use meridel_types::{
-    DAY_MS, ErrorCode,
+    Batch, DAY_MS, ErrorCode,
     api::{Request, Response},
 };
 
@@ -52,6 +52,37 @@ fn an_entry_that_only_an_observer_holds_is_restored_past_a_liar() -> TestResult 
     cluster.run_for(SECOND_US)?;
     assert_eq!((count_full_copies(&cluster, 0), fetch_receipt(&mut cluster, 0, 5)?), (4, None));
     assert!(cluster.get_status(0).counters["rejected_repairs"] > 0);
+    Ok(())
+}
+
+/// Each liar falsifies some pages of the entry and withholds the others, so the observer completes what they began.
+#[test]
+fn the_peer_that_completes_the_bytes_of_a_liar_is_asked_again() -> TestResult {
+    let supplies_first_page: fn(u64) -> bool = |offset| offset == 0;
+    for liars in [vec![(6, supplies_first_page)], vec![(5, |_| true), (6, supplies_first_page)]] {
+        let (mut cluster, observer) = (create_cluster(8, 2), 7);
+        for &(liar, is_supplied) in &liars {
+            let falsify = move |message: &mut Message| {
+                if let Message::RepairResponse { range, bytes } = message {
+                    *bytes =
+                        vec![7; if is_supplied(range.offset) { range.length as usize } else { 0 }].into();
+                }
+            };
+            cluster.set_interceptor(liar, Box::new(Editor(falsify)));
+        }
+        cluster.start_and_settle()?;
+        let batch = cluster.build_batch(0, "several pages", 1);
+        let transfers = vec![batch.transfers[0].clone(); 400];
+        cluster.submit_item(0, cluster.sign_batch(Batch { transfers, ..batch }));
+        cluster.settle()?;
+        cluster.submit_proof(0, observer);
+        cluster.settle()?;
+        (0..7 - liars.len()).for_each(|node| cluster.damage_entry(node, 0));
+        cluster
+            .wait_until("the entry is restored", |cluster| cluster.get_status(0).missing_entry_count == 0)?;
+        assert_eq!(fetch_receipt(&mut cluster, 0, 0)?, None);
+        assert!(cluster.get_status(0).counters["rejected_repairs"] > 0);
+    }
     Ok(())
 }
 

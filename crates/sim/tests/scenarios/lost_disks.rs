@@ -5,9 +5,9 @@ use std::{cell::RefCell, rc::Rc};
 use meridel_replica::Message;
 use meridel_sim::{
     Cluster, DiskFault, Envelope, MILLISECOND_US, MessageKind, NodeIndex, RuleAction, RuleId, SECOND_US,
-    Violation,
+    Violation, get_bank,
 };
-use meridel_types::api::NodePhase;
+use meridel_types::{MotionAction, api::NodePhase};
 
 use crate::support::*;
 
@@ -150,21 +150,103 @@ fn a_witness_that_arrives_after_the_fence_sets_the_data_loss_mark() -> TestResul
     split.heal()
 }
 
+fn start_five_voters(uses_snapshots: bool) -> Result<Cluster, Violation> {
+    let mut config = build_config(5, 1);
+    if uses_snapshots {
+        config.settings.snapshot_distance = 1;
+    }
+    let mut cluster = Cluster::new(config, 1);
+    cluster.start_and_settle()?;
+    Ok(cluster)
+}
+
 #[test]
 fn an_own_vote_on_a_skipped_epoch_certificate_reveals_an_old_disk() -> TestResult {
-    let mut cluster = start_cluster(5, 1)?;
-    let (backup, excluded) = (cluster.copy_disk(REPLACED), 4);
-    // The node signs the epoch certificate, and nothing in the next epoch.
-    cluster.crash_node(excluded);
-    cluster.add_rule(RuleAction::Drop, |envelope| {
-        envelope.sender == REPLACED
-            && matches!(&envelope.message, Message::Vote(vote) if vote.statement.epoch == 1)
-    });
-    cluster.submit_proof(CURRENT, excluded);
+    for uses_snapshots in [false, true] {
+        let mut cluster = start_five_voters(uses_snapshots)?;
+        let (backup, excluded) = (cluster.copy_disk(REPLACED), 4);
+        // The node signs the epoch certificate, and nothing in the next epoch.
+        cluster.crash_node(excluded);
+        cluster.add_rule(RuleAction::Drop, |envelope| {
+            envelope.sender == REPLACED
+                && matches!(&envelope.message, Message::Vote(vote) if vote.statement.epoch == 1)
+        });
+        cluster.submit_proof(CURRENT, excluded);
+        cluster.wait_for_responses()?;
+        cluster.break_disk(REPLACED, DiskFault::Old(backup));
+        cluster.commit_batch(CURRENT, "in the next epoch")?;
+        cluster.run_for(SECOND_US)?;
+        cluster.start_node(REPLACED)?;
+        cluster.settle()?;
+        let counters = cluster.get_status(REPLACED).counters;
+        assert_eq!(
+            (counters.get("data_losses"), counters.contains_key("snapshots")),
+            (Some(&1), uses_snapshots)
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn an_own_vote_on_the_certificate_of_a_snapshot_reveals_an_old_disk() -> TestResult {
+    for is_disk_old in [false, true] {
+        let mut cluster = start_five_voters(true)?;
+        let backup = cluster.copy_disk(REPLACED);
+        // With one voter down, every certificate holds the votes of all others.
+        cluster.crash_node(if is_disk_old { 4 } else { REPLACED });
+        cluster.commit_batch(CURRENT, "first")?;
+        cluster.commit_batch(CURRENT, "second")?;
+        if is_disk_old {
+            cluster.break_disk(REPLACED, DiskFault::Old(backup));
+        }
+        cluster.run_for(SECOND_US)?;
+        cluster.add_rule(RuleAction::Drop, |envelope| match &envelope.message {
+            Message::RecoveryAnswer(_) => true,
+            Message::SyncResponse(response) => response.snapshot.is_none(),
+            _ => false,
+        });
+        cluster.start_node(REPLACED)?;
+        cluster.wait_until("the node adopts a snapshot", |cluster| {
+            cluster.get_status(REPLACED).counters.contains_key("snapshots")
+        })?;
+        assert_eq!(cluster.get_status(REPLACED).data_loss_id.is_some(), is_disk_old);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_answer_to_a_request_of_an_earlier_epoch_does_not_count() -> TestResult {
+    let (mut cluster, other) = (start_five_voters(false)?, 4);
+    let backup = cluster.copy_disk(REPLACED);
+    // The node signs neither the epoch certificate nor the newest certificates, so only a witness shows its loss.
+    cluster.crash_node(REPLACED);
+    let voting_key = cluster.find_next_voting_key(other).expect("the bank has another key");
+    cluster.submit_motion(CURRENT, MotionAction::ReplaceVotingKey { bank: get_bank(other), voting_key });
     cluster.wait_for_responses()?;
-    cluster.break_disk(REPLACED, DiskFault::Old(backup));
-    cluster.run_for(SECOND_US)?;
     cluster.start_node(REPLACED)?;
+    cluster.settle()?;
+    cluster.crash_node(other);
+    cluster.commit_batch(CURRENT, "with its vote")?;
+    cluster.start_node(other)?;
+    cluster.settle()?;
+    cluster.break_disk(REPLACED, DiskFault::Old(backup));
+    cluster.crash_node(other);
+    cluster.start_node(other)?;
+    cluster.commit_batch(CURRENT, "without its vote")?;
+
+    let answer_rule =
+        cluster.add_rule(RuleAction::Hold, |envelope| matches!(envelope.message, Message::RecoveryAnswer(_)));
+    let request_rule = cluster.add_rule(RuleAction::Drop, |envelope| {
+        matches!(envelope.message, Message::RecoveryRequest { progress, .. } if progress.epoch == 1)
+    });
+    cluster.start_node(REPLACED)?;
+    cluster.run_for(SECOND_US)?;
+    let status = cluster.get_status(REPLACED);
+    assert_eq!((status.epoch, status.data_loss_id), (1, None));
+    cluster.remove_rule(answer_rule);
+    cluster.run_for(SECOND_US)?;
+    assert_eq!(cluster.get_status(REPLACED).phase, NodePhase::Recovering);
+    cluster.remove_rule(request_rule);
     cluster.settle()?;
     assert_eq!(cluster.get_status(REPLACED).counters.get("data_losses"), Some(&1));
     Ok(())
