@@ -89,3 +89,5 @@ its `iban` setting, fails without `CLBD`, so on an open period, and ignores the 
 
 Of 174 saved variants of four samples, none was misread. Two ordinary ones are refused on purpose: amounts in scientific notation,
 which a spreadsheet may have rounded.
+
+After the changes to columns and quotation marks, none of 204 variants of the seven samples was misread. An added column is now refused by its name.

@@ -13,3 +13,4 @@ mod payment_safety;
 mod payments;
 mod recovery;
 mod rules;
+mod version;
