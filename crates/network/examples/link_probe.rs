@@ -1,4 +1,4 @@
-//! Connects one hub to `PEER_COUNT` peers on loopback, all in this process, and sends on both lanes
+//! Connects one hub to `PEER_COUNT` peers on loopback, all in this process, and sends on both channels
 //! every 50 ms for `DURATION_S` seconds. Run it under `strace -c`, `perf` or `time -v` for the cost of
 //! a message or a connection.
 //!

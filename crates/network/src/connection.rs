@@ -43,11 +43,11 @@ pub(crate) struct Connection {
 impl Connection {
     pub(crate) fn new(established: Established, ready_queue: &Arc<ReadyQueue>) -> io::Result<Self> {
         let Established { socket, tls, lease, heartbeat_interval_s } = established;
-        let readiness = ready_queue.create_waker(lease.link.bank, lease.lane);
+        let readiness = ready_queue.create_waker(lease.link.bank, lease.channel);
         let connection = Self {
             socket: TcpStream::from_std(socket)?,
             tls,
-            decoder: FrameDecoder::new(lease.lane),
+            decoder: FrameDecoder::new(lease.channel),
             waker: Arc::clone(&readiness).into(),
             readiness,
             write_error: None,

@@ -10,7 +10,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use meridel_replica::Lane;
+use meridel_replica::Channel;
 use meridel_types::{Hash, PublicKey};
 use parking_lot::RwLock;
 use tokio::{
@@ -26,7 +26,7 @@ use tracing::{debug, warn};
 use crate::{
     NetworkConfig,
     handshake::{MAX_HEARTBEAT_INTERVAL_S, Outcome, Preamble, exchange_preambles},
-    link::{LANES, Link},
+    link::{CHANNELS, Link},
     tls::{self, ClientAuthentication, Identity},
 };
 
@@ -103,11 +103,14 @@ impl Connector {
         *self.shared.links.write() = links.map(|link| (link.transport_key, Arc::clone(link))).collect();
     }
 
-    /// Keeps both lanes of `link` connected until the result is dropped.
+    /// Keeps both channels of `link` connected until the result is dropped.
     pub(crate) fn start_dialers(&self, link: &Arc<Link>) -> JoinSet<()> {
         let mut dialers = JoinSet::new();
-        for lane in LANES {
-            dialers.spawn_on(Arc::clone(&self.shared).maintain_lane(Arc::clone(link), lane), &self.runtime);
+        for channel in CHANNELS {
+            dialers.spawn_on(
+                Arc::clone(&self.shared).maintain_channel(Arc::clone(link), channel),
+                &self.runtime,
+            );
         }
         dialers
     }
@@ -164,7 +167,7 @@ impl Shared {
                     continue;
                 }
             };
-            handshakes.make_room(LANES.len() * self.links.read().len() + SPARE_HANDSHAKE_COUNT);
+            handshakes.make_room(CHANNELS.len() * self.links.read().len() + SPARE_HANDSHAKE_COUNT);
             let shared = Arc::clone(&self);
             let handshake = tokio::spawn(async move {
                 if let Err(error) = shared.run_handshake(shared.answer_peer(socket)).await {
@@ -184,25 +187,25 @@ impl Shared {
         exchange_preambles(stream.into(), &link, None, self.build_preamble()).await
     }
 
-    async fn maintain_lane(self: Arc<Self>, link: Arc<Link>, lane: Lane) {
+    async fn maintain_channel(self: Arc<Self>, link: Arc<Link>, channel: Channel) {
         loop {
-            // Boxed, so that a connected lane does not keep the memory of a handshake.
-            Box::pin(self.connect_lane(&link, lane)).await;
-            link.wait_for_state(lane, false).await;
+            // Boxed, so that a connected channel does not keep the memory of a handshake.
+            Box::pin(self.connect_channel(&link, channel)).await;
+            link.wait_for_state(channel, false).await;
             // The arbiter goes first, which usually saves a duplicate handshake.
             sleep(if link.is_arbiter { MIN_RETRY_DELAY } else { 3 * MIN_RETRY_DELAY }).await;
         }
     }
 
-    /// Returns once the lane is connected, by either side.
-    async fn connect_lane(&self, link: &Arc<Link>, lane: Lane) {
+    /// Returns once the channel is connected, by either side.
+    async fn connect_channel(&self, link: &Arc<Link>, channel: Channel) {
         let (mut retry_delay, mut attempt_count, mut last_warning) = (MIN_RETRY_DELAY, 0_u32, String::new());
-        while !link.is_connected(lane) {
+        while !link.is_connected(channel) {
             let next_attempt = Instant::now()
                 + (self.get_timeout_factor() * retry_delay).mul_f64(rand::random_range(0.75..1.0));
             let address = link.address.lock().clone();
-            let result = self.run_handshake(self.dial_peer(link, lane, &address, attempt_count)).await;
-            if link.is_connected(lane) {
+            let result = self.run_handshake(self.dial_peer(link, channel, &address, attempt_count)).await;
+            if link.is_connected(channel) {
                 return;
             }
             attempt_count = attempt_count.saturating_add(1);
@@ -213,9 +216,9 @@ impl Shared {
                 warn!(peer = %link.bank, address, %error, "cannot connect to a peer");
                 last_warning = error.to_string();
             }
-            if lane == Lane::Payload && !link.is_connected(Lane::Control) {
-                // One lane is enough to find out when an unreachable peer returns.
-                link.wait_for_state(Lane::Control, true).await;
+            if channel == Channel::Payload && !link.is_connected(Channel::Control) {
+                // One channel is enough to find out when an unreachable peer returns.
+                link.wait_for_state(Channel::Control, true).await;
                 retry_delay = MIN_RETRY_DELAY;
             } else {
                 sleep_until(next_attempt).await;
@@ -227,7 +230,7 @@ impl Shared {
     async fn dial_peer(
         &self,
         link: &Arc<Link>,
-        lane: Lane,
+        channel: Channel,
         address: &str,
         attempt: u32,
     ) -> io::Result<Outcome> {
@@ -243,7 +246,7 @@ impl Shared {
         self.configure_socket(&socket)?;
         let config = tls::build_client_config(Some(&self.identity), link.transport_key);
         let stream = TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), socket).await?;
-        exchange_preambles(stream.into(), link, Some(lane), self.build_preamble()).await
+        exchange_preambles(stream.into(), link, Some(channel), self.build_preamble()).await
     }
 
     async fn run_handshake(&self, handshake: impl Future<Output = io::Result<Outcome>>) -> io::Result<()> {

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, io, time::Instant};
 
 use borsh::BorshSerialize;
 use bytes::{Buf, Bytes};
-use meridel_replica::{Lane, Message};
+use meridel_replica::{Channel, Message};
 
 const LENGTH_BYTES: usize = 4;
 pub(crate) const HEARTBEAT_FRAME: Bytes = Bytes::from_static(&[0; LENGTH_BYTES]);
@@ -12,10 +12,10 @@ pub(crate) const HEARTBEAT_FRAME: Bytes = Bytes::from_static(&[0; LENGTH_BYTES])
 /// A larger receive buffer is freed after its frame, and counts against the node's receive budget.
 const RETAINED_BUFFER_BYTES: usize = 16 << 10;
 
-/// Returns `None` if the message exceeds the limit of its lane.
+/// Returns `None` if the message exceeds the limit of its channel.
 pub(crate) fn encode_frame(message: &Message) -> Option<Bytes> {
     let length = borsh::object_length(message).ok()?;
-    if length > message.get_lane().get_max_message_bytes() {
+    if length > message.get_channel().get_max_message_bytes() {
         return None;
     }
     let mut frame = Vec::with_capacity(LENGTH_BYTES + length);
@@ -32,24 +32,24 @@ pub(crate) fn build_protocol_error(message: String) -> io::Error {
 /// a claimed length.
 #[derive(Debug)]
 pub(crate) struct FrameDecoder {
-    lane: Lane,
+    channel: Channel,
     partial_frame: Vec<u8>,
     /// When `partial_frame` grew beyond `RETAINED_BUFFER_BYTES`.
     large_frame_start: Option<Instant>,
 }
 
 impl FrameDecoder {
-    pub(crate) fn new(lane: Lane) -> Self {
-        Self { lane, partial_frame: Vec::new(), large_frame_start: None }
+    pub(crate) fn new(channel: Channel) -> Self {
+        Self { channel, partial_frame: Vec::new(), large_frame_start: None }
     }
 
     pub(crate) fn decode_bytes(&mut self, bytes: &[u8], deliver: &mut impl FnMut(Message)) -> io::Result<()> {
         if self.partial_frame.is_empty() {
-            let consumed_bytes = decode_frames(self.lane, bytes, deliver)?;
+            let consumed_bytes = decode_frames(self.channel, bytes, deliver)?;
             self.partial_frame.extend_from_slice(&bytes[consumed_bytes..]);
         } else {
             self.partial_frame.extend_from_slice(bytes);
-            let consumed_bytes = decode_frames(self.lane, &self.partial_frame, deliver)?;
+            let consumed_bytes = decode_frames(self.channel, &self.partial_frame, deliver)?;
             if consumed_bytes > 0 {
                 self.partial_frame.drain(..consumed_bytes);
                 self.partial_frame.shrink_to(RETAINED_BUFFER_BYTES);
@@ -73,32 +73,35 @@ impl FrameDecoder {
 }
 
 /// Delivers the complete frames at the start of `bytes`, and returns their size.
-fn decode_frames(lane: Lane, bytes: &[u8], deliver: &mut impl FnMut(Message)) -> io::Result<usize> {
+fn decode_frames(channel: Channel, bytes: &[u8], deliver: &mut impl FnMut(Message)) -> io::Result<usize> {
     let mut remaining = bytes;
     while let Some((length, rest)) = remaining.split_first_chunk::<LENGTH_BYTES>() {
-        let (length, limit) = (u32::from_le_bytes(*length) as usize, lane.get_max_message_bytes());
+        let (length, limit) = (u32::from_le_bytes(*length) as usize, channel.get_max_message_bytes());
         if length > limit {
             return Err(build_protocol_error(format!("a frame has {length} bytes, the limit is {limit}")));
         }
         let Some((body, rest)) = rest.split_at_checked(length) else { break };
         if !body.is_empty() {
-            deliver(decode_message(lane, body)?);
+            deliver(decode_message(channel, body)?);
         }
         remaining = rest;
     }
     Ok(bytes.len() - remaining.len())
 }
 
-fn decode_message(lane: Lane, body: &[u8]) -> io::Result<Message> {
+fn decode_message(channel: Channel, body: &[u8]) -> io::Result<Message> {
     let message: Message =
         meridel_types::decode(body).map_err(|error| build_protocol_error(error.message))?;
-    if message.get_lane() != lane {
-        return Err(build_protocol_error(format!("a message belongs to lane {:?}", message.get_lane())));
+    if message.get_channel() != channel {
+        return Err(build_protocol_error(format!(
+            "a message belongs to channel {:?}",
+            message.get_channel()
+        )));
     }
     Ok(message)
 }
 
-/// The unsent frames of one lane of one peer. The recipients of a broadcast share its bytes.
+/// The unsent frames of one channel of one peer. The recipients of a broadcast share its bytes.
 #[derive(Debug, Default)]
 pub(crate) struct SendQueue {
     frames: VecDeque<Bytes>,
@@ -108,10 +111,10 @@ pub(crate) struct SendQueue {
 impl SendQueue {
     /// Returns false, and drops `frame`, if the queue is full. It can exceed its limit by one frame,
     /// so that the largest message always fits an empty queue.
-    pub(crate) fn push_frame(&mut self, lane: Lane, frame: &Bytes) -> bool {
-        let limit_bytes = match lane {
-            Lane::Control => 256 << 10,
-            Lane::Payload => 8 << 20,
+    pub(crate) fn push_frame(&mut self, channel: Channel, frame: &Bytes) -> bool {
+        let limit_bytes = match channel {
+            Channel::Control => 256 << 10,
+            Channel::Payload => 8 << 20,
         };
         if self.queued_bytes >= limit_bytes {
             return false;

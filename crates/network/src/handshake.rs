@@ -2,12 +2,12 @@
 //! arbiter's verdict.
 //!
 //! Both sides dial, so that a restarted node reconnects at once and one correct address per pair
-//! suffices. The verdict picks one connection per lane before any message is sent, so simultaneous
+//! suffices. The verdict picks one connection per channel before any message is sent, so simultaneous
 //! dials lose nothing.
 
 use std::{io, sync::Arc};
 
-use meridel_replica::{Lane, PEER_PROTOCOL_VERSION};
+use meridel_replica::{Channel, PEER_PROTOCOL_VERSION};
 use meridel_types::Hash;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -17,7 +17,7 @@ use tokio_rustls::TlsStream;
 
 use crate::{
     frame::build_protocol_error,
-    link::{LANES, Lease, Link},
+    link::{CHANNELS, Lease, Link},
 };
 
 /// The last byte is the version of the preamble and the framing.
@@ -31,7 +31,7 @@ pub(crate) struct Preamble {
     magic: [u8; 8],
     pub protocol_version: u8,
     chain_id: Hash,
-    pub lane_index: u8,
+    pub channel_index: u8,
     /// The connection uses the longer of the two sides' intervals.
     heartbeat_interval_s: u8,
 }
@@ -44,12 +44,12 @@ impl Preamble {
             magic: MAGIC,
             protocol_version: PEER_PROTOCOL_VERSION,
             chain_id,
-            lane_index: 0,
+            channel_index: 0,
             heartbeat_interval_s,
         }
     }
 
-    fn check_match(&self, expected: &Self) -> io::Result<Lane> {
+    fn check_match(&self, expected: &Self) -> io::Result<Channel> {
         let problem = if self.magic != expected.magic {
             "the peer does not use this version of the framing".into()
         } else if self.protocol_version != expected.protocol_version {
@@ -60,9 +60,9 @@ impl Preamble {
         } else if self.chain_id != expected.chain_id {
             format!("the peer's chain id is {}, expected {}", self.chain_id, expected.chain_id)
         } else {
-            match LANES.get(usize::from(self.lane_index)) {
-                Some(&lane) if self.lane_index == expected.lane_index => return Ok(lane),
-                _ => format!("the peer names lane {}", self.lane_index),
+            match CHANNELS.get(usize::from(self.channel_index)) {
+                Some(&channel) if self.channel_index == expected.channel_index => return Ok(channel),
+                _ => format!("the peer names channel {}", self.channel_index),
             }
         };
         Err(build_protocol_error(problem))
@@ -81,19 +81,19 @@ pub(crate) struct Established {
 #[derive(Debug)]
 pub(crate) enum Outcome {
     Established(Box<Established>),
-    /// The arbiter already has a connection for the lane, or a side is beyond its rate limit.
-    Refused(Arc<Link>, Lane),
+    /// The arbiter already has a connection for the channel, or a side is beyond its rate limit.
+    Refused(Arc<Link>, Channel),
 }
 
-/// `dialed_lane` is `None` on the accepting side.
+/// `dialed_channel` is `None` on the accepting side.
 pub(crate) async fn exchange_preambles(
     mut stream: TlsStream<TcpStream>,
     link: &Arc<Link>,
-    dialed_lane: Option<Lane>,
+    dialed_channel: Option<Channel>,
     mut own: Preamble,
 ) -> io::Result<Outcome> {
-    if let Some(lane) = dialed_lane {
-        own.lane_index = lane as u8;
+    if let Some(channel) = dialed_channel {
+        own.channel_index = channel as u8;
         send_bytes(&mut stream, &meridel_types::encode(&own)).await?;
     }
     let mut bytes = [0; PREAMBLE_BYTES];
@@ -101,14 +101,14 @@ pub(crate) async fn exchange_preambles(
         io::Error::other(format!("no preamble; the peer may not know this node's transport key: {error}"))
     })?;
     let theirs: Preamble = borsh::from_slice(&bytes)?;
-    if dialed_lane.is_none() {
+    if dialed_channel.is_none() {
         // Sent even on a mismatch, so that the dialer can report the cause.
-        own.lane_index = theirs.lane_index;
+        own.channel_index = theirs.channel_index;
         send_bytes(&mut stream, &meridel_types::encode(&own)).await?;
     }
-    let lane = theirs.check_match(&own)?;
-    let Some(lease) = exchange_verdict(&mut stream, link, lane).await? else {
-        return Ok(Outcome::Refused(Arc::clone(link), lane));
+    let channel = theirs.check_match(&own)?;
+    let Some(lease) = exchange_verdict(&mut stream, link, channel).await? else {
+        return Ok(Outcome::Refused(Arc::clone(link), channel));
     };
     let (socket, tls) = split_stream(stream);
     let heartbeat_interval_s =
@@ -124,13 +124,13 @@ pub(crate) async fn exchange_preambles(
 async fn exchange_verdict(
     stream: &mut TlsStream<TcpStream>,
     link: &Arc<Link>,
-    lane: Lane,
+    channel: Channel,
 ) -> io::Result<Option<Lease>> {
     if !link.is_arbiter {
         let is_accepted = stream.read_u8().await? == VERDICT_ACCEPTED;
-        return Ok(if is_accepted { link.acquire_lease(lane) } else { None });
+        return Ok(if is_accepted { link.acquire_lease(channel) } else { None });
     }
-    let lease = link.acquire_lease(lane);
+    let lease = link.acquire_lease(channel);
     send_bytes(stream, &[if lease.is_some() { VERDICT_ACCEPTED } else { VERDICT_REFUSED }]).await?;
     Ok(lease)
 }

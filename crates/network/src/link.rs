@@ -5,13 +5,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meridel_replica::Lane;
+use meridel_replica::Channel;
 use meridel_types::{BankId, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-/// In order of priority. A lane's index here is `lane as usize`.
-pub(crate) const LANES: [Lane; 2] = [Lane::Control, Lane::Payload];
+/// In order of priority. A channel's index here is `channel as usize`.
+pub(crate) const CHANNELS: [Channel; 2] = [Channel::Control, Channel::Payload];
 
 /// A peer gets this many new connections at once, and then one per interval. That bounds the log
 /// lines and the replica's work that a faulty peer can cause by reconnecting.
@@ -23,7 +23,7 @@ pub(crate) const CONNECTION_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) struct Link {
     pub bank: BankId,
     pub transport_key: PublicKey,
-    /// Whether this side decides which connection a lane uses. It has the lower bank id.
+    /// Whether this side decides which connection a channel uses. It has the lower bank id.
     pub is_arbiter: bool,
     pub address: Mutex<String>,
     lease_counts: [watch::Sender<usize>; 2],
@@ -31,11 +31,11 @@ pub(crate) struct Link {
     burst_refill_time: Mutex<Instant>,
 }
 
-/// Marks a lane as connected for as long as its connection exists, on whichever thread.
+/// Marks a channel as connected for as long as its connection exists, on whichever thread.
 #[derive(Debug)]
 pub(crate) struct Lease {
     pub link: Arc<Link>,
-    pub lane: Lane,
+    pub channel: Channel,
 }
 
 impl Link {
@@ -50,16 +50,16 @@ impl Link {
         })
     }
 
-    /// Returns `None` beyond the rate limit, or if this side is the arbiter and the lane has a
+    /// Returns `None` beyond the rate limit, or if this side is the arbiter and the channel has a
     /// connection. The other side follows the arbiter, so its second lease means that its first
     /// connection is dead.
-    pub(crate) fn acquire_lease(self: &Arc<Self>, lane: Lane) -> Option<Lease> {
-        let is_granted = self.lease_counts[lane as usize].send_if_modified(|lease_count| {
+    pub(crate) fn acquire_lease(self: &Arc<Self>, channel: Channel) -> Option<Lease> {
+        let is_granted = self.lease_counts[channel as usize].send_if_modified(|lease_count| {
             let is_granted = (*lease_count == 0 || !self.is_arbiter) && self.consume_rate_limit();
             *lease_count += usize::from(is_granted);
             is_granted
         });
-        is_granted.then(|| Lease { link: Arc::clone(self), lane })
+        is_granted.then(|| Lease { link: Arc::clone(self), channel })
     }
 
     fn consume_rate_limit(&self) -> bool {
@@ -72,12 +72,12 @@ impl Link {
         is_allowed
     }
 
-    pub(crate) fn is_connected(&self, lane: Lane) -> bool {
-        *self.lease_counts[lane as usize].borrow() > 0
+    pub(crate) fn is_connected(&self, channel: Channel) -> bool {
+        *self.lease_counts[channel as usize].borrow() > 0
     }
 
-    pub(crate) async fn wait_for_state(&self, lane: Lane, is_connected: bool) {
-        let mut lease_count = self.lease_counts[lane as usize].subscribe();
+    pub(crate) async fn wait_for_state(&self, channel: Channel, is_connected: bool) {
+        let mut lease_count = self.lease_counts[channel as usize].subscribe();
         // The wait fails only without a sender, which `self` holds.
         let _ = lease_count.wait_for(|&lease_count| (lease_count > 0) == is_connected).await;
     }
@@ -85,6 +85,6 @@ impl Link {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        self.link.lease_counts[self.lane as usize].send_modify(|lease_count| *lease_count -= 1);
+        self.link.lease_counts[self.channel as usize].send_modify(|lease_count| *lease_count -= 1);
     }
 }

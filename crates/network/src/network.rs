@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use meridel_replica::{Lane, Message};
+use meridel_replica::{Channel, Message};
 use meridel_types::{BankId, Hash, MemberRecord, SecretKey};
 use tokio::{
     sync::mpsc,
@@ -24,15 +24,15 @@ use crate::{
     connector::Connector,
     frame::{HEARTBEAT_FRAME, encode_frame},
     handshake::{Established, Outcome},
-    link::{LANES, Link},
+    link::{CHANNELS, Link},
     peer::Peer,
     readiness::ReadyQueue,
     tls::Identity,
 };
 
-/// For each lane, what one peer may deliver in a round before the next peer gets its turn.
+/// For each channel, what one peer may deliver in a round before the next peer gets its turn.
 const READ_QUANTUM_BYTES: [usize; 2] = [16 << 10, 128 << 10];
-/// For each lane, what a round reads before the caller can answer.
+/// For each channel, what a round reads before the caller can answer.
 const ROUND_BYTES: usize = 512 << 10;
 /// The total size of incomplete large frames. Beyond it, the oldest one loses its connection.
 pub(crate) const RECEIVE_BUDGET_BYTES: usize = 128 << 20;
@@ -45,7 +45,7 @@ pub enum NetworkEvent {
         sender: BankId,
         message: Message,
     },
-    /// A peer is connected while both lanes are. For each peer, the values alternate, starting with true.
+    /// A peer is connected while both channels are. For each peer, the values alternate, starting with true.
     Connection {
         peer: BankId,
         is_connected: bool,
@@ -66,7 +66,7 @@ pub struct NetworkCounters {
     pub invalid_frames: u64,
 }
 
-/// Authenticated, best-effort delivery to every member. Messages of one lane and one connection
+/// Authenticated, best-effort delivery to every member. Messages of one channel and one connection
 /// arrive in order.
 ///
 /// One task calls [`Self::poll_events`], then any number of [`Self::send_message`], then
@@ -79,7 +79,7 @@ pub struct Network {
     peers: HashMap<BankId, Peer>,
     outcomes: mpsc::Receiver<Outcome>,
     ready_queue: Arc<ReadyQueue>,
-    /// For each lane, the peers with something to write.
+    /// For each channel, the peers with something to write.
     scheduled_flushes: [Vec<BankId>; 2],
     read_buffer: Vec<u8>,
     large_frame_bytes: usize,
@@ -107,7 +107,7 @@ impl Network {
             outcomes,
             ready_queue: Arc::default(),
             scheduled_flushes: Default::default(),
-            read_buffer: vec![0; READ_QUANTUM_BYTES[Lane::Payload as usize]],
+            read_buffer: vec![0; READ_QUANTUM_BYTES[Channel::Payload as usize]],
             large_frame_bytes: 0,
             ticks,
             tick_phase: 0,
@@ -139,7 +139,7 @@ impl Network {
         }
         let cause = io::Error::other("its transport key is no longer registered");
         for bank in self.peers.keys().copied().collect::<Vec<_>>() {
-            LANES.into_iter().for_each(|lane| self.close_lane(bank, lane, &cause, events));
+            CHANNELS.into_iter().for_each(|channel| self.close_channel(bank, channel, &cause, events));
         }
         self.peers = retained_peers;
         self.connector.set_links(self.peers.values().map(|peer| &peer.link).chain(&new_links));
@@ -152,17 +152,17 @@ impl Network {
 
     /// Encodes `message` once, and queues it for each recipient.
     pub fn send_message(&mut self, recipients: &[BankId], message: &Message) {
-        let lane = message.get_lane();
+        let channel = message.get_channel();
         let frame = encode_frame(message);
         if frame.is_none() {
             error!(
-                ?lane,
-                limit_bytes = lane.get_max_message_bytes(),
+                ?channel,
+                limit_bytes = channel.get_max_message_bytes(),
                 "dropped a message that exceeds the limit"
             );
         }
         for &recipient in recipients {
-            if frame.as_ref().is_some_and(|frame| self.queue_frame(recipient, lane, frame)) {
+            if frame.as_ref().is_some_and(|frame| self.queue_frame(recipient, channel, frame)) {
                 self.counters.messages_sent += 1;
             } else {
                 self.counters.messages_dropped += 1;
@@ -170,20 +170,20 @@ impl Network {
         }
     }
 
-    /// Stops reading a lane of `bank`, so that TCP's flow control stops the sender.
-    pub fn throttle_peer(&mut self, bank: BankId, lane: Lane, duration: Duration) {
+    /// Stops reading a channel of `bank`, so that TCP's flow control stops the sender.
+    pub fn throttle_peer(&mut self, bank: BankId, channel: Channel, duration: Duration) {
         if let Some(peer) = self.peers.get_mut(&bank) {
-            peer.lanes[lane as usize].throttled_until = Some(Instant::now() + duration);
+            peer.channels[channel as usize].throttled_until = Some(Instant::now() + duration);
         }
     }
 
     /// Writes the queued frames, control before payload, with one system call per connection for up
     /// to 64 KiB.
     pub fn flush_queues(&mut self) {
-        for lane in LANES {
-            for bank in self.scheduled_flushes[lane as usize].drain(..) {
+        for channel in CHANNELS {
+            for bank in self.scheduled_flushes[channel as usize].drain(..) {
                 let Some(peer) = self.peers.get_mut(&bank) else { continue };
-                let state = &mut peer.lanes[lane as usize];
+                let state = &mut peer.channels[channel as usize];
                 state.is_flush_scheduled = false;
                 if let Some(connection) = &mut state.connection {
                     self.counters.bytes_sent += connection.write_frames(&mut state.queue) as u64;
@@ -199,14 +199,14 @@ impl Network {
             match outcome {
                 Outcome::Established(established) => self.adopt_connection(*established, events),
                 // The peer may have lost the existing connection. A write makes its host reset it.
-                Outcome::Refused(link, lane) => _ = self.queue_frame(link.bank, lane, &HEARTBEAT_FRAME),
+                Outcome::Refused(link, channel) => _ = self.queue_frame(link.bank, channel, &HEARTBEAT_FRAME),
             }
         }
-        for lane in LANES {
+        for channel in CHANNELS {
             let mut round_bytes = 0;
-            for _ in 0..self.ready_queue.get_ready_count(lane) {
-                let Some(bank) = self.ready_queue.pop_bank(lane) else { break };
-                round_bytes += self.serve_connection(bank, lane, events);
+            for _ in 0..self.ready_queue.get_ready_count(channel) {
+                let Some(bank) = self.ready_queue.pop_bank(channel) else { break };
+                round_bytes += self.serve_connection(bank, channel, events);
                 if round_bytes >= ROUND_BYTES {
                     break;
                 }
@@ -218,38 +218,39 @@ impl Network {
         self.ready_queue.register_task(context.waker());
     }
 
-    fn queue_frame(&mut self, bank: BankId, lane: Lane, frame: &Bytes) -> bool {
+    fn queue_frame(&mut self, bank: BankId, channel: Channel, frame: &Bytes) -> bool {
         let Some(peer) = self.peers.get_mut(&bank).filter(|peer| peer.count_connections() > 0) else {
             return false;
         };
-        let state = &mut peer.lanes[lane as usize];
+        let state = &mut peer.channels[channel as usize];
         if !std::mem::replace(&mut state.is_flush_scheduled, true) {
-            self.scheduled_flushes[lane as usize].push(bank);
+            self.scheduled_flushes[channel as usize].push(bank);
         }
-        state.queue.push_frame(lane, frame)
+        state.queue.push_frame(channel, frame)
     }
 
     fn adopt_connection(&mut self, established: Established, events: &mut Vec<NetworkEvent>) {
-        let (link, lane) = (Arc::clone(&established.lease.link), established.lease.lane);
+        let (link, channel) = (Arc::clone(&established.lease.link), established.lease.channel);
         // The key may have been replaced during the handshake.
         if !self.peers.get(&link.bank).is_some_and(|peer| Arc::ptr_eq(&peer.link, &link)) {
             return;
         }
-        self.close_lane(link.bank, lane, &io::Error::other("the peer opened a new connection"), events);
+        self.close_channel(link.bank, channel, &io::Error::other("the peer opened a new connection"), events);
         match (Connection::new(established, &self.ready_queue), self.peers.get_mut(&link.bank)) {
-            (Ok(connection), Some(peer)) => peer.open_lane(lane, connection, events),
+            (Ok(connection), Some(peer)) => peer.open_channel(channel, connection, events),
             (Ok(_), None) => {}
             (Err(error), _) => warn!(peer = %link.bank, %error, "cannot register a peer connection"),
         }
     }
 
     /// Returns the number of bytes read.
-    fn serve_connection(&mut self, bank: BankId, lane: Lane, events: &mut Vec<NetworkEvent>) -> usize {
-        let Some(state) = self.peers.get_mut(&bank).map(|peer| &mut peer.lanes[lane as usize]) else {
+    fn serve_connection(&mut self, bank: BankId, channel: Channel, events: &mut Vec<NetworkEvent>) -> usize {
+        let Some(state) = self.peers.get_mut(&bank).map(|peer| &mut peer.channels[channel as usize]) else {
             return 0;
         };
         let Some(connection) = &mut state.connection else { return 0 };
-        let read_bytes = if state.throttled_until.is_some() { 0 } else { READ_QUANTUM_BYTES[lane as usize] };
+        let read_bytes =
+            if state.throttled_until.is_some() { 0 } else { READ_QUANTUM_BYTES[channel as usize] };
         let event_count = events.len();
         self.large_frame_bytes -= connection.decoder.get_large_frame_bytes();
         let result = connection.read_messages(&mut self.read_buffer[..read_bytes], &mut |message| {
@@ -259,11 +260,11 @@ impl Network {
         self.counters.messages_received += (events.len() - event_count) as u64;
         let has_unsent_bytes = connection.has_unsent_records() || !state.queue.is_empty();
         if has_unsent_bytes && !std::mem::replace(&mut state.is_flush_scheduled, true) {
-            self.scheduled_flushes[lane as usize].push(bank);
+            self.scheduled_flushes[channel as usize].push(bank);
         }
         let read_bytes = result.unwrap_or_else(|cause| {
             self.counters.invalid_frames += u64::from(cause.kind() == io::ErrorKind::InvalidData);
-            self.close_lane(bank, lane, &cause, events);
+            self.close_channel(bank, channel, &cause, events);
             0
         });
         self.counters.bytes_received += read_bytes as u64;
@@ -275,14 +276,14 @@ impl Network {
 
     fn close_slowest_sender(&mut self, events: &mut Vec<NetworkEvent>) {
         let large_frames = self.peers.iter().flat_map(|(&bank, peer)| {
-            std::iter::zip(LANES, &peer.lanes).filter_map(move |(lane, state)| {
-                Some((state.connection.as_ref()?.decoder.get_large_frame_start()?, bank, lane))
+            std::iter::zip(CHANNELS, &peer.channels).filter_map(move |(channel, state)| {
+                Some((state.connection.as_ref()?.decoder.get_large_frame_start()?, bank, channel))
             })
         });
-        if let Some((_, bank, lane)) = large_frames.min_by_key(|&(start, ..)| start) {
+        if let Some((_, bank, channel)) = large_frames.min_by_key(|&(start, ..)| start) {
             let cause =
                 format!("incomplete frames exceed {RECEIVE_BUDGET_BYTES} bytes, and its frame is the oldest");
-            self.close_lane(bank, lane, &io::Error::other(cause), events);
+            self.close_channel(bank, channel, &io::Error::other(cause), events);
         }
     }
 
@@ -290,30 +291,36 @@ impl Network {
     fn advance_idle_timers(&mut self, events: &mut Vec<NetworkEvent>) {
         self.tick_phase = (self.tick_phase + 1) % TICKS_PER_SECOND;
         let (mut results, now) = (Vec::new(), Instant::now());
-        for state in self.peers.values_mut().flat_map(|peer| &mut peer.lanes) {
+        for state in self.peers.values_mut().flat_map(|peer| &mut peer.channels) {
             if state.throttled_until.take_if(|until| now >= *until).is_some() {
                 state.connection.iter().for_each(|connection| connection.request_read());
             }
         }
         for (&bank, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.tick_phase == self.tick_phase) {
-            for (lane, state) in std::iter::zip(LANES, &mut peer.lanes) {
+            for (channel, state) in std::iter::zip(CHANNELS, &mut peer.channels) {
                 results.extend(
-                    state.connection.as_mut().map(|connection| (bank, lane, connection.advance_second())),
+                    state.connection.as_mut().map(|connection| (bank, channel, connection.advance_second())),
                 );
             }
         }
-        for (bank, lane, result) in results {
+        for (bank, channel, result) in results {
             match result {
-                Ok(true) => _ = self.queue_frame(bank, lane, &HEARTBEAT_FRAME),
+                Ok(true) => _ = self.queue_frame(bank, channel, &HEARTBEAT_FRAME),
                 Ok(false) => {}
-                Err(cause) => self.close_lane(bank, lane, &cause, events),
+                Err(cause) => self.close_channel(bank, channel, &cause, events),
             }
         }
     }
 
-    fn close_lane(&mut self, bank: BankId, lane: Lane, cause: &io::Error, events: &mut Vec<NetworkEvent>) {
+    fn close_channel(
+        &mut self,
+        bank: BankId,
+        channel: Channel,
+        cause: &io::Error,
+        events: &mut Vec<NetworkEvent>,
+    ) {
         if let Some(connection) =
-            self.peers.get_mut(&bank).and_then(|peer| peer.close_lane(lane, cause, events))
+            self.peers.get_mut(&bank).and_then(|peer| peer.close_channel(channel, cause, events))
         {
             self.large_frame_bytes -= connection.decoder.get_large_frame_bytes();
             self.counters.connections_closed += 1;

@@ -6,13 +6,13 @@ use std::{
     task::{Wake, Waker},
 };
 
-use meridel_replica::Lane;
+use meridel_replica::Channel;
 use meridel_types::BankId;
 use parking_lot::Mutex;
 
 #[derive(Default)]
 struct State {
-    /// For each lane, the peers in the order in which they became ready.
+    /// For each channel, the peers in the order in which they became ready.
     ready_banks: [VecDeque<BankId>; 2],
     task_waker: Option<Waker>,
 }
@@ -24,21 +24,21 @@ pub(crate) struct ReadyQueue(Mutex<State>);
 pub(crate) struct ConnectionWaker {
     queue: Arc<ReadyQueue>,
     bank: BankId,
-    lane: Lane,
+    channel: Channel,
     is_queued: Mutex<bool>,
 }
 
 impl ReadyQueue {
-    pub(crate) fn create_waker(self: &Arc<Self>, bank: BankId, lane: Lane) -> Arc<ConnectionWaker> {
-        Arc::new(ConnectionWaker { queue: Arc::clone(self), bank, lane, is_queued: Mutex::new(false) })
+    pub(crate) fn create_waker(self: &Arc<Self>, bank: BankId, channel: Channel) -> Arc<ConnectionWaker> {
+        Arc::new(ConnectionWaker { queue: Arc::clone(self), bank, channel, is_queued: Mutex::new(false) })
     }
 
-    pub(crate) fn get_ready_count(&self, lane: Lane) -> usize {
-        self.0.lock().ready_banks[lane as usize].len()
+    pub(crate) fn get_ready_count(&self, channel: Channel) -> usize {
+        self.0.lock().ready_banks[channel as usize].len()
     }
 
-    pub(crate) fn pop_bank(&self, lane: Lane) -> Option<BankId> {
-        self.0.lock().ready_banks[lane as usize].pop_front()
+    pub(crate) fn pop_bank(&self, channel: Channel) -> Option<BankId> {
+        self.0.lock().ready_banks[channel as usize].pop_front()
     }
 
     /// Wakes `task_waker` once a connection is ready, or at once if one is.
@@ -68,7 +68,7 @@ impl Wake for ConnectionWaker {
             return;
         }
         let mut state = self.queue.0.lock();
-        state.ready_banks[self.lane as usize].push_back(self.bank);
+        state.ready_banks[self.channel as usize].push_back(self.bank);
         if let Some(task_waker) = state.task_waker.take() {
             task_waker.wake();
         }

@@ -147,8 +147,8 @@ impl Driver {
                     }
                     reply.send(response);
                 }
-                (Output::Throttle { bank, lane, duration_us }, _) => {
-                    network.throttle_peer(bank, lane, Duration::from_micros(duration_us))
+                (Output::Throttle { bank, channel, duration_us }, _) => {
+                    network.throttle_peer(bank, channel, Duration::from_micros(duration_us))
                 }
                 (Output::Members(members), _) => newest_members = Some(members),
             }

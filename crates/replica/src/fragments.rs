@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use meridel_types::{BankId, decode, encode};
 
-use crate::{Fragment, Lane, Message};
+use crate::{Channel, Fragment, Message};
 
 const MAX_WHOLE_BYTES: u64 = 72 << 10;
 const FRAGMENT_BYTES: usize = 16 << 10;
@@ -65,7 +65,7 @@ impl Assembler {
         let byte_count = self.encoded.len() + fragment.bytes.len();
         if fragment.offset as usize != self.encoded.len()
             || !(is_full || fragment.is_last)
-            || byte_count > Lane::Payload.get_max_message_bytes()
+            || byte_count > Channel::Payload.get_max_message_bytes()
         {
             *self = Self::default();
             return Assembled::Abandoned(byte_count);
@@ -132,8 +132,8 @@ mod tests {
     }
 
     #[test]
-    fn a_message_ends_at_the_limit_of_the_lane() {
-        let (mut assembler, limit_bytes) = (Assembler::default(), Lane::Payload.get_max_message_bytes());
+    fn a_message_ends_at_the_limit_of_the_channel() {
+        let (mut assembler, limit_bytes) = (Assembler::default(), Channel::Payload.get_max_message_bytes());
         for offset in (0..limit_bytes).step_by(FULL) {
             assert_eq!(push_fragment(&mut assembler, (offset, FULL, false)), Assembled::Incomplete);
         }

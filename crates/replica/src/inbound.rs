@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meridel_types::{BankId, decode};
 
 use crate::{
-    Fallible, Fragment, Lane, Message, Output, Proposal, Replica, Store, deferred::DeferredMessage,
+    Channel, Fallible, Fragment, Message, Output, Proposal, Replica, Store, deferred::DeferredMessage,
     fragments::Assembled, leader::INTERVAL_PER_VOTER_US, proposals::MAX_BLOCK_BYTES, replica::Disposition,
     waste::MESSAGE_COSTS,
 };
@@ -20,19 +20,19 @@ impl<S: Store> Replica<S> {
         if let Message::Fragment(fragment) = &message {
             return self.receive_fragment(sender, fragment);
         }
-        let is_read = self.charge_peer(sender, message.get_lane(), message.compute_encoded_length());
+        let is_read = self.charge_peer(sender, message.get_channel(), message.compute_encoded_length());
         let block = self.find_block_beyond_budget(sender, &message);
         if is_read {
             self.read_message(sender, message)?;
         }
         // A block that was new has been refunded by now.
         if let Some((proposal, byte_count, debt_bytes)) = block
-            && self.peers.by_bank[&sender].waste[Lane::Payload as usize].get_byte_count() == debt_bytes
+            && self.peers.by_bank[&sender].waste[Channel::Payload as usize].get_byte_count() == debt_bytes
             && self.is_authentic_copy(&proposal)
             && let Some(peer) = self.peers.by_bank.get_mut(&sender)
         {
             let block = (proposal.header.epoch, proposal.header.get_rank());
-            peer.waste[Lane::Payload as usize].discount_block(block, byte_count, self.view.number);
+            peer.waste[Channel::Payload as usize].discount_block(block, byte_count, self.view.number);
         }
         Ok(())
     }
@@ -44,7 +44,7 @@ impl<S: Store> Replica<S> {
         message: &Message,
     ) -> Option<(Arc<Proposal>, usize, u64)> {
         let Message::Proposal(proposal) = message else { return None };
-        let waste = self.peers.by_bank.get(&sender)?.waste[Lane::Payload as usize];
+        let waste = self.peers.by_bank.get(&sender)?.waste[Channel::Payload as usize];
         waste.find_excess_us().filter(|_| sender != self.view.leader)?;
         self.epoch.membership.find_index(sender)?;
         Some((Arc::clone(proposal), message.compute_encoded_length(), waste.get_byte_count()))
@@ -85,7 +85,7 @@ impl<S: Store> Replica<S> {
                 Ok(message) => return self.receive_message(sender, message),
             },
         };
-        self.charge_peer(sender, Lane::Payload, wasted_bytes);
+        self.charge_peer(sender, Channel::Payload, wasted_bytes);
         Ok(())
     }
 
@@ -96,42 +96,48 @@ impl<S: Store> Replica<S> {
     }
 
     /// Returns false if the peer is throttled. The leader never is: it can waste its view anyway.
-    fn charge_peer(&mut self, bank: BankId, lane: Lane, byte_count: usize) -> bool {
+    fn charge_peer(&mut self, bank: BankId, channel: Channel, byte_count: usize) -> bool {
         let (now_us, membership) = (self.now.monotonic_us, &self.epoch.membership);
         if bank == self.view.leader {
             return true;
         }
         // A correct voter sends votes for every block, and copies of batches that clients send to several nodes.
-        let earned_bytes = match lane {
-            _ if membership.find_index(bank).is_none() => 0,
-            Lane::Control => {
-                now_us / (INTERVAL_PER_VOTER_US * membership.get_voter_count() as u64) * VOTE_BYTES_PER_BLOCK
-            }
-            Lane::Payload => self.peers.committed_bytes / 2,
+        let (vote_bytes_per_ms, earned_bytes) = match channel {
+            _ if membership.find_index(bank).is_none() => (0, 0),
+            Channel::Control => (
+                1000 * VOTE_BYTES_PER_BLOCK / (INTERVAL_PER_VOTER_US * membership.get_voter_count() as u64),
+                0,
+            ),
+            Channel::Payload => (0, self.peers.committed_bytes / 2),
         };
         let Some(peer) = self.peers.by_bank.get_mut(&bank) else { return false };
-        let waste = &mut peer.waste[lane as usize];
-        waste.charge_bytes(byte_count + MESSAGE_COSTS[lane as usize], earned_bytes, now_us);
-        if now_us < peer.throttled_until_us[lane as usize] {
+        let waste = &mut peer.waste[channel as usize];
+        waste.charge_bytes(
+            byte_count + MESSAGE_COSTS[channel as usize],
+            vote_bytes_per_ms,
+            earned_bytes,
+            now_us,
+        );
+        if now_us < peer.throttled_until_us[channel as usize] {
             return false;
         }
-        if waste.find_excess_us().is_some() && !self.peers.indebted.contains(&(bank, lane)) {
-            self.peers.indebted.push((bank, lane));
+        if waste.find_excess_us().is_some() && !self.peers.indebted.contains(&(bank, channel)) {
+            self.peers.indebted.push((bank, channel));
         }
         true
     }
 
     /// Runs once the messages of a turn have earned their refunds.
     pub(crate) fn throttle_indebted_peers(&mut self) {
-        for (bank, lane) in std::mem::take(&mut self.peers.indebted) {
+        for (bank, channel) in std::mem::take(&mut self.peers.indebted) {
             // The peer's view may have begun during the turn.
             if bank != self.view.leader
                 && let Some(peer) = self.peers.by_bank.get_mut(&bank)
-                && let Some(excess_us) = peer.waste[lane as usize].find_excess_us()
+                && let Some(excess_us) = peer.waste[channel as usize].find_excess_us()
             {
                 let duration_us = excess_us.max(MIN_THROTTLE_US);
-                peer.throttled_until_us[lane as usize] = self.now.monotonic_us + duration_us;
-                self.outputs.push(Output::Throttle { bank, lane, duration_us });
+                peer.throttled_until_us[channel as usize] = self.now.monotonic_us + duration_us;
+                self.outputs.push(Output::Throttle { bank, channel, duration_us });
                 self.count_event("throttled_peers");
             }
         }
@@ -140,21 +146,21 @@ impl<S: Store> Replica<S> {
     /// A correct voter can be throttled too, as after many stale forwards, and must still be able to lead.
     pub(crate) fn release_leader_throttle(&mut self) {
         let Some(peer) = self.peers.by_bank.get_mut(&self.view.leader) else { return };
-        for lane in [Lane::Control, Lane::Payload] {
-            if std::mem::take(&mut peer.throttled_until_us[lane as usize]) > self.now.monotonic_us {
-                self.outputs.push(Output::Throttle { bank: self.view.leader, lane, duration_us: 0 });
+        for channel in [Channel::Control, Channel::Payload] {
+            if std::mem::take(&mut peer.throttled_until_us[channel as usize]) > self.now.monotonic_us {
+                self.outputs.push(Output::Throttle { bank: self.view.leader, channel, duration_us: 0 });
             }
         }
     }
 
-    pub(crate) fn refund_peer(&mut self, bank: BankId, lane: Lane, byte_count: usize) {
+    pub(crate) fn refund_peer(&mut self, bank: BankId, channel: Channel, byte_count: usize) {
         if let Some(peer) = self.peers.by_bank.get_mut(&bank) {
             // Also for the probe that follows payload.
-            peer.waste[lane as usize].refund_bytes(byte_count + 2 * MESSAGE_COSTS[lane as usize] + 32);
+            peer.waste[channel as usize].refund_bytes(byte_count + 2 * MESSAGE_COSTS[channel as usize] + 32);
         }
     }
 
     pub(crate) fn refund_payload(&mut self, bank: BankId, byte_count: usize) {
-        self.refund_peer(bank, Lane::Payload, byte_count);
+        self.refund_peer(bank, Channel::Payload, byte_count);
     }
 }

@@ -7,7 +7,7 @@ use meridel_types::{
     api::{NodeStatus, Response},
 };
 
-use crate::{Lane, Message, StoreError, VoteRouting};
+use crate::{Channel, Message, StoreError, VoteRouting};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
@@ -35,7 +35,7 @@ pub enum Output {
     /// stops a flood before it fills the link. The replica drops what arrives meanwhile.
     Throttle {
         bank: BankId,
-        lane: Lane,
+        channel: Channel,
         duration_us: u64,
     },
     /// The banks to connect to and to accept, at the start and after each epoch boundary.

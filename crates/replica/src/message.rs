@@ -15,14 +15,14 @@ use crate::{EncodedEntries, StoredRange, uplink::Traffic};
 /// The version of this encoding. Peers exchange it when they connect.
 pub const PEER_PROTOCOL_VERSION: u8 = 2;
 
-/// Messages of different lanes travel on different connections, so votes never wait for bulk.
+/// Messages of different channels travel on different connections, so votes never wait for bulk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Lane {
+pub enum Channel {
     Control,
     Payload,
 }
 
-impl Lane {
+impl Channel {
     /// Returns the limit for one encoded message.
     pub fn get_max_message_bytes(self) -> usize {
         match self {
@@ -278,7 +278,7 @@ pub enum Message {
         through_view: u64,
         requester: BankId,
     },
-    /// Follows payload on its lane, so that the acknowledgment shows that the payload has arrived.
+    /// Follows payload on its channel, so that the acknowledgment shows that the payload has arrived.
     Probe {
         token: u64,
     },
@@ -345,9 +345,9 @@ impl Message {
         }
     }
 
-    pub fn get_lane(&self) -> Lane {
+    pub fn get_channel(&self) -> Channel {
         match self {
-            Self::Relay(relay) => relay.message.to_message().get_lane(),
+            Self::Relay(relay) => relay.message.to_message().get_channel(),
             Self::Proposal(_)
             | Self::CompactProposal(_)
             | Self::Forward { .. }
@@ -357,15 +357,15 @@ impl Message {
             | Self::RepairResponse { .. }
             | Self::Fragment(_)
             | Self::Padding(_)
-            | Self::Probe { .. } => Lane::Payload,
-            _ => Lane::Control,
+            | Self::Probe { .. } => Channel::Payload,
+            _ => Channel::Control,
         }
     }
 
     /// Returns the class in which the message waits for the send budget, unless it goes at once.
     pub(crate) fn get_traffic(&self) -> Option<Traffic> {
         match self {
-            _ if self.get_lane() == Lane::Control => None,
+            _ if self.get_channel() == Channel::Control => None,
             Self::Proposal(proposal) if proposal.has_large_batch() => Some(Traffic::Background),
             Self::Proposal(_) | Self::CompactProposal(_) | Self::Relay(_) => Some(Traffic::Block),
             Self::Forward { .. } => Some(Traffic::Work),

@@ -4,7 +4,7 @@
 //! in the view, only when f + 1 voters or the leader itself want to leave.
 
 use meridel_consensus::{Fence, compute_leader};
-use meridel_types::{BankId, Hash, SignerSet, TimeoutCertificate, Verified, compute_proof_key};
+use meridel_types::{BankId, SignerSet, TimeoutCertificate, Verified, compute_proof_key};
 
 use crate::{
     Fallible, Message, Replica, Store,
@@ -35,10 +35,6 @@ pub(crate) struct Pacemaker {
     pub work_backoff: ViewBackoff,
     /// When a timer of the current view expired.
     expiry_us: u64,
-    /// A view has failed, and none has lasted since.
-    has_failed_view: bool,
-    /// The newest committed block at the start of the view.
-    skip_seed: [u8; 32],
     /// Each block with entries moves this time ahead by `BUSY_INTERVAL_US`.
     busy_until_us: u64,
 }
@@ -224,7 +220,7 @@ impl<S: Store> Replica<S> {
         let handover_view = self.review_handovers();
         let own_cause = self.find_cause_to_leave();
         let Some(cause) = own_cause.or(handover_view.map(|_| "handover")) else { return };
-        let first_view = handover_view.unwrap_or_else(|| view + self.choose_skipped_view_count());
+        let first_view = handover_view.unwrap_or(view);
         let fault_bound = self.epoch.membership.get_fault_bound().into();
         let next_leaders = (first_view + 1..).map(|view| self.epoch.find_leader(view)).take(fault_bound);
         let through_view = first_view
@@ -255,19 +251,6 @@ impl<S: Store> Replica<S> {
             self.handle_complaint(self.config.bank, through_view);
             self.count_event("complaints");
         }
-    }
-
-    /// Faulty voters can lead f views in a row. So from the second failed view on, a voter also asks to
-    /// skip up to f - 1 views. The count follows the newest commit, so it is unknown when they are chosen.
-    fn choose_skipped_view_count(&self) -> u64 {
-        let has_expired = self.view.has_commit_timer_expired || self.view.has_work_timer_expired;
-        // On a slow link, correct leaders fail too, and each view change costs bytes.
-        if !has_expired || !self.pacemaker.has_failed_view || self.uplink.is_reduced() {
-            return 0;
-        }
-        let hash = Hash::digest_value("meridel/skip/1", &(self.pacemaker.skip_seed, self.view.number));
-        let draw = u16::from_le_bytes([hash.0[0], hash.0[1]]);
-        draw.checked_rem(self.epoch.membership.get_fault_bound()).unwrap_or(0).into()
     }
 
     fn find_cause_to_leave(&mut self) -> Option<&'static str> {
@@ -346,12 +329,6 @@ impl<S: Store> Replica<S> {
             return;
         }
         self.adjust_backoffs();
-        let view = &self.view;
-        let has_failed =
-            view.has_commit_timer_expired || view.has_work_timer_expired || view.lateness.was_late();
-        let has_lasted = self.now.monotonic_us >= view.started_us + 10 * self.compute_base_timeout_us();
-        self.pacemaker.has_failed_view = has_failed || (self.pacemaker.has_failed_view && !has_lasted);
-        self.pacemaker.skip_seed = self.chain.root.get_hash().0;
         self.pacemaker.handovers.end_view(&self.summarize_view(), self.now.monotonic_us);
         self.count_event(if opener.is_some() { "view_changes" } else { "views_entered_by_certificate" });
         self.epoch.opener = opener.cloned();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use meridel_types::{BankId, VoterIndex, api::MemberState};
 
-use crate::{Lane, Message, Progress, Replica, Store, fragments::Assembler, waste::Waste};
+use crate::{Channel, Message, Progress, Replica, Store, fragments::Assembler, waste::Waste};
 
 /// How long a peer is ignored after it sent something that no honest node sends.
 const MUTE_US: u64 = 2_000_000;
@@ -37,7 +37,7 @@ pub(crate) struct Peer {
     pub sync_backoff: Backoff,
     /// The lowest bank at the peer's site, by its own account.
     pub site: Option<BankId>,
-    /// By `Lane`.
+    /// By `Channel`.
     pub waste: [Waste; 2],
     pub throttled_until_us: [u64; 2],
     pub assembler: Assembler,
@@ -70,8 +70,8 @@ pub(crate) struct Peers {
     pub site: Option<BankId>,
     /// The bytes of all batches that this run has committed.
     pub committed_bytes: u64,
-    /// The lanes that have been over their budget of waste during this turn.
-    pub indebted: Vec<(BankId, Lane)>,
+    /// The channels that have been over their budget of waste during this turn.
+    pub indebted: Vec<(BankId, Channel)>,
     next_ping_us: u64,
     last_pinged: [Option<BankId>; 2],
 }
@@ -160,7 +160,7 @@ impl<S: Store> Replica<S> {
         let membership = &self.epoch.membership;
         let fault_bound = membership.find_index(sender).map(|_| membership.get_fault_bound().into());
         if self.uplink.handle_acknowledgment(sender, token, fault_bound, self.now.monotonic_us) {
-            self.refund_peer(sender, Lane::Control, 0);
+            self.refund_peer(sender, Channel::Control, 0);
         }
     }
 

@@ -88,9 +88,7 @@ struct Path {
 
 impl Path {
     fn is_stalled(&self, stalled_before_us: u64) -> bool {
-        self.flights
-            .front()
-            .is_some_and(|flight| flight.sent_us + self.min_round_trip.get_us() < stalled_before_us)
+        self.flights.front().is_some_and(|flight| flight.sent_us < stalled_before_us)
     }
 }
 
@@ -151,9 +149,12 @@ impl Uplink {
             + BLOCK_BURST_BYTES) as u64
     }
 
-    /// Returns the time before which a message must have been due for its recipient to count as stalled.
+    /// Returns the time before which a message must have been sent for its recipient to count as stalled.
+    /// It uses the median round trip, because a peer can inflate its own.
     fn compute_stall_time_us(&self, now_us: u64) -> u64 {
-        now_us.saturating_sub(STALLED_DELAY_US + self.estimate_duration_us(2 * BLOCK_BURST_BYTES))
+        now_us.saturating_sub(
+            self.round_trip_us + STALLED_DELAY_US + self.estimate_duration_us(2 * BLOCK_BURST_BYTES),
+        )
     }
 
     fn get_moving_paths(&self, now_us: u64) -> impl Iterator<Item = &Path> {

@@ -8,7 +8,7 @@ use meridel_types::{
 };
 
 use crate::{
-    Fallible, Lane, Message, Progress, Proposal, Replica, Store, Vote, VoteRouting,
+    Channel, Fallible, Message, Progress, Proposal, Replica, Store, Vote, VoteRouting,
     chain::{BlockKey, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
     log::Record,
     replica::Disposition,
@@ -231,7 +231,7 @@ impl<S: Store> Replica<S> {
         }
         match self.epoch.membership.verify_certificate(certificate) {
             Ok(certificate) => {
-                self.refund_peer(sender, Lane::Control, borsh::object_length(&*certificate).unwrap_or(0));
+                self.refund_peer(sender, Channel::Control, borsh::object_length(&*certificate).unwrap_or(0));
                 self.send_message(recipients, Message::Certificate(certificate.to_arc()));
                 self.adopt_certificate(certificate)?;
             }

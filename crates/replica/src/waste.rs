@@ -7,19 +7,20 @@ use meridel_types::Rank;
 
 use crate::proposals::MAX_BLOCK_BYTES;
 
-/// The cost of a message apart from its bytes, by lane.
+/// The cost of a message apart from its bytes, by channel.
 pub(crate) const MESSAGE_COSTS: [usize; 2] = [256, 64];
 const BYTES_PER_MS: u64 = 128;
 const BURST_BYTES: u64 = 1 << 20;
 /// What a copy of a block adds to a debt beyond the burst: an eighth of a second.
 const COPY_EXCESS_BYTES: u64 = 16_000;
 
-/// The unrefunded bytes of one peer on one lane.
+/// The unrefunded bytes of one peer on one channel.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Waste {
     byte_count: u64,
-    /// The allowance that has been subtracted.
-    allowance_bytes: u64,
+    /// The time and the ledger's traffic up to which the allowance has been subtracted.
+    charged_ms: u64,
+    earned_bytes: u64,
     /// The epoch and the rank of the last block for which the peer has had a discount.
     discounted_block: (u64, Rank),
     /// The discounts on the blocks of that view, after it had ended.
@@ -27,11 +28,18 @@ pub(crate) struct Waste {
 }
 
 impl Waste {
-    /// `earned_bytes` never decreases: it is what the ledger's traffic allows on top of the fixed rate.
-    pub fn charge_bytes(&mut self, byte_count: usize, earned_bytes: u64, now_us: u64) {
-        let allowance_bytes = (now_us / 1000 * BYTES_PER_MS + earned_bytes).max(self.allowance_bytes);
-        let debt_bytes = self.byte_count.saturating_sub(allowance_bytes - self.allowance_bytes);
-        (self.byte_count, self.allowance_bytes) = (debt_bytes + byte_count as u64, allowance_bytes);
+    /// The allowance is the fixed rate, `extra_bytes_per_ms`, and the growth of `earned_bytes`.
+    pub fn charge_bytes(
+        &mut self,
+        byte_count: usize,
+        extra_bytes_per_ms: u64,
+        earned_bytes: u64,
+        now_us: u64,
+    ) {
+        let elapsed_ms = now_us / 1000 - std::mem::replace(&mut self.charged_ms, now_us / 1000);
+        let allowance_bytes = elapsed_ms * (BYTES_PER_MS + extra_bytes_per_ms)
+            + earned_bytes.saturating_sub(std::mem::replace(&mut self.earned_bytes, earned_bytes));
+        self.byte_count = self.byte_count.saturating_sub(allowance_bytes) + byte_count as u64;
     }
 
     pub fn get_byte_count(&self) -> u64 {
@@ -82,9 +90,9 @@ mod tests {
             (usize::MAX, 0, 0, None),
         ] {
             let mut waste = Waste::default();
-            waste.charge_bytes(BURST + 128_000, 0, 0);
+            waste.charge_bytes(BURST + 128_000, 0, 0, 0);
             waste.refund_bytes(refund_bytes);
-            waste.charge_bytes(0, earned_bytes, now_us);
+            waste.charge_bytes(0, 0, earned_bytes, now_us);
             assert_eq!(waste.find_excess_us(), expected_us, "{refund_bytes} {earned_bytes} {now_us}");
         }
     }
@@ -93,7 +101,7 @@ mod tests {
     fn silence_and_refunds_save_no_more_than_the_burst() {
         let mut waste = Waste::default();
         waste.refund_bytes(10 * BURST);
-        waste.charge_bytes(BURST + 128_000, 1 << 40, 3_600_000_000);
+        waste.charge_bytes(BURST + 128_000, 0, 1 << 40, 3_600_000_000);
         assert_eq!(waste.find_excess_us(), Some(1_000_000));
     }
 
@@ -114,7 +122,7 @@ mod tests {
         for (copies, expected) in cases {
             let mut waste = Waste::default();
             for &(rank, view) in copies {
-                waste.charge_bytes(4 << 20, 0, 0);
+                waste.charge_bytes(4 << 20, 0, 0, 0);
                 waste.discount_block((0, rank), 4 << 20, view);
             }
             let discounted_us = 125_000 * copies.len() as u64;

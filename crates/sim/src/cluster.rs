@@ -40,6 +40,8 @@ pub struct ClusterConfig {
     pub max_sync_latency_us: u64,
     /// How long a node may collect inputs before it polls its replica.
     pub max_poll_delay_us: u64,
+    /// The simulated time at the start, and thus the uptime that each replica's monotonic clock shows.
+    pub uptime_us: u64,
     /// The number of log records after which a checkpoint is due.
     pub checkpoint_record_count: usize,
     /// Encodes and decodes every message, checks its size, and adds its bytes to the digest.
@@ -63,6 +65,7 @@ impl ClusterConfig {
             max_latency_us: MILLISECOND_US,
             max_sync_latency_us: MILLISECOND_US,
             max_poll_delay_us: 0,
+            uptime_us: 0,
             checkpoint_record_count: 50,
             is_encoding_checked: true,
             is_traced: std::env::var_os("MERIDEL_SIM_TRACE").is_some(),
@@ -150,8 +153,8 @@ impl Cluster {
             chain_id: checker.get_membership().get_chain_id(),
             checker,
             genesis,
-            now_us: 0,
-            start_unix_ms: TEST_TIME_MS,
+            now_us: config.uptime_us,
+            start_unix_ms: TEST_TIME_MS - config.uptime_us / MILLISECOND_US,
             has_had_clock_ahead: false,
             random: Random::seed_from_u64(seed),
             nodes: Vec::new(),

@@ -115,7 +115,7 @@ impl Cluster {
         options: &LoadOptions,
         mut before_second: impl FnMut(&mut Self, u64) -> Result<(), Violation>,
     ) -> Result<LoadReport, Violation> {
-        if self.now_us == 0 {
+        if self.now_us == self.config.uptime_us {
             self.start_and_warm_up()?;
         }
         options.dead_nodes.iter().for_each(|&node| self.crash_node(node));

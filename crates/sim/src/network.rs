@@ -252,7 +252,7 @@ impl Cluster {
     pub(crate) fn check_encoding(&mut self, node: NodeIndex, message: &Message) -> Result<(), Violation> {
         if self.config.is_encoding_checked {
             let bytes = encode(message);
-            let limit = message.get_lane().get_max_message_bytes();
+            let limit = message.get_channel().get_max_message_bytes();
             require!(
                 bytes.len() <= limit,
                 Bounds,

@@ -503,7 +503,9 @@ impl Cluster {
                 }
                 self.handle_response(node, id, response)?;
             }
-            Output::Throttle { bank, lane, duration_us } => self.throttle_peer(node, bank, lane, duration_us),
+            Output::Throttle { bank, channel, duration_us } => {
+                self.throttle_peer(node, bank, channel, duration_us)
+            }
             Output::Members(members) => {
                 let mut is_member = vec![false; self.config.get_bank_count()];
                 for record in members.iter() {

@@ -1,6 +1,6 @@
 //! Byte streams with limited rates: what `meridel-network`, TCP and the links do to a message.
 //!
-//! A stream is one lane of one direction of a connection. Its bytes pass the sender's uplink, the
+//! A stream is one channel of one direction of a connection. Its bytes pass the sender's uplink, the
 //! latency, the recipient's downlink and its reads, and each stage serves the streams in turn.
 
 #[cfg(test)]
@@ -8,7 +8,7 @@ mod tests;
 
 use std::collections::VecDeque;
 
-use meridel_replica::{Lane, Message};
+use meridel_replica::{Channel, Message};
 use meridel_types::BankId;
 use rand::RngExt;
 
@@ -26,11 +26,11 @@ const PACKET_BYTES: u64 = 1_400;
 const PACKET_OVERHEAD_BYTES: u64 = 100;
 /// A link is scheduled this far ahead, like an adapter's ring, so that fast links need few events.
 const LOOKAHEAD_US: u64 = 100;
-/// For each lane, the limit of the node's send queue.
+/// For each channel, the limit of the node's send queue.
 const SEND_QUEUE_BYTES: [u64; 2] = [256 << 10, 8 << 20];
 /// The receive window: what can leave the sender before the recipient reads.
 const SOCKET_BUFFER_BYTES: u64 = 1 << 20;
-/// For each lane, what a turn reads from one peer, and from all peers.
+/// For each channel, what a turn reads from one peer, and from all peers.
 const READ_QUANTUM_BYTES: [u64; 2] = [16 << 10, 128 << 10];
 const READ_ROUND_BYTES: u64 = 512 << 10;
 /// A node resumes reading a throttled connection at its next tick.
@@ -63,17 +63,17 @@ pub struct Usage {
     pub processor_ns: u64,
 }
 
-/// The lane and the size of a message, computed once for all its recipients.
+/// The channel and the size of a message, computed once for all its recipients.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Framing {
-    lane: Lane,
+    channel: Channel,
     pub byte_count: u64,
 }
 
 impl Framing {
     pub fn new(message: &Message) -> Self {
         let length = borsh::object_length(message).expect("a message has fewer than 2^32 elements");
-        Self { lane: message.get_lane(), byte_count: LENGTH_PREFIX_BYTES + length as u64 }
+        Self { channel: message.get_channel(), byte_count: LENGTH_PREFIX_BYTES + length as u64 }
     }
 }
 
@@ -81,12 +81,12 @@ impl Framing {
 pub(crate) struct StreamId {
     sender: u16,
     recipient: u16,
-    lane: Lane,
+    channel: Channel,
 }
 
 impl StreamId {
-    fn new(sender: NodeIndex, recipient: NodeIndex, lane: Lane) -> Self {
-        Self { sender: sender as u16, recipient: recipient as u16, lane }
+    fn new(sender: NodeIndex, recipient: NodeIndex, channel: Channel) -> Self {
+        Self { sender: sender as u16, recipient: recipient as u16, channel }
     }
 }
 
@@ -139,12 +139,12 @@ struct Port {
 
 #[derive(Default)]
 pub(crate) struct Interface {
-    /// By recipient, and then by lane.
+    /// By recipient, and then by channel.
     streams: Vec<[Stream; 2]>,
     unflushed_streams: Vec<StreamId>,
     uplink: Port,
     downlink: Port,
-    /// By lane, the incoming streams with unread bytes.
+    /// By channel, the incoming streams with unread bytes.
     readable_streams: [VecDeque<StreamId>; 2],
 }
 
@@ -212,16 +212,17 @@ impl Cluster {
     }
 
     fn get_stream(&mut self, id: StreamId) -> &mut Stream {
-        &mut self.nodes[usize::from(id.sender)].interface.streams[usize::from(id.recipient)][id.lane as usize]
+        &mut self.nodes[usize::from(id.sender)].interface.streams[usize::from(id.recipient)]
+            [id.channel as usize]
     }
 
     /// Queues a message until [`Self::flush_streams`], or drops it if its queue is full.
     pub(crate) fn queue_frame(&mut self, envelope: Envelope, framing: Framing) {
         let Envelope { sender, recipient, message } = envelope;
-        let (id, run) = (StreamId::new(sender, recipient, framing.lane), self.nodes[recipient].run);
+        let (id, run) = (StreamId::new(sender, recipient, framing.channel), self.nodes[recipient].run);
         let stream = self.get_stream(id);
         if stream.queued_offset - stream.read_offset
-            >= SEND_QUEUE_BYTES[id.lane as usize] + SOCKET_BUFFER_BYTES
+            >= SEND_QUEUE_BYTES[id.channel as usize] + SOCKET_BUFFER_BYTES
         {
             trace!(self, "{recipient} x- {sender} (queue full) {}", describe_message(&message));
             self.nodes[sender].usage.dropped_count += 1;
@@ -239,7 +240,7 @@ impl Cluster {
     pub(crate) fn flush_streams(&mut self, node: NodeIndex) {
         let Interface { streams, unflushed_streams, uplink, .. } = &mut self.nodes[node].interface;
         for id in unflushed_streams.drain(..) {
-            let stream = &mut streams[usize::from(id.recipient)][id.lane as usize];
+            let stream = &mut streams[usize::from(id.recipient)][id.channel as usize];
             stream.flushed_offset = stream.queued_offset;
             stream.join_uplink(id, uplink);
         }
@@ -275,7 +276,7 @@ impl Cluster {
                 return self.schedule_transport_event(free_us, TransportEvent::UplinkTimer(node));
             }
             let Some(id) = uplink.streams.pop_front() else { return };
-            let stream = &mut streams[usize::from(id.recipient)][id.lane as usize];
+            let stream = &mut streams[usize::from(id.recipient)][id.channel as usize];
             let segment = Segment::new(stream.count_sendable_bytes(), rate_mbit_s);
             stream.sent_offset += segment.byte_count;
             stream.is_waiting_for_uplink = false;
@@ -336,20 +337,21 @@ impl Cluster {
             && now_us >= stream.throttled_until_us
             && !std::mem::replace(&mut stream.is_waiting_for_read, true)
         {
-            self.nodes[usize::from(id.recipient)].interface.readable_streams[id.lane as usize].push_back(id);
+            self.nodes[usize::from(id.recipient)].interface.readable_streams[id.channel as usize]
+                .push_back(id);
         }
     }
 
-    /// Makes `node` stop reading a lane of `bank`. The sender stops once the receive window is full.
-    pub fn throttle_peer(&mut self, node: NodeIndex, bank: BankId, lane: Lane, duration_us: u64) {
-        trace!(self, "{node} throttles {lane:?} of {bank} for {duration_us} us");
+    /// Makes `node` stop reading a channel of `bank`. The sender stops once the receive window is full.
+    pub fn throttle_peer(&mut self, node: NodeIndex, bank: BankId, channel: Channel, duration_us: u64) {
+        trace!(self, "{node} throttles {channel:?} of {bank} for {duration_us} us");
         let until_us = (self.now_us + duration_us).next_multiple_of(TICK_US);
         let Some(peer) = self.checker.find_bank_index(bank) else { return };
         for sender in std::iter::once(peer).chain(self.nodes[peer].twin) {
-            let id = StreamId::new(sender, node, lane);
+            let id = StreamId::new(sender, node, channel);
             let stream = self.get_stream(id);
             (stream.throttled_until_us, stream.is_waiting_for_read) = (until_us, false);
-            self.nodes[node].interface.readable_streams[lane as usize]
+            self.nodes[node].interface.readable_streams[channel as usize]
                 .retain(|other| other.sender != id.sender);
             self.schedule_transport_event(until_us, TransportEvent::ThrottleEnd(id));
         }
@@ -390,12 +392,14 @@ impl Cluster {
     /// Reads one bounded round, control before payload, and appends the complete messages to `inputs`.
     pub(crate) fn read_streams(&mut self, node: NodeIndex, inputs: &mut Vec<Input>) {
         let run = self.nodes[node].run;
-        for (lane, quantum_bytes) in READ_QUANTUM_BYTES.into_iter().enumerate() {
+        for (channel, quantum_bytes) in READ_QUANTUM_BYTES.into_iter().enumerate() {
             let mut round_bytes = 0;
-            for _ in 0..self.nodes[node].interface.readable_streams[lane].len() {
-                let Some(id) = self.nodes[node].interface.readable_streams[lane].pop_front() else { break };
+            for _ in 0..self.nodes[node].interface.readable_streams[channel].len() {
+                let Some(id) = self.nodes[node].interface.readable_streams[channel].pop_front() else {
+                    break;
+                };
                 let Interface { streams, uplink, .. } = &mut self.nodes[usize::from(id.sender)].interface;
-                let stream = &mut streams[node][lane];
+                let stream = &mut streams[node][channel];
                 let byte_count = (stream.received_offset - stream.read_offset).min(quantum_bytes);
                 stream.read_offset += byte_count;
                 while let Some(frame) =
@@ -420,7 +424,8 @@ impl Cluster {
     /// Ends the throttles of a node that has stopped.
     pub(crate) fn end_throttles(&mut self, node: NodeIndex) {
         for sender in 0..self.nodes.len() {
-            for id in [Lane::Control, Lane::Payload].map(|lane| StreamId::new(sender, node, lane)) {
+            for id in [Channel::Control, Channel::Payload].map(|channel| StreamId::new(sender, node, channel))
+            {
                 self.get_stream(id).throttled_until_us = 0;
                 self.offer_unread_bytes(id);
             }

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use meridel_replica::Lane;
+use meridel_replica::Channel;
 use tokio::{io::copy_bidirectional, net::TcpStream, sync::watch, time::sleep};
 
 use super::harness::*;
@@ -15,7 +15,7 @@ fn frames_decode_the_same_at_every_split() {
     let frames = messages.iter().flat_map(|message| [encode_frame(message).unwrap(), HEARTBEAT_FRAME]);
     let bytes = frames.collect::<Vec<_>>().concat();
     for chunk_bytes in 1..=bytes.len() {
-        let (mut decoder, mut decoded) = (FrameDecoder::new(Lane::Control), Vec::new());
+        let (mut decoder, mut decoded) = (FrameDecoder::new(Channel::Control), Vec::new());
         for chunk in bytes.chunks(chunk_bytes) {
             decoder.decode_bytes(chunk, &mut |message| decoded.push(message)).unwrap();
         }
@@ -34,8 +34,9 @@ async fn simultaneous_dials_connect_once_and_deliver_in_order() {
     for node in &nodes[1..] {
         assert!(node.messages.iter().all(|(sender, _)| *sender == get_bank(0)));
         let messages = node.messages.iter().map(|(_, message)| message.clone());
-        let lanes: (Vec<_>, Vec<_>) = messages.partition(|message| message.get_lane() == Lane::Control);
-        assert!(lanes.0 == controls && lanes.1 == payloads);
+        let channels: (Vec<_>, Vec<_>) =
+            messages.partition(|message| message.get_channel() == Channel::Control);
+        assert!(channels.0 == controls && channels.1 == payloads);
         assert_eq!(node.connection_events.len(), 5);
     }
 }
@@ -43,7 +44,7 @@ async fn simultaneous_dials_connect_once_and_deliver_in_order() {
 #[tokio::test]
 async fn control_overtakes_the_largest_payload() {
     let mut nodes = start_connected_nodes(2).await;
-    let limit_bytes = Lane::Payload.get_max_message_bytes();
+    let limit_bytes = Channel::Payload.get_max_message_bytes();
     let payload = build_payload(1, limit_bytes - 6);
     for message in [&build_payload(2, limit_bytes + 33), &payload, &build_ping(1)] {
         nodes[0].network.send_message(&[get_bank(1)], message);
@@ -127,9 +128,9 @@ async fn silent_connection_behind_a_proxy_is_replaced() {
 }
 
 #[tokio::test]
-async fn a_throttled_lane_is_not_read_and_loses_nothing() {
+async fn a_throttled_channel_is_not_read_and_loses_nothing() {
     let mut nodes = start_connected_nodes(3).await;
-    nodes[0].network.throttle_peer(get_bank(1), Lane::Payload, TIMEOUT * 2);
+    nodes[0].network.throttle_peer(get_bank(1), Channel::Payload, TIMEOUT * 2);
     let payloads: Vec<_> = (0..4).map(|tag| build_payload(tag, 1 << 20)).collect();
     for message in payloads.iter().chain([&build_ping(1)]) {
         nodes[1].network.send_message(&[get_bank(0)], message);
@@ -144,7 +145,7 @@ async fn a_throttled_lane_is_not_read_and_loses_nothing() {
     assert_eq!(nodes[0].get_connection_history(1), [true]);
 
     // The newest duration holds, and its end needs no further byte from the sender.
-    nodes[0].network.throttle_peer(get_bank(1), Lane::Payload, Duration::from_millis(200));
+    nodes[0].network.throttle_peer(get_bank(1), Channel::Payload, Duration::from_millis(200));
     run_until(&mut nodes, |nodes| nodes[0].messages.len() == payloads.len()).await;
     assert!(nodes[0].messages.iter().map(|(_, message)| message).eq(&payloads));
 }

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use meridel_replica::{Lane, Message, Progress, Work};
+use meridel_replica::{Channel, Message, Progress, Work};
 use meridel_types::{
     BankId, Hash, MemberRecord, MemberSecrets, MemberStatus, SignatureScheme,
     testing::{build_test_member, derive_secrets},
@@ -173,14 +173,14 @@ pub async fn dial_raw(
     Ok(stream)
 }
 
-/// Opens one lane to a `target` that is the arbiter.
-pub async fn open_raw_lane(
+/// Opens one channel to a `target` that is the arbiter.
+pub async fn open_raw_channel(
     target: &MemberRecord,
     secrets: &MemberSecrets,
-    lane: Lane,
+    channel: Channel,
 ) -> io::Result<RawStream> {
     let mut preamble = Preamble::new(CHAIN_ID, 30);
-    preamble.lane_index = lane as u8;
+    preamble.channel_index = channel as u8;
     let mut stream = dial_raw(target, secrets, preamble).await?;
     match stream.read_u8().await? {
         1 => Ok(stream),

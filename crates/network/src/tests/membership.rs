@@ -1,4 +1,4 @@
-use meridel_replica::Lane;
+use meridel_replica::Channel;
 use meridel_types::Hash;
 use tokio::io::AsyncReadExt;
 
@@ -19,10 +19,10 @@ async fn only_the_registered_transport_key_of_a_peer_is_accepted() {
     let mut other_role = get_secrets(1, 0);
     other_role.transport_key = other_role.access_key.clone();
     for secrets in [get_secrets(2, 0), get_secrets(1, 1), get_secrets(0, 0), other_role] {
-        let result = run_during(&mut nodes, open_raw_lane(&target, &secrets, Lane::Control)).await;
+        let result = run_during(&mut nodes, open_raw_channel(&target, &secrets, Channel::Control)).await;
         assert!(result.is_err(), "accepted {secrets:?}");
     }
-    run_during(&mut nodes, open_raw_lane(&target, &get_secrets(1, 0), Lane::Control)).await.unwrap();
+    run_during(&mut nodes, open_raw_channel(&target, &get_secrets(1, 0), Channel::Control)).await.unwrap();
 }
 
 #[tokio::test]
@@ -38,13 +38,13 @@ async fn dialer_refuses_a_listener_with_another_key() {
 }
 
 #[tokio::test]
-async fn other_chain_version_or_lane_gets_no_verdict() {
+async fn other_chain_version_or_channel_gets_no_verdict() {
     let (mut nodes, _closed_port) = start_listening_node();
     let target = nodes[0].record.clone();
-    let (mut other_version, mut other_lane) = (Preamble::new(CHAIN_ID, 1), Preamble::new(CHAIN_ID, 1));
+    let (mut other_version, mut other_channel) = (Preamble::new(CHAIN_ID, 1), Preamble::new(CHAIN_ID, 1));
     other_version.protocol_version += 1;
-    other_lane.lane_index = 2;
-    for preamble in [Preamble::new(Hash::ZERO, 1), other_version, other_lane] {
+    other_channel.channel_index = 2;
+    for preamble in [Preamble::new(Hash::ZERO, 1), other_version, other_channel] {
         let mut stream =
             run_during(&mut nodes, dial_raw(&target, &get_secrets(1, 0), preamble)).await.unwrap();
         assert!(run_during(&mut nodes, stream.read_u8()).await.is_err(), "accepted {preamble:?}");
@@ -62,7 +62,9 @@ async fn replaced_key_is_disconnected_and_its_successor_connects() {
     assert!(!nodes[0].is_connected(1));
     run_until(&mut nodes, |nodes| !nodes[1].is_connected(0)).await;
     assert!(
-        run_during(&mut nodes, open_raw_lane(&members[0], &get_secrets(1, 0), Lane::Control)).await.is_err()
+        run_during(&mut nodes, open_raw_channel(&members[0], &get_secrets(1, 0), Channel::Control))
+            .await
+            .is_err()
     );
 
     successor.set_members(&members, 1);
@@ -78,8 +80,8 @@ async fn replaced_key_is_disconnected_and_its_successor_connects() {
 async fn key_removed_during_its_handshake_is_not_adopted() {
     let (mut nodes, _closed_port) = start_listening_node();
     let (target, secrets) = (nodes[0].record.clone(), get_secrets(1, 0));
-    let mut control = open_raw_lane(&target, &secrets, Lane::Control).await.unwrap();
-    let _payload = open_raw_lane(&target, &secrets, Lane::Payload).await.unwrap();
+    let mut control = open_raw_channel(&target, &secrets, Channel::Control).await.unwrap();
+    let _payload = open_raw_channel(&target, &secrets, Channel::Payload).await.unwrap();
     let closed_port = ClosedPort::bind();
     nodes[0].set_members(&[build_record(&get_secrets(1, 1), closed_port.address)], 1);
     run_during(&mut nodes, wait_for_close(&mut control)).await;

@@ -3,7 +3,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meridel_replica::Lane;
+use meridel_replica::Channel;
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpSocket, TcpStream},
@@ -28,9 +28,9 @@ async fn start_nodes(raw_peer_count: usize) -> (Vec<TestNode>, ClosedPort) {
     (nodes, closed_port)
 }
 
-async fn open_lane(nodes: &mut [TestNode], index: usize, lane: Lane) -> RawStream {
+async fn open_channel(nodes: &mut [TestNode], index: usize, channel: Channel) -> RawStream {
     let target = nodes[0].record.clone();
-    run_during(nodes, open_raw_lane(&target, &get_secrets(index, 0), lane)).await.unwrap()
+    run_during(nodes, open_raw_channel(&target, &get_secrets(index, 0), channel)).await.unwrap()
 }
 
 async fn send_bytes(nodes: &mut [TestNode], stream: &mut RawStream, bytes: &[u8]) {
@@ -52,20 +52,21 @@ async fn assert_real_peer_is_served(nodes: &mut [TestNode]) {
 #[tokio::test]
 async fn invalid_frame_closes_only_its_connection() {
     let (mut nodes, _closed_port) = start_nodes(1).await;
-    let encode_excess_length = |lane: Lane| (lane.get_max_message_bytes() as u32 + 1).to_le_bytes().to_vec();
+    let encode_excess_length =
+        |channel: Channel| (channel.get_max_message_bytes() as u32 + 1).to_le_bytes().to_vec();
     let mut trailing_byte = encode_frame(&build_ping(1)).unwrap().to_vec();
     trailing_byte[0] += 1;
     trailing_byte.push(0);
     let cases = [
-        (Lane::Control, encode_excess_length(Lane::Control)),
-        (Lane::Payload, encode_excess_length(Lane::Payload)),
-        (Lane::Control, vec![1, 0, 0, 0, 255]),
-        (Lane::Control, trailing_byte),
-        (Lane::Control, encode_frame(&build_payload(1, 100)).unwrap().to_vec()),
-        (Lane::Payload, encode_frame(&build_ping(1)).unwrap().to_vec()),
+        (Channel::Control, encode_excess_length(Channel::Control)),
+        (Channel::Payload, encode_excess_length(Channel::Payload)),
+        (Channel::Control, vec![1, 0, 0, 0, 255]),
+        (Channel::Control, trailing_byte),
+        (Channel::Control, encode_frame(&build_payload(1, 100)).unwrap().to_vec()),
+        (Channel::Payload, encode_frame(&build_ping(1)).unwrap().to_vec()),
     ];
-    for (expected_count, (lane, bytes)) in std::iter::zip(1.., cases) {
-        let mut stream = open_lane(&mut nodes, 2, lane).await;
+    for (expected_count, (channel, bytes)) in std::iter::zip(1.., cases) {
+        let mut stream = open_channel(&mut nodes, 2, channel).await;
         send_bytes(&mut nodes, &mut stream, &bytes).await;
         run_during(&mut nodes, wait_for_close(&mut stream)).await;
         assert_eq!(nodes[0].network.get_counters().invalid_frames, expected_count);
@@ -77,8 +78,10 @@ async fn invalid_frame_closes_only_its_connection() {
 #[tokio::test]
 async fn peer_that_never_reads_gets_a_bounded_queue_and_is_disconnected() {
     let (mut nodes, _closed_port) = start_nodes(1).await;
-    let _streams =
-        [open_lane(&mut nodes, 2, Lane::Control).await, open_lane(&mut nodes, 2, Lane::Payload).await];
+    let _streams = [
+        open_channel(&mut nodes, 2, Channel::Control).await,
+        open_channel(&mut nodes, 2, Channel::Payload).await,
+    ];
     run_until(&mut nodes, |nodes| nodes[0].is_connected(2)).await;
     let payload = build_payload(1, 1 << 20);
     for _ in 0..100 {
@@ -93,8 +96,8 @@ async fn peer_that_never_reads_gets_a_bounded_queue_and_is_disconnected() {
 #[tokio::test]
 async fn backlog_of_one_peer_does_not_delay_another() {
     let (mut nodes, _closed_port) = start_nodes(2).await;
-    let mut busy_stream = open_lane(&mut nodes, 2, Lane::Control).await;
-    let mut quiet_stream = open_lane(&mut nodes, 3, Lane::Control).await;
+    let mut busy_stream = open_channel(&mut nodes, 2, Channel::Control).await;
+    let mut quiet_stream = open_channel(&mut nodes, 3, Channel::Control).await;
     let frame = encode_frame(&build_ping(1)).unwrap();
     // A first message shows that the node's thread has adopted the connection.
     for stream in [&mut busy_stream, &mut quiet_stream] {
@@ -113,14 +116,14 @@ async fn backlog_of_one_peer_does_not_delay_another() {
 
 #[tokio::test]
 async fn oldest_incomplete_frame_is_evicted_beyond_the_receive_budget() {
-    let frame_bytes = Lane::Payload.get_max_message_bytes();
+    let frame_bytes = Channel::Payload.get_max_message_bytes();
     let peer_count = RECEIVE_BUDGET_BYTES / frame_bytes + 1;
     let (mut nodes, _closed_port) = start_nodes(peer_count).await;
     let mut incomplete_frame = vec![0; frame_bytes];
     incomplete_frame[..4].copy_from_slice(&(frame_bytes as u32).to_le_bytes());
     let mut streams = Vec::new();
     for index in 2..2 + peer_count {
-        let mut stream = open_lane(&mut nodes, index, Lane::Payload).await;
+        let mut stream = open_channel(&mut nodes, index, Channel::Payload).await;
         send_bytes(&mut nodes, &mut stream, &incomplete_frame).await;
         streams.push(stream);
     }
@@ -140,7 +143,7 @@ async fn idle_sockets_evict_only_handshakes_of_their_own_source() {
     for _ in 0..SPARE_HANDSHAKE_COUNT + 20 {
         sockets.push(TcpStream::connect(address).await.unwrap());
     }
-    open_lane(&mut nodes, 2, Lane::Control).await;
+    open_channel(&mut nodes, 2, Channel::Control).await;
     timeout(TIMEOUT, wait_for_close(&mut sockets[0])).await.unwrap();
     // An older socket is still open, so the closed one was evicted and did not time out.
     timeout(Duration::from_millis(100), wait_for_close(&mut oldest_socket)).await.unwrap_err();
@@ -150,9 +153,9 @@ async fn idle_sockets_evict_only_handshakes_of_their_own_source() {
 fn reconnections_are_rate_limited() {
     let start = Instant::now();
     let link = Link::new(get_bank(1), get_bank(0), get_secrets(0, 0).transport_key.get_public_key(), "");
-    let granted_count = (0..1000).filter_map(|_| link.acquire_lease(Lane::Control)).count() as u32;
+    let granted_count = (0..1000).filter_map(|_| link.acquire_lease(Channel::Control)).count() as u32;
     let refilled_count = start.elapsed().div_duration_f64(CONNECTION_INTERVAL) as u32;
     assert!((CONNECTION_BURST_COUNT..=CONNECTION_BURST_COUNT + refilled_count).contains(&granted_count));
     std::thread::sleep(CONNECTION_INTERVAL);
-    assert!(link.acquire_lease(Lane::Control).is_some());
+    assert!(link.acquire_lease(Channel::Control).is_some());
 }

@@ -185,7 +185,7 @@ impl Schedule {
             coverage: std::mem::take(&mut cluster.checker.coverage),
             digest: cluster.digest,
             event_count: cluster.get_event_count(),
-            simulated_us: cluster.now_us,
+            simulated_us: cluster.now_us - cluster.config.uptime_us,
             recovery_us: self.recovery_us,
         }
     }

@@ -124,6 +124,7 @@ pub fn draw_config(random: &mut Random, options: &ScheduleOptions) -> ClusterCon
         max_latency_us: choose(random, &[100, 1_000, 1_000, 5_000, 20_000]),
         max_sync_latency_us: choose(random, &[0, 1_000, 3_000, 20_000]),
         max_poll_delay_us: choose(random, &[0, 0, 1_000]),
+        uptime_us: choose(random, &[0, 0, 3 * 86_400_000 * MILLISECOND_US]),
         checkpoint_record_count: choose(random, &[1, 5, 20, 10_000]),
         is_encoding_checked: random.random_bool(0.1),
         is_traced: options.is_traced,

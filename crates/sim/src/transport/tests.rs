@@ -27,13 +27,13 @@ fn send_bytes(
     cluster: &mut Cluster,
     sender: NodeIndex,
     recipient: NodeIndex,
-    lane: Lane,
+    channel: Channel,
     byte_count: u64,
 ) -> StreamId {
     let message = Message::Ping { id: 0, progress: Progress::default() };
-    cluster.queue_frame(Envelope { sender, recipient, message }, Framing { lane, byte_count });
+    cluster.queue_frame(Envelope { sender, recipient, message }, Framing { channel, byte_count });
     cluster.flush_streams(sender);
-    StreamId::new(sender, recipient, lane)
+    StreamId::new(sender, recipient, channel)
 }
 
 /// Asserts that all bytes of the stream have been received within 3 ms after `expected_us`, and not 2 ms before.
@@ -52,7 +52,7 @@ fn assert_reception_time(cluster: &mut Cluster, id: StreamId, expected_us: u64) 
 fn the_slower_link_sets_the_transfer_time() {
     for (uplink, downlink) in [(10, 10), (10, 1_000), (1_000, 10)] {
         let mut cluster = build_cluster([(uplink, downlink); 4]);
-        let id = send_bytes(&mut cluster, 0, 1, Lane::Payload, BULK_BYTES);
+        let id = send_bytes(&mut cluster, 0, 1, Channel::Payload, BULK_BYTES);
         assert_reception_time(&mut cluster, id, BULK_US);
         assert_eq!(
             (cluster.get_usage(0).uplink_bytes, cluster.get_usage(1).downlink_bytes),
@@ -65,18 +65,18 @@ fn the_slower_link_sets_the_transfer_time() {
 fn streams_share_an_uplink_and_a_downlink_equally() {
     for paths in [[(0, 1), (0, 2)], [(1, 0), (2, 0)]] {
         let mut cluster = build_cluster([(10, 10), (1_000, 1_000), (1_000, 1_000), (1_000, 1_000)]);
-        let long = send_bytes(&mut cluster, paths[0].0, paths[0].1, Lane::Payload, 2 * BULK_BYTES);
-        let short = send_bytes(&mut cluster, paths[1].0, paths[1].1, Lane::Payload, BULK_BYTES);
+        let long = send_bytes(&mut cluster, paths[0].0, paths[0].1, Channel::Payload, 2 * BULK_BYTES);
+        let short = send_bytes(&mut cluster, paths[1].0, paths[1].1, Channel::Payload, BULK_BYTES);
         assert_reception_time(&mut cluster, short, 2 * BULK_US);
         assert_reception_time(&mut cluster, long, 3 * BULK_US);
     }
 }
 
 #[test]
-fn a_control_message_waits_for_one_packet_of_the_payload_lane() {
+fn a_control_message_waits_for_one_packet_of_the_payload_channel() {
     let mut cluster = build_cluster([(10, 10); 4]);
-    send_bytes(&mut cluster, 0, 1, Lane::Payload, BULK_BYTES);
-    let id = send_bytes(&mut cluster, 0, 1, Lane::Control, 100);
+    send_bytes(&mut cluster, 0, 1, Channel::Payload, BULK_BYTES);
+    let id = send_bytes(&mut cluster, 0, 1, Channel::Control, 100);
     assert_reception_time(&mut cluster, id, 2 * MILLISECOND_US);
 }
 
@@ -84,7 +84,7 @@ fn a_control_message_waits_for_one_packet_of_the_payload_lane() {
 fn a_recipient_that_does_not_read_fills_the_send_queue() {
     let mut cluster = build_cluster([(1_000, 1_000); 4]);
     for _ in 0..10 {
-        send_bytes(&mut cluster, 0, 1, Lane::Control, 256 << 10);
+        send_bytes(&mut cluster, 0, 1, Channel::Control, 256 << 10);
         cluster.run_for(SECOND_US).unwrap();
     }
     assert_eq!(cluster.get_usage(0).dropped_count, 5);
@@ -94,8 +94,8 @@ fn a_recipient_that_does_not_read_fills_the_send_queue() {
 fn a_throttled_sender_stops_at_the_receive_window_and_continues_afterwards() {
     let mut cluster = build_cluster([(1_000, 1_000); 4]);
     cluster.resume_node(1).unwrap();
-    cluster.throttle_peer(1, get_bank(0), Lane::Payload, SECOND_US);
-    let id = send_bytes(&mut cluster, 0, 1, Lane::Payload, 3 * SOCKET_BUFFER_BYTES);
+    cluster.throttle_peer(1, get_bank(0), Channel::Payload, SECOND_US);
+    let id = send_bytes(&mut cluster, 0, 1, Channel::Payload, 3 * SOCKET_BUFFER_BYTES);
     cluster.run_for(SECOND_US - 1).unwrap();
     let stream = cluster.get_stream(id);
     assert_eq!((stream.sent_offset, stream.read_offset), (SOCKET_BUFFER_BYTES, 0));
@@ -106,8 +106,8 @@ fn a_throttled_sender_stops_at_the_receive_window_and_continues_afterwards() {
 #[test]
 fn a_closed_connection_delivers_only_messages_that_have_left() {
     let mut cluster = build_cluster([(10, 10); 4]);
-    send_bytes(&mut cluster, 0, 1, Lane::Payload, 100);
-    let id = send_bytes(&mut cluster, 0, 1, Lane::Payload, BULK_BYTES);
+    send_bytes(&mut cluster, 0, 1, Channel::Payload, 100);
+    let id = send_bytes(&mut cluster, 0, 1, Channel::Payload, BULK_BYTES);
     cluster.set_partition(&[0], true);
     cluster.run_for(2 * BULK_US).unwrap();
     let mut inputs = Vec::new();

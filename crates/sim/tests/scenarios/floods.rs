@@ -1,6 +1,6 @@
 //! Members that try to use up the processor time, the memory or the link of a correct node.
 
-use meridel_replica::{Interceptor, Lane, Message, Now, Routed, Work};
+use meridel_replica::{Channel, Interceptor, Message, Now, Routed, Work};
 use meridel_sim::{
     Capacity, ClusterConfig, Envelope, LoadOptions, MILLISECOND_US, NodeIndex, Retry, SECOND_US, get_bank,
 };
@@ -16,7 +16,7 @@ use crate::{forgery::*, support::*};
 fn forwards_of_a_committed_batch_take_a_small_part_of_a_view_timeout() -> TestResult {
     const EXCLUDED: NodeIndex = 4;
     // The largest message, and the largest forward that a node reads.
-    for byte_count in [Lane::Payload.get_max_message_bytes() - 16, 512 << 10] {
+    for byte_count in [Channel::Payload.get_max_message_bytes() - 16, 512 << 10] {
         for (is_to_leader, is_overdue) in [(false, false), (false, true), (true, false)] {
             let config = ClusterConfig { capacity: Capacity::new(None), ..ClusterConfig::new(5, 1) };
             let mut cluster = start_default_cluster(config, &[EXCLUDED])?;
