@@ -81,12 +81,15 @@ impl<S: Store> Replica<S> {
             let (size, Some(first)) = (own.ledger_size, self.find_window_start()?) else { return Ok(false) };
             let build_range =
                 |start, end| self.build_entry_range(EntryRequest { start, end, size }, usize::MAX);
-            response.snapshot = Some(Box::new(CertifiedSnapshot {
-                certificate: certificate.to_arc(),
-                ledger,
-                window_start: build_range(first.saturating_sub(1), first + 1)?,
-                window_end: build_range(size - 1, size)?,
-            }));
+            let (window_start, window_end) =
+                (build_range(first.saturating_sub(1), first + 1)?, build_range(size - 1, size)?);
+            // Damage can leave a range empty, and the requester would reject that snapshot as invalid.
+            if window_start.entries.is_empty() || window_end.entries.is_empty() {
+                return Ok(false);
+            }
+            let certificate = certificate.to_arc();
+            response.snapshot =
+                Some(Box::new(CertifiedSnapshot { certificate, ledger, window_start, window_end }));
         }
         response.links = links;
         Ok(true)

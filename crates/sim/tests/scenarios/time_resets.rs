@@ -268,8 +268,9 @@ fn voters_refuse_a_leader_that_orders_a_retry_as_a_conflict() -> TestResult {
 
 #[test]
 fn nodes_whose_windows_are_damaged_at_a_reset_repair_each_other() -> TestResult {
-    for has_crash in [false, true] {
-        let mut cluster = start_cluster(4, 1)?;
+    for (has_crash, checkpoint_record_count) in [(false, 10_000), (true, 10_000), (true, 1)] {
+        let mut cluster = Cluster::new(ClusterConfig { checkpoint_record_count, ..build_config(4, 1) }, 1);
+        cluster.start_and_settle()?;
         let batches = settle_weekly_batches(&mut cluster, 4)?;
         let rule = cluster
             .add_rule(RuleAction::Drop, |envelope| matches!(envelope.message, Message::RepairRequest(_)));
@@ -318,5 +319,40 @@ fn an_entry_before_the_window_that_nobody_holds_does_not_block_a_reset() -> Test
     assert_eq!(cluster.get_status(0).phase, NodePhase::CatchingUp);
     cluster.take_rule(rule);
     assert_eq!(commit_payment(&mut cluster, 0, "copy", 1)?, Outcome::DuplicateUetr);
+    Ok(())
+}
+
+/// After a reset the window can start at an entry whose predecessor the search for it does not read.
+#[test]
+fn a_node_with_a_damaged_entry_serves_no_invalid_snapshot() -> TestResult {
+    for position in 0..6 {
+        let mut config = build_config(4, 1);
+        config.settings.snapshot_distance = 1;
+        let mut cluster = Cluster::new(config, 1);
+        cluster.start_and_settle()?;
+        (0..3).try_for_each(|index| cluster.commit_batch(0, &format!("old-{index}")).map(drop))?;
+        set_clock_offsets(&mut cluster, DAY_MS);
+        let ahead = build_payment(&cluster, "ahead", 1, DAY_MS);
+        commit_item(&mut cluster, 0, &ahead)?;
+        cluster.settle()?;
+        set_clock_offsets(&mut cluster, 0);
+        reset_time(&mut cluster)?;
+        cluster.skip_time(9 * DAY_MS);
+        cluster.commit_batch(0, "recent")?;
+        cluster.settle()?;
+        let rule = cluster
+            .add_rule(RuleAction::Drop, |envelope| matches!(envelope.message, Message::RepairRequest(_)));
+        (0..2).for_each(|node| cluster.damage_entry(node, position));
+        cluster.add_rule(RuleAction::Drop, |envelope| {
+            envelope.sender == 2
+                && matches!(&envelope.message, Message::SyncResponse(response) if response.snapshot.is_some())
+        });
+        cluster.break_disk(3, DiskFault::Empty);
+        cluster.start_node(3)?;
+        cluster.run_for(SECOND_US)?;
+        assert_eq!(cluster.get_status(3).counters.get("invalid_snapshots"), None, "position {position}");
+        cluster.take_rule(rule);
+        cluster.settle()?;
+    }
     Ok(())
 }
