@@ -29,6 +29,19 @@ atomic swap of two streams. They are a few kilobytes for each epoch, so they are
 A read that meets damage or the gap now returns `Missing` instead of stopping the node. That replaced the rule "nothing before the end of the gap", and with it
 the deadlock between nodes whose gaps differ.
 
+## Whom a rejection excludes
+
+A rejection excluded the current source. A liar could send the first page of an entry and withhold the second. The member that supplied the
+second was then excluded, and the liar was not. Voters are asked first, so an entry that only an observer held was never repaired. The simulator's
+store had one page for each entry and could not show this; it now has two.
+
+| Option | Result |
+|---|---|
+| Exclude every supplier of the attempt | The holder is still excluded. |
+| Exclude nobody after a mixed attempt | Two liars can take turns for ever. |
+| Take each attempt from one peer | An entry of which no node has a whole copy is lost. |
+| Exclude the first supplier | Chosen. A correct holder completes what it begins, and each rejection removes one peer. |
+
 ## Readiness
 
 One function, `NodeStatus::check_readiness`, now decides for the probe and both commands. The count of missing entries stays at 1 until the

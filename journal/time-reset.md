@@ -39,11 +39,10 @@ At a boundary no block is in flight, and consensus needed no change, since an ep
 - A node that synced while time was ahead has the week before the jump in its gap. I let it stop at the reset, and relied on the runbook
   to wait for complete histories. The random campaign hit that once in 30,000 schedules, and a motion must not stop a node. It now stays
   detached until the gap is filled. Filled entries are durable only with the next checkpoint, so after a crash in between the log holds
-  blocks that cannot be executed yet. The node then treats the rest of its log as lost, which is the existing, safe path.
+  blocks that cannot be executed yet. The node then treats the rest of its log as lost, which is the existing, safe path. Since 0.3.0 only a log of 0.2.0 can take it; see "Damage in the window".
 
 ## Limits
 
-- A node that meets a damaged entry while it restores its table stops, and needs an empty data directory.
 - A batch without `history_check`, as the libraries and 0.1.0 sign it, can be ordered after a reset until it expires. The libraries never
   call such a batch rejected. The gateway of 0.1.0 did, and its batches expire within a day by default.
 
@@ -57,3 +56,42 @@ Release 0.1.0 deleted expired motions at each motion. If one executed there whil
 | Refuse every motion that expires before the upgrade | A ledger that was upgraded while a year ahead could pass no motion for a year. |
 | Derive the executed motions from the history | Every node would need the whole history. |
 | **Give new motions version 2, and apply that floor to version 1 only** | Chosen. Rules version 1 never executed a motion of version 2. |
+
+## An id that was reused while time was ahead
+
+The table had one record for each id. With the clocks a week ahead, a weekly `payroll` took the id of the settled one. After the reset, a retry
+of the first found another batch's record, and was certified as a conflict: a receipt that says "nothing settled" for money that had moved.
+UETRs have no such fault, because their record is only an end day, which a reuse raises.
+
+| Option | Why not, or why |
+|---|---|
+| A record under the content for every batch | It doubles the batch records and their writes on every ledger, for a rare event. |
+| Search the history when an id is taken | A bank could make every node read a week of entries with one batch. |
+| Write that record when an id is reused | Not enough: by then the old record is dead, and each store deletes it at another time. |
+| **Write it in the restore after a reset** | Chosen. A displaced record can be live only after a reset, and the restore reads both entries. It looks up only the ids of entries that are ahead. |
+
+The record has its own key, not the content key that conflicts use. So where 0.2.0 has already recorded the retry as a conflict, that entry does
+not replace it, and the next retry gets the first receipt. A new id costs no further lookup, and a conflict costs one.
+
+| How the refusal takes effect | Why not, or why |
+|---|---|
+| Rules version 3 | Execution would depend on the new records, so a node whose table lacked one would stop or fork. It also changes the genesis version, and with it the test vectors and both clients. |
+| Only at admission | A faulty leader could still have the false conflict certified. |
+| **At admission and in the prepare vote** | Chosen. Execution accepts the entry, as old history requires, and marks the block. The outcome of no entry changes. |
+
+The price is that `audit` cannot tell such a conflict of 0.2.0 from one that a quorum of faulty voters certified later. The reference still
+reports every one, so the simulator and the lab check the new code.
+
+A checkpoint now states that its table is restored. One of 0.2.0 does not, so the first start restores once. Four nodes of 0.2.0 went through the
+reuse, the reset and one false conflict, and were started with the new program, once with the default checkpoint interval and once with 64 KiB and 120 more batches. Both times
+the retries got positions 0 and 1, the second start restored nothing, and `audit` passed.
+
+## Damage in the window
+
+A node stopped if the restore met a damaged page, so the campaign repaired all entries before each reset, which hid the case. Now the node stays
+detached, as it does for a gap, and repeats the restore when the page repair ends or pauses. Repeating it after every page would read the window
+once for each.
+
+Waiting alone was not enough. The restore was durable only with some later checkpoint, so a restart replayed it, and damage that was found then
+made the rest of the log unusable. That counts as a lost disk, and a power loss could cause it on more than f nodes at once. The node therefore
+stays detached until its own checkpoint is durable. That also ends the same loss after a filled gap, whose scenario used to require it and now forbids it.
