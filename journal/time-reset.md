@@ -95,3 +95,8 @@ once for each.
 Waiting alone was not enough. The restore was durable only with some later checkpoint, so a restart replayed it, and damage that was found then
 made the rest of the log unusable. That counts as a lost disk, and a power loss could cause it on more than f nodes at once. The node therefore
 stays detached until its own checkpoint is durable. That also ends the same loss after a filled gap, whose scenario used to require it and now forbids it.
+
+Only 27 of 30,000 ordinary schedules reach a reset. So a temporary action moved all clocks ahead, reused the last four ids, damaged entries, reset
+the time and retried. In 10,000 schedules it found one older fault: a node with a damaged entry just before the window sent a snapshot with an empty
+range, and was ignored as a liar. With that fixed, 20,000 schedules drew 12,465 resets and 5,692 reused ids. Three failed `Throughput`, with waits of 6 to 7 s
+in the overload check, as three of the ordinary 30,000 did, and none failed another check.
