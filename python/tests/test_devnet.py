@@ -168,3 +168,26 @@ def test_the_ledger_settles_a_uetr_once_and_checks_conditions(tmp_path):
         copy = second.sign_batch("second", DATE, transfers, predecessor="first", not_before_ms=1)
         assert second.submit_batch(copy).outcomes == (Outcome.DUPLICATE_UETR,)
         assert first.get_balance("EUR", BANKS[1]).balance == OPENING_BALANCE + 1100
+
+
+def test_a_retry_of_a_submitted_file_gets_its_receipt(tmp_path):
+    directory, path = tmp_path / "devnet", tmp_path / "payments.csv"
+    with run_devnet(directory):
+        client, config = open_client(directory), get_config_path(directory)
+        for batch_id, transaction_id in [("9408", ""), ("0042", ""), ("with-id", "TX-1")]:
+            path.write_text(
+                f"creditor,currency,amount,transaction_id\n{BANKS[1]},EUR,1.00,{transaction_id}\n"
+            )
+            run_command("submit", path, "--config", config, "--batch-id", batch_id, "--date", str(DATE))
+            retry, other = (
+                client.submit_batch(
+                    client.sign_batch(batch_id, DATE, [meridel.Transfer(BANKS[1], "EUR", amount)])
+                )
+                for amount in (100, 101)
+            )
+            assert (retry.position, retry.outcomes) == (
+                client.find_receipt(batch_id).position,
+                (Outcome.SETTLED,),
+            )
+            assert other.result == meridel.Conflict()
+        assert client.get_balance("EUR").balance == OPENING_BALANCE - 300

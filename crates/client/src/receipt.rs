@@ -1,23 +1,46 @@
 //! Submissions and receipt lookups.
 
 use meridel_types::{
-    BankId, BatchResult, EntryBody, EquivocationProof, Item, Receipt, SignedBatch, SignedMotion,
+    BankId, Batch, BatchResult, EntryBody, EquivocationProof, ErrorCode, Item, Receipt, SignedBatch,
+    SignedMotion, Transfer,
     api::{Request, Response},
 };
 
 use crate::{Client, ClientError, NodeFailure, hedging::CallKind};
 
+fn is_copy_with_derived_uetrs(receipt: &Receipt, batch: &Batch) -> bool {
+    let EntryBody::Batch { batch: first, .. } = &receipt.entry.body else { return false };
+    let is_copy = |(first, transfer): (&Transfer, &Transfer)| {
+        let uetr = transfer.uetr.or(first.uetr.filter(|uetr| uetr.is_derived()));
+        *first == Transfer { uetr, ..transfer.clone() }
+    };
+    (first.date, first.atomic, first.transfers.len()) == (batch.date, batch.atomic, batch.transfers.len())
+        && std::iter::zip(&first.transfers, &batch.transfers).all(is_copy)
+}
+
 impl Client {
     /// Returns the receipt for this content. Its result may be a conflict or an expiry.
+    /// A batch that the gateway or `meridel submit` paid with derived UETRs counts as the same content.
     /// Any error leaves the result unknown, and submitting the same content again is always safe.
     pub async fn submit_batch(&self, batch: &SignedBatch) -> Result<Receipt, ClientError> {
         batch.validate().map_err(ClientError::Invalid)?;
         self.check_chain_id(batch.chain_id)?;
-        self.fetch_receipt(Request::Submit(Item::Batch(batch.clone())), |receipt| {
-            matches!(&receipt.entry.body, EntryBody::Batch { batch: ordered, .. }
+        let receipt = self
+            .fetch_receipt(Request::Submit(Item::Batch(batch.clone())), |receipt| {
+                matches!(&receipt.entry.body, EntryBody::Batch { batch: ordered, .. }
                 if ordered.get_content_hash() == batch.get_content_hash())
-        })
-        .await
+            })
+            .await?;
+        let is_conflict =
+            matches!(receipt.entry.body, EntryBody::Batch { result: BatchResult::Conflict, .. });
+        if !is_conflict || batch.transfers.iter().all(|transfer| transfer.uetr.is_some()) {
+            return Ok(receipt);
+        }
+        match self.find_receipt(batch.debtor, &batch.batch_id).await {
+            Ok(first) if is_copy_with_derived_uetrs(&first, batch) => Ok(first),
+            Err(error) if error.get_code() != Some(ErrorCode::NotFound) => Err(error),
+            _ => Ok(receipt),
+        }
     }
 
     /// Returns the receipt of this proof, or of another proof that excluded the offender since.

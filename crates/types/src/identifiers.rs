@@ -205,6 +205,22 @@ impl fmt::Display for Date {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash, BorshSerialize, BorshDeserialize)]
 pub struct Uetr(pub [u8; 16]);
 
+impl Uetr {
+    /// The UUID version for custom layouts. A bank's own UETRs have version 4.
+    const DERIVED_VERSION: u8 = 8;
+
+    /// Returns a derived UETR, which the gateway gives to a transfer with other identifiers.
+    pub fn from_digest(mut bytes: [u8; 16]) -> Self {
+        bytes[6] = Self::DERIVED_VERSION << 4 | bytes[6] & 0x0f;
+        bytes[8] = 0x80 | bytes[8] & 0x3f;
+        Self(bytes)
+    }
+
+    pub fn is_derived(&self) -> bool {
+        self.0[6] >> 4 == Self::DERIVED_VERSION
+    }
+}
+
 impl FromStr for Uetr {
     type Err = Error;
 

@@ -48,6 +48,7 @@ from .validation import read_genesis, sign_batch
 
 T = TypeVar("T")
 
+_DERIVED_UETR_VERSION = 8
 DEFAULT_TIMEOUT_SECONDS = 30.0
 DEFAULT_VALIDITY_MS = 3_600_000
 _HISTORY_PAGE_LIMIT = 1000
@@ -100,6 +101,15 @@ def _build_batch_receipt(receipt: Receipt) -> BatchReceipt:
     if not isinstance(body, BatchEntry):
         raise InvalidDataError("invalid_proof", "the receipt is not for a batch")
     return BatchReceipt(body.batch.batch, body.result, receipt)
+
+
+def _is_copy_with_derived_uetrs(first: Batch, batch: Batch) -> bool:
+    def is_copy(ordered: Transfer, transfer: Transfer) -> bool:
+        is_derived = ordered.uetr is not None and ordered.uetr.version == _DERIVED_UETR_VERSION
+        return transfer in (ordered, replace(ordered, uetr=None) if is_derived else ordered)
+
+    shapes = {(other.date, other.atomic, len(other.transfers)) for other in (first, batch)}
+    return len(shapes) == 1 and all(map(is_copy, first.transfers, batch.transfers))
 
 
 class Client:
@@ -237,6 +247,7 @@ class Client:
     def submit_batch(self, signed: SignedBatch) -> BatchReceipt:
         """Returns the receipt for this content, or raises UnknownResultError. It is safe to repeat.
 
+        A batch that the gateway or `meridel submit` paid with derived UETRs counts as the same content.
         The error's code is `halted` if a verified read shows a halt, and `overloaded` if the cluster is.
         """
         content_hash, body = signed.batch.compute_content_hash(), format_json(signed)
@@ -249,12 +260,26 @@ class Client:
             return answer
 
         try:
-            return self._build_call(submit_to_node, self._batch_latency, self._window).run(
-                self._watch_for_halt
-            )
+            call = self._build_call(submit_to_node, self._batch_latency, self._window)
+            return self._resolve_conflict(call.run(self._watch_for_halt))
         except NoAnswerError as error:
             message = f"the result of {signed.batch.batch_id!r} is unknown; submit it again: {error}"
             raise UnknownResultError(error.code, message, error.failures) from None
+
+    def _resolve_conflict(self, answer: BatchReceipt) -> BatchReceipt:
+        """Returns the first batch with the id instead, if it differs only by derived UETRs."""
+        batch = answer.batch
+        if not isinstance(answer.result, Conflict) or batch.debtor != self.bank:
+            return answer
+        if all(transfer.uetr is not None for transfer in batch.transfers):
+            return answer
+        try:
+            first = self.find_receipt(batch.batch_id)
+        except NoAnswerError as error:
+            if error.code != "not_found":
+                raise
+            return answer
+        return first if _is_copy_with_derived_uetrs(first.batch, batch) else answer
 
     def get_receipt(self, position: int) -> Receipt:
         encode(U64, position)
