@@ -10,7 +10,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use meridel_client::{Client, ClientConfig, ClientError, get_unix_ms};
 use meridel_gateway::{
-    journal::{Finding, Journal, Verdict},
+    driver::Driver,
+    journal::Journal,
     message::{Message, Payment, needs_member_list, parse_file_message},
     result::{PaymentResult, Refusal},
 };
@@ -32,9 +33,6 @@ use crate::{
 
 /// How often a submission without an answer checks whether the ledger is halted.
 const HALT_POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// A check is repeated if the day ends before the batch is ordered. The delay outlasts the skew of clocks.
-const STALE_CHECK_DELAY: Duration = Duration::from_secs(1);
-const MAX_STALE_CHECK_COUNT: u32 = 3;
 
 #[derive(Args)]
 pub struct SubmitArguments {
@@ -58,6 +56,9 @@ pub struct SubmitArguments {
     /// A CSV column that holds no instruction and is ignored; may be repeated
     #[arg(long, value_name = "NAME")]
     ignore_column: Vec<String>,
+    /// Pay transfers that only resemble a known one by their transaction id
+    #[arg(long)]
+    allow_similar: bool,
     /// Write the receipt to this file
     #[arg(long, value_name = "OUT")]
     receipt: Option<PathBuf>,
@@ -128,26 +129,30 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
     let message = parse_for_ledger(&client, &bytes, &options).await.with_context(refusal_context)?;
     let (journal_path, _temporary_directory) = locate_journal(&client)?;
     let (journal, journal_exit) = Journal::open(&client, &journal_path).with_context(refusal_context)?;
+    let driver = Driver::new(client.clone(), journal);
     let validity_ms = 1000 * u64::from(arguments.expires_in_s);
     let (original, answer) = match message {
         Ok(Message { payment, ignored_columns, .. }) => {
             warn_about_ignored_columns(&ignored_columns);
-            let payment = Arc::new(payment);
-            (payment.original.clone(), submit_payment(&client, &journal, &payment, start, validity_ms).await)
+            let payment = Arc::new(payment.with_similar_allowed(arguments.allow_similar));
+            (
+                payment.describe_message(None),
+                submit_payment(&client, &driver, &payment, start, validity_ms).await,
+            )
         }
         Err(rejection) => {
             let (original, cause) =
                 (StatusReport::from_rejection(&rejection).original, rejection.to_string());
-            let answer =
-                journal.resolve_rejection(rejection).await.context(cause).map_err(MissingReceipt::from);
+            let answer = driver.answer_rejection(rejection).await.context(cause);
             (original, answer.map(|(result, report)| Answer { result, report }))
         }
     };
     // The failure of the journal is the cause of a missing answer, and does not change a present one.
-    let closure = journal.close(journal_exit).await;
+    let closure = driver.into_journal().close(journal_exit).await;
     let Answer { result, report } = match answer {
         Ok(answer) => answer,
-        Err(mut missing) => {
+        Err(error) => {
+            let mut missing = MissingReceipt::from_error(&client, error).await;
             missing.cause = closure.err().map_or(missing.cause, |error| format!("{error:#}"));
             let batch_id = original.message_id.clone();
             warn_on_error(write_report(StatusReport::from_pending(original, &missing.cause)));
@@ -254,72 +259,43 @@ async fn find_halt(client: &Client) -> Option<Halt> {
     client.get_status().await.ok()?.halt
 }
 
-/// This attempt may have sent nothing, but an earlier one may have.
-impl<E: Into<anyhow::Error>> From<E> for MissingReceipt {
-    fn from(error: E) -> Self {
-        Self { cause: format!("{:#}", error.into()), refusal: None, halt: None }
-    }
-}
+/// A verified read has shown a halt while the batch had no receipt.
+#[derive(Debug, thiserror::Error)]
+#[error("the ledger is halted")]
+struct HaltError(Halt);
 
 async fn submit_payment(
     client: &Client,
-    journal: &Journal,
+    driver: &Driver,
     payment: &Arc<Payment>,
     start: Instant,
     validity_ms: u64,
-) -> Result<Answer, MissingReceipt> {
-    let (mut conflict_receipt, mut stale_check_count) = (None, 0);
-    let mut result = journal.find_complete_receipt(payment).await?.map(PaymentResult::Ordered);
-    let result = loop {
-        if let Some(result) = result {
-            break result;
+) -> Result<Answer> {
+    let send_batch = |batch| wait_for_receipt(client, batch);
+    let mut result = driver.settle_payment(payment, start, validity_ms, send_batch).await?;
+    let report = driver.build_report(payment, &result).await?;
+    match &result {
+        PaymentResult::Ordered(Receipt { entry, .. }) => {
+            if let EntryBody::Batch { batch, .. } = &entry.body
+                && (&batch.batch_id, batch.date) != (&payment.batch.batch_id, payment.batch.date)
+            {
+                let (batch_id, date) = (&batch.batch_id, batch.date);
+                print_note(&format!(
+                    "note: nothing new was paid; this file repeats batch {batch_id:?}, dated {date}"
+                ));
+            }
         }
-        let ledger = journal.read_ledger().await?;
-        let accepted_at_ms = ledger.time_ms.saturating_sub(1 + start.elapsed().as_millis() as u64);
-        let expires_at_ms = payment.compute_expiry_ms(accepted_at_ms, validity_ms);
-        let build_batch = |expires_at_ms| payment.build_checked_batch(&ledger, expires_at_ms);
-        journal.prune_history(ledger.time_ms).await?;
-        journal.index_history(ledger).await?;
-        result = match journal.check_payment(payment, ledger.time_ms, expires_at_ms).await? {
-            Verdict::Sign => match wait_for_receipt(client, build_batch(expires_at_ms)).await {
-                Err(MissingReceipt { refusal: Some(ErrorCode::StaleHistoryCheck), .. })
-                    if stale_check_count < MAX_STALE_CHECK_COUNT =>
-                {
-                    stale_check_count += 1;
-                    tokio::time::sleep(STALE_CHECK_DELAY).await;
-                    None
-                }
-                result => journal.resolve_receipt(result?).await?,
-            },
-            Verdict::Hold(rejection) => {
-                let message =
-                    format!("{rejection}; submit it then, or send it to the gateway, which holds it");
-                Some(PaymentResult::Refused(Refusal::from_rejection(rejection.reason.with(message))))
+        PaymentResult::Refused(refusal) => {
+            if let Some(receipt) = driver.obtain_conflict_receipt(payment, refusal, send_batch).await {
+                print_note(&format!("note: {}", refusal.message));
+                result = PaymentResult::Ordered(receipt);
             }
-            Verdict::Stop(finding) => {
-                if matches!(finding, Finding::Conflict { reserved_until_ms, .. } if ledger.time_ms < reserved_until_ms)
-                {
-                    // The copy has expired, so it cannot settle. It only obtains a receipt for the conflict.
-                    conflict_receipt = wait_for_receipt(client, build_batch(0)).await.ok();
-                }
-                Some(journal.resolve_finding(payment, finding, ledger).await?)
-            }
-        };
-    };
-    if let PaymentResult::Ordered(Receipt { entry, .. }) = &result
-        && let EntryBody::Batch { batch, .. } = &entry.body
-        && (&batch.batch_id, batch.date) != (&payment.batch.batch_id, payment.batch.date)
-    {
-        let (batch_id, date) = (&batch.batch_id, batch.date);
-        print_note(&format!(
-            "note: nothing new was paid; this file repeats batch {batch_id:?}, dated {date}"
-        ));
+        }
     }
-    let report = journal.build_report(&payment.original, Some(payment), &result).await?;
-    Ok(Answer { result: conflict_receipt.map_or(result, PaymentResult::Ordered), report })
+    Ok(Answer { result, report })
 }
 
-async fn wait_for_receipt(client: &Client, batch: Batch) -> Result<Receipt, MissingReceipt> {
+async fn wait_for_receipt(client: &Client, batch: Batch) -> Result<Receipt> {
     let batch = &client.sign_batch(batch)?;
     let wait_for_halt = async {
         loop {
@@ -329,21 +305,27 @@ async fn wait_for_receipt(client: &Client, batch: Batch) -> Result<Receipt, Miss
             }
         }
     };
-    let error = tokio::select! {
-        result = client.submit_batch(batch) => match result {
-            Ok(receipt) => return Ok(receipt),
-            Err(error) => error,
-        },
-        halt = wait_for_halt => {
-            return Err(MissingReceipt { cause: "the ledger is halted".into(), refusal: None, halt: Some(halt) });
-        }
-    };
-    let refusal = matches!(error, ClientError::Refused { .. }).then(|| error.get_code()).flatten();
-    let halt = if refusal == Some(ErrorCode::Halted) { find_halt(client).await } else { None };
-    Err(MissingReceipt { cause: error.to_string(), refusal, halt })
+    tokio::select! {
+        result = client.submit_batch(batch) => Ok(result?),
+        halt = wait_for_halt => Err(HaltError(halt).into()),
+    }
 }
 
 impl MissingReceipt {
+    /// This attempt may have sent nothing, but an earlier one may have.
+    async fn from_error(client: &Client, error: anyhow::Error) -> Self {
+        let refusal = match error.downcast_ref() {
+            Some(error @ ClientError::Refused { .. }) => error.get_code(),
+            _ => None,
+        };
+        let halt = match error.downcast_ref() {
+            Some(HaltError(halt)) => Some(halt.clone()),
+            None if refusal == Some(ErrorCode::Halted) => find_halt(client).await,
+            None => None,
+        };
+        Self { cause: format!("{error:#}"), refusal, halt }
+    }
+
     fn report(self, batch_id: &str, output: &Output) -> Result<()> {
         let Self { cause, refusal, halt } = self;
         let summary = json!({

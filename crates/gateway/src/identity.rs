@@ -1,92 +1,219 @@
-//! What makes two messages, or two transfers, the same payment.
+//! The fields of a message and of its transfers that [`crate::classification`] compares.
 //!
-//! Derived UETRs are in the ledger and fingerprints in journals, so neither computation may change.
+//! Derived UETRs are in the ledger and the other digests in journals, so no computation here may change.
 
 use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_iso20022::{OriginalTransaction, find_whole_number};
-use meridel_types::{Batch, Date, Hash, Transfer, Uetr};
+use meridel_iso20022::{OriginalMessage, OriginalTransaction, find_whole_number};
+use meridel_types::{BankId, Batch, Currency, Date, Hash, Transfer, Uetr};
+use serde::{Deserialize, Serialize};
 
-/// The UUID version for custom layouts. A bank's own UETRs have version 4.
-const DERIVED_VERSION: u8 = 8;
+pub(crate) type Digest = [u8; 16];
+
+/// Which transfers that only resemble a known one are refused.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+pub enum SimilarPolicy {
+    Refuse,
+    /// The rule under which versions before 0.3.0 accepted a payment. Their records state none.
+    #[default]
+    RefuseOnSameDate,
+    Allow,
+}
 
 /// Returns the form in which batch ids are compared: `0009408`, `9408` and `9408.0` are one id.
 pub(crate) fn normalize_batch_id(batch_id: &str) -> &str {
     find_whole_number(batch_id).unwrap_or(batch_id)
 }
 
-fn derive_uetr(domain: &str, name: impl BorshSerialize, transfer: &Transfer) -> Uetr {
-    let hash = Hash::digest_value(domain, &(name, transfer.creditor, transfer.currency, transfer.amount));
-    let mut bytes: [u8; 16] = std::array::from_fn(|index| hash.0[index]);
-    bytes[6] = DERIVED_VERSION << 4 | bytes[6] & 0x0f;
-    bytes[8] = 0x80 | bytes[8] & 0x3f;
-    Uetr(bytes)
+fn compute_digest(domain: &str, value: impl BorshSerialize) -> Digest {
+    let hash = Hash::digest_value(domain, &value);
+    std::array::from_fn(|index| hash.0[index])
 }
 
-fn is_derived(uetr: &Uetr) -> bool {
-    uetr.0[6] >> 4 == DERIVED_VERSION
+/// Returns the UETR under which the ledger settles exact copies of a transfer only once.
+pub(crate) fn derive_uetr(debtor: BankId, payment_id: &str, value_date: Date, transfer: &Transfer) -> Uetr {
+    let fields = (debtor, payment_id, value_date, &transfer.reference, get_terms(transfer));
+    Uetr::from_digest(compute_digest("meridel/transaction-uetr/2", fields))
 }
 
-/// Returns the UETR under which the ledger settles a transaction id only once.
-pub(crate) fn derive_transaction_uetr(
-    transaction: &OriginalTransaction,
-    value_date: Option<Date>,
-    transfer: &Transfer,
-) -> Option<Uetr> {
-    Some(derive_uetr("meridel/transaction-uetr/1", (transaction.get_payment_id()?, value_date), transfer))
+/// Returns the UETR that version 0.2.0 signed, whose `value_date` had no default.
+fn derive_legacy_uetr(payment_id: &str, value_date: Option<Date>, transfer: &Transfer) -> Uetr {
+    Uetr::from_digest(compute_digest(
+        "meridel/transaction-uetr/1",
+        (payment_id, value_date, get_terms(transfer)),
+    ))
 }
 
-/// Derives the UETRs under which the ledger settles each transfer of a message only once, however
-/// a spreadsheet saved its numeric id. To the ledger, each spelling is another batch id.
+/// Derives the UETRs under which the ledger settles each transfer only once, if two journals send two
+/// spellings of a numeric batch id at the same time. To the ledger, each spelling is another id.
 #[derive(Default)]
 pub(crate) struct RowUetrs {
     /// The number of earlier equal rows. A row's index would change when a row is inserted above it.
-    row_counts: HashMap<Uetr, u64>,
+    row_counts: HashMap<Digest, u64>,
 }
 
 impl RowUetrs {
-    pub fn derive_uetr(&mut self, batch_id: &str, transfer: &Transfer) -> Option<Uetr> {
+    pub fn derive_uetr(&mut self, debtor: BankId, batch_id: &str, transfer: &Transfer) -> Option<Uetr> {
         let reference = transfer.reference.as_deref().map(|text| find_whole_number(text).unwrap_or(text));
-        let row = derive_uetr("meridel/row/1", (find_whole_number(batch_id)?, reference), transfer);
+        let fields = (debtor, find_whole_number(batch_id)?, reference, get_terms(transfer));
+        let row = compute_digest("meridel/row/2", fields);
         let row_count = self.row_counts.entry(row).or_default();
         *row_count += 1;
-        Some(derive_uetr("meridel/row-uetr/1", (row, *row_count), transfer))
+        Some(Uetr::from_digest(compute_digest("meridel/row-uetr/2", (row, *row_count))))
     }
 }
 
-/// The content of a batch without its id and date, which a repeated message may state differently.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Fingerprint {
-    complete: Hash,
-    without_derived_uetrs: Hash,
+fn get_terms(transfer: &Transfer) -> (BankId, Currency, u64) {
+    (transfer.creditor, transfer.currency, transfer.amount)
 }
 
-impl Fingerprint {
+/// What identifies a transfer. `None` in `terms`, `reference` or `value_date` means unknown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TransferKey {
+    pub uetr: Option<Uetr>,
+    /// False if `uetr` only stands for the transaction id.
+    pub has_own_uetr: bool,
+    /// The creditor, the currency and the amount.
+    pub terms: Option<(BankId, Currency, u64)>,
+    /// Covers the transaction id and `terms`.
+    pub transaction: Option<Digest>,
+    pub reference: Option<Digest>,
+    pub value_date: Option<Date>,
+}
+
+impl TransferKey {
+    /// Returns what an entry of the ledger shows, which is neither a transaction id nor a value date.
+    pub fn from_transfer(transfer: &Transfer) -> Self {
+        Self {
+            uetr: transfer.uetr,
+            has_own_uetr: transfer.uetr.is_some_and(|uetr| !uetr.is_derived()),
+            terms: Some(get_terms(transfer)),
+            reference: Some(compute_digest("meridel/reference/1", &transfer.reference)),
+            ..Self::default()
+        }
+    }
+}
+
+/// The UETRs that a transaction id has in the ledger, depending on the version that signed it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct DerivedUetrs {
+    pub current: Uetr,
+    pub legacy_dated: Uetr,
+    pub legacy_undated: Uetr,
+}
+
+impl DerivedUetrs {
+    pub fn to_array(self) -> [Uetr; 3] {
+        [self.current, self.legacy_dated, self.legacy_undated]
+    }
+}
+
+/// Everything in a batch that affects its settlement.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BatchContent {
+    pub date: Date,
+    /// Until then the ledger too remembers the id.
+    pub window_end_ms: u64,
+    /// Covers `atomic` and the transfers without their derived UETRs, which the libraries do not sign.
+    pub transfers_hash: Hash,
+    /// By transfer index.
+    pub derived_uetrs: Vec<(usize, Uetr)>,
+    /// `None` for an entry with a time limit, since the ledger holds only `earliest_ms`.
+    pub value_date: Option<Date>,
+    pub earliest_ms: u64,
+    /// `None` if it is unknown.
+    pub latest_ms: Option<u64>,
+}
+
+fn compute_transfers_hash(batch: &Batch, includes_derived: bool) -> Hash {
+    let select_fields = |transfer| {
+        let &Transfer { creditor, currency, amount, ref reference, uetr } = transfer;
+        (creditor, currency, amount, reference, uetr.filter(|uetr| includes_derived || !uetr.is_derived()))
+    };
+    let transfers: Vec<_> = batch.transfers.iter().map(select_fields).collect();
+    Hash::digest_value("meridel/fingerprint/1", &(batch.atomic, transfers))
+}
+
+/// Is equal for the copies of a batch that the ledger answers with one receipt.
+pub(crate) fn compute_signed_hash(batch: &Batch) -> Hash {
+    let fields = (&batch.batch_id, batch.date, compute_transfers_hash(batch, true));
+    Hash::digest_value("meridel/signed-batch/1", &fields)
+}
+
+impl BatchContent {
     pub fn from_batch(batch: &Batch) -> Self {
-        let compute_hash = |includes_derived: bool| {
-            let select_fields = |transfer| {
-                let &Transfer { creditor, currency, amount, ref reference, uetr } = transfer;
-                let uetr = uetr.filter(|uetr| includes_derived || !is_derived(uetr));
-                (creditor, currency, amount, reference, uetr)
-            };
-            let transfers: Vec<_> = batch.transfers.iter().map(select_fields).collect();
-            Hash::digest_value("meridel/fingerprint/1", &(batch.atomic, transfers))
+        let uetrs = batch.transfers.iter().map(|transfer| transfer.uetr.filter(Uetr::is_derived));
+        Self {
+            date: batch.date,
+            window_end_ms: batch.get_window_ms().end,
+            transfers_hash: compute_transfers_hash(batch, false),
+            derived_uetrs: uetrs.enumerate().filter_map(|(index, uetr)| Some((index, uetr?))).collect(),
+            value_date: batch.not_before_ms.is_none().then_some(batch.date),
+            earliest_ms: batch.not_before_ms.unwrap_or(0),
+            latest_ms: None,
+        }
+    }
+
+    pub fn has_time_limit(&self) -> bool {
+        self.earliest_ms > 0 || self.latest_ms.is_some_and(|time_ms| time_ms < u64::MAX)
+    }
+}
+
+/// A new message, as far as it could be read.
+#[derive(Clone, Debug)]
+pub(crate) struct Identity {
+    pub batch_id: String,
+    /// See [`OriginalMessage::placeholder_id`].
+    pub placeholder_id: Option<String>,
+    /// `None` for a malformed message.
+    pub content: Option<BatchContent>,
+    /// Whether the date comes from `CreDtTm`, which changes when a message is sent again.
+    pub has_creation_date: bool,
+    pub transfers: Vec<(TransferKey, Option<DerivedUetrs>)>,
+    pub similar_policy: SimilarPolicy,
+}
+
+impl Identity {
+    /// For a message of which only the identifiers are readable.
+    pub fn from_original(original: &OriginalMessage) -> Self {
+        let build_key = |&OriginalTransaction { uetr, .. }| {
+            (TransferKey { uetr, has_own_uetr: uetr.is_some(), ..TransferKey::default() }, None)
         };
-        let complete = compute_hash(true);
-        let has_derived =
-            batch.transfers.iter().any(|transfer| transfer.uetr.as_ref().is_some_and(is_derived));
-        Self { complete, without_derived_uetrs: if has_derived { compute_hash(false) } else { complete } }
+        Self {
+            batch_id: original.message_id.clone(),
+            placeholder_id: original.placeholder_id.clone(),
+            content: None,
+            has_creation_date: original.is_iso_message(),
+            transfers: original.transactions.iter().map(build_key).collect(),
+            similar_policy: SimilarPolicy::Refuse,
+        }
     }
 
-    /// Derived UETRs count only if both batches have them. Version 0.1.0 and the libraries derive none.
-    pub fn is_same_payment(&self, other: &Self) -> bool {
-        [other.complete, other.without_derived_uetrs].contains(&self.complete)
-            || self.without_derived_uetrs == other.complete
-    }
-
-    pub fn get_hash(&self) -> Hash {
-        self.complete
+    /// `value_date` is `None` for a message whose instructions are refused.
+    pub fn from_batch(original: &OriginalMessage, batch: &Batch, value_date: Option<Date>) -> Self {
+        let build_key = |(transfer, transaction): (&Transfer, &OriginalTransaction)| {
+            let (payment_id, date) = (transaction.get_payment_id(), value_date.unwrap_or(batch.date));
+            let derived = payment_id.as_ref().map(|payment_id| DerivedUetrs {
+                current: derive_uetr(batch.debtor, payment_id, date, transfer),
+                legacy_dated: derive_legacy_uetr(payment_id, Some(date), transfer),
+                legacy_undated: derive_legacy_uetr(payment_id, None, transfer),
+            });
+            let key = TransferKey {
+                uetr: transfer.uetr.or(derived.map(|derived| derived.current)),
+                has_own_uetr: transaction.uetr.is_some() || (transfer.uetr.is_some() && derived.is_none()),
+                transaction: payment_id.map(|payment_id| {
+                    compute_digest("meridel/transaction/1", (payment_id, get_terms(transfer)))
+                }),
+                value_date,
+                ..TransferKey::from_transfer(transfer)
+            };
+            (key, derived)
+        };
+        let transfers = std::iter::zip(&batch.transfers, &original.transactions).map(build_key).collect();
+        Self { transfers, ..Self::from_original(original) }
     }
 }
 
@@ -110,23 +237,26 @@ mod tests {
 
     #[test]
     fn derived_uetrs_never_change() {
-        let transfer = &TestConsortium::new(4, 1).build_batch(0, "id", &[(1, 5)]).transfers[0];
-        let text = |text: &str| Some(text.to_owned());
-        let transactions = [
+        let batch = TestConsortium::new(4, 1).build_batch(0, "id", &[(1, 5)]);
+        let (transfer, text) = (&batch.transfers[0], |text: &str| Some(text.to_owned()));
+        let [first_id, second_id] = [
             OriginalTransaction { transaction_id: text("TX \"ü\""), ..OriginalTransaction::default() },
             OriginalTransaction { instruction_id: text("I"), end_to_end_id: text("E"), ..Default::default() },
-        ];
+        ]
+        .map(|transaction| transaction.get_payment_id().unwrap());
         let uetrs = [
-            derive_transaction_uetr(&transactions[0], Some(Date(20_000)), transfer),
-            derive_transaction_uetr(&transactions[1], None, transfer),
-            RowUetrs::default().derive_uetr("007", transfer),
+            derive_legacy_uetr(&first_id, Some(Date(20_000)), transfer),
+            derive_legacy_uetr(&second_id, None, transfer),
+            derive_uetr(batch.debtor, &first_id, Date(20_000), transfer),
+            RowUetrs::default().derive_uetr(batch.debtor, "007", transfer).unwrap(),
         ];
         assert_eq!(
-            uetrs.map(|uetr| uetr.unwrap().to_string()),
+            uetrs.map(|uetr| uetr.to_string()),
             [
                 "8e5a7001-bcb0-824f-bc67-ddbe37ba809d",
                 "1b0a8f23-a6c1-893c-8b29-7d99465e887d",
-                "12826fbe-d337-8111-bc6d-fdcad84549ac"
+                "e03d7e38-6d6c-8d99-9925-34cf3881617e",
+                "7f2e5e83-241e-8d94-b794-05351379fb5a"
             ]
         );
     }

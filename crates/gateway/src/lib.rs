@@ -5,8 +5,11 @@
 //! ledger settles equal content at most once, so a crash at any point neither loses nor repeats it.
 
 mod blocking_pool;
+mod classification;
 mod config;
 mod credentials;
+pub mod driver;
+mod held_payments;
 mod identity;
 pub mod journal;
 pub mod lookup;
@@ -46,6 +49,7 @@ use crate::{
     blocking_pool::BlockingPool,
     config::GatewayConfig,
     credentials::{Tokens, read_credentials},
+    driver::Driver,
     journal::Journal,
     submitter::{LedgerClock, Submitter},
 };
@@ -70,7 +74,7 @@ struct Gateway {
     tokens: watch::Sender<Tokens>,
     client: Client,
     genesis_directory: Arc<Directory>,
-    journal: Journal,
+    driver: Driver,
     submitter: Arc<Submitter>,
     business_time_zone: BusinessTimeZone,
     ignored_columns: Vec<String>,
@@ -116,11 +120,17 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
     let server = bind_server(&config, tls, client.get_genesis().members.len())?;
     let reload = reload_on_hangup(hangups, config_path, tokens.clone(), server.get_tls_slot());
     let validity_ms = 1000 * u64::from(config.expires_in_s);
-    let submitter =
-        match Submitter::start(client.clone(), config.client.clone(), journal.clone(), validity_ms).await {
-            Ok(submitter) => submitter,
-            Err(error) => return Err(journal.close(journal_exit).await.err().unwrap_or(error)),
-        };
+    let submitter = match Submitter::start(
+        client.clone(),
+        config.client.clone(),
+        Driver::new(client.clone(), journal.clone()),
+        validity_ms,
+    )
+    .await
+    {
+        Ok(submitter) => submitter,
+        Err(error) => return Err(journal.close(journal_exit).await.err().unwrap_or(error)),
+    };
     tracing::info!(pending_payments = submitter.get_backlog().payment_count, "opened the journal");
     tokio::spawn(prune_periodically(journal.clone(), Arc::clone(&submitter), config.retention_days));
     let scheme = if config.certificate.is_some() { "https" } else { "http" };
@@ -137,8 +147,8 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
         scan_permits: Semaphore::new(MAX_SCAN_COUNT),
         config,
         tokens,
+        driver: Driver::new(client.clone(), journal),
         client,
-        journal,
         submitter,
     };
     tokio::select! {

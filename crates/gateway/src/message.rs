@@ -9,11 +9,13 @@ use meridel_iso20022::{
     parse_payment_file,
 };
 use meridel_types::{
-    BankId, Batch, Currency, Date, ErrorCode, HistoryCheck, LedgerCommitment, Transfer, Uetr,
+    BankId, Batch, Currency, Date, EntryBody, ErrorCode, HistoryCheck, LedgerCommitment, Receipt, Transfer,
+    Uetr,
 };
 use serde::{Deserialize, Deserializer};
 
-use crate::identity::{Fingerprint, RowUetrs, derive_transaction_uetr};
+pub use crate::identity::SimilarPolicy;
+use crate::identity::{BatchContent, Identity, RowUetrs, derive_uetr};
 
 /// One message of the core banking system.
 #[derive(Clone, Debug)]
@@ -22,7 +24,7 @@ pub struct Payment {
     pub batch: Batch,
     pub original: OriginalMessage,
     pub window: SettlementWindow,
-    pub(crate) fingerprint: Fingerprint,
+    pub similar_policy: SimilarPolicy,
 }
 
 pub struct Message {
@@ -32,19 +34,20 @@ pub struct Message {
 }
 
 impl Payment {
-    pub(crate) fn new(batch: Batch, original: OriginalMessage, window: SettlementWindow) -> Self {
-        Self { fingerprint: Fingerprint::from_batch(&batch), batch, original, window }
-    }
-
-    /// Gives a derived UETR to each transfer that has none but can be recognized in another batch.
-    fn from_message(mut batch: Batch, original: OriginalMessage, window: SettlementWindow) -> Self {
+    /// Gives a derived UETR to each transfer that has none, but a transaction id or a numeric batch id.
+    pub(crate) fn from_message(
+        mut batch: Batch,
+        original: OriginalMessage,
+        window: SettlementWindow,
+    ) -> Self {
         let mut row_uetrs = RowUetrs::default();
+        let (debtor, value_date) = (batch.debtor, window.value_date.unwrap_or(batch.date));
         for (transfer, transaction) in std::iter::zip(&mut batch.transfers, &original.transactions) {
-            transfer.uetr = (transfer.uetr)
-                .or_else(|| derive_transaction_uetr(transaction, window.value_date, transfer))
-                .or_else(|| row_uetrs.derive_uetr(&batch.batch_id, transfer));
+            let derive = || Some(derive_uetr(debtor, &transaction.get_payment_id()?, value_date, transfer));
+            transfer.uetr = (transfer.uetr.or_else(derive))
+                .or_else(|| row_uetrs.derive_uetr(debtor, &batch.batch_id, transfer));
         }
-        Self::new(batch, original, window)
+        Self { batch, original, window, similar_policy: SimilarPolicy::Refuse }
     }
 
     pub(crate) fn from_file(client: &Client, file: &PaymentFile) -> Result<Self, Rejection> {
@@ -53,10 +56,37 @@ impl Payment {
         Ok(Self::from_message(batch, file.original.clone(), file.window.clone()))
     }
 
-    /// Whether a copy whose date window ends at `window_end_ms` has a date that this payment can have.
-    /// `CreDtTm` changes when a message is sent again, but CSV and JSON state the date on purpose.
-    pub(crate) fn matches_date(&self, window_end_ms: u64) -> bool {
-        self.original.is_iso_message() || self.batch.get_window_ms().end == window_end_ms
+    pub fn with_similar_allowed(self, allows_similar: bool) -> Self {
+        Self {
+            similar_policy: if allows_similar { SimilarPolicy::Allow } else { SimilarPolicy::Refuse },
+            ..self
+        }
+    }
+
+    pub(crate) fn compute_content(&self) -> BatchContent {
+        BatchContent {
+            value_date: Some(self.window.value_date.unwrap_or(self.batch.date)),
+            latest_ms: Some(self.window.get_latest_ms()),
+            ..BatchContent::from_batch(&self.batch)
+        }
+    }
+
+    pub(crate) fn compute_identity(&self) -> Identity {
+        let content = self.compute_content();
+        let identity = Identity::from_batch(&self.original, &self.batch, content.value_date);
+        Identity { content: Some(content), similar_policy: self.similar_policy, ..identity }
+    }
+
+    /// Returns the identifiers for a report, with the UETRs that the receipt, the feed and statements show.
+    pub fn describe_message(&self, receipt: Option<&Receipt>) -> OriginalMessage {
+        let transfers = match receipt.map(|receipt| &receipt.entry.body) {
+            Some(EntryBody::Batch { batch, .. }) => &batch.transfers,
+            _ => &self.batch.transfers,
+        };
+        let mut original = self.original.clone();
+        std::iter::zip(&mut original.transactions, transfers)
+            .for_each(|(transaction, transfer)| transaction.uetr = transfer.uetr);
+        original
     }
 
     /// Returns the batch to sign after a check against `ledger`. A copy that is delayed beyond that day
@@ -104,7 +134,16 @@ pub(crate) fn parse_json_message(
     bytes: &[u8],
     options: &ParseOptions,
 ) -> Result<Message, Rejection> {
+    #[derive(Deserialize)]
+    struct Header {
+        batch_id: String,
+    }
     let text = decode_text(bytes, options.encoding)?;
+    let find_batch_id = || serde_json::from_str(&text).ok().map(|Header { batch_id }| batch_id);
+    parse_json_text(client, &text).map_err(|rejection| rejection.add_batch_id(find_batch_id().as_deref()))
+}
+
+fn parse_json_text(client: &Client, text: &str) -> Result<Message, Rejection> {
     let JsonPayment { batch_id, date, atomic, transfers } =
         parse_json(text.as_bytes()).map_err(convert_error)?;
     let mut uetrs = HashSet::new();

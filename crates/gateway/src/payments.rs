@@ -37,6 +37,8 @@ pub(crate) struct SubmitQuery {
     atomic: Option<bool>,
     /// Separated by commas.
     ignore_columns: Option<String>,
+    #[serde(default)]
+    allow_similar: bool,
     format: Option<ReportFormat>,
     wait_ms: Option<u64>,
 }
@@ -44,7 +46,7 @@ pub(crate) struct SubmitQuery {
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct ReportQuery {
-    format: ReportFormat,
+    pub format: ReportFormat,
     wait_ms: u64,
 }
 
@@ -65,12 +67,18 @@ pub(crate) async fn submit_payment(
     let (body_type, options, default_format) = select_body_type(&gateway, &headers, &query)?;
     let report = match parse_message(&gateway, &body, body_type, options).await? {
         Ok(Message { payment, ignored_columns, .. }) => {
+            let payment = payment.with_similar_allowed(query.allow_similar);
             let mut report =
                 admit_payment(&gateway, payment, body).await?.wait_for_report(&gateway, wait).await?;
             report.ignored_columns = ignored_columns;
             report
         }
-        Err(rejection) => answer_rejection(&gateway, rejection, wait).await?,
+        Err(rejection) => {
+            let answer = gateway.driver.answer_rejection(rejection).await;
+            let (result, report) =
+                answer.map_err(|error| ErrorCode::Unavailable.with(format!("{error:#}")))?;
+            Report::from_result(&result, report)
+        }
     };
     Ok(report.to_response(query.format.unwrap_or(default_format)))
 }
@@ -99,18 +107,18 @@ pub(crate) async fn get_receipt_file(
     Ok(Json(client.get_verifier().build_receipt_file(receipt)))
 }
 
-async fn find_tracked_payment(gateway: &Gateway, batch_id: String) -> Result<Option<TrackedPayment>, Error> {
+async fn get_tracked_payment(gateway: &Gateway, batch_id: String) -> Result<TrackedPayment, Error> {
+    let error = reject_unknown_batch(&batch_id);
     let submitter = Arc::clone(&gateway.submitter);
     let track = move |stored: StoredPayment| TrackedPayment {
         payment: Arc::clone(&stored.payment),
         progress: submitter.track_payment(stored),
     };
-    gateway.journal.find_payment(batch_id, track).await
+    gateway.driver.journal.find_payment(batch_id, track).await?.ok_or(error)
 }
 
-async fn get_tracked_payment(gateway: &Gateway, batch_id: String) -> Result<TrackedPayment, Error> {
-    let error = ErrorCode::NotFound.with(format!("the journal has no batch {batch_id:?}"));
-    find_tracked_payment(gateway, batch_id).await?.ok_or(error)
+pub(crate) fn reject_unknown_batch(batch_id: &str) -> Error {
+    ErrorCode::NotFound.with(format!("the journal has no batch {batch_id:?}"))
 }
 
 fn convert_wait(wait_ms: u64) -> Result<Duration, Error> {
@@ -180,24 +188,11 @@ async fn parse_message(
     parse(Arc::new(Directory::clone(&gateway.genesis_directory).with_members(&members))).await
 }
 
-/// A message that the parser refuses may be in the journal, if an earlier version accepted it.
-async fn answer_rejection(gateway: &Gateway, rejection: Rejection, wait: Duration) -> Result<Report, Error> {
-    if let Some(Ok(payment)) = rejection.file.as_ref().map(|file| Payment::from_file(&gateway.client, file))
-        && let Some(tracked) = find_tracked_payment(gateway, payment.batch.batch_id.clone()).await?
-        && tracked.payment.fingerprint.is_same_payment(&payment.fingerprint)
-        && !tracked.progress.borrow().is_finished()
-    {
-        return tracked.wait_for_report(gateway, wait).await;
-    }
-    let resolution = gateway.journal.resolve_rejection(rejection).await;
-    let (result, report) = resolution.map_err(|error| ErrorCode::Unavailable.with(format!("{error:#}")))?;
-    Ok(Report::from_result(&result, report))
-}
-
 /// `body` holds the memory reservation of the request until the journal has the payment.
 async fn admit_payment(gateway: &Gateway, payment: Payment, body: Bytes) -> Result<TrackedPayment, Error> {
     let (payment, submitter) = (Arc::new(payment), Arc::clone(&gateway.submitter));
     let (backlog, expires_at_ms) = (submitter.get_backlog(), submitter.estimate_expiry_ms(&payment));
+    let ledger_time_ms = submitter.estimate_ledger_time_ms();
     let has_capacity = backlog.payment_count < gateway.config.max_pending_payments
         && backlog.transfer_count < gateway.config.max_pending_transfers;
     // The callback also runs if the caller disconnects, so no journaled payment waits for a restart.
@@ -205,7 +200,7 @@ async fn admit_payment(gateway: &Gateway, payment: Payment, body: Bytes) -> Resu
         drop(body);
         match admission {
             Admission::Accepted(stored) => Ok(submitter.track_payment(stored)),
-            Admission::Conflict(refusal) => {
+            Admission::Refused(refusal) => {
                 Ok(watch::channel(Progress::Finished(PaymentResult::Refused(refusal))).1)
             }
             Admission::Declined => Err(ErrorCode::Overloaded.with(format!(
@@ -214,8 +209,11 @@ async fn admit_payment(gateway: &Gateway, payment: Payment, body: Bytes) -> Resu
             ))),
         }
     };
-    let progress =
-        gateway.journal.admit_payment(Arc::clone(&payment), expires_at_ms, has_capacity, track).await??;
+    let progress = gateway
+        .driver
+        .journal
+        .admit_payment(Arc::clone(&payment), ledger_time_ms, expires_at_ms, has_capacity, track)
+        .await??;
     Ok(TrackedPayment { payment, progress })
 }
 
@@ -232,10 +230,10 @@ impl TrackedPayment {
         let (progress, payment) = (self.progress.borrow().clone(), &self.payment);
         Ok(match progress {
             Progress::Finished(result) => {
-                let report = gateway.journal.build_report(&payment.original, Some(payment), &result).await?;
+                let report = gateway.driver.build_report(payment, &result).await?;
                 Report::from_result(&result, report)
             }
-            Progress::Pending(reason) => Report::from_pending(payment.original.clone(), reason),
+            Progress::Pending(reason) => Report::from_pending(payment.describe_message(None), reason),
         })
     }
 }

@@ -12,6 +12,8 @@ use crate::{message::Payment, result::PaymentResult};
 /// Bound the payments that are being sent, so that those which wait for a predecessor cannot fill a node.
 const MAX_ACTIVE_PAYMENT_COUNT: usize = 1024;
 const MAX_ACTIVE_TRANSFER_COUNT: usize = 50_000;
+/// A held payment is checked daily, so that it meets a copy from another journal before the index forgets that.
+pub(crate) const MAX_HOLD_STEP_MS: u64 = meridel_types::DAY_MS;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Progress {
@@ -38,8 +40,11 @@ pub(crate) struct Backlog {
 pub(crate) enum Stage {
     /// Waits for the next round.
     Ready,
-    /// Waits for the start of its window, and delays no other payment until then.
-    Held,
+    /// Delays no other payment until the ledger time `until_ms`, or the result of the payment `blocker`.
+    Held {
+        until_ms: u64,
+        blocker: Option<u64>,
+    },
     Sending,
     /// Will not be sent, but its result needs the nodes.
     Resolving,
@@ -105,11 +110,20 @@ impl Queue {
         slot.progress.subscribe()
     }
 
-    /// Returns the first start of a window after `ledger_time_ms`.
+    /// Returns the payments in the order of their acceptance, each with the reason why it has no result.
+    pub fn list_payments(&self) -> Vec<(Arc<Payment>, Stage, Progress)> {
+        let describe =
+            |slot: &Slot| (Arc::clone(&slot.candidate.payment), slot.stage, slot.progress.borrow().clone());
+        self.slots.values().map(describe).collect()
+    }
+
+    /// Returns the first end of a hold after `ledger_time_ms`.
     pub fn find_next_release_ms(&self, ledger_time_ms: u64) -> Option<u64> {
-        let held = self.slots.values().filter(|slot| slot.stage == Stage::Held);
-        let starts_ms = held.map(|slot| slot.candidate.payment.window.get_earliest_ms());
-        starts_ms.filter(|&start_ms| start_ms > ledger_time_ms).min()
+        let find_end_ms = |slot: &Slot| match slot.stage {
+            Stage::Held { until_ms, .. } if until_ms > ledger_time_ms => Some(until_ms),
+            _ => None,
+        };
+        self.slots.values().filter_map(find_end_ms).min()
     }
 
     /// Returns, in order, the payments to check at `ledger_time_ms` that were accepted by `deadline`.
@@ -120,9 +134,15 @@ impl Queue {
             let is_signed = self.chain.contains_key(sequence);
             let is_due = match stage {
                 Stage::Ready => true,
-                Stage::Held if candidate.payment.window.get_earliest_ms() <= ledger_time_ms => true,
+                // A hold that ends days later began before a reset of ledger time.
+                Stage::Held { until_ms, .. }
+                    if !(ledger_time_ms + 1..=ledger_time_ms + 2 * MAX_HOLD_STEP_MS).contains(until_ms) =>
+                {
+                    true
+                }
+                Stage::Held { blocker: Some(blocker), .. } if !self.slots.contains_key(blocker) => true,
                 Stage::Sending => false,
-                Stage::Held | Stage::Resolving => continue,
+                Stage::Held { .. } | Stage::Resolving => continue,
             };
             // A payment that was held joins the chain once the later payments in it have their results.
             is_blocked |= !is_signed

@@ -21,7 +21,7 @@ pub(crate) enum ReportFormat {
 }
 
 pub(crate) struct Report {
-    http_status: StatusCode,
+    pub http_status: StatusCode,
     content: StatusReport,
     /// The position and the epoch of the verified receipt.
     receipt: Option<(u64, u64)>,
@@ -47,6 +47,8 @@ struct JsonReport<'a> {
 struct JsonTransferStatus<'a> {
     reference: Option<&'a str>,
     uetr: Option<Uetr>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    transaction_id: Option<&'a str>,
     #[serde(flatten)]
     status: &'a PaymentStatus,
 }
@@ -64,9 +66,10 @@ impl Report {
         let http_status = match result {
             PaymentResult::Ordered(_) => StatusCode::OK,
             PaymentResult::Refused(refusal) => match refusal.reason {
-                Reason::DuplicateMessage | Reason::DuplicateTransfer | Reason::RepeatedIdentifier => {
-                    StatusCode::CONFLICT
-                }
+                Reason::DuplicateMessage
+                | Reason::DuplicateTransfer
+                | Reason::RepeatedIdentifier
+                | Reason::PossibleDuplicate => StatusCode::CONFLICT,
                 _ => StatusCode::UNPROCESSABLE_ENTITY,
             },
         };
@@ -95,6 +98,7 @@ impl Report {
             JsonTransferStatus {
                 reference: transaction.end_to_end_id.as_deref(),
                 uetr: transaction.uetr,
+                transaction_id: transaction.transaction_id.as_deref(),
                 status,
             }
         });

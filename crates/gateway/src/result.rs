@@ -1,10 +1,12 @@
 //! The final result of a payment, and the status of each of its transfers.
 
-use std::{collections::HashMap, fmt};
+use std::fmt;
 
 use meridel_iso20022::{OriginalMessage, PaymentStatus, Reason, Rejection, StatusReport};
-use meridel_types::{Batch, BatchResult, Entry, EntryBody, Outcome, Receipt, Transfer, Uetr};
+use meridel_types::{BatchResult, Entry, EntryBody, Outcome, Receipt, Transfer};
 use serde::{Deserialize, Serialize};
+
+use crate::classification::{KnownBatch, Status};
 
 #[derive(Clone, Debug)]
 pub enum PaymentResult {
@@ -18,25 +20,31 @@ pub enum PaymentResult {
 pub struct Refusal {
     pub reason: Reason,
     pub message: String,
-    pub duplicates: Vec<Duplicate>,
+    duplicates: Vec<Duplicate>,
+    /// For DU01: the id as the ledger has it, and the time until which it does.
+    #[serde(skip)]
+    pub(crate) reserved_id: Option<(String, u64)>,
 }
 
-/// A transfer that another batch has paid, or may still pay.
+/// A transfer that the table relates to a known one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Duplicate {
+pub(crate) struct Duplicate {
     pub transfer_index: usize,
-    pub batch_id: String,
-    /// `None` while that batch is pending.
-    pub position: Option<u64>,
+    /// Version 0.2.0 stored none, and took similar payments for one.
+    #[serde(default = "get_unconfirmed_reason")]
+    pub reason: Reason,
+    /// Names the known transfer's batch and status.
+    #[serde(default)]
+    pub detail: String,
+}
+
+fn get_unconfirmed_reason() -> Reason {
+    Reason::PossibleDuplicate
 }
 
 impl fmt::Display for Duplicate {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { batch_id, position, .. } = self;
-        match position {
-            Some(position) => write!(formatter, "settled at position {position}, in batch {batch_id:?}"),
-            None => write!(formatter, "is pending in batch {batch_id:?}"),
-        }
+        write!(formatter, "transfer {}: {}", self.transfer_index + 1, self.detail)
     }
 }
 
@@ -51,47 +59,38 @@ pub(crate) fn list_settled_transfers(entry: &Entry) -> impl Iterator<Item = (usi
     transfers.iter().enumerate().filter(|(index, _)| outcomes.get(*index) == Some(&Outcome::Settled))
 }
 
+/// Returns the reason of a whole message. It is AM05 only if every duplicate has settled.
+fn select_reason(reasons: impl Iterator<Item = Reason>) -> Reason {
+    let rank_reason =
+        |reason: &Reason| (*reason != Reason::DuplicateTransfer, *reason != Reason::PossibleDuplicate);
+    reasons.max_by_key(rank_reason).unwrap_or(Reason::RepeatedIdentifier)
+}
+
 impl Refusal {
     pub fn from_rejection(Rejection { reason, message, .. }: Rejection) -> Self {
-        Self { reason, message, duplicates: Vec::new() }
+        Self { reason, message, duplicates: Vec::new(), reserved_id: None }
     }
 
-    pub(crate) fn from_duplicates(batch: &Batch, duplicates: Vec<Duplicate>) -> Self {
-        let describe = |first: &Duplicate| format!(": transfer {} {first}", first.transfer_index + 1);
-        let message = format!(
-            "{} of {} transfers are duplicates, so none was submitted{}",
-            duplicates.len(),
-            batch.transfers.len(),
-            duplicates.first().map_or(String::new(), describe)
-        );
-        Self { reason: Reason::DuplicateTransfer, message, duplicates }
-    }
-
-    /// Refuses `batch` because of the batch `other_id`, which has the same id. `others` are the transfers
-    /// that it settled at `position`, or all of its transfers while it is pending.
-    pub(crate) fn from_conflict<'a>(
-        batch: &Batch,
-        other_id: &str,
-        position: Option<u64>,
-        others: impl Iterator<Item = &'a Transfer>,
-    ) -> Self {
-        let get_key = |transfer: &Transfer| {
-            (transfer.creditor, transfer.currency, transfer.amount, transfer.reference.clone())
-        };
-        let mut candidates = HashMap::<_, Vec<Option<Uetr>>>::new();
-        others.for_each(|other| candidates.entry(get_key(other)).or_default().push(other.uetr));
-        let find_duplicate = |(transfer_index, transfer): (usize, &Transfer)| {
-            let uetrs = candidates.get_mut(&get_key(transfer))?;
-            let is_same =
-                |uetr: &Option<Uetr>| uetr.zip(transfer.uetr).is_none_or(|(left, right)| left == right);
-            uetrs.swap_remove(uetrs.iter().position(is_same)?);
-            Some(Duplicate { transfer_index, batch_id: other_id.into(), position })
-        };
-        Self {
-            reason: Reason::DuplicateMessage,
-            message: format!("batch id {other_id:?} was already used with another date or other transfers"),
-            duplicates: batch.transfers.iter().enumerate().filter_map(find_duplicate).collect(),
+    pub(crate) fn from_duplicates(duplicates: Vec<Duplicate>) -> Self {
+        let reason = select_reason(duplicates.iter().map(|duplicate| duplicate.reason));
+        let first = duplicates.iter().find(|duplicate| duplicate.reason == reason);
+        let mut message = first.map_or(String::new(), |first| format!("{first}; "));
+        message += &format!("this message pays nothing, because of {} such transfers", duplicates.len());
+        if reason == Reason::PossibleDuplicate {
+            message += "; if they are new payments, send it again with --allow-similar or allow_similar=true";
         }
+        Self { reason, message, duplicates, reserved_id: None }
+    }
+
+    pub(crate) fn from_conflict(KnownBatch { batch_id, content, status }: &KnownBatch) -> Self {
+        let message = format!("batch id {batch_id:?} was already used for other content, which {status}");
+        let reserved_id =
+            matches!(status, Status::Ordered { .. }).then(|| (batch_id.clone(), content.window_end_ms));
+        Self { reserved_id, ..Self::from_rejection(Reason::DuplicateMessage.with(message)) }
+    }
+
+    pub(crate) fn add_cause(self, rejection: &Rejection) -> Self {
+        Self { message: format!("{}; it is also invalid: {rejection}", self.message), ..self }
     }
 
     pub fn to_rejection(&self) -> Rejection {
@@ -109,35 +108,66 @@ impl PaymentResult {
         self.get_receipt().is_some_and(|receipt| !is_conflict(&receipt.entry))
     }
 
-    pub(crate) fn build_report(&self, original: OriginalMessage) -> StatusReport {
-        let refusal = match self {
+    pub(crate) fn has_rejected_transfer(&self) -> bool {
+        self.get_receipt().is_none_or(|Receipt { entry, .. }| match &entry.body {
+            EntryBody::Batch { batch, .. } => list_settled_transfers(entry).count() < batch.transfers.len(),
+            _ => false,
+        })
+    }
+
+    /// `current_duplicates` are the table's matches now. They can only show that a rejected transfer has
+    /// settled through another message, or name the payment that has its UETR.
+    pub(crate) fn build_report(
+        &self,
+        original: OriginalMessage,
+        current_duplicates: &[Duplicate],
+    ) -> StatusReport {
+        let (mut report, duplicates) = match self {
             Self::Ordered(receipt) => {
-                return StatusReport::from_entry(original, receipt.position, &receipt.entry);
+                (StatusReport::from_entry(original, receipt.position, &receipt.entry), &[][..])
             }
-            Self::Refused(refusal) => refusal,
+            Self::Refused(refusal) => {
+                let rejection = Rejection { original: Some(Box::new(original)), ..refusal.to_rejection() };
+                (StatusReport::from_rejection(&rejection), &refusal.duplicates[..])
+            }
         };
-        let original = Some(Box::new(original));
-        let mut report = StatusReport::from_rejection(&Rejection { original, ..refusal.to_rejection() });
-        if refusal.reason == Reason::DuplicateTransfer {
+        if matches!(
+            report.group_status,
+            Some(PaymentStatus::Rejected { reason: Reason::DuplicateMessage, .. })
+        ) {
+            return report;
+        }
+        if !duplicates.is_empty() {
             let detail = "not submitted, because another transfer is a duplicate".into();
             report.statuses.fill(PaymentStatus::Rejected { reason: Reason::Other, detail });
         }
-        mark_duplicates(&mut report, &refusal.duplicates);
+        let stored = duplicates.iter().map(|duplicate| (duplicate, true));
+        for (duplicate, is_stored) in
+            stored.chain(current_duplicates.iter().map(|duplicate| (duplicate, false)))
+        {
+            let Some(PaymentStatus::Rejected { reason, detail }) =
+                report.statuses.get_mut(duplicate.transfer_index)
+            else {
+                continue;
+            };
+            if is_stored || [Reason::DuplicateTransfer, *reason].contains(&duplicate.reason) {
+                (*reason, *detail) = (duplicate.reason, duplicate.detail.clone());
+            }
+        }
+        let get_reason = |duplicate: &Duplicate| match report.statuses.get(duplicate.transfer_index) {
+            Some(PaymentStatus::Rejected { reason, .. }) => Some(*reason),
+            _ => None,
+        };
+        let group_reason = select_reason(duplicates.iter().filter_map(get_reason));
+        if let (Some(PaymentStatus::Rejected { reason, .. }), [_, ..]) =
+            (&mut report.group_status, duplicates)
+        {
+            *reason = group_reason;
+        }
         report
     }
 }
 
 pub(crate) fn is_conflict(entry: &Entry) -> bool {
     matches!(entry.body, EntryBody::Batch { result: BatchResult::Conflict, .. })
-}
-
-/// A sender takes AM05 for "paid", and any other rejection for "not paid".
-pub(crate) fn mark_duplicates(report: &mut StatusReport, duplicates: &[Duplicate]) {
-    for duplicate in duplicates {
-        let detail = format!("the payment {duplicate}");
-        report.statuses[duplicate.transfer_index] = match duplicate.position {
-            Some(_) => PaymentStatus::Rejected { reason: Reason::DuplicateTransfer, detail },
-            None => PaymentStatus::Pending { detail },
-        };
-    }
 }

@@ -15,15 +15,16 @@ use meridel_client::ClientError;
 use meridel_types::{Error, ErrorCode};
 use serde_json::{Value, json};
 
-use crate::{Gateway, credentials::Tokens, payments, queries};
+use crate::{Gateway, credentials::Tokens, held_payments, payments, queries};
 
 pub(crate) type HttpResult<T> = Result<T, HttpError>;
 
 pub(crate) fn build_router(gateway: Arc<Gateway>) -> Router {
     Router::new()
         .route("/v1/payments", post(payments::submit_payment))
-        .route("/v1/payments/{batch_id}", get(payments::get_payment))
+        .route("/v1/payments/{batch_id}", get(payments::get_payment).delete(held_payments::withdraw_payment))
         .route("/v1/payments/{batch_id}/receipt", get(payments::get_receipt_file))
+        .route("/v1/held", get(held_payments::list_held_payments))
         .route("/v1/backlog", get(get_backlog))
         .route("/v1/status", get(queries::get_status))
         .route("/v1/balances", get(queries::get_balances))

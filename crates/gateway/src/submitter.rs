@@ -12,16 +12,17 @@ use std::{
 
 use anyhow::{Context, Result};
 use meridel_client::{Client, ClientConfig};
-use meridel_types::{Batch, LedgerCommitment, SecretKey};
+use meridel_types::{Batch, SecretKey};
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, timeout},
 };
 
 use crate::{
-    journal::{Finding, Journal, StoredPayment, Verdict},
+    driver::{Attempt, Driver},
+    journal::{Delay, StoredPayment, Verdict},
     message::Payment,
-    queue::{Backlog, Candidate, Progress, Queue, Stage},
+    queue::{Backlog, Candidate, MAX_HOLD_STEP_MS, Progress, Queue, Stage},
     result::PaymentResult,
 };
 
@@ -31,6 +32,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 const SCAN_INTERVAL: Duration = Duration::from_secs(10);
 /// The least wait for a held payment, in case ledger time stands still.
 const MIN_HOLD_DELAY: Duration = Duration::from_millis(100);
+/// The interval between checks of a payment behind one of `meridel submit`, which notifies nobody.
+const SUBMIT_POLL_INTERVAL_MS: u64 = 2000;
 
 /// A verified ledger time, and when it arrived.
 #[derive(Clone, Copy)]
@@ -51,7 +54,7 @@ impl LedgerClock {
 pub(crate) struct Submitter {
     client: Client,
     client_config_path: PathBuf,
-    journal: Journal,
+    driver: Driver,
     validity_ms: u64,
     queue: Mutex<Queue>,
     queue_change: Notify,
@@ -59,26 +62,21 @@ pub(crate) struct Submitter {
     pub clock: watch::Sender<Option<LedgerClock>>,
 }
 
-enum Action {
-    Submit(Batch, Arc<SecretKey>),
-    Resolve(Finding),
-}
-
 impl Submitter {
     /// Tracks the pending payments of the journal, and starts to submit them.
     pub async fn start(
         client: Client,
         client_config_path: PathBuf,
-        journal: Journal,
+        driver: Driver,
         validity_ms: u64,
     ) -> Result<Arc<Self>> {
         let mut queue = Queue::default();
-        for (stored, expires_at_ms) in journal.list_pending_payments().await? {
+        for (stored, expires_at_ms) in driver.journal.list_pending_payments().await? {
             queue.insert_payment(stored.sequence, stored.payment, expires_at_ms);
         }
         let (queue, queue_change, clock) = (Mutex::new(queue), Notify::new(), watch::Sender::new(None));
         let submitter =
-            Arc::new(Self { client, client_config_path, journal, validity_ms, queue, queue_change, clock });
+            Arc::new(Self { client, client_config_path, driver, validity_ms, queue, queue_change, clock });
         tokio::spawn(Arc::clone(&submitter).run_rounds(submitter.read_payment_key()?));
         Ok(submitter)
     }
@@ -92,10 +90,24 @@ impl Submitter {
         self.lock_queue().is_failing()
     }
 
+    pub fn list_payments(&self) -> Vec<(Arc<Payment>, Stage, Progress)> {
+        self.lock_queue().list_payments()
+    }
+
+    /// Returns `None` before the first scan.
+    pub fn estimate_ledger_time_ms(&self) -> Option<u64> {
+        Some(self.clock.borrow().as_ref()?.convert_instant(Instant::now()))
+    }
+
     /// Returns the expiry of a payment that is accepted now, unless no ledger time is known yet.
     pub fn estimate_expiry_ms(&self, payment: &Payment) -> Option<u64> {
-        let now_ms = self.clock.borrow().as_ref()?.convert_instant(Instant::now());
-        Some(payment.compute_expiry_ms(now_ms, self.validity_ms))
+        Some(payment.compute_expiry_ms(self.estimate_ledger_time_ms()?, self.validity_ms))
+    }
+
+    /// Ends a payment that the journal has withdrawn. Call it from the journal's callback.
+    pub fn remove_payment(&self, stored: &StoredPayment) {
+        self.lock_queue().finish_attempt(stored.sequence, stored.result.clone());
+        self.queue_change.notify_one();
     }
 
     /// Returns the progress of a payment, and queues it if it is new. Call it from a callback of the
@@ -144,9 +156,8 @@ impl Submitter {
     /// Returns the ledger time of the round.
     async fn run_round(self: &Arc<Self>, payment_key: &mut Arc<SecretKey>) -> Result<u64> {
         let start = Instant::now();
-        let ledger = self.journal.read_ledger().await?;
-        let clock = LedgerClock { time_ms: ledger.time_ms, instant: Instant::now() };
-        self.journal.index_history(ledger).await?;
+        let (ledger, arrival) = self.driver.scan_history().await?;
+        let clock = LedgerClock { time_ms: ledger.time_ms, instant: arrival.into() };
         self.clock.send_replace(Some(clock));
         // The read is fresh only for the payments that were accepted before it.
         let candidates = self.lock_queue().list_candidates(ledger.time_ms, start);
@@ -159,90 +170,81 @@ impl Submitter {
                 }
             }
         }
-        let start_check = |candidate: Candidate| {
-            let accepted_at_ms = clock.convert_instant(candidate.acceptance);
-            let expires_at_ms = (candidate.expires_at_ms)
-                .unwrap_or(candidate.payment.compute_expiry_ms(accepted_at_ms, self.validity_ms));
-            (
-                self.journal.check_payment(&candidate.payment, ledger.time_ms, expires_at_ms),
-                candidate,
-                expires_at_ms,
-            )
+        let start_check = |Candidate { sequence, payment, acceptance, expires_at_ms, failure_count }| {
+            let expires_at_ms = expires_at_ms
+                .unwrap_or(payment.compute_expiry_ms(clock.convert_instant(acceptance), self.validity_ms));
+            let attempt = Attempt { payment, sequence: Some(sequence), ledger, expires_at_ms };
+            (self.driver.check_attempt(&attempt), attempt, sequence, failure_count)
         };
-        for (check, candidate, expires_at_ms) in Vec::from_iter(candidates.into_iter().map(start_check)) {
-            let (verdict, sequence) = (check.await?, candidate.sequence);
-            let mut queue = self.lock_queue();
-            let mut predecessor_progress = None;
-            let action = match verdict {
-                Verdict::Sign => {
-                    let predecessor;
-                    (predecessor, predecessor_progress) =
-                        queue.start_submission(sequence, expires_at_ms).unzip();
-                    let batch = Batch {
-                        predecessor,
-                        ..candidate.payment.build_checked_batch(&ledger, expires_at_ms)
-                    };
-                    Action::Submit(batch, Arc::clone(payment_key))
-                }
-                Verdict::Hold(rejection) => {
-                    queue.set_stage(sequence, Stage::Held, Some(format!("held: {rejection}")));
+        for (check, attempt, sequence, failure_count) in
+            Vec::from_iter(candidates.into_iter().map(start_check))
+        {
+            let verdict = check.await?;
+            let (mut queue, mut predecessor) = (self.lock_queue(), None);
+            let next_check_ms = ledger.time_ms + MAX_HOLD_STEP_MS;
+            match verdict {
+                Verdict::Sign => predecessor = queue.start_submission(sequence, attempt.expires_at_ms),
+                Verdict::Wait(Delay::Early(rejection)) => {
+                    let until_ms = next_check_ms.min(attempt.payment.window.get_earliest_ms());
+                    queue.set_stage(
+                        sequence,
+                        Stage::Held { until_ms, blocker: None },
+                        Some(format!("held: {rejection}")),
+                    );
                     continue;
                 }
-                Verdict::Stop(finding) => {
-                    queue.set_stage(sequence, Stage::Resolving, None);
-                    Action::Resolve(finding)
+                Verdict::Wait(Delay::Behind { cause, sequence: blocker }) => {
+                    let until_ms =
+                        blocker.map_or(ledger.time_ms + SUBMIT_POLL_INTERVAL_MS, |_| next_check_ms);
+                    queue.set_stage(
+                        sequence,
+                        Stage::Held { until_ms, blocker },
+                        Some(format!("held: {cause}")),
+                    );
+                    continue;
                 }
-            };
-            tokio::spawn(Arc::clone(self).run_action(candidate, action, predecessor_progress, ledger));
+                _ => queue.set_stage(sequence, Stage::Resolving, None),
+            }
+            let (submitter, payment_key) = (Arc::clone(self), Arc::clone(payment_key));
+            tokio::spawn(async move {
+                let result = submitter
+                    .run_attempt(&attempt, verdict, &payment_key, predecessor, (sequence, failure_count))
+                    .await;
+                submitter.lock_queue().finish_attempt(sequence, result);
+                submitter.queue_change.notify_one();
+            });
         }
         self.lock_queue().set_round_failure(None);
         Ok(ledger.time_ms)
     }
 
-    /// Finishes the payment, or returns it to the next round.
-    async fn run_action(
-        self: Arc<Self>,
-        candidate: Candidate,
-        action: Action,
-        predecessor_progress: Option<watch::Receiver<Progress>>,
-        ledger: LedgerCommitment,
-    ) {
-        let Candidate { sequence, payment, failure_count, .. } = candidate;
-        let attempt = async {
-            let result = match action {
-                Action::Submit(batch, key) => {
-                    self.journal.resolve_receipt(self.client.submit_batch(&batch.sign(&key)).await?).await?
-                }
-                Action::Resolve(finding) => {
-                    Some(self.journal.resolve_finding(&payment, finding, ledger).await?)
-                }
-            };
-            if let Some(result) = &result {
-                self.journal
-                    .record_result(sequence, Arc::clone(&payment), result.clone(), ledger.time_ms)
-                    .await?;
-            }
-            anyhow::Ok(result)
+    /// Returns `None` to give the payment to the next round. `predecessor` is a batch id and its progress.
+    async fn run_attempt(
+        &self,
+        attempt: &Attempt,
+        verdict: Verdict,
+        payment_key: &SecretKey,
+        predecessor: Option<(String, watch::Receiver<Progress>)>,
+        (sequence, failure_count): (u64, u32),
+    ) -> Option<PaymentResult> {
+        let (predecessor, predecessor_progress) = predecessor.unzip();
+        let send_batch = |batch| async move {
+            Ok(self.client.submit_batch(&Batch { predecessor, ..batch }.sign(payment_key)).await?)
         };
-        let result: Option<PaymentResult> = match attempt.await {
-            Ok(result) => result,
-            Err(error) => {
-                let (batch_id, reason) = (&payment.batch.batch_id, format!("{error:#}"));
-                tracing::warn!(?batch_id, ?reason, "the payment is still pending");
-                self.lock_queue().record_failure(sequence, reason);
-                let delay = MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << failure_count.min(8)));
-                match predecessor_progress {
-                    // Nodes may have had no room for a batch that waits, and later payments wait for this one.
-                    Some(mut progress) => {
-                        drop(timeout(delay, progress.wait_for(Progress::is_finished)).await)
-                    }
-                    None => sleep(delay).await,
-                }
-                None
-            }
+        let error = match self.driver.complete_attempt(attempt, verdict, send_batch).await {
+            Ok(result) => return result,
+            Err(error) => error,
         };
-        self.lock_queue().finish_attempt(sequence, result);
-        self.queue_change.notify_one();
+        let (batch_id, reason) = (&attempt.payment.batch.batch_id, format!("{error:#}"));
+        tracing::warn!(?batch_id, ?reason, "the payment is still pending");
+        self.lock_queue().record_failure(sequence, reason);
+        let delay = MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << failure_count.min(8)));
+        match predecessor_progress {
+            // Nodes may have had no room for a batch that waits, and later payments wait for this one.
+            Some(mut progress) => drop(timeout(delay, progress.wait_for(Progress::is_finished)).await),
+            None => sleep(delay).await,
+        }
+        None
     }
 
     fn lock_queue(&self) -> MutexGuard<'_, Queue> {

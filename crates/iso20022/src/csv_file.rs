@@ -301,7 +301,20 @@ pub(crate) fn parse_csv(
         );
     }
     let header = Header::find(&text, &IgnoredColumns::new(&options.ignored_columns)?)?;
-    let mut all_rows = read_rows(&text, header.delimiter);
+    read_file(&text, &header, options, directory).map_err(|rejection| {
+        let rows = read_rows(&text, header.delimiter).filter(|row| row.number > header.row.number);
+        let find_batch_id = |row| header.find_cell(&row, "batchid").map(str::to_owned);
+        rejection.add_batch_id(rows.take(MAX_TRANSFER_COUNT).find_map(find_batch_id).as_deref())
+    })
+}
+
+fn read_file(
+    text: &str,
+    header: &Header,
+    options: &ParseOptions,
+    directory: &Directory,
+) -> Result<PaymentFile, Rejection> {
+    let mut all_rows = read_rows(text, header.delimiter);
     all_rows
         .by_ref()
         .take_while(|row| row.number < header.row.number)
@@ -309,7 +322,7 @@ pub(crate) fn parse_csv(
     let rows: Vec<Row> = all_rows.take(MAX_TRANSFER_COUNT + 1).collect();
     check_transfer_count(rows.len())?;
     let mut reader = BatchReader {
-        header: &header,
+        header,
         directory,
         decimal_mark: header.infer_file_mark(&rows),
         batch_id: options.batch_id.clone(),

@@ -292,10 +292,9 @@ impl<'a> Message<'a> {
         merge_value("date", &mut { options.date }, date)
             .map_err(|rejection| rejection.add_location("CreDtTm"))?;
         check_transfer_count(self.transactions.len())?;
-        self.check_count()?;
         let debtor = self.read_debtor()?;
         let transfers = self.read_transfers()?;
-        self.check_totals(&transfers)?;
+        let totals = self.check_count().and_then(|()| self.check_totals(&transfers));
         let file = PaymentFile {
             format: self.format,
             batch_id,
@@ -310,7 +309,7 @@ impl<'a> Message<'a> {
         let window = Instructions::collect(self.document, self.application_header).and_then(|instructions| {
             build_window(&instructions.time_fields, &options.business_time_zone, self.group_header)
         });
-        file.apply_instructions(window)
+        file.apply_instructions(totals.and(window))
     }
 }
 

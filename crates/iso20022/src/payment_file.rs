@@ -62,7 +62,7 @@ pub struct OriginalTransaction {
 
 impl OriginalTransaction {
     /// Returns the sender's own name of the payment: `TxId`, else `InstrId` with `EndToEndId`. Senders
-    /// reuse such names, so only one with the same creditor, amount and date marks a repeated payment.
+    /// reuse such names, so it identifies a payment only together with its other fields.
     /// UETRs in the ledger are derived from this text, so it must never change.
     pub fn get_payment_id(&self) -> Option<String> {
         let select = |identifier: &Option<String>| identifier.clone().filter(|text| !is_placeholder(text));
@@ -111,12 +111,12 @@ pub fn parse_payment_file(
     if bytes.len() > MAX_FILE_BYTES {
         return Err(Reason::TooLarge.with(format!("the file exceeds the limit of {MAX_FILE_BYTES} bytes")));
     }
-    let text = decode_text(bytes, options.encoding)?;
-    if text.trim_start().starts_with('<') {
-        pacs_file::parse_pacs(&text, options, directory)
-    } else {
-        csv_file::parse_csv(&text, options, directory)
-    }
+    let parse_text = |text: &str| match text.trim_start().starts_with('<') {
+        true => pacs_file::parse_pacs(text, options, directory),
+        false => csv_file::parse_csv(text, options, directory),
+    };
+    let result = decode_text(bytes, options.encoding).and_then(|text| parse_text(&text));
+    result.map_err(|rejection| rejection.add_batch_id(options.batch_id.as_deref()))
 }
 
 impl PaymentFile {
@@ -145,12 +145,12 @@ impl PaymentFile {
     fn check_payment_ids(&self) -> Result<(), Rejection> {
         let mut payments = HashSet::new();
         for (transfer, transaction) in std::iter::zip(&self.transfers, &self.original.transactions) {
-            let FileTransfer { creditor, currency, amount, uetr, .. } = transfer;
+            let FileTransfer { creditor, currency, amount, reference, uetr } = transfer;
             if let (None, Some(payment_id)) = (uetr, transaction.get_payment_id())
-                && !payments.insert((payment_id.clone(), creditor, currency, amount))
+                && !payments.insert((payment_id.clone(), creditor, currency, amount, reference))
             {
                 return Err(Reason::RepeatedIdentifier.with(format!(
-                    "{payment_id} occurs twice in the file, with the same creditor and amount"
+                    "{payment_id} occurs twice in the file, with the same creditor, amount and reference"
                 )));
             }
         }

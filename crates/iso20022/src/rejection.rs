@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{OriginalMessage, PaymentFile};
+use crate::{OriginalMessage, PaymentFile, payment_file::check_batch_id};
 
 /// The longest excerpt of a file that a message repeats.
 const MAX_EXCERPT_CHARACTERS: usize = 40;
@@ -19,8 +19,12 @@ pub enum Reason {
     DuplicateMessage,
     /// The payment has settled in another transfer.
     DuplicateTransfer,
-    /// One file names a payment twice.
+    /// Another transfer, in this message or a known one, has the UETR or is the same payment.
     RepeatedIdentifier,
+    /// A known transfer has the transaction id, creditor and amount, and the reference or the value date.
+    PossibleDuplicate,
+    /// The bank withdrew the payment before it was sent.
+    Withdrawn,
     UnknownDebtor,
     UnknownCreditor,
     UnsupportedCurrency,
@@ -52,7 +56,8 @@ impl Reason {
             Self::InsufficientFunds => "AM04",
             Self::DuplicateMessage => "DU01",
             Self::DuplicateTransfer => "AM05",
-            Self::RepeatedIdentifier => "DU03",
+            Self::RepeatedIdentifier | Self::PossibleDuplicate => "DU03",
+            Self::Withdrawn => "DS02",
             Self::UnknownDebtor => "DNOR",
             Self::UnknownCreditor => "CNOR",
             Self::UnsupportedCurrency => "AM03",
@@ -82,14 +87,24 @@ pub struct Rejection {
     pub reason: Reason,
     /// Names the row or transaction, and the cause.
     pub message: String,
-    /// The identifiers for a pacs.002 answer, if the file was readable as far as its `MsgId`.
+    /// The identifiers for a pacs.002 answer, if the file was readable as far as its batch id.
     pub original: Option<Box<OriginalMessage>>,
-    /// The batch, if only an instruction beside it is refused. It must not be sent, but it may have
+    /// The batch, if only an instruction or a total beside it is refused. It must not be sent, but it may have
     /// settled before, without that instruction or under a version that ignored it.
     pub file: Option<Box<PaymentFile>>,
 }
 
 impl Rejection {
+    /// Names the message, so that one whose id is known is not answered as if it were new.
+    pub fn add_batch_id(mut self, batch_id: Option<&str>) -> Self {
+        if let (None, Some(batch_id)) =
+            (&self.original, batch_id.filter(|batch_id| check_batch_id(batch_id).is_ok()))
+        {
+            self.original = Some(Box::new(OriginalMessage::from_references(batch_id, std::iter::empty())));
+        }
+        self
+    }
+
     pub(crate) fn add_location(mut self, location: impl std::fmt::Display) -> Self {
         self.message = format!("{location}: {}", self.message);
         self

@@ -48,7 +48,8 @@ impl PaymentStatus {
             Outcome::AtomicBatchRejected => {
                 (Reason::Other, "another transfer of the atomic batch was rejected")
             }
-            Outcome::DuplicateUetr => (Reason::DuplicateTransfer, "a transfer with this UETR has settled"),
+            // The ledger compares only the UETR, so it cannot tell that this is the same payment.
+            Outcome::DuplicateUetr => (Reason::RepeatedIdentifier, "a transfer with this UETR has settled"),
             Outcome::RepeatedUetr => (Reason::Other, "the UETR occurs twice in the atomic batch"),
         };
         Self::Rejected { reason, detail: detail.into() }

@@ -122,10 +122,13 @@ fn submit_pays_a_batch_id_once_and_only_on_its_value_date() {
     let config = workspace.read_file("banks/B001ZZT0/client.toml");
     let without_state: Vec<_> = config.lines().filter(|line| !line.starts_with("state_directory")).collect();
     workspace.write_file("banks/B001ZZT0/stateless.toml", without_state.join("\n"));
-    workspace.write_file(
-        "banks/B001ZZT0/kiribati.toml",
-        format!("business_time_zone = 'Pacific/Kiritimati'\n{config}"),
-    );
+    for name in ["client", "stateless"] {
+        let config = workspace.read_file(&format!("banks/B001ZZT0/{name}.toml"));
+        workspace.write_file(
+            &format!("banks/B001ZZT0/{name}-kiribati.toml"),
+            format!("business_time_zone = 'Pacific/Kiritimati'\n{config}"),
+        );
+    }
     let submit = |config: &str, file: &str, batch_id: &str, date: Date| {
         format!("submit --config banks/B001ZZT0/{config}.toml {file} --batch-id {batch_id} --date {date}")
     };
@@ -145,12 +148,13 @@ fn submit_pays_a_batch_id_once_and_only_on_its_value_date() {
     let early =
         workspace.run_failing(&submit("client", "b.csv", "dated", date), "the gateway, which holds it");
     assert_eq!((early.exit_code, &early.json["error"]["code"]), (1, &json!("future_settlement_date")));
-    assert_eq!(workspace.run_json(&submit("kiribati", "b.csv", "dated", date))["position"], 2);
+    assert_eq!(workspace.run_json(&submit("client-kiribati", "b.csv", "dated", date))["position"], 2);
 
     let date = start_at_noon(9);
     workspace.write_file("c.csv", "creditor,currency,amount\nB002ZZT0,EUR,3.00\n");
     for config in ["client", "stateless"] {
         for (position, file, batch_id) in [(0, file, "first"), (1, file, "09408"), (2, "b.csv", "dated")] {
+            let config = &format!("{config}{}", if batch_id == "dated" { "-kiribati" } else { "" });
             let command = submit(config, file, batch_id, date) + " --pacs002 report.xml";
             assert_eq!(workspace.run_failing(&command, "already used").exit_code, 3);
             assert!(workspace.read_file("report.xml").contains(&format!("settled at position {position}")));

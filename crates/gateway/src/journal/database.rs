@@ -9,6 +9,8 @@ use tokio::sync::oneshot;
 
 use super::{commit_counter::CommitCounter, keys::Table, records::Records};
 
+/// Earlier versions had plain tables and no commit counter.
+const FIRST_RECORDS_VERSION: u32 = 2;
 const MAX_OPERATIONS_PER_COMMIT: usize = 256;
 /// The wait for the transaction of another process.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -96,10 +98,12 @@ fn open_files(
     let transaction = Transaction::new_unchecked(&connection, TransactionBehavior::Immediate)?;
     let stored_version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
     ensure!(stored_version <= version, "its version is {stored_version}, expected at most {version}");
-    if stored_version < version {
+    if stored_version < FIRST_RECORDS_VERSION {
         counter.initialize_count()?;
         directory.sync_all()?;
         Records(&connection).create_tables()?;
+    }
+    if stored_version < version {
         connection.pragma_update(None, "user_version", version)?;
     }
     commit_transaction(transaction, &counter, |records| initialize(records, stored_version))?;

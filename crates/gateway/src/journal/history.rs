@@ -1,37 +1,52 @@
 //! The index of the bank's own entries of the last 90 days, by batch id and by UETR. It comes from
 //! the verified history, so it covers every client of the bank, and a new journal rebuilds it.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_client::HistoryReader;
-use meridel_types::{DAY_MS, Entry, EntryBody, Error, LedgerCommitment, Uetr};
+use meridel_types::{Batch, DAY_MS, Date, Entry, EntryBody, Hash, LedgerCommitment, Receipt, Uetr};
 
 use super::{
     Journal,
-    checks::build_signed_key,
-    keys::{Table, get_final_number},
+    keys::Table,
     records::Records,
+    retention::{RETENTION_MS, schedule_deletion},
 };
 use crate::{
-    identity::Fingerprint,
-    result::{Duplicate, is_conflict, list_settled_transfers},
+    classification::{KnownBatch, KnownTransfer, Status},
+    identity::{BatchContent, TransferKey, compute_signed_hash},
+    message::Payment,
+    result::{is_conflict, list_settled_transfers},
 };
 
-/// How long a batch id and the UETR of a settled transfer are remembered, in ledger time.
-pub(super) const RETENTION_MS: u64 = 90 * DAY_MS;
-/// Bounds the time for which pruning delays new payments.
-pub(super) const PRUNED_PER_OPERATION: usize = 16;
 /// A scan of more entries takes seconds, so it is announced.
 const LONG_SCAN_ENTRY_COUNT: u64 = 100_000;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct OrderedBatch {
-    pub position: u64,
+struct OrderedBatch {
+    position: u64,
+    batch_id: String,
+    signed_hash: Hash,
+    content: BatchContent,
+    rejected_count: usize,
+}
+
+/// A settled transfer with a UETR.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Settlement {
+    position: u64,
     pub batch_id: String,
-    /// The end of its date window, until which the ledger too remembers the id.
-    pub window_end_ms: u64,
-    pub fingerprint: Fingerprint,
-    pub has_settled_transfer: bool,
+    /// The date of its batch.
+    pub date: Date,
+    pub key: TransferKey,
+}
+
+impl Settlement {
+    /// `key` adds what the entry does not show.
+    pub fn into_known(self, key: TransferKey) -> KnownTransfer {
+        let status = Status::Ordered { position: self.position, rejected_count: 0 };
+        KnownTransfer { batch_id: self.batch_id, key, status }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -41,20 +56,8 @@ struct Cursor {
 }
 
 impl Journal {
-    /// Indexes the bank's entries up to a fresh read, and returns the ledger of that read.
-    pub(super) async fn scan_history(&self) -> Result<LedgerCommitment> {
-        let ledger = self.read_ledger().await?;
-        self.index_history(ledger).await.map(|()| ledger)
-    }
-
-    /// Returns the ledger of a fresh read.
-    pub async fn read_ledger(&self) -> Result<LedgerCommitment> {
-        let read = self.client.read_state(None, false).await;
-        Ok(read.context("cannot check the history for an earlier copy")?.ledger)
-    }
-
     /// Indexes the bank's entries up to the end of `ledger`, which must be verified.
-    pub async fn index_history(&self, ledger: LedgerCommitment) -> Result<()> {
+    pub(crate) async fn index_history(&self, ledger: LedgerCommitment) -> Result<()> {
         let _guard = self.scan_lock.lock().await;
         let key = Table::Cursor.build_key(&[]);
         let cursor: Option<Cursor> =
@@ -92,103 +95,83 @@ impl Journal {
         let page = reader.read_page().await?;
         Ok(page.map(|page| std::iter::zip(page.frontier.get_size().., page.entries).filter(is_own).collect()))
     }
-
-    /// Deletes the records whose retention has ended by `ledger_time_ms`.
-    pub async fn prune_history(&self, ledger_time_ms: u64) -> Result<(), Error> {
-        let prune_some = move |records: Records| {
-            let [start, end] =
-                [0, ledger_time_ms].map(|time_ms| Table::Deletions.build_number_key(time_ms, &[]));
-            let deletions: Vec<(_, Vec<Vec<u8>>)> = records.list_range(&start, &end, PRUNED_PER_OPERATION)?;
-            for (key, keys) in &deletions {
-                keys.iter().chain([key]).try_for_each(|key| records.remove_key(key))?;
-            }
-            if !deletions.is_empty() {
-                record_pruning(records, ledger_time_ms)?;
-            }
-            Ok(deletions.len() == PRUNED_PER_OPERATION)
-        };
-        while self.database.run_operation(prune_some).await? {}
-        Ok(())
-    }
 }
 
 /// Keeps the cursor's time at or above every time by which the index was pruned.
-fn record_pruning(records: Records, ledger_time_ms: u64) -> Result<()> {
+pub(super) fn record_pruning(records: Records, ledger_time_ms: u64) -> Result<()> {
     let key = Table::Cursor.build_key(&[]);
     let Some(cursor) = records.find_value::<Cursor>(&key)? else { return Ok(()) };
     records.put_value(&key, &Cursor { ledger_time_ms: ledger_time_ms.max(cursor.ledger_time_ms), ..cursor })
-}
-
-pub(super) fn schedule_deletion(records: Records, time_ms: u64, keys: &[Vec<u8>]) -> Result<()> {
-    let Some(first_key) = keys.first() else { return Ok(()) };
-    records.put_value(&Table::Deletions.build_number_key(time_ms, first_key), &keys)
 }
 
 /// Indexes a verified entry of the bank. It is safe to repeat.
 pub(super) fn record_entry(records: Records, position: u64, entry: &Entry) -> Result<()> {
     let EntryBody::Batch { batch, .. } = &entry.body else { return Ok(()) };
     let entry_key = Table::Entries.build_number_key(position, &[]);
-    if records.find_value::<String>(&entry_key)?.is_some() {
+    if records.find_value::<()>(&entry_key)?.is_some() {
         return Ok(());
     }
-    records.put_value(&entry_key, &batch.batch_id)?;
-    let fingerprint = Fingerprint::from_batch(batch);
+    records.put_value(&entry_key, &())?;
+    let signed_hash = compute_signed_hash(batch);
     // Any other copy now only gets this entry's receipt.
-    records.remove_key(&build_signed_key(batch, &fingerprint))?;
+    records.remove_key(&Table::Signed.build_key(&[&signed_hash.0]))?;
     let mut keys = vec![entry_key];
     if !is_conflict(entry) {
-        let (batch_id, window_end_ms) = (&batch.batch_id, batch.get_window_ms().end);
-        let has_settled_transfer = list_settled_transfers(entry).next().is_some();
-        let ordered = OrderedBatch {
-            position,
-            batch_id: batch_id.clone(),
-            window_end_ms,
-            fingerprint,
-            has_settled_transfer,
-        };
-        keys.push(Table::Batches.build_id_key(batch_id, &position.to_be_bytes()));
-        records.put_value(&keys[1], &ordered)?;
+        let (batch_id, content) = (batch.batch_id.clone(), BatchContent::from_batch(batch));
+        let rejected_count = batch.transfers.len() - list_settled_transfers(entry).count();
+        keys.push(Table::Batches.build_id_key(&batch_id, &position.to_be_bytes()));
+        records.put_value(
+            &keys[1],
+            &OrderedBatch { position, batch_id, signed_hash, content, rejected_count },
+        )?;
     }
-    let uetrs = list_settled_transfers(entry).filter_map(|(_, transfer)| transfer.uetr);
-    keys.extend(record_uetrs(records, position, uetrs)?);
-    schedule_deletion(records, entry.time_ms + RETENTION_MS, &keys)
+    let transfers = list_settled_transfers(entry).filter(|(_, transfer)| transfer.uetr.is_some());
+    let transfer_keys = transfers.map(|(_, transfer)| TransferKey::from_transfer(transfer));
+    keys.extend(record_settlements(records, position, batch, transfer_keys)?);
+    schedule_deletion(records, Table::Deletions, entry.time_ms + RETENTION_MS, &keys)
+}
+
+/// Indexes the transaction ids of a payment that version 0.1.0 or a library signed, with no UETR for them.
+pub(super) fn record_transaction_ids(records: Records, payment: &Payment, receipt: &Receipt) -> Result<()> {
+    let has_unsigned_id = |index: usize| payment.original.transactions[index].get_payment_id().is_some();
+    let transfers = list_settled_transfers(&receipt.entry).filter(|(_, transfer)| transfer.uetr.is_none());
+    let indexes = Vec::from_iter(transfers.map(|(index, _)| index).filter(|&index| has_unsigned_id(index)));
+    if indexes.is_empty() {
+        return Ok(());
+    }
+    let identity = payment.compute_identity();
+    let transfer_keys = indexes.into_iter().map(|index| identity.transfers[index].0);
+    let keys = record_settlements(records, receipt.position, &payment.batch, transfer_keys)?;
+    schedule_deletion(records, Table::DelayedDeletions, receipt.entry.time_ms + RETENTION_MS, &keys)
 }
 
 /// Returns the keys that it wrote.
-pub(super) fn record_uetrs(
+fn record_settlements(
     records: Records,
     position: u64,
-    uetrs: impl Iterator<Item = Uetr>,
+    batch: &Batch,
+    transfers: impl Iterator<Item = TransferKey>,
 ) -> Result<Vec<Vec<u8>>> {
-    let mut keys: Vec<_> =
-        uetrs.map(|uetr| Table::Uetrs.build_key(&[&uetr.0, &position.to_be_bytes()])).collect();
-    keys.sort_unstable();
-    keys.iter().try_for_each(|key| records.put_value(key, &()))?;
-    Ok(keys)
+    let mut transfers = Vec::from_iter(transfers.filter_map(|key| Some((key.uetr?, key))));
+    transfers.sort_unstable_by_key(|(uetr, _)| *uetr);
+    let record_settlement = |(uetr, key): (Uetr, TransferKey)| {
+        let record_key = Table::Settlements.build_key(&[&uetr.0, &position.to_be_bytes()]);
+        let settlement = Settlement { position, batch_id: batch.batch_id.clone(), date: batch.date, key };
+        records.put_value(&record_key, &settlement).map(|()| record_key)
+    };
+    transfers.into_iter().map(record_settlement).collect()
 }
 
-/// Returns the batches that took any spelling of `batch_id`, oldest first.
-pub(super) fn list_ordered_batches(records: Records, batch_id: &str) -> Result<Vec<OrderedBatch>> {
-    let batches = records.list_prefix(&Table::Batches.build_id_key(batch_id, &[]))?;
-    Ok(batches.into_iter().map(|(_, batch)| batch).collect())
+/// Returns the batches that took any spelling of `batch_id`, oldest first, with their signed hashes.
+pub(super) fn list_ordered_batches(records: Records, batch_id: &str) -> Result<Vec<(Hash, KnownBatch)>> {
+    let convert = |(_, OrderedBatch { position, batch_id, signed_hash, content, rejected_count })| {
+        (signed_hash, KnownBatch { batch_id, content, status: Status::Ordered { position, rejected_count } })
+    };
+    Ok(records.list_prefix(&Table::Batches.build_id_key(batch_id, &[]))?.into_iter().map(convert).collect())
 }
 
-/// Returns those of the transfers, given by UETR and index, that have settled.
-pub(super) fn find_duplicates(records: Records, mut uetrs: Vec<(Uetr, usize)>) -> Result<Vec<Duplicate>> {
-    uetrs.sort_unstable();
-    let mut duplicates = Vec::new();
-    for (uetr, transfer_index) in uetrs {
-        if let Some((key, ())) = records.list_prefix(&Table::Uetrs.build_key(&[&uetr.0]))?.first() {
-            let position = get_final_number(key);
-            // It is absent only for a transaction id whose entry is not indexed yet, or is being pruned.
-            let batch_id = records.find_value(&Table::Entries.build_number_key(position, &[]))?;
-            duplicates.push(Duplicate {
-                transfer_index,
-                batch_id: batch_id.unwrap_or_default(),
-                position: Some(position),
-            });
-        }
-    }
-    duplicates.sort_unstable_by_key(|duplicate| duplicate.transfer_index);
-    Ok(duplicates)
+pub(super) fn list_settlements(records: Records, uetr: Option<Uetr>) -> Result<Vec<Settlement>> {
+    let Some(uetr) = uetr else { return Ok(Vec::new()) };
+    let settlements = records.list_prefix(&Table::Settlements.build_key(&[&uetr.0]))?;
+    Ok(settlements.into_iter().map(|(_, settlement)| settlement).collect())
 }

@@ -17,22 +17,33 @@ pub(super) enum Table {
     Pending = 5,
     /// By the ledger time of its result and its batch id: the batch id of a finished payment.
     Finished = 6,
-    /// By ledger time and first key: the keys to delete after that time.
-    Deletions = 7,
+    /// Like `Deletions`, for records that the history cannot restore.
+    DelayedDeletions = 7,
     /// By content: the last ledger time at which a signed copy of a batch can settle.
     Signed = 8,
     /// By batch id: a payment that the gateway accepted.
     Payments = 9,
     /// By batch id: the result of such a payment.
     Results = 10,
-    /// By position: the batch id of an entry of the bank.
-    Entries = 11,
+    // 11 to 13 held the index of version 2, which `DelayedDeletions` removes.
+    /// From version 2. By the UETR derived from a transaction id, the signed UETR, and content: the batch id.
+    LegacyTransactions = 14,
+    /// By ledger time and first key: the keys to delete after that time.
+    Deletions = 15,
+    /// The ledger time up to which the next run of `DelayedDeletions` deletes.
+    DeletionMark = 16,
+    /// By the position of an indexed entry: nothing.
+    Entries = 17,
     /// By normalized batch id and position: a batch that took the id.
-    Batches = 12,
-    /// By UETR and position of a settled transfer: nothing.
-    Uetrs = 13,
-    /// By the UETR derived from a transaction id, the UETR that was signed, and content: the batch id.
-    TransactionIds = 14,
+    Batches = 18,
+    /// By UETR and position: a settled transfer.
+    Settlements = 19,
+    /// By sequence number: a message that has taken its identifiers.
+    Claims = 20,
+    /// By normalized batch id and sequence number: the content of such a message.
+    ClaimedBatches = 21,
+    /// By identifier, transfer index and sequence number: a transfer of such a message.
+    ClaimedTransfers = 22,
 }
 
 impl Table {

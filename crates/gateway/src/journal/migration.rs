@@ -1,6 +1,5 @@
-//! Converts a journal of version 1, which had plain tables and no checksums.
-//!
-//! Its index of the history is dropped and read again, because it lacks the batches without UETRs.
+//! Converts a journal of version 1, which had plain tables and no checksums, or of version 2, which had
+//! no claims. The index of the history is read again, since neither held the content of each transfer.
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
@@ -9,11 +8,14 @@ use meridel_types::{Batch, EntryBody, Receipt, Signature, SignedBatch, Uetr, dec
 use rusqlite::Row;
 
 use super::{
-    checks::record_signature,
-    payments::{insert_payment, record_result},
+    claims::{insert_claim, record_signature},
+    history::record_transaction_ids,
+    keys::Table,
+    payments::{StoredPayment, insert_payment, load_payment, record_result},
     records::Records,
 };
 use crate::{
+    identity::SimilarPolicy,
     message::Payment,
     result::{Duplicate, PaymentResult, Refusal},
 };
@@ -27,6 +29,21 @@ enum OldResult {
     NeverOrdered,
     /// The transfer index, the UETR, and the batch id and position of the other batch.
     Duplicates(Vec<(usize, Uetr, String, Option<u64>)>),
+}
+
+pub(super) fn migrate_version_2(records: Records) -> Result<()> {
+    let (mut start, end) = (Table::Payments.build_key(&[]), [Table::Payments as u8 + 1]);
+    while let Some((key, record)) = records.list_range(&start, &end, 1)?.pop() {
+        let StoredPayment { sequence, payment, result } = load_payment(records, record)?;
+        if result.as_ref().is_none_or(PaymentResult::holds_batch_id) {
+            insert_claim(records, &payment, &payment.compute_identity(), sequence)?;
+        }
+        if let Some(receipt) = result.as_ref().and_then(PaymentResult::get_receipt) {
+            record_transaction_ids(records, &payment, receipt)?;
+        }
+        start = [&key[..], &[0]].concat();
+    }
+    records.remove_key(&Table::Cursor.build_key(&[]))
 }
 
 /// Returns the chain id and the bank that own the journal.
@@ -54,13 +71,18 @@ fn migrate_payment(records: Records, row: &Row) -> Result<()> {
         String,
     ) = row.try_into()?;
     let migrate = || {
-        let payment =
-            Payment::new(decode(&batch)?, serde_json::from_str(&original)?, SettlementWindow::default());
+        let payment = Payment {
+            batch: decode(&batch)?,
+            original: serde_json::from_str(&original)?,
+            window: SettlementWindow::default(),
+            similar_policy: SimilarPolicy::RefuseOnSameDate,
+        };
         let batch = &payment.batch;
         let has_same_shape = batch.transfers.len() == payment.original.transactions.len();
         ensure!(batch.batch_id == batch_id && has_same_shape, "its batch is damaged");
         ensure!(result.is_some() == finished_at_ms.is_some(), "its result is damaged");
-        let sequence = insert_payment(records, &payment, Some(batch.expires_at_ms))?;
+        let sequence =
+            insert_payment(records, &payment, &payment.compute_identity(), Some(batch.expires_at_ms))?;
         match result.as_deref().map(decode).transpose()? {
             Some(result) => {
                 let result = convert_result(batch, result)?;
@@ -109,15 +131,13 @@ fn convert_result(batch: &Batch, result: OldResult) -> Result<PaymentResult> {
             Reason::Expired.with("the date window ended before the batch was ordered"),
         ),
         OldResult::Duplicates(duplicates) => {
-            // A batch that was pending then has a result by now, which the index gives.
-            let convert = |(transfer_index, _, batch_id, position): (usize, _, _, Option<u64>)| {
-                (position.is_some() && transfer_index < batch.transfers.len()).then_some(Duplicate {
-                    transfer_index,
-                    batch_id,
-                    position,
-                })
+            // That version compared only the UETR. The index tells whether the payment is the same.
+            let convert = |(transfer_index, _, batch_id, _): (usize, _, String, _)| {
+                let detail = format!("a payment with this UETR was in batch {batch_id:?}");
+                let duplicate = Duplicate { transfer_index, reason: Reason::RepeatedIdentifier, detail };
+                (transfer_index < batch.transfers.len()).then_some(duplicate)
             };
-            Refusal::from_duplicates(batch, duplicates.into_iter().filter_map(convert).collect())
+            Refusal::from_duplicates(duplicates.into_iter().filter_map(convert).collect())
         }
     }))
 }

@@ -2,14 +2,16 @@
 //! which keeps it from signing a payment twice. The gateway and `meridel submit` open the same file.
 
 mod checks;
+mod claims;
 mod commit_counter;
 mod database;
 mod history;
 mod keys;
+mod known;
 mod migration;
 mod payments;
 mod records;
-mod transaction_ids;
+mod retention;
 
 use std::{
     path::{Path, PathBuf},
@@ -20,14 +22,14 @@ use anyhow::{Context, Result, ensure};
 use meridel_client::Client;
 use tokio::sync::Mutex;
 
-pub(crate) use self::payments::{Admission, StoredPayment};
-pub use self::{
-    checks::{Finding, Verdict},
-    database::DatabaseExit,
+pub use self::database::DatabaseExit;
+pub(crate) use self::{
+    checks::{Delay, Verdict},
+    payments::{Admission, StoredPayment, Withdrawal},
 };
 use self::{database::Database, keys::Table, records::Records};
 
-const JOURNAL_VERSION: u32 = 2;
+const JOURNAL_VERSION: u32 = 3;
 
 #[derive(Clone)]
 pub struct Journal {
@@ -52,6 +54,7 @@ impl Journal {
             match stored_version {
                 0 => records.put_value(&key, &expected)?,
                 1 => records.put_value(&key, &migration::migrate_version_1(records)?)?,
+                2 => migration::migrate_version_2(records)?,
                 _ => {}
             }
             let owner: (String, String) = records.find_value(&key)?.context("it names no owner")?;

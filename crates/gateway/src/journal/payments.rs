@@ -5,18 +5,24 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
+use meridel_iso20022::{OriginalMessage, Reason, SettlementWindow};
 use meridel_types::{Batch, Error, Receipt};
+use serde::Deserialize;
 
 use super::{
     Journal,
-    checks::{record_transaction_ids, refuse_conflict},
-    history::{PRUNED_PER_OPERATION, record_entry},
+    claims::{allocate_sequence, insert_claim, is_pending, remove_claim},
+    history::{record_entry, record_transaction_ids},
     keys::{Table, get_final_number},
+    known::KnownReader,
     records::Records,
+    retention::PRUNED_PER_OPERATION,
 };
 use crate::{
+    classification::{Classification, Known, KnownBatch, Status, classify_message},
+    identity::{Identity, SimilarPolicy},
     message::Payment,
-    result::{PaymentResult, Refusal},
+    result::{PaymentResult, Refusal, list_settled_transfers},
 };
 
 pub(crate) struct StoredPayment {
@@ -30,17 +36,28 @@ pub(crate) struct StoredPayment {
 pub(crate) enum Admission {
     /// The journal holds this payment, from this call or an earlier one.
     Accepted(StoredPayment),
-    /// The batch id belongs to another payment.
-    Conflict(Refusal),
+    Refused(Refusal),
     /// The payment is new, and new payments were not allowed.
     Declined,
 }
 
+pub(crate) enum Withdrawal {
+    /// By this call or an earlier one.
+    Withdrawn(StoredPayment),
+    /// The payment has another result, or a node may hold it.
+    TooLate,
+    NotFound,
+}
+
+/// Version 2 stored no policy.
+#[derive(Deserialize)]
+struct Description(OriginalMessage, SettlementWindow, #[serde(default)] SimilarPolicy);
+
 #[derive(BorshSerialize, BorshDeserialize)]
-struct PaymentRecord {
+pub(super) struct PaymentRecord {
     sequence: u64,
     batch: Batch,
-    /// The original message and the window, as JSON.
+    /// A [`Description`], as JSON.
     description: Vec<u8>,
 }
 
@@ -52,16 +69,19 @@ enum ResultRecord {
 }
 
 impl Journal {
-    /// Recognizes a retry or a conflict. Otherwise, if `allows_new`, stores the payment with the
-    /// expiry that applies after a restart. `callback` runs in the order of acceptance.
+    /// Answers from the table if that needs no fresh history. Otherwise, if `allows_new`, stores the payment
+    /// with the expiry that applies after a restart. `callback` runs in the order of acceptance.
     pub(crate) async fn admit_payment<T: Send + 'static>(
         &self,
         payment: Arc<Payment>,
+        ledger_time_ms: Option<u64>,
         expires_at_ms: Option<u64>,
         allows_new: bool,
         callback: impl FnOnce(Admission) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let admit = move |records: Records| admit_payment(records, payment, expires_at_ms, allows_new);
+        let admit = move |records: Records| {
+            admit_payment(records, payment, ledger_time_ms, expires_at_ms, allows_new)
+        };
         self.database.run_with_callback(admit, callback).await
     }
 
@@ -71,11 +91,19 @@ impl Journal {
         batch_id: String,
         callback: impl FnOnce(StoredPayment) -> T + Send + 'static,
     ) -> Result<Option<T>, Error> {
-        let find = move |records: Records| {
-            let payments = list_payments(records, &batch_id)?.into_iter();
-            Ok(payments.max_by_key(|stored| stored.payment.batch.batch_id == batch_id))
-        };
+        let find = move |records: Records| find_payment(records, &batch_id);
         self.database.run_with_callback(find, |stored| stored.map(callback)).await
+    }
+
+    /// Ends a pending payment of which no copy was signed. `callback` runs even if the future is dropped.
+    pub(crate) async fn withdraw_payment<T: Send + 'static>(
+        &self,
+        batch_id: String,
+        ledger_time_ms: Option<u64>,
+        callback: impl FnOnce(Withdrawal) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let withdraw = move |records: Records| withdraw_payment(records, &batch_id, ledger_time_ms);
+        self.database.run_with_callback(withdraw, callback).await
     }
 
     /// Returns the payments without a result and their expiries, in the order of their acceptance.
@@ -92,9 +120,10 @@ impl Journal {
         self.database.run_operation(list).await
     }
 
+    /// `sequence` is `None` for `meridel submit`, which stores no result.
     pub(crate) async fn record_result(
         &self,
-        sequence: u64,
+        sequence: Option<u64>,
         payment: Arc<Payment>,
         result: PaymentResult,
         ledger_time_ms: u64,
@@ -107,8 +136,11 @@ impl Journal {
                 drop(database.run_operation(move |records| record_entry(records, position, &entry)));
             }
         };
-        let record =
-            move |records: Records| record_result(records, sequence, &payment, result, ledger_time_ms);
+        let record = move |records: Records| match (sequence, result) {
+            (Some(sequence), result) => record_result(records, sequence, &payment, result, ledger_time_ms),
+            (None, PaymentResult::Ordered(receipt)) => record_transaction_ids(records, &payment, &receipt),
+            (None, PaymentResult::Refused(_)) => Ok(()),
+        };
         self.database.run_with_callback(record, index_entry).await
     }
 
@@ -130,7 +162,7 @@ fn build_key(table: Table, batch_id: &str) -> Vec<u8> {
     table.build_id_key(batch_id, batch_id.as_bytes())
 }
 
-fn load_payment(records: Records, record: PaymentRecord) -> Result<StoredPayment> {
+pub(super) fn load_payment(records: Records, record: PaymentRecord) -> Result<StoredPayment> {
     let PaymentRecord { sequence, batch, description } = record;
     let result = match records.find_value::<(u64, _)>(&build_key(Table::Results, &batch.batch_id))? {
         Some((_, ResultRecord::Ordered(receipt))) => Some(PaymentResult::Ordered(receipt)),
@@ -139,8 +171,12 @@ fn load_payment(records: Records, record: PaymentRecord) -> Result<StoredPayment
         }
         None => None,
     };
-    let (original, window) = serde_json::from_slice(&description)?;
-    Ok(StoredPayment { sequence, payment: Arc::new(Payment::new(batch, original, window)), result })
+    let Description(original, window, similar_policy) = serde_json::from_slice(&description)?;
+    Ok(StoredPayment {
+        sequence,
+        payment: Arc::new(Payment { batch, original, window, similar_policy }),
+        result,
+    })
 }
 
 /// Returns the payments with any spelling of `batch_id`.
@@ -149,70 +185,120 @@ fn list_payments(records: Records, batch_id: &str) -> Result<Vec<StoredPayment>>
     payments.into_iter().map(|(_, record)| load_payment(records, record)).collect()
 }
 
+fn find_payment(records: Records, batch_id: &str) -> Result<Option<StoredPayment>> {
+    let payments = list_payments(records, batch_id)?.into_iter();
+    Ok(payments.max_by_key(|stored| stored.payment.batch.batch_id == batch_id))
+}
+
+impl StoredPayment {
+    fn is_withdrawn(&self) -> bool {
+        matches!(&self.result, Some(PaymentResult::Refused(refusal)) if refusal.reason == Reason::Withdrawn)
+    }
+
+    fn to_known(&self, ledger_time_ms: Option<u64>) -> KnownBatch {
+        let Payment { batch, window, .. } = &*self.payment;
+        let status = match self.result.as_ref().and_then(PaymentResult::get_receipt) {
+            Some(Receipt { position, entry, .. }) => Status::Ordered {
+                position: *position,
+                rejected_count: batch.transfers.len().saturating_sub(list_settled_transfers(entry).count()),
+            },
+            None => Status::Open {
+                sequence: Some(self.sequence),
+                is_held: ledger_time_ms.is_some_and(|time_ms| time_ms < window.get_earliest_ms()),
+            },
+        };
+        KnownBatch { batch_id: batch.batch_id.clone(), content: self.payment.compute_content(), status }
+    }
+}
+
 fn admit_payment(
     records: Records,
     payment: Arc<Payment>,
+    ledger_time_ms: Option<u64>,
     expires_at_ms: Option<u64>,
     allows_new: bool,
 ) -> Result<Admission> {
-    let batch = &payment.batch;
-    // Version 0.1.0 may have accepted this message under its placeholder `MsgId`.
-    if let Some(placeholder_id) = &payment.original.placeholder_id {
-        let mut others = list_payments(records, placeholder_id)?.into_iter();
-        if let Some(stored) = others.find(|stored| stored.result.is_none() && is_retry(stored, &payment)) {
-            return Ok(Admission::Accepted(stored));
-        }
-    }
+    let identity = payment.compute_identity();
+    let mut others = list_payments(records, &identity.batch_id)?;
     // A refused payment leaves its id free, and is checked again if it is sent again.
-    let (mut holders, refused): (Vec<_>, Vec<_>) = list_payments(records, &batch.batch_id)?
-        .into_iter()
-        .partition(|stored| stored.result.as_ref().is_none_or(PaymentResult::holds_batch_id));
-    holders.sort_by_key(|stored| stored.payment.batch.batch_id != batch.batch_id);
-    if let Some(index) = holders.iter().position(|stored| is_retry(stored, &payment)) {
-        return Ok(Admission::Accepted(holders.swap_remove(index)));
+    let is_refused =
+        |stored: &StoredPayment| stored.result.as_ref().is_some_and(|result| !result.holds_batch_id());
+    let mut refused = Vec::from_iter(others.extract_if(.., |stored| is_refused(stored)));
+    if let Some(placeholder_id) = &identity.placeholder_id {
+        others
+            .extend(list_payments(records, placeholder_id)?.into_iter().filter(|stored| !is_refused(stored)));
     }
-    if let Some(StoredPayment { payment: other, result, .. }) = holders.first() {
-        return Ok(Admission::Conflict(match result.as_ref().and_then(PaymentResult::get_receipt) {
-            Some(receipt) => refuse_conflict(batch, receipt),
-            None => Refusal::from_conflict(batch, &other.batch.batch_id, None, other.batch.transfers.iter()),
-        }));
+    let classify_beside = |payments: &[StoredPayment]| {
+        let batches = payments.iter().map(|stored| stored.to_known(ledger_time_ms)).collect();
+        match classify_message(&identity, &Known { batches, ..Known::default() }) {
+            Classification::Retry(batch) => {
+                Ok(payments.iter().position(|stored| stored.payment.batch.batch_id == batch.batch_id))
+            }
+            Classification::Conflict(batch) => Err(Refusal::from_conflict(batch)),
+            _ => Ok(None),
+        }
+    };
+    match classify_beside(&others) {
+        Ok(Some(index)) => return Ok(Admission::Accepted(others.swap_remove(index))),
+        Err(refusal) => return Ok(Admission::Refused(refusal)),
+        Ok(None) => {}
     }
-    if !allows_new {
-        return Ok(Admission::Declined);
+    // A sender that retries by itself must not undo a withdrawal.
+    if let Ok(Some(index)) = classify_beside(&refused)
+        && refused[index].is_withdrawn()
+    {
+        return Ok(Admission::Accepted(refused.swap_remove(index)));
+    }
+    // Settled transfers wait for the check, since an entry that is not indexed yet may make this a retry.
+    match classify_message(
+        &identity,
+        &KnownReader::new(records, ledger_time_ms).read_known(&identity, false)?,
+    ) {
+        Classification::Conflict(batch) => return Ok(Admission::Refused(Refusal::from_conflict(batch))),
+        Classification::Duplicates(duplicates) => {
+            return Ok(Admission::Refused(Refusal::from_duplicates(duplicates)));
+        }
+        _ if !allows_new => return Ok(Admission::Declined),
+        _ => {}
     }
     refused.iter().try_for_each(|stored| delete_finished_payment(records, &stored.payment.batch.batch_id))?;
-    let sequence = insert_payment(records, &payment, expires_at_ms)?;
+    let sequence = insert_payment(records, &payment, &identity, expires_at_ms)?;
     Ok(Admission::Accepted(StoredPayment { sequence, payment, result: None }))
 }
 
-/// Other times for a pending payment are a conflict, because they would be ignored. One without times
-/// is already being sent, and may come from version 0.1.0, which stored none.
-fn is_retry(stored: &StoredPayment, payment: &Payment) -> bool {
-    let get_limits = |payment: &Payment| (payment.window.get_earliest_ms(), payment.window.get_latest_ms());
-    let has_other_times = stored.result.is_none()
-        && !stored.payment.window.is_unrestricted()
-        && get_limits(&stored.payment) != get_limits(payment);
-    stored.payment.fingerprint.is_same_payment(&payment.fingerprint)
-        && payment.matches_date(stored.payment.batch.get_window_ms().end)
-        && !has_other_times
+fn withdraw_payment(records: Records, batch_id: &str, ledger_time_ms: Option<u64>) -> Result<Withdrawal> {
+    let Some(stored) = find_payment(records, batch_id)? else { return Ok(Withdrawal::NotFound) };
+    if stored.result.is_some() {
+        return Ok(if stored.is_withdrawn() { Withdrawal::Withdrawn(stored) } else { Withdrawal::TooLate });
+    }
+    if KnownReader::new(records, ledger_time_ms).was_sent(&stored.payment.compute_identity())? {
+        return Ok(Withdrawal::TooLate);
+    }
+    let refusal =
+        Refusal::from_rejection(Reason::Withdrawn.with("the payment was withdrawn before it was sent"));
+    let result = PaymentResult::Refused(refusal);
+    let time_ms = ledger_time_ms.unwrap_or(0).max(stored.payment.batch.get_window_ms().end);
+    record_result(records, stored.sequence, &stored.payment, result.clone(), time_ms)?;
+    Ok(Withdrawal::Withdrawn(StoredPayment { result: Some(result), ..stored }))
 }
 
-/// Returns the sequence number of the new pending payment.
-pub(super) fn insert_payment(records: Records, payment: &Payment, expires_at_ms: Option<u64>) -> Result<u64> {
-    let Payment { batch, original, window, .. } = payment;
-    let counter_key = Table::NextSequence.build_key(&[]);
-    let sequence = records.find_value(&counter_key)?.unwrap_or(0u64);
-    records.put_value(&counter_key, &(sequence + 1))?;
+/// Returns the sequence number of the new pending payment, which takes its identifiers.
+pub(super) fn insert_payment(
+    records: Records,
+    payment: &Payment,
+    identity: &Identity,
+    expires_at_ms: Option<u64>,
+) -> Result<u64> {
+    let Payment { batch, original, window, similar_policy } = payment;
+    let sequence = allocate_sequence(records)?;
     records.put_value(&Table::Pending.build_number_key(sequence, &[]), &(&batch.batch_id, expires_at_ms))?;
-    let record = PaymentRecord {
-        sequence,
-        batch: batch.clone(),
-        description: serde_json::to_vec(&(original, window))?,
-    };
+    let description = serde_json::to_vec(&(original, window, similar_policy))?;
+    let record = PaymentRecord { sequence, batch: batch.clone(), description };
     records.put_value(&build_key(Table::Payments, &batch.batch_id), &record)?;
-    Ok(sequence)
+    insert_claim(records, payment, identity, sequence).map(|()| sequence)
 }
 
+/// Does nothing if the payment was withdrawn meanwhile.
 pub(super) fn record_result(
     records: Records,
     sequence: u64,
@@ -220,6 +306,12 @@ pub(super) fn record_result(
     result: PaymentResult,
     ledger_time_ms: u64,
 ) -> Result<()> {
+    if !is_pending(records, sequence)? {
+        return Ok(());
+    }
+    if !result.holds_batch_id() {
+        remove_claim(records, payment, sequence)?;
+    }
     let record = match result {
         PaymentResult::Ordered(receipt) => {
             record_transaction_ids(records, payment, &receipt)?;

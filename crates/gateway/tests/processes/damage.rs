@@ -135,7 +135,7 @@ pub fn random_bit_flips_stop_the_gateway_or_change_no_payment() {
 pub fn damaged_index_does_not_hide_a_settled_uetr() {
     let mut cluster = Cluster::start_at_noon();
     let number = 0x1234_5678_9abc;
-    cluster.submit_batch(cluster.build_batch("first", &[(number, 7)]));
+    cluster.submit_batch(cluster.build_batch("first", &[(number, 700)]));
     assert_eq!(cluster.start_gateway(0).post_json("", &build_json("second", &[(1, 1)])).status, 200);
     let path = cluster.get_journal_path(0);
     checkpoint_log(&path);
@@ -150,5 +150,5 @@ pub fn damaged_index_does_not_hide_a_settled_uetr() {
     cluster.delete_journal();
     let gateway = cluster.start_gateway(0);
     assert_eq!(gateway.post_xml("", &message).list_codes(), ["AM05"]);
-    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 8);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 701);
 }

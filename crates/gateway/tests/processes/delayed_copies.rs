@@ -55,7 +55,8 @@ pub fn batch_id_settles_once_across_the_end_of_its_window() {
     assert_stale(&cluster, &delayed);
     let gateway = cluster.start_gateway(0);
     payment["date"] = json!(get_date());
-    assert_eq!(gateway.post_json("format=pacs002", &payment).list_codes(), ["AM05"]);
+    let answer = gateway.post_json("format=pacs002", &payment);
+    assert!(answer.list_codes() == ["DU01"] && answer.text.contains("settled at position 0"), "{answer:?}");
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
 }
 

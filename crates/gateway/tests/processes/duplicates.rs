@@ -24,11 +24,12 @@ pub fn transaction_id_settles_once_under_any_message_id() {
     assert_eq!(gateway.post_xml("", &other_transaction).list_codes(), ["DU01"]);
     drop(gateway);
 
-    cluster.delete_journal();
+    // On another day, only the journal that signed the payment knows its transaction id.
     cluster.advance_clock(9 * DAY_S);
+    assert_eq!(post(&cluster.start_gateway(0), "fourth", &[(1, 10)], 9).list_codes(), ["DU03"]);
+    cluster.delete_journal();
     let gateway = cluster.start_gateway(0);
-    assert_eq!(post(&gateway, "fourth", &[(1, 10)], 9).list_codes(), ["AM05"]);
-    // With a value date, the id is unique only on that date.
+    assert_eq!(post(&gateway, "fourth", &[(1, 10)], 0).list_codes(), ["AM05"]);
     let dated = |message_id| {
         let message = change_creation_date(&build_pacs_without_uetrs(message_id, &[(1, 10)]), 9);
         add_elements(&message, &format!("<IntrBkSttlmDt>{}</IntrBkSttlmDt>", get_later_date(9)))
@@ -52,26 +53,26 @@ pub fn transaction_id_settles_once_with_and_without_a_uetr() {
         // Two UETRs name two payments.
         (build_with_uetr("c", 2, 1), "ACSC"),
         (build_without("d", 3), "ACSC"),
-        (build_with_uetr("e", 3, 3), "AM05"),
+        (build_with_uetr("e", 3, 3), "DU03"),
     ] {
         assert_eq!(gateway.post_xml("", &message).list_codes(), [expected], "{message}");
     }
 
     cluster.devnet.stop_all().unwrap();
-    for message in
-        [build_with_uetr("f", 4, 4), build_without("g", 4), build_without("h", 5), build_with_uetr("i", 5, 5)]
-    {
+    for message in [build_with_uetr("f", 4, 4), build_without("g", 4), build_without("h", 5)] {
         assert_eq!(gateway.post_xml("wait_ms=0", &message).status, 202);
     }
+    let answer = gateway.post_xml("", &build_with_uetr("i", 5, 5));
+    assert!(answer.list_codes() == ["DU03"] && answer.text.contains("is pending"), "{answer:?}");
     cluster.start_nodes();
     gateway.wait_for_empty_backlog();
     let get_code = |id| gateway.get_path(&format!("/v1/payments/{id}?format=pacs002")).list_codes().concat();
-    assert_eq!(["f", "g", "h", "i"].map(get_code), ["ACSC", "AM05", "ACSC", "AM05"]);
+    assert_eq!(["f", "g", "h"].map(get_code), ["ACSC", "AM05", "ACSC"]);
     drop(gateway);
 
     cluster.delete_journal();
     let gateway = cluster.start_gateway(0);
-    assert_eq!(gateway.post_xml("", &build_with_uetr("j", 3, 3)).list_codes(), ["AM05"]);
+    assert_eq!(gateway.post_xml("", &build_with_uetr("j", 3, 3)).list_codes(), ["DU03"]);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 500);
 }
 
@@ -101,11 +102,12 @@ pub fn batch_id_settles_once_under_any_date_and_spelling() {
     let assert_repetitions = |gateway: &Caller, day_count| {
         for (batch_id, expected) in [("payroll", "0-0"), ("9408", "1-0"), ("09408.0", "1-0")] {
             let answer = post_csv(gateway, batch_id, day_count, first_row);
-            assert_eq!((answer.status, answer.list_codes()), (409, vec!["AM05".into()]));
+            assert_eq!((answer.status, answer.list_codes()), (409, vec!["DU01".into()]));
+            assert!(answer.text.contains(&format!("settled at position {}", &expected[..1])), "{answer:?}");
             let answer = post_csv(gateway, batch_id, 0, first_row);
             assert_eq!(answer.list_elements("ClrSysRef"), [expected], "{answer:?}");
             let answer = post_csv(gateway, batch_id, day_count, &[second_row, first_row].concat());
-            assert_eq!((answer.status, answer.list_codes()), (409, vec!["DU01".into(), "AM05".into()]));
+            assert_eq!((answer.status, answer.list_codes()), (409, vec!["DU01".into(); 2]));
         }
     };
     let gateway = cluster.start_gateway(0);
@@ -119,7 +121,7 @@ pub fn batch_id_settles_once_under_any_date_and_spelling() {
 
     cluster.delete_journal();
     let gateway = cluster.start_gateway(0);
-    assert_eq!(post_csv(&gateway, "payroll", 9, &first_row.repeat(2)).list_codes(), ["AM05", "DU01"]);
+    assert_eq!(post_csv(&gateway, "payroll", 9, &first_row.repeat(2)).list_codes(), ["DU01"; 2]);
     assert_repetitions(&gateway, 9);
     assert_eq!(post_csv(&gateway, "9409", 9, &first_row.repeat(2)).list_codes(), ["ACSC", "ACSC"]);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 400);
@@ -162,7 +164,7 @@ pub fn two_journals_pay_each_payment_once() {
             ["ACSC", "AM05"]
         );
         let codes = send_both(&|caller, index| post_csv(caller, &format!("date-{round}"), index as i16, row));
-        assert_eq!(codes, ["ACSC", "AM05"]);
+        assert_eq!(codes, ["ACSC", "DU01"]);
         let codes =
             send_both(&|caller, index| post_csv(caller, &format!("{}{round}", "0".repeat(index)), 0, row));
         assert!(codes == ["ACSC", "ACSC"] || codes == ["ACSC", "AM05"], "{codes:?}");
@@ -187,7 +189,9 @@ pub fn settled_payment_is_never_reported_as_unpaid() {
             assert_eq!(post(&message.replace("first", "second")).list_codes(), ["AM05"]);
             assert_eq!(post(&message).list_elements("ClrSysRef"), ["0-0"]);
             if day_count > 0 {
-                assert_eq!(post(&message.replace("<NbOfTxs>1", "<NbOfTxs>2")).list_codes(), ["AM05"]);
+                let malformed = message.replace("<NbOfTxs>1", "<NbOfTxs>2");
+                assert_eq!(post(&malformed).list_codes(), ["DU01"]);
+                assert_eq!(post(&malformed.replace("first", "third")).list_codes(), ["AM05"]);
             }
             assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
             drop(gateway);
@@ -207,11 +211,15 @@ pub fn unpaid_transfer_is_never_reported_as_a_duplicate() {
     assert_eq!(gateway.post_json("format=pacs002", &build_json("json", &repeated)).list_codes(), ["DU03"; 3]);
     // The earlier copy is pending when the later one arrives, and then lacks funds.
     cluster.devnet.stop_all().unwrap();
-    for (batch_id, amount) in [("too-large", 9_000_000_000_000), ("corrected", 9)] {
-        assert_eq!(gateway.post_json("wait_ms=0", &build_json(batch_id, &[(3, amount)])).status, 202);
+    let mut atomic = build_json("too-large", &[(3, 9), (4, 9_000_000_000_000)]);
+    atomic["atomic"] = true.into();
+    for payment in [&atomic, &build_json("corrected", &[(3, 9)])] {
+        assert_eq!(gateway.post_json("wait_ms=0", payment).status, 202);
     }
     cluster.start_nodes();
     assert_eq!(gateway.get_path("/v1/payments/corrected?wait_ms=90000").to_json()["status"], "settled");
+    // NARR would now tell the sender that the first transfer never moved money.
+    assert_eq!(gateway.post_json("format=pacs002", &atomic).list_codes(), ["AM05", "AM04"]);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 9);
 }
 

@@ -98,8 +98,8 @@ pub fn repeated_payment_settles_once_under_any_message_id() {
     assert_eq!(gateway.post_xml("", &build_pacs("pacs.008", "third", &[(1, 100)])).list_codes(), ["AM05"]);
     let answer = gateway.post_xml("", &build_pacs("pacs.009", "second", &[(2, 9), (3, 5)]));
     assert_eq!(answer.list_codes(), ["ACSC", "ACSC"]);
-    // AM04 would now tell the sender that the second payment never moved money.
-    assert_eq!(gateway.post_xml("", &message).list_codes(), ["ACSC", "AM05"]);
+    // Its UETR has paid another amount, so the second payment has still not moved money.
+    assert_eq!(gateway.post_xml("", &message).list_codes(), ["ACSC", "AM04"]);
 }
 
 pub fn concurrent_messages_with_one_uetr_settle_once() {

@@ -120,15 +120,19 @@ pub fn version_1_journal_keeps_every_result_and_pays_every_pending_payment() {
         assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 11_203);
     }
 
-    // A retry stays a retry without the journal, even with an instruction that is now refused.
+    // A retry stays a retry without the journal. With an instruction that is now refused, it names the first.
     cluster.delete_journal();
     let gateway = cluster.start_gateway(0);
     let method = "<SttlmInf><SttlmMtd>INDA</SttlmMtd><SttlmAcct><Id><Othr><Id>1</Id></Othr></Id></SttlmAcct></SttlmInf>";
     let refused = settled.replace("</NbOfTxs>", &format!("</NbOfTxs>{method}"));
-    for message in [&refused, &settled] {
-        assert_eq!(gateway.post_xml("", message).list_elements("ClrSysRef"), ["2-0"]);
-    }
-    assert_eq!(gateway.post_xml("", &refused.replace("settled", "new")).status, 422);
+    let answer = gateway.post_xml("", &refused);
+    assert!(answer.list_codes() == ["DU01"] && answer.text.contains("settled at position 2"), "{answer:?}");
+    assert_eq!(gateway.post_xml("", &settled).list_elements("ClrSysRef"), ["2-0"]);
+    assert_eq!(gateway.post_xml("", &refused.replace("settled", "new")).list_codes(), ["DU03"]);
+    assert_eq!(
+        gateway.post_xml("", &refused.replace("settled", "new").replace("<TxId>0", "<TxId>X")).status,
+        422
+    );
     assert_eq!(gateway.post_json("", &build_json("7", &[(2, 2)])).to_json()["position"], 1);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 11_203);
 }
@@ -169,7 +173,7 @@ pub fn message_that_had_a_placeholder_as_its_batch_id_is_still_a_retry() {
 
     cluster.delete_journal();
     let gateway = cluster.start_gateway(0);
-    assert_eq!(gateway.post_xml("", &change_creation_date(&message, 1)).list_codes(), ["AM05"]);
+    assert_eq!(gateway.post_xml("", &change_creation_date(&message, 1)).list_codes(), ["DU01"]);
     assert_eq!(gateway.post_xml("", &message).list_elements("ClrSysRef"), ["0-0"]);
     assert_eq!(gateway.post_xml("", &build_message("second", 2)).list_codes(), ["ACSC"]);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 300);

@@ -66,7 +66,7 @@ impl Findings {
         for (index, attempt) in attempts.iter().enumerate() {
             for (payment, answer) in attempt.list_answers() {
                 let settlement = findings.settlements.get(&payment.reference);
-                if let Err(kind) = check_answer(attempt, answer, settlement) {
+                if let Err(kind) = check_answer(attempts, attempt, payment, answer, settlement) {
                     let (sender, reference) = (attempt.sender, &payment.reference);
                     findings.violations.push(format!(
                         "{kind}: attempt {index} through {sender:?} is {answer:?} for {reference:?}, which has {settlement:?}"
@@ -118,8 +118,26 @@ impl Findings {
     }
 }
 
+/// Whether another message gives cause for DU01 or DU03, which say only that this one moved no money.
+fn has_other_use(attempts: &[Attempt], message: &Message, payment: &Payment, code: &str) -> bool {
+    let mut others = attempts.iter().map(|attempt| &attempt.message);
+    match code {
+        "DU01" => others.any(|other| {
+            is_same_batch_id(&other.batch_id, &message.batch_id)
+                && (other.date != message.date
+                    || other.payments != message.payments
+                    || message.replacement.is_some())
+        }),
+        _ => others
+            .flat_map(|other| &other.payments)
+            .any(|other| other != payment && other.shares_identifier(payment)),
+    }
+}
+
 fn check_answer(
+    attempts: &[Attempt],
     attempt: &Attempt,
+    payment: &Payment,
     answer: &Answer,
     settlement: Option<&Settlement>,
 ) -> Result<(), &'static str> {
@@ -131,6 +149,19 @@ fn check_answer(
             Err("reported as settled at another position")
         }
         Answer::Duplicate if !is_before(size_after) => Err("reported as a duplicate but unpaid"),
+        Answer::Rejected(ref code) if code == "DU01" || code == "DU03" => {
+            // A repeat in a message that another transfer refuses is DU03 while its first copy is pending.
+            let is_in_refused_message = code == "DU03"
+                && !is_before(size_before)
+                && attempt
+                    .answers
+                    .iter()
+                    .filter(|other| **other == Answer::Duplicate || *other == answer)
+                    .count()
+                    > 1;
+            let has_cause = is_in_refused_message || has_other_use(attempts, &attempt.message, payment, code);
+            has_cause.then_some(()).ok_or("refused as a duplicate without a cause")
+        }
         Answer::Rejected(_) if is_before(size_before) => Err("reported as rejected but paid"),
         Answer::NotSettledAt { position } if location.is_some_and(|location| location.0 == position) => {
             Err("reported as not settled but paid")

@@ -37,6 +37,11 @@ impl Payment {
         Transfer { creditor, currency: "EUR".parse().unwrap(), amount, reference, uetr }
     }
 
+    pub fn shares_identifier(&self, other: &Self) -> bool {
+        (self.uetr.is_some() && self.uetr == other.uetr)
+            || (self.transaction_id.is_some() && self.transaction_id == other.transaction_id)
+    }
+
     /// Whether JSON and the client libraries can state all of it.
     pub fn is_plain_transfer(&self) -> bool {
         self.transaction_id.is_none() && self.value_date.is_none()

@@ -222,7 +222,11 @@ fn check_retries(session: &mut Session, record: &Record, is_in_window: bool) {
                 (Sender::Submit(_), Format::Json) => message.format = Format::Csv,
                 _ => {}
             }
-            assert_eq!(session.send_message(sender, &message), old.answers, "{sender:?}, {message:?}");
+            // A file that is now refused cannot be a retry, so its answer only names the first.
+            let is_refused = message.replacement.is_some() && message.format != Format::Json;
+            let expected =
+                if is_refused { vec![Answer::Rejected("DU01".into())] } else { old.answers.clone() };
+            assert_eq!(session.send_message(sender, &message), expected, "{sender:?}, {message:?}");
             let payment = &message.payments[0];
             // Only the release's gateway stored transaction ids.
             let has_known_id =

@@ -1,0 +1,245 @@
+//! The table of docs/payment-files.md: what a new message is, beside those that are held, pending or settled.
+
+use std::{collections::HashMap, fmt};
+
+use meridel_iso20022::Reason;
+
+use crate::{
+    identity::{BatchContent, Digest, Identity, SimilarPolicy, TransferKey, normalize_batch_id},
+    result::Duplicate,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Status {
+    /// `sequence` is that of the gateway's payment. It is `None` for one of `meridel submit`.
+    Open { sequence: Option<u64>, is_held: bool },
+    /// Ordered at `position`. A known transfer has always settled; a batch may have rejected some.
+    Ordered { position: u64, rejected_count: usize },
+    /// An earlier transfer of the new message.
+    SameMessage,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct KnownBatch {
+    pub batch_id: String,
+    pub content: BatchContent,
+    pub status: Status,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct KnownTransfer {
+    pub batch_id: String,
+    pub key: TransferKey,
+    pub status: Status,
+}
+
+/// A value that two transfers share if the table relates them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, borsh::BorshSerialize)]
+pub(crate) enum Identifier {
+    Uetr([u8; 16]),
+    Transaction { digest: Digest, has_own_uetr: bool },
+}
+
+/// The batches and transfers that share an identifier with the new message.
+#[derive(Debug, Default)]
+pub(crate) struct Known {
+    pub batches: Vec<KnownBatch>,
+    pub transfers: HashMap<Identifier, Vec<KnownTransfer>>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Classification<'a> {
+    Retry(&'a KnownBatch),
+    /// DU01.
+    Conflict(&'a KnownBatch),
+    /// AM05 or DU03 for these transfers, and the message pays none.
+    Duplicates(Vec<Duplicate>),
+    /// A transfer is the same payment as one that has no result yet.
+    Behind(Duplicate, Status),
+    New,
+}
+
+/// In the order of the table's rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Relation {
+    SamePayment,
+    ReusedUetr,
+    Similar,
+}
+
+pub(crate) fn classify_message<'a>(message: &Identity, known: &'a Known) -> Classification<'a> {
+    // Several batches have the id only if a library, or version 0.1.0, used it again.
+    let rank_retry = |batch: &&KnownBatch| {
+        let settled_count = match batch.status {
+            Status::Ordered { rejected_count, .. } => Some(message.transfers.len() - rejected_count),
+            _ => None,
+        };
+        let has_same_date =
+            message.content.as_ref().is_some_and(|content| content.date == batch.content.date);
+        (settled_count, has_same_date, batch.batch_id == message.batch_id)
+    };
+    let batches = known.batches.iter().filter(|batch| has_same_id(message, batch));
+    if let Some(batch) = batches.clone().filter(|batch| is_retry(message, batch)).max_by_key(rank_retry) {
+        return Classification::Retry(batch);
+    }
+    if let Some(batch) = batches.max_by_key(|batch| matches!(batch.status, Status::Ordered { .. })) {
+        return Classification::Conflict(batch);
+    }
+    let mut matches = list_matches(message, known);
+    let is_behind = |(_, relation, status): &(_, _, _)| {
+        message.content.is_some()
+            && matches!((relation, status), (Relation::SamePayment, Status::Open { .. }))
+    };
+    if !matches.iter().all(is_behind) {
+        return Classification::Duplicates(matches.into_iter().map(|(duplicate, ..)| duplicate).collect());
+    }
+    matches
+        .pop()
+        .map_or(Classification::New, |(duplicate, _, status)| Classification::Behind(duplicate, status))
+}
+
+/// Returns the transfers that the table relates to a known one, whatever the batch id.
+pub(crate) fn list_duplicates(message: &Identity, known: &Known) -> Vec<Duplicate> {
+    list_matches(message, known).into_iter().map(|(duplicate, ..)| duplicate).collect()
+}
+
+fn has_same_id(message: &Identity, known: &KnownBatch) -> bool {
+    // Version 0.1.0 took a placeholder as the batch id. That is shared, so it counts only with equal transfers.
+    let is_placeholder_copy = message.placeholder_id.as_ref() == Some(&known.batch_id)
+        && message
+            .content
+            .as_ref()
+            .is_some_and(|content| content.transfers_hash == known.content.transfers_hash);
+    is_placeholder_copy || normalize_batch_id(&message.batch_id) == normalize_batch_id(&known.batch_id)
+}
+
+fn is_retry(message: &Identity, known: &KnownBatch) -> bool {
+    let (Some(new), old) = (&message.content, &known.content) else { return false };
+    if new.transfers_hash != old.transfers_hash {
+        return false;
+    }
+    let has_stated_uetr = |key: &TransferKey| key.uetr.is_some_and(|uetr| !uetr.is_derived());
+    let has_same_transaction_ids = old.derived_uetrs.iter().all(|&(index, uetr)| {
+        let (key, derived) = message.transfers[index];
+        let is_derived_alike =
+            derived.map_or(!has_stated_uetr(&key), |derived| derived.to_array().contains(&uetr));
+        key.uetr == Some(uetr) || is_derived_alike
+    });
+    let has_same_times = if old.has_time_limit() {
+        new.earliest_ms == old.earliest_ms
+            && old.latest_ms.is_none_or(|time_ms| new.latest_ms == Some(time_ms))
+    } else {
+        // Version 0.1.0 and the libraries record no value date, and one that had passed names no new payment.
+        new.value_date == old.value_date || (new.date == old.date && new.value_date < old.value_date)
+    };
+    // Without a stated value date, only UETRs tell a message that is sent again from the next day's.
+    let has_only_own_uetrs = message.transfers.iter().all(|(key, _)| has_stated_uetr(key));
+    let is_same_without_dates =
+        message.has_creation_date && has_only_own_uetrs && !new.has_time_limit() && !old.has_time_limit();
+    // A batch that is dated by its value date keeps that value date under another `CreDtTm`.
+    let has_same_date = new.date == old.date || (message.has_creation_date && new.has_time_limit());
+    let is_default_value_date = !new.has_time_limit()
+        && matches!(known.status, Status::Ordered { .. })
+        && new.value_date == old.value_date;
+    has_same_transaction_ids
+        && (is_same_without_dates || (has_same_date && (has_same_times || is_default_value_date)))
+}
+
+fn compare_transfers(new: &TransferKey, old: &TransferKey, policy: SimilarPolicy) -> Option<Relation> {
+    if new.uetr.is_some() && new.uetr == old.uetr && (new.has_own_uetr || old.has_own_uetr) {
+        let has_same_terms = new.terms.is_some() && new.terms == old.terms;
+        return Some(if has_same_terms { Relation::SamePayment } else { Relation::ReusedUetr });
+    }
+    if (new.has_own_uetr && old.has_own_uetr)
+        || new.transaction.is_none()
+        || new.transaction != old.transaction
+    {
+        return None;
+    }
+    // An unknown field may be equal, but is never taken to be.
+    let is_same_reference = new.reference.zip(old.reference).map(|(new, old)| new == old);
+    let is_same_date = new.value_date.zip(old.value_date).map(|(new, old)| new == old);
+    if !new.has_own_uetr && is_same_reference == Some(true) && is_same_date == Some(true) {
+        return Some(Relation::SamePayment);
+    }
+    let is_similar = match policy {
+        SimilarPolicy::Refuse => is_same_date != Some(false) || is_same_reference != Some(false),
+        SimilarPolicy::RefuseOnSameDate => is_same_date != Some(false),
+        SimilarPolicy::Allow => false,
+    };
+    is_similar.then_some(Relation::Similar)
+}
+
+impl TransferKey {
+    /// Returns the identifiers under which later transfers find this one.
+    pub fn list_identifiers(&self) -> impl Iterator<Item = Identifier> + use<> {
+        let has_own_uetr = self.has_own_uetr;
+        let transaction = self.transaction.map(|digest| Identifier::Transaction { digest, has_own_uetr });
+        self.uetr.map(|uetr| Identifier::Uetr(uetr.0)).into_iter().chain(transaction)
+    }
+
+    /// Returns the identifiers of the transfers that may be related to this one. Two with UETRs of their
+    /// own are not, so a sender that repeats one `TxId` beside them causes no search.
+    pub fn list_related_identifiers(&self) -> impl Iterator<Item = Identifier> + use<> {
+        let kinds: &[bool] = if self.has_own_uetr { &[false] } else { &[false, true] };
+        let list_kinds =
+            |digest| kinds.iter().map(move |&has_own_uetr| Identifier::Transaction { digest, has_own_uetr });
+        let transactions = self.transaction.map(list_kinds).into_iter().flatten();
+        self.uetr.map(|uetr| Identifier::Uetr(uetr.0)).into_iter().chain(transactions)
+    }
+}
+
+fn list_matches(message: &Identity, known: &Known) -> Vec<(Duplicate, Relation, Status)> {
+    let (mut earlier, mut matches) = (HashMap::<_, Vec<&TransferKey>>::new(), Vec::new());
+    for (transfer_index, (key, _)) in message.transfers.iter().enumerate() {
+        let list_candidates = |identifier| {
+            let others = known.transfers.get(&identifier).into_iter().flatten();
+            let own = earlier.get(&identifier).into_iter().flatten();
+            let own = own.map(|&key| (key, &message.batch_id, Status::SameMessage));
+            others.map(|other| (&other.key, &other.batch_id, other.status)).chain(own)
+        };
+        let compare = |(other, batch_id, status)| {
+            Some((compare_transfers(key, other, message.similar_policy)?, batch_id, status))
+        };
+        let candidates = key.list_related_identifiers().flat_map(list_candidates).filter_map(compare);
+        let best = candidates
+            .min_by_key(|&(relation, _, status)| (relation, !matches!(status, Status::Ordered { .. })));
+        if let Some((relation, batch_id, status)) = best {
+            let (reason, subject) = match (relation, status) {
+                (Relation::SamePayment, Status::Ordered { .. }) => (Reason::DuplicateTransfer, "the payment"),
+                (Relation::SamePayment, _) => (Reason::RepeatedIdentifier, "the payment"),
+                (Relation::ReusedUetr, _) => (Reason::RepeatedIdentifier, "a payment with this UETR"),
+                (Relation::Similar, _) => (Reason::PossibleDuplicate, "a similar payment"),
+            };
+            let detail = format!("{subject} {status}, in batch {batch_id:?}");
+            matches.push((Duplicate { transfer_index, reason, detail }, relation, status));
+        }
+        // A malformed message is refused for its own cause, unless another message has its identifiers.
+        if message.content.is_some() {
+            key.list_identifiers().for_each(|identifier| earlier.entry(identifier).or_default().push(key));
+        }
+    }
+    matches
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Open { is_held: true, .. } => write!(formatter, "is held"),
+            Self::Open { .. } => write!(formatter, "is pending"),
+            Self::Ordered { position, rejected_count: 0 } => {
+                write!(formatter, "settled at position {position}")
+            }
+            Self::Ordered { position, rejected_count } => {
+                write!(
+                    formatter,
+                    "was ordered at position {position} with {rejected_count} rejected transfers"
+                )
+            }
+            Self::SameMessage => write!(formatter, "is an earlier transfer of this message"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,189 @@
+use meridel_iso20022::{BusinessTimeZone, OriginalMessage, SettlementWindow};
+use meridel_types::{BankId, Batch, Date, Uetr, testing::TestConsortium};
+
+use super::*;
+use crate::message::Payment;
+
+const TODAY: Date = Date(20_000);
+const TOMORROW: Date = Date(20_001);
+const SETTLED: Status = Status::Ordered { position: 7, rejected_count: 0 };
+const PENDING: Status = Status::Open { sequence: Some(0), is_held: false };
+const HELD: Status = Status::Open { sequence: Some(0), is_held: true };
+
+/// A message with one transfer.
+#[derive(Clone, Copy, Debug)]
+struct Fields {
+    batch_id: &'static str,
+    date: Date,
+    is_iso_message: bool,
+    is_malformed: bool,
+    atomic: bool,
+    uetr: Option<u8>,
+    transaction_id: Option<&'static str>,
+    creditor: usize,
+    currency: &'static str,
+    amount: u64,
+    reference: &'static str,
+    value_date: Option<Date>,
+}
+
+const PLAIN: Fields = Fields {
+    batch_id: "0042",
+    date: TODAY,
+    is_iso_message: false,
+    is_malformed: false,
+    atomic: false,
+    uetr: None,
+    transaction_id: None,
+    creditor: 1,
+    currency: "EUR",
+    amount: 100,
+    reference: "A",
+    value_date: None,
+};
+const DATED: Fields = Fields { value_date: Some(TODAY), is_iso_message: true, ..PLAIN };
+const WITH_ID: Fields = Fields { transaction_id: Some("1"), ..PLAIN };
+const WITH_UETR: Fields = Fields { uetr: Some(1), ..WITH_ID };
+const NEW_WITH_ID: Fields = Fields { batch_id: "new", ..WITH_ID };
+const NEW_WITH_UETR: Fields = Fields { batch_id: "new", ..WITH_UETR };
+
+fn build_identity(rows: &[Fields], allows_similar: bool) -> Identity {
+    let Fields { batch_id, date, atomic, value_date, .. } = rows[0];
+    let window = value_date.map_or_else(Default::default, |date| {
+        SettlementWindow::from_value_date(date, &BusinessTimeZone::default())
+    });
+    let not_before_ms = value_date.map(|_| window.get_earliest_ms());
+    let batch = TestConsortium::new(4, 1).build_batch(0, batch_id, &vec![(1, 1); rows.len()]);
+    let mut batch = Batch { date, atomic, not_before_ms, ..batch };
+    for (transfer, row) in std::iter::zip(&mut batch.transfers, rows) {
+        (transfer.creditor, transfer.amount) = (BankId::from_devnet_index(row.creditor), row.amount);
+        (transfer.currency, transfer.reference) = (row.currency.parse().unwrap(), Some(row.reference.into()));
+        transfer.uetr = row.uetr.map(|number| Uetr([0x40 + number; 16]));
+    }
+    let mut original = OriginalMessage::from_batch(&batch);
+    for (transaction, row) in std::iter::zip(&mut original.transactions, rows) {
+        transaction.transaction_id = row.transaction_id.map(Into::into);
+    }
+    if rows[0].is_iso_message {
+        original.message_name = "pacs.009.001.08".into();
+    }
+    let payment = Payment::from_message(batch, original, window).with_similar_allowed(allows_similar);
+    match rows[0].is_malformed {
+        true => Identity::from_batch(&payment.original, &payment.batch, None),
+        false => payment.compute_identity(),
+    }
+}
+
+fn describe_answer(new: &[Fields], old: Fields, status: Status, allows_similar: bool) -> String {
+    let Identity { batch_id, content, transfers, .. } = build_identity(&[old], false);
+    let transfer = KnownTransfer { batch_id: batch_id.clone(), key: transfers[0].0, status };
+    let known = Known {
+        batches: vec![KnownBatch { batch_id, content: content.unwrap(), status }],
+        transfers: transfer
+            .key
+            .list_identifiers()
+            .map(|identifier| (identifier, vec![transfer.clone()]))
+            .collect(),
+    };
+    match classify_message(&build_identity(new, allows_similar), &known) {
+        Classification::Retry(_) => "retry".into(),
+        Classification::Conflict(_) => "DU01".into(),
+        Classification::Duplicates(duplicates) => {
+            Vec::from_iter(duplicates.iter().map(|duplicate| duplicate.reason.get_iso_code())).join(" ")
+        }
+        Classification::Behind(..) => "behind".into(),
+        Classification::New => "new".into(),
+    }
+}
+
+#[test]
+fn each_row_of_the_table_has_its_answer() {
+    let (iso_with_uetr, iso) =
+        (Fields { is_iso_message: true, ..WITH_UETR }, Fields { value_date: None, ..DATED });
+    let next_day = Fields { date: TOMORROW, ..NEW_WITH_ID };
+    let cases = [
+        ("retry", PLAIN, PLAIN),
+        ("retry", PLAIN, Fields { batch_id: "42.0", ..PLAIN }),
+        ("retry", WITH_ID, Fields { transaction_id: Some("001"), ..WITH_ID }),
+        ("retry", WITH_ID, PLAIN),
+        ("retry", Fields { batch_id: "new", ..PLAIN }, NEW_WITH_ID),
+        ("retry", PLAIN, DATED),
+        ("retry", DATED, Fields { date: TOMORROW, ..DATED }),
+        ("retry", iso_with_uetr, Fields { date: TOMORROW, ..iso_with_uetr }),
+        ("DU01", iso, Fields { date: TOMORROW, ..iso }),
+        ("DU01", WITH_UETR, Fields { date: TOMORROW, ..WITH_UETR }),
+        ("DU01", DATED, Fields { date: TOMORROW, value_date: Some(TOMORROW), ..DATED }),
+        ("DU01", DATED, Fields { value_date: Some(TOMORROW), ..DATED }),
+        ("DU01", PLAIN, Fields { value_date: Some(TOMORROW), ..PLAIN }),
+        ("DU01", Fields { value_date: Some(TOMORROW), ..PLAIN }, PLAIN),
+        ("DU01", iso_with_uetr, Fields { value_date: Some(TOMORROW), ..iso_with_uetr }),
+        ("DU01", PLAIN, Fields { batch_id: "42", amount: 101, ..PLAIN }),
+        ("DU01", PLAIN, Fields { creditor: 2, ..PLAIN }),
+        ("DU01", PLAIN, Fields { reference: "B", ..PLAIN }),
+        ("DU01", PLAIN, Fields { atomic: true, ..PLAIN }),
+        ("DU01", PLAIN, Fields { is_malformed: true, ..PLAIN }),
+        ("DU01", WITH_ID, Fields { transaction_id: Some("2"), ..WITH_ID }),
+        ("DU01", WITH_UETR, Fields { uetr: Some(2), ..WITH_UETR }),
+        ("same", WITH_UETR, NEW_WITH_UETR),
+        ("same", WITH_UETR, Fields { reference: "B", date: TOMORROW, transaction_id: None, ..NEW_WITH_UETR }),
+        ("same", WITH_ID, NEW_WITH_ID),
+        ("same", WITH_ID, Fields { value_date: Some(TODAY), ..next_day }),
+        ("same", Fields { value_date: Some(TOMORROW), ..WITH_ID }, next_day),
+        ("same", WITH_UETR, NEW_WITH_ID),
+        ("DU03", WITH_UETR, Fields { amount: 101, ..NEW_WITH_UETR }),
+        ("DU03", WITH_UETR, Fields { creditor: 2, ..NEW_WITH_UETR }),
+        ("DU03", WITH_UETR, Fields { currency: "USD", ..NEW_WITH_UETR }),
+        ("DU03", WITH_ID, Fields { is_malformed: true, ..NEW_WITH_ID }),
+        ("similar", WITH_ID, Fields { reference: "B", ..NEW_WITH_ID }),
+        ("similar", WITH_ID, next_day),
+        ("similar", WITH_ID, NEW_WITH_UETR),
+        ("similar", WITH_UETR, Fields { reference: "B", ..NEW_WITH_ID }),
+        ("new", WITH_ID, Fields { reference: "B", ..next_day }),
+        ("new", WITH_UETR, Fields { uetr: Some(2), ..NEW_WITH_UETR }),
+        ("new", WITH_ID, Fields { transaction_id: Some("2"), ..NEW_WITH_ID }),
+        ("new", WITH_ID, Fields { amount: 101, ..NEW_WITH_ID }),
+        ("new", WITH_ID, Fields { creditor: 2, ..NEW_WITH_ID }),
+        ("new", WITH_ID, Fields { currency: "USD", ..NEW_WITH_ID }),
+        ("new", PLAIN, Fields { batch_id: "420", ..PLAIN }),
+        (
+            "new",
+            Fields { transaction_id: Some("NONREF"), ..PLAIN },
+            Fields { transaction_id: Some("NONREF"), ..NEW_WITH_ID },
+        ),
+    ];
+    for (row, old, new) in cases {
+        for (status, allows_similar) in
+            [SETTLED, PENDING, HELD].into_iter().flat_map(|status| [(status, false), (status, true)])
+        {
+            let expected = match row {
+                "same" if status == SETTLED => "AM05",
+                "same" => "behind",
+                "similar" if allows_similar => "new",
+                "similar" => "DU03",
+                row => row,
+            };
+            let actual = describe_answer(&[new], old, status, allows_similar);
+            assert_eq!(
+                actual, expected,
+                "{new:?} beside {old:?}, which {status}; allows_similar: {allows_similar}"
+            );
+        }
+    }
+}
+
+#[test]
+fn one_refused_transfer_refuses_the_message() {
+    let (unrelated, similar) =
+        (Fields { amount: 5, ..NEW_WITH_ID }, Fields { reference: "B", ..NEW_WITH_ID });
+    assert_eq!(describe_answer(&[unrelated, NEW_WITH_UETR], WITH_UETR, SETTLED, false), "AM05");
+    assert_eq!(describe_answer(&[unrelated, NEW_WITH_UETR], WITH_UETR, PENDING, false), "behind");
+    assert_eq!(describe_answer(&[similar, NEW_WITH_UETR], WITH_UETR, PENDING, false), "DU03 DU03");
+    // Transfers of one message are compared with each other too.
+    assert_eq!(describe_answer(&[NEW_WITH_ID, similar], PLAIN, SETTLED, false), "DU03");
+    assert_eq!(describe_answer(&[NEW_WITH_ID, similar], PLAIN, SETTLED, true), "new");
+    assert_eq!(describe_answer(&[NEW_WITH_ID, NEW_WITH_ID], PLAIN, SETTLED, true), "DU03");
+    assert_eq!(
+        describe_answer(&[NEW_WITH_UETR, Fields { uetr: Some(2), ..NEW_WITH_UETR }], PLAIN, SETTLED, false),
+        "new"
+    );
+}

@@ -1,0 +1,218 @@
+//! Takes a payment from its check to its report, for the gateway and for `meridel submit`.
+//!
+//! An attempt reads the history up to a fresh ledger, gets a verdict from the journal, and carries it
+//! out. The gateway runs the attempts of many payments side by side; `meridel submit` repeats one.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail};
+use meridel_client::{Client, ClientError};
+use meridel_iso20022::{Rejection, StatusReport};
+use meridel_types::{Batch, EntryBody, Error, ErrorCode, LedgerCommitment, Receipt};
+
+use crate::{
+    identity::Identity,
+    journal::{Delay, Journal, Verdict},
+    message::Payment,
+    result::{PaymentResult, Refusal, is_conflict, list_settled_transfers},
+};
+
+/// The wait for the history before an answer that must also come while no node answers.
+const SHORT_SCAN_TIMEOUT: Duration = Duration::from_secs(2);
+/// A check is repeated if the day ends before the batch is ordered. The delay outlasts the skew of clocks.
+const STALE_CHECK_DELAY: Duration = Duration::from_secs(1);
+const MAX_STALE_CHECK_COUNT: u32 = 3;
+
+#[derive(Clone)]
+pub struct Driver {
+    client: Client,
+    pub(crate) journal: Journal,
+}
+
+/// One check of a payment, against `ledger`.
+pub(crate) struct Attempt {
+    pub payment: Arc<Payment>,
+    /// `None` for `meridel submit`.
+    pub sequence: Option<u64>,
+    pub ledger: LedgerCommitment,
+    pub expires_at_ms: u64,
+}
+
+impl Driver {
+    pub fn new(client: Client, journal: Journal) -> Self {
+        Self { client, journal }
+    }
+
+    pub fn into_journal(self) -> Journal {
+        self.journal
+    }
+
+    /// Indexes the bank's entries up to a fresh read. Returns the ledger of that read, and when it arrived.
+    pub(crate) async fn scan_history(&self) -> Result<(LedgerCommitment, Instant)> {
+        let read = self.client.read_state(None, false).await;
+        let (ledger, arrival) =
+            (read.context("cannot check the history for an earlier copy")?.ledger, Instant::now());
+        self.journal.index_history(ledger).await.map(|()| (ledger, arrival))
+    }
+
+    /// Returns the ledger time, or `None` if the history could not be read in a short time.
+    pub(crate) async fn try_scan_history(&self) -> Option<u64> {
+        let (ledger, _) = tokio::time::timeout(SHORT_SCAN_TIMEOUT, self.scan_history()).await.ok()?.ok()?;
+        Some(ledger.time_ms)
+    }
+
+    pub(crate) fn check_attempt(
+        &self,
+        attempt: &Attempt,
+    ) -> impl Future<Output = Result<Verdict, Error>> + use<> {
+        let Attempt { payment, sequence, ledger, expires_at_ms } = attempt;
+        self.journal.check_payment(payment, *sequence, ledger.time_ms, *expires_at_ms)
+    }
+
+    /// Returns the recorded result, or `None` if the payment must be checked again. `send_batch` signs
+    /// and submits a batch. A payment that must wait has no result, which is an error.
+    pub(crate) async fn complete_attempt<F: Future<Output = Result<Receipt>>>(
+        &self,
+        attempt: &Attempt,
+        mut verdict: Verdict,
+        send_batch: impl FnOnce(Batch) -> F,
+    ) -> Result<Option<PaymentResult>> {
+        let Attempt { payment, sequence, ledger, expires_at_ms } = attempt;
+        if matches!(verdict, Verdict::Refuse(_)) {
+            let entries = self.journal.search_date_window(payment, *ledger).await?;
+            if !entries.is_empty() {
+                let found =
+                    self.journal.find_earlier_use(payment.compute_identity(), Some(ledger.time_ms), entries);
+                verdict = found.await?.unwrap_or(verdict);
+            }
+        }
+        let result = match verdict {
+            Verdict::Sign => {
+                let receipt = send_batch(payment.build_checked_batch(ledger, *expires_at_ms)).await?;
+                let EntryBody::Batch { batch, .. } = &receipt.entry.body else { return Ok(None) };
+                // Another client has used the id since the check. The table tells whether for this payment.
+                let is_foreign =
+                    is_conflict(&receipt.entry) || batch.not_before_ms != payment.batch.not_before_ms;
+                // Another batch may also have paid a rejected transfer.
+                if is_foreign || list_settled_transfers(&receipt.entry).count() < batch.transfers.len() {
+                    self.journal.index_history(receipt.certificate.header.ledger).await?;
+                }
+                if is_foreign {
+                    return Ok(None);
+                }
+                PaymentResult::Ordered(receipt)
+            }
+            Verdict::Retry { position } => PaymentResult::Ordered(self.client.get_receipt(position).await?),
+            Verdict::Refuse(refusal) => PaymentResult::Refused(refusal),
+            Verdict::Wait(Delay::Early(rejection)) => {
+                let message =
+                    format!("{rejection}; submit it then, or send it to the gateway, which holds it");
+                PaymentResult::Refused(Refusal::from_rejection(rejection.reason.with(message)))
+            }
+            Verdict::Wait(Delay::Behind { cause, .. }) => bail!(cause),
+            Verdict::Wait(Delay::Withdrawn) => return Ok(None),
+        };
+        self.journal.record_result(*sequence, Arc::clone(payment), result.clone(), ledger.time_ms).await?;
+        Ok(Some(result))
+    }
+
+    /// Repeats attempts until the payment has a result. It expires `validity_ms` after `start`.
+    pub async fn settle_payment<F: Future<Output = Result<Receipt>>>(
+        &self,
+        payment: &Arc<Payment>,
+        start: Instant,
+        validity_ms: u64,
+        send_batch: impl Fn(Batch) -> F,
+    ) -> Result<PaymentResult> {
+        // No later entry can change this report, so it needs no quorum.
+        if let Some(position) = self.journal.find_settled_copy(payment.compute_identity()).await? {
+            return Ok(PaymentResult::Ordered(self.client.get_receipt(position).await?));
+        }
+        let mut stale_check_count = 0;
+        loop {
+            let (ledger, arrival) = self.scan_history().await?;
+            self.journal.prune_history(ledger.time_ms).await?;
+            let accepted_at_ms = ledger.time_ms.saturating_sub(1 + (arrival - start).as_millis() as u64);
+            let expires_at_ms = payment.compute_expiry_ms(accepted_at_ms, validity_ms);
+            let attempt = Attempt { payment: Arc::clone(payment), sequence: None, ledger, expires_at_ms };
+            let verdict = self.check_attempt(&attempt).await?;
+            match self.complete_attempt(&attempt, verdict, &send_batch).await {
+                Ok(Some(result)) => return Ok(result),
+                Ok(None) => {}
+                Err(error) if is_stale_check(&error) && stale_check_count < MAX_STALE_CHECK_COUNT => {
+                    stale_check_count += 1;
+                    tokio::time::sleep(STALE_CHECK_DELAY).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Returns the status of each transfer. A rejected one that another batch has paid, even later, is AM05.
+    pub async fn build_report(
+        &self,
+        payment: &Payment,
+        result: &PaymentResult,
+    ) -> Result<StatusReport, Error> {
+        let mut duplicates = Vec::new();
+        if result.has_rejected_transfer() {
+            duplicates = self.journal.list_duplicates(payment.compute_identity()).await?;
+        }
+        Ok(result.build_report(payment.describe_message(result.get_receipt()), &duplicates))
+    }
+
+    /// Returns the answer to a message that the parser refused. Its id or its payments may be known, from
+    /// a valid form or from a version that accepted it.
+    pub async fn answer_rejection(&self, mut rejection: Rejection) -> Result<(PaymentResult, StatusReport)> {
+        let (original, file) = (StatusReport::from_rejection(&rejection).original, rejection.file.take());
+        let payment = file.and_then(|file| Payment::from_file(&self.client, &file).ok());
+        let mut refusal = None;
+        if rejection.original.is_some() {
+            let message = match &payment {
+                Some(payment) => Identity::from_batch(&payment.original, &payment.batch, None),
+                None => Identity::from_original(&original),
+            };
+            let ledger_time_ms = self.try_scan_history().await;
+            let mut verdict =
+                self.journal.find_earlier_use(message.clone(), ledger_time_ms, Vec::new()).await?;
+            // Another version or other options may have accepted these bytes, so the history must be read.
+            if let (None, Some(payment)) = (&verdict, &payment) {
+                let (ledger, _) = self.scan_history().await?;
+                let entries = self.journal.search_date_window(payment, ledger).await?;
+                verdict = self.journal.find_earlier_use(message, Some(ledger.time_ms), entries).await?;
+            }
+            if let Some(Verdict::Refuse(known)) = verdict {
+                refusal = Some(known.add_cause(&rejection));
+            }
+        }
+        let result = PaymentResult::Refused(refusal.unwrap_or_else(|| Refusal::from_rejection(rejection)));
+        let report = result.build_report(original, &[]);
+        Ok((result, report))
+    }
+
+    /// Returns the ledger's own record of a conflict, if the ledger too has the id of the refused payment.
+    pub async fn obtain_conflict_receipt<F: Future<Output = Result<Receipt>>>(
+        &self,
+        payment: &Payment,
+        refusal: &Refusal,
+        send_batch: impl FnOnce(Batch) -> F,
+    ) -> Option<Receipt> {
+        let (_, end_ms) =
+            refusal.reserved_id.as_ref().filter(|(batch_id, _)| *batch_id == payment.batch.batch_id)?;
+        let ledger = self.client.read_state(None, false).await.ok()?.ledger;
+        let is_orderable = payment.batch.get_window_ms().contains(&ledger.time_ms)
+            && payment.window.get_earliest_ms() <= ledger.time_ms;
+        // The copy has expired, so it cannot settle.
+        let batch =
+            (ledger.time_ms < *end_ms && is_orderable).then(|| payment.build_checked_batch(&ledger, 0))?;
+        send_batch(batch).await.ok().filter(|receipt| is_conflict(&receipt.entry))
+    }
+}
+
+fn is_stale_check(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(error @ ClientError::Refused { .. })
+        if error.get_code() == Some(ErrorCode::StaleHistoryCheck))
+}

@@ -1,0 +1,100 @@
+//! The identifiers that messages have taken in this journal: at their acceptance by the gateway, or
+//! when `meridel submit` signed them. The history shows neither these messages nor transaction ids.
+
+use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridel_types::{Hash, encode};
+
+use super::{
+    keys::Table,
+    records::Records,
+    retention::{RETENTION_MS, schedule_deletion},
+};
+use crate::{
+    identity::{Identity, SimilarPolicy, TransferKey, compute_signed_hash},
+    message::Payment,
+};
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Claim {
+    pub batch_id: String,
+    pub signed_hash: Hash,
+    pub earliest_ms: u64,
+    pub similar_policy: SimilarPolicy,
+}
+
+type TransferRecord<'a> = (Vec<u8>, &'a TransferKey);
+
+/// Returns the keys of a claim: its own, that of its batch id, and those of its transfers.
+fn list_keys(identity: &Identity, sequence: u64) -> ([Vec<u8>; 2], Vec<TransferRecord<'_>>) {
+    let suffix = sequence.to_be_bytes();
+    let mut transfer_keys = Vec::new();
+    for (index, (key, _)) in (0u32..).zip(&identity.transfers) {
+        let build_key = |identifier| {
+            Table::ClaimedTransfers.build_key(&[&encode(&identifier), &index.to_be_bytes(), &suffix])
+        };
+        transfer_keys.extend(key.list_identifiers().map(|identifier| (build_key(identifier), key)));
+    }
+    transfer_keys.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+    let id_key = Table::ClaimedBatches.build_id_key(&identity.batch_id, &suffix);
+    ([Table::Claims.build_number_key(sequence, &[]), id_key], transfer_keys)
+}
+
+fn get_deletion_ms(payment: &Payment) -> u64 {
+    payment.batch.get_window_ms().end + RETENTION_MS
+}
+
+pub(super) fn allocate_sequence(records: Records) -> Result<u64> {
+    let key = Table::NextSequence.build_key(&[]);
+    let sequence = records.find_value(&key)?.unwrap_or(0u64);
+    records.put_value(&key, &(sequence + 1)).map(|()| sequence)
+}
+
+pub(super) fn insert_claim(
+    records: Records,
+    payment: &Payment,
+    identity: &Identity,
+    sequence: u64,
+) -> Result<()> {
+    let ([claim_key, id_key], transfer_keys) = list_keys(identity, sequence);
+    let claim = Claim {
+        batch_id: payment.batch.batch_id.clone(),
+        signed_hash: compute_signed_hash(&payment.batch),
+        earliest_ms: payment.window.get_earliest_ms(),
+        similar_policy: payment.similar_policy,
+    };
+    records.put_value(&claim_key, &claim)?;
+    records.put_value(&id_key, identity.content.as_ref().context("a payment has no content")?)?;
+    transfer_keys.iter().try_for_each(|(key, transfer)| records.put_value(key, transfer))?;
+    let keys = [claim_key, id_key].into_iter().chain(transfer_keys.into_iter().map(|(key, _)| key));
+    schedule_deletion(records, Table::DelayedDeletions, get_deletion_ms(payment), &Vec::from_iter(keys))
+}
+
+/// Frees the identifiers of a message that is refused.
+pub(super) fn remove_claim(records: Records, payment: &Payment, sequence: u64) -> Result<()> {
+    let identity = payment.compute_identity();
+    let (keys, transfer_keys) = list_keys(&identity, sequence);
+    records.remove_key(&Table::DelayedDeletions.build_number_key(get_deletion_ms(payment), &keys[0]))?;
+    keys.iter().chain(transfer_keys.iter().map(|(key, _)| key)).try_for_each(|key| records.remove_key(key))
+}
+
+/// Notes that a copy of the payment may settle until `last_ms`.
+pub(super) fn record_signature(records: Records, payment: &Payment, last_ms: u64) -> Result<()> {
+    let (key, end_ms) = (
+        Table::Signed.build_key(&[&compute_signed_hash(&payment.batch).0]),
+        payment.batch.get_window_ms().end,
+    );
+    let last_ms = last_ms.min(end_ms - 1);
+    if records.find_value::<u64>(&key)? < Some(last_ms) {
+        records.put_value(&key, &last_ms)?;
+        schedule_deletion(records, Table::Deletions, end_ms, &[key])?;
+    }
+    Ok(())
+}
+
+/// Whether the gateway has accepted the claim's payment, and has no result for it.
+pub(super) fn is_pending(records: Records, sequence: u64) -> Result<bool> {
+    Ok(records
+        .find_value::<(String, Option<u64>)>(&Table::Pending.build_number_key(sequence, &[]))?
+        .is_some())
+}

@@ -1,0 +1,263 @@
+//! Collects the input of the table from the claims and from the index of the history.
+
+use std::collections::{HashMap, hash_map::Entry};
+
+use anyhow::{Context, Result};
+use meridel_types::{DAY_MS, Date, Hash, Uetr, decode, encode};
+
+use super::{
+    claims::{Claim, is_pending},
+    history::{self, Settlement},
+    keys::{Table, get_final_number},
+    records::Records,
+};
+use crate::{
+    classification::{
+        Classification, Identifier, Known, KnownBatch, KnownTransfer, Status, classify_message,
+    },
+    identity::{BatchContent, Identity, TransferKey, normalize_batch_id},
+};
+
+/// The length of a batch's date window. A signature that ends later was made before a reset of ledger time.
+const MAX_SIGNATURE_VALIDITY_MS: u64 = 7 * DAY_MS;
+
+/// Reads what the journal knows about the identifiers of one message.
+pub(super) struct KnownReader<'a> {
+    records: Records<'a>,
+    /// `None` before the first read of the ledger, when no signature is known to be valid.
+    ledger_time_ms: Option<u64>,
+    /// Payments that the gateway accepted from this sequence number on come after the message.
+    pub end_sequence: u64,
+    /// Claims of earlier copies of the message itself.
+    pub own_sequences: Vec<u64>,
+    claims: HashMap<u64, (Claim, Option<Status>)>,
+}
+
+/// A claim on the batch id of a message.
+pub(super) struct IdClaim {
+    pub sequence: u64,
+    pub claim: Claim,
+    pub content: BatchContent,
+    /// `None` once it has a result, or can no longer settle.
+    pub status: Option<Status>,
+}
+
+impl<'a> KnownReader<'a> {
+    pub fn new(records: Records<'a>, ledger_time_ms: Option<u64>) -> Self {
+        Self {
+            records,
+            ledger_time_ms,
+            end_sequence: u64::MAX,
+            own_sequences: Vec::new(),
+            claims: HashMap::new(),
+        }
+    }
+
+    /// Whether a node may hold a signed copy that can still settle.
+    pub fn may_settle(&self, signed_hash: Hash) -> Result<bool> {
+        let times_ms = self
+            .ledger_time_ms
+            .zip(self.records.find_value::<u64>(&Table::Signed.build_key(&[&signed_hash.0]))?);
+        Ok(times_ms
+            .is_some_and(|(now_ms, last_ms)| (now_ms..now_ms + MAX_SIGNATURE_VALIDITY_MS).contains(&last_ms)))
+    }
+
+    fn load_claim(&mut self, sequence: u64) -> Result<(Claim, Option<Status>)> {
+        if !self.claims.contains_key(&sequence) {
+            let key = Table::Claims.build_number_key(sequence, &[]);
+            let claim: Claim = self.records.find_value(&key)?.context("a claim is missing")?;
+            let is_pending = is_pending(self.records, sequence)?;
+            let is_held = self.ledger_time_ms.is_some_and(|time_ms| time_ms < claim.earliest_ms);
+            let status = (is_pending || self.may_settle(claim.signed_hash)?)
+                .then_some(Status::Open { sequence: is_pending.then_some(sequence), is_held });
+            self.claims.insert(sequence, (claim, status));
+        }
+        Ok(self.claims[&sequence].clone())
+    }
+
+    /// Whether the message must give way to the open claim `sequence`.
+    fn has_precedence(&self, sequence: u64, signed_hash: Hash) -> Result<bool> {
+        Ok(!self.own_sequences.contains(&sequence)
+            && (sequence < self.end_sequence || self.may_settle(signed_hash)?))
+    }
+
+    fn list_id_claims(&mut self, message: &Identity) -> Result<Vec<IdClaim>> {
+        let mut claims = Vec::new();
+        for batch_id in [&message.batch_id].into_iter().chain(&message.placeholder_id) {
+            for (key, content) in
+                self.records.list_prefix(&Table::ClaimedBatches.build_id_key(batch_id, &[]))?
+            {
+                let sequence = get_final_number(&key);
+                let (claim, status) = self.load_claim(sequence)?;
+                claims.push(IdClaim { sequence, claim, content, status });
+            }
+        }
+        Ok(claims)
+    }
+
+    /// Returns the open claims of which `message` is a retry, oldest first.
+    pub fn list_open_copies(&mut self, message: &Identity) -> Result<Vec<IdClaim>> {
+        let mut claims = self.list_id_claims(message)?;
+        claims.retain(|IdClaim { claim, content, status, .. }| {
+            let build_batch =
+                |status| KnownBatch { batch_id: claim.batch_id.clone(), content: content.clone(), status };
+            is_retry(message, Vec::from_iter(status.map(build_batch)))
+        });
+        Ok(claims)
+    }
+
+    /// Whether a copy of the gateway's payment is ordered, or was signed and has no entry in the index yet.
+    pub fn was_sent(&mut self, message: &Identity) -> Result<bool> {
+        for IdClaim { claim, .. } in self.list_open_copies(message)? {
+            let last_ms: Option<u64> =
+                self.records.find_value(&Table::Signed.build_key(&[&claim.signed_hash.0]))?;
+            if last_ms.is_some() {
+                return Ok(true);
+            }
+        }
+        let mut batches = self.read_batches(message)?;
+        batches.retain(|batch| matches!(batch.status, Status::Ordered { .. }));
+        Ok(is_retry(message, batches))
+    }
+
+    pub fn read_batches(&mut self, message: &Identity) -> Result<Vec<KnownBatch>> {
+        let (claims, mut batches) = (self.list_id_claims(message)?, Vec::new());
+        for batch_id in [&message.batch_id].into_iter().chain(&message.placeholder_id) {
+            for (signed_hash, mut batch) in history::list_ordered_batches(self.records, batch_id)? {
+                // The claim has the value date and the latest time, which the entry lacks.
+                let is_origin = |other: &&IdClaim| {
+                    other.status.is_none()
+                        && (other.claim.signed_hash, other.claim.earliest_ms)
+                            == (signed_hash, batch.content.earliest_ms)
+                };
+                if let Some(origin) = claims.iter().find(is_origin) {
+                    batch.content = origin.content.clone();
+                }
+                batches.push(batch);
+            }
+        }
+        for IdClaim { sequence, claim, content, status } in claims {
+            if let Some(status) = status
+                && self.has_precedence(sequence, claim.signed_hash)?
+            {
+                batches.push(KnownBatch { batch_id: claim.batch_id, content, status });
+            }
+        }
+        Ok(batches)
+    }
+
+    /// Without `includes_settled`, it returns only the transfers that are held or pending.
+    pub fn read_known(&mut self, message: &Identity, includes_settled: bool) -> Result<Known> {
+        let mut known = Known { batches: self.read_batches(message)?, ..Known::default() };
+        for identifier in message.transfers.iter().flat_map(|(key, _)| key.list_related_identifiers()) {
+            if let Entry::Vacant(entry) = known.transfers.entry(identifier) {
+                entry.insert(self.read_claimed_transfers(identifier, includes_settled)?);
+            }
+        }
+        if includes_settled {
+            self.add_settled_transfers(message, &mut known)?;
+        }
+        Ok(known)
+    }
+
+    fn read_claimed_transfers(
+        &mut self,
+        identifier: Identifier,
+        includes_settled: bool,
+    ) -> Result<Vec<KnownTransfer>> {
+        let (prefix, mut transfers) =
+            (Table::ClaimedTransfers.build_key(&[&encode(&identifier)]), Vec::new());
+        // The history itself answers a search for a UETR.
+        let includes_settled = includes_settled && matches!(identifier, Identifier::Transaction { .. });
+        for (record_key, key) in self.records.list_prefix::<TransferKey>(&prefix)? {
+            let sequence = get_final_number(&record_key);
+            if self.own_sequences.contains(&sequence) {
+                continue;
+            }
+            let (claim, status) = self.load_claim(sequence)?;
+            // Version 0.2.0 derived one UETR for different payments, so a derived one counts only in its batch.
+            let is_own = |settlement: &Settlement| match key.has_own_uetr {
+                true => settlement.key.terms == key.terms,
+                false => normalize_batch_id(&settlement.batch_id) == normalize_batch_id(&claim.batch_id),
+            };
+            let settlements = history::list_settlements(self.records, key.uetr.filter(|_| includes_settled))?;
+            if let Some(settlement) = settlements.into_iter().find(is_own) {
+                transfers.push(settlement.into_known(key));
+            } else if let Some(status) = status
+                && self.has_precedence(sequence, claim.signed_hash)?
+            {
+                transfers.push(KnownTransfer { batch_id: claim.batch_id, key, status });
+            }
+        }
+        Ok(transfers)
+    }
+
+    /// Adds what the history shows, whichever journal signed it.
+    fn add_settled_transfers(&self, message: &Identity, known: &mut Known) -> Result<()> {
+        let (start, end) = (Table::LegacyTransactions.build_key(&[]), [Table::LegacyTransactions as u8 + 1]);
+        let has_legacy_records = !self.records.list_range::<String>(&start, &end, 1)?.is_empty();
+        let mut transfers = Vec::new();
+        for (key, derived) in &message.transfers {
+            for settlement in history::list_settlements(self.records, key.uetr.filter(|_| key.has_own_uetr))?
+            {
+                transfers.push(settlement.clone().into_known(settlement.key));
+            }
+            let Some(derived) = derived else { continue };
+            // A derived UETR proves the fields that it covers.
+            for uetr in derived.to_array() {
+                let value_date = key.value_date.filter(|_| uetr != derived.legacy_undated);
+                let complete_key = |settlement: &Settlement, has_own_uetr| TransferKey {
+                    has_own_uetr,
+                    transaction: key.transaction,
+                    value_date: value_date.or(Some(settlement.date)),
+                    ..settlement.key
+                };
+                for settlement in history::list_settlements(self.records, Some(uetr))? {
+                    transfers.push(settlement.clone().into_known(complete_key(&settlement, false)));
+                }
+                if has_legacy_records && uetr != derived.current {
+                    transfers.extend(self.read_legacy_transfers(message, key, uetr, value_date)?);
+                }
+            }
+        }
+        for transfer in transfers {
+            for identifier in transfer.key.list_identifiers() {
+                known.transfers.entry(identifier).or_default().push(transfer.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the transfers that version 0.2.0 signed with the transaction id that derives `legacy_uetr`.
+    fn read_legacy_transfers(
+        &self,
+        message: &Identity,
+        new_key: &TransferKey,
+        legacy_uetr: Uetr,
+        value_date: Option<Date>,
+    ) -> Result<Vec<KnownTransfer>> {
+        let (prefix, mut transfers) = (Table::LegacyTransactions.build_key(&[&legacy_uetr.0]), Vec::new());
+        for (record_key, batch_id) in self.records.list_prefix::<String>(&prefix)? {
+            let (_, _, uetr, signed_hash): (u8, Uetr, Uetr, Hash) = decode(&record_key)?;
+            let has_own_uetr = uetr != legacy_uetr;
+            let key = TransferKey { uetr: Some(uetr), has_own_uetr, reference: None, value_date, ..*new_key };
+            let settlements = history::list_settlements(self.records, Some(uetr))?;
+            if let Some(settlement) = settlements.into_iter().find(|other| other.key.terms == key.terms) {
+                let (reference, value_date) =
+                    (settlement.key.reference, value_date.or(Some(settlement.date)));
+                transfers.push(settlement.into_known(TransferKey { reference, value_date, ..key }));
+            } else if batch_id != message.batch_id && self.may_settle(signed_hash)? {
+                transfers.push(KnownTransfer {
+                    batch_id,
+                    key,
+                    status: Status::Open { sequence: None, is_held: false },
+                });
+            }
+        }
+        Ok(transfers)
+    }
+}
+
+fn is_retry(message: &Identity, batches: Vec<KnownBatch>) -> bool {
+    matches!(classify_message(message, &Known { batches, ..Known::default() }), Classification::Retry(_))
+}
