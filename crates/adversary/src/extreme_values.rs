@@ -156,10 +156,6 @@ impl ExtremeValues {
                 }
                 (false, Relayed::Proposal(proposal)) => self.mutate_proposal(Arc::make_mut(proposal)),
                 (false, Relayed::Certificate(certificate)) => self.mutate_certificate(certificate),
-                (false, Relayed::CompactProposal(compact)) => {
-                    self.mutate_proposal(&mut Arc::make_mut(compact).proposal)
-                }
-                (false, Relayed::BlockOffer(header)) => self.mutate_offer(Arc::make_mut(header)),
             },
             Message::Proposal(proposal) => self.mutate_proposal(Arc::make_mut(proposal)),
             Message::Vote(vote) if self.context.random.random_bool(0.1) => {
@@ -217,21 +213,15 @@ impl ExtremeValues {
                     self.mutate_item(item);
                 }
             }
-            Message::Probe { token: value }
-            | Message::Acknowledgment { token: value }
-            | Message::BlockRequest { height: value, .. } => self.mutate_fields(&mut [value]),
             Message::Fragment(fragment) => Arc::make_mut(fragment).offset = self.context.random.random(),
-            Message::Padding(bytes) => bytes.clear(),
             Message::Site(site) => *site = self.context.peers.first().copied(),
-            Message::BlockOffer(header) => self.mutate_offer(Arc::make_mut(header)),
-            Message::BatchOffer { id, .. } | Message::BatchRequest { id } | Message::BatchHeld { id } => {
-                *id = self.context.generate_hash()
-            }
-            Message::LargeBatch(batch) => {
-                *message =
-                    Message::Forward { work: vec![Work::Item(Item::Batch(batch.clone()))], is_overdue: true }
-            }
-            Message::CompactProposal(compact) => Arc::make_mut(compact).index = u32::MAX,
+            Message::Cut(_)
+            | Message::Status(_)
+            | Message::LaneData(_)
+            | Message::Acknowledgments(_)
+            | Message::Handoff { .. }
+            | Message::PullRequest(_)
+            | Message::PullResponse(_) => {}
             Message::LeaderStatement(signed) => signed.statement.block_hash = self.context.generate_hash(),
             Message::Flag(flag) => flag.accuser = flag.accusation.accused,
             Message::Ping { id, progress } | Message::Pong { id, progress } => {

@@ -113,7 +113,7 @@ impl SendQueue {
     /// so that the largest message always fits an empty queue.
     pub(crate) fn push_frame(&mut self, channel: Channel, frame: &Bytes) -> bool {
         let limit_bytes = match channel {
-            Channel::Control => 256 << 10,
+            Channel::Control => 4 << 20,
             Channel::Payload => 8 << 20,
         };
         if self.queued_bytes >= limit_bytes {

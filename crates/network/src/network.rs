@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// For each channel, what one peer may deliver in a round before the next peer gets its turn.
-const READ_QUANTUM_BYTES: [usize; 2] = [16 << 10, 128 << 10];
+const READ_QUANTUM_BYTES: [usize; 2] = [64 << 10, 128 << 10];
 /// For each channel, what a round reads before the caller can answer.
 const ROUND_BYTES: usize = 512 << 10;
 /// The total size of incomplete large frames. Beyond it, the oldest one loses its connection.

@@ -20,7 +20,7 @@ use meridel_types::{
 use tokio::{sync::mpsc, task::coop};
 use tracing::warn;
 
-use crate::clock::Clock;
+use crate::{clock::Clock, verifiers::Verifiers};
 
 /// Bounds how long clients can keep the loop from reading its peers.
 const COMMANDS_PER_TURN: usize = 256;
@@ -35,6 +35,7 @@ pub(crate) struct DriverParts {
     pub replica: Replica<DiskStore>,
     pub commands: mpsc::Receiver<Command>,
     pub syncs: mpsc::UnboundedReceiver<Result<SyncId, StoreError>>,
+    pub verifiers: Verifiers,
     pub clock: Clock,
     pub transport_key: PublicKey,
     pub interceptor: Option<Box<dyn Interceptor>>,
@@ -66,6 +67,10 @@ impl Driver {
         self.parts.network.poll_events(context, &mut self.events);
         let now = self.parts.clock.get_now();
         self.handle_syncs(context, now)?;
+        while let Poll::Ready(Some(result)) = self.parts.verifiers.results.poll_recv(context) {
+            self.parts.replica.handle_verified(now, result);
+            self.deadline_us = 0;
+        }
         self.handle_network_events(now);
         self.handle_commands(context, now)?;
         let now = self.parts.clock.get_now();
@@ -126,7 +131,7 @@ impl Driver {
     }
 
     fn apply_outputs(&mut self, now: Now) {
-        let DriverParts { network, replica, interceptor, .. } = &mut self.parts;
+        let DriverParts { network, replica, interceptor, verifiers, .. } = &mut self.parts;
         let mut newest_members = None;
         for output in replica.drain_outputs() {
             match (output, &mut *interceptor) {
@@ -150,6 +155,7 @@ impl Driver {
                 (Output::Throttle { bank, channel, duration_us }, _) => {
                     network.throttle_peer(bank, channel, Duration::from_micros(duration_us))
                 }
+                (Output::Verify(job), _) => verifiers.submit_job(job),
                 (Output::Members(members), _) => newest_members = Some(members),
             }
         }

@@ -8,6 +8,7 @@ mod config;
 mod driver;
 mod logging;
 mod startup;
+mod verifiers;
 
 pub use config::*;
 pub use startup::run_node;

@@ -19,6 +19,7 @@ use crate::{
     clock::Clock,
     driver::{Driver, DriverParts},
     logging::install_subscriber,
+    verifiers::Verifiers,
 };
 
 /// File descriptors for the store, for spare peer handshakes, and for members that are admitted later.
@@ -121,6 +122,8 @@ async fn start_driver(
     );
     let transport_key = keys.transport_key.get_public_key();
     let reloader = api.reloader.clone();
-    let parts = DriverParts { network, api, replica, commands, syncs, clock, transport_key, interceptor };
+    let verifiers = Verifiers::start().context("cannot start the verifier threads")?;
+    let parts =
+        DriverParts { network, api, replica, commands, syncs, verifiers, clock, transport_key, interceptor };
     Ok((Driver::new(parts), reloader))
 }

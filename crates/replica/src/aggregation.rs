@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meridel_types::{BankId, Header, Rank, Statement, StatementKind, VoterIndex};
 
-use crate::{Aggregate, Fallible, Message, Replica, Store, Vote, VoteRouting};
+use crate::{Aggregate, Fallible, Message, Replica, Store, Vote};
 
 /// A relay waits for slow voters for this fraction of the view timeout.
 const WAITS_PER_TIMEOUT: u64 = 32;
@@ -40,10 +40,9 @@ pub(crate) struct Aggregation {
 
 impl<S: Store> Replica<S> {
     fn has_relayed_votes(&self, header: &Header) -> bool {
-        header.view == self.view.number
-            && self.chain.get_blocks().any(|block| {
-                block.proposal.routing == VoteRouting::Relays && block.proposal.header == *header
-            })
+        !self.has_lanes()
+            && header.view == self.view.number
+            && self.chain.get_blocks().any(|block| block.proposal.header == *header)
     }
 
     /// Notes that `sender` has asked for a vote of `kind`. A repeated request gets the vote again.

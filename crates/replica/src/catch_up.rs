@@ -294,9 +294,10 @@ impl<S: Store> Replica<S> {
         self.chain.ledger = executed.ledger;
         self.check_attached_state()?;
         self.append_entries(&executed.entries)?;
+        self.lanes.record_unknown_commit();
         // This node's read markers may have been in the blocks that it never saw.
         if !self.is_leader() && !self.chain.is_detached() {
-            self.mempool.rewind_read_markers();
+            self.inline_work.mark_unsent();
         }
         self.due.view_review = true;
         self.chain.commit.clone().map_or(Ok(()), |certificate| self.finish_commit(&certificate))

@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_consensus::{Basis, BlockRef};
 use meridel_ledger::{BatchIndex, ExecutedBlock, Ledger};
-use meridel_types::{BankId, BatchKey, BatchRecord, Certificate, Hash, Header, Uetr, Verified};
+use meridel_types::{BankId, BatchKey, BatchRecord, Certificate, Hash, Header, SignedBatch, Uetr, Verified};
 
-use crate::{Proposal, Store, StoreError};
+use crate::{LaneRange, Proposal, Store, StoreError};
 
 /// The limits of one branch. An empty first block of a view always fits, so a view can always commit.
 pub(crate) const MAX_VIEW_DEPTH: usize = 64;
@@ -36,11 +36,25 @@ pub(crate) struct Block {
     pub basis: Option<Basis>,
     pub executed: ExecutedBlock,
     pub byte_count: usize,
-    /// The payload without a large batch, which travels ahead of the block.
-    pub wire_bytes: usize,
+    /// `None` if the block has arrived whole.
+    pub lanes: Option<BlockLanes>,
     pub received_us: u64,
     /// A block is logged only once it, or a descendant, is certified.
     pub is_logged: bool,
+}
+
+/// What a block means for the lanes, beyond its payload.
+#[derive(Debug)]
+pub(crate) struct BlockLanes {
+    /// The ranges of its cut that this node has held itself.
+    pub held_ranges: Vec<LaneRange>,
+    pub skipped: Vec<SignedBatch>,
+}
+
+impl Block {
+    pub fn get_held_ranges(&self) -> &[LaneRange] {
+        self.lanes.as_ref().map_or(&[], |lanes| &lanes.held_ranges)
+    }
 }
 
 #[derive(Debug)]

@@ -6,10 +6,12 @@ use meridel_consensus::BlockRef;
 use meridel_types::{Certificate, Decision, EntryBody, EpochLink, ExecutedEntry, Halt, Verified};
 
 use crate::{
-    Fallible, FatalError, MarkedBlock, Output, Replica, Store,
+    Fallible, FatalError, MarkedBlock, Message, Output, Replica, Store,
     chain::Chain,
+    inline_work::compute_debtor_key,
     log::Record,
     message::compute_marker_key,
+    outbox::EntryId,
     state::{EpochState, ViewState},
 };
 
@@ -25,10 +27,24 @@ impl<S: Store> Replica<S> {
         for block in &blocks {
             self.append_entries(&block.executed.entries)?;
             for marker in &block.proposal.payload.read_markers {
-                self.mempool.remove_key(&compute_marker_key(marker));
+                self.inline_work.remove_key(&compute_marker_key(marker));
+            }
+            match &block.lanes {
+                Some(lanes) => self.lanes.record_committed(&lanes.held_ranges),
+                None => self.lanes.record_unknown_commit(),
             }
             self.add_to_counter("commit_wait_us", self.now.monotonic_us - block.received_us);
             self.count_event("committed_blocks");
+        }
+        for batch in blocks.iter().flat_map(|block| &block.lanes).flat_map(|lanes| &lanes.skipped) {
+            self.count_event("skipped_batches");
+            let id = EntryId::from_batch(batch);
+            if self.outbox.record_resolution(id, self.now.monotonic_us) && self.recheck_entry(id)? {
+                self.outbox.repeat_entry(id, self.now.monotonic_us);
+            }
+        }
+        if !self.log.is_replaying {
+            self.feed_observer(&certificate.header, Message::Certificate(certificate.to_arc()));
         }
         let marked_blocks: Vec<_> = blocks.iter().map(MarkedBlock::from).collect();
         self.answer_reads(&marked_blocks, &certificate);
@@ -42,10 +58,13 @@ impl<S: Store> Replica<S> {
             return Ok(());
         }
         self.store.append_entries(entries)?;
+        let watched_debtors = self.inline_work.list_debtors();
         for (position, ExecutedEntry { entry, .. }) in std::iter::zip(self.log.stored_size.., entries) {
             let key = match &entry.body {
                 EntryBody::Batch { batch, .. } => {
-                    self.mempool.remove_committed_batch(batch, self.now.monotonic_us);
+                    if watched_debtors.contains(&batch.debtor) {
+                        self.inline_work.remove_key(&compute_debtor_key(batch.debtor));
+                    }
                     self.peers.committed_bytes += batch.get_encoded_length() as u64;
                     batch.get_content_hash()
                 }
@@ -53,12 +72,16 @@ impl<S: Store> Replica<S> {
                     self.report_decision(position, decision);
                     self.admission.is_governance_check_due = true;
                     let key = entry.to_item().compute_key();
-                    self.mempool.remove_key(&key);
+                    self.inline_work.remove_key(&key);
                     key
                 }
             };
             self.requests.complete_waiters(&key, position, Some(entry));
         }
+        let bodies = entries.iter().map(|executed| &executed.entry.body);
+        let batches = bodies
+            .filter_map(|body| if let EntryBody::Batch { batch, .. } = body { Some(batch) } else { None });
+        self.outbox.record_commit(batches, self.now.monotonic_us);
         self.log.stored_size += entries.len() as u64;
         self.view.first_entry_us.get_or_insert(self.now.monotonic_us);
         self.pacemaker.record_entries(self.now.monotonic_us);
@@ -86,7 +109,8 @@ impl<S: Store> Replica<S> {
             self.epoch.witnesses[usize::from(voter)].commit = Some(certificate.to_arc());
         }
         self.epoch.tally.prune_below(self.compute_tally_floor());
-        self.view.block_repair.prune_through(certificate.header.height);
+        self.pulls.prune_through(certificate.header.height);
+        self.report_to_feeders();
         if certificate.header.view == self.view.number {
             self.restart_view_timer();
         }
@@ -130,7 +154,7 @@ impl<S: Store> Replica<S> {
             self.peers.by_bank.entry(bank).or_default();
         }
         self.outputs.push(Output::Members(Arc::clone(&self.epoch.members)));
-        self.mempool.set_member_count(self.epoch.members.len());
+        self.restart_data_path();
         self.pacemaker.handovers.start_epoch();
         self.pacemaker.own_complaint = None;
         self.start_view();

@@ -75,13 +75,11 @@ impl Deferred {
         }
     }
 
-    pub fn get_messages(&self) -> impl Iterator<Item = &Message> {
-        self.queues.values().flatten().map(|deferred| &deferred.message)
-    }
-
     pub fn find_oldest_arrival_us(&self, sender: BankId) -> Option<u64> {
         // Forwarded work claims nothing: its sender may be the one that is behind.
-        let is_claim = |deferred: &&DeferredMessage| !matches!(deferred.message, Message::Forward { .. });
+        let is_claim = |deferred: &&DeferredMessage| {
+            !matches!(deferred.message, Message::Forward { .. } | Message::Handoff { .. })
+        };
         self.queues.get(&sender)?.iter().find(is_claim).map(|deferred| deferred.arrival_us)
     }
 }

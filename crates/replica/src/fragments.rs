@@ -1,4 +1,4 @@
-//! Splits a large bulk message, so that it never holds up a block for long, and reassembles it.
+//! Splits a large bulk message, so that it can be paced, and reassembles it.
 
 use std::collections::BTreeMap;
 
@@ -6,32 +6,22 @@ use meridel_types::{BankId, decode, encode};
 
 use crate::{Channel, Fragment, Message};
 
-const MAX_WHOLE_BYTES: u64 = 72 << 10;
+const MAX_WHOLE_BYTES: usize = 72 << 10;
 const FRAGMENT_BYTES: usize = 16 << 10;
 
-#[derive(Debug)]
-pub(crate) struct Fragmenter {
-    encoded: Vec<u8>,
-    offset: usize,
-}
-
-impl Fragmenter {
-    pub fn is_needed(byte_count: u64) -> bool {
-        byte_count > MAX_WHOLE_BYTES
+/// Returns the message itself if it is small.
+pub(crate) fn split_message(message: Message) -> Vec<Message> {
+    if message.compute_encoded_length() <= MAX_WHOLE_BYTES {
+        return vec![message];
     }
-
-    pub fn new(message: &Message) -> Self {
-        Self { encoded: encode(message), offset: 0 }
-    }
-
-    /// Returns the next fragment, and the number of the message's bytes in it.
-    pub fn take_fragment(&mut self) -> (Message, u64) {
-        let (start, end) = (self.offset, self.encoded.len().min(self.offset + FRAGMENT_BYTES));
-        self.offset = end;
-        let bytes = self.encoded[start..end].to_vec();
-        let fragment = Fragment { offset: start as u32, is_last: end == self.encoded.len(), bytes };
-        (Message::Fragment(fragment.into()), (end - start) as u64)
-    }
+    let encoded = encode(&message);
+    let build_fragment = |(offset, bytes): (usize, &[u8])| {
+        let is_last = offset + bytes.len() == encoded.len();
+        Message::Fragment(Fragment { offset: offset as u32, is_last, bytes: bytes.to_vec() }.into())
+    };
+    std::iter::zip((0..).step_by(FRAGMENT_BYTES), encoded.chunks(FRAGMENT_BYTES))
+        .map(build_fragment)
+        .collect()
 }
 
 #[derive(Debug, PartialEq, Eq)]

@@ -6,7 +6,7 @@ use meridel_types::{
     api::{MemberState, NodePhase},
 };
 
-use crate::{Message, Progress, Replica, Store, Work, mempool::Class, peers::Peer};
+use crate::{Message, Progress, Replica, Store, peers::Peer};
 
 /// A report is repeated, because it can be lost.
 const REPORT_INTERVAL_US: u64 = 10_000_000;
@@ -87,20 +87,18 @@ impl<S: Store> Replica<S> {
     /// Returns the longest wait of work that can be ordered. Blocks without entries end only that of a read.
     pub(crate) fn compute_commit_wait_us(&self, now_us: u64) -> Option<u64> {
         let entry_age_us = self.health.last_entry.map_or(0, |(_, time_us)| now_us.saturating_sub(time_us));
-        let waits_us = self.mempool.get_watched_heads().filter_map(|head| {
-            let wait_us = now_us.saturating_sub(head.arrival_us);
-            match (&head.work, head.queue_id.get_class()) {
-                (Work::ReadMarker(_), _) => Some(wait_us.min(self.compute_commit_age_us(now_us))),
-                (_, Class::Batch | Class::LargeBatch) if self.chain.ledger.is_halted() => None,
-                (work, Class::LargeBatch) => {
-                    let byte_count = work.compute_encoded_length() * self.epoch.members.len();
-                    let staging_us = 2 * self.uplink.estimate_duration_us(byte_count);
-                    Some(wait_us.min(entry_age_us).saturating_sub(staging_us))
-                }
-                _ => Some(wait_us.min(entry_age_us)),
-            }
-        });
-        waits_us.max()
+        let is_halted = self.chain.ledger.is_halted();
+        let [marker_us, item_us] = self.inline_work.find_oldest_us(is_halted);
+        let batch_us = self.outbox.find_unserved_since_us().filter(|_| !is_halted);
+        let waits = [
+            (marker_us, self.compute_commit_age_us(now_us)),
+            (item_us, entry_age_us),
+            (batch_us, entry_age_us),
+        ];
+        waits
+            .into_iter()
+            .filter_map(|(since_us, age_us)| Some(now_us.saturating_sub(since_us?).min(age_us)))
+            .max()
     }
 
     pub(crate) fn send_health_report(&mut self, recipients: Vec<BankId>) {

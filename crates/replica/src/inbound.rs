@@ -6,7 +6,7 @@ use meridel_types::{BankId, decode};
 
 use crate::{
     Channel, Fallible, Fragment, Message, Output, Proposal, Replica, Store, deferred::DeferredMessage,
-    fragments::Assembled, leader::INTERVAL_PER_VOTER_US, proposals::MAX_BLOCK_BYTES, replica::Disposition,
+    fragments::Assembled, pacing::INTERVAL_PER_VOTER_US, proposals::MAX_BLOCK_BYTES, replica::Disposition,
     waste::MESSAGE_COSTS,
 };
 
@@ -23,6 +23,7 @@ impl<S: Store> Replica<S> {
         let is_read = self.charge_peer(sender, message.get_channel(), message.compute_encoded_length());
         let block = self.find_block_beyond_budget(sender, &message);
         if is_read {
+            self.refund_pull_response(sender, &message);
             self.read_message(sender, message)?;
         }
         // A block that was new has been refunded by now.
@@ -68,7 +69,7 @@ impl<S: Store> Replica<S> {
         if let Some((byte_count, progress, was_fetching)) = sync_bytes
             && (was_fetching || self.is_recovering() || self.get_progress() != progress)
         {
-            self.refund_payload(sender, byte_count);
+            self.refund_peer(sender, Channel::Payload, byte_count);
         }
         Ok(())
     }
@@ -155,12 +156,15 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn refund_peer(&mut self, bank: BankId, channel: Channel, byte_count: usize) {
         if let Some(peer) = self.peers.by_bank.get_mut(&bank) {
-            // Also for the probe that follows payload.
+            // Also for the status that precedes lane data.
             peer.waste[channel as usize].refund_bytes(byte_count + 2 * MESSAGE_COSTS[channel as usize] + 32);
         }
     }
 
-    pub(crate) fn refund_payload(&mut self, bank: BankId, byte_count: usize) {
-        self.refund_peer(bank, Channel::Payload, byte_count);
+    /// Charges lane data that was refunded on arrival, and has proved useless.
+    pub(crate) fn charge_waste(&mut self, bank: BankId, byte_count: u64) {
+        if byte_count > 0 {
+            self.charge_peer(bank, Channel::Control, byte_count as usize);
+        }
     }
 }

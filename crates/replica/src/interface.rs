@@ -7,7 +7,7 @@ use meridel_types::{
     api::{NodeStatus, Response},
 };
 
-use crate::{Channel, Message, StoreError, VoteRouting};
+use crate::{Channel, Message, StoreError, VerificationJob, VoteRouting};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
@@ -38,6 +38,8 @@ pub enum Output {
         channel: Channel,
         duration_us: u64,
     },
+    /// The driver runs the job on any thread, and passes its result to `Replica::handle_verified`.
+    Verify(VerificationJob),
     /// The banks to connect to and to accept, at the start and after each epoch boundary.
     Members(Arc<Vec<MemberRecord>>),
 }
@@ -67,13 +69,13 @@ pub struct Settings {
     pub leader_term_ms: u64,
     /// One peer is pinged per interval, in turn.
     pub ping_interval_ms: u64,
-    /// `None` follows the voter count and the measured round trip.
+    /// `None` is `All` up to 64 voters, and `Relays` above. It must be the same on every node.
     pub vote_routing: Option<VoteRouting>,
     /// The number of proposed blocks without a certificate. `None` follows the round trip.
     pub window: Option<u64>,
     /// The least time between two blocks. `None` follows the round trip.
     pub block_interval_us: Option<u64>,
-    /// The number of relays through which a leader sends, or 0. `None` follows the voter count.
+    /// Without lanes, the number of relays through which a leader sends, or 0. `None` follows the voter count.
     pub relay_count: Option<usize>,
     /// The size at which a leader stops adding work to a block, and catch-up to a response.
     pub target_block_bytes: usize,

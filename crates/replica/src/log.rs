@@ -200,7 +200,7 @@ impl<S: Store> Replica<S> {
         match record {
             Record::Block(proposal) => {
                 let executed = self.execute_block(&proposal)?.ok_or_else(|| build_error("block"))?;
-                self.store_block(&proposal, None, executed)?;
+                self.store_block(&proposal, None, executed, None)?;
             }
             Record::Highest(certificate) => self.raise_highest(&Verified::assume_verified(certificate))?,
             Record::Commit(certificate) => {

@@ -7,10 +7,9 @@ use meridel_types::{
     Accusation, BankId, DismissalReason, EquivocationProof, Flag, Item, Signature, SignatureScheme,
     SignedStatement, VoterIndex,
     api::{FlagList, FlagRecord, FlagSource, Response, Verdict},
-    compute_proof_key,
 };
 
-use crate::{Fallible, Message, Replica, RequestId, Store, Work, mempool::WorkId, rate_limit::RateLimit};
+use crate::{Fallible, Message, Replica, RequestId, Store, Work, inline_work::Duty, rate_limit::RateLimit};
 
 const SOURCE_INTERVAL_US: u64 = 20_000;
 const SOURCE_BURST: u64 = 64;
@@ -81,7 +80,7 @@ impl<S: Store> Replica<S> {
         evidence: [SignedStatement; 2],
     ) {
         let accused = self.epoch.get_bank(accused);
-        if !self.mempool.contains_key(&compute_proof_key(accused)) {
+        if !self.inline_work.has_proof(accused) {
             self.raise_flag(
                 FlagSource::Monitor(sender),
                 Accusation { accused, evidence: Some(evidence) },
@@ -172,18 +171,12 @@ impl<S: Store> Replica<S> {
     /// Every voter that holds the proof watches it, so no leader can leave it out for long.
     fn submit_proof(&mut self, source: FlagSource, proof: EquivocationProof) -> Fallible {
         let accusation = Accusation::from(&proof);
+        let is_known = self.inline_work.has_proof(proof.offender);
         let item = Item::Proof(Box::new(proof));
-        let key = item.compute_key();
-        let is_known = self.mempool.contains_key(&key);
         if !is_known && self.check_item(&item)?.is_err() {
             return Ok(());
         }
-        self.mempool.insert_work(
-            WorkId::from_key(key),
-            self.get_own_source(),
-            Work::Item(item),
-            self.now.monotonic_us,
-        );
+        self.inline_work.insert_work(Work::Item(item), self.config.bank, Duty::Own, self.now.monotonic_us);
         self.due.view_review = true;
         if !is_known && !matches!(source, FlagSource::Peer(_)) {
             let flag = accusation.sign(
@@ -196,13 +189,13 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
-    /// The mempool holds one proof for each offender. If a motion has voided that one, a proven flag
+    /// One proof waits for each offender. If a motion has voided that one, a proven flag
     /// under another key takes its place.
     pub(crate) fn restore_hidden_proof(&mut self, offender: BankId) -> Fallible {
         let records = self.monitor.proven.iter().filter(|record| record.accusation.accused == offender);
         let proofs = records.filter_map(|record| Some((record.source, record.accusation.to_proof().ok()?)));
         for (source, proof) in proofs.collect::<Vec<_>>() {
-            if self.mempool.contains_key(&compute_proof_key(offender)) {
+            if self.inline_work.has_proof(offender) {
                 break;
             }
             self.submit_proof(source, proof)?;
@@ -219,7 +212,7 @@ impl<S: Store> Replica<S> {
     ) {
         match outcome {
             Ok(()) if self.monitor.proven.back().is_some_and(|last| last.accusation == accusation) => {}
-            Ok(()) if self.mempool.contains_key(&compute_proof_key(accusation.accused)) => {}
+            Ok(()) if self.inline_work.has_proof(accusation.accused) => {}
             Ok(()) => tracing::warn!(accused = %accusation.accused, ?source, "a flag is proven"),
             Err(reason) => {
                 tracing::debug!(accused = %accusation.accused, ?source, %reason, "a flag is dismissed")

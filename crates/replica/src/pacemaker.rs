@@ -4,19 +4,18 @@
 //! in the view, only when f + 1 voters or the leader itself want to leave.
 
 use meridel_consensus::{Fence, compute_leader};
-use meridel_types::{BankId, SignerSet, TimeoutCertificate, Verified, compute_proof_key};
+use meridel_types::{BankId, SignerSet, TimeoutCertificate, Verified};
 
 use crate::{
     Fallible, Message, Replica, Store,
     backoff::ViewBackoff,
     handover::{Grant, Handovers, ViewSummary},
+    lateness::Lateness,
     log::Record,
     state::{Complaint, ViewState},
 };
 
 const MAX_MEASURED_ALLOWANCE_US: u64 = 2_000_000;
-/// About a view's first block, its votes and a small block through relays.
-const LINK_ALLOWANCE_BYTES_PER_VOTER: usize = 8 << 10;
 /// The ledger is busy while blocks with entries commit at most this far apart, on average.
 const BUSY_INTERVAL_US: u64 = 100_000;
 /// Long enough to clear the backlog of the previous view change.
@@ -33,6 +32,7 @@ pub(crate) struct Pacemaker {
     /// Of the timer for a commit, and of the one for waiting work.
     pub commit_backoff: ViewBackoff,
     pub work_backoff: ViewBackoff,
+    pub lateness: Lateness,
     /// When a timer of the current view expired.
     expiry_us: u64,
     /// Each block with entries moves this time ahead by `BUSY_INTERVAL_US`.
@@ -49,11 +49,11 @@ impl Pacemaker {
 impl<S: Store> Replica<S> {
     /// It follows only what this node measures, so a leader cannot buy time with bytes.
     pub(crate) fn compute_base_timeout_us(&self) -> u64 {
-        let measured_us = 4
-            * (self.peers.round_trip_us + self.log.estimate_sync_time_us(self.now.monotonic_us))
-            + self.uplink.estimate_duration_us(
-                LINK_ALLOWANCE_BYTES_PER_VOTER * self.epoch.membership.get_voter_count().min(64),
-            );
+        let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
+        // Pings show a new queue only after a round over all voters.
+        let round_trip_us =
+            self.peers.round_trip_us.max(self.peers.distance_us + inbound_queue_us + outbound_queue_us);
+        let measured_us = 4 * (round_trip_us + self.log.estimate_sync_time_us(self.now.monotonic_us));
         let size_allowance_us = 1000 * self.epoch.membership.get_voter_count().saturating_sub(32) as u64;
         1000 * self.config.settings.min_view_timeout_ms
             + measured_us.min(MAX_MEASURED_ALLOWANCE_US)
@@ -79,7 +79,8 @@ impl<S: Store> Replica<S> {
             self.pacemaker.commit_backoff = ViewBackoff::default();
         }
         let has_uncommitted =
-            self.chain.get_blocks().any(|block| block.proposal.header.view == self.view.number);
+            self.chain.get_blocks().any(|block| block.proposal.header.view == self.view.number)
+                || self.pulls.find_oldest_cut_us(self.view.number).is_some();
         self.view.waiting_since_us = has_uncommitted.then_some(now_us);
     }
 
@@ -111,7 +112,7 @@ impl<S: Store> Replica<S> {
 
     fn summarize_view(&self) -> ViewSummary {
         let now_us = self.now.monotonic_us;
-        let has_work = self.view.first_entry_us.is_some() || self.mempool.has_watched_work();
+        let has_work = self.view.first_entry_us.is_some() || self.has_waiting_work();
         let is_busy = self.pacemaker.busy_until_us >= now_us + BUSY_BLOCK_COUNT * BUSY_INTERVAL_US;
         let turn_us = if is_busy { MIN_BUSY_TURN_US } else { 0 }.max(self.compute_base_timeout_us());
         ViewSummary {
@@ -144,7 +145,8 @@ impl<S: Store> Replica<S> {
             self.epoch.signer.begin_timeout(self.view.number);
             self.append_record(&Record::Timeout { view: self.view.number })?;
             self.log.is_sync_needed = true;
-            self.uplink.cancel_view_traffic();
+            self.packets.expedite_packets();
+            self.schedule_acknowledgments();
             self.count_event("timeouts");
         }
         self.send_timeout();
@@ -171,7 +173,7 @@ impl<S: Store> Replica<S> {
         let (view, now_us) = (self.view.number, self.now.monotonic_us);
         let fence = match self.epoch.signer.get_fence() {
             Fence::Set { view: fence, .. } if view <= fence => fence,
-            _ if self.view.lateness.needs_handover() && !self.is_leader() => view,
+            _ if self.view.needs_handover && !self.is_leader() => view,
             _ => return,
         };
         if self.view.next_handover_request_us.is_some_and(|next_us| now_us < next_us) {
@@ -180,7 +182,7 @@ impl<S: Store> Replica<S> {
         let (mut recipients, mut delay_us) =
             (self.epoch.other_voters.clone(), self.compute_resend_interval_us());
         // Correct leaders step down by themselves, which spares a complaint from every voter.
-        if self.is_large_cluster() && self.view.next_handover_request_us.is_none() {
+        if !self.has_lanes() && self.view.next_handover_request_us.is_none() {
             recipients.retain(|bank| (view..=fence).any(|view| self.epoch.find_leader(view) == *bank));
             delay_us = 3 * self.compute_base_timeout_us();
         } else {
@@ -226,10 +228,7 @@ impl<S: Store> Replica<S> {
         let through_view = first_view
             + next_leaders.take_while(|leader| self.is_suspected(*leader, timeout_us)).count() as u64;
         // The timeout says as much, and reaches every voter unless the view ends soon.
-        if self.is_large_cluster()
-            && self.epoch.signer.has_timed_out()
-            && through_view == view
-            && !self.is_leader()
+        if !self.has_lanes() && self.epoch.signer.has_timed_out() && through_view == view && !self.is_leader()
         {
             return;
         }
@@ -265,7 +264,7 @@ impl<S: Store> Replica<S> {
             return None;
         }
         let timeout_us = self.compute_view_timeout_us();
-        let has_overdue_work = self.view.lateness.is_overdue();
+        let has_overdue_work = self.pacemaker.lateness.get_overdue_us() > 0;
         let has_expired = self.view.waiting_since_us.is_some_and(|since_us| now_us >= since_us + timeout_us);
         let had_expired = self.view.has_commit_timer_expired || self.view.has_work_timer_expired;
         self.view.has_commit_timer_expired |= has_expired;
@@ -290,8 +289,8 @@ impl<S: Store> Replica<S> {
     pub(crate) fn is_suspected(&self, bank: BankId, timeout_us: u64) -> bool {
         let Some(peer) = self.peers.by_bank.get(&bank) else { return false };
         // With more than f proofs waiting, skipping the guilty could skip every leader.
-        let is_guilty = self.mempool.contains_key(&compute_proof_key(bank))
-            && self.mempool.get_proof_count() <= self.epoch.membership.get_fault_bound().into();
+        let is_guilty = self.inline_work.has_proof(bank)
+            && self.inline_work.get_proof_count() <= self.epoch.membership.get_fault_bound().into();
         is_guilty
             || !peer.is_connected
             || self.now.monotonic_us < peer.restoring_until_us
@@ -312,7 +311,7 @@ impl<S: Store> Replica<S> {
                 view.has_commit_timer_expired,
                 if was_slow { 0 } else { fault_bound },
             ),
-            (&mut self.pacemaker.work_backoff, view.lateness.was_late(), fault_bound),
+            (&mut self.pacemaker.work_backoff, self.pacemaker.lateness.was_late(), fault_bound),
         ] {
             if was_late {
                 backoff.extend(fault_bound);
@@ -340,9 +339,9 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn start_view(&mut self) {
         tracing::debug!(epoch = self.epoch.membership.get_epoch(), view = self.view.number, leader = %self.view.leader, "entered a view");
-        self.uplink.cancel_view_traffic();
         self.release_leader_throttle();
-        self.restart_forwarding();
+        self.pacemaker.lateness.enter_view();
+        self.enter_data_path_view();
         (self.due.deferred_retry, self.due.view_review, self.due.prepare_votes) = (true, true, true);
     }
 }

@@ -118,6 +118,6 @@ impl<S: Store> Replica<S> {
             repair.timeout.record_response(self.now.monotonic_us - sent_us, timeout_us / 4);
         }
         self.store.supply_stored_bytes(range, bytes);
-        self.refund_payload(sender, bytes.len().min(range.length as usize));
+        self.refund_peer(sender, crate::Channel::Payload, bytes.len().min(range.length as usize));
     }
 }

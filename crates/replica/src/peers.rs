@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use meridel_types::{BankId, VoterIndex, api::MemberState};
 
-use crate::{Channel, Message, Progress, Replica, Store, fragments::Assembler, waste::Waste};
+use crate::{
+    Channel, Message, Progress, Replica, Store, fragments::Assembler, pacing::WIDE_AREA_ROUND_TRIP_US,
+    timing::select_reached_value, waste::Waste,
+};
 
 /// How long a peer is ignored after it sent something that no honest node sends.
 const MUTE_US: u64 = 2_000_000;
@@ -26,13 +29,11 @@ pub(crate) struct Peer {
     last_sample_us: Option<u64>,
     min_round_trip_us: Option<u64>,
     last_pong_id: u64,
-    /// When the peer last failed to send a block that it had voted for.
-    pub failed_pull_us: u64,
     pub muted_until_us: u64,
     /// The peer has said that it is starting and far behind, so it cannot follow a view or lead.
     pub restoring_until_us: u64,
-    /// By `Class`, so that a stale or forged proof does not hold up the batches of the peer's clients.
-    pub forwards_muted_until_us: [u64; 2],
+    /// For governance and for batches, so that a stale or forged proof does not hold up the batches of the peer's clients.
+    pub items_muted_until_us: [u64; 2],
     pub sync_request_id: Option<u64>,
     pub sync_backoff: Backoff,
     /// The lowest bank at the peer's site, by its own account.
@@ -66,6 +67,8 @@ pub(crate) struct Peers {
     pub round_trip_us: u64,
     /// The median of the lowest samples, which reflects distance and not load.
     pub distance_us: u64,
+    /// The lowest sample within which a quorum is reached.
+    pub quorum_distance_us: u64,
     /// The lowest bank that is much nearer than `distance_us`, which may be this node.
     pub site: Option<BankId>,
     /// The bytes of all batches that this run has committed.
@@ -86,6 +89,16 @@ impl Peers {
 
     pub fn is_connected(&self, bank: BankId) -> bool {
         self.by_bank.get(&bank).is_some_and(|peer| peer.is_connected)
+    }
+
+    /// Returns true if `bank` is at this node's site, or there is only one site.
+    pub fn is_near(&self, bank: BankId) -> bool {
+        let round_trip_us = self.by_bank.get(&bank).and_then(|peer| peer.min_round_trip_us);
+        !self.is_wide_area() || round_trip_us.is_some_and(|us| 2 * us < self.distance_us)
+    }
+
+    fn is_wide_area(&self) -> bool {
+        self.distance_us >= WIDE_AREA_ROUND_TRIP_US
     }
 
     /// A voter without a sample counts as near.
@@ -143,24 +156,18 @@ impl<S: Store> Replica<S> {
         let voters = &self.epoch.other_voters;
         self.peers.round_trip_us = self.peers.compute_median(voters, |peer| peer.round_trip_us);
         self.peers.distance_us = self.peers.compute_median(voters, |peer| peer.min_round_trip_us);
-        let is_near = |peer: &Peer| peer.min_round_trip_us.is_some_and(|us| 2 * us < self.peers.distance_us);
-        let lowest_near = self.peers.by_bank.iter().find(|(_, peer)| is_near(peer)).map(|(bank, _)| *bank);
-        self.peers.site = lowest_near.filter(|_| self.is_wide_area()).map(|bank| bank.min(self.config.bank));
-        self.uplink.record_round_trip(sender, sample_us, self.peers.round_trip_us, self.now.monotonic_us);
+        let samples = voters.iter().filter_map(|bank| self.peers.by_bank.get(bank)?.min_round_trip_us);
+        self.peers.quorum_distance_us =
+            select_reached_value(samples, usize::from(self.epoch.membership.get_fault_bound()) + 1);
+        let lowest_near = self.peers.by_bank.keys().find(|bank| self.peers.is_near(**bank));
+        self.peers.site =
+            lowest_near.filter(|_| self.peers.is_wide_area()).map(|bank| self.config.bank.min(*bank));
     }
 
     pub(crate) fn handle_ping(&mut self, sender: BankId, id: u64) {
         self.send_to(sender, Message::Pong { id, progress: self.get_progress() });
-        if self.is_wide_area() {
+        if self.peers.is_wide_area() && !self.has_lanes() {
             self.send_to(sender, Message::Site(self.peers.site));
-        }
-    }
-
-    pub(crate) fn handle_acknowledgment(&mut self, sender: BankId, token: u64) {
-        let membership = &self.epoch.membership;
-        let fault_bound = membership.find_index(sender).map(|_| membership.get_fault_bound().into());
-        if self.uplink.handle_acknowledgment(sender, token, fault_bound, self.now.monotonic_us) {
-            self.refund_peer(sender, Channel::Control, 0);
         }
     }
 

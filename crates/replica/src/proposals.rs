@@ -7,17 +7,26 @@ use meridel_ledger::{ExecutedBlock, Execution};
 use meridel_types::{BankId, Header, Item, Rank, SignedBatch, SignedStatement, StatementKind};
 
 use crate::{
-    Fallible, Justification, Message, Proposal, Replica, Store,
-    chain::{Block, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key, get_parent_key},
+    Channel, Fallible, Justification, Message, Proposal, Replica, Store,
+    chain::{
+        Block, BlockLanes, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key, get_parent_key,
+    },
+    lanes::RangeContent,
     replica::Disposition,
 };
 
 /// Well above what a leader builds, and below the limits of a message and of a log record.
 pub(crate) const MAX_BLOCK_BYTES: usize = 8 << 20;
 /// Twice what a leader adds. Markers are free to make, and each costs every voter two hashes.
-const MAX_MARKER_COUNT: usize = 16 << 10;
+pub(crate) const MAX_MARKER_COUNT: usize = 16 << 10;
 /// A node that has been given another block takes up to a second to learn of it.
 const KEPT_PROPOSAL_COUNT: usize = 1024;
+
+impl From<&Basis> for Justification {
+    fn from(Basis { timeouts, parent }: &Basis) -> Self {
+        Self { timeouts: timeouts.to_arc(), parent: parent.as_ref().map(|parent| parent.to_arc()) }
+    }
+}
 
 impl<S: Store> Replica<S> {
     pub(crate) fn handle_proposal(
@@ -26,10 +35,7 @@ impl<S: Store> Replica<S> {
         proposal: &Arc<Proposal>,
     ) -> Fallible<Disposition> {
         let header = &proposal.header;
-        if self.report_repeated_proposal(sender, proposal)
-            || header.view < self.view.number.saturating_sub(1)
-            || header.height <= self.chain.root.get_rank().height
-        {
+        if self.is_obsolete(sender, proposal) {
             return Ok(Disposition::Done);
         }
         if !self.can_attach_block(proposal) {
@@ -44,24 +50,29 @@ impl<S: Store> Replica<S> {
         if proposal.justification.is_none() && header.view > self.view.number {
             return Ok(Disposition::Deferred);
         }
-        let mut basis = None;
-        if let Some(justification) = &proposal.justification {
-            basis = self.adopt_justification(proposal, justification)?;
-            if basis.is_none() {
-                self.mute_peer(sender, "invalid justification");
-                return Ok(Disposition::Done);
-            }
+        if let Ok(basis) = self.adopt_justification(sender, proposal)? {
+            self.accept_proposal(sender, proposal, basis)?;
         }
-        self.accept_proposal(sender, proposal, basis)?;
         Ok(Disposition::Done)
     }
 
-    /// Tells the monitor if the leader has already proposed at this view and height.
+    /// Returns true if the block is held, conflicts with an earlier proposal, or is too old to matter.
+    pub(crate) fn is_obsolete(&mut self, sender: BankId, proposal: &Proposal) -> bool {
+        self.report_repeated_proposal(sender, proposal)
+            || proposal.header.view < self.view.number.saturating_sub(1)
+            || proposal.header.height <= self.chain.root.get_rank().height
+    }
+
+    /// Tells the monitor if the leader has already proposed at this view and height, unless this is the
+    /// block that an earlier cut lacks.
     pub(crate) fn report_repeated_proposal(&mut self, sender: BankId, proposal: &Proposal) -> bool {
         let leader = compute_leader(&self.epoch.membership, proposal.header.view);
         let earlier =
             self.epoch.tally.find_statement(proposal.header.get_rank(), StatementKind::Proposal, leader);
-        let Some(&earlier) = earlier else { return false };
+        let Some(&earlier) = earlier.filter(|_| !self.pulls.has_cut(compute_block_key(&proposal.header)))
+        else {
+            return false;
+        };
         self.report_statements(sender, leader, [earlier, self.build_leader_statement(proposal)]);
         true
     }
@@ -113,20 +124,23 @@ impl<S: Store> Replica<S> {
             && (proposal.payload.is_empty() || byte_count < MAX_BRANCH_BYTES)
     }
 
-    /// Verifies the certificates of a view's first block and enters the view. Returns `None` if they
-    /// do not justify the block.
-    fn adopt_justification(
+    /// Verifies the certificates of a view's first block and enters the view. Fails if they do not justify the block.
+    pub(crate) fn adopt_justification(
         &mut self,
+        sender: BankId,
         proposal: &Proposal,
-        justification: &Justification,
-    ) -> Fallible<Option<Basis>> {
-        let Some(basis) = self.verify_justification(proposal, justification) else { return Ok(None) };
+    ) -> Fallible<Result<Option<Basis>, ()>> {
+        let Some(justification) = &proposal.justification else { return Ok(Ok(None)) };
+        let Some(basis) = self.verify_justification(proposal, justification) else {
+            self.mute_peer(sender, "invalid justification");
+            return Ok(Err(()));
+        };
         // A commit certificate waits for its own message, because it could end the epoch here.
         if let Some(parent) = &basis.parent {
             self.raise_highest(parent)?;
         }
         self.adopt_opener(&basis.timeouts)?;
-        Ok(Some(basis))
+        Ok(Ok(Some(basis)))
     }
 
     fn verify_justification(&self, proposal: &Proposal, justification: &Justification) -> Option<Basis> {
@@ -164,8 +178,6 @@ impl<S: Store> Replica<S> {
         if self.chain.find_block(compute_block_key(header)).is_some() {
             return Ok(());
         }
-        let signed = self.build_leader_statement(proposal);
-        let leader = compute_leader(&self.epoch.membership, header.view);
         let is_oversized = header.read_count as usize > MAX_MARKER_COUNT;
         let is_authentic = self.is_signed_by_leader(proposal)
             && (is_oversized || payload.build_read_tree().compute_root() == header.read_root);
@@ -173,43 +185,63 @@ impl<S: Store> Replica<S> {
             self.mute_peer(sender, "the proposal does not match its signature");
             return Ok(());
         }
-        self.epoch.tally.record_statement(&self.epoch.membership, leader, signed);
+        self.record_leader_statement(proposal);
         let byte_count = payload.compute_encoded_length();
         let is_well_formed =
             !is_oversized && byte_count <= MAX_BLOCK_BYTES && self.verify_batches(&payload.items);
         match if is_well_formed { self.execute_block(proposal)? } else { None } {
             Some(executed) => {
-                self.refund_payload(sender, byte_count + size_of::<Proposal>());
-                self.store_block(proposal, basis, executed)
+                self.refund_peer(sender, Channel::Payload, byte_count + size_of::<Proposal>());
+                self.store_block(proposal, basis, executed, None)
             }
             None => {
-                self.view.has_invalid_proposal |= header.view == self.view.number;
-                self.due.view_review = true;
-                self.count_event("invalid_blocks");
-                self.mute_peer(sender, "invalid block");
+                self.reject_block(sender, header);
                 Ok(())
             }
         }
     }
 
+    /// `proposal` must have the leader's signature.
+    pub(crate) fn record_leader_statement(&mut self, proposal: &Proposal) {
+        let (leader, signed) = (
+            compute_leader(&self.epoch.membership, proposal.header.view),
+            self.build_leader_statement(proposal),
+        );
+        self.epoch.tally.record_statement(&self.epoch.membership, leader, signed);
+    }
+
+    pub(crate) fn reject_block(&mut self, sender: BankId, header: &Header) {
+        self.pulls.remove_block(compute_block_key(header));
+        self.view.has_invalid_proposal |= header.view == self.view.number;
+        self.due.view_review = true;
+        self.count_event("invalid_blocks");
+        self.mute_peer(sender, "invalid block");
+    }
+
+    pub(crate) fn has_leader_signature(&self, proposal: &Proposal) -> bool {
+        let (digest, membership) =
+            (self.build_leader_statement(proposal).statement.compute_digest(), &self.epoch.membership);
+        membership.verify_signature(
+            compute_leader(membership, proposal.header.view),
+            &digest,
+            &proposal.signature,
+        )
+    }
+
     /// Checks the signature, the items and the number of read markers.
     pub(crate) fn is_signed_by_leader(&self, proposal: &Proposal) -> bool {
-        let (Proposal { header, payload, .. }, membership) = (proposal, &self.epoch.membership);
-        let digest = self.build_leader_statement(proposal).statement.compute_digest();
-        membership.verify_signature(compute_leader(membership, header.view), &digest, &proposal.signature)
+        let Proposal { header, payload, .. } = proposal;
+        self.has_leader_signature(proposal)
             && payload.read_markers.len() == header.read_count as usize
             && payload.compute_hash() == header.payload_hash
     }
 
-    fn verify_batches(&self, items: &[Item]) -> bool {
-        let unverified: Vec<&SignedBatch> = items
+    pub(crate) fn verify_batches(&self, items: &[Item]) -> bool {
+        let batches: Vec<&SignedBatch> = items
             .iter()
-            .filter_map(|item| match item {
-                Item::Batch(batch) if !self.mempool.contains_batch(batch) => Some(batch),
-                _ => None,
-            })
+            .filter_map(|item| if let Item::Batch(batch) = item { Some(batch) } else { None })
             .collect();
-        self.find_forged_batches(&unverified).is_empty()
+        self.find_forged_batches(&batches).is_empty()
     }
 
     /// Returns the result if the block is a valid child of its parent and states that result.
@@ -230,37 +262,44 @@ impl<S: Store> Replica<S> {
         Ok((executed.ledger.compute_commitment() == header.ledger).then_some(executed))
     }
 
+    /// `lanes` is set if the block has been assembled here.
     pub(crate) fn store_block(
         &mut self,
         proposal: &Arc<Proposal>,
         basis: Option<Basis>,
         executed: ExecutedBlock,
+        lanes: Option<(BlockLanes, Vec<RangeContent>)>,
     ) -> Fallible {
         let (header, statement) = (proposal.header, self.build_leader_statement(proposal));
-        let proposal = match proposal.justification {
+        let (key, byte_count) = (compute_block_key(&header), proposal.payload.compute_encoded_length());
+        let (lanes, contents) = lanes.unzip();
+        let stripped = match proposal.justification {
             Some(_) => {
                 Arc::new(Proposal { justification: None, payload: proposal.payload.clone(), ..**proposal })
             }
             None => Arc::clone(proposal),
         };
+        if self.lanes.is_active() && !self.log.is_replaying {
+            let justification = basis.as_ref().map(Justification::from);
+            let copy = justification.map_or_else(
+                || Arc::clone(&stripped),
+                |justification| {
+                    Arc::new(Proposal { justification: Some(justification), ..Proposal::clone(&stripped) })
+                },
+            );
+            self.feed_observer(&header, Message::Proposal(Arc::clone(&copy)));
+            self.pulls.keep_block(key, copy, contents.unwrap_or_default(), byte_count);
+        }
         let block = Block {
             reference: BlockRef::from_header(&header),
-            byte_count: proposal.payload.compute_encoded_length(),
-            wire_bytes: proposal.compute_wire_bytes(),
-            proposal,
+            byte_count,
+            lanes,
+            proposal: stripped,
             basis,
             executed,
-            received_us: self.now.monotonic_us,
+            received_us: self.pulls.remove_block(key).unwrap_or(self.now.monotonic_us),
             is_logged: self.log.is_replaying,
         };
-        if header.view == self.view.number && !self.is_leader() {
-            for item in &block.proposal.payload.items {
-                if let Item::Batch(batch) = item {
-                    self.mempool.record_proposed_batch(batch);
-                }
-            }
-        }
-        let key = get_block_key(&block.reference);
         let signer = &self.epoch.signer;
         let protected =
             [Some(signer.get_highest()), signer.get_prepared()].into_iter().flatten().map(get_block_key);
@@ -271,9 +310,11 @@ impl<S: Store> Replica<S> {
         self.chain.insert_block(block, protected);
         if header.view == self.view.number {
             self.view.waiting_since_us.get_or_insert(self.now.monotonic_us);
+            self.record_ordered_block(key);
         }
-        (self.due.deferred_retry, self.due.prepare_votes) = (true, true);
-        // Votes may have overtaken the block.
+        self.due.deferred_retry = true;
+        // Votes may have overtaken the block, and other voters may still need this node's.
+        self.cast_prepare_votes()?;
         self.certify_block(key, StatementKind::Prepare)?;
         self.certify_block(key, StatementKind::Commit)
     }

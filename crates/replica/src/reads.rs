@@ -9,7 +9,8 @@ use meridel_types::{
 };
 
 use crate::{
-    MarkedBlock, Replica, RequestId, Store, Work, chain::Block, mempool::WorkId, message::compute_marker_key,
+    MarkedBlock, Replica, RequestId, Store, Work, chain::Block, inline_work::Duty,
+    message::compute_marker_key,
 };
 
 const MAX_WAITING_READ_COUNT: usize = 100_000;
@@ -26,7 +27,7 @@ struct MarkedReads {
 
 #[derive(Debug, Default)]
 pub(crate) struct Reads {
-    /// Emptied by the first poll at which the mempool has room for another marker.
+    /// Emptied by the first poll at which there is room for another marker.
     unmarked: Vec<(RequestId, ReadQuery)>,
     by_marker: HashMap<Hash, MarkedReads>,
     waiting_count: usize,
@@ -48,6 +49,10 @@ impl MarkedBlock {
 }
 
 impl Reads {
+    pub fn has_unmarked_reads(&self) -> bool {
+        !self.unmarked.is_empty()
+    }
+
     pub fn keep_blocks(&mut self, blocks: Vec<MarkedBlock>) {
         self.kept_marker_count += blocks.iter().map(|block| block.read_markers.len()).sum::<usize>();
         self.kept_blocks.extend(blocks);
@@ -87,7 +92,9 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn submit_read_marker(&mut self) {
-        if self.reads.unmarked.is_empty() || !self.mempool.has_capacity_for_marker(self.get_own_source()) {
+        if self.reads.unmarked.is_empty()
+            || !self.inline_work.can_take_marker(self.config.bank, Duty::Own, self.now.monotonic_us)
+        {
             return;
         }
         let reads = std::mem::take(&mut self.reads.unmarked);
@@ -95,11 +102,10 @@ impl<S: Store> Replica<S> {
         let nonces = reads.iter().map(|(_, query)| query.nonce).chain([self.generate_nonce()]);
         let tree: merkle::Tree = nonces.map(|nonce| merkle::hash_leaf(&nonce.0)).collect();
         let marker = tree.compute_root();
-        let work = Work::ReadMarker(marker);
-        self.mempool.insert_work(
-            WorkId::from_work(&work),
-            self.get_own_source(),
-            work,
+        self.inline_work.insert_work(
+            Work::ReadMarker(marker),
+            self.config.bank,
+            Duty::Own,
             self.now.monotonic_us,
         );
         self.reads.waiting_count += reads.len();
@@ -121,7 +127,7 @@ impl<S: Store> Replica<S> {
         };
         let blocks = &blocks[blocks.len() - blocks.iter().rev().take_while(is_authentic).count()..];
         for marker in blocks.iter().flat_map(|block| &block.read_markers) {
-            self.mempool.remove_key(&compute_marker_key(marker));
+            self.inline_work.remove_key(&compute_marker_key(marker));
             self.count_event("synced_read_markers");
         }
         self.answer_reads(blocks, &certificate);

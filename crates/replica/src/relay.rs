@@ -15,13 +15,6 @@ use crate::{
     replica::Disposition, sites::build_groups,
 };
 
-const MAX_VOTERS_WITHOUT_RELAYS: usize = 64;
-/// About what a relay's hop costs. Copies that take longer go through relays.
-const MAX_DIRECT_US: u64 = 5_000;
-/// More go directly only on a link that has shown its rate for long.
-const MAX_UNMEASURED_BYTES: usize = 56 << 10;
-/// Certificates go directly while their copies take at most one part in this many of the link.
-const CERTIFICATE_SHARE: u64 = 6;
 /// Bounds the leader's traffic to 20 times the payload.
 const MAX_RELAY_COUNT: usize = 20;
 /// Each group's traffic is spread over this many of its members, in turn.
@@ -43,14 +36,11 @@ struct Delivery {
     groups: Vec<(BankId, Vec<BankId>)>,
     attempt_count: u32,
     sent_us: u64,
-    /// When a relay first had the message, and how long the votes may take from then on.
-    timer: Option<(u64, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum RelayedKind {
     Block,
-    Offer,
     PrepareCertificate,
 }
 
@@ -60,8 +50,6 @@ pub(crate) struct Relaying {
     deliveries: VecDeque<Delivery>,
     /// Each relay that has been used, with the votes that its deliveries have lost.
     penalties: BTreeMap<BankId, usize>,
-    /// The relay that should have delivered each late block to each silent voter, by height.
-    suspects: BTreeMap<(u64, BankId), BankId>,
     /// The senders of invalid signatures.
     banned_relays: BTreeSet<BankId>,
     /// The blocks and known certificates that this node has passed on, so that a leader cannot have them repeated.
@@ -76,13 +64,6 @@ impl Relaying {
         self.penalties.contains_key(&bank) && !self.banned_relays.contains(&bank)
     }
 
-    /// A voter that asks for a block shows that its relay failed, even if it could not have voted.
-    pub fn blame_relay(&mut self, height: u64, voter: BankId) {
-        if let Some(relay) = self.suspects.remove(&(height, voter)) {
-            *self.penalties.entry(relay).or_default() += FAILED_RELAY_PENALTY;
-        }
-    }
-
     pub fn ban_relay(&mut self, bank: BankId) {
         self.banned_relays.insert(bank);
     }
@@ -93,8 +74,6 @@ impl Relayed {
         match self {
             Self::Proposal(proposal) => Message::Proposal(Arc::clone(proposal)),
             Self::Certificate(certificate) => Message::Certificate(Arc::clone(certificate)),
-            Self::CompactProposal(compact) => Message::CompactProposal(Arc::clone(compact)),
-            Self::BlockOffer(header) => Message::BlockOffer(Arc::clone(header)),
         }
     }
 
@@ -107,77 +86,21 @@ impl Relayed {
             _ => Some(StatementKind::Prepare),
         }
     }
-
-    /// A block may still be on its way, so a repetition only names it.
-    fn to_repetition(&self) -> Self {
-        match self {
-            Self::Certificate(_) => self.clone(),
-            _ => Self::BlockOffer(Arc::new(*self.get_header())),
-        }
-    }
 }
 
 impl<S: Store> Replica<S> {
-    /// Returns true if messages from every node to every node are to be avoided.
-    pub(crate) fn is_large_cluster(&self) -> bool {
-        self.epoch.membership.get_voter_count() > MAX_VOTERS_WITHOUT_RELAYS
-            || self.config.settings.vote_routing == Some(VoteRouting::Relays)
-    }
-
-    /// Returns 0 if relays would not halve the leader's copies.
-    pub(crate) fn get_relay_count(&self) -> usize {
-        let member_count = self.epoch.members.len();
-        let count = member_count.isqrt().min(MAX_RELAY_COUNT);
-        let is_useful = self.is_large_cluster() || member_count > 2 * count + 1;
-        self.config.settings.relay_count.unwrap_or(if is_useful { count } else { 0 })
-    }
-
-    /// Returns the number of copies that the busiest node sends of a block that uses the whole budget.
-    pub(crate) fn count_block_copies(&self) -> usize {
-        let recipient_count = self.epoch.members.len() - 1;
-        let relay_count = self.get_relay_count();
-        recipient_count
-            .checked_div(relay_count)
-            .map_or(recipient_count, |group_size| group_size.saturating_sub(1).max(relay_count))
-    }
-
-    fn has_direct_route(&self) -> bool {
-        !self.is_large_cluster() && self.config.settings.relay_count.is_none()
-    }
-
-    fn can_send_directly(&self, recipient_count: usize, message: &Relayed) -> bool {
-        let byte_count = recipient_count * message.to_message().compute_encoded_length();
-        let limit_us = match message {
-            Relayed::Certificate(_) => self.compute_publication_interval_us() / CERTIFICATE_SHARE,
-            _ => MAX_DIRECT_US,
-        };
-        let is_small =
-            byte_count <= MAX_UNMEASURED_BYTES && self.uplink.estimate_duration_us(byte_count) <= limit_us;
-        self.has_direct_route() && (is_small || self.uplink.can_sustain(byte_count, limit_us))
-    }
-
-    /// Returns true if this node leads now or next, and a faster link than it knows of would spare the relays.
-    pub(crate) fn may_gain_direct_route(&self) -> bool {
-        let block_bytes =
-            self.mempool.get_service().estimate_demand_bytes(2 * self.choose_block_interval_us());
-        let byte_count = block_bytes * self.epoch.members.len();
-        (self.is_leader() || self.epoch.find_leader(self.view.number + 1) == self.config.bank)
-            && self.has_direct_route()
-            && self.get_relay_count() > 0
-            && byte_count > MAX_UNMEASURED_BYTES
-            && !self.uplink.can_sustain(byte_count, MAX_DIRECT_US)
+    fn get_relay_count(&self) -> usize {
+        let is_collector = self.config.settings.vote_routing == Some(VoteRouting::Collector);
+        let count = if is_collector { 0 } else { self.epoch.members.len().isqrt().min(MAX_RELAY_COUNT) };
+        self.config.settings.relay_count.unwrap_or(count)
     }
 
     /// Sends a message of this node as the leader.
     pub(crate) fn disseminate_message(&mut self, mut recipients: Vec<BankId>, message: Relayed) {
         recipients.retain(|bank| self.peers.is_connected(*bank));
         let relay_count = self.get_relay_count();
-        if relay_count == 0
-            || recipients.len() <= relay_count
-            || !self.is_leader()
-            || self.can_send_directly(recipients.len(), &message)
-        {
-            return self.send_relayed(recipients, &message);
+        if relay_count == 0 || recipients.len() <= relay_count || !self.is_leader() {
+            return self.send_message(recipients, message.to_message());
         }
         let members = recipients.iter().map(|bank| (*bank, self.peers.by_bank[bank].site));
         self.attempt_delivery(build_groups(members, relay_count), message, 0);
@@ -188,11 +111,10 @@ impl<S: Store> Replica<S> {
         for mut recipients in groups {
             let relay = self.choose_relay(&recipients, message.get_header().height);
             let Some(relay) = relay.filter(|_| attempt_count < MAX_RELAYED_ATTEMPTS) else {
-                self.send_relayed(recipients, &message);
+                self.send_message(recipients, message.to_message());
                 continue;
             };
             recipients.retain(|bank| *bank != relay);
-            self.view.block_repair.record_offers(&message, &[relay]);
             let relayed = Relay { message: message.clone(), recipients: recipients.clone() };
             self.send_to(relay, Message::Relay(Box::new(relayed)));
             self.view.relaying.penalties.entry(relay).or_default();
@@ -204,7 +126,7 @@ impl<S: Store> Replica<S> {
             && deliveries.len() < MAX_TRACKED_DELIVERIES
         {
             let (attempt_count, sent_us) = (attempt_count + 1, self.now.monotonic_us);
-            deliveries.push_back(Delivery { message, groups: routes, attempt_count, sent_us, timer: None });
+            deliveries.push_back(Delivery { message, groups: routes, attempt_count, sent_us });
         }
     }
 
@@ -220,12 +142,7 @@ impl<S: Store> Replica<S> {
         let slow_us = nearest_us.max(self.peers.round_trip_us) + self.compute_base_timeout_us() / 20;
         let rate_relay = |bank: &BankId| {
             let is_slow = get_round_trip_us(*bank) > Some(slow_us);
-            let is_stalled = self.uplink.is_stalled(*bank, self.now.monotonic_us);
-            (
-                is_stalled,
-                relaying.penalties.get(bank).copied().unwrap_or(0)
-                    + usize::from(is_slow) * SLOW_RELAY_PENALTY,
-            )
+            relaying.penalties.get(bank).copied().unwrap_or(0) + usize::from(is_slow) * SLOW_RELAY_PENALTY
         };
         let best_rating = candidates.clone().map(|bank| rate_relay(&bank)).min()?;
         let best: Vec<_> =
@@ -233,40 +150,27 @@ impl<S: Store> Replica<S> {
         Some(best[(height / BLOCKS_PER_RELAY_TURN) as usize % best.len()])
     }
 
-    /// The timer starts when the bytes have left, and allows the second hop what the first has taken.
-    fn start_delivery_timer(&self, delivery: &Delivery) -> Option<(u64, u64)> {
-        let (now_us, timeout_us) = (self.now.monotonic_us, self.compute_base_timeout_us());
-        let delays = delivery
-            .groups
-            .iter()
-            .filter_map(|(relay, _)| self.uplink.find_arrival_delay_us(*relay, delivery.sent_us, now_us));
-        let delay_us = delays.min().or((now_us >= delivery.sent_us + timeout_us / 2).then_some(0))?;
-        // Both attempts of both phases must fit into one view timeout.
-        Some((now_us, timeout_us / 5 + 2 * delay_us))
-    }
-
     /// Checks the deliveries that are due, and returns when the next one is.
     pub(crate) fn repair_deliveries(&mut self) -> Option<u64> {
         let mut deadlines = Vec::new();
         for _ in 0..self.view.relaying.deliveries.len() {
-            let mut delivery = self.view.relaying.deliveries.pop_front()?;
+            let delivery = self.view.relaying.deliveries.pop_front()?;
             let rank = delivery.message.get_header().get_rank();
             let Some(kind) =
                 delivery.message.get_expected_vote().filter(|_| rank >= self.compute_tally_floor())
             else {
                 continue;
             };
-            delivery.timer = delivery.timer.or_else(|| self.start_delivery_timer(&delivery));
             // While certificates follow each other, a message without one is only queued.
             let certified_us =
                 if self.is_new_certificate(kind, rank) { self.view.relaying.certified_us } else { 0 };
-            let deadline_us = delivery
-                .timer
-                .map(|(start_us, wait_us)| (start_us + wait_us).max(certified_us + wait_us * 2 / 3));
-            if deadline_us.is_some_and(|deadline_us| self.now.monotonic_us >= deadline_us) {
+            // Both attempts of both phases should fit into one view timeout.
+            let wait_us = (self.compute_view_timeout_us() / 5).max(self.pacing.get_prepare_us() * 3 / 2);
+            let deadline_us = (delivery.sent_us + wait_us).max(certified_us + wait_us * 2 / 3);
+            if self.now.monotonic_us >= deadline_us {
                 self.repair_delivery(delivery, rank, kind);
             } else {
-                deadlines.extend(deadline_us);
+                deadlines.push(deadline_us);
                 self.view.relaying.deliveries.push_back(delivery);
             }
         }
@@ -301,16 +205,11 @@ impl<S: Store> Replica<S> {
             if has_failed {
                 self.count_event("failed_relays");
             }
-            if is_late && delivery.attempt_count == 1 {
-                self.view.relaying.suspects.extend(silent.iter().map(|bank| ((rank.height, *bank), relay)));
-            }
             missing.extend((!silent.is_empty()).then_some(silent));
         }
-        let committed_height = self.chain.root.get_rank().height;
-        self.view.relaying.suspects.retain(|(height, _), _| *height > committed_height);
         if is_late {
             self.count_event("repaired_deliveries");
-            self.attempt_delivery(missing, delivery.message.to_repetition(), delivery.attempt_count);
+            self.attempt_delivery(missing, delivery.message, delivery.attempt_count);
         }
     }
 
@@ -319,7 +218,8 @@ impl<S: Store> Replica<S> {
         let header = relay.message.get_header();
         let is_from_leader = sender == self.epoch.find_leader(header.view);
         // No group is twice the average, and a leader must not make this node send more copies.
-        if relay.recipients.len() > 2 * (self.count_block_copies() + 1) {
+        let max_count = 2 * self.epoch.members.len().div_ceil(self.get_relay_count().max(1));
+        if self.has_lanes() || relay.recipients.len() > max_count {
             return Ok(Disposition::Done);
         }
         let is_peer = |bank: &BankId| is_from_leader && self.peers.by_bank.contains_key(bank);
@@ -334,17 +234,10 @@ impl<S: Store> Replica<S> {
         let Some(block) = self.chain.find_block(compute_block_key(header)).filter(|_| is_from_leader) else {
             return Ok(disposition);
         };
-        // A recipient without the large batch cannot verify the rest of the block, and would charge this node.
-        let is_offer = matches!(relay.message, Relayed::BlockOffer(_))
-            || (block.proposal.has_large_batch() && block.wire_bytes > 0);
-        let message = match is_offer {
-            true => Relayed::BlockOffer(Arc::new(*header)),
-            false => Relayed::from_proposal(&block.proposal),
-        };
-        let kind = if is_offer { RelayedKind::Offer } else { RelayedKind::Block };
-        if self.view.relaying.relayed.insert((header.get_rank(), kind)) {
+        let message = Message::Proposal(Arc::clone(&block.proposal));
+        if self.view.relaying.relayed.insert((header.get_rank(), RelayedKind::Block)) {
             self.open_collection(header, StatementKind::Prepare, &recipients);
-            self.send_relayed(recipients, &message);
+            self.send_message(recipients, message);
             self.count_event("relayed_blocks");
         }
         Ok(disposition)

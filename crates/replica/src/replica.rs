@@ -8,26 +8,32 @@ use meridel_types::{BankId, Hash, Nonce, StatementKind, api::Request};
 
 use crate::{
     Fallible, FatalError, Message, Now, Output, Progress, Recovered, ReplicaConfig, RequestId, Store, SyncId,
+    VerificationResult,
     admission::Admission,
+    bulk::Bulk,
+    carrier::Carrier,
     catch_up::CatchUp,
     chain::Chain,
     deferred::Deferred,
     fetcher::Fetcher,
     health::Health,
+    inline_work::InlineWork,
+    lanes::{Cutter, Lanes, Quorums},
     log::LogState,
-    mempool::Mempool,
     monitor::Monitor,
+    outbox::Outbox,
     pacemaker::Pacemaker,
+    pacing::Pacing,
+    packets::Packets,
     page_repair::PageRepair,
     peers::Peers,
+    pulls::Pulls,
     reads::Reads,
     recovery::Recovery,
     requests::Requests,
     serving::Serving,
-    staging::StagedBatches,
     state::{EpochState, ViewState},
     state_sync::StateSync,
-    uplink::Uplink,
 };
 
 /// The resolution of the timers while anything is outstanding. An idle replica wakes only to ping.
@@ -61,8 +67,17 @@ pub struct Replica<S> {
     pub(crate) recovery: Recovery,
     pub(crate) pacemaker: Pacemaker,
     pub(crate) peers: Peers,
-    pub(crate) uplink: Uplink,
-    pub(crate) staged_batches: StagedBatches,
+    pub(crate) outbox: Outbox,
+    pub(crate) carrier: Carrier,
+    pub(crate) lanes: Lanes,
+    pub(crate) cutter: Cutter,
+    pub(crate) pulls: Pulls,
+    pub(crate) inline_work: InlineWork,
+    pub(crate) pacing: Pacing,
+    pub(crate) packets: Packets,
+    pub(crate) bulk: Bulk,
+    /// What the peers have last been told about it.
+    pub(crate) has_taken_lane_data: bool,
     pub(crate) deferred: Deferred,
     pub(crate) catch_up: CatchUp,
     pub(crate) state_sync: StateSync,
@@ -71,7 +86,6 @@ pub struct Replica<S> {
     pub(crate) health: Health,
     pub(crate) serving: Serving,
     pub(crate) admission: Admission,
-    pub(crate) mempool: Mempool,
     pub(crate) requests: Requests,
     pub(crate) reads: Reads,
     pub(crate) monitor: Monitor,
@@ -89,11 +103,20 @@ impl<S: Store> Replica<S> {
         let genesis = BlockRef::from_epoch_start(ledger.get_membership(), ledger.compute_commitment());
         let signer = Signer::new(Arc::clone(ledger.get_membership()), genesis, &config.voting_keys);
         let epoch = EpochState::new(&ledger, signer, config.bank);
+        let quorums = Quorums::from(&*epoch.membership);
+        let lanes = Lanes::new(0, quorums, None, Hash::ZERO);
         let mut replica = Self {
             view: ViewState::new(&epoch, now.monotonic_us),
-            mempool: Mempool::new(config.bank),
-            uplink: Uplink::new(config.random_seed),
-            staged_batches: StagedBatches::default(),
+            outbox: Outbox::new(config.bank),
+            carrier: Carrier::default(),
+            cutter: Cutter::new(&lanes),
+            lanes,
+            pulls: Pulls::new(quorums),
+            inline_work: InlineWork::default(),
+            pacing: Pacing::new(quorums, true),
+            packets: Packets::default(),
+            bulk: Bulk::default(),
+            has_taken_lane_data: false,
             config,
             store,
             now,
@@ -157,7 +180,6 @@ impl<S: Store> Replica<S> {
             let Some(peer) = replica.peers.by_bank.get_mut(&bank) else { return Ok(()) };
             (peer.is_connected, peer.silent_since_us) = (is_connected, None);
             peer.assembler = Default::default();
-            replica.uplink.reset_path(bank);
             replica.due.view_review = true;
             if is_connected {
                 peer.sync_backoff = Default::default();
@@ -165,10 +187,8 @@ impl<S: Store> Replica<S> {
                 replica.send_ping(bank);
                 replica.request_recovery_answers(&[bank]);
                 replica.send_health_report(vec![bank]);
-                if bank == replica.view.leader {
-                    replica.mempool.rewind_queues(false);
-                }
             }
+            replica.handle_data_path_connection(bank, is_connected);
             Ok(())
         });
     }
@@ -177,6 +197,13 @@ impl<S: Store> Replica<S> {
         self.run_step(now, |replica| {
             replica.complete_sync(id);
             replica.cast_commit_votes()
+        });
+    }
+
+    pub fn handle_verified(&mut self, now: Now, result: VerificationResult) {
+        self.run_step(now, |replica| {
+            replica.finish_verification(result);
+            Ok(())
         });
     }
 
@@ -240,18 +267,16 @@ impl<S: Store> Replica<S> {
             Message::Forward { work, is_overdue } => {
                 return Ok(self.handle_forward(sender, work, *is_overdue));
             }
-            &Message::Probe { token } => self.uplink.handle_probe(sender, token),
-            &Message::Acknowledgment { token } => self.handle_acknowledgment(sender, token),
             // `receive_message` reassembles fragments.
-            Message::Fragment(_) | Message::Padding(_) => {}
+            Message::Fragment(_) => {}
             &Message::Site(site) => _ = self.peers.by_bank.entry(sender).and_modify(|peer| peer.site = site),
-            Message::BlockOffer(header) => return Ok(self.handle_block_offer(sender, header)),
-            &Message::BlockRequest { height, hash } => self.handle_block_request(sender, height, hash),
-            &Message::BatchOffer { id, debtor } => self.handle_batch_offer(sender, id, debtor),
-            &Message::BatchRequest { id } => self.handle_batch_request(sender, id),
-            Message::LargeBatch(batch) => self.handle_large_batch(sender, batch),
-            &Message::BatchHeld { id } => self.handle_batch_held(sender, id),
-            Message::CompactProposal(compact) => return self.handle_compact_proposal(sender, compact),
+            Message::Cut(cut) => return self.handle_cut(sender, cut),
+            Message::Status(status) => self.handle_status(sender, status),
+            Message::LaneData(data) => self.handle_lane_data(sender, data),
+            Message::Acknowledgments(acknowledgments) => self.handle_acknowledgments(sender, acknowledgments),
+            Message::Handoff { batches, .. } => return Ok(self.handle_handoff(sender, batches)),
+            Message::PullRequest(request) => self.handle_pull_request(sender, request),
+            Message::PullResponse(response) => self.handle_pull_response(sender, response),
             Message::LeaderStatement(signed) => self.handle_leader_statement(sender, signed),
             Message::Flag(flag) => self.handle_flag(sender, flag),
             &Message::Ping { id, progress } => {
@@ -280,16 +305,18 @@ impl<S: Store> Replica<S> {
     fn run_due_work(&mut self) -> Fallible<u64> {
         self.admit_submissions()?;
         self.submit_read_marker();
+        self.verify_lane_data();
         self.advance_consensus()?;
         if self.now.monotonic_us >= self.next_tick_us {
             self.run_timers()?;
         }
         let monitor_deadline_us = self.check_next_flag()?;
         self.advance_consensus()?;
-        self.advance_staging();
+        self.place_batches();
+        self.adjust_credit();
         let proposal_deadline_us = self.propose_blocks()?;
         self.advance_consensus()?;
-        let forward_deadline_us = self.forward_work();
+        self.forward_inline_work();
         let fetch_deadline_us = self.request_missing_entries()?;
         let repair_deadline_us = self.repair_damaged_pages()?;
         let restore_deadline_us = self.advance_table_restore()?;
@@ -304,19 +331,24 @@ impl<S: Store> Replica<S> {
             fetch_deadline_us,
             repair_deadline_us,
             restore_deadline_us,
-            forward_deadline_us,
             self.publish_remaining_certificates(),
             self.repair_deliveries(),
             self.pull_missing_blocks(),
             self.send_aggregates(),
+            self.send_bulk(),
+            self.send_packets(),
         ];
-        self.uplink.release_messages(self.now.monotonic_us, &mut self.outputs);
-        // Deferred forwards and staged batches arrive after admission has run.
-        if self.admission.has_pending() {
+        // Deferred messages arrive after admission and verification have run.
+        if self.admission.has_pending() || self.lanes.has_unverified_batches() {
             return Ok(self.now.monotonic_us);
         }
         self.throttle_indebted_peers();
-        if self.view.waiting_since_us.is_some() || self.mempool.has_watched_work() || self.uplink.is_busy() {
+        let is_waiting_to_propose = self.is_leader() && self.lanes.has_unordered_batches();
+        if self.view.waiting_since_us.is_some()
+            || self.has_waiting_work()
+            || is_waiting_to_propose
+            || self.reads.has_unmarked_reads()
+        {
             self.schedule_tick();
         }
         Ok(deadlines.into_iter().flatten().fold(self.next_tick_us, u64::min))
@@ -335,17 +367,19 @@ impl<S: Store> Replica<S> {
                 self.review_view()?;
             } else if std::mem::take(&mut self.due.prepare_votes) {
                 self.cast_prepare_votes()?;
-            } else {
+            } else if !self.rebuild_next_block()? {
                 return Ok(());
             }
         }
     }
 
+    pub(crate) fn has_waiting_work(&self) -> bool {
+        self.outbox.get_batch_count() > 0 || self.inline_work.get_count() > 0 || self.lanes.has_own_work()
+    }
+
     fn run_timers(&mut self) -> Fallible {
         self.next_tick_us = self.ping_next_peer();
         self.deferred.drop_expired(self.now.monotonic_us);
-        self.mempool.drop_expired_parked_batches(self.now.monotonic_us);
-        self.refuse_excess_batches();
         self.review_waiting_work()?;
         self.request_sync_if_behind();
         (self.due.view_review, self.due.prepare_votes) = (true, true);
@@ -373,14 +407,9 @@ impl<S: Store> Replica<S> {
         self.view.leader == self.config.bank
     }
 
-    pub(crate) fn send_message(&mut self, mut recipients: Vec<BankId>, message: Message) {
-        match message.get_traffic() {
-            _ if recipients.is_empty() => {}
-            Some(traffic) => {
-                recipients.retain(|bank| self.peers.is_connected(*bank));
-                self.uplink.enqueue_message(traffic, &recipients, &message, self.now.monotonic_us);
-            }
-            None => self.outputs.push(Output::Send { recipients, message }),
+    pub(crate) fn send_message(&mut self, recipients: Vec<BankId>, message: Message) {
+        if !recipients.is_empty() {
+            self.outputs.push(Output::Send { recipients, message });
         }
     }
 

@@ -13,7 +13,6 @@ use meridel_types::{BankId, Verified};
 use crate::{
     EntryRequest, Fallible, Message, Replica, Store, StoredRange, SyncRequest, SyncResponse,
     chain::get_block_key, reads::MAX_AWAITED_MARKER_COUNT, requests::PAGE_BYTES, store::ignore_missing_data,
-    uplink::Traffic,
 };
 
 const PAUSE_PER_RESPONSE_US: u64 = 200;
@@ -22,8 +21,6 @@ const BYTES_PER_US: u64 = 40;
 const READ_TIME_FACTOR: u64 = 5;
 /// A longer read is a stall of the process.
 const MAX_READ_TIME_US: u64 = 200_000;
-/// A member without a vote that takes no bytes for this long holds up no other.
-const MAX_STALL_US: u64 = 1_000_000;
 const RETRY_INTERVAL_US: u64 = 10_000;
 const MAX_HELD_BLOCK_COUNT: usize = 1024;
 const MAX_REPAIR_BYTES: u32 = 64 << 10;
@@ -47,8 +44,8 @@ pub(crate) struct Serving {
     /// the start of the newest.
     finish_tags: BTreeMap<Flow, u64>,
     start_tag: u64,
-    /// The last member without a vote that got a response, and when it last took bytes.
-    served_observer: Option<(BankId, u64)>,
+    /// The last member without a vote that got a response.
+    served_observer: Option<BankId>,
 }
 
 impl Serving {
@@ -87,20 +84,11 @@ impl Serving {
 }
 
 impl<S: Store> Replica<S> {
-    /// Returns true while the link carries the last response to a member without a vote.
-    fn is_observer_served(&mut self) -> bool {
-        let Some((bank, progress_us)) = &mut self.serving.served_observer else { return false };
-        if !self.uplink.is_stalled(*bank, self.now.monotonic_us) {
-            *progress_us = self.now.monotonic_us;
-        }
-        self.uplink.is_carrying_bulk(*bank) && self.now.monotonic_us < *progress_us + MAX_STALL_US
-    }
-
     /// Returns the index and the flow of the next request. A peer gets no response while its last
     /// one waits for the link, so a repeated request repeats no bytes.
-    fn select_request(&mut self) -> Option<(usize, Flow)> {
-        let is_observer_served = self.is_observer_served();
-        let is_queued = |bank| self.uplink.has_queued(Traffic::Sync, bank);
+    fn select_request(&self) -> Option<(usize, Flow)> {
+        let is_queued = |bank| self.bulk.has_queued(bank);
+        let is_observer_served = self.serving.served_observer.is_some_and(is_queued);
         let requests = self.serving.requests.iter().enumerate().filter(|(_, (bank, _))| !is_queued(*bank));
         requests
             .map(|(index, (bank, _))| (index, self.epoch.membership.find_index(*bank).map(|_| *bank)))
@@ -136,9 +124,9 @@ impl<S: Store> Replica<S> {
         self.serving.finish_tags.insert(flow, self.serving.start_tag + cost_us);
         self.serving.next_response_us = now_us + cost_us;
         if flow.is_none() {
-            self.serving.served_observer = Some((bank, now_us));
+            self.serving.served_observer = Some(bank);
         }
-        self.send_to(bank, message);
+        self.bulk.enqueue_message(bank, message);
         Ok((!self.serving.requests.is_empty()).then_some(self.serving.next_response_us))
     }
 

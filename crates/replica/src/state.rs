@@ -12,9 +12,7 @@ use meridel_types::{
 };
 
 use crate::{
-    Vote, aggregation::Aggregation, block_pull::BlockPull, block_repair::BlockRepair,
-    block_window::BlockWindow, chain::BlockKey, forwarding::Forwarding, handover::Grant, overdue::Lateness,
-    publishing::Publishing, relay::Relaying, staging::Staging,
+    Vote, aggregation::Aggregation, chain::BlockKey, handover::Grant, publishing::Publishing, relay::Relaying,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +46,8 @@ pub(crate) struct EpochState {
     pub witnesses: Vec<Witnesses>,
     pub other_voters: Vec<BankId>,
     pub other_observers: Vec<BankId>,
+    /// The height from which a member without a vote next reports to its feeders.
+    pub next_report_height: u64,
 }
 
 impl EpochState {
@@ -69,6 +69,7 @@ impl EpochState {
             proposals: BTreeMap::new(),
             other_voters,
             other_observers,
+            next_report_height: 0,
         }
     }
 
@@ -93,24 +94,21 @@ pub(crate) struct ViewState {
     /// Since when this node has expected a commit in this view.
     pub waiting_since_us: Option<u64>,
     pub first_entry_us: Option<u64>,
-    pub lateness: Lateness,
+    pub needs_handover: bool,
+    pub next_starvation_check_us: u64,
+    pub next_recheck_us: u64,
     pub has_invalid_proposal: bool,
     pub has_commit_timer_expired: bool,
     pub has_work_timer_expired: bool,
     /// The leader's last block, and when it proposed it.
     pub last_proposal: Option<(BlockKey, u64)>,
-    pub block_window: BlockWindow,
     /// The last prepare vote that only the leader has seen.
     pub unpublished_vote: Option<Vote>,
     /// Prepare certificates whose commit vote waits for a sync.
     pub commit_queue: VecDeque<Verified<Certificate>>,
     pub publishing: Publishing,
     pub relaying: Relaying,
-    pub block_pull: BlockPull,
-    pub block_repair: BlockRepair,
-    pub staging: Staging,
     pub aggregation: Aggregation,
-    pub forwarding: Forwarding,
     /// When to repeat this node's timeout and handover request, once they have been sent.
     pub next_timeout_us: Option<u64>,
     pub next_handover_request_us: Option<u64>,
@@ -126,21 +124,18 @@ impl ViewState {
             started_us: now_us,
             waiting_since_us: Some(now_us),
             first_entry_us: None,
-            lateness: Lateness::default(),
+            needs_handover: false,
+            next_starvation_check_us: 0,
+            next_recheck_us: 0,
             has_invalid_proposal: false,
             has_commit_timer_expired: false,
             has_work_timer_expired: false,
             last_proposal: None,
-            block_window: BlockWindow::default(),
             unpublished_vote: None,
             commit_queue: VecDeque::new(),
             publishing: Publishing::default(),
             relaying: Relaying::default(),
-            block_pull: BlockPull::default(),
-            block_repair: BlockRepair::default(),
-            staging: Staging::default(),
             aggregation: Aggregation::default(),
-            forwarding: Forwarding::default(),
             next_timeout_us: None,
             next_handover_request_us: None,
             sent_grant: None,

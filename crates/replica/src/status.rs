@@ -76,8 +76,12 @@ impl<S: Store> Replica<S> {
             commit_wait_ms: self.compute_commit_wait_us(now.monotonic_us).map(|wait_us| wait_us / 1000),
             uncommitted_batch_count: uncommitted_items.filter(|item| matches!(item, Item::Batch(_))).count()
                 as u64,
-            mempool_count: self.mempool.get_count() as u64,
-            mempool_bytes: self.mempool.get_byte_count() as u64,
+            mempool_count: (self.outbox.get_batch_count()
+                + self.carrier.get_batch_count()
+                + self.inline_work.get_count()) as u64,
+            mempool_bytes: (self.outbox.get_byte_count()
+                + self.carrier.get_byte_count()
+                + self.inline_work.get_byte_count()) as u64,
             view_timeout_us: self.compute_view_timeout_us(),
             clock_ms: now.unix_ms,
             peers: peers.collect(),

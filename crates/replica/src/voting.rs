@@ -1,6 +1,6 @@
 //! Casts and collects votes, and adopts certificates.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use meridel_consensus::{Recorded, SignerRefusal, compute_leader};
 use meridel_types::{
@@ -8,7 +8,7 @@ use meridel_types::{
 };
 
 use crate::{
-    Channel, Fallible, Message, Progress, Proposal, Replica, Store, Vote, VoteRouting,
+    Channel, Fallible, Message, Progress, Replica, Store, Vote,
     chain::{BlockKey, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
     log::Record,
     replica::Disposition,
@@ -68,50 +68,38 @@ impl<S: Store> Replica<S> {
         let Some(block) = self.chain.find_block(key) else { return Ok(()) };
         let SignedStatement { statement, signature } = signed;
         let vote = Vote { statement, signature, leader_signature: block.proposal.signature };
-        let is_collector = self.build_collector_filter(&block.proposal, statement.kind);
-        if statement.kind == StatementKind::Prepare
-            && block.proposal.routing != VoteRouting::All
-            && !self.is_leader()
-        {
-            self.view.unpublished_vote = Some(vote);
-        }
-        if statement.kind == StatementKind::Prepare {
-            self.view.block_pull.keep_block(key, block);
-        }
-        let is_relayed = block.proposal.routing == VoteRouting::Relays && !self.is_leader();
-        let return_path = if is_relayed { self.take_return_path(vote) } else { None };
-        let recipients = return_path
-            .unwrap_or_else(|| self.epoch.other_voters.iter().copied().filter(&is_collector).collect());
-        self.send_message(recipients, Message::Vote(Box::new(vote)));
-        if is_collector(&self.config.bank) {
-            self.handle_vote(self.config.bank, &vote)?;
-        }
-        Ok(())
-    }
-
-    /// Selects the voters that get the votes of `kind`. The leader sends the others its certificate.
-    ///
-    /// Only a node with a waiting client gains from commit votes. For a batch that is normally the
-    /// debtor's node; the origin of other work is unknown.
-    pub(crate) fn build_collector_filter(
-        &self,
-        proposal: &Proposal,
-        kind: StatementKind,
-    ) -> impl Fn(&BankId) -> bool + use<S> {
-        let (payload, leader) = (&proposal.payload, self.epoch.find_leader(proposal.header.view));
-        let get_debtor = |item: &Item| if let Item::Batch(batch) = item { Some(batch.debtor) } else { None };
-        let selected: Option<BTreeSet<BankId>> = match proposal.routing {
-            VoteRouting::Collector | VoteRouting::Relays => Some(BTreeSet::new()),
-            VoteRouting::All
-                if kind == StatementKind::Commit
-                    && payload.read_markers.is_empty()
-                    && !payload.items.is_empty() =>
-            {
-                payload.items.iter().map(get_debtor).collect()
+        let message = Message::Vote(Box::new(vote));
+        if !self.has_lanes() {
+            if self.is_leader() {
+                return self.handle_vote(self.config.bank, &vote).map(drop);
             }
-            VoteRouting::All => None,
-        };
-        move |bank| *bank == leader || selected.as_ref().is_none_or(|selected| selected.contains(bank))
+            if statement.kind == StatementKind::Prepare {
+                self.view.unpublished_vote = Some(vote);
+            }
+            let recipients = self.take_return_path(vote).unwrap_or_else(|| vec![self.view.leader]);
+            self.send_message(recipients, message);
+            return Ok(());
+        }
+        let (voters, now_us) = (self.epoch.other_voters.clone(), self.now.monotonic_us);
+        if statement.kind == StatementKind::Prepare {
+            voters.iter().for_each(|bank| self.packets.schedule_packet(*bank, now_us));
+            self.send_message(voters, message);
+        } else {
+            // Only a node with a waiting client gains from an early commit vote. For a batch that is
+            // normally the debtor's node, and the origin of other work is unknown.
+            let payload = &block.proposal.payload;
+            let get_debtor =
+                |item: &Item| if let Item::Batch(batch) = item { Some(batch.debtor) } else { None };
+            let debtors: Option<foldhash::HashSet<_>> = payload.items.iter().map(get_debtor).collect();
+            let debtors = debtors.filter(|debtors| !debtors.is_empty() && payload.read_markers.is_empty());
+            let spacing_us = self.compute_spacing_us();
+            for bank in &voters {
+                let is_awaited = debtors.as_ref().is_none_or(|debtors| debtors.contains(bank));
+                self.packets.schedule_spaced_packet(*bank, if is_awaited { 0 } else { spacing_us });
+            }
+            self.packets.hold_message(voters, message);
+        }
+        self.handle_vote(self.config.bank, &vote).map(drop)
     }
 
     /// Returns the lowest rank for which proposals and votes are kept.
@@ -146,8 +134,10 @@ impl<S: Store> Replica<S> {
                 self.compare_leader_signature(sender, vote);
                 let key = (rank.height, statement.block_hash);
                 let is_missing = self.chain.find_block(key).is_none();
-                if is_missing && statement.kind == StatementKind::Prepare {
-                    self.record_vote_on_missing_block(sender, &statement);
+                let is_pullable =
+                    self.lanes.is_active() && rank.view == self.view.number && rank.height > root_height;
+                if is_missing && is_pullable && statement.kind == StatementKind::Prepare {
+                    self.pulls.record_vote(key, sender, self.now.monotonic_us);
                 }
                 if is_quorum && is_missing {
                     self.record_claim(
@@ -193,8 +183,8 @@ impl<S: Store> Replica<S> {
                 Err(senders) => self.reject_votes(senders),
             }
         };
-        if self.epoch.find_leader(proposal.header.view) == self.config.bank {
-            self.publish_certificate(&proposal, &certificate);
+        if !self.has_lanes() && self.epoch.find_leader(proposal.header.view) == self.config.bank {
+            self.publish_certificate(&certificate);
         } else {
             self.flush_collection(proposal.header.get_rank(), kind);
         }
@@ -246,11 +236,13 @@ impl<S: Store> Replica<S> {
             return self.commit_block(certificate);
         }
         if let Some(block) = self.chain.find_block(compute_block_key(&certificate.header)) {
-            self.add_to_counter("prepare_wait_us", self.now.monotonic_us - block.received_us);
+            let wait_us = self.now.monotonic_us - block.received_us;
+            self.pacing.record_prepared_block(wait_us, block.byte_count);
+            self.pacing.adjust_credit(0, &self.get_timing());
+            self.add_to_counter("prepare_wait_us", wait_us);
             self.count_event("prepare_certificates");
         }
         self.view.relaying.certified_us = self.now.monotonic_us;
-        self.adjust_block_window(&certificate.header);
         self.raise_highest(&certificate)?;
         if certificate.header.view == self.view.number && self.epoch.signer.check_can_vote().is_ok() {
             self.view.commit_queue.push_back(certificate);
@@ -259,6 +251,18 @@ impl<S: Store> Replica<S> {
             self.flush_log()?;
         }
         Ok(())
+    }
+
+    /// Lets the credit fall while a certificate is late.
+    pub(crate) fn adjust_credit(&mut self) {
+        let certified = self.epoch.signer.get_highest().get_rank();
+        let is_unprepared = |rank: Rank| rank > certified && rank.view == self.view.number;
+        let oldest = self.chain.get_blocks().find(|block| is_unprepared(block.reference.get_rank()));
+        if let Some(since_us) =
+            oldest.map(|block| block.received_us).or(self.pulls.find_oldest_cut_us(self.view.number))
+        {
+            self.pacing.adjust_credit(self.now.monotonic_us - since_us, &self.get_timing());
+        }
     }
 
     /// Logs and keeps a certificate on a held block, if it is the highest.

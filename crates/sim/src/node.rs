@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use meridel_replica::{
     FatalError, Interceptor, Message, Now, Output, Replica, ReplicaConfig, RequestId, Routed, Settings,
-    SyncId,
+    SyncId, VerificationJob,
 };
 use meridel_types::{BankId, api::Request};
 use rand::RngExt;
@@ -42,6 +42,8 @@ pub(crate) enum Input {
         record_count: usize,
     },
     CheckpointWritten,
+    /// It runs on the node's one processor, in a later turn.
+    Verify(VerificationJob),
     Request {
         id: RequestId,
         request: Request,
@@ -339,6 +341,9 @@ impl Cluster {
                 self.nodes[node].store.0.borrow_mut().disk.complete_sync(record_count);
                 self.call_replica(node, |replica, now| replica.handle_synced(now, id));
             }
+            Input::Verify(job) => {
+                self.call_replica(node, |replica, now| replica.handle_verified(now, job.run()))
+            }
             Input::CheckpointWritten => self.nodes[node].store.0.borrow_mut().disk.complete_checkpoint(),
             Input::Request { id, request } => {
                 self.call_replica(node, |replica, now| replica.handle_request(now, id, request))
@@ -505,6 +510,10 @@ impl Cluster {
             }
             Output::Throttle { bank, channel, duration_us } => {
                 self.throttle_peer(node, bank, channel, duration_us)
+            }
+            Output::Verify(job) => {
+                let time_us = self.get_turn_time_us(node) + self.draw_delay(self.config.max_poll_delay_us);
+                self.schedule_input(time_us, node, Input::Verify(job));
             }
             Output::Members(members) => {
                 let mut is_member = vec![false; self.config.get_bank_count()];

@@ -104,7 +104,18 @@ pub fn describe_message(message: &Message) -> String {
         }
         Message::RecoveryAnswer(answer) => format!("RecoveryAnswer {}", describe_progress(&answer.progress)),
         Message::Fragment(fragment) => format!("Fragment {} is_last={}", fragment.offset, fragment.is_last),
-        Message::LargeBatch(batch) => format!("LargeBatch {}/{}", batch.debtor, batch.batch_id),
+        Message::Cut(cut) => format!("Cut {:?} {:?}", cut.proposal.header.get_rank(), cut.ranges),
+        Message::LaneData(data) => format!(
+            "LaneData {:?} {}+{} {}",
+            data.class,
+            data.start,
+            data.bytes.len(),
+            data.prefix_hash.is_some()
+        ),
+        Message::Handoff { batches, .. } => format!("Handoff of {}", batches.len()),
+        Message::PullResponse(response) => {
+            format!("PullResponse {} of {}", response.height, response.ranges.len())
+        }
         message => format!("{:.200}", format!("{message:?}")),
     }
 }

@@ -27,11 +27,11 @@ const PACKET_OVERHEAD_BYTES: u64 = 100;
 /// A link is scheduled this far ahead, like an adapter's ring, so that fast links need few events.
 const LOOKAHEAD_US: u64 = 100;
 /// For each channel, the limit of the node's send queue.
-const SEND_QUEUE_BYTES: [u64; 2] = [256 << 10, 8 << 20];
+const SEND_QUEUE_BYTES: [u64; 2] = [4 << 20, 8 << 20];
 /// The receive window: what can leave the sender before the recipient reads.
 const SOCKET_BUFFER_BYTES: u64 = 1 << 20;
 /// For each channel, what a turn reads from one peer, and from all peers.
-const READ_QUANTUM_BYTES: [u64; 2] = [16 << 10, 128 << 10];
+const READ_QUANTUM_BYTES: [u64; 2] = [64 << 10, 128 << 10];
 const READ_ROUND_BYTES: u64 = 512 << 10;
 /// A node resumes reading a throttled connection at its next tick.
 const TICK_US: u64 = 125 * MILLISECOND_US;

@@ -374,19 +374,16 @@ impl MessageKind {
             Message::RecoveryRequest { .. } => Self::RecoveryRequest,
             Message::RecoveryAnswer(_) => Self::RecoveryAnswer,
             Message::HandoverGrant { .. } => Self::HandoverGrant,
-            Message::Probe { .. } => Self::Probe,
-            Message::Acknowledgment { .. } => Self::Acknowledgment,
             Message::Fragment(_) => Self::Fragment,
             Message::Site(_) => Self::Site,
-            Message::BlockOffer(_) => Self::BlockOffer,
-            Message::BlockRequest { .. } => Self::BlockRequest,
-            Message::BatchOffer { .. } => Self::BatchOffer,
-            Message::BatchRequest { .. } => Self::BatchRequest,
-            Message::LargeBatch(_) => Self::LargeBatch,
-            Message::BatchHeld { .. } => Self::BatchHeld,
-            Message::CompactProposal(_) => Self::CompactProposal,
+            Message::Cut(_) => Self::Proposal,
+            Message::Status(_)
+            | Message::LaneData(_)
+            | Message::Acknowledgments(_)
+            | Message::Handoff { .. }
+            | Message::PullRequest(_)
+            | Message::PullResponse(_) => Self::Probe,
             Message::LeaderStatement(_) => Self::LeaderStatement,
-            Message::Padding(_) => Self::Padding,
             Message::RepairRequest(_) => Self::RepairRequest,
             Message::RepairResponse { .. } => Self::RepairResponse,
             Message::HealthReport { .. } => Self::HealthReport,

@@ -182,34 +182,18 @@ impl Synthesizer {
                 through_view: get_view(view_offset),
                 requester: get_voter(requester_index),
             },
-            Template::Probe => Message::Probe { token: self.context.random.random() },
-            Template::Padding { bytes } => Message::Padding(vec![0; bytes as usize]),
+            Template::Probe
+            | Template::Padding { .. }
+            | Template::BlockOffer { .. }
+            | Template::BlockRequest
+            | Template::BatchOffer { .. }
+            | Template::BatchAnswer { .. } => return None,
             Template::Fragment => Message::Fragment(Arc::new(Fragment {
                 offset: 0,
                 is_last: false,
                 bytes: vec![0; FRAGMENT_BYTES],
             })),
             Template::Site { voter_index } => Message::Site(Some(get_voter(voter_index))),
-            Template::BlockOffer { height_offset } => {
-                let header = observer.newest_proposal.as_ref()?.header;
-                let height = header.height.saturating_add_signed(height_offset.into());
-                Message::BlockOffer(Arc::new(Header { height, ..header }))
-            }
-            Template::BlockRequest => {
-                let header = observer.newest_proposal.as_ref()?.header;
-                Message::BlockRequest { height: header.height, hash: header.compute_hash() }
-            }
-            Template::BatchOffer { debtor_index } => {
-                Message::BatchOffer { id: self.context.generate_hash(), debtor: get_voter(debtor_index) }
-            }
-            Template::BatchAnswer { is_held } => {
-                let &Message::BatchOffer { id, .. } =
-                    observer.newest_messages.get(&MessageKind::BatchOffer)?
-                else {
-                    return None;
-                };
-                if is_held { Message::BatchHeld { id } } else { Message::BatchRequest { id } }
-            }
             Template::LeaderStatement => {
                 let Header { view, height, .. } = observer.newest_proposal.as_ref()?.header;
                 let statement = build_statement(view, height, StatementKind::Proposal, chain_id);

@@ -114,7 +114,7 @@ impl Checker {
     pub(crate) fn observe_blocks(&mut self, message: &Message) {
         match message {
             Message::Proposal(proposal) => _ = self.record_proposal(proposal),
-            Message::CompactProposal(compact) => _ = self.record_proposal(&compact.proposal),
+            Message::Cut(cut) => _ = self.record_proposal(&cut.proposal),
             Message::Relay(relay) => self.observe_blocks(&relay.message.to_message()),
             Message::SyncResponse(response) => {
                 response.proposals.iter().for_each(|proposal| _ = self.record_proposal(proposal));
@@ -145,8 +145,8 @@ impl Checker {
     ) -> Result<Option<Trigger>, Violation> {
         match message {
             Message::Proposal(proposal) => return self.observe_proposal(bank_index, proposal).map(Some),
-            Message::CompactProposal(compact) => {
-                return self.observe_proposal(bank_index, &compact.proposal).map(Some);
+            Message::Cut(cut) => {
+                return self.observe_proposal(bank_index, &cut.proposal).map(Some);
             }
             Message::Relay(relay) => return self.observe_message(bank_index, &relay.message.to_message()),
             Message::Vote(vote) => return self.observe_vote(bank_index, &vote.statement),

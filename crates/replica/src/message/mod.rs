@@ -1,5 +1,8 @@
 //! The messages between nodes. The transport authenticates the sender; nothing else is trusted.
 
+mod lanes;
+mod varint;
+
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,12 +13,14 @@ use meridel_types::{
     api::MemberState, merkle::Frontier,
 };
 
-use crate::{EncodedEntries, StoredRange, uplink::Traffic};
+pub use lanes::*;
+
+use crate::{EncodedEntries, StoredRange};
 
 /// The version of this encoding. Peers exchange it when they connect.
-pub const PEER_PROTOCOL_VERSION: u8 = 2;
+pub const PEER_PROTOCOL_VERSION: u8 = 3;
 
-/// Messages of different channels travel on different connections, so votes never wait for bulk.
+/// Messages of different channels travel on different connections, so votes and lanes never wait for bulk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Channel {
     Control,
@@ -26,23 +31,23 @@ impl Channel {
     /// Returns the limit for one encoded message.
     pub fn get_max_message_bytes(self) -> usize {
         match self {
-            Self::Control => 1 << 20,
+            Self::Control => 2 << 20,
             Self::Payload => 16 << 20,
         }
     }
 }
 
-/// Where the votes on a block go. It changes no voting rule.
+/// Selects the data path. It changes no voting rule.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize, serde::Deserialize,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum VoteRouting {
-    /// To the leader, which sends certificates: the fewest messages.
+    /// No lanes: the leader sends blocks and certificates itself, and collects the votes.
     Collector,
-    /// To every voter: two one-way delays fewer.
+    /// Lanes, and votes to every voter.
     All,
-    /// To the relay that delivered the leader's message, which combines them: the least work for the leader.
+    /// No lanes: blocks go through relays, which combine the votes for the leader.
     Relays,
 }
 
@@ -59,18 +64,10 @@ pub struct Proposal {
     pub header: Header,
     /// The leader's signature on the header's `Proposal` statement.
     pub signature: VoteSignature,
+    /// Part of the log's format. Nothing signs it, so each node follows its own setting instead.
     pub routing: VoteRouting,
     pub justification: Option<Justification>,
     pub payload: Payload,
-}
-
-/// A proposal without its large batch, which the leader has sent ahead.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CompactProposal {
-    pub proposal: Proposal,
-    /// The batch's index among the block's items.
-    pub index: u32,
-    pub batch_id: Hash,
 }
 
 /// A part of the encoding of a large message.
@@ -85,8 +82,6 @@ pub struct Fragment {
 pub enum Relayed {
     Proposal(Arc<Proposal>),
     Certificate(Arc<Certificate>),
-    CompactProposal(Arc<CompactProposal>),
-    BlockOffer(Arc<Header>),
 }
 
 impl Relayed {
@@ -94,8 +89,6 @@ impl Relayed {
         match self {
             Self::Proposal(proposal) => &proposal.header,
             Self::Certificate(certificate) => &certificate.header,
-            Self::CompactProposal(compact) => &compact.proposal.header,
-            Self::BlockOffer(header) => header,
         }
     }
 }
@@ -140,7 +133,7 @@ pub struct Progress {
     pub ledger_size: u64,
 }
 
-/// Something that waits for a block.
+/// Something that travels inside a proposal.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Work {
     Item(Item),
@@ -226,7 +219,7 @@ pub struct RecoveryAnswer {
     pub timeout_witness: Option<Arc<TimeoutCertificate>>,
 }
 
-/// Clones are cheap, except for `Forward`.
+/// Clones are cheap, except for `Forward` and `Handoff`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     Proposal(Arc<Proposal>),
@@ -243,7 +236,7 @@ pub enum Message {
         epoch: u64,
         fence: u64,
     },
-    /// Work for the leader, or work that the receiver should watch and forward: overdue or relayed work.
+    /// Inline work for the leader, or overdue work that the receiver should watch and forward.
     Forward {
         work: Vec<Work>,
         is_overdue: bool,
@@ -278,37 +271,20 @@ pub enum Message {
         through_view: u64,
         requester: BankId,
     },
-    /// Follows payload on its channel, so that the acknowledgment shows that the payload has arrived.
-    Probe {
-        token: u64,
-    },
-    Acknowledgment {
-        token: u64,
-    },
     Fragment(Arc<Fragment>),
-    /// Lets the sender measure its link.
-    Padding(Vec<u8>),
     /// The lowest bank near the sender.
     Site(Option<BankId>),
-    /// The sender holds this block, and sends it on request.
-    BlockOffer(Arc<Header>),
-    BlockRequest {
-        height: u64,
-        hash: Hash,
+    Cut(Arc<Cut>),
+    Status(Box<Status>),
+    LaneData(Arc<LaneData>),
+    Acknowledgments(Arc<Acknowledgments>),
+    /// Batches for the receiver's lane or, without lanes, for its blocks.
+    Handoff {
+        epoch: u64,
+        batches: Vec<SignedBatch>,
     },
-    /// The sender holds this large batch, and sends it on request.
-    BatchOffer {
-        id: Hash,
-        debtor: BankId,
-    },
-    BatchRequest {
-        id: Hash,
-    },
-    LargeBatch(SignedBatch),
-    BatchHeld {
-        id: Hash,
-    },
-    CompactProposal(Arc<CompactProposal>),
+    PullRequest(Box<PullRequest>),
+    PullResponse(Arc<PullResponse>),
     /// A proposal that the sender has held and that may conflict with the committed one.
     LeaderStatement(Box<SignedStatement>),
     /// Asks for the bytes of damaged pages.
@@ -336,11 +312,13 @@ impl Message {
             Self::ViewOpener(timeouts) => Some(timeouts.epoch),
             Self::Timeout(timeout) => Some(timeout.statement.epoch),
             Self::Complaint { epoch, .. }
+            | Self::Handoff { epoch, .. }
             | Self::HandoverRequest { epoch, .. }
             | Self::HandoverGrant { epoch, .. } => Some(*epoch),
             Self::Relay(relay) => Some(relay.message.get_header().epoch),
-            Self::CompactProposal(compact) => Some(compact.proposal.header.epoch),
-            Self::BlockOffer(header) => Some(header.epoch),
+            Self::Cut(cut) => Some(cut.proposal.header.epoch),
+            Self::LaneData(data) => Some(data.epoch),
+            Self::Acknowledgments(acknowledgments) => Some(acknowledgments.epoch),
             _ => None,
         }
     }
@@ -348,29 +326,18 @@ impl Message {
     pub fn get_channel(&self) -> Channel {
         match self {
             Self::Relay(relay) => relay.message.to_message().get_channel(),
+            Self::Handoff { batches, .. }
+                if batches.iter().any(|batch| SizeClass::from_batch(batch) == SizeClass::Large) =>
+            {
+                Channel::Payload
+            }
             Self::Proposal(_)
-            | Self::CompactProposal(_)
-            | Self::Forward { .. }
-            | Self::LargeBatch(_)
+            | Self::PullResponse(_)
             | Self::SyncResponse(_)
             | Self::EntryResponse(_)
             | Self::RepairResponse { .. }
-            | Self::Fragment(_)
-            | Self::Padding(_)
-            | Self::Probe { .. } => Channel::Payload,
+            | Self::Fragment(_) => Channel::Payload,
             _ => Channel::Control,
-        }
-    }
-
-    /// Returns the class in which the message waits for the send budget, unless it goes at once.
-    pub(crate) fn get_traffic(&self) -> Option<Traffic> {
-        match self {
-            _ if self.get_channel() == Channel::Control => None,
-            Self::Proposal(proposal) if proposal.has_large_batch() => Some(Traffic::Background),
-            Self::Proposal(_) | Self::CompactProposal(_) | Self::Relay(_) => Some(Traffic::Block),
-            Self::Forward { .. } => Some(Traffic::Work),
-            Self::LargeBatch(_) => Some(Traffic::Background),
-            _ => Some(Traffic::Sync),
         }
     }
 

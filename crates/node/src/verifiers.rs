@@ -1,0 +1,41 @@
+//! The threads that decode and verify lane data, so that the node's thread only orders it.
+
+use std::{
+    io,
+    sync::{Arc, Mutex, mpsc::channel},
+    thread,
+};
+
+use meridel_replica::{VerificationJob, VerificationResult};
+use tokio::sync::mpsc;
+
+/// More would only compete with the node's thread for memory bandwidth.
+const MAX_THREAD_COUNT: usize = 6;
+
+/// Each lane has one job at most, which bounds both channels. The threads end when this is dropped.
+pub(crate) struct Verifiers {
+    jobs: std::sync::mpsc::Sender<VerificationJob>,
+    pub results: mpsc::UnboundedReceiver<VerificationResult>,
+}
+
+impl Verifiers {
+    pub fn start() -> io::Result<Self> {
+        let ((jobs, job_receiver), (result_sender, results)) = (channel(), mpsc::unbounded_channel());
+        let job_receiver = Arc::new(Mutex::new(job_receiver));
+        let core_count = thread::available_parallelism()?.get();
+        for _ in 0..(core_count / 2).clamp(1, MAX_THREAD_COUNT) {
+            let (job_receiver, result_sender) = (Arc::clone(&job_receiver), result_sender.clone());
+            let receive_job = move || job_receiver.lock().ok()?.recv().ok();
+            thread::Builder::new().name("verifier".into()).spawn(move || {
+                std::iter::from_fn(receive_job)
+                    .try_for_each(|job: VerificationJob| result_sender.send(job.run()))
+            })?;
+        }
+        Ok(Self { jobs, results })
+    }
+
+    pub fn submit_job(&self, job: VerificationJob) {
+        // The threads outlive `jobs`, and a panic ends the process.
+        _ = self.jobs.send(job);
+    }
+}

@@ -1,0 +1,71 @@
+//! Paces the responses to peers that catch up, so that they take only what lanes and votes leave of the link.
+//!
+//! The pace follows the median queueing delay to the voters. No recipient reports anything.
+
+use meridel_types::BankId;
+
+use crate::{Message, fair_queue::FairQueue, fragments::split_message, timing::Timing, window::Window};
+
+/// Half the target of the lanes, so that bulk yields to them.
+const TARGET_QUEUE_US: u64 = 6_000;
+/// The median is about this old when it is read.
+const MIN_FEEDBACK_US: u64 = 20_000;
+const MIN_BYTES_PER_S: u64 = 200_000;
+const INITIAL_BYTES_PER_S: u64 = 4_000_000;
+const MAX_BYTES_PER_S: u64 = 100_000_000;
+/// What may leave at once after a pause, so that a late poll loses no time.
+const BURST_US: u64 = 4_000;
+
+#[derive(Debug)]
+pub(crate) struct Bulk {
+    queue: FairQueue<BankId, (BankId, Message)>,
+    bytes_per_s: Window,
+    next_send_us: u64,
+}
+
+impl Default for Bulk {
+    fn default() -> Self {
+        let bytes_per_s = Window::new(MIN_BYTES_PER_S, INITIAL_BYTES_PER_S, MAX_BYTES_PER_S);
+        Self { queue: FairQueue::default(), bytes_per_s, next_send_us: 0 }
+    }
+}
+
+impl Bulk {
+    pub fn has_queued(&self, bank: BankId) -> bool {
+        self.queue.find_first(bank).is_some()
+    }
+
+    /// `recipient` must have nothing queued.
+    pub fn enqueue_message(&mut self, recipient: BankId, message: Message) {
+        for part in split_message(message) {
+            let byte_count = part.compute_encoded_length();
+            self.queue.push_back(recipient, (recipient, part), byte_count, 1);
+        }
+    }
+
+    /// A new connection carries none of the old one's bytes.
+    pub fn drop_messages(&mut self, bank: BankId) {
+        while self.queue.discard_first(bank).is_some() {}
+    }
+
+    pub fn take_due_message(&mut self, timing: &Timing) -> Option<(BankId, Message)> {
+        let now_us = timing.now_us;
+        if self.queue.is_empty() {
+            return None;
+        }
+        let feedback_us = timing.round_trip_us.max(MIN_FEEDBACK_US);
+        self.bytes_per_s.adjust(now_us, feedback_us, timing.outbound_queue_us, TARGET_QUEUE_US);
+        if now_us < self.next_send_us {
+            self.bytes_per_s.mark_limiting();
+            return None;
+        }
+        let (recipient, message) = self.queue.pop_next()?;
+        let duration_us = message.compute_encoded_length() as u64 * 1_000_000 / self.bytes_per_s.get_size();
+        self.next_send_us = self.next_send_us.max(now_us.saturating_sub(BURST_US)) + duration_us;
+        Some((recipient, message))
+    }
+
+    pub fn find_deadline_us(&self) -> Option<u64> {
+        (!self.queue.is_empty()).then_some(self.next_send_us)
+    }
+}

@@ -1,0 +1,90 @@
+//! Decodes, hashes and verifies lane data. A job needs nothing of the replica, so any thread can run it.
+
+use meridel_ledger::Ledger;
+use meridel_types::{Hash, SignatureCheck, SignedBatch, find_invalid_signatures};
+
+use super::lane::extend_hash;
+use crate::{LaneId, SizeClass};
+
+/// Consecutive batches of one lane.
+#[derive(Clone, Debug)]
+pub(super) struct Slice<T> {
+    pub lane: LaneId,
+    pub generation: u32,
+    pub content: T,
+}
+
+#[derive(Clone, Debug)]
+pub struct VerificationJob {
+    pub(super) ledger: Ledger,
+    /// The lane's hash before each slice, and its bytes.
+    pub(super) slices: Vec<Slice<(Hash, Vec<u8>)>>,
+}
+
+#[derive(Debug)]
+pub struct VerificationResult {
+    pub(super) epoch: u64,
+    /// The batches up to the first invalid one, each with the lane's hash after it.
+    pub(super) slices: Vec<Slice<Vec<(SignedBatch, Hash)>>>,
+}
+
+/// Returns the ascending indexes of the batches that their debtor's payment key did not sign.
+pub(crate) fn find_forged_batches<'a>(
+    ledger: &Ledger,
+    batches: impl Iterator<Item = (&'a SignedBatch, Hash)>,
+) -> Vec<usize> {
+    let (mut checks, mut checked_indexes, mut forged) = (Vec::new(), Vec::new(), Vec::new());
+    for (index, (batch, digest)) in batches.enumerate() {
+        let Some(key) = ledger.find_payment_key(batch.debtor) else {
+            forged.push(index);
+            continue;
+        };
+        checks.push(SignatureCheck { key, digest, signature: batch.get_signature() });
+        checked_indexes.push(index);
+    }
+    forged.extend(find_invalid_signatures(&checks).into_iter().map(|index| checked_indexes[index]));
+    forged.sort_unstable();
+    forged
+}
+
+impl VerificationJob {
+    pub fn count_bytes(&self) -> usize {
+        self.slices.iter().map(|slice| slice.content.1.len()).sum()
+    }
+
+    fn decode_batches(&self, class: SizeClass, mut bytes: &[u8]) -> Vec<(SignedBatch, Hash)> {
+        std::iter::from_fn(|| borsh::BorshDeserialize::deserialize(&mut bytes).ok())
+            .take_while(|batch| {
+                SizeClass::from_batch(batch) == class && self.ledger.validate_batch(batch).is_ok()
+            })
+            .map(|batch: SignedBatch| {
+                let digest = batch.compute_signing_digest();
+                (batch, digest)
+            })
+            .collect()
+    }
+
+    pub fn run(self) -> VerificationResult {
+        let decoded = Vec::from_iter(
+            self.slices.iter().map(|slice| self.decode_batches(slice.lane.class, &slice.content.1)),
+        );
+        let forged = find_forged_batches(
+            &self.ledger,
+            decoded.iter().flatten().map(|(batch, digest)| (batch, *digest)),
+        );
+        let (mut slices, mut first_index) = (Vec::new(), 0);
+        for (Slice { lane, generation, content: (mut hash, _) }, mut batches) in
+            std::iter::zip(self.slices, decoded)
+        {
+            let forged_index = forged.iter().find_map(|index| index.checked_sub(first_index));
+            first_index += batches.len();
+            batches.truncate(forged_index.unwrap_or(usize::MAX));
+            for (batch, digest) in &mut batches {
+                hash = extend_hash(&hash, digest, batch);
+                *digest = hash;
+            }
+            slices.push(Slice { lane, generation, content: batches });
+        }
+        VerificationResult { epoch: self.ledger.get_membership().get_epoch(), slices }
+    }
+}

@@ -1,0 +1,129 @@
+//! What the origin of batches knows about each lane that could carry them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use meridel_types::BankId;
+
+use crate::{LaneStatus, SizeClass, carrier::MIN_SHARE_BYTES, peers::Backoff};
+
+/// An older grant gives way to the least one, because an idle carrier sends no status.
+const MAX_GRANT_AGE_US: u64 = 200_000;
+const MIN_AVOIDANCE_US: u64 = 1_000_000;
+const MAX_AVOIDANCE_US: u64 = 64_000_000;
+/// How much shorter than the own lane a near one, and a far one, must be to get a batch.
+const NEAR_HANDICAP_BYTES: u64 = 10 << 10;
+const FAR_HANDICAP_BYTES: u64 = 25 << 10;
+const SATURATED_HANDICAP_BYTES: u64 = 1 << 20;
+/// Large batches take the other connection, so a status does not show that they have arrived.
+const MAX_OPEN_LARGE_BYTES: u64 = 64 << 10;
+
+/// A lane that can take batches now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Route {
+    pub carrier: BankId,
+    /// The lane with the lowest is chosen.
+    pub cost_bytes: u64,
+    /// One batch may exceed it.
+    pub grant_bytes: u64,
+}
+
+#[derive(Debug, Default)]
+struct CarrierState {
+    /// The newest status, and when it arrived.
+    status: Option<([LaneStatus; 2], u64)>,
+    /// The times and the sizes of the small handoffs that this status does not cover.
+    in_flight: VecDeque<(u64, u64)>,
+    in_flight_bytes: u64,
+    /// The bytes placed there that have not been through a commit, by class.
+    open_bytes: [u64; 2],
+    avoidance: Backoff,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Carriers(BTreeMap<BankId, CarrierState>);
+
+impl CarrierState {
+    fn drop_handoffs_before(&mut self, time_us: u64) {
+        while let Some((_, byte_count)) = self.in_flight.pop_front_if(|(sent_us, _)| *sent_us < time_us) {
+            self.in_flight_bytes -= byte_count;
+        }
+    }
+}
+
+impl Carriers {
+    pub fn record_status(&mut self, bank: BankId, lanes: [LaneStatus; 2], echo_us: u64, now_us: u64) {
+        let state = self.0.entry(bank).or_default();
+        state.status = Some((lanes, now_us));
+        state.drop_handoffs_before(echo_us);
+    }
+
+    pub fn record_placement(&mut self, bank: BankId, class: SizeClass, byte_count: u64, now_us: u64) {
+        let state = self.0.entry(bank).or_default();
+        state.open_bytes[class as usize] += byte_count;
+        state.drop_handoffs_before(now_us.saturating_sub(MAX_GRANT_AGE_US));
+        if class == SizeClass::Small {
+            state.in_flight.push_back((now_us, byte_count));
+            state.in_flight_bytes += byte_count;
+        }
+    }
+
+    pub fn record_removal(&mut self, bank: BankId, class: SizeClass, byte_count: u64) {
+        self.0.entry(bank).or_default().open_bytes[class as usize] -= byte_count;
+    }
+
+    pub fn get_open_bytes(&self, bank: BankId, class: SizeClass) -> u64 {
+        self.0.get(&bank).map_or(0, |state| state.open_bytes[class as usize])
+    }
+
+    pub fn is_avoided(&self, bank: BankId, now_us: u64) -> bool {
+        self.0.get(&bank).is_some_and(|state| now_us < state.avoidance.until_us)
+    }
+
+    pub fn avoid_carrier(&mut self, bank: BankId, now_us: u64) {
+        if !self.is_avoided(bank, now_us) {
+            self.0.entry(bank).or_default().avoidance.extend(now_us, MIN_AVOIDANCE_US, MAX_AVOIDANCE_US);
+        }
+    }
+
+    pub fn build_own_route(
+        &self,
+        bank: BankId,
+        class: SizeClass,
+        grant_bytes: u64,
+        is_saturated: bool,
+    ) -> Route {
+        let cost_bytes =
+            self.get_open_bytes(bank, class) + u64::from(is_saturated) * SATURATED_HANDICAP_BYTES;
+        Route { carrier: bank, cost_bytes, grant_bytes }
+    }
+
+    /// `lane_bytes` are the uncommitted bytes that this node holds of the lane.
+    pub fn build_route(
+        &mut self,
+        bank: BankId,
+        class: SizeClass,
+        lane_bytes: u64,
+        is_near: bool,
+        now_us: u64,
+    ) -> Route {
+        let state = self.0.entry(bank).or_default();
+        state.drop_handoffs_before(now_us.saturating_sub(MAX_GRANT_AGE_US));
+        let status = state.status.filter(|(_, time_us)| now_us < time_us + MAX_GRANT_AGE_US);
+        let idle = LaneStatus { handoff_bytes: MIN_SHARE_BYTES, ..LaneStatus::default() };
+        let LaneStatus { handoff_bytes, is_saturated, .. } =
+            status.map_or(idle, |(lanes, _)| lanes[class as usize]);
+        let open_bytes = state.open_bytes[class as usize];
+        let (grant_bytes, pending_bytes) = match class {
+            SizeClass::Small => (handoff_bytes.saturating_sub(state.in_flight_bytes), state.in_flight_bytes),
+            SizeClass::Large => (handoff_bytes.min(MAX_OPEN_LARGE_BYTES.saturating_sub(open_bytes)), 0),
+        };
+        let handicap_bytes = if is_near { NEAR_HANDICAP_BYTES } else { FAR_HANDICAP_BYTES }
+            + u64::from(is_saturated) * SATURATED_HANDICAP_BYTES;
+        // A carrier that drops its handoffs has a short lane, but they stay open.
+        Route {
+            carrier: bank,
+            cost_bytes: open_bytes.max(lane_bytes + pending_bytes) + handicap_bytes,
+            grant_bytes,
+        }
+    }
+}

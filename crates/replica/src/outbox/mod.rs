@@ -1,0 +1,431 @@
+//! The batches of this node's clients, from their verification to their commit or refusal.
+//!
+//! A backlog waits here, where it can still be refused. A batch that a lane loses or delays is placed again.
+
+mod carriers;
+mod entries;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+
+use carriers::Carriers;
+pub(crate) use carriers::Route;
+pub(crate) use entries::EntryId;
+use entries::{Debtor, Entries, Entry, State};
+use meridel_ledger::Wait;
+use meridel_types::{BankId, Error, ErrorCode, Hash, SignedBatch};
+
+use crate::{LaneStatus, SizeClass, fair_queue::FairQueue, timing::Timing, window::Window};
+
+/// By class: what the own bank may have open, and what any other may.
+const MAX_OWN_BYTES: [usize; 2] = [16 << 20, 6 << 20];
+const MAX_OTHER_BYTES: [usize; 2] = [1 << 20, 1 << 20];
+/// By class: a debtor's new batches are refused once its oldest has waited this long for a lane.
+const MAX_ADMISSION_WAIT_US: [u64; 2] = [250_000, 1_000_000];
+/// One that has never left this node is itself refused after this many times as long.
+const MAX_WAIT_FACTOR: u64 = 3;
+/// Those waits count only while batches commit, so a view change refuses nothing.
+const MAX_COMMIT_GAP_US: u64 = 100_000;
+/// A placement is late once one that is this much younger, beyond the usual latency, has committed.
+const OVERTAKING_MARGIN_US: u64 = 40_000;
+/// Without such evidence it gets this many view timeouts, for each started multiple of these bytes.
+const TIMEOUT_COUNT: u64 = 2;
+const BYTES_PER_TIMEOUT: u64 = 64 << 10;
+const MAX_DOUBLING_COUNT: u32 = 4;
+/// Without lanes: the least, the first and the most bytes that the leader holds of this node.
+const LEADER_WINDOW_BYTES: (u64, u64, u64) = (2 << 10, 64 << 10, 1 << 20);
+
+/// The state of one size class.
+#[derive(Debug, Default)]
+struct ClassState {
+    /// Both may name entries that have left the state since.
+    backlog: FairQueue<BankId, EntryId>,
+    placements: VecDeque<(u64, EntryId)>,
+    /// The time of the newest placement that has been through a commit.
+    resolved_placement_us: u64,
+    smoothed_latency_us: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Outbox {
+    own_bank: BankId,
+    entries: Entries,
+    classes: [ClassState; 2],
+    carriers: Carriers,
+    leader_window: Window,
+    /// Advances only while batches commit.
+    clock_us: u64,
+    last_commit_us: u64,
+    timers_started_us: u64,
+}
+
+pub(crate) fn build_overload_error() -> Error {
+    ErrorCode::Overloaded.with("the queue for this request is full; repeat it later or through another node")
+}
+
+impl Outbox {
+    pub fn new(own_bank: BankId) -> Self {
+        let (entries, classes, carriers) = Default::default();
+        let (min_bytes, initial_bytes, max_bytes) = LEADER_WINDOW_BYTES;
+        let leader_window = Window::new(min_bytes, initial_bytes, max_bytes);
+        Self {
+            own_bank,
+            entries,
+            classes,
+            carriers,
+            leader_window,
+            clock_us: 0,
+            last_commit_us: 0,
+            timers_started_us: 0,
+        }
+    }
+
+    pub fn get_batch_count(&self) -> usize {
+        self.entries.get_count()
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.entries.get_debtors().values().flat_map(|debtor| debtor.byte_counts).sum()
+    }
+
+    pub fn has_backlog(&self, class: SizeClass) -> bool {
+        !self.classes[class as usize].backlog.is_empty()
+    }
+
+    pub fn contains_content(&self, content_hash: Hash) -> bool {
+        self.entries.find_content(content_hash).is_some()
+    }
+
+    pub fn find_batch(&self, id: &EntryId) -> Option<&SignedBatch> {
+        self.entries.find_entry(id).map(|entry| &entry.batch)
+    }
+
+    /// Returns the time since which the longest-waiting debtor has had small batches, and no commit.
+    pub fn find_unserved_since_us(&self) -> Option<u64> {
+        let debtors = self.entries.get_debtors().values();
+        debtors
+            .filter(|debtor| debtor.active_count > 0 && debtor.byte_counts[0] > 0)
+            .map(|debtor| debtor.unserved_since_us)
+            .min()
+    }
+
+    fn find_queue_wait_us(&self, class: SizeClass, debtor: BankId) -> Option<(u64, &Entry)> {
+        let entry = self.entries.find_entry(self.classes[class as usize].backlog.find_first(debtor)?)?;
+        let State::Queued { clock_us } = entry.state else { return None };
+        Some((self.clock_us - clock_us, entry))
+    }
+
+    /// A limit may be exceeded by one batch, so that the largest fits.
+    pub fn has_capacity(&self, batch: &SignedBatch) -> bool {
+        let (class, debtor) = (SizeClass::from_batch(batch), batch.debtor);
+        let max_bytes = if debtor == self.own_bank { MAX_OWN_BYTES } else { MAX_OTHER_BYTES }[class as usize];
+        self.entries
+            .get_debtors()
+            .get(&debtor)
+            .is_none_or(|debtor| debtor.byte_counts[class as usize] < max_bytes)
+            && self
+                .find_queue_wait_us(class, debtor)
+                .is_none_or(|(wait_us, _)| wait_us < MAX_ADMISSION_WAIT_US[class as usize])
+    }
+
+    /// `batch` must be verified. `lacks_predecessor` is true if the ledger has not committed that.
+    pub fn insert_batch(&mut self, id: EntryId, batch: SignedBatch, lacks_predecessor: bool, now_us: u64) {
+        if self.entries.find_entry(&id).is_none() {
+            let predecessor = batch.get_predecessor_key().filter(|_| lacks_predecessor);
+            self.entries.insert_entry(id, batch, now_us);
+            if predecessor.is_none_or(|key| self.entries.count_id_entries(&key).1 > 0) {
+                self.queue_chains(vec![id], now_us);
+            }
+        }
+    }
+
+    /// `None` removes the entry.
+    fn set_state(&mut self, id: EntryId, state: Option<State>, now_us: u64) -> Option<SignedBatch> {
+        let (batch, previous) = self.entries.set_state(id, state, now_us)?;
+        let (class, byte_count) = (SizeClass::from_batch(&batch), batch.get_encoded_length());
+        if let State::Placed { carrier, .. } = previous {
+            self.carriers.record_removal(carrier, class, byte_count as u64);
+        }
+        let ClassState { backlog, placements, .. } = &mut self.classes[class as usize];
+        match state {
+            Some(State::Queued { .. }) if previous.is_active() => {
+                backlog.push_front(batch.debtor, id, byte_count)
+            }
+            Some(State::Queued { .. }) => backlog.push_back(batch.debtor, id, byte_count, 1),
+            Some(State::Placed { carrier, placed_us }) => {
+                self.entries.count_attempt(id);
+                placements.push_back((placed_us, id));
+                self.carriers.record_placement(carrier, class, byte_count as u64, placed_us);
+            }
+            Some(State::Blocked { .. }) | None => {}
+        }
+        Some(batch)
+    }
+
+    /// Queues blocked entries, and behind each one the chain that waits for it.
+    fn queue_chains(&mut self, mut ids: Vec<EntryId>, now_us: u64) {
+        while let Some(id) = ids.pop() {
+            if let Some(batch) = self.set_state(id, Some(State::Queued { clock_us: self.clock_us }), now_us) {
+                ids.extend(self.entries.list_successors(batch.get_id_key()));
+            }
+        }
+    }
+
+    pub fn remove_entry(&mut self, id: EntryId, now_us: u64) {
+        self.set_state(id, None, now_us);
+    }
+
+    /// Puts a placed entry at the front of the backlog.
+    pub fn repeat_entry(&mut self, id: EntryId, now_us: u64) {
+        if self.entries.find_entry(&id).is_some_and(|entry| matches!(entry.state, State::Placed { .. })) {
+            self.set_state(id, Some(State::Queued { clock_us: self.clock_us }), now_us);
+        }
+    }
+
+    /// Takes back a placed entry until its predecessor commits. Usually it then commits in the same block.
+    pub fn block_entry(&mut self, id: EntryId, now_us: u64) {
+        self.set_state(id, Some(State::Blocked { since_us: now_us }), now_us);
+    }
+
+    /// Notes that a placement of `id` has been through a committed block. Returns false if it has none.
+    pub fn record_resolution(&mut self, id: EntryId, now_us: u64) -> bool {
+        let Some(Entry { batch, state: State::Placed { placed_us, .. }, attempt_count, .. }) =
+            self.entries.find_entry(&id)
+        else {
+            return false;
+        };
+        // After a repetition, nothing says which placement it was.
+        if *attempt_count == 1 {
+            let class = &mut self.classes[SizeClass::from_batch(batch) as usize];
+            let latency_us = now_us - self.timers_started_us.max(*placed_us);
+            class.resolved_placement_us = class.resolved_placement_us.max(*placed_us);
+            class.smoothed_latency_us = (15 * class.smoothed_latency_us + latency_us) / 16;
+        }
+        true
+    }
+
+    /// Removes the entries of committed batches, and queues those that waited for them.
+    pub fn record_commit<'a>(&mut self, batches: impl Iterator<Item = &'a SignedBatch> + Clone, now_us: u64) {
+        self.clock_us += MAX_COMMIT_GAP_US.min(now_us - std::mem::replace(&mut self.last_commit_us, now_us));
+        for batch in batches.clone() {
+            while self.entries.record_service(batch.debtor, now_us)
+                && let Some(id) = self.entries.find_content(batch.get_content_hash())
+            {
+                self.record_resolution(id, now_us);
+                self.remove_entry(id, now_us);
+            }
+        }
+        if !self.entries.get_blocked().is_empty() {
+            let successors =
+                batches.flat_map(|batch| self.entries.list_successors(batch.get_id_key())).collect();
+            self.queue_chains(successors, now_us);
+        }
+    }
+
+    pub fn record_status(&mut self, carrier: BankId, lanes: [LaneStatus; 2], echo_us: u64, now_us: u64) {
+        self.carriers.record_status(carrier, lanes, echo_us, now_us);
+    }
+
+    /// Returns the route through the own lane.
+    pub fn build_own_route(&self, class: SizeClass, grant_bytes: u64, is_saturated: bool) -> Route {
+        self.carriers.build_own_route(self.own_bank, class, grant_bytes, is_saturated)
+    }
+
+    /// Returns the route through another voter's lane, of which this node holds `lane_bytes`.
+    pub fn build_route(
+        &mut self,
+        carrier: BankId,
+        class: SizeClass,
+        lane_bytes: u64,
+        is_near: bool,
+        now_us: u64,
+    ) -> Route {
+        self.carriers.build_route(carrier, class, lane_bytes, is_near, now_us)
+    }
+
+    /// Returns the only route of an epoch without lanes.
+    pub fn build_leader_route(&mut self, leader: BankId, class: SizeClass, timing: &Timing) -> Route {
+        let grant_bytes =
+            self.leader_window.get_size().saturating_sub(self.carriers.get_open_bytes(leader, class));
+        if class == SizeClass::Small {
+            if 2 * grant_bytes < self.leader_window.get_size() {
+                self.leader_window.mark_limiting();
+            }
+            let latency_us = self.classes[class as usize].smoothed_latency_us;
+            self.leader_window.adjust(timing.now_us, latency_us, latency_us, timing.timeout_us);
+        }
+        Route { carrier: leader, cost_bytes: 0, grant_bytes }
+    }
+
+    /// Gives each batch of the backlog the cheapest of `routes`, while they have grants.
+    pub fn place_batches(
+        &mut self,
+        class: SizeClass,
+        mut routes: Vec<Route>,
+        now_us: u64,
+    ) -> Vec<(BankId, SignedBatch)> {
+        if routes.iter().any(|route| !self.carriers.is_avoided(route.carrier, now_us)) {
+            routes.retain(|route| !self.carriers.is_avoided(route.carrier, now_us));
+        }
+        let mut placed = Vec::new();
+        while let Some(route) =
+            routes.iter_mut().filter(|route| route.grant_bytes > 0).min_by_key(|route| route.cost_bytes)
+            && let Some(id) = self.classes[class as usize].backlog.pop_next()
+        {
+            if self.entries.find_entry(&id).is_some_and(|entry| matches!(entry.state, State::Queued { .. }))
+                && let Some(batch) = self.set_state(
+                    id,
+                    Some(State::Placed { carrier: route.carrier, placed_us: now_us }),
+                    now_us,
+                )
+            {
+                route.cost_bytes += batch.get_encoded_length() as u64;
+                route.grant_bytes = route.grant_bytes.saturating_sub(batch.get_encoded_length() as u64);
+                placed.push((route.carrier, batch));
+            }
+        }
+        placed
+    }
+
+    /// Returns the entry of a placement, with its carrier, if that is still the current one.
+    fn find_placed(&self, (time_us, id): &(u64, EntryId)) -> Option<(&Entry, BankId)> {
+        let entry = self.entries.find_entry(id)?;
+        let State::Placed { carrier, placed_us } = entry.state else { return None };
+        (placed_us == *time_us).then_some((entry, carrier))
+    }
+
+    /// Repeats, in their order, the placements whose carrier `is_lost`.
+    pub fn repeat_placements(&mut self, is_lost: impl Fn(BankId) -> bool, now_us: u64) {
+        let placements = self.classes.iter().flat_map(|class| class.placements.iter().rev());
+        let lost = placements
+            .filter(|placement| self.find_placed(placement).is_some_and(|(_, carrier)| is_lost(carrier)));
+        for (_, id) in Vec::from_iter(lost.copied()) {
+            self.repeat_entry(id, now_us);
+        }
+    }
+
+    /// Nothing is late for a wait that a view change or a halt explains.
+    pub fn restart_timers(&mut self, now_us: u64) {
+        self.timers_started_us = now_us;
+    }
+
+    /// Returns the age of the oldest small placement.
+    pub fn measure_wait_us(&self, now_us: u64) -> Option<u64> {
+        let (placed_us, _) =
+            self.classes[0].placements.iter().find(|placement| self.find_placed(placement).is_some())?;
+        Some(now_us - self.timers_started_us.max(*placed_us))
+    }
+
+    /// Returns the late placements, the newest first, and avoids their carriers. The caller repeats or removes each.
+    pub fn collect_late_entries(&mut self, timeout_us: u64, now_us: u64) -> Vec<EntryId> {
+        let mut late = Vec::new();
+        for class in SizeClass::ALL {
+            while self.classes[class as usize]
+                .placements
+                .front()
+                .is_some_and(|first| self.find_placed(first).is_none())
+            {
+                self.classes[class as usize].placements.pop_front();
+            }
+            let ClassState { placements, resolved_placement_us, smoothed_latency_us, .. } =
+                &self.classes[class as usize];
+            let margin_us = smoothed_latency_us + OVERTAKING_MARGIN_US;
+            let min_wait_us = (TIMEOUT_COUNT * timeout_us).max(3 * smoothed_latency_us);
+            for placement in placements {
+                let since_us = placement.0.max(self.timers_started_us);
+                let is_overtaken = class == SizeClass::Small && *resolved_placement_us > since_us + margin_us;
+                if !is_overtaken && now_us < since_us + min_wait_us {
+                    break;
+                }
+                let Some((entry, carrier)) = self.find_placed(placement) else { continue };
+                let size_factor = 1 + entry.batch.get_encoded_length() as u64 / BYTES_PER_TIMEOUT;
+                let wait_us = min_wait_us.max(TIMEOUT_COUNT * timeout_us * size_factor)
+                    << (entry.attempt_count - 1).min(MAX_DOUBLING_COUNT);
+                late.extend((is_overtaken || now_us >= since_us + wait_us).then_some((placement.1, carrier)));
+            }
+        }
+        late.iter().for_each(|(_, carrier)| self.carriers.avoid_carrier(*carrier, now_us));
+        late.into_iter().rev().map(|(id, _)| id).collect()
+    }
+
+    /// Removes what cannot commit soon, each with its answer: batches that no lane has taken in time,
+    /// those whose predecessor is nowhere after `timeout_us`, and the chains that wait for either.
+    pub fn take_refusals(&mut self, timeout_us: u64, now_us: u64) -> Vec<(EntryId, Error)> {
+        let mut refusals = Vec::new();
+        for class in SizeClass::ALL {
+            let max_wait_us = MAX_WAIT_FACTOR * MAX_ADMISSION_WAIT_US[class as usize];
+            for debtor in self.classes[class as usize].backlog.list_keys() {
+                while self
+                    .find_queue_wait_us(class, debtor)
+                    .is_none_or(|(wait_us, entry)| wait_us >= max_wait_us && entry.attempt_count == 0)
+                {
+                    let is_queued = self.find_queue_wait_us(class, debtor).is_some();
+                    let Some(id) = self.classes[class as usize].backlog.discard_first(debtor) else { break };
+                    refusals.extend(is_queued.then(|| (id, build_overload_error())));
+                }
+            }
+        }
+        for &(key, id) in self.entries.get_blocked() {
+            let Some(Entry { batch, state: State::Blocked { since_us }, .. }) = self.entries.find_entry(&id)
+            else {
+                continue;
+            };
+            // Entries that only wait for each other are a cycle.
+            let is_orphan = || {
+                self.entries.count_id_entries(&key).0 == 0
+                    || self.entries.get_debtors()[&batch.debtor].active_count == 0
+            };
+            if now_us >= self.timers_started_us.max(*since_us) + timeout_us && is_orphan() {
+                refusals.push((id, Wait::Predecessor(key).to_error()));
+            }
+        }
+        let mut index = 0;
+        while let Some(&(id, _)) = refusals.get(index) {
+            if let Some(key) = self.set_state(id, None, now_us).map(|batch| batch.get_id_key()) {
+                refusals.extend(
+                    self.entries.list_successors(key).map(|id| (id, Wait::Predecessor(key).to_error())),
+                );
+            }
+            index += 1;
+        }
+        refusals
+    }
+
+    /// Returns the oldest small batch of the own bank, and of one other, if the debtor has had no commit for `timeout_us`.
+    pub fn find_starved_entries(&self, timeout_us: u64, now_us: u64) -> Vec<EntryId> {
+        let is_starved = |debtor: &Debtor| {
+            debtor.active_count > 0
+                && now_us >= debtor.unserved_since_us.max(self.timers_started_us) + timeout_us
+        };
+        let starved = self
+            .entries
+            .get_debtors()
+            .iter()
+            .filter(|(_, debtor)| is_starved(debtor) && debtor.byte_counts[0] > 0);
+        let (own, others): (Vec<_>, Vec<_>) = starved.partition(|(bank, _)| **bank == self.own_bank);
+        let other = others.into_iter().min_by_key(|(_, debtor)| debtor.unserved_since_us);
+        let find_oldest = |(bank, _): (&BankId, _)| {
+            let entries = self.entries.list_entries().filter(|(_, Entry { batch, state, .. })| {
+                batch.debtor == *bank && SizeClass::from_batch(batch) == SizeClass::Small && state.is_active()
+            });
+            entries.min_by_key(|(_, entry)| entry.sequence).map(|(id, _)| *id)
+        };
+        own.into_iter().chain(other).filter_map(find_oldest).collect()
+    }
+
+    /// Runs before an entry leaves this node other than by a placement.
+    pub fn record_sharing(&mut self, id: EntryId) {
+        if self.entries.find_entry(&id).is_some_and(|entry| entry.attempt_count == 0) {
+            self.entries.count_attempt(id);
+        }
+    }
+
+    pub fn list_debtor_entries(&self, debtor: BankId) -> Vec<EntryId> {
+        self.entries
+            .list_entries()
+            .filter(|(_, entry)| entry.batch.debtor == debtor)
+            .map(|(id, _)| *id)
+            .collect()
+    }
+}

@@ -1,0 +1,125 @@
+//! The leader's credit and block interval. Every voter follows them from the time that blocks take to be
+//! prepared, which shows any bottleneck that a quorum shares. So a new leader starts with current values.
+
+use crate::{
+    Settings,
+    lanes::{MIN_CREDIT_BYTES, Quorums},
+    timing::Timing,
+    window::Window,
+};
+
+/// The credit stops growing when a prepare certificate takes this much longer than a round trip.
+const TARGET_QUEUE_US: u64 = 40_000;
+/// From this round trip on, waiting for each certificate costs more than overlapping blocks does.
+pub(crate) const WIDE_AREA_ROUND_TRIP_US: u64 = 8_000;
+/// A block costs each node time in proportion to the voters. See journal/routing.md.
+pub(crate) const INTERVAL_PER_VOTER_US: u64 = 150;
+/// A commit vote then shares the packet of a later prepare vote.
+const BLOCKS_PER_PREPARE_TIME: u64 = 3;
+const WIDE_AREA_DEPTH: u64 = 12;
+/// Overlapping small blocks on a local network costs more than it gains. Large ones overlap sending and executing.
+const LARGE_BLOCK_BYTES: usize = 96 << 10;
+const LARGE_BLOCK_DEPTH: u64 = 3;
+/// With more voters, a relay needs most of a block's time, so consecutive blocks overlap on different relays.
+const VOTERS_PER_OVERLAPPING_BLOCK: u64 = 400;
+/// Without lanes, the credit is that of a whole block.
+const MIN_BLOCK_BYTES: u64 = 16 << 10;
+const INITIAL_BLOCK_BYTES: u64 = 128 << 10;
+const MAX_BLOCK_BYTES: u64 = 4 << 20;
+
+#[derive(Debug)]
+pub(crate) struct Pacing {
+    voter_count: u64,
+    has_lanes: bool,
+    credit: Window,
+    /// The credit in the leader's newest cut.
+    granted_bytes: u64,
+    last_prepare_us: u64,
+    smoothed_prepare_us: u64,
+    last_block_bytes: usize,
+}
+
+impl Pacing {
+    pub fn new(quorums: Quorums, has_lanes: bool) -> Self {
+        let max_bytes = quorums.compute_max_credit_bytes();
+        let credit = match has_lanes {
+            true => Window::new(MIN_CREDIT_BYTES, max_bytes / 4, max_bytes),
+            false => Window::new(MIN_BLOCK_BYTES, INITIAL_BLOCK_BYTES, MAX_BLOCK_BYTES),
+        };
+        Self {
+            voter_count: quorums.voter_count as u64,
+            has_lanes,
+            granted_bytes: credit.get_size(),
+            credit,
+            last_prepare_us: 0,
+            smoothed_prepare_us: 0,
+            last_block_bytes: 0,
+        }
+    }
+
+    /// Keeps what has been measured, which a change of one voter does not outdate.
+    pub fn enter_epoch(&mut self, quorums: Quorums, has_lanes: bool) {
+        if has_lanes != self.has_lanes {
+            *self = Self::new(quorums, has_lanes);
+        }
+        self.voter_count = quorums.voter_count as u64;
+    }
+
+    pub fn get_credit_bytes(&self) -> u64 {
+        self.credit.get_size()
+    }
+
+    pub fn get_granted_bytes(&self) -> u64 {
+        self.granted_bytes
+    }
+
+    pub fn record_grant(&mut self, credit_bytes: u32) {
+        self.granted_bytes = credit_bytes.into();
+    }
+
+    pub fn get_prepare_us(&self) -> u64 {
+        self.smoothed_prepare_us
+    }
+
+    pub fn record_prepared_block(&mut self, wait_us: u64, byte_count: usize) {
+        (self.last_prepare_us, self.last_block_bytes) = (wait_us, byte_count);
+        self.smoothed_prepare_us = (7 * self.smoothed_prepare_us + wait_us) / 8;
+    }
+
+    /// Runs while a block of the current view has waited `unprepared_us` for its certificate.
+    pub fn adjust_credit(&mut self, unprepared_us: u64, timing: &Timing) {
+        let wait_us = unprepared_us.max(self.last_prepare_us);
+        if self.has_lanes {
+            self.credit.mark_limiting();
+            let queue_us = wait_us.saturating_sub(timing.round_trip_us);
+            self.credit.adjust(timing.now_us, timing.round_trip_us, queue_us, TARGET_QUEUE_US);
+        } else {
+            if 2 * self.last_block_bytes as u64 >= self.credit.get_size() {
+                self.credit.mark_limiting();
+            }
+            self.credit.adjust(timing.now_us, wait_us, wait_us, timing.timeout_us / 2);
+        }
+    }
+
+    /// Returns the least time between two blocks.
+    pub fn choose_interval_us(&self, settings: &Settings, timing: &Timing) -> u64 {
+        let mut interval_us = INTERVAL_PER_VOTER_US * self.voter_count;
+        if self.has_lanes && timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US {
+            // Bursts lengthen the prepare time, so only a queue on the link may lengthen the interval much.
+            let max_us = timing.inbound_queue_us.max(timing.round_trip_us / 2);
+            let prepare_us = self.smoothed_prepare_us.max(timing.round_trip_us);
+            interval_us = interval_us.max(max_us.min(prepare_us / BLOCKS_PER_PREPARE_TIME));
+        }
+        settings.block_interval_us.unwrap_or(interval_us)
+    }
+
+    /// Returns how many blocks may lack their prepare certificate.
+    pub fn choose_depth(&self, settings: &Settings, timing: &Timing) -> u64 {
+        let depth = match self.has_lanes {
+            true if timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US => WIDE_AREA_DEPTH,
+            _ if self.last_block_bytes >= LARGE_BLOCK_BYTES => LARGE_BLOCK_DEPTH,
+            _ => 1 + self.voter_count / VOTERS_PER_OVERLAPPING_BLOCK,
+        };
+        settings.window.unwrap_or(depth).max(1)
+    }
+}

@@ -1,0 +1,79 @@
+//! The controller behind every budget: a size that grows while a queueing delay is under its target,
+//! and shrinks otherwise. It never estimates a rate.
+
+/// The largest change in one step, in thousandths.
+const GAIN_PERMILLE: i64 = 100;
+/// Two steps in a round trip overshoot by a fifth at most before the delay shows them.
+const STEPS_PER_ROUND_TRIP: u64 = 2;
+const MIN_STEP_US: u64 = 3_000;
+/// A window that limits nothing returns to its initial size by one part in this many at each step.
+const DECAY_DIVISOR: u64 = 200;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Window {
+    size: u64,
+    min: u64,
+    initial: u64,
+    max: u64,
+    next_step_us: u64,
+    is_limiting: bool,
+}
+
+impl Window {
+    pub fn new(min: u64, initial: u64, max: u64) -> Self {
+        assert!(min <= initial && initial <= max, "the sizes {min}, {initial} and {max} do not ascend");
+        Self { size: initial, min, initial, max, next_step_us: 0, is_limiting: false }
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.size
+    }
+
+    /// Allows the next step to grow the window.
+    pub fn mark_limiting(&mut self) {
+        self.is_limiting = true;
+    }
+
+    pub fn adjust(&mut self, now_us: u64, round_trip_us: u64, delay_us: u64, target_us: u64) {
+        if now_us < self.next_step_us {
+            return;
+        }
+        self.next_step_us = now_us + MIN_STEP_US.max(round_trip_us / STEPS_PER_ROUND_TRIP);
+        let error_permille = 1000 - (1000 * delay_us.min(2 * target_us) / target_us.max(1)) as i64;
+        if std::mem::take(&mut self.is_limiting) || error_permille < 0 {
+            let change = self.size as i64 * GAIN_PERMILLE * error_permille / 1_000_000;
+            self.size = self.size.saturating_add_signed(change).clamp(self.min, self.max);
+        } else if self.size > self.initial {
+            self.size -= self.size / DECAY_DIVISOR;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_size_follows_the_delay_within_its_limits() {
+        // The delay against a target of 10 ms, whether the window limits, the steps, and the expected size.
+        for (delay_us, is_limiting, step_count, expected) in [
+            (0, true, 1, 11_000),
+            (5_000, true, 1, 10_500),
+            (0, false, 1, 10_000),
+            (10_000, true, 1, 10_000),
+            (15_000, false, 1, 9_500),
+            (u64::MAX, true, 1, 9_000),
+            (0, true, 100, 50_000),
+            (20_000, true, 100, 2_000),
+        ] {
+            let mut window = Window::new(2_000, 10_000, 50_000);
+            for index in 0..2 * step_count {
+                if is_limiting {
+                    window.mark_limiting();
+                }
+                window.adjust(index * 10_000, 40_000, delay_us, 10_000);
+            }
+            assert_eq!(window.get_size(), expected, "{delay_us} {is_limiting} {step_count}");
+        }
+    }
+}
