@@ -89,10 +89,10 @@ fn a_relay_whose_group_is_a_quorum_passes_on_the_votes() -> TestResult {
     (config.settings.vote_routing, config.settings.relay_count) = (Some(VoteRouting::Relays), Some(1));
     let mut cluster = Cluster::new(config, 1);
     cluster.start_and_settle()?;
-    let count = count_messages(&mut cluster, |envelope| matches!(envelope.message, Message::BlockOffer(_)));
+    let count = count_messages(&mut cluster, |envelope| matches!(envelope.message, Message::PullRequest(_)));
     for index in 0..5 {
         cluster.commit_batch(index, "batch")?;
     }
-    assert_eq!(count.get(), 0, "the leader has repeated a block");
+    assert_eq!(count.get(), 0, "a voter has pulled a block");
     Ok(())
 }

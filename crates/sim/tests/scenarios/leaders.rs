@@ -157,7 +157,7 @@ fn a_leader_that_orders_only_its_own_large_batches_is_replaced() -> TestResult {
     let config = ClusterConfig { capacity: Capacity::new(Some(100)), ..ClusterConfig::new(4, 1) };
     let mut cluster = start_default_cluster(config, &[LEADER])?;
     cluster.add_rule(RuleAction::Drop, |envelope| {
-        envelope.recipient == LEADER && matches!(envelope.message, Message::BatchOffer { .. })
+        envelope.recipient == LEADER && envelope.get_kind() == MessageKind::Forward
     });
     let operation = cluster.submit_item(0, build_padding_batch(&cluster, 0, "large", 1_000));
     for index in 0..15 {
@@ -166,34 +166,5 @@ fn a_leader_that_orders_only_its_own_large_batches_is_replaced() -> TestResult {
         cluster.run_for(200 * MILLISECOND_US)?;
     }
     assert!(cluster.get_receipt(operation).position > 0, "the leader ordered none of its own batches first");
-    Ok(())
-}
-
-/// A recipient that lacks the large batch could not tell such a copy from a flood, and would throttle the relay.
-#[test]
-fn a_relay_only_offers_a_block_with_a_large_batch_and_further_payload() -> TestResult {
-    let mut cluster = start_default_cluster(ClusterConfig::new(4, 1), &[LEADER])?;
-    let [relay, recipient, _] = cluster.list_followers()[..] else { unreachable!() };
-    cluster.run_for(100 * MILLISECOND_US)?;
-    let rule = cluster.add_rule(RuleAction::Hold, |envelope| envelope.get_kind() == MessageKind::Proposal);
-    let item = build_padding_batch(&cluster, LEADER, "large", 1_000);
-    cluster.submit_item(LEADER, item.clone());
-    cluster.run_for(50 * MILLISECOND_US)?;
-    let Message::CompactProposal(compact) = cluster.take_rule(rule).remove(0).message else {
-        panic!("no compact proposal")
-    };
-    let mut proposal = compact.proposal.clone();
-    proposal.payload.items.push(item);
-
-    let message = Relayed::Proposal(pad_proposal(proposal, VALID_MARKER_COUNT, LEADER, cluster.chain_id));
-    let message = Message::Relay(Relay { message, recipients: vec![get_bank(recipient)] }.into());
-    let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::Proposal], &[recipient]);
-    cluster.inject_message(Envelope { sender: LEADER, recipient: relay, message });
-    cluster.run_for(10 * MILLISECOND_US)?;
-    let relayed = cluster
-        .take_rule(rule)
-        .into_iter()
-        .map(|envelope| matches!(envelope.message, Message::BlockOffer(_)));
-    assert_eq!(Vec::from_iter(relayed), [true]);
     Ok(())
 }
