@@ -1,5 +1,7 @@
 //! The rate that the links allow, and the check that an overloaded ledger keeps a share of it.
 
+use meridel_replica::{MAX_SMALL_BATCH_BYTES, SizeClass, VoteRouting};
+
 use crate::{Cluster, LoadOptions, MILLISECOND_US, PROGRESS_TIMEOUT_US, Violation, violation::require};
 
 /// The share of the allowed rate at which a backlog must commit.
@@ -12,31 +14,51 @@ const TRANSFER_BYTES: u64 = 40;
 const BATCH_HEADER_BYTES: u64 = 150;
 /// Up to this many recipients, a leader gains too little from relays.
 const MAX_DIRECT_COPY_COUNT: u64 = 6;
+const MAX_VOTERS_WITH_LANES: usize = 64;
+
+pub(crate) fn get_size_class(byte_count: u64) -> SizeClass {
+    SizeClass::ALL[usize::from(byte_count > MAX_SMALL_BATCH_BYTES as u64)]
+}
 
 impl Cluster {
-    /// Returns the bytes of batches per second that the slowest link of a correct node allows, if the leader
-    /// and one level of relays share the copies of each block. It is `None` without a limited link.
-    pub fn compute_allowed_bytes_per_s(&self) -> Option<u64> {
+    /// Returns the copies of each batch that the busiest link must carry.
+    fn count_required_copies(&self, class: SizeClass) -> u64 {
+        let (settings, member_count) = (&self.config.settings, self.checker.model.members.len());
+        let voter_count = self.checker.get_membership().get_voter_count();
+        let has_lanes = voter_count <= MAX_VOTERS_WITH_LANES
+            && settings.vote_routing.is_none_or(|routing| routing == VoteRouting::All);
+        // Small batches spread over all lanes. A voter also feeds at most one member without a vote.
+        if has_lanes && class == SizeClass::Small {
+            return 1 + u64::from(member_count > voter_count);
+        }
+        // The leader, or the owner of a large batch, and one level of relays could share the copies.
+        let recipient_count = member_count as u64 - 1;
+        let copy_count = match settings.relay_count.map(|count| count as u64) {
+            None => ((recipient_count - 1).isqrt() + 1).max(MAX_DIRECT_COPY_COUNT),
+            Some(0) => recipient_count,
+            Some(relay_count) => relay_count.max(recipient_count.div_ceil(relay_count)),
+        };
+        copy_count.min(recipient_count)
+    }
+
+    /// Returns the bytes per second of batches of `class` that the slowest link of a correct node allows.
+    /// It is `None` without a limited link.
+    pub fn compute_allowed_bytes_per_s(&self, class: SizeClass) -> Option<u64> {
         let capacities =
             (0..self.nodes.len()).filter(|&node| !self.is_faulty(node)).map(|node| self.get_capacity(node));
         let link_mbit_s = capacities
             .flat_map(|capacity| [capacity.uplink_mbit_s, capacity.downlink_mbit_s])
             .flatten()
             .min()?;
-        let recipient_count = self.checker.model.members.len() as u64 - 1;
-        let copy_count = match self.config.settings.relay_count.map(|count| count as u64) {
-            None => ((recipient_count - 1).isqrt() + 1).max(MAX_DIRECT_COPY_COUNT),
-            Some(0) => recipient_count,
-            Some(relay_count) => relay_count.max(recipient_count.div_ceil(relay_count)),
-        };
-        Some(link_mbit_s * 1_000_000 / 8 / copy_count.min(recipient_count))
+        Some(link_mbit_s * 1_000_000 / 8 / self.count_required_copies(class))
     }
 
     /// Offers several times the allowed rate. From the second second on, batches must commit at the required
     /// share of it. Every batch needs a receipt or a refusal within the progress timeout, whatever the backlog.
     pub fn check_overload(&mut self, transfer_count: usize) -> Result<(), Violation> {
-        let allowed_bytes_per_s = self.compute_allowed_bytes_per_s().expect("a link is limited");
         let batch_bytes = BATCH_HEADER_BYTES + TRANSFER_BYTES * transfer_count as u64;
+        let allowed_bytes_per_s =
+            self.compute_allowed_bytes_per_s(get_size_class(batch_bytes)).expect("a link is limited");
         let options = LoadOptions {
             batches_per_s: (OVERLOAD_FACTOR * allowed_bytes_per_s).div_ceil(batch_bytes),
             transfer_count,

@@ -1,5 +1,6 @@
 //! The checks on progress, for a cluster whose faults have ended.
 
+use meridel_replica::SizeClass;
 use meridel_types::{
     Entry, EntryBody,
     api::{NodePhase, NodeStatus},
@@ -7,7 +8,7 @@ use meridel_types::{
 
 use crate::{
     Check, Checker, Cluster, ClusterConfig, MILLISECOND_US, NodeIndex, REQUIRED_SHARE_PERCENT, SECOND_US,
-    Violation, node::Node, processor::estimate_block_cost_ns,
+    Violation, node::Node, overload::get_size_class, processor::estimate_block_cost_ns,
 };
 
 /// The "few seconds" within which progress must resume.
@@ -30,12 +31,14 @@ impl Cluster {
     fn compute_transfer_time_us(&self, entries: &[Entry]) -> u64 {
         let (block_us, target_bytes) =
             (self.compute_block_time_us(), self.config.settings.target_block_bytes as u64);
-        let required_bytes_per_s =
-            self.compute_allowed_bytes_per_s().map(|rate| rate * REQUIRED_SHARE_PERCENT / 100);
+        let required_bytes_per_s = SizeClass::ALL.map(|class| {
+            self.compute_allowed_bytes_per_s(class).map(|rate| rate * REQUIRED_SHARE_PERCENT / 100)
+        });
         let compute_time_us = |entry: &Entry| {
             let byte_count =
                 borsh::object_length(entry).expect("an entry has fewer than 2^32 elements") as u64;
-            let link_us = required_bytes_per_s.map_or(0, |rate| byte_count * SECOND_US / rate);
+            let link_us = required_bytes_per_s[get_size_class(byte_count) as usize]
+                .map_or(0, |rate| byte_count * SECOND_US / rate);
             let is_batch = matches!(entry.body, EntryBody::Batch { .. });
             link_us + if is_batch { block_us * byte_count / byte_count.max(target_bytes) } else { block_us }
         };

@@ -526,15 +526,19 @@ fn submit_checked_batch(
 fn a_batch_that_becomes_stale_is_refused_before_it_is_overdue() -> TestResult {
     let mut cluster = start_cluster(4, 1)?;
     let (leader, follower) = (cluster.get_leader(), cluster.list_followers()[0]);
-    cluster.block_kinds(RuleAction::Drop, &[MessageKind::Forward], &[leader]);
+    let complaint_count = cluster.sum_counter("complaints");
+    let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::Forward], &[leader]);
     let stale = submit_checked_batch(&mut cluster, follower, follower, "stale");
     cluster.run_for(MILLISECOND_US)?;
     assert!(cluster.find_response(stale).is_none());
     cluster.skip_time(DAY_MS);
+    cluster.remove_rule(rule);
     let ordered = submit_checked_batch(&mut cluster, leader, follower, "ordered");
     cluster.run_for(cluster.config.settings.min_view_timeout_ms * MILLISECOND_US / 2)?;
     assert_eq!(cluster.get_receipt(ordered).position, 0);
     assert_eq!(find_error_code(&cluster, stale), Some(ErrorCode::StaleHistoryCheck));
+    cluster.run_for(SECOND_US)?;
+    assert_eq!(cluster.sum_counter("complaints"), complaint_count);
     Ok(())
 }
 
@@ -549,9 +553,13 @@ fn a_copy_that_becomes_stale_at_the_leader_does_not_hide_a_forwarded_one() -> Te
     submit_checked_batch(&mut cluster, leader, follower, "copied");
     let unchecked = cluster.sign_batch(cluster.build_batch(follower, "copied", 1));
     let forwarded = cluster.send_request(follower, Request::Submit(unchecked), Retry::Never);
-    cluster.wait_until("the leader holds both copies", |cluster| {
-        cluster.get_status(leader).mempool_count == 2
-    })?;
+    let data_count = cluster.count_messages(move |envelope| {
+        envelope.recipient == leader && matches!(envelope.message, Message::LaneData(_))
+    });
+    cluster.wait_until("the second copy is sent to the leader", |_| data_count.get() > 0)?;
+    cluster.run_for(cluster.config.max_latency_us)?;
+    let status = cluster.get_status(leader);
+    assert_eq!((status.ledger_size, status.uncommitted_batch_count), (1, 0), "a copy is already ordered");
     cluster.skip_time(DAY_MS);
     cluster.run_for(cluster.config.settings.min_view_timeout_ms * MILLISECOND_US / 2)?;
     assert_eq!(cluster.get_receipt(forwarded).position, 1);

@@ -5,7 +5,7 @@ use meridel_sim::{
     Capacity, ClusterConfig, Envelope, LoadOptions, MILLISECOND_US, NodeIndex, Retry, SECOND_US, get_bank,
 };
 use meridel_types::{
-    BankId, MAX_TRANSFER_COUNT,
+    BankId, Item, MAX_TRANSFER_COUNT,
     api::{NodeStatus, Request},
     encode,
 };
@@ -14,20 +14,33 @@ use crate::{forgery::*, support::*};
 
 #[test]
 fn forwards_of_a_committed_batch_take_a_small_part_of_a_view_timeout() -> TestResult {
+    check_committed_copies(|item, count, _, is_overdue| Message::Forward {
+        work: vec![Work::Item(item); count],
+        is_overdue,
+    })
+}
+
+#[test]
+fn handoffs_of_a_committed_batch_take_a_small_part_of_a_view_timeout() -> TestResult {
+    check_committed_copies(|item, count, epoch, _| build_handoff(epoch, vec![item; count]))
+}
+
+/// `build_message` takes the item, the number of its copies, the epoch and `is_overdue`.
+fn check_committed_copies(build_message: fn(Item, usize, u64, bool) -> Message) -> TestResult {
     const EXCLUDED: NodeIndex = 4;
     // The largest message, and the largest forward that a node reads.
     for byte_count in [Channel::Payload.get_max_message_bytes() - 16, 512 << 10] {
         for (is_to_leader, is_overdue) in [(false, false), (false, true), (true, false)] {
             let config = ClusterConfig { capacity: Capacity::new(None), ..ClusterConfig::new(5, 1) };
             let mut cluster = start_default_cluster(config, &[EXCLUDED])?;
-            let work = Work::Item(cluster.commit_batch(0, "batch")?.entry.to_item());
+            let item = cluster.commit_batch(0, "batch")?.entry.to_item();
             cluster.submit_proof(0, EXCLUDED);
             cluster.settle()?;
             assert!(!cluster.is_voter(EXCLUDED));
 
             let recipient = if is_to_leader { cluster.get_leader() } else { cluster.list_followers()[0] };
-            let message =
-                Message::Forward { work: vec![work.clone(); byte_count / encode(&work).len()], is_overdue };
+            let count = byte_count / encode(&Work::Item(item.clone())).len();
+            let message = build_message(item, count, cluster.get_epoch(), is_overdue);
             let (start_ns, timeout_us) =
                 (cluster.get_usage(recipient).processor_ns, cluster.get_status(recipient).view_timeout_us);
             for _ in 0..3 {
@@ -36,7 +49,7 @@ fn forwards_of_a_committed_batch_take_a_small_part_of_a_view_timeout() -> TestRe
             }
             cluster.run_for(100 * MILLISECOND_US)?;
             let used_us = (cluster.get_usage(recipient).processor_ns - start_ns) / 1_000;
-            assert!(used_us < timeout_us / 4, "3 forwards of {byte_count} bytes take {used_us} us");
+            assert!(used_us < timeout_us / 4, "3 messages of {byte_count} bytes take {used_us} us");
         }
     }
     Ok(())
@@ -50,14 +63,16 @@ fn excluded_members_cannot_fill_the_mempool_of_a_follower_or_the_leader() -> Tes
     cluster.settle()?;
     let (follower, leader) = (cluster.list_followers()[0], cluster.get_leader());
     // Batches that a forward may hold come first, because the others get their sender throttled.
-    for transfer_count in [300, MAX_TRANSFER_COUNT] {
+    for transfer_count in [40, 300, MAX_TRANSFER_COUNT] {
         for &sender in &excluded {
             for (index, &debtor) in [sender; 4].iter().chain(&excluded).enumerate() {
                 let batch_id = format!("{sender}-{index}-{transfer_count}");
-                let work = vec![Work::Item(build_padding_batch(&cluster, debtor, &batch_id, transfer_count))];
+                let item = build_padding_batch(&cluster, debtor, &batch_id, transfer_count);
                 for (recipient, is_overdue) in [(follower, index % 2 == 0), (leader, false)] {
-                    let message = Message::Forward { work: work.clone(), is_overdue };
-                    cluster.inject_message(Envelope { sender, recipient, message });
+                    let forward = Message::Forward { work: vec![Work::Item(item.clone())], is_overdue };
+                    for message in [forward, build_handoff(cluster.get_epoch(), [item.clone()])] {
+                        cluster.inject_message(Envelope { sender, recipient, message });
+                    }
                 }
             }
         }

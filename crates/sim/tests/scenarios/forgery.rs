@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use meridel_replica::{Message, Proposal, VoteRouting};
+use meridel_replica::{Message, Proposal, Relayed};
 use meridel_sim::{Cluster, ClusterConfig, MILLISECOND_US, NodeIndex, RuleAction, Violation, get_secrets};
 use meridel_types::{Hash, Item, MAX_AMOUNT, MAX_REFERENCE_BYTES, SignatureScheme, StatementKind, Transfer};
 
@@ -41,14 +41,18 @@ pub fn build_padding_batch(
     cluster.sign_batch(batch)
 }
 
-/// Gives `proposal` `marker_count` read markers, routes its votes to `leader`, and signs it again.
+pub fn build_handoff(epoch: u64, items: impl IntoIterator<Item = Item>) -> Message {
+    let get_batch = |item| if let Item::Batch(batch) = item { batch } else { panic!("{item:?} is no batch") };
+    Message::Handoff { epoch, batches: items.into_iter().map(get_batch).collect() }
+}
+
+/// Gives `proposal` `marker_count` read markers, and signs it again.
 pub fn pad_proposal(
     mut proposal: Proposal,
     marker_count: u32,
     leader: NodeIndex,
     chain_id: Hash,
 ) -> Arc<Proposal> {
-    proposal.routing = VoteRouting::Collector;
     proposal.payload.read_markers = (0..marker_count).map(build_marker).collect();
     let header = &mut proposal.header;
     header.payload_hash = proposal.payload.compute_hash();
@@ -58,25 +62,46 @@ pub fn pad_proposal(
     Arc::new(proposal)
 }
 
+/// Returns the proposal in `message`. That of a cut lacks the batches of its ranges.
+pub fn find_proposal(message: &Message) -> Option<&Proposal> {
+    match message {
+        Message::Proposal(proposal) => Some(proposal),
+        Message::Cut(cut) => Some(&cut.proposal),
+        Message::Relay(relay) => match &relay.message {
+            Relayed::Proposal(proposal) => Some(proposal),
+            Relayed::Certificate(_) => None,
+        },
+        _ => None,
+    }
+}
+
+/// Returns the whole block that `message` proposes, whose only item must be `item`.
+pub fn complete_proposal(message: &Message, item: Item) -> Proposal {
+    let mut proposal = find_proposal(message).expect("the message proposes a block").clone();
+    proposal.payload.items = vec![item];
+    assert_eq!(proposal.payload.compute_hash(), proposal.header.payload_hash);
+    proposal
+}
+
 /// Returns the leader's next block, which no other node receives.
 pub fn intercept_proposal(cluster: &mut Cluster) -> Result<Proposal, Violation> {
     cluster.run_for(100 * MILLISECOND_US)?;
     let (leader, intercepted) = (cluster.get_leader(), Arc::new(Mutex::new(None)));
     let slot = Arc::clone(&intercepted);
     let rule = cluster.add_rule(RuleAction::Drop, move |envelope| {
-        let message = match &envelope.message {
-            Message::Relay(relay) => relay.message.to_message(),
-            message => message.clone(),
-        };
-        if let Message::Proposal(proposal) = message {
-            slot.lock().unwrap().get_or_insert(proposal);
+        if find_proposal(&envelope.message).is_some() {
+            slot.lock().unwrap().get_or_insert(envelope.message.clone());
         }
         envelope.sender == leader
     });
     let item = cluster.sign_batch(cluster.build_batch(leader, "intercepted", 1));
-    cluster.send_request(leader, meridel_types::api::Request::Submit(item), meridel_sim::Retry::Never);
+    cluster.send_request(
+        leader,
+        meridel_types::api::Request::Submit(item.clone()),
+        meridel_sim::Retry::Never,
+    );
     cluster.wait_until("the leader has proposed", |_| intercepted.lock().unwrap().is_some())?;
     cluster.take_rule(rule);
-    let proposal = intercepted.lock().unwrap().take().expect("the wait has ended");
-    Ok(Arc::unwrap_or_clone(proposal))
+    let message = intercepted.lock().unwrap().take().expect("the wait has ended");
+    Ok(complete_proposal(&message, item))
 }

@@ -1,9 +1,7 @@
-//! The routing of large clusters, which `VoteRouting::Relays` selects at any size.
-
-use std::{cell::Cell, rc::Rc};
+//! The data path without lanes, which large clusters take, and which `vote_routing` selects at any size.
 
 use meridel_replica::{Message, VoteRouting};
-use meridel_sim::{Cluster, ClusterConfig, Envelope, RuleAction, Violation};
+use meridel_sim::{Capacity, Cluster, ClusterConfig, MILLISECOND_US, RuleAction, Violation};
 use meridel_types::SignatureScheme;
 
 use crate::support::*;
@@ -19,22 +17,12 @@ fn start_relayed_cluster(signature_scheme: SignatureScheme) -> Result<Cluster, V
     Ok(cluster)
 }
 
-fn count_messages(cluster: &mut Cluster, predicate: impl Fn(&Envelope) -> bool + 'static) -> Rc<Cell<usize>> {
-    let count = Rc::new(Cell::new(0));
-    let counter = Rc::clone(&count);
-    cluster.add_rule(RuleAction::Drop, move |envelope| {
-        counter.set(counter.get() + usize::from(predicate(envelope)));
-        false
-    });
-    count
-}
-
 #[test]
 fn the_leader_receives_fewer_votes_than_one_quorum_for_two_certificates() -> TestResult {
     for scheme in [SignatureScheme::Ed25519, SignatureScheme::Bls12381] {
         let mut cluster = start_relayed_cluster(scheme)?;
         let leader = cluster.get_leader();
-        let count = count_messages(&mut cluster, move |envelope| {
+        let count = cluster.count_messages(move |envelope| {
             envelope.recipient == leader && matches!(envelope.message, Message::Vote(_))
         });
         cluster.commit_batch(12, "batch")?;
@@ -54,24 +42,57 @@ fn votes_reach_the_same_leader_although_every_aggregate_is_lost() -> TestResult 
 }
 
 #[test]
-fn a_relay_that_drops_forwarded_batches_causes_no_complaint() -> TestResult {
-    let mut cluster = start_relayed_cluster(SignatureScheme::Ed25519)?;
-    let leader = cluster.get_leader();
-    cluster.add_rule(RuleAction::Drop, move |envelope| {
-        envelope.recipient != leader && matches!(envelope.message, Message::Forward { .. })
-    });
-    let count =
-        count_messages(&mut cluster, |envelope| matches!(envelope.message, Message::Complaint { .. }));
-    cluster.commit_batch(20, "batch")?;
-    assert_eq!((cluster.get_status(20).counters["failed_forward_relays"], count.get()), (1, 0));
+fn lanes_carry_batches_only_up_to_64_voters_and_with_votes_to_all() -> TestResult {
+    for (voter_count, vote_routing, has_lanes) in [
+        (64, None, true),
+        (65, None, false),
+        (65, Some(VoteRouting::All), false),
+        (7, Some(VoteRouting::Collector), false),
+        (7, Some(VoteRouting::Relays), false),
+    ] {
+        let mut config = ClusterConfig::new(voter_count, 2);
+        config.settings.vote_routing = vote_routing;
+        let mut cluster = crate::forgery::start_default_cluster(config, &[])?;
+        let (leader, origin) = (cluster.get_leader(), cluster.list_followers()[5]);
+        let counts = [
+            cluster.count_messages(|envelope| matches!(envelope.message, Message::LaneData(_))),
+            cluster.count_messages(|envelope| matches!(envelope.message, Message::Cut(_))),
+            cluster.count_messages(move |envelope| {
+                envelope.recipient == leader && matches!(envelope.message, Message::Handoff { .. })
+            }),
+            cluster.count_messages(|envelope| matches!(envelope.message, Message::Complaint { .. })),
+        ];
+        cluster.commit_batch(origin, "batch")?;
+        let expected = [has_lanes, has_lanes, !has_lanes, false];
+        assert_eq!(counts.map(|count| count.get() > 0), expected, "{voter_count} {vote_routing:?}");
+    }
     Ok(())
+}
+
+#[test]
+fn a_backlog_waits_at_its_origin_and_delays_no_other_bank() -> TestResult {
+    let mut config = ClusterConfig { capacity: Capacity::new(Some(100)), ..ClusterConfig::new(7, 2) };
+    config.settings.vote_routing = Some(VoteRouting::Relays);
+    let mut cluster = crate::forgery::start_default_cluster(config, &[])?;
+    let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
+    for index in 0..150 {
+        let item = crate::forgery::build_padding_batch(&cluster, followers[0], &format!("b{index}"), 40);
+        cluster.submit_item(followers[0], item);
+    }
+    cluster.run_for(50 * MILLISECOND_US)?;
+    let [origin_bytes, leader_bytes] =
+        [followers[0], leader].map(|node| cluster.get_status(node).mempool_bytes);
+    assert!(origin_bytes > 512 << 10 && leader_bytes < 256 << 10, "{origin_bytes} {leader_bytes}");
+    let position = cluster.commit_batch(followers[1], "other")?.position;
+    assert!(position < 100, "the other bank's batch is at position {position}");
+    cluster.settle()
 }
 
 #[test]
 fn a_restart_costs_a_number_of_messages_that_is_linear_in_the_voters() -> TestResult {
     let mut cluster = start_relayed_cluster(SignatureScheme::Ed25519)?;
     let view = cluster.get_status(0).view;
-    let count = count_messages(&mut cluster, |envelope| {
+    let count = cluster.count_messages(|envelope| {
         use Message::{Complaint, HandoverRequest, Timeout, ViewOpener};
         matches!(envelope.message, Complaint { .. } | HandoverRequest { .. } | Timeout(_) | ViewOpener(_))
     });
@@ -89,10 +110,10 @@ fn a_relay_whose_group_is_a_quorum_passes_on_the_votes() -> TestResult {
     (config.settings.vote_routing, config.settings.relay_count) = (Some(VoteRouting::Relays), Some(1));
     let mut cluster = Cluster::new(config, 1);
     cluster.start_and_settle()?;
-    let count = count_messages(&mut cluster, |envelope| matches!(envelope.message, Message::PullRequest(_)));
     for index in 0..5 {
         cluster.commit_batch(index, "batch")?;
     }
-    assert_eq!(count.get(), 0, "a voter has pulled a block");
+    assert!(cluster.sum_counter("relayed_blocks") >= 5);
+    assert_eq!(cluster.sum_counter("repaired_deliveries"), 0, "the leader has repeated a block");
     Ok(())
 }

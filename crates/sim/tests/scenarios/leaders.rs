@@ -1,28 +1,39 @@
 //! Faulty leaders that keep committing.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
-use meridel_replica::{Message, Proposal, Relay, Relayed, Work};
+use meridel_replica::{LaneData, Message, Relay, Relayed, SizeClass, VoteRouting, Work};
 use meridel_sim::{
     Capacity, Cluster, ClusterConfig, Envelope, MILLISECOND_US, MessageKind, NodeIndex, Retry, RuleAction,
     SECOND_US, get_bank,
 };
 use meridel_types::{Header, Payload, api::Request};
 
-use crate::{fault_cases::Editor, forgery::*, support::*};
+use crate::{forgery::*, support::*};
 
 const LEADER: NodeIndex = 2;
 const STEP_US: u64 = 10 * MILLISECOND_US;
+
+/// Appends to `unread` what `data` adds to it. An owner repeats what the leader has not acknowledged.
+fn extend_lane_data(unread: &mut LaneData, data: &LaneData) {
+    let offset = (unread.start + unread.bytes.len() as u64).checked_sub(data.start);
+    unread.bytes.extend(offset.and_then(|offset| data.bytes.get(offset as usize..)).unwrap_or_default());
+}
+
+fn take_first_batch(unread: &mut LaneData) -> Option<LaneData> {
+    let byte_count = 4 + u32::from_le_bytes(*unread.bytes.first_chunk()?) as usize;
+    let bytes = Vec::from_iter(unread.bytes.drain(..byte_count.min(unread.bytes.len())));
+    let first = LaneData { bytes, prefix_hash: unread.prefix_hash.take(), ..*unread };
+    unread.start += first.bytes.len() as u64;
+    Some(first)
+}
 
 /// Each follower submits 65 batches a second, and the leader takes ten of them. `add_padding` runs every `STEP_US`.
 fn check_slow_leader_is_replaced(capacity: Capacity, add_padding: impl Fn(&mut Cluster, u32)) -> TestResult {
     let mut cluster =
         start_default_cluster(ClusterConfig { capacity, ..ClusterConfig::new(4, 1) }, &[LEADER])?;
     assert_eq!(cluster.get_leader(), LEADER);
-    let (followers, mut forwards) = (cluster.list_followers(), BTreeMap::<_, VecDeque<_>>::new());
+    let (followers, mut lanes) = (cluster.list_followers(), BTreeMap::new());
     let mut step = 0;
     while cluster.get_leader() == LEADER {
         assert!(
@@ -37,21 +48,26 @@ fn check_slow_leader_is_replaced(capacity: Capacity, add_padding: impl Fn(&mut C
         // The leader takes the padding and the batches in one turn, and thus into one block.
         cluster.pause_node(LEADER);
         add_padding(&mut cluster, step);
-        for (&sender, queue) in forwards.iter_mut().filter(|_| step % 10 == 0) {
-            let message = Message::Forward { work: Vec::from_iter(queue.pop_front()), is_overdue: false };
-            cluster.inject_message(Envelope { sender, recipient: LEADER, message });
+        for (&sender, unread) in lanes.iter_mut().filter(|_| step % 10 == 0) {
+            if let Some(data) = take_first_batch(unread) {
+                let message = Message::LaneData(data.into());
+                cluster.inject_message(Envelope { sender, recipient: LEADER, message });
+            }
         }
         cluster.run_for(MILLISECOND_US)?;
         cluster.resume_node(LEADER)?;
         cluster.run_for(STEP_US - MILLISECOND_US)?;
         for Envelope { sender, message, .. } in cluster.take_rule(rule) {
-            if let Message::Forward { work, .. } = message {
-                forwards.entry(sender).or_default().extend(work);
+            if let Message::LaneData(data) = message
+                && data.class == SizeClass::Small
+            {
+                extend_lane_data(lanes.entry(sender).or_insert_with(|| LaneData::clone(&data)), &data);
             }
         }
         step += 1;
     }
-    assert!(cluster.get_ledger_size() > 0, "the leader committed nothing, so no padding was tested");
+    let is_of_follower = |entry: &meridel_types::Entry| matches!(entry.to_item(), meridel_types::Item::Batch(batch) if batch.debtor != get_bank(LEADER));
+    assert!(cluster.checker.get_entries().iter().any(is_of_follower), "the leader was silent, not slow");
     cluster.settle()
 }
 
@@ -88,15 +104,21 @@ fn a_slow_leader_that_fills_the_links_with_its_own_batches_is_replaced() -> Test
 
 #[test]
 fn a_leader_that_gives_one_voter_other_blocks_and_collects_the_votes_is_excluded() -> TestResult {
+    check_conflicting_block(VoteRouting::Collector)
+}
+
+#[test]
+fn a_leader_that_gives_one_voter_another_block_than_its_cut_is_excluded() -> TestResult {
+    check_conflicting_block(VoteRouting::All)
+}
+
+fn check_conflicting_block(vote_routing: VoteRouting) -> TestResult {
     const VICTIM: NodeIndex = 5;
-    let mut cluster = Cluster::new(ClusterConfig::new(7, 1), 1);
+    let mut config = ClusterConfig::new(7, 1);
+    (config.settings.vote_routing, config.settings.relay_count) = (Some(vote_routing), Some(0));
+    let mut cluster = Cluster::new(config, 1);
     let chain_id = cluster.chain_id;
-    let route_to_leader = move |message: &mut Message| {
-        if let Message::Proposal(proposal) = message {
-            *proposal = pad_proposal(Proposal::clone(proposal), 0, LEADER, chain_id);
-        }
-    };
-    cluster.set_interceptor(LEADER, Box::new(Editor(route_to_leader)));
+    cluster.declare_faulty(LEADER);
     cluster.start_and_settle()?;
     cluster.run_for(100 * MILLISECOND_US)?;
     assert_eq!(cluster.get_leader(), LEADER);
@@ -107,11 +129,12 @@ fn a_leader_that_gives_one_voter_other_blocks_and_collects_the_votes_is_excluded
 
     // One conflicting block must be enough.
     let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::Proposal], &[VICTIM]);
-    let operation = cluster.submit_batch(LEADER, "batch");
+    let item = cluster.sign_batch(cluster.build_batch(LEADER, "batch", 1));
+    let operation = cluster.submit_item(LEADER, item.clone());
     cluster.run_for(1)?;
     let envelope = cluster.take_rule(rule).pop().expect("the leader proposes at once");
-    let Message::Proposal(proposal) = &envelope.message else { panic!("{envelope:?} is no proposal") };
-    let message = Message::Proposal(pad_proposal(Proposal::clone(proposal), 1, LEADER, chain_id));
+    let message =
+        Message::Proposal(pad_proposal(complete_proposal(&envelope.message, item), 1, LEADER, chain_id));
     cluster.inject_message(Envelope { message, ..envelope });
     cluster.wait_until("the leader is excluded", |cluster| !cluster.is_voter(LEADER))?;
     cluster.settle()?;
@@ -122,7 +145,8 @@ fn a_leader_that_gives_one_voter_other_blocks_and_collects_the_votes_is_excluded
 /// Every follower gets each block from the leader, and is told to relay it to the others too.
 #[test]
 fn a_leader_cannot_have_correct_voters_throttled_for_the_copies_that_it_orders() -> TestResult {
-    let config = ClusterConfig { capacity: Capacity::new(Some(1_000)), ..ClusterConfig::new(4, 1) };
+    let mut config = ClusterConfig { capacity: Capacity::new(Some(1_000)), ..ClusterConfig::new(4, 1) };
+    config.settings.vote_routing = Some(VoteRouting::Relays);
     let mut cluster = start_default_cluster(config, &[LEADER])?;
     let (followers, mut next) = (cluster.list_followers(), intercept_proposal(&mut cluster)?);
     cluster.isolate_nodes(&[LEADER]);
@@ -156,9 +180,7 @@ fn a_leader_cannot_have_correct_voters_throttled_for_the_copies_that_it_orders()
 fn a_leader_that_orders_only_its_own_large_batches_is_replaced() -> TestResult {
     let config = ClusterConfig { capacity: Capacity::new(Some(100)), ..ClusterConfig::new(4, 1) };
     let mut cluster = start_default_cluster(config, &[LEADER])?;
-    cluster.add_rule(RuleAction::Drop, |envelope| {
-        envelope.recipient == LEADER && envelope.get_kind() == MessageKind::Forward
-    });
+    cluster.block_kinds(RuleAction::Drop, &[MessageKind::Forward], &[LEADER]);
     let operation = cluster.submit_item(0, build_padding_batch(&cluster, 0, "large", 1_000));
     for index in 0..15 {
         let item = build_padding_batch(&cluster, LEADER, &format!("padding-{index}"), 1_000);
@@ -166,5 +188,6 @@ fn a_leader_that_orders_only_its_own_large_batches_is_replaced() -> TestResult {
         cluster.run_for(200 * MILLISECOND_US)?;
     }
     assert!(cluster.get_receipt(operation).position > 0, "the leader ordered none of its own batches first");
+    assert_ne!(cluster.get_leader(), LEADER);
     Ok(())
 }

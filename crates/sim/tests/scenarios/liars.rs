@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use meridel_adversary::Behavior;
 use meridel_ledger::{BatchRecords, Execution, Ledger};
-use meridel_replica::{Message, Proposal};
+use meridel_replica::{Cut, Message, Proposal, VoteRouting};
 use meridel_sim::{
     Cluster, Envelope, LinkFaults, MILLISECOND_US, Mark, MessageKind, NodeIndex, Retry, RuleAction,
     SECOND_US, Trigger, Violation, get_bank,
 };
 use meridel_types::{Batch, Item, SignedBatch, StatementKind};
 
-use crate::support::*;
+use crate::{forgery::complete_proposal, support::*};
 
 /// Starts five voters, of which the first leader is faulty. Equal seeds elect equal leaders.
 fn start_with_faulty_leader(
@@ -70,17 +70,23 @@ fn a_node_that_gets_no_proposal_still_answers_reads() -> TestResult {
 
 #[test]
 fn a_correctly_executed_batch_with_a_forged_signature_gets_no_vote() -> TestResult {
+    check_forged_batch(|proposal| Message::Proposal(proposal.into()))?;
+    check_forged_batch(|proposal| Message::Cut(Cut { proposal, ranges: Vec::new(), credit_bytes: 0 }.into()))
+}
+
+fn check_forged_batch(build_message: fn(Proposal) -> Message) -> TestResult {
     let mut cluster = start_cluster(4, 1)?;
     let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
     cluster.declare_faulty(leader);
     let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::Proposal], &followers);
-    cluster.submit_batch(followers[0], "real");
+    let item = cluster.sign_batch(cluster.build_batch(followers[0], "real", 1));
+    cluster.submit_item(followers[0], item.clone());
     assert_eq!(cluster.run_until_trigger(Trigger::Proposal, SECOND_US)?, Some(leader));
     cluster.isolate_nodes(&[leader]);
 
     // The leader extends the batch's expiry. One follower has verified the real batch before.
-    let Message::Proposal(mut proposal) = cluster.take_rule(rule).remove(0).message else { unreachable!() };
-    let Proposal { header, signature, payload, .. } = Arc::make_mut(&mut proposal);
+    let mut proposal = complete_proposal(&cluster.take_rule(rule).remove(0).message, item);
+    let Proposal { header, signature, payload, .. } = &mut proposal;
     let Item::Batch(real) = &payload.items[0] else { unreachable!() };
     let forged = Batch { expires_at_ms: u64::MAX, ..(**real).clone() };
     payload.items[0] = Item::Batch(SignedBatch::new(forged, *real.get_signature()));
@@ -97,7 +103,7 @@ fn a_correctly_executed_batch_with_a_forged_signature_gets_no_vote() -> TestResu
         cluster.inject_message(Envelope {
             sender: leader,
             recipient,
-            message: Message::Proposal(Arc::clone(&proposal)),
+            message: build_message(proposal.clone()),
         });
     }
     cluster.settle()?;
@@ -108,7 +114,7 @@ fn a_correctly_executed_batch_with_a_forged_signature_gets_no_vote() -> TestResu
 #[test]
 fn blocks_reach_a_quorum_past_relays_that_drop_them() -> TestResult {
     let mut config = meridel_sim::ClusterConfig::new(13, 4);
-    config.settings.relay_count = Some(2);
+    (config.settings.vote_routing, config.settings.relay_count) = (Some(VoteRouting::Relays), Some(2));
     let mut cluster = Cluster::new(config, 1);
     [0, 1, 7, 8].into_iter().for_each(|node| cluster.set_behavior(node, Behavior::RelayDropper));
     cluster.start_and_settle()?;

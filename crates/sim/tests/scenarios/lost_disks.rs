@@ -9,7 +9,7 @@ use meridel_sim::{
 };
 use meridel_types::{MotionAction, api::NodePhase};
 
-use crate::support::*;
+use crate::{forgery::find_proposal, support::*};
 
 const LIAR: NodeIndex = 0;
 const REPLACED: NodeIndex = 1;
@@ -37,7 +37,7 @@ impl Split {
         let opener = Rc::new(RefCell::new(None));
         let newest_opener = Rc::clone(&opener);
         cluster.add_rule(RuleAction::Drop, move |envelope| {
-            if let Message::Proposal(proposal) = &envelope.message
+            if let Some(proposal) = find_proposal(&envelope.message)
                 && let Some(justification) = &proposal.justification
             {
                 newest_opener.replace(Some(Message::ViewOpener(justification.timeouts.clone())));

@@ -96,7 +96,7 @@ fn voters_refuse_a_leader_that_orders_a_batch_under_the_old_rules() -> TestResul
     };
     cluster.declare_faulty(leader);
     cluster.isolate_nodes(&[leader]);
-    let Message::Proposal(mut proposal) = message else { unreachable!() };
+    let mut proposal = Arc::new(crate::forgery::find_proposal(&message).unwrap().clone());
     let Proposal { header, signature, payload, .. } = Arc::make_mut(&mut proposal);
     payload.items = vec![build_payment(&cluster, "first", 1, 0), build_payment(&cluster, "second", 1, 0)];
     let mut execution = Execution::new(&Ledger::new(Arc::clone(&cluster.genesis)).unwrap());

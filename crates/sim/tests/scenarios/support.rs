@@ -1,8 +1,11 @@
 //! The steps that scenarios share.
 
+use std::{cell::Cell, rc::Rc};
+
 use meridel_replica::{Settings, VoteRouting};
 use meridel_sim::{
-    Cluster, ClusterConfig, MessageKind, NodeIndex, OperationId, RuleAction, RuleId, Violation, get_bank,
+    Cluster, ClusterConfig, Envelope, MessageKind, NodeIndex, OperationId, RuleAction, RuleId, Violation,
+    get_bank,
 };
 use meridel_types::{
     Item, MotionAction, Receipt,
@@ -14,7 +17,7 @@ pub type TestResult = Result<(), Violation>;
 pub const COMMIT_MESSAGES: &[MessageKind] =
     &[MessageKind::CommitVote, MessageKind::CommitCertificate, MessageKind::Sync];
 
-/// Sends votes to every voter, so that a rule can decide which nodes complete a certificate.
+/// Selects lanes, with which votes go to every voter, so that a rule can decide which nodes complete a certificate.
 pub fn build_config(voter_count: usize, fault_bound: u16) -> ClusterConfig {
     let settings = Settings { vote_routing: Some(VoteRouting::All), ..Settings::default() };
     ClusterConfig { settings, ..ClusterConfig::new(voter_count, fault_bound) }
@@ -57,6 +60,12 @@ pub trait Script {
     /// Drops all messages between `side` and the other nodes, and leaves the connections open.
     fn isolate_nodes(&mut self, side: &[NodeIndex]) -> RuleId;
     fn wait_until(&mut self, description: &str, condition: impl Fn(&Cluster) -> bool) -> TestResult;
+    /// Adds up `measure` over the messages from now on, except those that an earlier rule takes.
+    fn sum_messages(&mut self, measure: impl Fn(&Envelope) -> usize + 'static) -> Rc<Cell<usize>>;
+    fn count_messages(&mut self, predicate: impl Fn(&Envelope) -> bool + 'static) -> Rc<Cell<usize>>;
+    fn get_counter(&self, node: NodeIndex, name: &str) -> u64;
+    /// Adds up a counter of the correct, running nodes.
+    fn sum_counter(&self, name: &str) -> u64;
 }
 
 impl Script for Cluster {
@@ -150,5 +159,27 @@ impl Script for Cluster {
         self.wait_until_clear(meridel_sim::PROGRESS_TIMEOUT_US, |cluster| {
             (!condition(cluster)).then(describe)
         })
+    }
+
+    fn sum_messages(&mut self, measure: impl Fn(&Envelope) -> usize + 'static) -> Rc<Cell<usize>> {
+        let sum = Rc::new(Cell::new(0));
+        let shared_sum = Rc::clone(&sum);
+        self.add_rule(RuleAction::Drop, move |envelope| {
+            shared_sum.set(shared_sum.get() + measure(envelope));
+            false
+        });
+        sum
+    }
+
+    fn count_messages(&mut self, predicate: impl Fn(&Envelope) -> bool + 'static) -> Rc<Cell<usize>> {
+        self.sum_messages(move |envelope| predicate(envelope).into())
+    }
+
+    fn get_counter(&self, node: NodeIndex, name: &str) -> u64 {
+        self.get_status(node).counters.get(name).copied().unwrap_or(0)
+    }
+
+    fn sum_counter(&self, name: &str) -> u64 {
+        self.list_correct_statuses().iter().filter_map(|status| status.counters.get(name)).sum()
     }
 }

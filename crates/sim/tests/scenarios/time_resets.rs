@@ -224,10 +224,10 @@ fn voters_refuse_a_leader_that_orders_a_retry_as_a_conflict() -> TestResult {
         let rule = cluster.block_kinds(RuleAction::Hold, &[MessageKind::Proposal], &[0, 1, 2, 3]);
         let replaced = cluster.submit_batch(leader, "replaced");
         cluster.run_for(20 * MILLISECOND_US)?;
-        let Some(Envelope { message: Message::Proposal(mut proposal), .. }) = cluster.take_rule(rule).pop()
-        else {
+        let Some(envelope) = cluster.take_rule(rule).pop() else {
             panic!("operation {replaced} caused no proposal")
         };
+        let mut proposal = Arc::new(crate::forgery::find_proposal(&envelope.message).unwrap().clone());
         cluster.declare_faulty(leader);
         cluster.isolate_nodes(&[leader]);
 
