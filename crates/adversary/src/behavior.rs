@@ -17,7 +17,7 @@ pub enum Behavior {
     DoubleVoter,
     /// Accuses other voters with forged, replayed or missing evidence.
     FlagForger,
-    /// Answers pings, but sends no vote, complaint or timeout.
+    /// Answers pings, but sends no vote, acknowledgment, complaint or timeout.
     VoteWithholder,
     /// Delays its proposals and certificates.
     SlowLeader { delay_ms: u64 },
@@ -25,11 +25,11 @@ pub enum Behavior {
     CensorBank(BankId),
     /// Orders no equivocation proof.
     CensorProofs,
-    /// Passes on each block without its justification, and with the other vote routing.
+    /// Passes on each block without its justification, and each cut with other ranges and credit.
     ProposalTamperer,
-    /// Passes on none of the blocks and certificates that a leader asks it to relay.
+    /// Passes on nothing for others: no relayed message, no pulled range and no handoff.
     RelayDropper,
-    /// Falsifies reads, receipts, history, epoch links, catch-up and its claimed progress.
+    /// Falsifies reads, receipts, history, epoch links, catch-up, pulls and its claimed progress.
     LyingServer,
     /// Follows the protocol until a flag or a proof names it, and then sends nothing.
     SilentOnceFlagged,

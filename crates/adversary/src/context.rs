@@ -1,11 +1,11 @@
 //! The identity, keys and random numbers that the behaviors share.
 
-use std::{borrow::Cow, collections::VecDeque, sync::Arc};
+use std::{borrow::Cow, collections::VecDeque};
 
-use meridel_replica::{Message, Proposal, Relayed, Routed, Vote};
+use meridel_replica::{Message, Routed, Vote};
 use meridel_types::{
-    BankId, Genesis, Hash, Header, SecretKey, SignedStatement, Statement, StatementKind, VoteSignature,
-    VotingSecretKey,
+    BankId, Batch, Genesis, Hash, Header, SecretKey, SignedBatch, SignedStatement, Statement, StatementKind,
+    VoteSignature, VotingSecretKey,
 };
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
@@ -73,24 +73,18 @@ impl Context {
     }
 }
 
-/// Returns the proposal in `message`, whether it is sent directly or through a relay.
-pub fn find_proposal(message: &mut Message) -> Option<&mut Arc<Proposal>> {
-    match message {
-        Message::Proposal(proposal) => Some(proposal),
-        Message::Relay(relay) => match &mut relay.message {
-            Relayed::Proposal(proposal) => Some(proposal),
-            _ => None,
-        },
-        _ => None,
-    }
-}
-
 /// Returns the message without its request to relay it.
 pub fn unwrap_relay(message: &Message) -> Cow<'_, Message> {
     match message {
         Message::Relay(relay) => Cow::Owned(relay.message.to_message()),
         _ => Cow::Borrowed(message),
     }
+}
+
+/// Changes the batch and keeps its signature.
+pub fn forge_batch(signed: &mut SignedBatch) {
+    let batch = Batch { expires_at_ms: signed.expires_at_ms ^ 1, ..Batch::clone(signed) };
+    *signed = SignedBatch::new(batch, *signed.get_signature());
 }
 
 /// Appends `value`, and drops the oldest value once `values` holds more than 64.

@@ -5,7 +5,10 @@ use std::collections::VecDeque;
 use meridel_replica::{Interceptor, Message, Now, Routed, Vote};
 use meridel_types::{Hash, SignedStatement, Statement, StatementKind, api::NodeStatus};
 
-use crate::context::{Context, NO_DEADLINE, push_bounded};
+use crate::{
+    blocks::find_proposal,
+    context::{Context, NO_DEADLINE, push_bounded},
+};
 
 pub struct DoubleVoter {
     context: Context,
@@ -36,7 +39,8 @@ impl Interceptor for DoubleVoter {
     fn handle_message(&mut self, _now: Now, message: Routed, routed: &mut Vec<Routed>) {
         routed.push(message.clone());
         match message {
-            Routed::Incoming { message: Message::Proposal(proposal), .. } => {
+            Routed::Incoming { message, .. } => {
+                let Some(proposal) = find_proposal(&message) else { return };
                 let statement =
                     proposal.header.build_statement(self.context.chain_id, StatementKind::Proposal);
                 push_bounded(
@@ -47,7 +51,7 @@ impl Interceptor for DoubleVoter {
             Routed::Outgoing { recipient, message: Message::Vote(vote) } => {
                 routed.push(Routed::Outgoing { recipient, message: self.build_conflicting_vote(&vote) });
             }
-            _ => {}
+            Routed::Outgoing { .. } => {}
         }
     }
 

@@ -3,7 +3,10 @@
 
 use std::sync::Arc;
 
-use meridel_replica::{Interceptor, Message, Now, Progress, Proposal, Relayed, Routed, SyncResponse, Work};
+use meridel_replica::{
+    Cut, Interceptor, LaneData, LaneRange, Message, Now, Progress, Proposal, PullRequest, Relayed, Routed,
+    SizeClass, Status, SyncResponse, Work,
+};
 use meridel_types::{
     AggregateSignature, Certificate, Date, Header, Item, SignedBatch, StatementKind, TimeoutCertificate,
     api::NodeStatus,
@@ -76,18 +79,77 @@ impl ExtremeValues {
         }
     }
 
+    fn mutate_batch(&mut self, signed: &mut SignedBatch) {
+        let mut batch = (**signed).clone();
+        match (self.context.random.random_range(0..4), batch.transfers.first_mut()) {
+            (0, Some(transfer)) => self.mutate_fields(&mut [&mut transfer.amount]),
+            (1, _) => batch.date = Date(u16::MAX),
+            (2, _) => batch.transfers.clear(),
+            _ => self.mutate_fields(&mut [&mut batch.expires_at_ms]),
+        }
+        *signed = SignedBatch::new(batch, *signed.get_signature());
+    }
+
+    /// Repeats, removes or mutates elements.
+    fn mutate_sequence<T: Clone>(&mut self, sequence: &mut Vec<T>, mutate: impl FnOnce(&mut Self, &mut T)) {
+        let index = self.context.random.random_range(0..sequence.len().max(1));
+        match (self.context.random.random_range(0..6), sequence.get_mut(index)) {
+            (0, _) => sequence.extend_from_within(..),
+            (1, _) | (_, None) => sequence.clear(),
+            (_, Some(element)) => mutate(self, element),
+        }
+    }
+
+    fn mutate_range(&mut self, range: &mut LaneRange) {
+        match self.context.random.random_range(0..6) {
+            0 => range.lane.owner = self.context.random.random(),
+            1 => range.lane.class = SizeClass::ALL[1 - range.lane.class as usize],
+            2 => range.checksum = !range.checksum,
+            _ => self.mutate_fields(&mut [&mut range.start, &mut range.length]),
+        }
+    }
+
+    fn mutate_cut(&mut self, cut: &mut Cut) {
+        match self.context.random.random_range(0..5) {
+            0 => cut.credit_bytes = if self.context.random.random() { 0 } else { u32::MAX },
+            1 | 2 => self.mutate_proposal(&mut cut.proposal),
+            _ => self.mutate_sequence(&mut cut.ranges, Self::mutate_range),
+        }
+    }
+
+    fn mutate_status(&mut self, status: &mut Status) {
+        let Status { sent_us, echo_us, queue_us, needs_reply, epoch, lanes } = status;
+        *needs_reply = true;
+        lanes.take_if(|_| self.context.random.random_bool(0.1));
+        let mut fields = vec![sent_us, echo_us, queue_us, epoch];
+        for lane in lanes.iter_mut().flatten() {
+            lane.is_saturated = self.context.random.random();
+            fields.extend([
+                &mut lane.floor,
+                &mut lane.received_end,
+                &mut lane.resolved_end,
+                &mut lane.handoff_bytes,
+            ]);
+        }
+        self.mutate_fields(&mut fields);
+    }
+
+    fn mutate_lane_data(&mut self, data: &mut LaneData) {
+        // With a prefix hash, the receiver takes the data at any position.
+        if self.context.random.random() {
+            data.prefix_hash = Some(self.context.generate_hash());
+        }
+        match self.context.random.random_range(0..6) {
+            0 => data.class = SizeClass::ALL[1 - data.class as usize],
+            1 => data.bytes.iter_mut().take(size_of::<u32>()).for_each(|byte| *byte = u8::MAX),
+            2 => self.mutate_sequence(&mut data.bytes, |_, byte| *byte = !*byte),
+            _ => self.mutate_fields(&mut [&mut data.epoch, &mut data.start]),
+        }
+    }
+
     fn mutate_item(&mut self, item: &mut Item) {
         match item {
-            Item::Batch(signed) => {
-                let mut batch = (**signed).clone();
-                match (self.context.random.random_range(0..4), batch.transfers.first_mut()) {
-                    (0, Some(transfer)) => self.mutate_fields(&mut [&mut transfer.amount]),
-                    (1, _) => batch.date = Date(u16::MAX),
-                    (2, _) => batch.transfers.clear(),
-                    _ => self.mutate_fields(&mut [&mut batch.expires_at_ms]),
-                }
-                *signed = SignedBatch::new(batch, *signed.get_signature());
-            }
+            Item::Batch(signed) => self.mutate_batch(signed),
             Item::Proof(proof) => proof.second = proof.first,
             Item::Motion(signed) => match self.context.random.random_range(0..3) {
                 0 => signed.approvals.extend_from_within(..),
@@ -126,7 +188,7 @@ impl ExtremeValues {
     /// Returns a request that the replica itself sends rarely, with plausible values.
     fn build_unsolicited_message(&mut self) -> Message {
         let progress @ Progress { epoch, view, .. } = self.progress;
-        match self.context.random.random_range(0..4) {
+        match self.context.random.random_range(0..5) {
             0 => Message::Complaint { epoch, through_view: view },
             1 => Message::HandoverRequest { epoch, fence: view },
             2 => Message::SyncRequest(meridel_replica::SyncRequest {
@@ -136,15 +198,16 @@ impl ExtremeValues {
                 awaited_markers: Vec::new(),
                 first_link_epoch: Some(epoch),
             }),
+            3 => Message::PullRequest(Box::new(PullRequest {
+                height: progress.highest_rank.height,
+                hash: self.context.generate_hash(),
+                ranges: Vec::new(),
+            })),
             _ => Message::Forward {
                 work: vec![Work::ReadMarker(self.context.generate_hash())],
                 is_overdue: true,
             },
         }
-    }
-
-    fn mutate_offer(&mut self, header: &mut meridel_types::Header) {
-        self.mutate_fields(&mut [&mut header.epoch, &mut header.view, &mut header.height]);
     }
 
     pub fn mutate_message(&mut self, message: &mut Message) {
@@ -215,13 +278,36 @@ impl ExtremeValues {
             }
             Message::Fragment(fragment) => Arc::make_mut(fragment).offset = self.context.random.random(),
             Message::Site(site) => *site = self.context.peers.first().copied(),
-            Message::Cut(_)
-            | Message::Status(_)
-            | Message::LaneData(_)
-            | Message::Acknowledgments(_)
-            | Message::Handoff { .. }
-            | Message::PullRequest(_)
-            | Message::PullResponse(_) => {}
+            Message::Cut(cut) => self.mutate_cut(Arc::make_mut(cut)),
+            Message::Status(status) => self.mutate_status(status),
+            Message::LaneData(data) => self.mutate_lane_data(Arc::make_mut(data)),
+            Message::Acknowledgments(acknowledgments) => {
+                let acknowledgments = Arc::make_mut(acknowledgments);
+                match self.context.random.random_range(0..6) {
+                    0 => self.mutate_fields(&mut [&mut acknowledgments.epoch]),
+                    1 => acknowledgments.salt = acknowledgments.salt.map(|byte| !byte),
+                    _ => self.mutate_sequence(&mut acknowledgments.ranges, Self::mutate_range),
+                }
+            }
+            Message::Handoff { epoch, .. } if self.context.random.random_bool(0.2) => {
+                self.mutate_fields(&mut [epoch])
+            }
+            Message::Handoff { batches, .. } => self.mutate_sequence(batches, Self::mutate_batch),
+            Message::PullRequest(request) if request.ranges.is_empty() => {
+                self.mutate_fields(&mut [&mut request.height])
+            }
+            Message::PullRequest(request) => self.mutate_sequence(&mut request.ranges, Self::mutate_range),
+            Message::PullResponse(response) => {
+                let response = Arc::make_mut(response);
+                match self.context.random.random_range(0..3) {
+                    0 => self.mutate_fields(&mut [&mut response.height]),
+                    1 => self
+                        .mutate_sequence(&mut response.ranges, |this, (range, _)| this.mutate_range(range)),
+                    _ => self.mutate_sequence(&mut response.ranges, |this, (_, batches)| {
+                        this.mutate_sequence(batches, Self::mutate_batch)
+                    }),
+                }
+            }
             Message::LeaderStatement(signed) => signed.statement.block_hash = self.context.generate_hash(),
             Message::Flag(flag) => flag.accuser = flag.accusation.accused,
             Message::Ping { id, progress } | Message::Pong { id, progress } => {

@@ -6,7 +6,10 @@ use meridel_replica::{Interceptor, Message, Now, Routed, Work};
 use meridel_types::{Accusation, BankId, Item, SignedStatement, Statement, StatementKind, api::NodeStatus};
 use rand::RngExt;
 
-use crate::context::{Context, push_bounded};
+use crate::{
+    blocks::find_proposal,
+    context::{Context, push_bounded},
+};
 
 const FLAG_INTERVAL_US: u64 = 100_000;
 
@@ -70,13 +73,12 @@ impl Interceptor for FlagForger {
                 Message::Vote(vote) => {
                     Some(SignedStatement { statement: vote.statement, signature: vote.signature })
                 }
-                Message::Proposal(proposal) => Some(SignedStatement {
+                message => find_proposal(message).map(|proposal| SignedStatement {
                     statement: proposal
                         .header
                         .build_statement(self.context.chain_id, StatementKind::Proposal),
                     signature: proposal.signature,
                 }),
-                _ => None,
             };
             if let Some(signed) = signed {
                 push_bounded(self.statements.entry(*sender).or_default(), signed);

@@ -2,10 +2,13 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use meridel_replica::{Interceptor, Justification, Message, Now, Proposal, Routed, VoteRouting};
+use meridel_replica::{Interceptor, Justification, Message, Now, Proposal, Routed};
 use meridel_types::{Certificate, Header, Payload, api::NodeStatus};
 
-use crate::context::{Context, NO_DEADLINE, find_proposal, push_bounded, unwrap_relay};
+use crate::{
+    blocks::{find_proposal, set_proposal},
+    context::{Context, NO_DEADLINE, push_bounded, unwrap_relay},
+};
 
 pub struct ForkingLeader {
     context: Context,
@@ -20,11 +23,10 @@ impl ForkingLeader {
     fn record_certificates(&mut self, message: &Message) {
         let certificate = match message {
             Message::Certificate(certificate) => Some(certificate),
-            Message::Proposal(proposal) => {
-                proposal.justification.as_ref().and_then(|justification| justification.parent.as_ref())
-            }
             Message::SyncResponse(response) => response.highest.as_ref(),
-            _ => None,
+            message => {
+                find_proposal(message).and_then(|proposal| proposal.justification.as_ref()?.parent.as_ref())
+            }
         };
         if let Some(certificate) = certificate.filter(|&new| self.certificates.back() != Some(new)) {
             push_bounded(&mut self.certificates, Arc::clone(certificate));
@@ -52,8 +54,7 @@ impl ForkingLeader {
         Some(Proposal {
             header,
             signature: self.context.sign_header(&header),
-            // The replica does not know this block, so it would not collect the votes.
-            routing: VoteRouting::All,
+            routing: real.routing,
             justification: Some(Justification { timeouts, parent: Some(Arc::clone(parent)) }),
             payload,
         })
@@ -68,7 +69,7 @@ impl Interceptor for ForkingLeader {
             && let Some(proposal) = find_proposal(message)
             && let Some(fork) = self.build_fork(proposal)
         {
-            *proposal = Arc::new(fork);
+            set_proposal(message, Arc::new(fork));
         }
         routed.push(message);
     }

@@ -2,6 +2,7 @@
 //! replica. The `meridel` binary does not depend on this crate.
 
 mod behavior;
+mod blocks;
 mod censoring_leader;
 mod combined;
 mod context;
@@ -10,6 +11,7 @@ mod equivocating_leader;
 mod extreme_values;
 mod flag_forger;
 mod forking_leader;
+mod lane_reader;
 mod lying_server;
 mod proposal_tamperer;
 mod relay_dropper;
@@ -24,6 +26,7 @@ use meridel_replica::Interceptor;
 use meridel_types::{BankId, Genesis, SecretKey, VotingSecretKey};
 
 pub use behavior::{Behavior, ParseBehaviorError};
+pub use blocks::find_proposal;
 use context::Context;
 
 /// Builds the interceptor for the node of `bank`. Equal arguments give equal behavior.
@@ -47,10 +50,10 @@ fn build_with_context(behavior: Behavior, mut context: Context) -> Box<dyn Inter
         Behavior::FlagForger => Box::new(flag_forger::FlagForger::new(context)),
         Behavior::VoteWithholder => Box::new(vote_withholder::VoteWithholder),
         Behavior::SlowLeader { delay_ms } => Box::new(slow_leader::SlowLeader::new(delay_ms)),
-        Behavior::CensorBank(bank) => Box::new(CensoringLeader::new(CensoredWork::Batches(bank))),
-        Behavior::CensorProofs => Box::new(CensoringLeader::new(CensoredWork::Proofs)),
+        Behavior::CensorBank(bank) => Box::new(CensoringLeader::new(context, CensoredWork::Batches(bank))),
+        Behavior::CensorProofs => Box::new(CensoringLeader::new(context, CensoredWork::Proofs)),
         Behavior::ProposalTamperer => Box::new(proposal_tamperer::ProposalTamperer::new(context)),
-        Behavior::RelayDropper => Box::new(relay_dropper::RelayDropper),
+        Behavior::RelayDropper => Box::new(relay_dropper::RelayDropper::default()),
         Behavior::LyingServer => Box::new(lying_server::LyingServer::new(context)),
         Behavior::SilentOnceFlagged => Box::new(silent_once_flagged::SilentOnceFlagged::new(context.bank)),
         Behavior::ExtremeValues => Box::new(extreme_values::ExtremeValues::new(context)),

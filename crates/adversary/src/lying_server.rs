@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meridel_replica::{
     CertifiedSnapshot, EncodedEntries, EntryRange, FragmentJoiner, Interceptor, Message, Now, Progress,
-    Routed, SyncResponse,
+    PullResponse, Routed, SyncResponse,
 };
 use meridel_types::{
     BatchResult, Certificate, Decision, Entry, EntryBody, EpochLink, HistoryPage, MotionRejection, Rank,
@@ -14,7 +14,7 @@ use meridel_types::{
 };
 use rand::RngExt;
 
-use crate::context::{Context, NO_DEADLINE};
+use crate::context::{Context, NO_DEADLINE, forge_batch};
 
 const HUGE_CLAIM: u64 = 1 << 40;
 
@@ -136,6 +136,16 @@ impl LyingServer {
         self.falsify_progress(&mut response.progress);
     }
 
+    fn falsify_pull_response(&mut self, response: &mut PullResponse) {
+        for (_, batches) in &mut response.ranges {
+            if self.context.random.random() {
+                batches.pop();
+            } else {
+                self.falsify_sequence(batches, |_, batch| forge_batch(batch));
+            }
+        }
+    }
+
     /// Answers with the previous read's proof, with its state under the new nonce, or with a
     /// state that no certificate covers.
     fn falsify_read(&mut self, proof: &mut Box<ReadProof>) {
@@ -165,13 +175,14 @@ impl Interceptor for LyingServer {
                 }
                 Message::RecoveryAnswer(answer) => self.falsify_progress(&mut answer.progress),
                 // A response that never arrives stalls the requester.
-                Message::SyncResponse(_) | Message::EntryResponse(_)
+                Message::SyncResponse(_) | Message::EntryResponse(_) | Message::PullResponse(_)
                     if self.context.random.random_bool(0.2) =>
                 {
                     return;
                 }
                 Message::SyncResponse(response) => self.falsify_sync_response(Arc::make_mut(response)),
                 Message::EntryResponse(range) => self.falsify_range(Arc::make_mut(range), alter_entry),
+                Message::PullResponse(response) => self.falsify_pull_response(Arc::make_mut(response)),
                 _ => {}
             }
         }

@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use meridel_replica::{Interceptor, Message, Now, Proposal, Routed, VoteRouting};
+use meridel_replica::{Cut, Interceptor, Message, Now, Proposal, Routed};
 use meridel_types::api::NodeStatus;
 
-use crate::context::{Context, NO_DEADLINE, unwrap_relay};
+use crate::{
+    blocks::find_proposal,
+    context::{Context, NO_DEADLINE},
+};
 
 pub struct ProposalTamperer {
     context: Context,
@@ -22,15 +25,21 @@ impl ProposalTamperer {
 impl Interceptor for ProposalTamperer {
     fn handle_message(&mut self, _now: Now, message: Routed, routed: &mut Vec<Routed>) {
         if let Routed::Incoming { message, .. } = &message
-            && let Message::Proposal(real) = &*unwrap_relay(message)
+            && let Some(real) = find_proposal(message)
             && let position = (real.header.epoch, real.header.view, real.header.height)
             && position > self.newest
         {
             self.newest = position;
-            let routing =
-                if real.routing == VoteRouting::All { VoteRouting::Collector } else { VoteRouting::All };
-            let copy = Proposal { routing, justification: None, ..Proposal::clone(real) };
-            self.context.broadcast(&Message::Proposal(Arc::new(copy)), routed);
+            let copy = Proposal { justification: None, ..real.clone() };
+            if let Message::Cut(cut) = message {
+                let ranges = cut.ranges.iter().skip(1).copied().collect();
+                let altered = Cut { proposal: copy.clone(), ranges, credit_bytes: 0 };
+                self.context.broadcast(&Message::Cut(Arc::new(altered)), routed);
+            }
+            // A copy that lacks its payload would only get this peer muted.
+            if copy.payload.compute_hash() == copy.header.payload_hash {
+                self.context.broadcast(&Message::Proposal(Arc::new(copy)), routed);
+            }
         }
         routed.push(message);
     }

@@ -3,7 +3,7 @@
 use meridel_replica::{Interceptor, Message, Now, Routed, Work};
 use meridel_types::{BankId, Item, api::NodeStatus};
 
-use crate::context::{NO_DEADLINE, unwrap_relay};
+use crate::{blocks::find_proposal, context::NO_DEADLINE};
 
 pub struct SilentOnceFlagged {
     bank: BankId,
@@ -22,8 +22,9 @@ impl SilentOnceFlagged {
             Message::Forward { work, .. } => {
                 work.iter().any(|work| matches!(work, Work::Item(item) if is_own_proof(item)))
             }
-            Message::Proposal(proposal) => proposal.payload.items.iter().any(is_own_proof),
-            _ => false,
+            message => {
+                find_proposal(message).is_some_and(|proposal| proposal.payload.items.iter().any(is_own_proof))
+            }
         }
     }
 }
@@ -31,7 +32,7 @@ impl SilentOnceFlagged {
 impl Interceptor for SilentOnceFlagged {
     fn handle_message(&mut self, _now: Now, message: Routed, routed: &mut Vec<Routed>) {
         let (Routed::Incoming { message: inner, .. } | Routed::Outgoing { message: inner, .. }) = &message;
-        self.is_flagged = self.is_flagged || self.is_accused_in(&unwrap_relay(inner));
+        self.is_flagged = self.is_flagged || self.is_accused_in(inner);
         if !self.is_flagged {
             routed.push(message);
         }

@@ -14,6 +14,7 @@ impl Interceptor for VoteWithholder {
             Routed::Outgoing {
                 message: Message::Vote(_)
                     | Message::Aggregate(_)
+                    | Message::Acknowledgments(_)
                     | Message::Complaint { .. }
                     | Message::Timeout(_),
                 ..

@@ -21,8 +21,18 @@ fn generated_and_mutated_strategies_survive_the_file_format() {
         assert_eq!(serde_json::from_str::<Strategy>(&strategy.to_string()).unwrap(), strategy);
         action_names.extend(strategy.list_action_names());
     }
-    for name in ["send-handover-request", "pad-outgoing-proposal", "throttle-incoming-forward", "replay-pong"]
-    {
+    for name in [
+        "send-handover-request",
+        "pad-outgoing-proposal",
+        "throttle-incoming-lane-data",
+        "replay-pong",
+        "send-lane-data-orphan-batches",
+        "send-handoff-small-batches",
+        "send-pull-request",
+        "falsify-grant-outgoing-status",
+        "falsify-credit-outgoing-proposal",
+        "truncate-outgoing-pull-response",
+    ] {
         assert!(action_names.contains(name), "{name} is never drawn");
     }
 }

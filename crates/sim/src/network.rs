@@ -92,7 +92,14 @@ impl MessageKind {
             | Message::RepairRequest(_)
             | Message::RepairResponse { .. } => MessageKind::Sync,
             Message::RecoveryRequest { .. } | Message::RecoveryAnswer(_) => MessageKind::Recovery,
-            _ => MessageKind::Other,
+            Message::Status(_)
+            | Message::Acknowledgments(_)
+            | Message::PullRequest(_)
+            | Message::Ping { .. }
+            | Message::Pong { .. }
+            | Message::Site(_)
+            | Message::LeaderStatement(_)
+            | Message::HealthReport { .. } => MessageKind::Other,
         }
     }
 }

@@ -1,8 +1,8 @@
 //! One readable line for each simulated event.
 
-use meridel_replica::{Message, Progress, Work};
+use meridel_replica::{LaneRange, LaneStatus, Message, Progress, Work};
 use meridel_types::{
-    Certificate, Hash, Header, Item,
+    Certificate, Hash, Header, Item, SignedBatch,
     api::{Request, Response},
 };
 
@@ -40,9 +40,17 @@ fn describe_progress(progress: &Progress) -> String {
     )
 }
 
+fn describe_range(range: &LaneRange) -> String {
+    format!("{}/{:?} {}+{}", range.lane.owner, range.lane.class, range.start, range.length)
+}
+
+fn describe_batch(batch: &SignedBatch) -> String {
+    format!("batch {}/{}", batch.debtor, batch.batch_id)
+}
+
 fn describe_item(item: &Item) -> String {
     match item {
-        Item::Batch(batch) => format!("batch {}/{}", batch.debtor, batch.batch_id),
+        Item::Batch(batch) => describe_batch(batch),
         Item::Proof(proof) => format!("proof {}", proof.offender),
         Item::Motion(signed) => format!("motion {:.60}", format!("{:?}", signed.motion.action)),
     }
@@ -63,7 +71,7 @@ pub fn describe_message(message: &Message) -> String {
     match message {
         Message::Proposal(proposal) => {
             let items = join(&proposal.payload.items, describe_item);
-            format!("Proposal {} {:?} {items}", describe_header(&proposal.header), proposal.routing)
+            format!("Proposal {} {items}", describe_header(&proposal.header))
         }
         Message::Vote(vote) => {
             let meridel_types::Statement { epoch, view, height, kind, block_hash, .. } = vote.statement;
@@ -104,19 +112,60 @@ pub fn describe_message(message: &Message) -> String {
         }
         Message::RecoveryAnswer(answer) => format!("RecoveryAnswer {}", describe_progress(&answer.progress)),
         Message::Fragment(fragment) => format!("Fragment {} is_last={}", fragment.offset, fragment.is_last),
-        Message::Cut(cut) => format!("Cut {:?} {:?}", cut.proposal.header.get_rank(), cut.ranges),
+        Message::Cut(cut) => format!(
+            "Cut {} credit={} {} {}",
+            describe_header(&cut.proposal.header),
+            cut.credit_bytes,
+            join(&cut.ranges, describe_range),
+            join(&cut.proposal.payload.items, describe_item)
+        ),
         Message::LaneData(data) => format!(
-            "LaneData {:?} {}+{} {}",
+            "LaneData {:?} {}+{} prefix={:?}",
             data.class,
             data.start,
             data.bytes.len(),
-            data.prefix_hash.is_some()
+            data.prefix_hash.map(abbreviate)
         ),
-        Message::Handoff { batches, .. } => format!("Handoff of {}", batches.len()),
-        Message::PullResponse(response) => {
-            format!("PullResponse {} of {}", response.height, response.ranges.len())
+        Message::Status(status) => {
+            let describe_lane = |lane: &LaneStatus| {
+                format!(
+                    "floor={} received={} resolved={} grant={} saturated={}",
+                    lane.floor, lane.received_end, lane.resolved_end, lane.handoff_bytes, lane.is_saturated
+                )
+            };
+            format!(
+                "Status queue_us={} {}",
+                status.queue_us,
+                join(status.lanes.iter().flatten(), describe_lane)
+            )
         }
-        message => format!("{:.200}", format!("{message:?}")),
+        Message::Acknowledgments(acknowledgments) => {
+            format!("Acknowledgments {}", join(&acknowledgments.ranges, describe_range))
+        }
+        Message::Handoff { batches, .. } => format!("Handoff {}", join(batches, describe_batch)),
+        Message::PullRequest(request) => format!(
+            "PullRequest h{} {} {}",
+            request.height,
+            abbreviate(request.hash),
+            join(&request.ranges, describe_range)
+        ),
+        Message::PullResponse(response) => format!(
+            "PullResponse h{} {} {}",
+            response.height,
+            abbreviate(response.hash),
+            join(&response.ranges, |(range, _)| describe_range(range))
+        ),
+        Message::Aggregate(_)
+        | Message::Complaint { .. }
+        | Message::ViewOpener(_)
+        | Message::HandoverRequest { .. }
+        | Message::HandoverGrant { .. }
+        | Message::EntryRequest(_)
+        | Message::RepairRequest(_)
+        | Message::RepairResponse { .. }
+        | Message::Site(_)
+        | Message::LeaderStatement(_)
+        | Message::HealthReport { .. } => format!("{:.200}", format!("{message:?}")),
     }
 }
 

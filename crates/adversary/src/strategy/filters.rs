@@ -3,11 +3,15 @@
 use std::sync::Arc;
 
 use meridel_replica::{Message, Now, Proposal, Routed, Work};
-use meridel_types::{BankId, Hash, Statement};
+use meridel_types::BankId;
 use rand::RngExt;
 
-use super::{Action, Filter, interceptor::StrategyInterceptor};
-use crate::context::{find_proposal, push_bounded};
+use super::{
+    Action, Filter,
+    falsification::{falsify_field, truncate_message},
+    interceptor::StrategyInterceptor,
+};
+use crate::{blocks::find_proposal, context::forge_batch};
 
 /// A throttle drops the messages that would wait longer.
 const MAX_THROTTLE_DELAY_US: u64 = 5_000_000;
@@ -20,18 +24,23 @@ fn split_routed(routed: &mut Routed) -> (BankId, &mut Message) {
     }
 }
 
-/// Returns one forward for each item of a forward, and any other message as it is.
-fn split_forward(mut routed: Routed) -> Vec<Routed> {
-    let Message::Forward { work, .. } = split_routed(&mut routed).1 else { return vec![routed] };
-    let items = std::mem::take(work);
-    let build_forward = |item| {
-        let mut forward = routed.clone();
-        if let Message::Forward { work, .. } = split_routed(&mut forward).1 {
-            work.push(item);
-        }
-        forward
+/// Returns one message for each item of a forward or a handoff, and any other message as it is.
+fn split_items(mut routed: Routed) -> Vec<Routed> {
+    let parts = match split_routed(&mut routed).1 {
+        Message::Forward { work, is_overdue } => Vec::from_iter(
+            work.drain(..).map(|work| Message::Forward { work: vec![work], is_overdue: *is_overdue }),
+        ),
+        Message::Handoff { epoch, batches } => Vec::from_iter(
+            batches.drain(..).map(|batch| Message::Handoff { epoch: *epoch, batches: vec![batch] }),
+        ),
+        _ => return vec![routed],
     };
-    items.into_iter().map(build_forward).collect()
+    let route_part = |part| {
+        let mut routed = routed.clone();
+        *split_routed(&mut routed).1 = part;
+        routed
+    };
+    parts.into_iter().map(route_part).collect()
 }
 
 impl StrategyInterceptor {
@@ -88,7 +97,7 @@ impl StrategyInterceptor {
 
     fn throttle_message(&mut self, now: Now, index: usize, interval_us: u64, count: u64, mut routed: Routed) {
         let peer = split_routed(&mut routed).0;
-        for part in split_forward(routed) {
+        for part in split_items(routed) {
             // Each interval has `count` slots.
             let next_slot = self.next_throttle_slots.entry((index, peer)).or_default();
             let slot = (*next_slot).max(now.monotonic_us.div_ceil(interval_us) * count);
@@ -113,14 +122,11 @@ impl StrategyInterceptor {
                 if let Some(proposal) = find_proposal(message).filter(|proposal| self.is_own_block(proposal))
                 {
                     self.deceived_peers.insert(peer);
-                    self.replace_block(now, proposal, bytes);
+                    self.prepare_replacement(now, proposal, bytes);
                 }
             }
-            (Filter::Route(routing), message) => {
-                find_proposal(message)
-                    .into_iter()
-                    .for_each(|proposal| Arc::make_mut(proposal).routing = routing);
-            }
+            (Filter::Falsify { field, value }, message) => falsify_field(message, field, value),
+            (Filter::Truncate, message) => truncate_message(message),
             (Filter::Claim(claim), Message::Ping { progress, .. } | Message::Pong { progress, .. }) => {
                 *progress = self.observer.build_claim(claim);
             }
@@ -130,6 +136,11 @@ impl StrategyInterceptor {
             (Filter::Forge, Message::Timeout(timeout)) => {
                 timeout.signature = context.voting_key.sign(&context.chain_id)
             }
+            (Filter::Forge, Message::PullResponse(response)) => Arc::make_mut(response)
+                .ranges
+                .iter_mut()
+                .flat_map(|(_, batches)| batches)
+                .for_each(forge_batch),
             (Filter::Distort, message) => self.distorter.mutate_message(message),
             _ => {}
         }
@@ -139,40 +150,24 @@ impl StrategyInterceptor {
         self.observer.is_leader_of(proposal.header.epoch, proposal.header.view)
     }
 
-    fn find_replacement(&self, block_hash: Hash) -> Option<&Arc<Proposal>> {
-        self.replacements.iter().rev().find(|(hash, _)| *hash == block_hash).map(|(_, block)| block)
+    /// Pads a block of the replica once for all peers.
+    fn prepare_replacement(&mut self, now: Now, proposal: &Proposal, padding_bytes: u32) {
+        if !self.replacements.is_replaced(proposal.header.compute_hash()) {
+            let byte_count =
+                if self.budget.acquire_bytes(now, padding_bytes.into()) { padding_bytes } else { 0 };
+            let markers = self.synthesizer.generate_markers(byte_count).collect();
+            self.replacements.insert_block(&self.synthesizer.context, proposal, markers, false);
+        }
     }
 
-    /// Replaces a block of the replica once for all peers, with a child of its parent's replacement.
-    fn replace_block(&mut self, now: Now, proposal: &mut Arc<Proposal>, padding_bytes: u32) {
-        if self.replacements.iter().any(|(_, block)| block.header == proposal.header) {
-            return;
-        }
-        let hash = proposal.header.compute_hash();
-        if self.find_replacement(hash).is_none() {
-            let mut block = Proposal::clone(proposal);
-            if let Some(parent) = self.find_replacement(block.header.parent_hash) {
-                block.header.parent_hash = parent.header.compute_hash();
-            }
-            let is_padded = self.budget.acquire_bytes(now, padding_bytes.into());
-            let block = self.synthesizer.pad_block(block, if is_padded { padding_bytes } else { 0 });
-            push_bounded(&mut self.replacements, (hash, block));
-        }
-        self.find_replacement(hash).into_iter().for_each(|block| proposal.clone_from(block));
-    }
-
-    /// Keeps the later blocks and the votes that a peer gets consistent with the padded blocks that it got.
+    /// Gives a peer the padded blocks, and keeps the later blocks and the votes consistent with them.
     pub(super) fn follow_replacements(&mut self, now: Now, message: &mut Message) {
-        if let Message::Vote(vote) = message
-            && let Some(block) = self.find_replacement(vote.statement.block_hash)
-        {
-            let statement = Statement { block_hash: block.header.compute_hash(), ..vote.statement };
-            *message = self.synthesizer.context.build_vote(statement, block.signature);
-        } else if let Some(proposal) = find_proposal(message)
+        if let Some(proposal) = find_proposal(message)
             && self.is_own_block(proposal)
-            && self.find_replacement(proposal.header.parent_hash).is_some()
+            && self.replacements.is_replaced(proposal.header.parent_hash)
         {
-            self.replace_block(now, proposal, 0);
+            self.prepare_replacement(now, proposal, 0);
         }
+        self.replacements.replace_outgoing(&self.synthesizer.context, message);
     }
 }

@@ -2,23 +2,35 @@
 
 use std::{collections::BTreeSet, num::NonZero};
 
-use meridel_replica::VoteRouting;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 use strum::VariantArray;
 
 use super::{
-    Action, Actors, Claim, Condition, Filter, MessageKind, Peers, Placement, Rule, Strategy, Template,
-    Trigger, Window, WorkKind,
+    Action, Actors, Claim, Condition, FalseValue, Field, Filter, MessageKind, Peers, Placement, Rule,
+    Strategy, Template, Trigger, Window, WorkKind,
 };
 
 const MAX_RULE_COUNT: usize = 6;
 /// Leaves room for items in a block of the largest size.
 const MAX_BYTES: u32 = 8_000_000;
+/// Below the limit of a control message.
+const MAX_LANE_DATA_BYTES: u32 = 1_000_000;
 
 /// The kinds that a steady view sends. Half of all draws are among these.
-const FREQUENT_KINDS: [MessageKind; 7] = {
+const FREQUENT_KINDS: [MessageKind; 10] = {
     use MessageKind::*;
-    [Any, Proposal, PrepareVote, CommitVote, Certificate, Forward, Acknowledgment]
+    [
+        Any,
+        Proposal,
+        PrepareVote,
+        CommitVote,
+        Forward,
+        Status,
+        LaneData,
+        Acknowledgments,
+        Handoff,
+        PullResponse,
+    ]
 };
 
 struct Generator<'a, R>(&'a mut R);
@@ -100,16 +112,29 @@ impl<R: Rng> Generator<'_, R> {
     fn draw_peers(&mut self, action: &Action) -> Peers {
         use Peers::*;
         let percent = self.0.random_range(1..100);
-        let peers = [Leader, NextLeader, UpcomingLeaders, Honest { percent }, OtherHonest { percent }];
+        let peers = [
+            Leader,
+            Followers,
+            Quorum,
+            BeyondQuorum,
+            NextLeader,
+            UpcomingLeaders,
+            Honest { percent },
+            OtherHonest { percent },
+        ];
         match action {
             // A replica passes on nothing else.
-            Action::Send { message: Template::Forward { .. }, .. } if self.0.random_ratio(1, 3) => OwnReplica,
+            Action::Send { message: Template::Forward { .. } | Template::Handoff { .. }, .. }
+                if self.0.random_ratio(1, 3) =>
+            {
+                OwnReplica
+            }
             _ => self.choose_or_default(&peers),
         }
     }
 
     fn draw_filter(&mut self) -> Filter {
-        match self.0.random_range(0..13) {
+        match self.0.random_range(0..19) {
             0..=2 => Filter::Drop { percent: self.choose_value(&[2, 10, 50, 90, 100, 100, 100, 100]) },
             3 | 4 => Filter::Delay { delay_ms: self.draw_interval_ms(10).get() },
             5 | 6 => {
@@ -118,14 +143,23 @@ impl<R: Rng> Generator<'_, R> {
             }
             7 => Filter::Repeat { count: self.draw_count() },
             8 => Filter::Pad { bytes: self.draw_bytes() },
-            9 => Filter::Route(self.choose_value(&[
-                VoteRouting::All,
-                VoteRouting::Collector,
-                VoteRouting::Relays,
-            ])),
+            9 => Filter::Truncate,
             10 => Filter::Claim(self.draw_claim()),
             11 => Filter::Forge,
-            _ => Filter::Distort,
+            12 => Filter::Distort,
+            _ => {
+                let offset = self.draw_magnitude(1, 1_000_000) as i32;
+                let values = [
+                    FalseValue::Zero,
+                    FalseValue::Max,
+                    FalseValue::Offset(offset),
+                    FalseValue::Offset(-offset),
+                ];
+                Filter::Falsify {
+                    field: self.choose_value(Field::VARIANTS),
+                    value: self.choose_value(&values),
+                }
+            }
         }
     }
 
@@ -143,7 +177,8 @@ impl<R: Rng> Generator<'_, R> {
     fn draw_template(&mut self) -> Template {
         let (view_offset, claim, bytes) = (self.draw_offset(), self.draw_claim(), self.draw_bytes());
         let voter_index = self.0.random_range(0..1000);
-        match self.0.random_range(0..28) {
+        let work = self.choose_value(WorkKind::VARIANTS);
+        match self.0.random_range(0..30) {
             0 => Template::Proposal { bytes },
             1 => {
                 Template::Vote { view_offset, height_offset: self.draw_offset(), is_commit: self.0.random() }
@@ -158,20 +193,19 @@ impl<R: Rng> Generator<'_, R> {
             9 => Template::RecoveryRequest { claim },
             10 => Template::Relay,
             11 => Template::HandoverGrant { view_offset, requester_index: voter_index },
-            12 => Template::Probe,
+            12 => Template::Status,
             13 => Template::Fragment,
             14 => Template::Site { voter_index },
-            15 => Template::BlockOffer { height_offset: view_offset },
-            16 => Template::BlockRequest,
-            17 => Template::BatchOffer { debtor_index: voter_index },
-            18 => Template::BatchAnswer { is_held: self.0.random() },
-            19 => Template::LeaderStatement,
-            20 => Template::Padding { bytes },
-            21 | 22 => Template::Replay(self.draw_kind()),
-            _ => Template::Forward {
-                work: self.choose_value(WorkKind::VARIANTS),
-                bytes,
-                is_overdue: self.0.random(),
+            15 => Template::Acknowledgments { bytes },
+            16 | 17 => Template::PullRequest { is_whole: self.0.random() },
+            18 => Template::LeaderStatement,
+            19 | 20 => Template::Replay(self.draw_kind()),
+            21 | 22 => Template::Forward { work, bytes, is_overdue: self.0.random() },
+            23..=25 => Template::Handoff { work, bytes },
+            _ => Template::LaneData {
+                work,
+                bytes: self.draw_magnitude(100, MAX_LANE_DATA_BYTES),
+                is_restart: self.0.random_ratio(1, 4),
             },
         }
     }
@@ -236,6 +270,35 @@ impl<R: Rng> Generator<'_, R> {
     }
 }
 
+impl Field {
+    fn is_in_kind(self, kind: MessageKind) -> bool {
+        use MessageKind::*;
+        match self {
+            Self::SentTime
+            | Self::EchoTime
+            | Self::QueueTime
+            | Self::Floor
+            | Self::ReceivedEnd
+            | Self::ResolvedEnd
+            | Self::Grant => kind == Status,
+            Self::Credit => kind == Proposal,
+            Self::LaneStart => kind == LaneData,
+            Self::RangeStart | Self::RangeLength | Self::Checksum => {
+                matches!(kind, Proposal | Acknowledgments | PullRequest | PullResponse)
+            }
+        }
+    }
+}
+
+impl Filter {
+    fn get_name(&self) -> String {
+        match self {
+            Self::Falsify { field, .. } => format!("falsify-{}", <&str>::from(field)),
+            _ => <&str>::from(self).into(),
+        }
+    }
+}
+
 impl Action {
     /// Returns false for a filter that changes no message of its kind, or only what the replica sees.
     fn has_effect(&self) -> bool {
@@ -244,15 +307,23 @@ impl Action {
             Self::Incoming { kind, filter } => match filter {
                 Filter::Drop { .. } | Filter::Delay { .. } | Filter::Throttle { .. } => true,
                 Filter::Pad { .. } => matches!(kind, Forward | OverdueForward),
+                // The replica then ignores its credit, or its send window.
+                Filter::Falsify { field: field @ (Field::Credit | Field::QueueTime), .. } => {
+                    field.is_in_kind(kind)
+                }
                 _ => false,
             },
             Self::Outgoing { kind, filter } => match filter {
                 Filter::Pad { .. } => matches!(kind, Proposal | Forward | OverdueForward),
-                Filter::Route(_) => matches!(kind, Proposal | Relay),
+                Filter::Falsify { field, .. } => field.is_in_kind(kind),
+                Filter::Truncate => matches!(kind, Proposal | Acknowledgments | Handoff | PullResponse),
                 Filter::Claim(_) => matches!(kind, Any | Ping | Pong),
-                Filter::Forge => matches!(kind, Any | PrepareVote | CommitVote | Timeout),
+                Filter::Forge => matches!(kind, Any | PrepareVote | CommitVote | Timeout | PullResponse),
                 _ => true,
             },
+            Self::Send {
+                message: Template::LaneData { work, .. } | Template::Handoff { work, .. }, ..
+            } => work != WorkKind::ReadMarkers,
             Self::Send { .. } => true,
         }
     }
@@ -262,15 +333,19 @@ impl Action {
         let get_name = <&str>::from;
         match self {
             Self::Incoming { kind, filter } => {
-                format!("{}-incoming-{}", <&str>::from(filter), get_name(kind))
+                format!("{}-incoming-{}", filter.get_name(), get_name(kind))
             }
             Self::Outgoing { kind, filter } => {
-                format!("{}-outgoing-{}", <&str>::from(filter), get_name(kind))
+                format!("{}-outgoing-{}", filter.get_name(), get_name(kind))
             }
             Self::Send { message: Template::Replay(kind), .. } => format!("replay-{}", get_name(kind)),
-            Self::Send { message: Template::Forward { work, .. }, .. } => {
-                format!("send-{}", <&str>::from(work))
-            }
+            Self::Send {
+                message:
+                    message @ (Template::Forward { work, .. }
+                    | Template::Handoff { work, .. }
+                    | Template::LaneData { work, .. }),
+                ..
+            } => format!("send-{}-{}", <&str>::from(message), <&str>::from(work)),
             Self::Send { message, .. } => format!("send-{}", <&str>::from(message)),
         }
     }

@@ -1,18 +1,17 @@
 //! Runs a strategy on one faulty member.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use meridel_replica::{Interceptor, Message, Now, Proposal, Routed};
-use meridel_types::{BankId, Genesis, Hash, MemberSecrets, api::NodeStatus};
+use meridel_replica::{Interceptor, Message, Now, Routed, SizeClass};
+use meridel_types::{BankId, Genesis, MemberSecrets, api::NodeStatus};
 
 use super::{
-    Action, Coalition, Peers, Rule, Strategy, Template, Trigger, observer::Observer, synthesis::Synthesizer,
+    Action, Coalition, Peers, Rule, Strategy, Template, Trigger, WorkKind, lane_writer::LaneWriter,
+    observer::Observer, synthesis::Synthesizer,
 };
 use crate::{
-    context::{Context, NO_DEADLINE, find_proposal},
+    blocks::{Replacements, find_proposal},
+    context::{Context, NO_DEADLINE},
     extreme_values::ExtremeValues,
 };
 
@@ -60,10 +59,11 @@ pub(super) struct StrategyInterceptor {
     pub budget: Budget,
     /// By rule and peer.
     pub next_throttle_slots: BTreeMap<(usize, BankId), u64>,
-    /// The hash of each recent block of the replica, with the padded block that replaces it.
-    pub replacements: VecDeque<(Hash, Arc<Proposal>)>,
+    pub replacements: Replacements,
     /// The peers that get the replacements.
     pub deceived_peers: BTreeSet<BankId>,
+    /// By rule.
+    lane_writers: BTreeMap<usize, LaneWriter>,
     /// By release time and then by arrival: each message, with the index of its next rule.
     held: BTreeMap<(u64, u64), (usize, Routed)>,
     held_count: u64,
@@ -87,14 +87,24 @@ pub fn build_strategy_interceptor(
         Action::Send { trigger: Trigger::Timer { .. }, .. } => 0,
         _ => NO_DEADLINE,
     };
+    let needs_batches = |rule: &Rule| {
+        matches!(
+            rule.action,
+            Action::Send {
+                message: Template::Forward { .. } | Template::Handoff { .. } | Template::LaneData { .. },
+                ..
+            }
+        )
+    };
     Box::new(StrategyInterceptor {
         rules: strategy.rules.clone(),
-        observer: Observer::new(bank, members, coalition.clone()),
+        observer: Observer::new(bank, members, coalition.clone(), strategy.rules.iter().any(needs_batches)),
         distorter: ExtremeValues::new(context.fork()),
         synthesizer: Synthesizer { context, payment_key, last_block: None, synthesized_view: None },
         budget: Budget { mbit_s: strategy.budget_mbit_s.get().into(), refilled_us: 0 },
         next_throttle_slots: BTreeMap::new(),
-        replacements: VecDeque::new(),
+        replacements: Replacements::default(),
+        lane_writers: BTreeMap::new(),
         deceived_peers: BTreeSet::new(),
         held: BTreeMap::new(),
         held_count: 0,
@@ -113,7 +123,17 @@ impl StrategyInterceptor {
 
     /// Delivers a message that has passed all filters.
     pub fn release_message(&mut self, now: Now, mut routed: Routed, output: &mut Vec<Routed>) {
-        if let Routed::Outgoing { recipient, message } = &mut routed {
+        if let Routed::Incoming { message, .. } = &mut routed {
+            self.replacements.restore_incoming(message);
+        } else if let Routed::Outgoing { recipient, message } = &mut routed {
+            if let Message::LaneData(data) = message
+                && self
+                    .lane_writers
+                    .values()
+                    .any(|writer| (writer.epoch, writer.class) == (data.epoch, data.class))
+            {
+                return;
+            }
             if self.deceived_peers.contains(recipient) {
                 self.follow_replacements(now, message);
             }
@@ -127,18 +147,54 @@ impl StrategyInterceptor {
                 if self.synthesizer.synthesized_view == Some((proposal.header.epoch, proposal.header.view)) {
                     return;
                 }
-                self.synthesizer.last_block = Some(proposal.header);
+                // A pull may ask for an older block.
+                let blocks = self.synthesizer.last_block.into_iter().chain([proposal.header]);
+                self.synthesizer.last_block = blocks.max_by_key(|header| (header.epoch, header.get_rank()));
             }
         }
         output.push(routed);
     }
 
-    fn send_template(&mut self, now: Now, peers: Peers, template: Template, output: &mut Vec<Routed>) {
-        let observer = &self.observer;
-        let mut recipients = observer.honest_voters.clone();
-        recipients.retain(|bank| observer.is_selected(peers, *bank));
+    fn send_lane_data(
+        &mut self,
+        now: Now,
+        index: usize,
+        work: WorkKind,
+        bytes: u32,
+        is_restart: bool,
+        output: &mut Vec<Routed>,
+    ) {
+        let (observer, epoch) = (&self.observer, self.observer.progress.epoch);
+        let Some(batches) = self.synthesizer.build_batches(observer, work, bytes) else { return };
+        let Some(class) = batches.first().map(SizeClass::from_batch) else { return };
+        let mut recipients = observer.list_recipients(self.rules[index].peers);
+        let is_first_version = !self.lane_writers.range(..index).any(|(_, writer)| writer.class == class);
+        if is_first_version {
+            recipients.extend(observer.coalition.voters.iter().filter(|bank| **bank != observer.bank));
+        }
+        self.lane_writers.retain(|_, writer| writer.epoch == epoch);
+        let writer = self.lane_writers.entry(index).or_insert_with(|| LaneWriter::new(epoch, class));
+        if is_restart {
+            writer.restart_lane();
+        }
+        // A gap would stall the lane, so all copies count as one message.
+        let byte_count = writer.send_batches(now, &batches, &recipients, output);
+        self.budget.acquire_bytes(now, byte_count.max(MIN_MESSAGE_BYTES));
+        let (owner, recipient) =
+            (observer.voters.iter().position(|bank| *bank == observer.bank), observer.find_leader(0));
+        if let Some(owner) = owner.filter(|_| is_first_version && recipient != observer.bank) {
+            output.push(Routed::Outgoing { recipient, message: writer.build_acknowledgments(owner as u8) });
+        }
+    }
+
+    fn send_template(&mut self, now: Now, index: usize, template: Template, output: &mut Vec<Routed>) {
+        let (observer, peers) = (&self.observer, self.rules[index].peers);
+        let mut recipients = observer.list_recipients(peers);
         if !self.budget.has_tokens(now) || (recipients.is_empty() && peers != Peers::OwnReplica) {
             return;
+        }
+        if let Template::LaneData { work, bytes, is_restart } = template {
+            return self.send_lane_data(now, index, work, bytes, is_restart, output);
         }
         let Some(message) = self.synthesizer.build_message(now, observer, template) else { return };
         // A quorum must get a block, so a block costs one copy, as a padded one does.
@@ -174,7 +230,7 @@ impl StrategyInterceptor {
                 _ => NO_DEADLINE,
             };
             if self.observer.is_active(now, &rule) {
-                (0..count).for_each(|_| self.send_template(now, rule.peers, message, output));
+                (0..count).for_each(|_| self.send_template(now, index, message, output));
             }
         }
     }
@@ -193,6 +249,9 @@ impl Interceptor for StrategyInterceptor {
                 }
             }
             _ => {}
+        }
+        if let Routed::Incoming { sender, message: Message::Status(status) } = &routed {
+            self.lane_writers.values_mut().for_each(|writer| writer.record_status(now, *sender, status));
         }
         self.observer.observe_message(now, &routed);
         self.filter_message(now, 0, routed, output);

@@ -1,15 +1,17 @@
 //! Strategies: lists of generic rules that a coalition of faulty members follows. A strategy is a
 //! value, so that a search can generate it and a file can hold it. See docs/simulation.md.
 
+mod falsification;
 mod filters;
 mod generation;
 mod interceptor;
+mod lane_writer;
 mod observer;
 mod synthesis;
 
 use std::{fmt, num::NonZero};
 
-use meridel_replica::{Message, VoteRouting};
+use meridel_replica::Message;
 use meridel_types::{BankId, Genesis, StatementKind};
 use serde::{Deserialize, Serialize};
 
@@ -121,6 +123,7 @@ pub enum Peers {
     #[default]
     All,
     Leader,
+    Followers,
     NextLeader,
     /// The leaders of this view and of the next f + 1.
     UpcomingLeaders,
@@ -132,6 +135,10 @@ pub enum Peers {
     OtherHonest {
         percent: u8,
     },
+    /// The leader and the first other honest voters, which are f fewer than all honest voters.
+    Quorum,
+    /// The f honest voters that `Quorum` leaves out.
+    BeyondQuorum,
     /// The member's own replica, which takes the message as one from a peer.
     OwnReplica,
 }
@@ -155,7 +162,7 @@ pub enum Filter {
     Delay {
         delay_ms: u32,
     },
-    /// Passes `count` messages of each peer at each interval. Each item of a forward counts as one.
+    /// Passes `count` messages of each peer at each interval. Each item of a forward or a handoff counts as one.
     Throttle {
         interval_ms: NonZero<u32>,
         count: NonZero<u16>,
@@ -167,14 +174,48 @@ pub enum Filter {
     Pad {
         bytes: u32,
     },
-    /// Replaces the vote routing of a block.
-    Route(VoteRouting),
+    /// Replaces a field of a message of the data path.
+    Falsify {
+        field: Field,
+        value: FalseValue,
+    },
+    /// Removes the last range of a cut or of acknowledgments, or the last batch of a handoff or a pulled range.
+    Truncate,
     /// Replaces the progress that a message claims.
     Claim(Claim),
-    /// Replaces the signature of a vote or a timeout with an invalid one.
+    /// Replaces the signature of a vote, a timeout or a pulled batch with an invalid one.
     Forge,
     /// Gives fields extreme values, and signs again.
     Distort,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[derive(strum::IntoStaticStr, strum::VariantArray)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Field {
+    SentTime,
+    EchoTime,
+    QueueTime,
+    Floor,
+    ReceivedEnd,
+    ResolvedEnd,
+    /// What the receiver of a status may hand off. The lane counts as saturated only if this is 0.
+    Grant,
+    Credit,
+    LaneStart,
+    RangeStart,
+    RangeLength,
+    Checksum,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FalseValue {
+    Zero,
+    Max,
+    /// Is added to the true value, in bytes or microseconds.
+    Offset(i32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -241,29 +282,32 @@ pub enum Template {
         view_offset: i16,
         requester_index: u16,
     },
-    Probe,
-    Padding {
-        bytes: u32,
-    },
     /// The start of a large message that never ends.
     Fragment,
     /// A claim to be near the voter with this index.
     Site {
         voter_index: u16,
     },
-    /// The header of the newest block, at another height unless the offset is 0.
-    BlockOffer {
-        height_offset: i16,
+    /// Continues or restarts a lane that replaces the replica's, whatever the credit. Each rule streams its
+    /// own version at the same positions. The coalition gets that of the first rule, and acknowledges it.
+    LaneData {
+        work: WorkKind,
+        bytes: u32,
+        is_restart: bool,
     },
-    /// Asks for the newest block.
-    BlockRequest,
-    /// An offer of a batch that does not exist, of the voter with this index.
-    BatchOffer {
-        debtor_index: u16,
+    Handoff {
+        work: WorkKind,
+        bytes: u32,
     },
-    /// An answer to the newest offer of a batch.
-    BatchAnswer {
-        is_held: bool,
+    /// The replica's newest status, with the current time and a request for a reply.
+    Status,
+    /// Acknowledges the ranges of the newest cut and `bytes` more, with the checksums of the cut.
+    Acknowledgments {
+        bytes: u32,
+    },
+    /// Asks for one of the recent blocks, or for all of its ranges.
+    PullRequest {
+        is_whole: bool,
     },
     /// A statement on the newest block's rank that its leader did not sign.
     LeaderStatement,
@@ -284,6 +328,8 @@ pub enum WorkKind {
     /// One valid batch of the faulty bank.
     LargeBatch,
     ForgedBatches,
+    /// Valid batches whose predecessors do not exist.
+    OrphanBatches,
     /// The newest batches that the member has seen.
     RecentBatches,
     /// The first batches that the member has seen, which are committed.
@@ -303,6 +349,7 @@ pub enum Claim {
 }
 
 /// A message in a relay request has the kind of its content, and also the kind `Relay`.
+/// A cut also has the kind `Proposal`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::VariantArray)]
 #[serde(rename_all = "snake_case")]
 #[derive(strum::IntoStaticStr)]
@@ -331,19 +378,16 @@ pub enum MessageKind {
     RecoveryRequest,
     RecoveryAnswer,
     HandoverGrant,
-    Probe,
-    Acknowledgment,
     Fragment,
     Site,
-    BlockOffer,
-    BlockRequest,
-    BatchOffer,
-    BatchRequest,
-    LargeBatch,
-    BatchHeld,
-    CompactProposal,
+    Cut,
+    Status,
+    LaneData,
+    Acknowledgments,
+    Handoff,
+    PullRequest,
+    PullResponse,
     LeaderStatement,
-    Padding,
     RepairRequest,
     RepairResponse,
     HealthReport,
@@ -376,13 +420,13 @@ impl MessageKind {
             Message::HandoverGrant { .. } => Self::HandoverGrant,
             Message::Fragment(_) => Self::Fragment,
             Message::Site(_) => Self::Site,
-            Message::Cut(_) => Self::Proposal,
-            Message::Status(_)
-            | Message::LaneData(_)
-            | Message::Acknowledgments(_)
-            | Message::Handoff { .. }
-            | Message::PullRequest(_)
-            | Message::PullResponse(_) => Self::Probe,
+            Message::Cut(_) => Self::Cut,
+            Message::Status(_) => Self::Status,
+            Message::LaneData(_) => Self::LaneData,
+            Message::Acknowledgments(_) => Self::Acknowledgments,
+            Message::Handoff { .. } => Self::Handoff,
+            Message::PullRequest(_) => Self::PullRequest,
+            Message::PullResponse(_) => Self::PullResponse,
             Message::LeaderStatement(_) => Self::LeaderStatement,
             Message::RepairRequest(_) => Self::RepairRequest,
             Message::RepairResponse { .. } => Self::RepairResponse,
@@ -392,9 +436,10 @@ impl MessageKind {
 
     fn matches_message(self, message: &Message) -> bool {
         match (self, message) {
-            (Self::Any, _) | (Self::Relay, Message::Relay(_)) | (Self::Forward, Message::Forward { .. }) => {
-                true
-            }
+            (Self::Any, _)
+            | (Self::Proposal, Message::Cut(_))
+            | (Self::Relay, Message::Relay(_))
+            | (Self::Forward, Message::Forward { .. }) => true,
             _ => self == Self::from_message(message),
         }
     }

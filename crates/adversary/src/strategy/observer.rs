@@ -5,11 +5,11 @@ use std::{
     sync::Arc,
 };
 
-use meridel_replica::{Message, Now, Progress, Proposal, Routed, Work};
+use meridel_replica::{Cut, Message, Now, Progress, Proposal, Routed, SizeClass, Status, Work};
 use meridel_types::{BankId, Item, SignedBatch, api::NodeStatus};
 
 use super::{Actors, Claim, Coalition, Condition, MessageKind, Peers, Rule, Window, compute_share};
-use crate::context::unwrap_relay;
+use crate::{blocks::find_proposal, context::push_bounded, lane_reader::LaneReader};
 
 /// A status is costly to build, and messages show a new view sooner.
 const STATUS_INTERVAL_US: u64 = 10_000;
@@ -32,12 +32,17 @@ pub struct Observer {
     next_status_us: u64,
     pub newest_messages: BTreeMap<MessageKind, Message>,
     pub newest_proposal: Option<Arc<Proposal>>,
+    pub recent_cuts: VecDeque<Arc<Cut>>,
+    /// The newest that the replica has sent.
+    pub own_status: Option<Status>,
+    /// By owner. `None` if no rule needs batches, because decoding them takes time.
+    lane_readers: Option<BTreeMap<(BankId, SizeClass), LaneReader>>,
     pub old_batches: Vec<SignedBatch>,
     pub recent_batches: VecDeque<SignedBatch>,
 }
 
 impl Observer {
-    pub fn new(bank: BankId, members: Vec<BankId>, coalition: Coalition) -> Self {
+    pub fn new(bank: BankId, members: Vec<BankId>, coalition: Coalition, needs_batches: bool) -> Self {
         Self {
             bank,
             coalition,
@@ -52,6 +57,9 @@ impl Observer {
             next_status_us: 0,
             newest_messages: BTreeMap::new(),
             newest_proposal: None,
+            recent_cuts: VecDeque::new(),
+            own_status: None,
+            lane_readers: needs_batches.then(BTreeMap::new),
             old_batches: Vec::new(),
             recent_batches: VecDeque::new(),
         }
@@ -94,8 +102,20 @@ impl Observer {
             Routed::Incoming { sender, message } => (*sender, message),
             Routed::Outgoing { message, .. } => (self.bank, message),
         };
-        match &*unwrap_relay(message) {
-            Message::Proposal(proposal) => self.observe_proposal(now, proposal),
+        if let Some(proposal) = find_proposal(message) {
+            self.observe_proposal(now, proposal);
+        }
+        match message {
+            Message::Cut(cut) if self.recent_cuts.back().is_none_or(|last| !Arc::ptr_eq(last, cut)) => {
+                push_bounded(&mut self.recent_cuts, Arc::clone(cut))
+            }
+            Message::Status(status) if sender == self.bank => self.own_status = Some(**status),
+            Message::LaneData(data) if sender != self.bank => {
+                if let Some(readers) = &mut self.lane_readers {
+                    let batches = readers.entry((sender, data.class)).or_default().read_batches(data);
+                    batches.iter().for_each(|read| self.record_batch(&read.batch));
+                }
+            }
             Message::ViewOpener(timeouts) => self.enter_view(now, timeouts.epoch, timeouts.view + 1),
             Message::Timeout(timeout) if timeout.statement.epoch == self.progress.epoch => {
                 let senders = self.timeout_senders.entry(timeout.statement.view).or_default();
@@ -112,22 +132,25 @@ impl Observer {
         self.newest_messages.insert(MessageKind::from_message(message), message.clone());
     }
 
-    fn observe_proposal(&mut self, now: Now, proposal: &Arc<Proposal>) {
+    fn observe_proposal(&mut self, now: Now, proposal: &Proposal) {
         self.enter_view(now, proposal.header.epoch, proposal.header.view);
-        if self
-            .newest_proposal
-            .replace(Arc::clone(proposal))
-            .is_some_and(|last| last.header == proposal.header)
-        {
+        let get_position = |proposal: &Proposal| (proposal.header.epoch, proposal.header.get_rank());
+        if self.newest_proposal.as_deref().map(get_position) >= Some(get_position(proposal)) {
             return;
         }
+        self.newest_proposal = Some(Arc::new(proposal.clone()));
         for item in &proposal.payload.items {
-            let Item::Batch(batch) = item else { continue };
-            if self.old_batches.len() < KEPT_BATCH_COUNT {
-                self.old_batches.push(batch.clone());
+            if let Item::Batch(batch) = item {
+                self.record_batch(batch);
             }
-            self.recent_batches.push_front(batch.clone());
         }
+    }
+
+    fn record_batch(&mut self, batch: &SignedBatch) {
+        if self.old_batches.len() < KEPT_BATCH_COUNT {
+            self.old_batches.push(batch.clone());
+        }
+        self.recent_batches.push_front(batch.clone());
         self.recent_batches.truncate(KEPT_BATCH_COUNT);
     }
 
@@ -135,7 +158,7 @@ impl Observer {
     pub fn is_self_accusation(&self, message: &Message) -> bool {
         let is_accusation =
             |item: &Item| matches!(item, Item::Proof(proof) if self.coalition.contains_bank(proof.offender));
-        match &*unwrap_relay(message) {
+        match message {
             Message::Flag(flag) => self.coalition.contains_bank(flag.accusation.accused),
             Message::Forward { work, .. } => {
                 work.iter().any(|work| matches!(work, Work::Item(item) if is_accusation(item)))
@@ -143,8 +166,8 @@ impl Observer {
             Message::LeaderStatement(signed) => {
                 self.coalition.contains_bank(self.find_leader_of(signed.statement.view))
             }
-            Message::Proposal(proposal) => proposal.payload.items.iter().any(is_accusation),
-            _ => false,
+            message => find_proposal(message)
+                .is_some_and(|proposal| proposal.payload.items.iter().any(is_accusation)),
         }
     }
 
@@ -154,7 +177,7 @@ impl Observer {
         index.map_or(self.bank, |index| self.voters[index as usize])
     }
 
-    fn find_leader(&self, view_offset: usize) -> BankId {
+    pub fn find_leader(&self, view_offset: usize) -> BankId {
         self.find_leader_of(self.progress.view + view_offset as u64)
     }
 
@@ -199,18 +222,31 @@ impl Observer {
         is_actor && is_condition_met && is_in_window
     }
 
+    /// Returns the honest voters among `peers`.
+    pub fn list_recipients(&self, peers: Peers) -> Vec<BankId> {
+        self.honest_voters.iter().copied().filter(|bank| self.is_selected(peers, *bank)).collect()
+    }
+
+    fn is_beyond_quorum(&self, bank: BankId) -> bool {
+        let followers = self.honest_voters.iter().rev().filter(|voter| **voter != self.find_leader(0));
+        followers.take(self.fault_bound).any(|voter| *voter == bank)
+    }
+
     pub fn is_selected(&self, peers: Peers, bank: BankId) -> bool {
         let split_honest =
             |percent| self.honest_voters.split_at(compute_share(self.honest_voters.len(), percent));
         match peers {
             Peers::All => true,
             Peers::Leader => bank == self.find_leader(0),
+            Peers::Followers => bank != self.find_leader(0),
             Peers::NextLeader => bank == self.find_leader(1),
             Peers::UpcomingLeaders => {
                 (0..self.fault_bound + 2).any(|offset| bank == self.find_leader(offset))
             }
             Peers::Honest { percent } => split_honest(percent).0.contains(&bank),
             Peers::OtherHonest { percent } => split_honest(percent).1.contains(&bank),
+            Peers::Quorum => self.honest_voters.contains(&bank) && !self.is_beyond_quorum(bank),
+            Peers::BeyondQuorum => self.is_beyond_quorum(bank),
             Peers::OwnReplica => false,
         }
     }

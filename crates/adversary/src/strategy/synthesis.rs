@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use meridel_replica::{
-    EntryRequest, Fragment, Message, Now, Proposal, Relay, Relayed, SyncRequest, Timeout, VoteRouting, Work,
+    Acknowledgments, EntryRequest, Fragment, LaneRange, Message, Now, Proposal, PullRequest, Relay, Relayed,
+    Status, SyncRequest, Timeout, Work,
 };
 use meridel_types::{
     Accusation, Batch, Hash, Header, Item, MAX_AMOUNT, MAX_TRANSFER_COUNT, Nonce, Payload, SecretKey,
     SignedBatch, SignedStatement, Statement, StatementKind, TimeoutStatement, Transfer, encode,
 };
-use rand::RngExt;
+use rand::{RngExt, seq::IteratorRandom};
 
-use super::{MessageKind, Template, WorkKind, observer::Observer};
-use crate::context::Context;
+use super::{Template, WorkKind, observer::Observer};
+use crate::{blocks::pad_block, context::Context};
 
 /// The only length that a replica accepts before the last fragment.
 const FRAGMENT_BYTES: usize = 16 << 10;
@@ -32,28 +33,23 @@ impl Synthesizer {
         (0..(byte_count as usize).div_ceil(MARKER_BYTES)).map(|_| self.context.generate_hash())
     }
 
-    /// Adds read markers, which leave the execution as it is, and signs the block again.
-    pub fn pad_block(&mut self, mut proposal: Proposal, byte_count: u32) -> Arc<Proposal> {
-        proposal.payload.read_markers.extend(self.generate_markers(byte_count));
-        proposal.header.read_root = proposal.payload.build_read_tree().compute_root();
-        proposal.header.read_count = proposal.payload.read_markers.len() as u32;
-        proposal.signature = self.context.sign_header(&proposal.header);
-        Arc::new(proposal)
-    }
-
     fn build_block(&mut self, observer: &Observer, byte_count: u32) -> Option<Message> {
         let view = (observer.progress.epoch, observer.progress.view);
         let parent = self.last_block.filter(|parent| (parent.epoch, parent.view) == view)?;
         let payload = Payload::default();
         let (parent_hash, payload_hash) = (parent.compute_hash(), payload.compute_hash());
         let header = Header { height: parent.height.checked_add(1)?, parent_hash, payload_hash, ..parent };
-        // The voters then certify the block without the replica, which does not hold it.
-        let routing = VoteRouting::All;
         let newest = observer.newest_proposal.as_deref()?;
-        let block =
-            self.pad_block(Proposal { header, routing, justification: None, payload, ..*newest }, byte_count);
+        let mut block = Proposal { header, justification: None, payload, ..*newest };
+        let markers = self.generate_markers(byte_count).collect();
+        pad_block(&self.context, &mut block, markers);
         (self.last_block, self.synthesized_view) = (Some(block.header), Some(view));
-        Some(Message::Proposal(block))
+        Some(Message::Proposal(Arc::new(block)))
+    }
+
+    /// All ids have one length, so that two versions of a lane have their batches at the same positions.
+    fn generate_batch_id(&mut self) -> String {
+        format!("{:032x}", self.context.random.random::<u128>())
     }
 
     /// Returns a batch of this bank with the date of `model`. Its transfers exceed every balance.
@@ -66,7 +62,7 @@ impl Synthesizer {
         };
         Batch {
             debtor: self.context.bank,
-            batch_id: format!("{:x}", self.context.random.random::<u128>()),
+            batch_id: self.generate_batch_id(),
             transfers: vec![transfer; transfer_count.clamp(1, MAX_TRANSFER_COUNT)],
             predecessor: None,
             ..Batch::clone(model)
@@ -77,33 +73,46 @@ impl Synthesizer {
         if kind == WorkKind::ReadMarkers {
             return Some(self.generate_markers(byte_count).map(Work::ReadMarker).collect());
         }
+        let batches = self.build_batches(observer, kind, byte_count)?;
+        Some(batches.into_iter().map(|batch| Work::Item(Item::Batch(batch))).collect())
+    }
+
+    /// Returns `None` for read markers, and until the member has seen a batch.
+    pub fn build_batches(
+        &mut self,
+        observer: &Observer,
+        kind: WorkKind,
+        byte_count: u32,
+    ) -> Option<Vec<SignedBatch>> {
         let model = observer.recent_batches.front()?;
-        let build_item = |index: usize| {
-            Item::Batch(match kind {
+        let (mut batches, mut total_bytes) = (Vec::new(), 0);
+        while total_bytes < byte_count as usize {
+            let batch = match kind {
+                WorkKind::ReadMarkers => return None,
                 WorkKind::RecentBatches => {
-                    observer.recent_batches[index % observer.recent_batches.len()].clone()
+                    observer.recent_batches[batches.len() % observer.recent_batches.len()].clone()
                 }
-                WorkKind::OldBatches => observer.old_batches[index % observer.old_batches.len()].clone(),
+                WorkKind::OldBatches => {
+                    observer.old_batches[batches.len() % observer.old_batches.len()].clone()
+                }
                 WorkKind::ForgedBatches => {
                     SignedBatch::new(self.build_batch(model, 1), *model.get_signature())
+                }
+                WorkKind::OrphanBatches => {
+                    let predecessor = Some(self.generate_batch_id());
+                    Batch { predecessor, ..self.build_batch(model, 1) }.sign(&self.payment_key)
                 }
                 WorkKind::LargeBatch => {
                     let transfer_bytes = encode(&self.build_batch(model, 1).transfers[0]).len();
                     self.build_batch(model, (byte_count as usize).div_ceil(transfer_bytes))
                         .sign(&self.payment_key)
                 }
-                WorkKind::SmallBatches | WorkKind::ReadMarkers => {
-                    self.build_batch(model, 1).sign(&self.payment_key)
-                }
-            })
-        };
-        let (mut items, mut work, mut total_bytes) = ((0..).map(build_item), Vec::new(), 0);
-        while total_bytes < byte_count as usize {
-            let item = items.next()?;
-            total_bytes += item.compute_encoded_length();
-            work.push(Work::Item(item));
+                WorkKind::SmallBatches => self.build_batch(model, 1).sign(&self.payment_key),
+            };
+            total_bytes += batch.get_encoded_length();
+            batches.push(batch);
         }
-        Some(work)
+        Some(batches)
     }
 
     /// Returns `None` if the member has not yet seen what the message needs.
@@ -182,12 +191,39 @@ impl Synthesizer {
                 through_view: get_view(view_offset),
                 requester: get_voter(requester_index),
             },
-            Template::Probe
-            | Template::Padding { .. }
-            | Template::BlockOffer { .. }
-            | Template::BlockRequest
-            | Template::BatchOffer { .. }
-            | Template::BatchAnswer { .. } => return None,
+            // Each recipient's message depends on what it has been sent. See `LaneWriter`.
+            Template::LaneData { .. } => return None,
+            Template::Handoff { work, bytes } => {
+                Message::Handoff { epoch, batches: self.build_batches(observer, work, bytes)? }
+            }
+            Template::Status => Message::Status(Box::new(Status {
+                sent_us: now.monotonic_us,
+                needs_reply: true,
+                ..observer.own_status?
+            })),
+            Template::Acknowledgments { bytes } => {
+                let cut = observer.recent_cuts.back()?;
+                let extend_range = |range: &LaneRange| LaneRange {
+                    length: range.length.saturating_add(bytes.into()),
+                    ..*range
+                };
+                let salt = std::array::from_fn(|index| cut.proposal.header.parent_hash.0[index]);
+                Message::Acknowledgments(Arc::new(Acknowledgments {
+                    epoch,
+                    salt,
+                    ranges: cut.ranges.iter().map(extend_range).collect(),
+                }))
+            }
+            Template::PullRequest { is_whole } => {
+                let cut = observer.recent_cuts.iter().choose(&mut self.context.random)?;
+                let (header, ranges) =
+                    (cut.proposal.header, if is_whole { Vec::new() } else { cut.ranges.clone() });
+                Message::PullRequest(Box::new(PullRequest {
+                    height: header.height,
+                    hash: header.compute_hash(),
+                    ranges,
+                }))
+            }
             Template::Fragment => Message::Fragment(Arc::new(Fragment {
                 offset: 0,
                 is_last: false,

@@ -4,7 +4,8 @@
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc};
 
 use anyhow::Result;
-use meridel_replica::{FragmentJoiner, Interceptor, Message, Now, Relayed, Routed};
+use meridel_adversary::find_proposal;
+use meridel_replica::{FragmentJoiner, Interceptor, Message, Now, Routed};
 use meridel_types::{
     HistoryPage,
     api::{NodeStatus, Response},
@@ -46,12 +47,7 @@ pub struct LinkProxy {
 }
 
 fn is_outgoing_proposal(routed: &Routed) -> bool {
-    match routed {
-        Routed::Outgoing { message: Message::Relay(relay), .. } => {
-            matches!(relay.message, Relayed::Proposal(_))
-        }
-        _ => matches!(routed, Routed::Outgoing { message: Message::Proposal(_), .. }),
-    }
+    matches!(routed, Routed::Outgoing { message, .. } if find_proposal(message).is_some())
 }
 
 fn is_outgoing_vote(routed: &Routed) -> bool {

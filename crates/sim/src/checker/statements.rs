@@ -119,7 +119,35 @@ impl Checker {
             Message::SyncResponse(response) => {
                 response.proposals.iter().for_each(|proposal| _ = self.record_proposal(proposal));
             }
-            _ => {}
+            Message::Vote(_)
+            | Message::Certificate(_)
+            | Message::Timeout(_)
+            | Message::ViewOpener(_)
+            | Message::Ping { .. }
+            | Message::Pong { .. }
+            | Message::RecoveryAnswer(_)
+            | Message::EntryResponse(_)
+            | Message::Aggregate(_)
+            | Message::Complaint { .. }
+            | Message::HandoverRequest { .. }
+            | Message::HandoverGrant { .. }
+            | Message::Forward { .. }
+            | Message::Flag(_)
+            | Message::SyncRequest(_)
+            | Message::RecoveryRequest { .. }
+            | Message::EntryRequest(_)
+            | Message::Fragment(_)
+            | Message::Site(_)
+            | Message::Status(_)
+            | Message::LaneData(_)
+            | Message::Acknowledgments(_)
+            | Message::Handoff { .. }
+            | Message::PullRequest(_)
+            | Message::PullResponse(_)
+            | Message::LeaderStatement(_)
+            | Message::RepairRequest(_)
+            | Message::RepairResponse { .. }
+            | Message::HealthReport { .. } => {}
         }
     }
 
@@ -185,7 +213,27 @@ impl Checker {
             }
             Message::ViewOpener(timeouts) => self.observe_timeout_certificate(timeouts)?,
             Message::EntryResponse(_) => return Ok(Some(Trigger::SyncResponse)),
-            _ => {}
+            Message::Aggregate(_)
+            | Message::Complaint { .. }
+            | Message::HandoverRequest { .. }
+            | Message::HandoverGrant { .. }
+            | Message::Forward { .. }
+            | Message::Flag(_)
+            | Message::SyncRequest(_)
+            | Message::RecoveryRequest { .. }
+            | Message::EntryRequest(_)
+            | Message::Fragment(_)
+            | Message::Site(_)
+            | Message::Status(_)
+            | Message::LaneData(_)
+            | Message::Acknowledgments(_)
+            | Message::Handoff { .. }
+            | Message::PullRequest(_)
+            | Message::PullResponse(_)
+            | Message::LeaderStatement(_)
+            | Message::RepairRequest(_)
+            | Message::RepairResponse { .. }
+            | Message::HealthReport { .. } => {}
         }
         Ok(None)
     }
