@@ -45,8 +45,8 @@ async fn simultaneous_dials_connect_once_and_deliver_in_order() {
 async fn control_overtakes_the_largest_payload() {
     let mut nodes = start_connected_nodes(2).await;
     let limit_bytes = Channel::Payload.get_max_message_bytes();
-    let payload = build_payload(1, limit_bytes - 6);
-    for message in [&build_payload(2, limit_bytes + 33), &payload, &build_ping(1)] {
+    let payload = build_payload(1, limit_bytes);
+    for message in [&build_payload(2, limit_bytes + 1), &payload, &build_ping(1)] {
         nodes[0].network.send_message(&[get_bank(1)], message);
     }
     run_until(&mut nodes, |nodes| nodes[1].messages.len() == 2).await;

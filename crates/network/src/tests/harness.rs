@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use meridel_replica::{Channel, Message, Progress, Work};
+use meridel_replica::{Channel, Fragment, Message, Progress};
 use meridel_types::{
     BankId, Hash, MemberRecord, MemberSecrets, MemberStatus, SignatureScheme,
     testing::{build_test_member, derive_secrets},
@@ -42,9 +42,11 @@ pub fn build_ping(id: u64) -> Message {
     Message::Ping { id, progress: Progress::default() }
 }
 
-/// Builds a payload message of about `size_bytes`.
+/// Builds a payload message of `size_bytes`, or the smallest one.
 pub fn build_payload(tag: u8, size_bytes: usize) -> Message {
-    Message::Forward { work: vec![Work::ReadMarker(Hash([tag; 32])); size_bytes / 33], is_overdue: false }
+    let build_message =
+        |bytes| Message::Fragment(Arc::new(Fragment { offset: tag.into(), is_last: true, bytes }));
+    build_message(vec![tag; size_bytes.saturating_sub(build_message(Vec::new()).compute_encoded_length())])
 }
 
 /// A port that is bound but not listening, so that connections to it are refused.

@@ -105,7 +105,7 @@ async fn backlog_of_one_peer_does_not_delay_another() {
         run_until(&mut nodes, |nodes| nodes[0].messages.pop().is_some()).await;
     }
     // Four read quanta, which still fit the socket buffers.
-    let backlog_count = (64 << 10) / frame.len();
+    let backlog_count = (256 << 10) / frame.len();
     for (stream, frame_count) in [(&mut busy_stream, backlog_count), (&mut quiet_stream, 1)] {
         stream.write_all(&frame.repeat(frame_count)).await.unwrap();
         stream.flush().await.unwrap();
