@@ -1,8 +1,13 @@
 //! Writes valid inputs into corpus/, from which the fuzzer starts.
 
+use std::sync::Arc;
+
 use borsh::BorshSerialize;
 use meridel_fuzz::{LEDGERS, build_query, common::TestLedger};
-use meridel_replica::{Message, Work};
+use meridel_replica::{
+    Acknowledgments, Cut, LaneData, LaneId, LaneRange, Message, Proposal, PullRequest, PullResponse,
+    SizeClass, Status, VoteRouting, Work,
+};
 use meridel_types::{api::*, *};
 use serde::Serialize;
 
@@ -26,6 +31,47 @@ fn write_value(value: &(impl BorshSerialize + Serialize)) {
     write_input("binary", encode(value));
     write_input("verifiers", encode(value));
     write_input("json", serde_json::to_vec(value).unwrap());
+}
+
+fn write_lane_messages(ledger: &TestLedger) {
+    let (batch, header) =
+        (ledger.consortium.sign_batch(0, "b-1", &[(1, 5)]), ledger.epochs[0].certificate.header);
+    let (epoch, height, hash, class, bytes) =
+        (header.epoch, header.height, header.compute_hash(), SizeClass::Small, encode(&batch));
+    let range = LaneRange {
+        lane: LaneId { owner: 1, class },
+        start: 1 << 30,
+        length: bytes.len() as u64,
+        checksum: 7,
+    };
+    let signature = ledger.consortium.build_proof(2).first.signature;
+    let proposal = Proposal {
+        header,
+        signature,
+        routing: VoteRouting::All,
+        justification: None,
+        payload: Payload::default(),
+    };
+    let messages = [
+        Message::Cut(Arc::new(Cut { proposal, ranges: vec![range], credit_bytes: 8 << 10 })),
+        Message::Status(Box::new(Status {
+            sent_us: 1 << 40,
+            lanes: Some(Default::default()),
+            ..Status::default()
+        })),
+        Message::LaneData(Arc::new(LaneData {
+            epoch,
+            class,
+            start: range.start,
+            prefix_hash: Some(hash),
+            bytes,
+        })),
+        Message::Acknowledgments(Arc::new(Acknowledgments { epoch, salt: [1; 16], ranges: vec![range] })),
+        Message::Handoff { epoch, batches: vec![batch.clone()] },
+        Message::PullRequest(Box::new(PullRequest { height, hash, ranges: vec![range] })),
+        Message::PullResponse(Arc::new(PullResponse { height, hash, ranges: vec![(range, vec![batch])] })),
+    ];
+    messages.iter().for_each(|message| write_input("message", encode(message)));
 }
 
 fn write_ledger(ledger: &TestLedger) {
@@ -57,6 +103,7 @@ fn write_ledger(ledger: &TestLedger) {
 
 fn main() {
     LEDGERS.iter().for_each(write_ledger);
+    LEDGERS.iter().for_each(write_lane_messages);
     let vectors: serde_json::Value =
         serde_json::from_str(include_str!("../../vectors/signatures.json")).unwrap();
     for case in vectors["verification"].as_array().unwrap() {

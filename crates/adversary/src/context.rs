@@ -1,11 +1,11 @@
 //! The identity, keys and random numbers that the behaviors share.
 
-use std::{borrow::Cow, collections::VecDeque};
+use std::{borrow::Cow, collections::VecDeque, sync::Arc};
 
 use meridel_replica::{Message, Routed, Vote};
 use meridel_types::{
-    BankId, Batch, Genesis, Hash, Header, SecretKey, SignedBatch, SignedStatement, Statement, StatementKind,
-    VoteSignature, VotingSecretKey,
+    BankId, Batch, Genesis, Hash, Header, Membership, SecretKey, SignedBatch, SignedStatement, Statement,
+    StatementKind, VoteSignature, VotingSecretKey,
 };
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
@@ -18,6 +18,8 @@ pub struct Context {
     pub bank: BankId,
     /// The other members of genesis.
     pub peers: Vec<BankId>,
+    /// Of genesis.
+    pub membership: Arc<Membership>,
     pub voting_key: VotingSecretKey,
     pub transport_key: SecretKey,
     pub random: Xoshiro256PlusPlus,
@@ -35,6 +37,7 @@ impl Context {
             chain_id: genesis.compute_chain_id(),
             bank,
             peers: genesis.members.iter().map(|member| member.bank).filter(|peer| *peer != bank).collect(),
+            membership: Arc::new(genesis.build_membership().expect("genesis has been verified")),
             voting_key,
             transport_key,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),

@@ -1,9 +1,13 @@
 //! The search, the rules that it composes, and the strategies that it has found.
 
-use std::{fs, num::NonZero, path::Path};
+use std::{
+    fs,
+    num::NonZero,
+    path::{Path, PathBuf},
+};
 
-use meridel_adversary::strategy::Strategy;
-use meridel_sim::{Cluster, Evaluator, LoadOptions, LoadReport, Search, get_bank};
+use meridel_adversary::{Behavior, strategy::Strategy};
+use meridel_sim::{Cluster, Evaluator, LoadOptions, LoadReport, Mark, SECOND_US, Search, get_bank};
 use meridel_types::Item;
 use rayon::prelude::*;
 
@@ -13,9 +17,10 @@ fn build_options() -> LoadOptions {
     LoadOptions { voter_count: 5, batches_per_s: 50, duration_s: 1, drain_s: 5, ..LoadOptions::default() }
 }
 
-/// The leader follows `rule`. Returns its index too.
-fn run_rule(rule: &str) -> (Cluster, LoadReport, usize) {
-    let placement = r#"{"voter_percent":100,"first_offset":0,"stride":1,"excluded_percent":0}"#;
+/// The voter `first_offset` views after the leader follows `rule`. Returns its index too.
+fn run_rule(first_offset: u8, rule: &str) -> (Cluster, LoadReport, usize) {
+    let placement =
+        format!(r#"{{"voter_percent":100,"first_offset":{first_offset},"stride":1,"excluded_percent":0}}"#);
     let strategy: Strategy =
         serde_json::from_str(&format!(r#"{{"placement":{placement},"budget_mbit_s":10,"rules":[{rule}]}}"#))
             .unwrap();
@@ -34,9 +39,11 @@ fn padded_and_synthesized_blocks_are_valid() {
         r#"{"action":{"outgoing":{"kind":"proposal","filter":{"pad":{"bytes":2000}}}}}"#,
         r#"{"action":{"send":{"trigger":{"timer":{"interval_ms":50}},"message":{"proposal":{"bytes":2000}},"count":1}}}"#,
     ] {
-        let (cluster, report, leader) = run_rule(rule);
-        let mut proposal_bytes =
-            report.nodes[leader].bytes_by_kind.iter().filter(|(kind, _)| kind.contains("Proposal"));
+        let (cluster, report, leader) = run_rule(0, rule);
+        let mut proposal_bytes = report.nodes[leader]
+            .bytes_by_kind
+            .iter()
+            .filter(|(kind, _)| *kind == "Proposal" || *kind == "Cut");
         assert!(proposal_bytes.any(|(_, byte_count)| *byte_count > 4 * 2000), "{report}");
         assert_eq!(
             [report.counters.get("invalid_blocks"), report.counters.get("peers_muted")],
@@ -49,17 +56,25 @@ fn padded_and_synthesized_blocks_are_valid() {
 
 #[test]
 fn synthesized_batches_are_ordered() {
-    for work in ["small_batches", "large_batch"] {
-        let message = format!(r#"{{"forward":{{"work":"{work}","bytes":500,"is_overdue":false}}}}"#);
+    let (lane, handoff) = (r#""lane_data":{"is_restart":false,"#, r#""handoff":{"#);
+    let cases = [
+        ("own_replica", handoff, "small_batches", 500),
+        ("all", handoff, "large_batch", 10_000),
+        ("all", lane, "small_batches", 500),
+        // A large batch needs a quorum, which here has the owner's acknowledgment in it.
+        ("quorum", lane, "large_batch", 10_000),
+    ];
+    for (peers, template, work, bytes) in cases {
+        let message = format!(r#"{{{template}"work":"{work}","bytes":{bytes}}}}}"#);
         let send =
             format!(r#"{{"trigger":{{"timer":{{"interval_ms":100}}}},"message":{message},"count":1}}"#);
-        let (cluster, _, leader) =
-            run_rule(&format!(r#"{{"peers":"own_replica","action":{{"send":{send}}}}}"#));
+        let (cluster, _, faulty_node) =
+            run_rule(1, &format!(r#"{{"peers":"{peers}","action":{{"send":{send}}}}}"#));
         let items = cluster.checker.get_entries().iter().map(|entry| entry.to_item());
         let faulty_count = items
-            .filter(|item| matches!(item, Item::Batch(batch) if batch.debtor == get_bank(leader)))
+            .filter(|item| matches!(item, Item::Batch(batch) if batch.debtor == get_bank(faulty_node)))
             .count();
-        assert!(faulty_count >= 5, "{faulty_count} batches for {work}");
+        assert!(faulty_count >= 5, "{faulty_count} batches for {message} to {peers}");
     }
 }
 
@@ -68,11 +83,8 @@ fn the_search_finds_damage_and_does_not_depend_on_the_thread_count() {
     let evaluator = Evaluator::new(LoadOptions { batches_per_s: 20, drain_s: 1, ..build_options() }).unwrap();
     let run_search = |thread_count| {
         // Floods would take most of the time.
-        let mut search = Search::new(
-            &evaluator,
-            1,
-            ["send", "replay", "repeat", "pad", "claim", "route"].map(String::from).into(),
-        );
+        let mut search =
+            Search::new(&evaluator, 1, ["send", "replay", "repeat", "pad", "claim"].map(String::from).into());
         let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
         pool.install(|| (0..2).for_each(|_| search.run_generation(24)));
         Vec::from_iter(search.list_findings().into_iter().cloned())
@@ -81,6 +93,15 @@ fn the_search_finds_damage_and_does_not_depend_on_the_thread_count() {
     assert_eq!(findings, run_search(3));
     assert!(findings.iter().all(|finding| finding.result.is_ok()), "{findings:?}");
     assert!(findings[0].result.as_ref().unwrap().p99_ratio > 1.2, "{findings:?}");
+}
+
+/// A large flood takes long to sign and to verify.
+fn read_strategy(path: &Path, max_budget_mbit_s: u16) -> Strategy {
+    let strategy = Strategy::read(path).unwrap();
+    Strategy {
+        budget_mbit_s: strategy.budget_mbit_s.min(NonZero::new(max_budget_mbit_s).unwrap()),
+        ..strategy
+    }
 }
 
 /// Each of the three faulty voters may cost a view. After that the cluster must be back at its usual latency.
@@ -99,28 +120,24 @@ fn no_kept_strategy_does_lasting_damage() {
     let evaluator = Evaluator::new(options).unwrap();
     let paths = Vec::from_iter(fs::read_dir(STRATEGY_DIRECTORY).unwrap().map(|entry| entry.unwrap().path()));
     assert!(!paths.is_empty());
-    paths.par_iter().for_each(|path| {
-        let mut strategy = Strategy::read(path).unwrap();
-        // A larger flood takes long to sign and to verify.
-        strategy.budget_mbit_s = strategy.budget_mbit_s.min(NonZero::new(4).unwrap());
-        let (impact, report) = evaluator.run_strategy(&strategy).unwrap();
+    let find_damage = |path: &PathBuf| {
+        let (impact, report) = evaluator.run_strategy(&read_strategy(path, 4)).unwrap();
         let last = report.seconds[5].submitted;
-        assert!(
-            report.total.unanswered_count == 0
-                && report.total.latencies.max_us <= MAX_WAIT_US
-                && last.receipt_count == last.submitted_count
-                && last.latencies.p99_us <= 3 * evaluator.baseline.total.latencies.p99_us,
-            "{}: {impact}\n{report}",
-            path.display()
-        );
-    });
+        let is_harmless = report.total.unanswered_count == 0
+            && report.total.latencies.max_us <= MAX_WAIT_US
+            && last.receipt_count == last.submitted_count
+            && last.latencies.p99_us <= 3 * evaluator.baseline.total.latencies.p99_us;
+        (!is_harmless).then(|| format!("{}: {impact}\n{report}", path.display()))
+    };
+    let damage: String = paths.par_iter().filter_map(find_damage).collect();
+    assert!(damage.is_empty(), "{damage}");
 }
 
-fn run_kept_strategy(name: &str, options: &LoadOptions) -> LoadReport {
+fn run_kept_strategy(name: &str, max_budget_mbit_s: u16, options: &LoadOptions) -> LoadReport {
     let mut cluster = options.build_cluster();
     cluster.start_and_warm_up().unwrap();
     let path = Path::new(STRATEGY_DIRECTORY).join(format!("{name}.json"));
-    cluster.set_strategy(&Strategy::read(&path).unwrap()).unwrap();
+    cluster.set_strategy(&read_strategy(&path, max_budget_mbit_s)).unwrap();
     cluster.run_load(options, |_, _| Ok(())).unwrap()
 }
 
@@ -128,6 +145,7 @@ fn run_kept_strategy(name: &str, options: &LoadOptions) -> LoadReport {
 fn a_padding_leader_is_replaced_under_load() {
     let report = run_kept_strategy(
         "padding-leader",
+        u16::MAX,
         &LoadOptions { batches_per_s: 200, duration_s: 4, ..build_options() },
     );
     assert!(report.view_change_count > 0 && report.total.latencies.max_us < 2_000_000, "{report}");
@@ -135,9 +153,53 @@ fn a_padding_leader_is_replaced_under_load() {
 }
 
 #[test]
-fn voters_pull_the_blocks_of_silent_relays_and_keep_their_leader_at_peak_load() {
-    let report = run_kept_strategy("silent-relays", &LoadOptions { duration_s: 2, ..LoadOptions::default() });
-    assert!(report.view_change_count == 0 && report.counters["block_pulls"] > 0, "{report}");
+fn a_forking_leader_builds_its_own_certificate_from_votes() {
+    let mut cluster = build_options().build_cluster();
+    cluster.start_and_warm_up().unwrap();
+    let leader = (0..5).find(|&node| get_bank(node) == cluster.find_status(0).unwrap().leader).unwrap();
+    cluster.set_behavior((leader + 1) % 5, Behavior::ForkingLeader);
+    cluster.run_load(&build_options(), |_, _| Ok(())).unwrap();
+    cluster.crash_node(leader);
+    cluster.run_for(SECOND_US).unwrap();
+    assert!(cluster.checker.coverage.get_count(Mark::UnjustifiedProposal) > 0);
+}
+
+/// A strategy that honest nodes never notice would prove nothing.
+#[test]
+fn strategies_against_lanes_reach_honest_nodes() {
+    let options = LoadOptions { voter_count: 9, batches_per_s: 100, drain_s: 1, ..build_options() };
+    let baseline = meridel_sim::run_load(&options).unwrap();
+    let cases = [
+        ("withheld-ranges", "range_pulls"),
+        ("lanes-to-leader", "range_pulls"),
+        ("two-lane-versions", "range_pulls"),
+        ("false-cut-ranges", "range_pulls"),
+        ("false-pull-responses", "mismatched_cuts"),
+        ("truncated-cuts", "mismatched_cuts"),
+        ("duplicate-lanes", "skipped_batches"),
+        ("orphan-lanes", "skipped_batches"),
+        ("forged-lanes", "invalid_lane_data"),
+        ("ignored-credit", "committed_entries"),
+        ("large-lane-flood", "committed_entries"),
+        ("handoff-flood", "committed_entries"),
+    ];
+    cases.par_iter().for_each(|(name, counter)| {
+        let report = run_kept_strategy(name, 4, &options);
+        assert!(
+            report.counters.get(*counter) > baseline.counters.get(*counter),
+            "{counter} of {name}: {report}"
+        );
+    });
+}
+
+#[test]
+fn voters_pull_withheld_ranges_and_keep_their_leader_at_peak_load() {
+    let report = run_kept_strategy(
+        "ignored-pulls",
+        u16::MAX,
+        &LoadOptions { duration_s: 2, ..LoadOptions::default() },
+    );
+    assert!(report.view_change_count == 0 && report.counters["range_pulls"] > 0, "{report}");
     assert_eq!(
         report.seconds[1].submitted.receipt_count, report.seconds[1].submitted.submitted_count,
         "{report}"

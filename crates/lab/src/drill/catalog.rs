@@ -128,7 +128,8 @@ impl DrillName {
             cluster.settings.insert(0, ("leader_term_ms".into(), 3_600_000.into()));
         }
         if self == RelayDropper {
-            // Small clusters use no relays by default.
+            // Small clusters have lanes, and no relays, by default.
+            cluster.settings.insert(0, ("vote_routing".into(), "relays".into()));
             cluster.settings.insert(0, ("relay_count".into(), (voter_count.isqrt() as i64).into()));
         }
         plan.has_candidate = self == FloorAdmit;

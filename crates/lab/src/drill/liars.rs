@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     cluster::Evidence,
-    link::{LIAR_CAST_VOTE_COUNTER, LIAR_PROPOSAL_COUNTER, LIAR_SENT_VOTE_COUNTER},
+    link::{LIAR_ALTERED_COUNTER, LIAR_CAST_VOTE_COUNTER, LIAR_PROPOSAL_COUNTER, LIAR_SENT_VOTE_COUNTER},
     scenario::Action,
     timeline::wait_until,
 };
@@ -86,16 +86,26 @@ pub fn withhold_votes(drill: &Drill<'_>) -> Result<()> {
     Ok(())
 }
 
+/// For behaviors that leave no other trace at honest nodes.
+fn measure_altered_messages(drill: &Drill<'_>, behavior: &str, liars: &[usize]) -> Result<()> {
+    let fault_us = drill.start_lying(behavior, liars)?;
+    wait_until("a liar to alter a message", drill.get_timeout(), || {
+        let mut statuses = liars.iter().filter_map(|&liar| drill.cluster.fetch_status(liar));
+        statuses.any(|status| status.counters.get(LIAR_ALTERED_COUNTER) > Some(&0)).then_some(())
+    })?;
+    measure_lies(drill, fault_us, None)
+}
+
 /// The liars are drawn from all followers, so some of them are relays in some view.
 pub fn drop_relayed_blocks(drill: &Drill<'_>) -> Result<()> {
-    measure_lies(drill, drill.start_lying("relay-dropper", &select_liars(drill)?)?, None)
+    measure_altered_messages(drill, "relay-dropper", &select_liars(drill)?)
 }
 
 pub fn send_extreme_values(drill: &Drill<'_>) -> Result<()> {
     let liars = select_liars(drill)?;
     drill.ensure_exclusions_fit(liars.len())?;
     drill.findings.borrow_mut().suspects.extend(&liars);
-    measure_lies(drill, drill.start_lying("extreme-values", &liars)?, None)
+    measure_altered_messages(drill, "extreme-values", &liars)
 }
 
 pub fn forge_flags(drill: &Drill<'_>) -> Result<()> {

@@ -25,6 +25,8 @@ pub const LIAR_PROPOSAL_COUNTER: &str = "link_liar_proposals";
 /// The votes that a liar's replica cast, and those that its interceptor sent, once per recipient.
 pub const LIAR_CAST_VOTE_COUNTER: &str = "link_liar_cast_votes";
 pub const LIAR_SENT_VOTE_COUNTER: &str = "link_liar_sent_votes";
+/// The messages that a liar did not pass on unchanged and alone.
+pub const LIAR_ALTERED_COUNTER: &str = "link_liar_altered_messages";
 pub const STRATEGY_COUNTER: &str = "link_started_strategies";
 pub const DAMAGE_COUNTER: &str = "link_damaged_chains";
 
@@ -48,6 +50,11 @@ pub struct LinkProxy {
 
 fn is_outgoing_proposal(routed: &Routed) -> bool {
     matches!(routed, Routed::Outgoing { message, .. } if find_proposal(message).is_some())
+}
+
+fn get_message(routed: &Routed) -> &Message {
+    let (Routed::Incoming { message, .. } | Routed::Outgoing { message, .. }) = routed;
+    message
 }
 
 fn is_outgoing_vote(routed: &Routed) -> bool {
@@ -111,7 +118,11 @@ impl LinkProxy {
                     u64::from(is_outgoing_proposal(&message));
                 *self.counters.entry(LIAR_CAST_VOTE_COUNTER).or_default() +=
                     u64::from(is_outgoing_vote(&message));
+                let (original, first_index) = (get_message(&message).clone(), routed.len());
                 liar.handle_message(now, message, routed);
+                let is_unchanged =
+                    matches!(&routed[first_index..], [passed] if *get_message(passed) == original);
+                *self.counters.entry(LIAR_ALTERED_COUNTER).or_default() += u64::from(!is_unchanged);
             }
             None => routed.push(message),
         }
