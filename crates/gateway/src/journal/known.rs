@@ -15,7 +15,7 @@ use crate::{
     classification::{
         Classification, Identifier, Known, KnownBatch, KnownTransfer, Status, classify_message,
     },
-    identity::{BatchContent, Identity, TransferKey, normalize_batch_id},
+    identity::{BatchContent, Identity, SimilarPolicy, TransferKey, normalize_batch_id},
 };
 
 /// The length of a batch's date window. A signature that ends later was made before a reset of ledger time.
@@ -175,6 +175,10 @@ impl<'a> KnownReader<'a> {
                 continue;
             }
             let (claim, status) = self.load_claim(sequence)?;
+            // Its sender has declared that it is another payment than those that were accepted before it.
+            if sequence > self.end_sequence && claim.similar_policy == SimilarPolicy::Allow {
+                continue;
+            }
             // Version 0.2.0 derived one UETR for different payments, so a derived one counts only in its batch.
             let is_own = |settlement: &Settlement| match key.has_own_uetr {
                 true => settlement.key.terms == key.terms,

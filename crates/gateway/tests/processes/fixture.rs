@@ -346,3 +346,7 @@ pub fn build_pacs_without_uetrs(message_id: &str, transfers: &[(u64, u64)]) -> S
         .replace("UETR>00000000-0000-4000-8000-", "TxId>")
         .replace("UETR>", "TxId>")
 }
+
+pub fn format_value_date(day_count: i16) -> String {
+    format!("<IntrBkSttlmDt>{}</IntrBkSttlmDt>", get_later_date(day_count))
+}

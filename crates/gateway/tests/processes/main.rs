@@ -6,8 +6,10 @@ mod damage;
 mod delayed_copies;
 mod duplicates;
 mod fixture;
+mod held_payments;
 mod ordering;
 mod requests;
+mod similar_payments;
 mod times;
 mod timing;
 mod upgrade;
@@ -68,6 +70,16 @@ fn list_tests() -> Vec<Trial> {
         duplicates::settled_payment_is_never_reported_as_unpaid,
         duplicates::unpaid_transfer_is_never_reported_as_a_duplicate,
         duplicates::gateway_sees_the_payments_of_other_clients,
+        held_payments::copy_of_a_pending_or_held_file_pays_none_of_its_rows,
+        held_payments::held_payment_keeps_its_identifiers_until_it_is_withdrawn,
+        held_payments::signed_payment_cannot_be_withdrawn,
+        similar_payments::shared_transaction_id_is_refused_until_allowed_and_never_reported_as_paid,
+        similar_payments::missing_value_date_is_the_date_of_the_batch,
+        similar_payments::reused_uetr_is_never_reported_as_paid,
+        similar_payments::reused_batch_id_is_a_conflict_with_other_times_or_a_malformed_body,
+        similar_payments::derived_uetrs_differ_between_debtors_and_agree_between_outputs,
+        similar_payments::transaction_id_outlasts_a_reset_of_ledger_time,
+        similar_payments::largest_file_may_repeat_one_transaction_id,
         ordering::accepted_order_survives_failover_and_restarts,
         ordering::earlier_payment_gets_the_funds_after_an_outage,
         ordering::held_payments_are_released_in_their_order,

@@ -12,10 +12,6 @@ fn build_limited(number: u64, elements: &str) -> String {
     add_elements(&build_pacs("pacs.009", &format!("m{number}"), &[(number, 1)]), elements)
 }
 
-fn format_value_date(day_count: i16) -> String {
-    format!("<IntrBkSttlmDt>{}</IntrBkSttlmDt>", get_later_date(day_count))
-}
-
 fn format_time_limit(name: &str, time: &str) -> String {
     format!("<SttlmTmReq><{name}>{time}Z</{name}></SttlmTmReq>")
 }

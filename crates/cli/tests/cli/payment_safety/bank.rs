@@ -153,6 +153,13 @@ impl Bank {
         Date::from_unix_ms(self.clock.get_unix_ms())
     }
 
+    /// Restarts the nodes `duration_s` later.
+    pub fn advance_clock(&mut self, duration_s: i64) {
+        self.devnet.stop_all().unwrap();
+        self.clock = self.clock.add_offset(duration_s);
+        self.start_nodes();
+    }
+
     /// Starts the nodes that are not running.
     pub fn start_nodes(&self) {
         self.devnet.check_processes().unwrap();
@@ -213,7 +220,8 @@ impl Bank {
         let result = match sender {
             Sender::Gateway => {
                 let url =
-                    format!("{gateway_url}/v1/payments?format=pacs002&wait_ms={}", 1000 * options.timeout_s);
+                    format!("{gateway_url}/v1/payments?format=pacs002&wait_ms={}", 1000 * options.timeout_s)
+                        + if message.allows_similar { "&allow_similar=true" } else { "" };
                 read_report(
                     call_gateway(&url, Some((message.get_content_type(), message.to_text().as_bytes()))),
                     message,
@@ -233,6 +241,7 @@ impl Bank {
         let config = if host == Host::First { "client.toml" } else { "second.toml" };
         let mut command = self.build_command(&self.program, options.clock_error_s);
         command.args(["submit", "--config", config, "--timeout-s", &options.timeout_s.to_string()]);
+        command.args(message.allows_similar.then_some("--allow-similar"));
         let output = run_process(command.arg(input_path).arg("--pacs002").arg(&report_path), options);
         let report = fs::read_to_string(report_path).unwrap_or_default();
         parse_status_report(&report, message.payments.len()).ok_or_else(|| describe_failure(&output))

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use meridel_types::{BatchResult, Date, Entry, EntryBody, Outcome, Transfer};
+use meridel_types::{BatchResult, Date, Entry, EntryBody, Outcome, Transfer, Uetr};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -33,10 +33,10 @@ pub struct Settlement {
     transfer_index: usize,
 }
 
-/// The result of a check. The keys of `settlements` are references.
+/// The result of a check.
 #[derive(Default)]
 pub struct Findings {
-    pub settlements: HashMap<String, Settlement>,
+    pub settlements: HashMap<Payment, Settlement>,
     pub violations: Vec<String>,
 }
 
@@ -47,7 +47,8 @@ fn is_same_batch_id(left: &str, right: &str) -> bool {
 
 /// The gateway and `meridel submit` may derive a UETR for a payment that has none.
 fn is_same_transfer(payment: &Payment, transfer: &Transfer) -> bool {
-    Transfer { uetr: payment.uetr.or(transfer.uetr), ..payment.to_transfer() } == *transfer
+    Transfer { uetr: payment.uetr.or(transfer.uetr.filter(Uetr::is_derived)), ..payment.to_transfer() }
+        == *transfer
 }
 
 impl Findings {
@@ -65,7 +66,14 @@ impl Findings {
         }
         for (index, attempt) in attempts.iter().enumerate() {
             for (payment, answer) in attempt.list_answers() {
-                let settlement = findings.settlements.get(&payment.reference);
+                // A library's receipt speaks of the UETR, whichever payment had it.
+                let is_by_uetr = *answer == Answer::Duplicate
+                    && matches!(attempt.sender, Sender::RustLibrary | Sender::PythonLibrary);
+                let is_match =
+                    |other: &Payment| other == payment || (is_by_uetr && other.shares_uetr(payment));
+                let matches = findings.settlements.iter().filter(|(other, _)| is_match(other));
+                let settlement =
+                    matches.map(|(_, settlement)| settlement).min_by_key(|settlement| settlement.position);
                 if let Err(kind) = check_answer(attempts, attempt, payment, answer, settlement) {
                     let (sender, reference) = (attempt.sender, &payment.reference);
                     findings.violations.push(format!(
@@ -92,6 +100,10 @@ impl Findings {
                 .filter(|attempt| is_same_batch_id(&attempt.message.batch_id, &batch.batch_id))
                 .flat_map(Attempt::list_answers)
                 .filter(|(payment, _)| is_same_transfer(payment, transfer))
+                .filter(|(payment, _)| {
+                    batch.history_check.is_none()
+                        || payment.value_date == batch.not_before_ms.map(Date::from_unix_ms)
+                })
                 .collect();
             let Some(&(payment, _)) = sources.first() else {
                 report("signed but never sent");
@@ -107,12 +119,12 @@ impl Findings {
             {
                 report("settled on another day than its value date");
             }
-            if self.settlements.contains_key(&payment.reference) {
+            if self.settlements.contains_key(payment) {
                 report("settled twice");
                 continue;
             }
             let settlement = Settlement { position, transfer_index };
-            self.settlements.insert(payment.reference.clone(), settlement);
+            self.settlements.insert(payment.clone(), settlement);
         }
         settled_amount
     }
@@ -128,9 +140,10 @@ fn has_other_use(attempts: &[Attempt], message: &Message, payment: &Payment, cod
                     || other.payments != message.payments
                     || message.replacement.is_some())
         }),
-        _ => others
-            .flat_map(|other| &other.payments)
-            .any(|other| other != payment && other.shares_identifier(payment)),
+        _ => others.flat_map(|other| &other.payments).any(|other| {
+            other != payment
+                && (other.shares_uetr(payment) || (!message.allows_similar && other.resembles(payment)))
+        }),
     }
 }
 

@@ -7,8 +7,8 @@ use serde_json::json;
 
 use crate::harness::get_bank;
 
-/// One obligation of the bank, however often it is sent. Its reference is unique.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// One obligation of the bank, however often it is sent. Two are different payments if any field differs.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Payment {
     pub reference: String,
     pub creditor: BankId,
@@ -37,9 +37,15 @@ impl Payment {
         Transfer { creditor, currency: "EUR".parse().unwrap(), amount, reference, uetr }
     }
 
-    pub fn shares_identifier(&self, other: &Self) -> bool {
-        (self.uetr.is_some() && self.uetr == other.uetr)
-            || (self.transaction_id.is_some() && self.transaction_id == other.transaction_id)
+    pub fn shares_uetr(&self, other: &Self) -> bool {
+        self.uetr.is_some() && self.uetr == other.uetr
+    }
+
+    pub fn resembles(&self, other: &Self) -> bool {
+        let get_fields = |payment: &Self| (payment.transaction_id.clone(), payment.creditor, payment.amount);
+        self.transaction_id.is_some()
+            && get_fields(self) == get_fields(other)
+            && (self.reference == other.reference || self.value_date == other.value_date)
     }
 
     /// Whether JSON and the client libraries can state all of it.
@@ -64,6 +70,8 @@ pub struct Message {
     pub format: Format,
     /// Replaces the first text with the second, for an element or a column that `Payment` lacks.
     pub replacement: Option<(String, String)>,
+    #[serde(default)]
+    pub allows_similar: bool,
 }
 
 fn format_optional(value: &Option<impl ToString>) -> String {
@@ -92,7 +100,7 @@ fn format_transaction(payment: &Payment) -> String {
 
 impl Message {
     pub fn new(batch_id: &str, date: Date, format: Format, payments: Vec<Payment>) -> Self {
-        Self { batch_id: batch_id.into(), date, payments, format, replacement: None }
+        Self { batch_id: batch_id.into(), date, payments, format, replacement: None, allows_similar: false }
     }
 
     pub fn get_content_type(&self) -> &'static str {

@@ -7,4 +7,6 @@ mod journal_damage;
 mod message;
 mod payment_files;
 mod randomized;
+mod shared_journal;
+mod similar;
 mod upgrade;

@@ -1,4 +1,5 @@
-//! Sends the same payments again and again, through random clients, formats and faults.
+//! Sends the same payments again and again, and different ones that look alike, through
+//! random clients, formats and faults.
 //!
 //! A seed fixes the messages and the faults, but not the timing of the processes. The environment may
 //! set `MERIDEL_TEST_SEEDS` (`FIRST..END`) for the long run, `MERIDEL_TEST_PROGRAM` to test another
@@ -18,6 +19,7 @@ use super::{
     checker::{Attempt, Findings, format_attempts},
     journal_damage::{Damage, apply_damage, delete_directory, write_backup},
     message::{Answer, Format, Message, Payment},
+    similar::build_similar_message,
 };
 use crate::harness::{OPENING_BALANCE, PROGRAM};
 
@@ -71,6 +73,8 @@ struct Run {
     gateway: Option<GatewayProcess>,
     bank: Bank,
     rng: StdRng,
+    /// Draws the similar payments, so that they do not change the other messages and the faults of a seed.
+    similar_rng: StdRng,
     obligations: Vec<Obligation>,
     messages: Vec<Message>,
     attempts: Vec<Attempt>,
@@ -299,6 +303,12 @@ impl Run {
         }
     }
 
+    fn is_reused_id(&self, message: &Message) -> bool {
+        let is_settled = |attempt: &&Attempt| matches!(attempt.answers[0], Answer::Settled { .. });
+        let mut settled = self.attempts.iter().filter(is_settled).map(|attempt| &attempt.message);
+        settled.any(|other| other.batch_id == message.batch_id && other.payments != message.payments)
+    }
+
     fn run_step(&mut self, fault: Fault) {
         self.log += &format!("attempt {} on {}: {fault:?}\n", self.attempts.len(), self.bank.get_date());
         let has_outage = matches!(fault, Fault::Outage | Fault::DamageJournal(..));
@@ -316,14 +326,26 @@ impl Run {
             }
             _ => {}
         }
-        let plans: Vec<_> = (0..self.rng.random_range(3..=6)).map(|_| self.choose_attempt(fault)).collect();
+        let mut plans: Vec<_> =
+            (0..self.rng.random_range(3..=6)).map(|_| self.choose_attempt(fault)).collect();
+        for number in self.attempts.len()..self.attempts.len() + 2 {
+            let senders =
+                [Sender::Gateway, Sender::Gateway, Sender::Submit(Host::First), Sender::Submit(Host::Second)];
+            let sender = *senders.choose(&mut self.similar_rng).unwrap();
+            let message =
+                build_similar_message(&self.attempts, number, self.bank.get_date(), &mut self.similar_rng);
+            plans.extend(
+                message.map(|message| (sender, message, SendOptions { clock_error_s: 0, ..plans[0].2 })),
+            );
+        }
         let answers = self.send_messages(&plans, fault);
         let attempts: Vec<_> = std::iter::zip(plans, answers)
             .map(|((sender, message, _), answers)| (sender, message, answers))
             .collect();
         for (sender, message, answers) in &attempts {
             match (get_host(*sender), &answers[0]) {
-                (_, Answer::Pending) if *sender == Sender::Gateway => {
+                // The report on a reused id may become that of its first message.
+                (_, Answer::Pending) if *sender == Sender::Gateway && !self.is_reused_id(message) => {
                     self.accepted_messages.push(message.clone())
                 }
                 (Some(host), Answer::Unknown(cause))
@@ -369,12 +391,16 @@ impl Run {
         };
         let payments =
             self.obligations.iter().map(|obligation| obligation.payment.clone()).filter(is_payable);
-        let mut attempts = Vec::new();
+        let (mut attempts, Findings { settlements, .. }) =
+            (Vec::new(), Findings::collect(&self.bank, &self.attempts, 0));
         for (index, payment) in payments.enumerate() {
             let message =
                 Message::new(&format!("last-{index}"), self.bank.get_date(), Format::Json, vec![payment]);
             let answers = self.bank.send_message(Sender::Gateway, &url, &message, SendOptions::default());
-            if !matches!(answers[0], Answer::Settled { .. } | Answer::Duplicate) {
+            let has_lost_uetr = answers[0] == Answer::Rejected("DU03".into())
+                && settlements.keys().any(|other| other.shares_uetr(&message.payments[0]))
+                && !settlements.contains_key(&message.payments[0]);
+            if !has_lost_uetr && !matches!(answers[0], Answer::Settled { .. } | Answer::Duplicate) {
                 self.violations
                     .push(format!("cannot be paid: {:?} is {answers:?}", message.payments[0].reference));
             }
@@ -401,6 +427,7 @@ fn run_seed(seed: u64, round_count: usize) -> Vec<String> {
         gateway: None,
         bank: Bank::create(&program, START_MS),
         rng: StdRng::seed_from_u64(seed),
+        similar_rng: StdRng::seed_from_u64(!seed),
         obligations: Vec::new(),
         messages: Vec::new(),
         attempts: Vec::new(),
@@ -423,6 +450,16 @@ fn run_seed(seed: u64, round_count: usize) -> Vec<String> {
         violations.extend(
             (!counts.contains_key(kind)).then(|| format!("the run is too weak: no answer is {kind}")),
         );
+    }
+    let similar =
+        Vec::from_iter(run.attempts.iter().filter(|attempt| attempt.message.batch_id.starts_with("similar")));
+    let has_answer =
+        |is_expected: fn(&Answer) -> bool| similar.iter().any(|attempt| is_expected(&attempt.answers[0]));
+    if !has_answer(|answer| matches!(answer, Answer::Settled { .. }))
+        || !has_answer(|answer| *answer == Answer::Rejected("DU03".into()))
+    {
+        violations
+            .push("the run is too weak: expected similar payments that settle and that are DU03".into());
     }
     for first in &run.attempts {
         let is_success = |attempt: &Attempt| {

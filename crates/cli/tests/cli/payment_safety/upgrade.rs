@@ -1,4 +1,4 @@
-//! A cluster, journals and receipts of the first release go on paying. See fixtures/README.md.
+//! A cluster, journals and receipts of each release go on paying. See fixtures/README.md.
 
 use std::{
     fs::{self, File},
@@ -22,7 +22,9 @@ use crate::{
     harness::{OPENING_BALANCE, PROGRAM, Workspace},
 };
 
-const ARCHIVE_NAME: &str = "0.1.0-payments.tar.xz";
+const FIRST_VERSION: &str = "0.1.0";
+/// The value date of the held payments, in days from the start.
+const HOLD_DAY_COUNT: u16 = 9;
 /// 2027-01-08T12:00:00Z. Every process has a shifted clock, so the test does not depend on the date.
 const START_MS: u64 = 1_799_409_600_000;
 
@@ -36,6 +38,8 @@ struct Record {
 }
 
 struct Session {
+    /// Version 0.1.0 ignored value dates and transaction ids, and held no payment.
+    is_first_version: bool,
     bank: Bank,
     gateway_url: String,
     attempts: Vec<Attempt>,
@@ -61,7 +65,7 @@ impl Session {
         assert!(is_settled(&answers), "{sender:?} answered {answers:?} to {message:?}");
     }
 
-    /// For a cluster without a quorum.
+    /// For a held payment, or a cluster without a quorum.
     fn leave_pending(&mut self, sender: Sender, message: &Message) {
         let options = SendOptions { timeout_s: 1, ..SendOptions::default() };
         let answers = self.bank.send_message(sender, &self.gateway_url, message, options);
@@ -82,7 +86,7 @@ fn build_payment_without_uetr(number: usize) -> Payment {
     Payment { uetr: None, ..Payment::new(number) }
 }
 
-/// Includes files with instructions that the release ignored, and that are now refused.
+/// Includes files with instructions that the first release ignored, and that are now refused.
 fn write_finished_payments(session: &mut Session, sender: Sender, first_number: usize) {
     let today = session.bank.get_date();
     let dated = |payment, date| Payment { value_date: Some(date), ..payment };
@@ -91,7 +95,11 @@ fn write_finished_payments(session: &mut Session, sender: Sender, first_number: 
     let with_account =
         Some(("</SttlmMtd>", "</SttlmMtd><SttlmAcct><Id><Othr><Id>1</Id></Othr></Id></SttlmAcct>"));
     let other_format = if sender == Sender::Gateway { Format::Json } else { Format::Csv };
-    let cases = [
+    let with_both_ids = Payment {
+        transaction_id: Some(format!("BOTH-{first_number}")),
+        ..dated(Payment::new(first_number + 4), today)
+    };
+    let mut cases = vec![
         (other_format, Payment::new(first_number), None),
         (Format::Pacs008, Payment::new(first_number + 1), None),
         (Format::Csv, build_payment_without_uetr(first_number + 2), None),
@@ -100,6 +108,9 @@ fn write_finished_payments(session: &mut Session, sender: Sender, first_number: 
         (Format::Pacs008, Payment::new(first_number + 5), with_account),
         (Format::Csv, dated(Payment::new(first_number + 6), today), Some(("value_date", "due"))),
     ];
+    if !session.is_first_version {
+        cases.splice(4.., [(Format::Pacs008, with_both_ids, None)]);
+    }
     for (index, (format, payment, replacement)) in cases.into_iter().enumerate() {
         let mut message = session.build_message(&format!("{:07}", first_number + index), format, payment);
         message.replacement = replacement.map(|(old, new): (&str, &str)| (old.into(), new.into()));
@@ -111,13 +122,30 @@ fn write_finished_payments(session: &mut Session, sender: Sender, first_number: 
 }
 
 /// Runs the release, and leaves its cluster stopped with payments in every state.
-fn run_release(program: &Path) -> Workspace {
+fn run_release(program: &Path, version: &str) -> Workspace {
     let bank = Bank::create(program, START_MS);
     let gateway = bank.start_gateway(0).unwrap();
-    let mut session = Session { bank, gateway_url: gateway.url.clone(), attempts: Vec::new() };
+    let mut session = Session {
+        is_first_version: version == FIRST_VERSION,
+        bank,
+        gateway_url: gateway.url.clone(),
+        attempts: Vec::new(),
+    };
     write_finished_payments(&mut session, Sender::Gateway, 100);
     write_finished_payments(&mut session, Sender::Submit(Host::First), 200);
     write_finished_payments(&mut session, Sender::Submit(Host::Second), 300);
+
+    if !session.is_first_version {
+        let value_date = Some(Date(session.bank.get_date().0 + HOLD_DAY_COUNT));
+        // The second is the next instalment of a settled payment.
+        for (batch_id, payment) in [
+            ("held-uetr", Payment::new(405)),
+            ("held-id", Payment { transaction_id: Some("TX-100".into()), ..build_payment_without_uetr(103) }),
+        ] {
+            let message = session.build_message(batch_id, Format::Pacs009, Payment { value_date, ..payment });
+            session.leave_pending(Sender::Gateway, &message);
+        }
+    }
 
     session.bank.devnet.stop_all().unwrap();
     let settled_elsewhere = session.build_message("settled-elsewhere", Format::Pacs009, Payment::new(400));
@@ -157,9 +185,12 @@ fn verify_receipt(bank: &Bank, name: &str) -> Value {
     bank.run_json(&format!("verify {name} --genesis ../../genesis.json"))
 }
 
-fn unpack_fixture() -> Workspace {
-    let (workspace, file) =
-        (Workspace::new(), File::open(Path::new(FIXTURE_ROOT).join(ARCHIVE_NAME)).unwrap());
+fn get_archive_path(version: &str) -> PathBuf {
+    Path::new(FIXTURE_ROOT).join(format!("{version}-payments.tar.xz"))
+}
+
+fn unpack_fixture(version: &str) -> Workspace {
+    let (workspace, file) = (Workspace::new(), File::open(get_archive_path(version)).unwrap());
     tar::Archive::new(XzReader::new(BufReader::new(file), false)).unpack(workspace.get_path("")).unwrap();
     workspace
 }
@@ -184,10 +215,18 @@ fn check_gateway_reports(session: &mut Session, record: &Record, is_in_window: b
     for Attempt { message, answers, .. } in
         record.attempts.iter().filter(|attempt| attempt.sender == Sender::Gateway)
     {
-        let report = get_report(&session.gateway_url, message, 60).unwrap();
-        if *answers != [Answer::Pending] {
+        let is_held = message.payments[0].value_date > Some(session.bank.get_date());
+        let report = get_report(&session.gateway_url, message, if is_held { 0 } else { 60 }).unwrap();
+        if is_held {
+            assert_eq!(report, [Answer::Pending]);
+            let copy = Message { batch_id: "copy-of-held".into(), ..message.clone() };
+            assert_eq!(session.send_message(Sender::Submit(Host::First), &copy), [Answer::Pending]);
+        } else if *answers != [Answer::Pending] {
             assert_eq!(report, *answers, "{message:?}");
-        } else if is_in_window || message.batch_id == "settled-elsewhere" {
+        } else if is_in_window
+            || message.batch_id == "settled-elsewhere"
+            || message.batch_id.starts_with("held")
+        {
             assert!(is_settled(&report), "{report:?} for {message:?}");
         } else {
             assert_eq!(report, [Answer::Rejected("TM01".into())], "{message:?}");
@@ -228,9 +267,15 @@ fn check_retries(session: &mut Session, record: &Record, is_in_window: bool) {
                 if is_refused { vec![Answer::Rejected("DU01".into())] } else { old.answers.clone() };
             assert_eq!(session.send_message(sender, &message), expected, "{sender:?}, {message:?}");
             let payment = &message.payments[0];
-            // Only the release's gateway stored transaction ids.
-            let has_known_id =
-                payment.transaction_id.is_some() && [old.sender, sender] == [Sender::Gateway; 2];
+            // In the first release, only the gateway stored transaction ids.
+            let has_journal = matches!(sender, Sender::Gateway | Sender::Submit(_));
+            let has_known_id = payment.transaction_id.is_some()
+                && if session.is_first_version {
+                    [old.sender, sender] == [Sender::Gateway; 2]
+                } else {
+                    has_journal
+                };
+            let has_both_ids = payment.transaction_id.is_some() && payment.uetr.is_some();
             if (payment.uetr.is_some() || has_known_id) && message.replacement.is_none() {
                 (message.batch_id, message.date) =
                     (format!("copy-{}", session.attempts.len()), session.bank.get_date());
@@ -239,6 +284,13 @@ fn check_retries(session: &mut Session, record: &Record, is_in_window: bool) {
                     [Answer::Duplicate],
                     "{sender:?}, {message:?}"
                 );
+            }
+            // The journal that signed a transfer with a UETR knows its transaction id too.
+            if has_both_ids && sender == old.sender {
+                message.payments[0].uetr = None;
+                let answers =
+                    session.bank.send_message(sender, &session.gateway_url, &message, SendOptions::default());
+                assert_eq!(answers, [Answer::Duplicate], "{sender:?}, {message:?}");
             }
         }
     }
@@ -250,7 +302,7 @@ fn check_retries(session: &mut Session, record: &Record, is_in_window: bool) {
 }
 
 /// Starts this version on the release's data, `downtime_ms` after the release was stopped.
-fn check_upgrade(workspace: Workspace, downtime_ms: u64) {
+fn check_upgrade(workspace: Workspace, version: &str, downtime_ms: u64) {
     let record: Record = serde_json::from_str(&workspace.read_file("record.json")).unwrap();
     let bank = Bank::open(workspace, Path::new(PROGRAM), record.stopped_at_ms + downtime_ms);
     let port_workspace = Workspace::new();
@@ -260,7 +312,12 @@ fn check_upgrade(workspace: Workspace, downtime_ms: u64) {
     check_stored_data(&bank, &record);
     bank.start_nodes();
     let gateway = bank.start_gateway(0).unwrap();
-    let mut session = Session { bank, gateway_url: gateway.url.clone(), attempts: record.attempts.clone() };
+    let mut session = Session {
+        is_first_version: version == FIRST_VERSION,
+        bank,
+        gateway_url: gateway.url.clone(),
+        attempts: record.attempts.clone(),
+    };
 
     let is_in_window = downtime_ms < DAY_MS;
     check_gateway_reports(&mut session, &record, is_in_window);
@@ -275,39 +332,52 @@ fn check_upgrade(workspace: Workspace, downtime_ms: u64) {
     session
         .settle_message(Sender::Gateway, &session.build_message("funded", Format::Json, Payment::new(107)));
 
+    if is_in_window && !session.is_first_version {
+        drop(gateway);
+        session.bank.advance_clock(i64::from(HOLD_DAY_COUNT) * 86_400);
+        let gateway = session.bank.start_gateway(0).unwrap();
+        session.gateway_url = gateway.url.clone();
+        check_gateway_reports(&mut session, &record, is_in_window);
+    }
+
     let findings = Findings::collect(&session.bank, &session.attempts, record.receipts.len() as u64);
     assert_eq!(findings.violations, [""; 0], "{}", format_attempts(&session.attempts));
     session.bank.run_json("audit --config rust.toml");
 }
 
-fn get_release_program() -> PathBuf {
-    std::env::var_os("MERIDEL_RELEASE_PROGRAM")
-        .expect("MERIDEL_RELEASE_PROGRAM must name the release's meridel")
-        .into()
+/// Returns the version too, since 0.2.0 calls itself 0.1.0.
+fn run_configured_release() -> (Workspace, String) {
+    let read_variable = |name| std::env::var(name).unwrap_or_else(|_| panic!("{name} is not set"));
+    let version = read_variable("MERIDEL_RELEASE_VERSION");
+    (run_release(read_variable("MERIDEL_RELEASE_PROGRAM").as_ref(), &version), version)
 }
 
 #[test]
 fn payments_continue_after_an_upgrade() {
-    check_upgrade(unpack_fixture(), 600_000);
+    for version in [FIRST_VERSION, "0.2.0"] {
+        check_upgrade(unpack_fixture(version), version, 600_000);
+    }
 }
 
 #[test]
 fn payments_continue_after_an_upgrade_past_the_duplicate_window() {
-    check_upgrade(unpack_fixture(), 9 * DAY_MS);
+    for version in [FIRST_VERSION, "0.2.0"] {
+        check_upgrade(unpack_fixture(version), version, u64::from(HOLD_DAY_COUNT) * DAY_MS);
+    }
 }
 
 #[test]
 #[ignore = "needs MERIDEL_RELEASE_PROGRAM"]
 fn payments_continue_after_an_upgrade_of_the_running_release() {
-    check_upgrade(run_release(&get_release_program()), 1000);
+    let (workspace, version) = run_configured_release();
+    check_upgrade(workspace, &version, 1000);
 }
 
 #[test]
 #[ignore = "needs MERIDEL_RELEASE_PROGRAM, and adds a file to fixtures/"]
 fn write_upgrade_fixture() {
-    let workspace = run_release(&get_release_program());
-    let file =
-        File::create_new(Path::new(FIXTURE_ROOT).join(ARCHIVE_NAME)).expect("a fixture is never overwritten");
+    let (workspace, version) = run_configured_release();
+    let file = File::create_new(get_archive_path(&version)).expect("a fixture is never overwritten");
     let banks = fs::read_dir(workspace.get_path("banks")).unwrap().map(|entry| entry.unwrap().path());
     for path in
         banks.flat_map(|bank| [bank.join("node.log"), bank.join("gateway.log")]).filter(|path| path.exists())

@@ -1,0 +1,74 @@
+//! `meridel submit` and the libraries beside the payments of a gateway.
+
+use std::path::Path;
+
+use meridel_types::Date;
+
+use super::{
+    bank::{Bank, Host, SendOptions, Sender, get_report},
+    message::{Answer, Format, Message, Payment},
+};
+use crate::harness::{OPENING_BALANCE, PROGRAM};
+
+/// 2030-03-01T12:00:00Z.
+const START_MS: u64 = 1_898_596_800_000;
+const SUBMIT: Sender = Sender::Submit(Host::First);
+
+#[test]
+fn submit_respects_the_identifiers_of_a_held_payment() {
+    let mut bank = Bank::create(Path::new(PROGRAM), START_MS);
+    let (gateway, today) = (bank.start_gateway(0).unwrap(), bank.get_date());
+    let send = |sender, message: &Message| {
+        let options =
+            SendOptions { timeout_s: if sender == Sender::Gateway { 0 } else { 60 }, ..Default::default() };
+        bank.send_message(sender, &gateway.url, message, options).remove(0)
+    };
+    let build_message =
+        |batch_id, payment: &Payment| Message::new(batch_id, today, Format::Csv, vec![payment.clone()]);
+    let held =
+        Payment { transaction_id: Some("1".into()), value_date: Some(Date(today.0 + 1)), ..Payment::new(0) };
+    let message = build_message("0042", &held);
+    assert_eq!(send(Sender::Gateway, &message), Answer::Pending);
+
+    let similar = Payment { uetr: None, value_date: None, ..held.clone() };
+    for (batch_id, payment, expected) in [
+        ("0042", &held, Answer::Pending),
+        ("42", &held, Answer::Pending),
+        ("42", &Payment::new(1), Answer::Rejected("DU01".into())),
+        ("earlier", &Payment { value_date: None, ..held.clone() }, Answer::Pending),
+        (
+            "other-amount",
+            &Payment { amount: 5, value_date: None, ..held.clone() },
+            Answer::Rejected("DU03".into()),
+        ),
+        ("similar", &similar, Answer::Rejected("DU03".into())),
+    ] {
+        assert_eq!(send(SUBMIT, &build_message(batch_id, payment)), expected, "{batch_id}: {payment:?}");
+    }
+    let allowed = Message { allows_similar: true, ..build_message("similar", &similar) };
+    assert_eq!(send(SUBMIT, &allowed), Answer::Settled { position: 0, transfer_index: 0 });
+
+    drop(gateway);
+    bank.advance_clock(86_400);
+    let gateway = bank.start_gateway(0).unwrap();
+    let report = get_report(&gateway.url, &message, 60);
+    assert_eq!(report, Ok(vec![Answer::Settled { position: 1, transfer_index: 0 }]));
+    assert_eq!(bank.read_history().1, OPENING_BALANCE - 2 * held.amount as i64);
+}
+
+#[test]
+fn library_gets_the_receipt_of_a_payment_with_a_derived_uetr() {
+    let bank = Bank::create(Path::new(PROGRAM), START_MS);
+    for (number, batch_id, transaction_id) in
+        [(0, "9408", None), (1, "0042", None), (2, "text", Some("TX".into()))]
+    {
+        let payment = Payment { uetr: None, transaction_id, ..Payment::new(number) };
+        let mut message = Message::new(batch_id, bank.get_date(), Format::Csv, vec![payment]);
+        let send = |sender, message: &Message| bank.send_message(sender, "", message, SendOptions::default());
+        let answers = send(SUBMIT, &message);
+        assert!(matches!(answers[..], [Answer::Settled { .. }]), "{answers:?}");
+        assert_eq!(send(Sender::RustLibrary, &message), answers);
+        message.payments[0].amount += 1;
+        assert!(matches!(send(Sender::RustLibrary, &message)[..], [Answer::NotSettledAt { .. }]));
+    }
+}

@@ -1,0 +1,98 @@
+//! Payments without a result: their copies, their identifiers, and their withdrawal.
+
+use crate::fixture::*;
+
+/// Posts a row with a UETR and a row with no identifier.
+fn post_file(gateway: &Caller, batch_id: &str, uetr_number: u64, day_count: i16) -> Answer {
+    let (uetr, value_date) = (build_uetr(uetr_number), get_later_date(day_count));
+    let text = format!(
+        "creditor,currency,amount,uetr,value_date\nB002ZZT0,EUR,1.00,{uetr},{value_date}\nB002ZZT0,EUR,10.00,,\n"
+    );
+    gateway.post_payment(&format!("wait_ms=0&batch_id={batch_id}&date={}", get_date()), "text/csv", &text)
+}
+
+fn wait_for_codes(gateway: &Caller, batch_id: &str) -> String {
+    gateway.get_path(&format!("/v1/payments/{batch_id}?format=pacs002&wait_ms=90000")).list_codes().join(" ")
+}
+
+fn list_held_ids(gateway: &Caller) -> Vec<String> {
+    let held = gateway.get_path("/v1/held").to_json();
+    held["payments"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|payment| payment["batch_id"].as_str().unwrap().into())
+        .collect()
+}
+
+fn withdraw_payment(gateway: &Caller, batch_id: &str) -> u16 {
+    let request = gateway.agent.delete(format!("{}/v1/payments/{batch_id}", gateway.url));
+    request.header("authorization", format!("Bearer {}", gateway.token)).call().unwrap().status().as_u16()
+}
+
+pub fn copy_of_a_pending_or_held_file_pays_none_of_its_rows() {
+    let mut cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    cluster.devnet.stop_all().unwrap();
+    // The last copy has today's value date, and its first copy is held for longer than the index remembers.
+    let files =
+        [("a", 1, 0), ("a-copy", 1, 0), ("b", 2, 1), ("b-copy", 2, 1), ("c", 3, 120), ("c-copy", 3, 0)];
+    for (batch_id, uetr_number, day_count) in files {
+        assert_eq!(post_file(&gateway, batch_id, uetr_number, day_count).status, 202);
+    }
+    cluster.start_nodes();
+    for (batch_id, day_count) in [("a", 0), ("b", 1), ("c", 119)] {
+        cluster.advance_clock(day_count * DAY_S);
+        assert_eq!(wait_for_codes(&gateway, batch_id), "ACSC ACSC");
+        assert_eq!(wait_for_codes(&gateway, &format!("{batch_id}-copy")), "AM05 NARR");
+    }
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 3300);
+}
+
+pub fn held_payment_keeps_its_identifiers_until_it_is_withdrawn() {
+    let mut cluster = Cluster::start_at_noon();
+    let build_message = |message_id, amount| {
+        add_elements(&build_pacs("pacs.009", message_id, &[(1, amount)]), &format_value_date(1))
+    };
+    let (wrong, correction) = (build_message("wrong", 500), build_message("correction", 5));
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("", &build_json("settled", &[(9, 1)])).status, 200);
+    assert_eq!(gateway.post_xml("wait_ms=0", &wrong).status, 202);
+    let malformed = wrong.replace("<NbOfTxs>1", "<NbOfTxs>2");
+    for (message, expected) in
+        [(&correction, "DU03"), (&malformed, "DU01"), (&malformed.replace("wrong", "new"), "DU03")]
+    {
+        let answer = gateway.post_xml("", message);
+        assert!(answer.list_codes() == [expected] && answer.text.contains("is held"), "{answer:?}");
+    }
+    assert_eq!(list_held_ids(&gateway), ["wrong"]);
+
+    assert_eq!(withdraw_payment(&Caller { token: READ_TOKEN, ..gateway.clone() }, "wrong"), 401);
+    let statuses =
+        ["settled", "unknown", "wrong", "wrong"].map(|batch_id| withdraw_payment(&gateway, batch_id));
+    assert_eq!(statuses, [409, 404, 200, 200]);
+    assert_eq!(gateway.post_xml("", &wrong).list_codes(), ["DS02"], "a retry does not undo the withdrawal");
+    assert_eq!(gateway.post_xml("wait_ms=0", &correction).status, 202);
+    assert_eq!(list_held_ids(&gateway), ["correction"]);
+    drop(gateway);
+
+    cluster.advance_clock(DAY_S);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(["correction", "wrong"].map(|batch_id| wait_for_codes(&gateway, batch_id)), ["ACSC", "DS02"]);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 501);
+}
+
+/// The nodes keep a batch through a halt.
+pub fn signed_payment_cannot_be_withdrawn() {
+    let cluster = Cluster::start();
+    let (gateway, bank) = (cluster.start_gateway(0), meridel_types::BankId::from_devnet_index(3));
+    cluster.pass_motion(meridel_types::MotionAction::Exclude { bank });
+    for batch_id in ["signed", "copy"] {
+        assert_eq!(gateway.post_json("wait_ms=0", &build_json(batch_id, &[(1, 5)])).status, 202);
+    }
+    // The copy is checked after the first is signed.
+    wait_until(|| list_held_ids(&gateway) == ["copy"]);
+    assert_eq!(["signed", "copy"].map(|batch_id| withdraw_payment(&gateway, batch_id)), [409, 200]);
+    cluster.pass_motion(meridel_types::MotionAction::WithdrawExclusion { bank });
+    assert_eq!(wait_for_codes(&gateway, "signed"), "ACSC");
+}
