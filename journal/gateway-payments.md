@@ -1,5 +1,7 @@
 # When the gateway signs a payment
 
+[repeated-payments.md](repeated-payments.md) replaces the rules below for what counts as the same payment.
+
 ## Problem
 
 Tried as a bank would use them, the gateway and `meridel submit`:
