@@ -3,11 +3,9 @@
 use std::{collections::HashMap, fmt};
 
 use meridel_iso20022::Reason;
+use serde::{Deserialize, Serialize};
 
-use crate::{
-    identity::{BatchContent, Digest, Identity, SimilarPolicy, TransferKey, normalize_batch_id},
-    result::Duplicate,
-};
+use crate::identity::{BatchContent, Digest, Identity, SimilarPolicy, TransferKey, normalize_batch_id};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Status {
@@ -45,6 +43,28 @@ pub(crate) enum Identifier {
 pub(crate) struct Known {
     pub batches: Vec<KnownBatch>,
     pub transfers: HashMap<Identifier, Vec<KnownTransfer>>,
+}
+
+/// A transfer that the table relates to a known one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Duplicate {
+    pub transfer_index: usize,
+    /// Version 0.2.0 stored none, and took similar payments for one.
+    #[serde(default = "get_unconfirmed_reason")]
+    pub reason: Reason,
+    /// Names the known transfer's batch and status.
+    #[serde(default)]
+    pub detail: String,
+}
+
+fn get_unconfirmed_reason() -> Reason {
+    Reason::PossibleDuplicate
+}
+
+impl fmt::Display for Duplicate {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "transfer {}: {}", self.transfer_index + 1, self.detail)
+    }
 }
 
 #[derive(Debug)]

@@ -6,10 +6,8 @@ use axum::{
     Json,
     extract::{Path, Query, State},
     http::StatusCode,
-    response::Response,
+    response::{IntoResponse, Response},
 };
-use meridel_api::web::HttpError;
-use meridel_types::ErrorCode;
 use serde_json::{Value, json};
 
 use crate::{
@@ -68,11 +66,10 @@ pub(crate) async fn withdraw_payment(
             Ok(report.to_response(query.format))
         }
         Withdrawal::NotFound => Err(reject_unknown_batch(&batch_id).into()),
-        _ => Err(HttpError {
-            status: StatusCode::CONFLICT,
-            error: ErrorCode::Malformed.with(format!(
-                "batch {batch_id:?} cannot be withdrawn: it was sent, or has a result; read its report"
-            )),
-        }),
+        _ => {
+            let message = format!("batch {batch_id:?} cannot be withdrawn: it was signed, or has a result");
+            Ok((StatusCode::CONFLICT, Json(json!({ "code": "not_withdrawable", "message": message })))
+                .into_response())
+        }
     }
 }

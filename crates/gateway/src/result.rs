@@ -1,12 +1,10 @@
 //! The final result of a payment, and the status of each of its transfers.
 
-use std::fmt;
-
 use meridel_iso20022::{OriginalMessage, PaymentStatus, Reason, Rejection, StatusReport};
 use meridel_types::{BatchResult, Entry, EntryBody, Outcome, Receipt, Transfer};
 use serde::{Deserialize, Serialize};
 
-use crate::classification::{KnownBatch, Status};
+use crate::classification::{Duplicate, KnownBatch, Status};
 
 #[derive(Clone, Debug)]
 pub enum PaymentResult {
@@ -24,28 +22,6 @@ pub struct Refusal {
     /// For DU01: the id as the ledger has it, and the time until which it does.
     #[serde(skip)]
     pub(crate) reserved_id: Option<(String, u64)>,
-}
-
-/// A transfer that the table relates to a known one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Duplicate {
-    pub transfer_index: usize,
-    /// Version 0.2.0 stored none, and took similar payments for one.
-    #[serde(default = "get_unconfirmed_reason")]
-    pub reason: Reason,
-    /// Names the known transfer's batch and status.
-    #[serde(default)]
-    pub detail: String,
-}
-
-fn get_unconfirmed_reason() -> Reason {
-    Reason::PossibleDuplicate
-}
-
-impl fmt::Display for Duplicate {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "transfer {}: {}", self.transfer_index + 1, self.detail)
-    }
 }
 
 /// Returns the transfers that the entry settled, with their indexes.

@@ -16,10 +16,10 @@ use super::{
     retention::RETENTION_MS,
 };
 use crate::{
-    classification::{Classification, Known, Status, classify_message, list_duplicates},
+    classification::{Classification, Duplicate, Known, Status, classify_message, list_duplicates},
     identity::{Identity, SimilarPolicy, compute_signed_hash, normalize_batch_id},
     message::Payment,
-    result::{Duplicate, Refusal},
+    result::Refusal,
 };
 
 /// Bounds how long a mistyped year occupies the gateway.

@@ -4,13 +4,15 @@
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_client::HistoryReader;
-use meridel_types::{Batch, DAY_MS, Date, Entry, EntryBody, Hash, LedgerCommitment, Receipt, Uetr};
+use meridel_types::{Batch, DAY_MS, Date, Entry, EntryBody, Error, Hash, LedgerCommitment, Receipt, Uetr};
 
 use super::{
     Journal,
     keys::Table,
     records::Records,
-    retention::{RETENTION_MS, schedule_deletion},
+    retention::{
+        PRUNED_PER_OPERATION, RETENTION_MS, delete_delayed_records, delete_records, schedule_deletion,
+    },
 };
 use crate::{
     classification::{KnownBatch, KnownTransfer, Status},
@@ -86,6 +88,19 @@ impl Journal {
         Ok(())
     }
 
+    /// Deletes the records whose retention has ended by `ledger_time_ms`.
+    pub(crate) async fn prune_history(&self, ledger_time_ms: u64) -> Result<(), Error> {
+        let prune_some = move |records: Records| {
+            let deletion_count = delete_records(records, Table::Deletions, ledger_time_ms)?;
+            if deletion_count > 0 {
+                record_pruning(records, ledger_time_ms)?;
+            }
+            Ok(deletion_count == PRUNED_PER_OPERATION || delete_delayed_records(records, ledger_time_ms)?)
+        };
+        while self.database.run_operation(prune_some).await? {}
+        Ok(())
+    }
+
     /// Returns the bank's batches in the next page, with their positions.
     pub(super) async fn read_own_entries(
         &self,
@@ -98,7 +113,7 @@ impl Journal {
 }
 
 /// Keeps the cursor's time at or above every time by which the index was pruned.
-pub(super) fn record_pruning(records: Records, ledger_time_ms: u64) -> Result<()> {
+fn record_pruning(records: Records, ledger_time_ms: u64) -> Result<()> {
     let key = Table::Cursor.build_key(&[]);
     let Some(cursor) = records.find_value::<Cursor>(&key)? else { return Ok(()) };
     records.put_value(&key, &Cursor { ledger_time_ms: ledger_time_ms.max(cursor.ledger_time_ms), ..cursor })

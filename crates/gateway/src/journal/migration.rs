@@ -15,9 +15,10 @@ use super::{
     records::Records,
 };
 use crate::{
+    classification::Duplicate,
     identity::SimilarPolicy,
     message::Payment,
-    result::{Duplicate, PaymentResult, Refusal},
+    result::{PaymentResult, Refusal},
 };
 
 const DROP_TABLES: &str = "DROP TABLE owner; DROP TABLE payments; DROP TABLE results;

@@ -1,9 +1,9 @@
 //! Deletes the index and the claims after their retention, by ledger time.
 
 use anyhow::Result;
-use meridel_types::{DAY_MS, Error};
+use meridel_types::DAY_MS;
 
-use super::{Journal, history::record_pruning, keys::Table, records::Records};
+use super::{keys::Table, records::Records};
 
 /// How long the identifiers of an ordered batch are remembered.
 pub(super) const RETENTION_MS: u64 = 90 * DAY_MS;
@@ -13,23 +13,8 @@ pub(super) const PRUNED_PER_OPERATION: usize = 16;
 /// So it survives ledger time that jumps ahead and is reset.
 const DELETION_DELAY_MS: u64 = 30 * DAY_MS;
 
-impl Journal {
-    /// Deletes the records whose retention has ended by `ledger_time_ms`.
-    pub(crate) async fn prune_history(&self, ledger_time_ms: u64) -> Result<(), Error> {
-        let prune_some = move |records: Records| {
-            let deletion_count = delete_records(records, Table::Deletions, ledger_time_ms)?;
-            if deletion_count > 0 {
-                record_pruning(records, ledger_time_ms)?;
-            }
-            Ok(deletion_count == PRUNED_PER_OPERATION || delete_delayed_records(records, ledger_time_ms)?)
-        };
-        while self.database.run_operation(prune_some).await? {}
-        Ok(())
-    }
-}
-
 /// Returns whether more are due.
-fn delete_delayed_records(records: Records, ledger_time_ms: u64) -> Result<bool> {
+pub(super) fn delete_delayed_records(records: Records, ledger_time_ms: u64) -> Result<bool> {
     let key = Table::DeletionMark.build_key(&[]);
     if let Some(mark_ms) =
         records.find_value::<u64>(&key)?.filter(|&mark_ms| mark_ms <= ledger_time_ms + DAY_MS)
@@ -44,7 +29,7 @@ fn delete_delayed_records(records: Records, ledger_time_ms: u64) -> Result<bool>
     records.put_value(&key, &ledger_time_ms).map(|()| false)
 }
 
-fn delete_records(records: Records, table: Table, end_ms: u64) -> Result<usize> {
+pub(super) fn delete_records(records: Records, table: Table, end_ms: u64) -> Result<usize> {
     let [start, end] = [0, end_ms].map(|time_ms| table.build_number_key(time_ms, &[]));
     let deletions: Vec<(_, Vec<Vec<u8>>)> = records.list_range(&start, &end, PRUNED_PER_OPERATION)?;
     for (key, keys) in &deletions {
