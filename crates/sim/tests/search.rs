@@ -32,6 +32,12 @@ fn run_rule(first_offset: u8, rule: &str) -> (Cluster, LoadReport, usize) {
     (cluster, report, faulty_nodes[0])
 }
 
+fn count_batches(cluster: &Cluster, debtors: &[usize]) -> usize {
+    let debtors = Vec::from_iter(debtors.iter().map(|&node| get_bank(node)));
+    let items = cluster.checker.get_entries().iter().map(|entry| entry.to_item());
+    items.filter(|item| matches!(item, Item::Batch(batch) if debtors.contains(&batch.debtor))).count()
+}
+
 /// A rule whose messages honest nodes discard as invalid would hide an attack from the search.
 #[test]
 fn padded_and_synthesized_blocks_are_valid() {
@@ -70,10 +76,7 @@ fn synthesized_batches_are_ordered() {
             format!(r#"{{"trigger":{{"timer":{{"interval_ms":100}}}},"message":{message},"count":1}}"#);
         let (cluster, _, faulty_node) =
             run_rule(1, &format!(r#"{{"peers":"{peers}","action":{{"send":{send}}}}}"#));
-        let items = cluster.checker.get_entries().iter().map(|entry| entry.to_item());
-        let faulty_count = items
-            .filter(|item| matches!(item, Item::Batch(batch) if batch.debtor == get_bank(faulty_node)))
-            .count();
+        let faulty_count = count_batches(&cluster, &[faulty_node]);
         assert!(faulty_count >= 5, "{faulty_count} batches for {message} to {peers}");
     }
 }
@@ -133,17 +136,18 @@ fn no_kept_strategy_does_lasting_damage() {
     assert!(damage.is_empty(), "{damage}");
 }
 
-fn run_kept_strategy(name: &str, max_budget_mbit_s: u16, options: &LoadOptions) -> LoadReport {
+/// Also returns the number of committed batches of the faulty banks.
+fn run_kept_strategy(name: &str, max_budget_mbit_s: u16, options: &LoadOptions) -> (LoadReport, usize) {
     let mut cluster = options.build_cluster();
     cluster.start_and_warm_up().unwrap();
     let path = Path::new(STRATEGY_DIRECTORY).join(format!("{name}.json"));
-    cluster.set_strategy(&read_strategy(&path, max_budget_mbit_s)).unwrap();
-    cluster.run_load(options, |_, _| Ok(())).unwrap()
+    let faulty_nodes = cluster.set_strategy(&read_strategy(&path, max_budget_mbit_s)).unwrap();
+    (cluster.run_load(options, |_, _| Ok(())).unwrap(), count_batches(&cluster, &faulty_nodes))
 }
 
 #[test]
 fn a_padding_leader_is_replaced_under_load() {
-    let report = run_kept_strategy(
+    let (report, _) = run_kept_strategy(
         "padding-leader",
         u16::MAX,
         &LoadOptions { batches_per_s: 200, duration_s: 4, ..build_options() },
@@ -179,22 +183,25 @@ fn strategies_against_lanes_reach_honest_nodes() {
         ("duplicate-lanes", "skipped_batches"),
         ("orphan-lanes", "skipped_batches"),
         ("forged-lanes", "invalid_lane_data"),
-        ("ignored-credit", "committed_entries"),
-        ("large-lane-flood", "committed_entries"),
-        ("handoff-flood", "committed_entries"),
     ];
     cases.par_iter().for_each(|(name, counter)| {
-        let report = run_kept_strategy(name, 4, &options);
+        let (report, _) = run_kept_strategy(name, 4, &options);
         assert!(
             report.counters.get(*counter) > baseline.counters.get(*counter),
             "{counter} of {name}: {report}"
         );
     });
+    ["ignored-credit", "large-lane-flood", "small-batch-flood", "handoff-flood"].par_iter().for_each(
+        |name| {
+            let (report, faulty_count) = run_kept_strategy(name, 4, &options);
+            assert!(faulty_count > 0, "no batch of {name} commits: {report}");
+        },
+    );
 }
 
 #[test]
 fn voters_pull_withheld_ranges_and_keep_their_leader_at_peak_load() {
-    let report = run_kept_strategy(
+    let (report, _) = run_kept_strategy(
         "ignored-pulls",
         u16::MAX,
         &LoadOptions { duration_s: 2, ..LoadOptions::default() },
