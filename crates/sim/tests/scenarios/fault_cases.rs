@@ -11,7 +11,7 @@ use meridel_sim::{
 use meridel_types::{
     Accusation, Certificate, DAY_MS, Date, EquivocationProof, ErrorCode, Hash, HistoryCheck, HistoryPage,
     Item, MotionAction, Rank, Signature, SignedBatch, StatementKind,
-    api::{NodePhase, NodeStatus, Request, Response},
+    api::{NodePhase, NodeStatus, Request},
 };
 
 use crate::support::*;
@@ -29,13 +29,6 @@ impl<F: FnMut(&mut Message) + Send> Interceptor for Editor<F> {
 
     fn poll(&mut self, _now: Now, _get_status: &dyn Fn() -> NodeStatus, _routed: &mut Vec<Routed>) -> u64 {
         u64::MAX
-    }
-}
-
-fn find_error_code(cluster: &Cluster, operation: meridel_sim::OperationId) -> Option<ErrorCode> {
-    match cluster.find_response(operation) {
-        Some(Response::Error(error)) => Some(error.code),
-        _ => None,
     }
 }
 
@@ -145,7 +138,7 @@ fn approvals_do_not_accumulate_across_submissions_and_epochs() -> TestResult {
         [first, submit_approvals(&mut cluster, &[4]), submit_approvals(&mut cluster, &[0, 2, 3, 5])];
     cluster.settle()?;
     for operation in operations {
-        assert_eq!(find_error_code(&cluster, operation), Some(ErrorCode::InsufficientApprovals));
+        assert_eq!(cluster.find_error_code(operation), Some(ErrorCode::InsufficientApprovals));
     }
     assert!(cluster.is_voter(1));
     Ok(())
@@ -473,7 +466,7 @@ fn a_flood_during_an_outage_is_refused_and_loses_nothing() -> TestResult {
     };
     let operations: Vec<_> = (0..40).map(submit_large_batch).collect();
     cluster.run_for(MILLISECOND_US)?;
-    let is_refused = |id: &&usize| find_error_code(&cluster, **id) == Some(ErrorCode::Overloaded);
+    let is_refused = |id: &&usize| cluster.find_error_code(**id) == Some(ErrorCode::Overloaded);
     let refused_count = operations.iter().filter(is_refused).count();
     assert!(refused_count > 0 && cluster.get_status(0).mempool_bytes < 8 << 20);
 
@@ -503,7 +496,7 @@ fn a_key_without_proof_of_possession_is_never_admitted() -> TestResult {
         let request = Request::Submit(Item::Motion(cluster.build_motion(action)));
         let operation = cluster.send_request(0, request, Retry::Never);
         cluster.run_for(100 * MILLISECOND_US)?;
-        assert_eq!(find_error_code(&cluster, operation), Some(ErrorCode::InvalidKey));
+        assert_eq!(cluster.find_error_code(operation), Some(ErrorCode::InvalidKey));
     }
     assert_eq!(cluster.get_ledger_size(), 0);
     Ok(())
@@ -536,7 +529,7 @@ fn a_batch_that_becomes_stale_is_refused_before_it_is_overdue() -> TestResult {
     let ordered = submit_checked_batch(&mut cluster, leader, follower, "ordered");
     cluster.run_for(cluster.config.settings.min_view_timeout_ms * MILLISECOND_US / 2)?;
     assert_eq!(cluster.get_receipt(ordered).position, 0);
-    assert_eq!(find_error_code(&cluster, stale), Some(ErrorCode::StaleHistoryCheck));
+    assert_eq!(cluster.find_error_code(stale), Some(ErrorCode::StaleHistoryCheck));
     cluster.run_for(SECOND_US)?;
     assert_eq!(cluster.sum_counter("complaints"), complaint_count);
     Ok(())
@@ -551,6 +544,8 @@ fn a_copy_that_becomes_stale_at_the_leader_does_not_hide_a_forwarded_one() -> Te
     let (leader, follower) = (cluster.get_leader(), cluster.list_followers()[0]);
     cluster.commit_batch(leader, "starts the interval")?;
     submit_checked_batch(&mut cluster, leader, follower, "copied");
+    cluster.run_for(MILLISECOND_US)?;
+    cluster.pause_node(leader);
     let unchecked = cluster.sign_batch(cluster.build_batch(follower, "copied", 1));
     let forwarded = cluster.send_request(follower, Request::Submit(unchecked), Retry::Never);
     let data_count = cluster.count_messages(move |envelope| {
@@ -561,6 +556,7 @@ fn a_copy_that_becomes_stale_at_the_leader_does_not_hide_a_forwarded_one() -> Te
     let status = cluster.get_status(leader);
     assert_eq!((status.ledger_size, status.uncommitted_batch_count), (1, 0), "a copy is already ordered");
     cluster.skip_time(DAY_MS);
+    cluster.resume_node(leader)?;
     cluster.run_for(cluster.config.settings.min_view_timeout_ms * MILLISECOND_US / 2)?;
     assert_eq!(cluster.get_receipt(forwarded).position, 1);
     cluster.settle()

@@ -1,10 +1,19 @@
 //! Builds what a faulty member sends.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    cell::RefCell,
+    rc::Rc,
+    sync::{Arc, Mutex},
+};
 
-use meridel_replica::{Message, Proposal, Relayed};
-use meridel_sim::{Cluster, ClusterConfig, MILLISECOND_US, NodeIndex, RuleAction, Violation, get_secrets};
-use meridel_types::{Hash, Item, MAX_AMOUNT, MAX_REFERENCE_BYTES, SignatureScheme, StatementKind, Transfer};
+use meridel_replica::{Cut, LaneData, Message, Proposal, Relayed, SizeClass};
+use meridel_sim::{
+    Cluster, ClusterConfig, MILLISECOND_US, NodeIndex, RuleAction, RuleId, Violation, get_secrets,
+};
+use meridel_types::{
+    Hash, Item, MAX_AMOUNT, MAX_REFERENCE_BYTES, SignatureScheme, SignedBatch, StatementKind, Transfer,
+    encode,
+};
 
 use crate::support::*;
 
@@ -41,9 +50,48 @@ pub fn build_padding_batch(
     cluster.sign_batch(batch)
 }
 
+pub fn get_batch(item: Item) -> SignedBatch {
+    if let Item::Batch(batch) = item { batch } else { panic!("{item:?} is no batch") }
+}
+
 pub fn build_handoff(epoch: u64, items: impl IntoIterator<Item = Item>) -> Message {
-    let get_batch = |item| if let Item::Batch(batch) = item { batch } else { panic!("{item:?} is no batch") };
     Message::Handoff { epoch, batches: items.into_iter().map(get_batch).collect() }
+}
+
+/// Returns a lane of epoch 0 that starts at position 1 with `items`, which must be of `class`.
+pub fn build_lane_data(class: SizeClass, items: impl IntoIterator<Item = Item>) -> LaneData {
+    let bytes = items.into_iter().flat_map(|item| encode(&get_batch(item))).collect();
+    LaneData { epoch: 0, class, start: 1, prefix_hash: Some(Hash::ZERO), bytes }
+}
+
+/// Signs the header of `proposal` as `leader`.
+pub fn sign_proposal(proposal: &mut Proposal, leader: NodeIndex, chain_id: Hash) {
+    let digest = proposal.header.build_statement(chain_id, StatementKind::Proposal).compute_digest();
+    proposal.signature = get_secrets(leader, 0, SignatureScheme::Ed25519).voting_key.sign(&digest);
+}
+
+/// Holds back every cut until the leader has sent one with a range, and returns that one and the rule.
+pub fn hold_next_cut(cluster: &mut Cluster) -> Result<(Cut, RuleId), Violation> {
+    let held = Rc::new(RefCell::new(None));
+    let slot = Rc::clone(&held);
+    let rule = cluster.add_rule(RuleAction::Hold, move |envelope| {
+        let Message::Cut(cut) = &envelope.message else { return false };
+        if !cut.ranges.is_empty() {
+            slot.borrow_mut().get_or_insert_with(|| Cut::clone(cut));
+        }
+        true
+    });
+    cluster.wait_until("the leader has sent a cut", |_| held.borrow().is_some())?;
+    Ok((held.take().expect("the wait has ended"), rule))
+}
+
+/// Resumes the paused `leader`, and returns its cut of all that has arrived meanwhile, which no node receives.
+pub fn resume_and_take_cut(cluster: &mut Cluster, leader: NodeIndex) -> Result<Cut, Violation> {
+    let rule = cluster.add_rule(RuleAction::Hold, |envelope| matches!(envelope.message, Message::Cut(_)));
+    cluster.resume_node(leader)?;
+    cluster.run_for(MILLISECOND_US)?;
+    let Message::Cut(cut) = cluster.take_rule(rule).remove(0).message else { unreachable!() };
+    Ok(Arc::unwrap_or_clone(cut))
 }
 
 /// Gives `proposal` `marker_count` read markers, and signs it again.
@@ -57,8 +105,7 @@ pub fn pad_proposal(
     let header = &mut proposal.header;
     header.payload_hash = proposal.payload.compute_hash();
     (header.read_count, header.read_root) = (marker_count, proposal.payload.build_read_tree().compute_root());
-    let digest = header.build_statement(chain_id, StatementKind::Proposal).compute_digest();
-    proposal.signature = get_secrets(leader, 0, SignatureScheme::Ed25519).voting_key.sign(&digest);
+    sign_proposal(&mut proposal, leader, chain_id);
     Arc::new(proposal)
 }
 

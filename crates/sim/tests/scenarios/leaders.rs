@@ -34,7 +34,7 @@ fn check_slow_leader_is_replaced(capacity: Capacity, add_padding: impl Fn(&mut C
         start_default_cluster(ClusterConfig { capacity, ..ClusterConfig::new(4, 1) }, &[LEADER])?;
     assert_eq!(cluster.get_leader(), LEADER);
     let (followers, mut lanes) = (cluster.list_followers(), BTreeMap::new());
-    let mut step = 0;
+    let (mut step, mut taken_count) = (0, 0);
     while cluster.get_leader() == LEADER {
         assert!(
             u64::from(step) * STEP_US < 3 * SECOND_US,
@@ -50,6 +50,7 @@ fn check_slow_leader_is_replaced(capacity: Capacity, add_padding: impl Fn(&mut C
         add_padding(&mut cluster, step);
         for (&sender, unread) in lanes.iter_mut().filter(|_| step % 10 == 0) {
             if let Some(data) = take_first_batch(unread) {
+                taken_count += 1;
                 let message = Message::LaneData(data.into());
                 cluster.inject_message(Envelope { sender, recipient: LEADER, message });
             }
@@ -66,8 +67,8 @@ fn check_slow_leader_is_replaced(capacity: Capacity, add_padding: impl Fn(&mut C
         }
         step += 1;
     }
-    let is_of_follower = |entry: &meridel_types::Entry| matches!(entry.to_item(), meridel_types::Item::Batch(batch) if batch.debtor != get_bank(LEADER));
-    assert!(cluster.checker.get_entries().iter().any(is_of_follower), "the leader was silent, not slow");
+    assert!(cluster.get_ledger_size() > 0, "the leader committed nothing, so no padding was tested");
+    assert!(taken_count > 0, "the leader was silent, not slow");
     cluster.settle()
 }
 

@@ -93,7 +93,9 @@ impl Split {
         self.cluster.crash_node(self.twin);
         [self.partition, self.handover_rule].into_iter().for_each(|rule| _ = self.cluster.take_rule(rule));
         self.cluster.settle()?;
-        assert_eq!((self.get_state(), self.cluster.get_ledger_size()), ((NodePhase::Voting, false), 2));
+        // The twins may also have been convicted of their two proposals.
+        let batch_count = self.cluster.list_batch_ids().len();
+        assert_eq!((self.get_state(), batch_count), ((NodePhase::Voting, false), 2));
         Ok(())
     }
 }

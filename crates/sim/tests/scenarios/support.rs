@@ -2,14 +2,14 @@
 
 use std::{cell::Cell, rc::Rc};
 
-use meridel_replica::{Settings, VoteRouting};
+use meridel_replica::{Message, Settings, VoteRouting};
 use meridel_sim::{
-    Cluster, ClusterConfig, Envelope, MessageKind, NodeIndex, OperationId, RuleAction, RuleId, Violation,
-    get_bank,
+    Cluster, ClusterConfig, Envelope, MILLISECOND_US, MessageKind, NodeIndex, OperationId, Retry, RuleAction,
+    RuleId, Violation, get_bank,
 };
 use meridel_types::{
-    Item, MotionAction, Receipt,
-    api::{NodeStatus, Response},
+    Entry, EntryBody, ErrorCode, Item, MotionAction, Receipt,
+    api::{NodeStatus, Request, Response},
 };
 
 pub type TestResult = Result<(), Violation>;
@@ -43,13 +43,24 @@ pub trait Script {
     fn list_followers(&self) -> Vec<NodeIndex>;
     fn get_epoch(&self) -> u64;
     fn get_ledger_size(&self) -> usize;
+    /// Returns the ids of the committed batches, in their order.
+    fn list_batch_ids(&self) -> Vec<String>;
     fn is_voter(&self, node: NodeIndex) -> bool;
     /// Submits a new batch of the node's own bank.
     fn submit_batch(&mut self, node: NodeIndex, batch_id: &str) -> OperationId;
     fn commit_batch(&mut self, node: NodeIndex, batch_id: &str) -> Result<Receipt, Violation>;
     fn submit_proof(&mut self, node: NodeIndex, offender: NodeIndex) -> OperationId;
+    /// Convicts `nodes`, and settles.
+    fn exclude_members(&mut self, nodes: &[NodeIndex]) -> TestResult;
     fn submit_motion(&mut self, node: NodeIndex, action: MotionAction) -> OperationId;
     fn get_receipt(&self, operation: OperationId) -> Receipt;
+    fn find_error_code(&self, operation: OperationId) -> Option<ErrorCode>;
+    /// Submits `item` without a retry, so that a refusal is its result.
+    fn submit_once(&mut self, node: NodeIndex, item: Item) -> OperationId;
+    /// Requires a receipt for each of `operations` within `limit_us` of its start.
+    fn wait_for_receipts(&mut self, operations: &[OperationId], limit_us: u64) -> TestResult;
+    /// Delivers `message` at once to each of `recipients`.
+    fn inject_copies(&mut self, sender: NodeIndex, recipients: &[NodeIndex], message: &Message);
     /// Applies `action` to the messages of `kinds` that are sent to any of `recipients`.
     fn block_kinds(
         &mut self,
@@ -104,6 +115,14 @@ impl Script for Cluster {
         self.checker.get_entries().len()
     }
 
+    fn list_batch_ids(&self) -> Vec<String> {
+        let find_id = |entry: &Entry| match &entry.body {
+            EntryBody::Batch { batch, .. } => Some(batch.batch_id.clone()),
+            _ => None,
+        };
+        self.checker.get_entries().iter().filter_map(find_id).collect()
+    }
+
     fn is_voter(&self, node: NodeIndex) -> bool {
         self.checker.get_membership().find_index(get_bank(node)).is_some()
     }
@@ -123,6 +142,14 @@ impl Script for Cluster {
         self.submit_item(node, Item::Proof(Box::new(proof)))
     }
 
+    fn exclude_members(&mut self, nodes: &[NodeIndex]) -> TestResult {
+        let leader = self.get_leader();
+        nodes.iter().for_each(|&node| _ = self.submit_proof(leader, node));
+        self.settle()?;
+        assert!(!nodes.iter().any(|&node| self.is_voter(node)));
+        Ok(())
+    }
+
     fn submit_motion(&mut self, node: NodeIndex, action: MotionAction) -> OperationId {
         let motion = self.build_motion(action);
         self.submit_item(node, Item::Motion(motion))
@@ -132,6 +159,36 @@ impl Script for Cluster {
         match self.find_response(operation) {
             Some(Response::Receipt(receipt)) => receipt.clone(),
             other => panic!("operation {operation} has the response {other:?}, expected a receipt"),
+        }
+    }
+
+    fn find_error_code(&self, operation: OperationId) -> Option<ErrorCode> {
+        match self.find_response(operation) {
+            Some(Response::Error(error)) => Some(error.code),
+            _ => None,
+        }
+    }
+
+    fn submit_once(&mut self, node: NodeIndex, item: Item) -> OperationId {
+        self.send_request(node, Request::Submit(item), Retry::Never)
+    }
+
+    #[track_caller]
+    fn wait_for_receipts(&mut self, operations: &[OperationId], limit_us: u64) -> TestResult {
+        for &operation in operations {
+            while self.find_response(operation).is_none() && self.get_wait_us(operation) <= limit_us {
+                self.run_for(MILLISECOND_US)?;
+            }
+            let is_timely = self.get_wait_us(operation) <= limit_us;
+            assert!(is_timely, "operation {operation} waits over {limit_us} us: {}", self.describe_status(0));
+            self.get_receipt(operation);
+        }
+        Ok(())
+    }
+
+    fn inject_copies(&mut self, sender: NodeIndex, recipients: &[NodeIndex], message: &Message) {
+        for &recipient in recipients {
+            self.inject_message(Envelope { sender, recipient, message: message.clone() });
         }
     }
 

@@ -1,0 +1,181 @@
+//! Batches that take their owner's second lane.
+
+use std::sync::Arc;
+
+use meridel_replica::{Message, SizeClass};
+use meridel_sim::{
+    Capacity, Cluster, ClusterConfig, LoadOptions, MILLISECOND_US, NodeIndex, PROGRESS_TIMEOUT_US,
+    RuleAction, SECOND_US, Violation,
+};
+use meridel_types::MAX_TRANSFER_COUNT;
+
+use crate::{fault_cases::Editor, forgery::*, support::*};
+
+const LEADER: NodeIndex = 2;
+
+/// Two banks submit three batches of `MAX_TRANSFER_COUNT` transfers during a load of small ones.
+fn check_large_batches(options: LoadOptions, max_p99_ms: u64) -> TestResult {
+    let (mut cluster, mut operations) = (options.build_cluster(), Vec::new());
+    let report = cluster.run_load(&options, |cluster, second| {
+        if second == 1 {
+            operations.extend([0, 5, 5].map(|node| cluster.submit_load_batch(node, MAX_TRANSFER_COUNT)));
+        }
+        Ok(())
+    })?;
+    assert_eq!(operations.len(), 3);
+    operations.into_iter().for_each(|operation| _ = cluster.get_receipt(operation));
+    assert_eq!(report.view_change_count, 0, "{report}");
+    assert_eq!(report.total.receipt_count, report.total.submitted_count, "{report}");
+    assert!(report.total.latencies.p99_us < max_p99_ms * MILLISECOND_US, "{report}");
+    Ok(())
+}
+
+#[test]
+fn large_batches_commit_beside_small_ones_on_100_mbit_s() -> TestResult {
+    check_large_batches(
+        LoadOptions { voter_count: 16, batches_per_s: 50, duration_s: 4, ..LoadOptions::default() },
+        250,
+    )
+}
+
+#[test]
+fn large_batches_commit_beside_small_ones_on_10_mbit_s() -> TestResult {
+    let options = LoadOptions { voter_count: 10, link_mbit_s: Some(10), ..LoadOptions::default() };
+    check_large_batches(LoadOptions { batches_per_s: 20, duration_s: 18, ..options }, 500)
+}
+
+#[test]
+fn a_large_batch_through_two_nodes_gets_neither_throttled() -> TestResult {
+    let config = ClusterConfig { capacity: Capacity::new(Some(100)), ..ClusterConfig::new(4, 1) };
+    let mut cluster = start_default_cluster(config, &[])?;
+    let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
+    let item = build_padding_batch(&cluster, followers[1], "large", MAX_TRANSFER_COUNT);
+    for &node in &followers[..2] {
+        cluster.submit_item(node, item.clone());
+        cluster.run_for(20 * MILLISECOND_US)?;
+    }
+    cluster.settle()?;
+    assert!(cluster.get_usage(leader).downlink_bytes > 3 << 20, "the leader got only one copy");
+    assert_eq!(cluster.get_status(leader).counters.get("throttled_peers"), None);
+    Ok(())
+}
+
+#[test]
+fn a_large_batch_passes_the_least_credit_and_delays_no_small_batch_of_its_bank() -> TestResult {
+    let options = LoadOptions { voter_count: 7, ..LoadOptions::default() };
+    let mut cluster = options.build_cluster();
+    let remove_credit = |message: &mut Message| {
+        if let Message::Cut(cut) = message {
+            Arc::make_mut(cut).credit_bytes = 0;
+        }
+    };
+    cluster.set_interceptor(LEADER, Box::new(Editor(remove_credit)));
+    cluster.start_and_warm_up()?;
+    let large = cluster.submit_once(0, build_padding_batch(&cluster, 0, "large", MAX_TRANSFER_COUNT));
+    cluster.run_for(100 * MILLISECOND_US)?;
+    let small = cluster.submit_batch(0, "small");
+    cluster.wait_for_receipts(&[small], 250 * MILLISECOND_US)?;
+    cluster.wait_for_receipts(&[large], PROGRESS_TIMEOUT_US)?;
+    assert_eq!(cluster.list_batch_ids(), ["small", "large"]);
+    assert_eq!(cluster.get_leader(), LEADER);
+    Ok(())
+}
+
+/// Returns 13 members, of which `faulty_nodes` run correct replicas, and `excluded_nodes` have no vote.
+fn start_wide_cluster(
+    faulty_nodes: &[NodeIndex],
+    excluded_nodes: &[NodeIndex],
+) -> Result<Cluster, Violation> {
+    let config = ClusterConfig {
+        max_latency_us: 20 * MILLISECOND_US,
+        capacity: Capacity::new(Some(1_000)),
+        ..ClusterConfig::new(13, 3)
+    };
+    let mut cluster = start_default_cluster(config, faulty_nodes)?;
+    cluster.exclude_members(excluded_nodes)?;
+    cluster.run_for(SECOND_US)?;
+    Ok(cluster)
+}
+
+fn check_dropped_handoffs(origin: NodeIndex, excluded_nodes: &[NodeIndex], batch_count: usize) -> TestResult {
+    const CARRIERS: [NodeIndex; 2] = [0, 1];
+    for transfer_count in [1_000, MAX_TRANSFER_COUNT] {
+        let mut cluster = start_wide_cluster(&CARRIERS, excluded_nodes)?;
+        let is_dropped = |envelope: &meridel_sim::Envelope| {
+            CARRIERS.contains(&envelope.recipient) && matches!(envelope.message, Message::Handoff { .. })
+        };
+        let dropped_count = cluster.count_messages(is_dropped);
+        cluster.add_rule(RuleAction::Drop, is_dropped);
+        let operations = Vec::from_iter((0..batch_count).map(|index| {
+            cluster.submit_once(
+                origin,
+                build_padding_batch(&cluster, origin, &format!("b{index}"), transfer_count),
+            )
+        }));
+        cluster.wait_for_receipts(&operations, PROGRESS_TIMEOUT_US)?;
+        assert!(dropped_count.get() > 0, "no faulty carrier was chosen");
+    }
+    Ok(())
+}
+
+#[test]
+fn carriers_that_drop_handoffs_cannot_hold_up_the_large_batches_of_a_voter() -> TestResult {
+    check_dropped_handoffs(7, &[], 3)
+}
+
+#[test]
+fn carriers_that_drop_handoffs_cannot_hold_up_the_large_batch_of_an_observer() -> TestResult {
+    check_dropped_handoffs(12, &[12], 1)
+}
+
+#[test]
+fn no_member_can_hold_up_a_large_batch_with_handoffs_and_parts_of_its_own() -> TestResult {
+    const ATTACKER: NodeIndex = 12;
+    const ORIGIN: NodeIndex = 0;
+    /// It submits through `ORIGIN`, as when its own node is down.
+    const DEBTOR: NodeIndex = 11;
+    for excluded_nodes in [&[][..], &[ATTACKER]] {
+        let mut cluster = start_wide_cluster(&[ATTACKER], excluded_nodes)?;
+        let (item, others) =
+            (build_padding_batch(&cluster, DEBTOR, "large", 1_000), Vec::from_iter(0..ATTACKER));
+        // The start of the very batch, whose end never follows.
+        let mut part = build_lane_data(SizeClass::Large, [item.clone()]);
+        part.bytes.truncate(1_000);
+        part.epoch = cluster.get_epoch();
+        cluster.inject_copies(ATTACKER, &others, &Message::LaneData(part.into()));
+        let mut operation = None;
+        for index in 0..30 {
+            let padding = build_padding_batch(&cluster, ATTACKER, &format!("padding-{index}"), 1_000);
+            cluster.inject_copies(ATTACKER, &[ORIGIN], &build_handoff(cluster.get_epoch(), [padding]));
+            operation =
+                operation.or_else(|| (index == 10).then(|| cluster.submit_once(ORIGIN, item.clone())));
+            cluster.run_for(2_500)?;
+        }
+        cluster.wait_for_receipts(operation.as_slice(), PROGRESS_TIMEOUT_US)?;
+        let position = cluster.get_receipt(operation.unwrap()).position;
+        assert!(position < 10, "the batch waits for {position} entries");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_owner_that_withdraws_an_acknowledged_large_batch_costs_no_view() -> TestResult {
+    const OWNER: NodeIndex = 12;
+    let mut cluster = start_wide_cluster(&[OWNER], &[])?;
+    (0..OWNER).for_each(|node| cluster.set_capacity(node, Capacity::new(Some(100))));
+    let (view, mut followers) = (cluster.get_status(0).view, cluster.list_followers());
+    followers.retain(|node| *node != OWNER);
+    cluster.submit_once(OWNER, build_padding_batch(&cluster, OWNER, "large", MAX_TRANSFER_COUNT));
+    let (_, rule) = hold_next_cut(&mut cluster)?;
+    cluster.isolate_nodes(&[OWNER]);
+    cluster.inject_copies(
+        OWNER,
+        &followers,
+        &Message::LaneData(build_lane_data(SizeClass::Large, []).into()),
+    );
+    cluster.remove_rule(rule);
+    let operation = cluster.submit_batch(0, "small");
+    cluster.wait_for_receipts(&[operation], 500 * MILLISECOND_US)?;
+    assert_eq!(cluster.get_status(0).view, view);
+    Ok(())
+}

@@ -1,0 +1,106 @@
+//! Members without a vote, which own no lane.
+
+use meridel_replica::{Message, SizeClass};
+use meridel_sim::{Cluster, MILLISECOND_US, MessageKind, NodeIndex, RuleAction, SECOND_US, Violation};
+use meridel_types::Batch;
+
+use crate::{forgery::*, support::*};
+
+const OBSERVER: NodeIndex = 4;
+
+/// Returns four voters, and `observer_count` members without a vote.
+fn start_with_observers(observer_count: usize) -> Result<Cluster, Violation> {
+    let mut cluster = start_default_cluster(build_config(4 + observer_count, 1), &[])?;
+    cluster.exclude_members(&Vec::from_iter(4..4 + observer_count))?;
+    cluster.run_for(200 * MILLISECOND_US)?;
+    Ok(cluster)
+}
+
+#[test]
+fn an_observer_hands_off_its_batches_and_gets_receipts_from_whole_blocks() -> TestResult {
+    let mut cluster = start_with_observers(1)?;
+    let lane_count = cluster.count_messages(|envelope| {
+        [envelope.sender, envelope.recipient].contains(&OBSERVER)
+            && matches!(
+                envelope.message,
+                Message::LaneData(_) | Message::Cut(_) | Message::Acknowledgments(_)
+            )
+    });
+    let block_count = cluster.count_messages(|envelope| {
+        envelope.recipient == OBSERVER && matches!(envelope.message, Message::Proposal(_))
+    });
+    let start_height = cluster.get_status(OBSERVER).committed_rank.height;
+    // More blocks than a feeder sends without a report.
+    for index in 0..100 {
+        let item = build_padding_batch(&cluster, OBSERVER, &format!("b{index}"), [1, 100][index % 2]);
+        let operation = cluster.submit_once(OBSERVER, item);
+        cluster.wait_for_receipts(&[operation], 30 * MILLISECOND_US)?;
+    }
+    let height = cluster.get_status(OBSERVER).committed_rank.height;
+    assert_eq!((lane_count.get(), block_count.get() as u64), (0, height - start_height));
+    Ok(())
+}
+
+#[test]
+fn every_observer_gets_receipts_although_there_are_more_observers_than_voters() -> TestResult {
+    let mut cluster = start_with_observers(6)?;
+    let operations = Vec::from_iter((4..10).map(|node| cluster.submit_batch(node, "batch")));
+    cluster.wait_for_receipts(&operations, SECOND_US)
+}
+
+#[test]
+fn an_observer_whose_feeder_is_silent_gets_its_receipt() -> TestResult {
+    let mut cluster = start_with_observers(1)?;
+    let kinds = &[MessageKind::Proposal, MessageKind::CommitCertificate];
+    let rule = cluster.block_kinds(RuleAction::Hold, kinds, &[OBSERVER]);
+    let operation = cluster.submit_batch(OBSERVER, "batch");
+    cluster.wait_for_receipts(&[operation], SECOND_US)?;
+    assert!(!cluster.take_rule(rule).is_empty());
+    Ok(())
+}
+
+#[test]
+fn the_chain_of_an_observer_commits_in_order() -> TestResult {
+    let mut cluster = start_with_observers(1)?;
+    let operations = Vec::from_iter((0..200usize).map(|index| {
+        let predecessor = index.checked_sub(1).map(|previous| format!("{previous:03}"));
+        let batch = Batch { predecessor, ..cluster.build_batch(OBSERVER, &format!("{index:03}"), 1) };
+        cluster.submit_once(OBSERVER, cluster.sign_batch(batch))
+    }));
+    cluster.wait_for_receipts(&operations, 200 * MILLISECOND_US)?;
+    assert!(cluster.list_batch_ids().is_sorted());
+    Ok(())
+}
+
+#[test]
+fn the_lane_data_of_an_observer_is_ignored() -> TestResult {
+    for (owner, expected_count) in [(OBSERVER, 0), (3, 1)] {
+        let mut cluster = start_with_observers(1)?;
+        let mut data = build_lane_data(SizeClass::Small, [build_padding_batch(&cluster, owner, "batch", 1)]);
+        data.epoch = cluster.get_epoch();
+        cluster.inject_copies(owner, &[0, 1, 2], &Message::LaneData(data.into()));
+        cluster.run_for(200 * MILLISECOND_US)?;
+        assert_eq!(cluster.list_batch_ids().len(), expected_count);
+    }
+    Ok(())
+}
+
+#[test]
+fn all_observers_together_get_one_share_of_a_lane() -> TestResult {
+    const CARRIER: NodeIndex = 0;
+    const VOTER: NodeIndex = 3;
+    let mut cluster = start_with_observers(6)?;
+    cluster.pause_node(CARRIER);
+    for index in 0..30 {
+        for sender in VOTER..10 {
+            let item = build_padding_batch(&cluster, sender, &format!("{sender}-{index}"), 10);
+            cluster.inject_copies(sender, &[CARRIER], &build_handoff(cluster.get_epoch(), [item]));
+        }
+    }
+    cluster.run_for(MILLISECOND_US)?;
+    cluster.resume_node(CARRIER)?;
+    cluster.wait_until("all batches have committed", |cluster| cluster.list_batch_ids().len() == 7 * 30)?;
+    let voter_count = cluster.list_batch_ids()[..60].iter().filter(|id| id.starts_with("3-")).count();
+    assert!((24..=30).contains(&voter_count), "the voter has {voter_count} of the first 60 batches");
+    Ok(())
+}
