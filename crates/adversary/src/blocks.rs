@@ -159,8 +159,8 @@ impl Replacements {
         if let Message::Vote(vote) = message
             && let Some(block) = self.find_replacement(vote.statement.block_hash)
         {
-            let statement = Statement { block_hash: block.hash, ..vote.statement };
-            *message = context.build_vote(statement, block.signature);
+            let statement = Statement { block_hash: block.hash, ..vote.to_statement(context.chain_id) };
+            *message = context.build_vote(statement);
         } else if let Message::PullResponse(response) = message
             && let Some(block) = self.find_replacement(response.hash)
         {

@@ -65,9 +65,8 @@ impl Context {
         self.sign_statement(header.build_statement(self.chain_id, StatementKind::Proposal)).signature
     }
 
-    pub fn build_vote(&self, statement: Statement, leader_signature: VoteSignature) -> Message {
-        let signature = self.sign_statement(statement).signature;
-        Message::Vote(Box::new(Vote { statement, signature, leader_signature }))
+    pub fn build_vote(&self, statement: Statement) -> Message {
+        Message::Vote(Box::new(Vote::from(self.sign_statement(statement))))
     }
 
     pub fn broadcast(&self, message: &Message, routed: &mut Vec<Routed>) {

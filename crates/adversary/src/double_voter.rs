@@ -22,16 +22,15 @@ impl DoubleVoter {
     }
 
     fn build_conflicting_vote(&self, vote: &Vote) -> Message {
-        let Statement { epoch, view, height, block_hash, .. } = vote.statement;
+        let statement @ Statement { epoch, view, height, block_hash, .. } =
+            vote.to_statement(self.context.chain_id);
         let competitor = self.proposals.iter().find(|SignedStatement { statement, .. }| {
             (statement.epoch, statement.view, statement.height) == (epoch, view, height)
                 && statement.block_hash != block_hash
         });
-        let (block_hash, leader_signature) = match competitor {
-            Some(proposal) => (proposal.statement.block_hash, proposal.signature),
-            None => (Hash::digest_parts(&[&block_hash.0]), vote.leader_signature),
-        };
-        self.context.build_vote(Statement { block_hash, ..vote.statement }, leader_signature)
+        let block_hash = competitor
+            .map_or_else(|| Hash::digest_parts(&[&block_hash.0]), |proposal| proposal.statement.block_hash);
+        self.context.build_vote(Statement { block_hash, ..statement })
     }
 }
 

@@ -222,7 +222,7 @@ impl ExtremeValues {
             },
             Message::Proposal(proposal) => self.mutate_proposal(Arc::make_mut(proposal)),
             Message::Vote(vote) if self.context.random.random_bool(0.1) => {
-                vote.signature = vote.leader_signature
+                vote.signature = self.context.voting_key.sign(&self.context.chain_id)
             }
             Message::Timeout(timeout) if self.context.random.random_bool(0.1) => {
                 timeout.signature = self.context.voting_key.sign(&self.context.chain_id)
@@ -238,7 +238,8 @@ impl ExtremeValues {
                         &mut statement.height,
                     ]);
                 }
-                vote.signature = self.context.sign_statement(vote.statement).signature;
+                vote.signature =
+                    self.context.sign_statement(vote.to_statement(self.context.chain_id)).signature;
             }
             Message::Aggregate(aggregate) if self.context.random.random_bool(0.5) => {
                 let signer_count = self.context.random.random_range(0..self.context.peers.len() + 3);

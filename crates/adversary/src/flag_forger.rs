@@ -70,9 +70,10 @@ impl Interceptor for FlagForger {
     fn handle_message(&mut self, _now: Now, message: Routed, routed: &mut Vec<Routed>) {
         if let Routed::Incoming { sender, message } = &message {
             let signed = match message {
-                Message::Vote(vote) => {
-                    Some(SignedStatement { statement: vote.statement, signature: vote.signature })
-                }
+                Message::Vote(vote) => Some(SignedStatement {
+                    statement: vote.to_statement(self.context.chain_id),
+                    signature: vote.signature,
+                }),
                 message => find_proposal(message).map(|proposal| SignedStatement {
                     statement: proposal
                         .header

@@ -56,8 +56,7 @@ impl FaultyNode {
     }
 
     fn build_vote(&self, index: usize) -> Message {
-        let SignedStatement { statement, signature } = self.consortium.build_proof(index).first;
-        Message::Vote(Box::new(Vote { statement, signature, leader_signature: signature }))
+        Message::Vote(Box::new(Vote::from(self.consortium.build_proof(index).first)))
     }
 
     fn build_proposal(&self, payload: Payload) -> Proposal {
@@ -109,7 +108,7 @@ impl FaultyNode {
     /// Returns true if any two of `messages` prove that bank 0 equivocated.
     fn has_proof(&self, messages: &[Message]) -> bool {
         let extract_statement = |message: &Message| match message {
-            Message::Vote(vote) => SignedStatement { statement: vote.statement, signature: vote.signature },
+            Message::Vote(vote) => SignedStatement { statement: vote.to_statement(self.consortium.genesis.compute_chain_id()), signature: vote.signature },
             block => {
                 let Proposal { header, signature, .. } = find_proposal(block).expect("a vote or a block");
                 SignedStatement {

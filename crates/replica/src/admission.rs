@@ -20,6 +20,7 @@ const CHUNK_LENGTH: usize = 256;
 const MUTE_US: u64 = 500_000;
 /// Well above what a correct node sends, and what takes the voting thread a few milliseconds.
 const MAX_FORWARD_BYTES: usize = 512 << 10;
+const MAX_EARLY_MS: u64 = 1_000;
 const GOVERNANCE_INTERVAL_US: u64 = 5_000;
 const GOVERNANCE_BURST: u64 = 200;
 
@@ -147,7 +148,17 @@ impl<S: Store> Replica<S> {
             (Origin::Client(_), _) => has_inline_capacity(self.config.bank, Duty::Own),
             (Origin::Handoff(bank), Item::Batch(batch)) => {
                 let (role, class) = (self.get_sender_role(bank), SizeClass::from_batch(batch));
-                !is_muted(bank) && self.carrier.has_capacity(bank, role, class, self.epoch.members.len())
+                !is_muted(bank)
+                    && match self.has_lanes() {
+                        true => self.carrier.has_capacity(
+                            bank,
+                            role,
+                            class,
+                            self.get_carried_window_bytes(class),
+                            now_us,
+                        ),
+                        false => self.carrier.has_leader_capacity(bank, class, self.epoch.members.len()),
+                    }
             }
             (Origin::Handoff(_), _) => false,
             (Origin::Forward(bank, duty), _) => {
@@ -177,7 +188,7 @@ impl<S: Store> Replica<S> {
                 }
                 // The ledger's checks cost less than a batch's signature, which a client's answer needs anyway.
                 match self.check_item(&item)? {
-                    Err(reason) if !is_from_client && !can_wait(origin, &reason) => {
+                    Err(reason) if !is_from_client && !can_wait(origin, &reason, self.now.unix_ms) => {
                         self.refuse_item(origin, &item, reason)
                     }
                     verdict => chunk.push((origin, item, verdict)),
@@ -199,7 +210,9 @@ impl<S: Store> Replica<S> {
                             .with("the batch is not signed with the debtor's payment key");
                         self.refuse_item(origin, &item, error.into());
                     }
-                    Err(reason) if !can_wait(origin, &reason) => self.refuse_item(origin, &item, reason),
+                    Err(reason) if !can_wait(origin, &reason, self.now.unix_ms) => {
+                        self.refuse_item(origin, &item, reason)
+                    }
                     verdict => self.hold_item(origin, item, matches!(verdict, Err(Unorderable::Waiting(_)))),
                 }
             }
@@ -251,7 +264,7 @@ impl<S: Store> Replica<S> {
             }
             (Origin::Handoff(bank), Item::Batch(batch)) => {
                 let channel = [Channel::Control, Channel::Payload][SizeClass::from_batch(&batch) as usize];
-                self.refund_peer(bank, channel, batch.get_encoded_length());
+                self.refund_bytes(bank, channel, batch.get_encoded_length());
                 self.carrier.push_batch(bank, self.get_sender_role(bank), batch, now_us);
             }
             (Origin::Forward(bank, duty), item) => {
@@ -339,11 +352,11 @@ impl<S: Store> Replica<S> {
 
 /// A predecessor may be on its way, and the clock of the peer that sends a batch may be ahead. A voter
 /// watches only what can be ordered now.
-fn can_wait(origin: Origin, reason: &Unorderable) -> bool {
+fn can_wait(origin: Origin, reason: &Unorderable, now_ms: u64) -> bool {
     match (reason, origin) {
         (Unorderable::Deferred, _) => true,
         (Unorderable::Waiting(Wait::Predecessor(_)), Origin::Client(_) | Origin::Handoff(_)) => true,
-        (Unorderable::Waiting(Wait::Time(_)), Origin::Handoff(_)) => true,
+        (Unorderable::Waiting(Wait::Time(time_ms)), Origin::Handoff(_)) => *time_ms <= now_ms + MAX_EARLY_MS,
         _ => false,
     }
 }

@@ -24,7 +24,13 @@ impl<S: Store> Replica<S> {
         self.inform_signer(&certificate);
         self.publish_conflicting_proposal(&certificate.header);
         let blocks = self.chain.move_root(certificate.clone());
+        let own_index = self.find_voter(self.config.bank);
         for block in &blocks {
+            for (batch, lane, is_parked) in block.lanes.iter().flat_map(|lanes| &lanes.skipped) {
+                if Some(lane.owner.into()) == own_index {
+                    self.carrier.record_skip(batch.get_content_hash(), *is_parked, self.now.monotonic_us);
+                }
+            }
             self.append_entries(&block.executed.entries)?;
             for marker in &block.proposal.payload.read_markers {
                 self.inline_work.remove_key(&compute_marker_key(marker));
@@ -36,7 +42,7 @@ impl<S: Store> Replica<S> {
             self.add_to_counter("commit_wait_us", self.now.monotonic_us - block.received_us);
             self.count_event("committed_blocks");
         }
-        for batch in blocks.iter().flat_map(|block| &block.lanes).flat_map(|lanes| &lanes.skipped) {
+        for (batch, ..) in blocks.iter().flat_map(|block| &block.lanes).flat_map(|lanes| &lanes.skipped) {
             self.count_event("skipped_batches");
             let id = EntryId::from_batch(batch);
             if self.outbox.record_resolution(id, self.now.monotonic_us) && self.recheck_entry(id)? {
@@ -65,6 +71,7 @@ impl<S: Store> Replica<S> {
                     if watched_debtors.contains(&batch.debtor) {
                         self.inline_work.remove_key(&compute_debtor_key(batch.debtor));
                     }
+                    self.carrier.record_commit(batch.get_content_hash());
                     self.peers.committed_bytes += batch.get_encoded_length() as u64;
                     batch.get_content_hash()
                 }

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use meridel_consensus::Basis;
+use meridel_ledger::{Unorderable, Wait};
 use meridel_types::{BankId, Header, Item, Payload, SignedBatch};
 
 use crate::{
     Channel, Cut, Fallible, Message, Proposal, PullRequest, PullResponse, Replica, Store,
     chain::{BlockKey, BlockLanes, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
     inline_work::compute_debtor_key,
-    lanes::{Assembly, RangeContent, assemble_block},
+    lanes::{Assembly, RangeContent, Skip, assemble_block},
     message::compute_marker_key,
     proposals::{MAX_BLOCK_BYTES, MAX_MARKER_COUNT},
     replica::Disposition,
@@ -39,8 +40,12 @@ impl<S: Store> Replica<S> {
             return Ok(Disposition::Deferred);
         }
         let Ok(basis) = self.adopt_justification(sender, proposal)? else { return Ok(Disposition::Done) };
-        if !self.has_leader_signature(proposal) {
-            self.mute_peer(sender, "the cut does not match its signature");
+        let free_bytes =
+            MAX_BLOCK_BYTES.saturating_sub(proposal.payload.compute_encoded_length() + MAX_BLOCK_BYTES / 8);
+        if !self.lanes.are_ranges_bounded(&cut.ranges, free_bytes as u64)
+            || !self.has_leader_signature(proposal)
+        {
+            self.mute_peer(sender, "the cut is too large, or does not match its signature");
             return Ok(Disposition::Done);
         }
         self.record_leader_statement(proposal);
@@ -58,14 +63,10 @@ impl<S: Store> Replica<S> {
         let found = self.pulls.find_complete_cut(&self.lanes, |proposal| self.can_attach_block(proposal));
         let Some((key, cut, basis, contents)) = found else { return Ok(false) };
         let Proposal { header, payload: inline, .. } = &cut.proposal;
-        let batches = contents.iter().flat_map(|content| &content.batches);
-        let byte_count =
-            batches.map(SignedBatch::get_encoded_length).sum::<usize>() + inline.compute_encoded_length();
         let parent = self.chain.find_state(get_parent_key(header)).map(|(parent, _)| parent);
         let is_well_formed = parent.is_some_and(|parent| {
             parent.is_valid_child(header) && (basis.is_some() || parent.get_rank().view == header.view)
-        }) && byte_count <= MAX_BLOCK_BYTES / 8 * 7
-            && inline.read_markers.len() <= MAX_MARKER_COUNT
+        }) && inline.read_markers.len() <= MAX_MARKER_COUNT
             && inline.read_markers.len() == header.read_count as usize
             && inline.build_read_tree().compute_root() == header.read_root
             && self.verify_batches(&inline.items);
@@ -127,8 +128,15 @@ impl<S: Store> Replica<S> {
         );
         let held_ranges =
             contents.iter().filter(|content| content.is_held).map(|content| content.range).collect();
-        let find_batch = |item| if let Item::Batch(batch) = item { Some(batch) } else { None };
-        let skipped = assembly.skips.into_iter().filter_map(|skip| find_batch(skip.item)).collect();
+        let skipped =
+            Vec::from_iter(assembly.skips.into_iter().filter_map(|Skip { item, location, reason }| {
+                let (Item::Batch(batch), (range_index, _)) = (item, location?) else { return None };
+                Some((
+                    batch,
+                    contents[range_index].range.lane,
+                    matches!(reason, Unorderable::Waiting(Wait::Predecessor(_))),
+                ))
+            }));
         self.store_block(
             proposal,
             basis,
@@ -174,7 +182,7 @@ impl<S: Store> Replica<S> {
         }
         let (timing, is_near) = (self.get_timing(), |bank| self.peers.is_near(bank));
         let (requests, deadline_us) =
-            self.pulls.take_requests(&self.lanes, self.view.leader, is_near, &timing);
+            self.pulls.take_requests(&self.lanes, (self.view.number, self.view.leader), is_near, &timing);
         for (source, request) in
             requests.into_iter().filter(|(source, _)| *source != self.config.bank).collect::<Vec<_>>()
         {
@@ -193,14 +201,14 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn handle_pull_response(&mut self, sender: BankId, response: &PullResponse) {
-        let ranges = Vec::from_iter(self.pulls.select_absent(response, &self.lanes).into_iter().cloned());
-        // A range bounds the bytes of its batches, apart from the first, which may start before it.
+        let ranges =
+            Vec::from_iter(self.pulls.select_absent(sender, response, &self.lanes).into_iter().cloned());
         let is_bounded = |(range, batches): &(crate::LaneRange, Vec<SignedBatch>)| {
-            batches.iter().skip(1).map(|batch| batch.get_encoded_length() as u64).sum::<u64>() <= range.length
+            batches.iter().map(|batch| 4 + batch.get_encoded_length() as u64).sum::<u64>() == range.length
         };
         let batches = Vec::from_iter(ranges.iter().flat_map(|(_, batches)| batches));
         if !ranges.iter().all(is_bounded) || !self.find_forged_batches(&batches).is_empty() {
-            return self.mute_peer(sender, "a pulled range is too long, or has a forged batch");
+            return self.mute_peer(sender, "a pulled range has another length, or has a forged batch");
         }
         if !ranges.is_empty() || response.ranges.is_empty() {
             self.pulls.insert_ranges((response.height, response.hash), sender, ranges);

@@ -102,7 +102,7 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn compute_spacing_us(&self) -> u64 {
-        self.choose_block_interval_us().max(1_000) * SPACING_PERCENT / 100
+        self.choose_block_interval_us().max(1_000) * crate::knob!("SP", SPACING_PERCENT) / 100
     }
 
     /// Schedules a packet that waits for the next prepare vote, if one is to be expected.
@@ -127,9 +127,10 @@ impl<S: Store> Replica<S> {
     pub(crate) fn handle_lane_data(&mut self, sender: BankId, data: &LaneData) {
         self.schedule_spaced_packet(sender);
         if let Some(owner) = self.find_voter(sender).filter(|_| self.takes_lane_data()) {
-            let (new_bytes, dropped_bytes) = self.lanes.receive_data(owner, data);
-            if new_bytes > 0 {
-                self.refund_peer(sender, Channel::Control, new_bytes);
+            let (new_bytes, dropped_bytes) = self.lanes.receive_data(owner, data, self.now.monotonic_us);
+            self.refund_bytes(sender, Channel::Control, new_bytes);
+            if data.class == SizeClass::Large {
+                self.outbox.record_large_lane_growth(sender, new_bytes as u64);
             }
             self.charge_waste(sender, dropped_bytes);
         }
@@ -137,7 +138,7 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn handle_acknowledgments(&mut self, sender: BankId, acknowledgments: &Acknowledgments) {
         if let Some(voter) = self.find_voter(sender) {
-            self.cutter.record_acknowledgments(voter, acknowledgments);
+            self.cutter.record_acknowledgments(voter, acknowledgments, self.now.monotonic_us);
         }
     }
 
@@ -178,9 +179,18 @@ impl<S: Store> Replica<S> {
         !self.lanes.has_capacity(class, self.pacing.get_granted_bytes())
     }
 
+    /// Returns what an own lane takes in a round trip.
+    pub(crate) fn get_carried_window_bytes(&self, class: SizeClass) -> u64 {
+        self.lanes.get_window_bytes(class).min(self.pacing.get_granted_bytes())
+    }
+
     fn compute_grant_bytes(&self, sender: BankId, class: SizeClass) -> u64 {
-        let window_bytes = self.lanes.get_window_bytes().min(self.pacing.get_granted_bytes());
-        self.carrier.compute_grant_bytes(sender, class, window_bytes)
+        self.carrier.compute_grant_bytes(
+            sender,
+            class,
+            self.get_carried_window_bytes(class),
+            self.now.monotonic_us,
+        )
     }
 
     fn list_routes(&mut self, class: SizeClass, timing: &Timing) -> Vec<Route> {
@@ -197,7 +207,7 @@ impl<S: Store> Replica<S> {
                 (self.compute_grant_bytes(own_bank, class), self.is_lane_saturated(class));
             // A lane with capacity takes a batch before the next is placed.
             let grant_bytes =
-                if is_saturated { grant_bytes } else { grant_bytes.max(self.lanes.get_window_bytes()) };
+                if is_saturated { grant_bytes } else { grant_bytes.max(self.lanes.get_window_bytes(class)) };
             routes.push(self.outbox.build_own_route(class, grant_bytes, is_saturated));
         }
         for voter in 0..self.epoch.membership.get_voter_count() {
@@ -224,7 +234,7 @@ impl<S: Store> Replica<S> {
         }
         let spacing_us = match self.has_lanes() {
             false => HANDOFF_SPACING_PER_VOTER_US * self.epoch.membership.get_voter_count() as u64,
-            true if self.peers.is_near(carrier) => NEAR_HANDOFF_SPACING_US,
+            true if self.peers.is_near(carrier) => crate::knob!("HS", NEAR_HANDOFF_SPACING_US),
             true => self.compute_spacing_us(),
         };
         self.packets.hold_handoff(carrier, batch);
@@ -245,7 +255,7 @@ impl<S: Store> Replica<S> {
         self.packets.update_medians(now_us);
         let timing = self.get_timing();
         self.lanes.update_window(&timing);
-        self.carrier.forget_idle_senders(now_us);
+        self.carrier.drop_expired_records(now_us);
         if self.chain.ledger.is_halted() || self.chain.is_detached() {
             return;
         }
@@ -269,7 +279,13 @@ impl<S: Store> Replica<S> {
         let (spacing_us, leader) = (self.compute_spacing_us(), self.view.leader);
         for bank in self.lanes.list_waiting_voters().map(|voter| self.epoch.get_bank(voter as _)) {
             let is_urgent = bank == leader && !self.peers.is_near(leader);
-            self.packets.schedule_spaced_packet(bank, if is_urgent { LEADER_SPACING_US } else { spacing_us });
+            self.packets.schedule_spaced_packet(
+                bank,
+                if is_urgent { crate::knob!("LS", LEADER_SPACING_US) } else { spacing_us },
+            );
+        }
+        if !self.chain.ledger.is_halted() && self.lanes.is_report_due(self.now.monotonic_us) {
+            self.schedule_acknowledgments();
         }
         let has_started = self.takes_lane_data() > self.has_taken_lane_data;
         self.has_taken_lane_data = self.takes_lane_data();

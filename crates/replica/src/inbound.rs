@@ -5,13 +5,18 @@ use std::sync::Arc;
 use meridel_types::{BankId, decode};
 
 use crate::{
-    Channel, Fallible, Fragment, Message, Output, Proposal, Replica, Store, deferred::DeferredMessage,
-    fragments::Assembled, pacing::INTERVAL_PER_VOTER_US, proposals::MAX_BLOCK_BYTES, replica::Disposition,
-    waste::MESSAGE_COSTS,
+    Channel, Fallible, Fragment, Message, Output, Proposal, Replica, Store,
+    deferred::DeferredMessage,
+    fragments::Assembled,
+    pacing::INTERVAL_PER_VOTER_US,
+    proposals::MAX_BLOCK_BYTES,
+    replica::Disposition,
+    waste::{BYTES_PER_MS, MESSAGE_COSTS},
 };
 
-/// Three times the cost of a vote: a voter sends two for each block.
-const VOTE_BYTES_PER_BLOCK: u64 = 1_500;
+/// Twice the cost of what a voter sends for each block: votes, statuses, acknowledgments and headers.
+const ROUTINE_BYTES_PER_BLOCK: u64 = 6_000;
+const MAX_ACKNOWLEDGMENTS_BYTES: usize = 1_000;
 const MIN_THROTTLE_US: u64 = 100_000;
 const RECEIVING_TIMEOUT_US: u64 = 1_000_000;
 
@@ -20,7 +25,8 @@ impl<S: Store> Replica<S> {
         if let Message::Fragment(fragment) = &message {
             return self.receive_fragment(sender, fragment);
         }
-        let is_read = self.charge_peer(sender, message.get_channel(), message.compute_encoded_length());
+        let is_read =
+            self.charge_peer(sender, message.get_channel(), self.compute_cost_bytes(sender, &message));
         let block = self.find_block_beyond_budget(sender, &message);
         if is_read {
             self.refund_pull_response(sender, &message);
@@ -36,6 +42,23 @@ impl<S: Store> Replica<S> {
             peer.waste[Channel::Payload as usize].discount_block(block, byte_count, self.view.number);
         }
         Ok(())
+    }
+
+    /// A voter's routine messages are priced so that the fastest blocks would just use up its allowance.
+    fn compute_cost_bytes(&self, sender: BankId, message: &Message) -> usize {
+        let cost_bytes = message.compute_encoded_length() + MESSAGE_COSTS[message.get_channel() as usize];
+        let routine_bytes = match message {
+            _ if self.epoch.membership.find_index(sender).is_none() => 0,
+            Message::Vote(_) | Message::Status(_) => cost_bytes,
+            Message::Acknowledgments(_) => cost_bytes.min(MESSAGE_COSTS[0] + MAX_ACKNOWLEDGMENTS_BYTES),
+            Message::LaneData(data) => cost_bytes - data.bytes.len(),
+            Message::Handoff { .. } => MESSAGE_COSTS[message.get_channel() as usize],
+            _ => 0,
+        };
+        let interval_us = INTERVAL_PER_VOTER_US * self.epoch.membership.get_voter_count() as u64;
+        let allowed_bytes = ROUTINE_BYTES_PER_BLOCK.min(BYTES_PER_MS * interval_us / 1000);
+        cost_bytes - routine_bytes
+            + (routine_bytes as u64 * allowed_bytes).div_ceil(ROUTINE_BYTES_PER_BLOCK) as usize
     }
 
     /// Returns the block in a voter's `message` that has left it over its budget, with the message's size and the debt.
@@ -102,23 +125,12 @@ impl<S: Store> Replica<S> {
         if bank == self.view.leader {
             return true;
         }
-        // A correct voter sends votes for every block, and copies of batches that clients send to several nodes.
-        let (vote_bytes_per_ms, earned_bytes) = match channel {
-            _ if membership.find_index(bank).is_none() => (0, 0),
-            Channel::Control => (
-                1000 * VOTE_BYTES_PER_BLOCK / (INTERVAL_PER_VOTER_US * membership.get_voter_count() as u64),
-                0,
-            ),
-            Channel::Payload => (0, self.peers.committed_bytes / 2),
-        };
+        // A correct voter also sends blocks and responses that turn out to be copies.
+        let is_earning = channel == Channel::Payload && membership.find_index(bank).is_some();
+        let earned_bytes = if is_earning { self.peers.committed_bytes / 2 } else { 0 };
         let Some(peer) = self.peers.by_bank.get_mut(&bank) else { return false };
         let waste = &mut peer.waste[channel as usize];
-        waste.charge_bytes(
-            byte_count + MESSAGE_COSTS[channel as usize],
-            vote_bytes_per_ms,
-            earned_bytes,
-            now_us,
-        );
+        waste.charge_bytes(byte_count, earned_bytes, now_us);
         if now_us < peer.throttled_until_us[channel as usize] {
             return false;
         }
@@ -154,10 +166,14 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// Refunds a message that has proved useful.
     pub(crate) fn refund_peer(&mut self, bank: BankId, channel: Channel, byte_count: usize) {
+        self.refund_bytes(bank, channel, byte_count + MESSAGE_COSTS[channel as usize]);
+    }
+
+    pub(crate) fn refund_bytes(&mut self, bank: BankId, channel: Channel, byte_count: usize) {
         if let Some(peer) = self.peers.by_bank.get_mut(&bank) {
-            // Also for the status that precedes lane data.
-            peer.waste[channel as usize].refund_bytes(byte_count + 2 * MESSAGE_COSTS[channel as usize] + 32);
+            peer.waste[channel as usize].refund_bytes(byte_count);
         }
     }
 

@@ -59,9 +59,18 @@ mod window;
 pub use encoded_entries::EncodedEntries;
 pub use fragments::FragmentJoiner;
 pub use interface::*;
-pub use lanes::{VerificationJob, VerificationResult};
+pub use lanes::{VerificationJob, VerificationResult, compute_checksum, extend_hash};
 pub use message::*;
 pub use replica::Replica;
 pub use store::*;
 
 type Fallible<T = ()> = Result<T, FatalError>;
+
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static V: std::sync::LazyLock<Option<u64>> =
+            std::sync::LazyLock::new(|| std::env::var($name).ok()?.parse().ok());
+        V.unwrap_or($default)
+    }};
+}
+pub(crate) use knob;

@@ -44,6 +44,7 @@ struct MissingBlock {
     known_us: Option<u64>,
     /// The source of the open request, and its deadline.
     request: Option<(BankId, u64)>,
+    asked: Vec<BankId>,
     attempt_count: u32,
 }
 
@@ -197,10 +198,15 @@ impl Pulls {
     /// Returns the ranges of `response` that its block still lacks.
     pub fn select_absent<'a>(
         &self,
+        sender: BankId,
         response: &'a PullResponse,
         lanes: &Lanes,
     ) -> Vec<&'a (LaneRange, Vec<SignedBatch>)> {
-        let Some(block) = self.missing.get(&(response.height, response.hash)) else { return Vec::new() };
+        let Some(block) =
+            self.missing.get(&(response.height, response.hash)).filter(|block| block.asked.contains(&sender))
+        else {
+            return Vec::new();
+        };
         let find_supplied = |range| response.ranges.iter().find(|(supplied, _)| supplied == range);
         block.list_absent_ranges(lanes).filter_map(find_supplied).collect()
     }
@@ -213,8 +219,10 @@ impl Pulls {
         ranges: Vec<(LaneRange, Vec<SignedBatch>)>,
     ) {
         let Some(block) = self.missing.get_mut(&key) else { return };
-        if let Some((_, deadline_us)) =
-            block.request.as_mut().filter(|(source, _)| *source == sender && ranges.is_empty())
+        if let Some((_, deadline_us)) = block
+            .request
+            .as_mut()
+            .filter(|(source, _)| *source == sender && ranges.is_empty() && !block.sources.is_empty())
         {
             *deadline_us = 0;
         }
@@ -226,12 +234,16 @@ impl Pulls {
     pub fn take_requests(
         &mut self,
         lanes: &Lanes,
-        leader: BankId,
+        (view, leader): (u64, BankId),
         is_near: impl Fn(BankId) -> bool,
         timing: &Timing,
     ) -> (Vec<(BankId, PullRequest)>, Option<u64>) {
         let (now_us, mut requests, mut deadline_us) = (timing.now_us, Vec::new(), u64::MAX);
-        let known_blocks = self.missing.iter_mut().filter(|(_, block)| block.known_us.is_some());
+        let known_blocks = self.missing.iter_mut().filter(|(_, block)| {
+            // Catch-up brings what a new view needs of an earlier one.
+            block.known_us.is_some()
+                && block.cut.as_ref().is_none_or(|(cut, _)| cut.proposal.header.view == view)
+        });
         for (&(height, hash), block) in known_blocks.take(MAX_PULLED_BLOCK_COUNT) {
             let first_us = block.known_us.unwrap_or(0) + PULL_DELAY_US + 2 * timing.inbound_queue_us;
             let first_us = if block.needs_whole && block.cut.is_some() { 0 } else { first_us };
@@ -263,7 +275,10 @@ impl Pulls {
             let voter = block.sources.iter().copied().filter(|bank| *bank != leader).min_by_key(rate_source);
             let source =
                 voter.filter(|bank| !rate_source(bank).0 || block.attempt_count % 2 == 1).unwrap_or(leader);
-            block.sources.retain(|bank| *bank != source);
+            block.sources.retain(|bank| *bank != source && *bank != leader);
+            if !block.asked.contains(&source) {
+                block.asked.push(source);
+            }
             let named = block.cut.iter().flat_map(|(cut, _)| &cut.ranges);
             let pulled = named.filter(|range| block.needs_whole || ranges.contains(range));
             let byte_count =

@@ -33,7 +33,7 @@ impl<S: Store> Replica<S> {
             delay_us = self.compute_base_timeout_us();
         }
         self.view.next_timeout_us = Some(now_us + delay_us);
-        // The vote carries the leader's signature, which exposes a leader that split the voters.
+        // A voter of another block answers this vote, which exposes a leader that split the voters.
         if let Some(vote) = self.view.unpublished_vote.take()
             && vote.statement.get_rank() > self.chain.root.get_rank()
         {

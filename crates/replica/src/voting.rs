@@ -66,8 +66,7 @@ impl<S: Store> Replica<S> {
 
     fn send_vote(&mut self, key: BlockKey, signed: SignedStatement) -> Fallible {
         let Some(block) = self.chain.find_block(key) else { return Ok(()) };
-        let SignedStatement { statement, signature } = signed;
-        let vote = Vote { statement, signature, leader_signature: block.proposal.signature };
+        let (statement, vote) = (signed.statement, Vote::from(signed));
         let message = Message::Vote(Box::new(vote));
         if !self.has_lanes() {
             if self.is_leader() {
@@ -95,7 +94,10 @@ impl<S: Store> Replica<S> {
             let spacing_us = self.compute_spacing_us();
             for bank in &voters {
                 let is_awaited = debtors.as_ref().is_none_or(|debtors| debtors.contains(bank));
-                self.packets.schedule_spaced_packet(*bank, if is_awaited { 0 } else { spacing_us });
+                self.packets.schedule_spaced_packet(
+                    *bank,
+                    if is_awaited { spacing_us * crate::knob!("CS", 0) / 100 } else { spacing_us },
+                );
             }
             self.packets.hold_message(voters, message);
         }
@@ -110,12 +112,12 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn handle_vote(&mut self, sender: BankId, vote: &Vote) -> Fallible<Disposition> {
-        let (statement, membership) = (vote.statement, &self.epoch.membership);
+        let membership = &self.epoch.membership;
+        let statement = vote.to_statement(membership.get_chain_id());
         let rank = statement.get_rank();
         let root_height = self.chain.root.get_rank().height;
         let Some(voter) = membership.find_index(sender) else { return Ok(Disposition::Done) };
-        if statement.chain_id != membership.get_chain_id()
-            || statement.kind == StatementKind::Proposal
+        if statement.kind == StatementKind::Proposal
             || rank < self.compute_tally_floor()
             || rank.height < root_height.saturating_sub(MONITORED_DEPTH)
         {
@@ -131,7 +133,7 @@ impl<S: Store> Replica<S> {
         match recorded {
             Recorded::Repeated(earlier) => self.report_statements(sender, voter, [*earlier, signed]),
             Recorded::First { is_quorum } => {
-                self.compare_leader_signature(sender, vote);
+                self.answer_conflicting_vote(sender, &statement);
                 let key = (rank.height, statement.block_hash);
                 let is_missing = self.chain.find_block(key).is_none();
                 let is_pullable =
@@ -152,19 +154,15 @@ impl<S: Store> Replica<S> {
         Ok(Disposition::Done)
     }
 
-    /// Tells the monitor if the vote shows that the leader proposed another block to its sender.
-    fn compare_leader_signature(&mut self, sender: BankId, vote: &Vote) {
-        let leader = compute_leader(&self.epoch.membership, vote.statement.view);
+    /// A correct voter of another block holds the leader's signature on that one, and then has a proof.
+    fn answer_conflicting_vote(&mut self, sender: BankId, vote: &Statement) {
+        let leader = compute_leader(&self.epoch.membership, vote.view);
         if let Some(&proposed) =
-            self.epoch.tally.find_statement(vote.statement.get_rank(), StatementKind::Proposal, leader)
-            && proposed.statement.block_hash != vote.statement.block_hash
+            self.epoch.tally.find_statement(vote.get_rank(), StatementKind::Proposal, leader)
+            && proposed.statement.block_hash != vote.block_hash
+            && sender != self.config.bank
         {
-            let statement = Statement { kind: StatementKind::Proposal, ..vote.statement };
-            self.report_statements(
-                sender,
-                leader,
-                [proposed, SignedStatement { statement, signature: vote.leader_signature }],
-            );
+            self.send_to(sender, Message::LeaderStatement(Box::new(proposed)));
         }
     }
 

@@ -9,10 +9,8 @@ use crate::proposals::MAX_BLOCK_BYTES;
 
 /// The cost of a message apart from its bytes, by channel.
 pub(crate) const MESSAGE_COSTS: [usize; 2] = [256, 64];
-const BYTES_PER_MS: u64 = 128;
+pub(crate) const BYTES_PER_MS: u64 = 128;
 const BURST_BYTES: u64 = 1 << 20;
-/// What a copy of a block adds to a debt beyond the burst: an eighth of a second.
-const COPY_EXCESS_BYTES: u64 = 16_000;
 
 /// The unrefunded bytes of one peer on one channel.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,16 +26,10 @@ pub(crate) struct Waste {
 }
 
 impl Waste {
-    /// The allowance is the fixed rate, `extra_bytes_per_ms`, and the growth of `earned_bytes`.
-    pub fn charge_bytes(
-        &mut self,
-        byte_count: usize,
-        extra_bytes_per_ms: u64,
-        earned_bytes: u64,
-        now_us: u64,
-    ) {
+    /// The allowance is the fixed rate, and the growth of `earned_bytes`.
+    pub fn charge_bytes(&mut self, byte_count: usize, earned_bytes: u64, now_us: u64) {
         let elapsed_ms = now_us / 1000 - std::mem::replace(&mut self.charged_ms, now_us / 1000);
-        let allowance_bytes = elapsed_ms * (BYTES_PER_MS + extra_bytes_per_ms)
+        let allowance_bytes = elapsed_ms * BYTES_PER_MS
             + earned_bytes.saturating_sub(std::mem::replace(&mut self.earned_bytes, earned_bytes));
         self.byte_count = self.byte_count.saturating_sub(allowance_bytes) + byte_count as u64;
     }
@@ -52,7 +44,7 @@ impl Waste {
     }
 
     /// A leader can tell a correct relay to send blocks that the recipient holds. So the first copy of an
-    /// authentic block, which has just been charged `byte_count`, throttles its sender only for a moment.
+    /// authentic block, which has just been charged `byte_count`, is refunded.
     /// Copies can outlast their view, but only as many as were under way.
     pub fn discount_block(&mut self, block: (u64, Rank), byte_count: usize, view: u64) {
         let ((epoch, rank), (last_epoch, last_rank)) = (block, self.discounted_block);
@@ -60,8 +52,7 @@ impl Waste {
         let late_bytes = if is_same_view { self.late_discount_bytes } else { 0 };
         let is_recent = rank.view <= view && (is_same_view || view - rank.view <= 1);
         if block > self.discounted_block && is_recent && late_bytes < MAX_BLOCK_BYTES {
-            let earlier_bytes = self.byte_count.saturating_sub(byte_count as u64);
-            self.byte_count = self.byte_count.min(earlier_bytes.max(BURST_BYTES) + COPY_EXCESS_BYTES);
+            self.refund_bytes(byte_count + MESSAGE_COSTS[1]);
             self.discounted_block = block;
             self.late_discount_bytes = late_bytes + if rank.view < view { byte_count } else { 0 };
         }
@@ -90,9 +81,9 @@ mod tests {
             (usize::MAX, 0, 0, None),
         ] {
             let mut waste = Waste::default();
-            waste.charge_bytes(BURST + 128_000, 0, 0, 0);
+            waste.charge_bytes(BURST + 128_000, 0, 0);
             waste.refund_bytes(refund_bytes);
-            waste.charge_bytes(0, 0, earned_bytes, now_us);
+            waste.charge_bytes(0, earned_bytes, now_us);
             assert_eq!(waste.find_excess_us(), expected_us, "{refund_bytes} {earned_bytes} {now_us}");
         }
     }
@@ -101,7 +92,7 @@ mod tests {
     fn silence_and_refunds_save_no_more_than_the_burst() {
         let mut waste = Waste::default();
         waste.refund_bytes(10 * BURST);
-        waste.charge_bytes(BURST + 128_000, 0, 1 << 40, 3_600_000_000);
+        waste.charge_bytes(BURST + 128_000, 1 << 40, 3_600_000_000);
         assert_eq!(waste.find_excess_us(), Some(1_000_000));
     }
 
@@ -122,11 +113,10 @@ mod tests {
         for (copies, expected) in cases {
             let mut waste = Waste::default();
             for &(rank, view) in copies {
-                waste.charge_bytes(4 << 20, 0, 0, 0);
+                waste.charge_bytes(4 << 20, 0, 0);
                 waste.discount_block((0, rank), 4 << 20, view);
             }
-            let discounted_us = 125_000 * copies.len() as u64;
-            assert_eq!(waste.find_excess_us() == Some(discounted_us), expected, "{copies:?}");
+            assert_eq!(waste.get_byte_count() == 0, expected, "{copies:?}");
         }
     }
 }

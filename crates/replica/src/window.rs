@@ -3,6 +3,8 @@
 
 /// The largest change in one step, in thousandths.
 const GAIN_PERMILLE: i64 = 100;
+/// Until the delay has first reached half its target, a step is this many times as large.
+const START_FACTOR: i64 = 3;
 /// Two steps in a round trip overshoot by a fifth at most before the delay shows them.
 const STEPS_PER_ROUND_TRIP: u64 = 2;
 const MIN_STEP_US: u64 = 3_000;
@@ -17,12 +19,13 @@ pub(crate) struct Window {
     max: u64,
     next_step_us: u64,
     is_limiting: bool,
+    is_starting: bool,
 }
 
 impl Window {
     pub fn new(min: u64, initial: u64, max: u64) -> Self {
         assert!(min <= initial && initial <= max, "the sizes {min}, {initial} and {max} do not ascend");
-        Self { size: initial, min, initial, max, next_step_us: 0, is_limiting: false }
+        Self { size: initial, min, initial, max, next_step_us: 0, is_limiting: false, is_starting: true }
     }
 
     pub fn get_size(&self) -> u64 {
@@ -40,8 +43,10 @@ impl Window {
         }
         self.next_step_us = now_us + MIN_STEP_US.max(round_trip_us / STEPS_PER_ROUND_TRIP);
         let error_permille = 1000 - (1000 * delay_us.min(2 * target_us) / target_us.max(1)) as i64;
+        self.is_starting &= error_permille > 500;
         if std::mem::take(&mut self.is_limiting) || error_permille < 0 {
-            let change = self.size as i64 * GAIN_PERMILLE * error_permille / 1_000_000;
+            let gain_permille = GAIN_PERMILLE * if self.is_starting { START_FACTOR } else { 1 };
+            let change = self.size as i64 * gain_permille * error_permille / 1_000_000;
             self.size = self.size.saturating_add_signed(change).clamp(self.min, self.max);
         } else if self.size > self.initial {
             self.size -= self.size / DECAY_DIVISOR;
@@ -57,7 +62,7 @@ mod tests {
     fn the_size_follows_the_delay_within_its_limits() {
         // The delay against a target of 10 ms, whether the window limits, the steps, and the expected size.
         for (delay_us, is_limiting, step_count, expected) in [
-            (0, true, 1, 11_000),
+            (0, true, 1, 13_000),
             (5_000, true, 1, 10_500),
             (0, false, 1, 10_000),
             (10_000, true, 1, 10_000),

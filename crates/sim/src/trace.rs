@@ -74,7 +74,7 @@ pub fn describe_message(message: &Message) -> String {
             format!("Proposal {} {items}", describe_header(&proposal.header))
         }
         Message::Vote(vote) => {
-            let meridel_types::Statement { epoch, view, height, kind, block_hash, .. } = vote.statement;
+            let meridel_replica::VoteStatement { epoch, view, height, kind, block_hash } = vote.statement;
             format!("Vote {kind:?} e{epoch} v{view} h{height} {}", abbreviate(block_hash))
         }
         Message::Certificate(certificate) => format!("Certificate {}", describe_certificate(certificate)),

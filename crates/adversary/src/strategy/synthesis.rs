@@ -131,7 +131,6 @@ impl Synthesizer {
                 let kind = if is_commit { StatementKind::Commit } else { StatementKind::Prepare };
                 self.context.build_vote(
                     build_statement(get_view(view_offset), height, kind, chain_id),
-                    newest.signature,
                 )
             }
             Template::Complaint { view_offset } => {

@@ -18,6 +18,8 @@ const PROMPT_MARGIN_US: u64 = 40_000;
 const LATE_PENALTY_US: u64 = 250_000;
 /// For each byte that the leader has had to send in an owner's place. It limits that traffic to 20 kB/s.
 const PENALTY_US_PER_PULLED_BYTE: u64 = 50;
+/// Well below the time for which a voter keeps what it has acknowledged.
+const MAX_ACKNOWLEDGMENT_AGE_US: u64 = super::RETENTION_US / 2;
 /// An owner that ignores its credit gets at most this many times as much ordered.
 const UNPREPARED_CREDIT_COUNT: u64 = 2;
 
@@ -26,6 +28,7 @@ struct Holder {
     /// The acknowledged positions whose checksum has matched.
     start: u64,
     end: u64,
+    received_us: u64,
     /// Acknowledgments beyond the leader's own copy: the oldest, so that one is checked in the end, and the newest.
     unchecked: [Option<(LaneRange, [u8; 16])>; 2],
 }
@@ -58,7 +61,7 @@ pub(crate) struct Cutter {
 }
 
 impl LaneState {
-    fn compute_quorum_end(&mut self, lane: &Lane, own_index: usize, quorum: usize) -> u64 {
+    fn compute_quorum_end(&mut self, lane: &Lane, own_index: usize, quorum: usize, now_us: u64) -> u64 {
         if std::mem::replace(&mut self.generation, lane.get_generation()) != lane.get_generation() {
             self.holders.iter_mut().for_each(|holder| (holder.start, holder.end) = (0, 0));
         }
@@ -75,8 +78,12 @@ impl LaneState {
             }
         }
         let others = self.holders.iter().enumerate().filter(|(voter, _)| *voter != own_index);
-        let ends =
-            others.filter(|(_, holder)| holder.start <= lane.get_ordered_end()).map(|(_, holder)| holder.end);
+        let ends = others
+            .filter(|(_, holder)| {
+                holder.start <= lane.get_ordered_end()
+                    && now_us < holder.received_us + MAX_ACKNOWLEDGMENT_AGE_US
+            })
+            .map(|(_, holder)| holder.end);
         select_reached_value(ends, quorum - 1).max(lane.get_resolved_end())
     }
 }
@@ -88,10 +95,15 @@ impl Cutter {
         Self { quorums: lanes.quorums, states: vec![state; lanes.lanes.len()], first_index: 0 }
     }
 
-    pub fn record_acknowledgments(&mut self, voter: usize, acknowledgments: &Acknowledgments) {
+    pub fn record_acknowledgments(&mut self, voter: usize, acknowledgments: &Acknowledgments, now_us: u64) {
         for range in acknowledgments.ranges.iter().take(self.states.len()) {
             if let Some(state) = self.states.get_mut(range.lane.get_index()) {
-                let [oldest, newest] = &mut state.holders[voter].unchecked;
+                let holder = &mut state.holders[voter];
+                if range.start > holder.end || range.get_end() < holder.end {
+                    (holder.start, holder.end) = (0, 0);
+                }
+                holder.received_us = now_us;
+                let [oldest, newest] = &mut holder.unchecked;
                 let previous = newest.replace((*range, acknowledgments.salt));
                 *oldest = oldest.or(previous).filter(|(oldest, _)| oldest.get_end() < range.get_end());
             }
@@ -115,7 +127,7 @@ impl Cutter {
         timing: &Timing,
     ) -> u64 {
         let (lane, state) = (&lanes.lanes[index], &mut self.states[index]);
-        let quorum_end = state.compute_quorum_end(lane, lanes.own_index, self.quorums.quorum);
+        let quorum_end = state.compute_quorum_end(lane, lanes.own_index, self.quorums.quorum, timing.now_us);
         let late_us = timing.round_trip_us + PROMPT_MARGIN_US;
         let unacknowledged = lane.list_records(quorum_end).next();
         if unacknowledged
@@ -163,7 +175,8 @@ impl Cutter {
             std::iter::zip(&candidates, (1..=candidates.len() as u64).rev())
         {
             let (lane, id) = (&lanes.lanes[index], LaneId::from_index(index));
-            let start = lane.get_ordered_end();
+            let start =
+                lane.list_records(lane.get_ordered_end()).next().map_or(0, |record| record.get_start());
             let max_start = start + budgets[index].min(free_bytes.div_ceil(remaining_count));
             let records = lane
                 .list_records(start)

@@ -1,4 +1,4 @@
-//! One lane as this node holds it: a sliding window over the owner's stream of batches.
+//! One lane as this node holds it: the uncommitted end of the owner's stream of batches.
 
 use std::collections::VecDeque;
 
@@ -24,12 +24,14 @@ impl Record {
 }
 
 /// Covers the signature too, because a block's payload hash does.
-pub(super) fn extend_hash(prefix_hash: &Hash, signing_digest: &Hash, batch: &SignedBatch) -> Hash {
+#[doc(hidden)]
+pub fn extend_hash(prefix_hash: &Hash, signing_digest: &Hash, batch: &SignedBatch) -> Hash {
     Hash::digest_parts(&[&prefix_hash.0, &signing_digest.0, &batch.get_signature().0])
 }
 
 /// Multiply-shift hashing: two hashes that were chosen without the salt collide with probability 2^-31.
-pub(super) fn compute_checksum(hash: &Hash, salt: &[u8]) -> u32 {
+#[doc(hidden)]
+pub fn compute_checksum(hash: &Hash, salt: &[u8]) -> u32 {
     let read_word = |bytes: &[u8]| u128::from_le_bytes(std::array::from_fn(|index| bytes[index]));
     (read_word(&hash.0).wrapping_mul(read_word(salt) | 1) >> 96) as u32
 }
@@ -112,29 +114,21 @@ impl Lane {
         self.records.range(self.records.partition_point(|record| record.end <= position)..)
     }
 
-    /// Stores what continues the lane, and keeps at most `max_bytes`. Returns the number of new bytes, and
-    /// of those that it has dropped although no block used them.
-    pub fn receive_data(&mut self, data: &LaneData, max_bytes: u64) -> (usize, u64) {
-        let Some(end) = data.start.checked_add(data.bytes.len() as u64).filter(|end| *end < 1 << 62) else {
-            return (0, 0);
-        };
-        let mut dropped_bytes = 0;
-        if let Some(prefix_hash) = data.prefix_hash.filter(|hash| self.find_hash(data.start) != Some(*hash)) {
-            dropped_bytes = self.received_end.saturating_sub(self.used_end.max(self.start));
-            *self = Self::new(data.start, prefix_hash, self.generation.wrapping_add(1));
-        }
-        if !(data.start..end).contains(&self.received_end) || end - self.get_verified_end() > max_bytes {
-            return (0, dropped_bytes);
+    /// Returns the held bytes that no block has used.
+    pub fn count_unused_bytes(&self) -> u64 {
+        self.received_end.saturating_sub(self.used_end.max(self.start))
+    }
+
+    /// Stores what continues the lane, unless it would hold more than `max_bytes`. Returns the number of new bytes.
+    pub fn receive_data(&mut self, data: &LaneData, max_bytes: u64) -> usize {
+        let end = data.start + data.bytes.len() as u64;
+        if !(data.start..end).contains(&self.received_end) || end - self.start > max_bytes {
+            return 0;
         }
         let new_bytes = &data.bytes[(self.received_end - data.start) as usize..];
         self.unverified.extend_from_slice(new_bytes);
         self.received_end = end;
-        while end - self.start > max_bytes {
-            let used_end = self.used_end.max(self.start);
-            self.drop_first_record();
-            dropped_bytes += self.start.saturating_sub(used_end);
-        }
-        (new_bytes.len(), dropped_bytes)
+        new_bytes.len()
     }
 
     fn drop_first_record(&mut self) {
@@ -213,10 +207,12 @@ impl Lane {
 
     /// Counts held positions that a committed block has named.
     pub fn record_committed(&mut self, start: u64, end: u64) {
-        if end > self.committed.end && end <= self.get_verified_end() {
-            self.committed = if start <= self.committed.end { self.committed.start } else { start }..end;
+        if end <= self.get_verified_end() {
+            if end > self.committed.end {
+                self.committed = if start <= self.committed.end { self.committed.start } else { start }..end;
+            }
+            self.raise_resolved_end(if start <= self.resolved_end { end } else { 0 });
         }
-        self.raise_resolved_end(self.resolved_end);
     }
 
     /// Takes the word of the owner, or of more than f voters, that the lane is committed up to `position`.

@@ -15,7 +15,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 pub(crate) use assembly::{Assembly, Skip, assemble_block};
 pub(crate) use cutter::{CutLimits, Cutter, compute_metering_us};
-use lane::{Lane, Record, compute_checksum};
+use lane::{Lane, Record};
+pub use lane::{compute_checksum, extend_hash};
 use meridel_ledger::{Ledger, Unorderable, Wait};
 use meridel_types::{BatchKey, Hash, Membership, SignedBatch};
 use parking::Parking;
@@ -26,23 +27,24 @@ pub use verification::{VerificationJob, VerificationResult};
 
 use crate::{
     Acknowledgments, LaneData, LaneId, LaneRange, LaneStatus, MAX_SMALL_BATCH_BYTES, SizeClass, Status,
-    timing::Timing, window::Window,
+    timing::Timing,
 };
 
 /// Above 10,000 transfers with the longest references.
 const MAX_LARGE_BATCH_BYTES: usize = 2 << 20;
 /// An owner may always have this much beyond its ordered end, and the leader must order at this pace.
 pub(crate) const MIN_CREDIT_BYTES: u64 = 8 << 10;
-/// The median queueing delay to the voters at which the send window stops growing.
-const TARGET_QUEUE_US: u64 = 12_000;
-const MIN_WINDOW_BYTES: u64 = 2 << 10;
-/// Of all lanes together, so that the same burst reaches a link however many voters there are.
-const INITIAL_TOTAL_BYTES: u64 = 512 << 10;
+/// Of all lanes together.
 const MAX_TOTAL_BYTES: u64 = 8 << 20;
 /// An owner has at most this many times the largest credit uncommitted, and a receiver keeps twice that.
 const UNRESOLVED_CREDIT_COUNT: u64 = 4;
 /// Takes a thread about a millisecond.
 const TARGET_JOB_BYTES: usize = 48 << 10;
+/// A lane that its owner restarts is kept this long, since the leader may yet name what was acknowledged.
+const RETENTION_US: u64 = 1_000_000;
+const MAX_POSITION: u64 = 1 << 62;
+/// Besides one range of each lane, a cut may name this many parked batches.
+const MAX_SUCCESSOR_COUNT: usize = 1024;
 /// The interval at which unanswered lane data is asked about, and acknowledgments are repeated.
 const REPEAT_INTERVAL_US: u64 = 100_000;
 
@@ -104,9 +106,10 @@ pub(crate) struct Lanes {
     quorums: Quorums,
     /// Empty if the epoch has no lanes, or this node is no voter in it.
     lanes: Vec<Lane>,
+    /// By index, the restarted lanes that had unused bytes, and when they were replaced.
+    replaced: BTreeMap<usize, (Lane, u64)>,
     own_index: usize,
     senders: Vec<Sender>,
-    window: Window,
     are_acknowledgments_new: bool,
     parking: Parking,
     /// The voter that last got this node's acknowledgments, the ends in those, and when all are repeated.
@@ -120,15 +123,13 @@ impl Lanes {
     /// `seed` must be secret and fresh. Without `own_index` there are no lanes.
     pub fn new(epoch: u64, quorums: Quorums, own_index: Option<usize>, seed: Hash) -> Self {
         let lane_count = own_index.map_or(0, |_| 2 * quorums.voter_count);
-        let max_bytes = quorums.compute_max_credit_bytes();
-        let initial_bytes = (INITIAL_TOTAL_BYTES / quorums.voter_count as u64).max(MIN_WINDOW_BYTES);
         let mut lanes = Self {
             epoch,
             quorums,
             lanes: (0..lane_count).map(|_| Lane::new(0, Hash::ZERO, 0)).collect(),
+            replaced: BTreeMap::new(),
             own_index: own_index.unwrap_or(0),
             senders: Vec::new(),
-            window: Window::new(MIN_WINDOW_BYTES, initial_bytes, max_bytes),
             are_acknowledgments_new: false,
             parking: Parking::default(),
             reported: (None, vec![0; lane_count]),
@@ -140,7 +141,7 @@ impl Lanes {
         let start = 1 + u64::from(u32::from_le_bytes(std::array::from_fn(|index| seed.0[16 + index])));
         for class in SizeClass::ALL.into_iter().filter(|_| own_index.is_some()) {
             lanes.lanes[LaneId::new(lanes.own_index, class).get_index()] = Lane::new(start, Hash::ZERO, 0);
-            lanes.senders.push(Sender::new(class, start, lanes.own_index, quorums.voter_count));
+            lanes.senders.push(Sender::new(class, start, lanes.own_index, quorums));
         }
         lanes
     }
@@ -173,11 +174,30 @@ impl Lanes {
         self.lanes.iter().any(|lane| lane.get_ordered_end() < lane.get_verified_end())
     }
 
-    /// Returns the new bytes, and those that the owner has made this node drop unused.
-    pub fn receive_data(&mut self, owner: usize, data: &LaneData) -> (usize, u64) {
-        let max_bytes = 2 * self.quorums.compute_max_unresolved_bytes(data.class);
-        let lane = self.lanes.get_mut(LaneId::new(owner, data.class).get_index());
-        lane.map_or((0, 0), |lane| lane.receive_data(data, max_bytes))
+    /// Returns the new bytes, and those that the owner has abandoned unused.
+    pub fn receive_data(&mut self, owner: usize, data: &LaneData, now_us: u64) -> (usize, u64) {
+        let (index, mut abandoned_bytes) = (LaneId::new(owner, data.class).get_index(), 0);
+        let Some(lane) = self.lanes.get_mut(index).filter(|_| data.start < MAX_POSITION) else {
+            return (0, 0);
+        };
+        if let Some(prefix_hash) = data.prefix_hash.filter(|hash| lane.find_hash(data.start) != Some(*hash)) {
+            abandoned_bytes = lane.count_unused_bytes();
+            if abandoned_bytes > 0 && self.replaced.contains_key(&index) {
+                return (0, 0);
+            }
+            let previous = std::mem::replace(
+                lane,
+                Lane::new(data.start, prefix_hash, lane.get_generation().wrapping_add(1)),
+            );
+            self.replaced.extend((abandoned_bytes > 0).then_some((index, (previous, now_us))));
+        }
+        (lane.receive_data(data, 2 * self.quorums.compute_max_unresolved_bytes(data.class)), abandoned_bytes)
+    }
+
+    /// Returns false for ranges that no correct leader names, whose lookup alone would be costly.
+    pub fn are_ranges_bounded(&self, ranges: &[LaneRange], max_bytes: u64) -> bool {
+        ranges.len() <= 2 * self.quorums.voter_count + MAX_SUCCESSOR_COUNT
+            && ranges.iter().fold(0, |sum: u64, range| sum.saturating_add(range.length)) <= max_bytes
     }
 
     pub fn has_unverified_batches(&self) -> bool {
@@ -259,32 +279,27 @@ impl Lanes {
 
     /// Runs once in each poll, before the own lanes are filled.
     pub fn update_window(&mut self, timing: &Timing) {
-        let (quorums, window_bytes) = (self.quorums, self.window.get_size());
-        let (are_new, mut is_limiting) = (std::mem::take(&mut self.are_acknowledgments_new), false);
-        for (sender, lane) in self.list_own_lanes_mut() {
-            if lane.get_resolved_end() < lane.get_received_end() {
-                if are_new {
-                    let resolved_end = sender.count_acknowledgments(quorums);
-                    lane.raise_resolved_end(resolved_end);
-                }
-                is_limiting |= 2 * (lane.get_received_end() - sender.get_quorum_end(lane)) >= window_bytes;
+        let (quorums, are_new) = (self.quorums, std::mem::take(&mut self.are_acknowledgments_new));
+        for (sender, lane) in
+            self.list_own_lanes_mut().filter(|(_, lane)| lane.get_resolved_end() < lane.get_received_end())
+        {
+            if are_new {
+                lane.raise_resolved_end(sender.count_acknowledgments(quorums));
             }
+            sender.adjust_window(lane, timing);
         }
-        if is_limiting {
-            self.window.mark_limiting();
-        }
-        self.window.adjust(timing.now_us, timing.round_trip_us, timing.outbound_queue_us, TARGET_QUEUE_US);
         self.parking.drop_expired_records(timing.now_us);
+        self.replaced.retain(|_, (_, time_us)| timing.now_us < *time_us + RETENTION_US);
     }
 
-    pub fn get_window_bytes(&self) -> u64 {
-        self.window.get_size()
+    pub fn get_window_bytes(&self, class: SizeClass) -> u64 {
+        self.senders.get(class as usize).map_or(0, Sender::get_window_bytes)
     }
 
     /// Returns true if the send window and `credit_bytes` allow one more batch in the own lane.
     pub fn has_capacity(&self, class: SizeClass, credit_bytes: u64) -> bool {
         self.list_own_lanes().nth(class as usize).is_some_and(|(sender, lane)| {
-            let max_end = (sender.get_quorum_end(lane) + self.window.get_size())
+            let max_end = (sender.get_quorum_end(lane) + sender.get_window_bytes())
                 .min(lane.get_ordered_end() + credit_bytes.max(MIN_CREDIT_BYTES))
                 .min(lane.get_start() + UNRESOLVED_CREDIT_COUNT * self.quorums.compute_max_credit_bytes());
             lane.get_received_end() < max_end
@@ -303,8 +318,7 @@ impl Lanes {
     pub fn list_waiting_voters(&self) -> impl Iterator<Item = usize> {
         let voter_count = if self.has_own_work() { self.quorums.voter_count } else { 0 };
         (0..voter_count).filter(|voter| {
-            self.list_own_lanes()
-                .any(|(sender, lane)| sender.find_sendable(*voter, lane, self.window.get_size()).is_some())
+            self.list_own_lanes().any(|(sender, lane)| sender.find_sendable(*voter, lane).is_some())
         })
     }
 
@@ -319,11 +333,11 @@ impl Lanes {
 
     /// Returns the data that `voters` may get now, each message with its recipients.
     pub fn take_data(&mut self, voters: &[usize], now_us: u64) -> Vec<(Vec<usize>, Arc<LaneData>)> {
-        let (epoch, window_bytes, mut messages) = (self.epoch, self.window.get_size(), Vec::new());
+        let (epoch, mut messages) = (self.epoch, Vec::new());
         for (sender, lane) in self.list_own_lanes_mut() {
             let mut groups = BTreeMap::<_, Vec<usize>>::new();
             for &voter in voters {
-                if let Some(positions) = sender.find_sendable(voter, lane, window_bytes) {
+                if let Some(positions) = sender.find_sendable(voter, lane) {
                     let prefix_hash = sender.record_sent(voter, &positions, lane, now_us);
                     groups.entry((positions.start, positions.end, prefix_hash)).or_default().push(voter);
                 }
@@ -333,6 +347,11 @@ impl Lanes {
             }));
         }
         messages
+    }
+
+    /// The leader forgets acknowledgments, and may have lost some.
+    pub fn is_report_due(&self, now_us: u64) -> bool {
+        now_us >= self.next_report_us && self.has_unordered_batches()
     }
 
     /// Returns what `leader` has not been told yet.
@@ -359,15 +378,21 @@ impl Lanes {
 
     /// Returns the records of a range, if this node holds the version that the leader has.
     fn find_records(&self, range: &LaneRange, salt: &Hash) -> Option<impl Iterator<Item = &Record>> {
-        let (lane, end) = (self.lanes.get(range.lane.get_index())?, range.get_end());
+        let (index, start, end) = (range.lane.get_index(), range.start, range.get_end());
         let is_named = |hash: &Hash| compute_checksum(hash, &salt.0) == range.checksum;
         let parked = self.parking.find_record((range.lane, end));
-        let parked = parked.filter(|record| record.get_start() == range.start && is_named(&record.hash));
-        let is_held = parked.is_none()
-            && range.start >= lane.get_start()
-            && lane.find_hash(end).as_ref().is_some_and(is_named);
-        let records = lane.list_records(range.start).take_while(move |record| is_held && record.end <= end);
-        (is_held || parked.is_some()).then(|| records.chain(parked))
+        let parked = parked.filter(|record| record.get_start() == start && is_named(&record.hash));
+        let mut versions =
+            self.lanes.get(index).into_iter().chain(self.replaced.get(&index).map(|(lane, _)| lane));
+        let lane = versions.find(|lane| {
+            parked.is_none()
+                && lane.find_hash(end).as_ref().is_some_and(is_named)
+                && lane.find_hash(start).is_some()
+        });
+        let records = lane
+            .into_iter()
+            .flat_map(move |lane| lane.list_records(start).take_while(move |record| record.end <= end));
+        (lane.is_some() || parked.is_some()).then(|| records.chain(parked))
     }
 
     pub fn has_range(&self, range: &LaneRange, salt: &Hash) -> bool {
@@ -402,7 +427,12 @@ impl Lanes {
             let range = LaneRange { lane, start, length: record.end - start, checksum };
             RangeContent { range, batches: vec![record.batch.clone()], is_held: true }
         };
-        self.parking.collect_successors(keys.collect(), max_bytes).into_iter().map(build_content).collect()
+        self.parking
+            .collect_successors(keys.collect(), max_bytes)
+            .into_iter()
+            .take(MAX_SUCCESSOR_COUNT)
+            .map(build_content)
+            .collect()
     }
 
     /// Runs when a cut arrives, so that the own data that it names leaves whatever the window.
@@ -484,11 +514,11 @@ impl Lanes {
 
     /// Drops an own lane's batches, which their origins place again. This ends any disagreement about it.
     pub fn restart_own_lane(&mut self, class: SizeClass) {
-        let (own_index, voter_count) = (self.own_index, self.quorums.voter_count);
+        let (own_index, quorums) = (self.own_index, self.quorums);
         if let Some((sender, lane)) = self.list_own_lanes_mut().nth(class as usize) {
             let start = lane.get_received_end() + 1;
             *lane = Lane::new(start, Hash::ZERO, lane.get_generation().wrapping_add(1));
-            *sender = Sender::new(class, start, own_index, voter_count);
+            *sender = Sender::new(class, start, own_index, quorums);
         }
     }
 }

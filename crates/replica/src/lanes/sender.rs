@@ -3,8 +3,17 @@
 use meridel_types::{Hash, SignedBatch};
 
 use super::{Quorums, lane::Lane};
-use crate::{LaneData, LaneStatus, SizeClass, timing::select_reached_value};
+use crate::{
+    LaneData, LaneStatus, SizeClass,
+    timing::{Timing, select_reached_value},
+    window::Window,
+};
 
+/// By class, the median queueing delay to the voters at which the window stops growing. Large batches yield.
+const TARGET_QUEUE_US: [u64; 2] = [12_000, 10_000];
+const MIN_WINDOW_BYTES: u64 = 1 << 10;
+/// By class, the first windows of all lanes together, so that a link gets the same burst however many voters there are.
+const INITIAL_TOTAL_BYTES: [u64; 2] = [384 << 10, 96 << 10];
 /// Beyond its window, a slow peer gets what blocks have named, up to this many windows.
 const MAX_WINDOWS_IN_FLIGHT: u64 = 4;
 const MIN_IN_FLIGHT_BYTES: u64 = 64 << 10;
@@ -35,6 +44,7 @@ pub(super) struct Sender {
     /// By voter index. The own one is unused.
     cursors: Vec<Cursor>,
     own_index: usize,
+    window: Window,
     /// A quorum has received the lane up to here.
     quorum_end: u64,
     /// The end of what cuts have named, which every voter needs now.
@@ -44,13 +54,16 @@ pub(super) struct Sender {
 }
 
 impl Sender {
-    pub fn new(class: SizeClass, start: u64, own_index: usize, voter_count: usize) -> Self {
+    pub fn new(class: SizeClass, start: u64, own_index: usize, quorums: Quorums) -> Self {
+        let initial_bytes =
+            MIN_WINDOW_BYTES.max(INITIAL_TOTAL_BYTES[class as usize] / quorums.voter_count as u64);
         Self {
             class,
             bytes: Vec::new(),
             bytes_start: start,
-            cursors: vec![Cursor::default(); voter_count],
+            cursors: vec![Cursor::default(); quorums.voter_count],
             own_index,
+            window: Window::new(MIN_WINDOW_BYTES, initial_bytes, quorums.compute_max_credit_bytes()),
             quorum_end: start,
             named_end: start,
             expectation: None,
@@ -63,6 +76,18 @@ impl Sender {
 
     pub fn get_quorum_end(&self, lane: &Lane) -> u64 {
         self.quorum_end.max(lane.get_resolved_end())
+    }
+
+    pub fn get_window_bytes(&self) -> u64 {
+        self.window.get_size()
+    }
+
+    pub fn adjust_window(&mut self, lane: &Lane, timing: &Timing) {
+        if 2 * (self.get_end() - self.get_quorum_end(lane)) >= self.window.get_size() {
+            self.window.mark_limiting();
+        }
+        let target_us = crate::knob!("TQ", TARGET_QUEUE_US[self.class as usize]);
+        self.window.adjust(timing.now_us, timing.round_trip_us, timing.outbound_queue_us, target_us);
     }
 
     pub fn append_batch(&mut self, batch: &SignedBatch, lane: &Lane) {
@@ -85,9 +110,7 @@ impl Sender {
     }
 
     pub fn set_paused(&mut self, voter: usize, is_paused: bool) {
-        if std::mem::replace(&mut self.cursors[voter].is_paused, is_paused) && !is_paused {
-            self.reset_cursor(voter);
-        }
+        self.cursors[voter].is_paused = is_paused;
     }
 
     pub fn record_status(&mut self, voter: usize, status: &LaneStatus, echo_us: u64, now_us: u64) {
@@ -117,13 +140,8 @@ impl Sender {
     }
 
     /// Returns the positions that `voter` may be sent now.
-    pub fn find_sendable(
-        &self,
-        voter: usize,
-        lane: &Lane,
-        window_bytes: u64,
-    ) -> Option<std::ops::Range<u64>> {
-        let cursor = &self.cursors[voter];
+    pub fn find_sendable(&self, voter: usize, lane: &Lane) -> Option<std::ops::Range<u64>> {
+        let (cursor, window_bytes) = (&self.cursors[voter], self.window.get_size());
         if cursor.is_paused || voter == self.own_index {
             return None;
         }

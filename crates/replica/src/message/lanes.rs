@@ -42,7 +42,7 @@ pub struct LaneData {
     pub bytes: Vec<u8>,
 }
 
-/// The batches that end within `length` bytes after `start`.
+/// Whole, consecutive batches of a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LaneRange {
     pub lane: LaneId,

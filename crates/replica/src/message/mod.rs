@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_ledger::LedgerSnapshot;
 use meridel_types::{
     BankId, Certificate, EpochLink, Flag, Hash, Header, HistoryPage, Item, MultiSignature, Nonce, Payload,
-    Rank, SignedBatch, SignedStatement, Statement, TimeoutCertificate, TimeoutStatement, VoteSignature,
-    api::MemberState, merkle::Frontier,
+    Rank, SignedBatch, SignedStatement, Statement, StatementKind, TimeoutCertificate, TimeoutStatement,
+    VoteSignature, api::MemberState, merkle::Frontier,
 };
 
 pub use lanes::*;
@@ -100,13 +100,45 @@ pub struct Relay {
     pub recipients: Vec<BankId>,
 }
 
+/// A `Statement` without the chain id, which the connection has established. Votes are most of the
+/// bytes on a slow link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VoteStatement {
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
+    pub epoch: u64,
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
+    pub view: u64,
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
+    pub height: u64,
+    pub kind: StatementKind,
+    pub block_hash: Hash,
+}
+
+impl VoteStatement {
+    pub fn get_rank(&self) -> Rank {
+        Rank { view: self.view, height: self.height }
+    }
+}
+
 /// A prepare vote or a commit vote of the sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Vote {
-    pub statement: Statement,
+    pub statement: VoteStatement,
     pub signature: VoteSignature,
-    /// The signature of the proposal, so that a leader's equivocation comes to light.
-    pub leader_signature: VoteSignature,
+}
+
+impl From<SignedStatement> for Vote {
+    fn from(SignedStatement { statement, signature }: SignedStatement) -> Self {
+        let Statement { epoch, view, height, kind, block_hash, .. } = statement;
+        Self { statement: VoteStatement { epoch, view, height, kind, block_hash }, signature }
+    }
+}
+
+impl Vote {
+    pub fn to_statement(&self, chain_id: Hash) -> Statement {
+        let VoteStatement { epoch, view, height, kind, block_hash } = self.statement;
+        Statement { chain_id, epoch, view, height, kind, block_hash }
+    }
 }
 
 /// The votes that a relay has collected for the leader.
@@ -285,7 +317,7 @@ pub enum Message {
     },
     PullRequest(Box<PullRequest>),
     PullResponse(Arc<PullResponse>),
-    /// A proposal that the sender has held and that may conflict with the committed one.
+    /// A proposal that the sender has held and that may conflict with one that the receiver holds.
     LeaderStatement(Box<SignedStatement>),
     /// Asks for the bytes of damaged pages.
     RepairRequest(StoredRange),

@@ -36,6 +36,8 @@ struct CarrierState {
     in_flight_bytes: u64,
     /// The bytes placed there that have not been through a commit, by class.
     open_bytes: [u64; 2],
+    /// What has arrived of its large lane since it last had no large batch of this node.
+    large_growth_bytes: u64,
     avoidance: Backoff,
 }
 
@@ -59,6 +61,9 @@ impl Carriers {
 
     pub fn record_placement(&mut self, bank: BankId, class: SizeClass, byte_count: u64, now_us: u64) {
         let state = self.0.entry(bank).or_default();
+        if class == SizeClass::Large && state.open_bytes[class as usize] == 0 {
+            state.large_growth_bytes = 0;
+        }
         state.open_bytes[class as usize] += byte_count;
         state.drop_handoffs_before(now_us.saturating_sub(MAX_GRANT_AGE_US));
         if class == SizeClass::Small {
@@ -69,6 +74,14 @@ impl Carriers {
 
     pub fn record_removal(&mut self, bank: BankId, class: SizeClass, byte_count: u64) {
         self.0.entry(bank).or_default().open_bytes[class as usize] -= byte_count;
+    }
+
+    pub fn record_large_growth(&mut self, bank: BankId, byte_count: u64) {
+        self.0.entry(bank).or_default().large_growth_bytes += byte_count;
+    }
+
+    pub fn get_large_growth_bytes(&self, bank: BankId) -> u64 {
+        self.0.get(&bank).map_or(0, |state| state.large_growth_bytes)
     }
 
     pub fn get_open_bytes(&self, bank: BankId, class: SizeClass) -> u64 {

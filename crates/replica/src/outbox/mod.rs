@@ -29,9 +29,13 @@ const MAX_WAIT_FACTOR: u64 = 3;
 const MAX_COMMIT_GAP_US: u64 = 100_000;
 /// A placement is late once one that is this much younger, beyond the usual latency, has committed.
 const OVERTAKING_MARGIN_US: u64 = 40_000;
+/// That is no evidence while a backlog is this old: lanes then have queues, and a copy would lengthen them.
+const MAX_HEDGED_BACKLOG_US: u64 = 50_000;
 /// Without such evidence it gets this many view timeouts, for each started multiple of these bytes.
 const TIMEOUT_COUNT: u64 = 2;
 const BYTES_PER_TIMEOUT: u64 = 64 << 10;
+const HANDOFF_BYTES_PER_TIMEOUT: u64 = 1 << 20;
+const MIN_GROWTH_BYTES: u64 = 16 << 10;
 const MAX_DOUBLING_COUNT: u32 = 4;
 /// Without lanes: the least, the first and the most bytes that the leader holds of this node.
 const LEADER_WINDOW_BYTES: (u64, u64, u64) = (2 << 10, 64 << 10, 1 << 20);
@@ -134,7 +138,8 @@ impl Outbox {
         if self.entries.find_entry(&id).is_none() {
             let predecessor = batch.get_predecessor_key().filter(|_| lacks_predecessor);
             self.entries.insert_entry(id, batch, now_us);
-            if predecessor.is_none_or(|key| self.entries.count_id_entries(&key).1 > 0) {
+            // A predecessor that this node has not seen may be in another lane.
+            if predecessor.is_none_or(|key| !matches!(self.entries.count_id_entries(&key), (1.., 0))) {
                 self.queue_chains(vec![id], now_us);
             }
         }
@@ -225,6 +230,10 @@ impl Outbox {
 
     pub fn record_status(&mut self, carrier: BankId, lanes: [LaneStatus; 2], echo_us: u64, now_us: u64) {
         self.carriers.record_status(carrier, lanes, echo_us, now_us);
+    }
+
+    pub fn record_large_lane_growth(&mut self, carrier: BankId, byte_count: u64) {
+        self.carriers.record_large_growth(carrier, byte_count);
     }
 
     /// Returns the route through the own lane.
@@ -330,16 +339,30 @@ impl Outbox {
             }
             let ClassState { placements, resolved_placement_us, smoothed_latency_us, .. } =
                 &self.classes[class as usize];
+            let has_queue = self.classes[class as usize].backlog.list_keys().into_iter().any(|debtor| {
+                self.find_queue_wait_us(class, debtor)
+                    .is_some_and(|(wait_us, _)| wait_us >= MAX_HEDGED_BACKLOG_US)
+            });
             let margin_us = smoothed_latency_us + OVERTAKING_MARGIN_US;
             let min_wait_us = (TIMEOUT_COUNT * timeout_us).max(3 * smoothed_latency_us);
             for placement in placements {
                 let since_us = placement.0.max(self.timers_started_us);
-                let is_overtaken = class == SizeClass::Small && *resolved_placement_us > since_us + margin_us;
+                let is_overtaken =
+                    class == SizeClass::Small && !has_queue && *resolved_placement_us > since_us + margin_us;
                 if !is_overtaken && now_us < since_us + min_wait_us {
                     break;
                 }
                 let Some((entry, carrier)) = self.find_placed(placement) else { continue };
-                let size_factor = 1 + entry.batch.get_encoded_length() as u64 / BYTES_PER_TIMEOUT;
+                // A large batch gets more time only while its carrier's lane grows.
+                let byte_count = entry.batch.get_encoded_length() as u64;
+                let grown_bytes = if carrier == self.own_bank {
+                    u64::MAX
+                } else {
+                    self.carriers.get_large_growth_bytes(carrier)
+                };
+                let size_factor = 1
+                    + (byte_count / BYTES_PER_TIMEOUT)
+                        .min(grown_bytes / MIN_GROWTH_BYTES + byte_count / HANDOFF_BYTES_PER_TIMEOUT);
                 let wait_us = min_wait_us.max(TIMEOUT_COUNT * timeout_us * size_factor)
                     << (entry.attempt_count - 1).min(MAX_DOUBLING_COUNT);
                 late.extend((is_overtaken || now_us >= since_us + wait_us).then_some((placement.1, carrier)));

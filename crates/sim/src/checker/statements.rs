@@ -177,7 +177,10 @@ impl Checker {
                 return self.observe_proposal(bank_index, &cut.proposal).map(Some);
             }
             Message::Relay(relay) => return self.observe_message(bank_index, &relay.message.to_message()),
-            Message::Vote(vote) => return self.observe_vote(bank_index, &vote.statement),
+            Message::Vote(vote) => {
+                return self
+                    .observe_vote(bank_index, &vote.to_statement(self.get_membership().get_chain_id()));
+            }
             Message::Timeout(timeout) => {
                 return self.observe_timeout(bank_index, timeout).map(|()| Some(Trigger::Timeout));
             }

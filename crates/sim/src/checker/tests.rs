@@ -30,7 +30,7 @@ fn build_settled_batch(cluster: &Cluster, batch_id: &str, amount: u64) -> EntryB
 
 fn send_vote(cluster: &mut Cluster, statement: Statement) -> Option<Check> {
     let signature = cluster.sign_statement(0, statement).signature;
-    let vote = Vote { statement, signature, leader_signature: signature };
+    let vote = Vote::from(meridel_types::SignedStatement { statement, signature });
     get_check(cluster.checker.observe_message(0, &Message::Vote(Box::new(vote))))
 }
 
