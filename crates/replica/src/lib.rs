@@ -8,6 +8,8 @@ mod carrier;
 mod catch_up;
 mod chain;
 mod commit;
+#[cfg(test)]
+mod component_tests;
 mod cuts;
 mod data_path;
 mod deferred;

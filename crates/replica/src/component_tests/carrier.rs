@@ -1,0 +1,78 @@
+use super::support::*;
+use crate::{
+    SizeClass,
+    carrier::{
+        Carrier, MIN_SHARE_BYTES,
+        SenderRole::{self, *},
+    },
+};
+
+#[test]
+fn senders_take_turns_by_role() {
+    // The roles of the senders, and the expected turns of each among the first 24.
+    let cases: [(&[SenderRole], &[usize]); 4] = [
+        (&[Voter, Voter], &[12, 12]),
+        (&[Own, Voter], &[18, 6]),
+        (&[Voter, Observer], &[12, 12]),
+        (&[Voter, Observer, Observer, Observer], &[12, 4, 4, 4]),
+    ];
+    for (roles, expected) in cases {
+        let mut carrier = Carrier::default();
+        for _ in 0..24 {
+            for (index, &role) in roles.iter().enumerate() {
+                carrier.push_batch(get_bank(index), role, build_batch(index, "a", 1), 0);
+            }
+        }
+        let debtors = Vec::from_iter((0..24).map(|_| carrier.pop_batch(SizeClass::Small).unwrap().debtor));
+        let count_turns = |index| debtors.iter().filter(|debtor| **debtor == get_bank(index)).count();
+        assert_eq!(Vec::from_iter((0..roles.len()).map(count_turns)), expected, "{roles:?}");
+    }
+}
+
+#[test]
+fn a_grant_is_the_share_of_an_active_sender_without_its_queue() {
+    let batch = build_batch(0, "a", 1);
+    let batch_bytes = batch.get_encoded_length() as u64;
+    // The batches that senders 0 and 1 have queued at time 0, the time, and the expected grant of sender 0.
+    for (counts, now_us, expected) in [
+        ([0, 0], 0, MIN_SHARE_BYTES),
+        ([1, 0], 0, 10_000 - batch_bytes),
+        ([1, 9], 0, 5_000 - batch_bytes),
+        ([100, 0], 0, 0),
+        ([1, 1], 1_000_000, MIN_SHARE_BYTES - batch_bytes),
+    ] {
+        let mut carrier = Carrier::default();
+        for (index, count) in counts.into_iter().enumerate() {
+            (0..count).for_each(|_| carrier.push_batch(get_bank(index), Voter, batch.clone(), 0));
+        }
+        carrier.forget_idle_senders(now_us);
+        assert_eq!(
+            carrier.compute_grant_bytes(get_bank(0), SizeClass::Small, 10_000),
+            expected,
+            "{counts:?}"
+        );
+    }
+}
+
+/// Queues large batches of `senders` until the carrier has no capacity for them.
+fn fill_carrier(senders: std::ops::Range<usize>, role: SenderRole) -> Carrier {
+    let (mut carrier, batch) = (Carrier::default(), build_batch(0, "a", LARGE_TRANSFER_COUNT));
+    for sender in senders.map(get_bank) {
+        while carrier.has_capacity(sender, role, SizeClass::Large, 31) {
+            carrier.push_batch(sender, role, batch.clone(), 0);
+            assert!(carrier.get_byte_count() < 64 << 20, "the queue has no limit");
+        }
+    }
+    carrier
+}
+
+#[test]
+fn full_senders_leave_capacity_for_every_other() {
+    for (flooding_role, role) in [(Voter, Voter), (Observer, Voter), (Voter, Observer), (Observer, Observer)]
+    {
+        let carrier = fill_carrier(1..11, flooding_role);
+        assert!(carrier.has_capacity(get_bank(0), role, SizeClass::Large, 31), "{flooding_role:?} {role:?}");
+        assert!(carrier.has_capacity(get_bank(1), flooding_role, SizeClass::Small, 31));
+        assert_eq!(SizeClass::ALL.map(|class| carrier.has_batches(class)), [false, true]);
+    }
+}

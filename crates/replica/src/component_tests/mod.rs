@@ -1,0 +1,8 @@
+//! Table tests of the data path's components, each without a replica.
+
+mod bulk;
+mod carrier;
+mod inline_work;
+mod pacing;
+mod pulls;
+pub(crate) mod support;
