@@ -108,7 +108,10 @@ impl FaultyNode {
     /// Returns true if any two of `messages` prove that bank 0 equivocated.
     fn has_proof(&self, messages: &[Message]) -> bool {
         let extract_statement = |message: &Message| match message {
-            Message::Vote(vote) => SignedStatement { statement: vote.to_statement(self.consortium.genesis.compute_chain_id()), signature: vote.signature },
+            Message::Vote(vote) => SignedStatement {
+                statement: vote.to_statement(self.consortium.genesis.compute_chain_id()),
+                signature: vote.signature,
+            },
             block => {
                 let Proposal { header, signature, .. } = find_proposal(block).expect("a vote or a block");
                 SignedStatement {

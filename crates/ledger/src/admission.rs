@@ -125,9 +125,9 @@ impl Ledger {
         index: &I,
     ) -> Result<Result<(), Unorderable>, I::Error> {
         Ok(match item {
-            Item::Batch(batch) => {
-                self.check_batch(batch, time_ms, index, DisplacedRetries::Refuse)?.map(drop)
-            }
+            Item::Batch(batch) => self
+                .check_batch(batch, time_ms, |key| index.find_batch_record(key), DisplacedRetries::Refuse)?
+                .map(drop),
             Item::Proof(proof) => self.check_proof(proof),
             Item::Motion(signed) => self.check_motion(signed, time_ms),
         })
@@ -150,20 +150,19 @@ impl Ledger {
     }
 
     /// Exactly once. Rule: docs/architecture.md#the-ledger. Test: tests/batches.rs.
-    pub(crate) fn check_batch<I: BatchIndex>(
+    pub(crate) fn check_batch<E>(
         &self,
         batch: &SignedBatch,
         time_ms: u64,
-        index: &I,
+        find_record: impl Fn(&BatchKey) -> Result<Option<BatchRecord>, E>,
         displaced_retries: DisplacedRetries,
-    ) -> Result<Result<NewBatch, Unorderable>, I::Error> {
+    ) -> Result<Result<NewBatch, Unorderable>, E> {
         if let Err(error) = self.validate_batch(batch) {
             return Ok(Err(error.into()));
         }
-        let find_live_record =
-            |key| Ok(index.find_batch_record(&key)?.filter(|record| record.is_live(time_ms)));
+        let find_live_record = |key| Ok(find_record(&key)?.filter(|record| record.is_live(time_ms)));
         let content_key = BatchKey::from_content(batch);
-        let previous = index.find_batch_record(&batch.get_id_key())?;
+        let previous = find_record(&batch.get_id_key())?;
         let (original, displaced) = match previous.filter(|record| record.is_live(time_ms)) {
             Some(record) if record.content_key != content_key => (
                 find_live_record(content_key)?,

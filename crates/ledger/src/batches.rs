@@ -4,16 +4,17 @@ use std::sync::Arc;
 
 use meridel_types::{BatchResult, Outcome, SignedBatch, Transfer, compute_uetr_end_day};
 
-use crate::{BatchIndex, BatchRecords, Ledger, index::Overlay, rules::Rules};
+use crate::{BatchIndex, BatchRecords, Ledger, index::UetrKey, rules::Rules};
 
 impl Ledger {
     /// Executes a batch that passed `check_batch`, and adds the UETRs that it settles to `records`.
+    /// `index` is `None` if it is known to have none of them.
     pub(crate) fn execute_batch<I: BatchIndex>(
         &mut self,
         batch: &SignedBatch,
         is_conflict: bool,
         records: &mut BatchRecords,
-        index: &I,
+        index: Option<&I>,
     ) -> Result<BatchResult, I::Error> {
         let debtor = self.registry.find_member_index(batch.debtor).expect("check_batch has found the debtor");
         let result = if is_conflict {
@@ -35,25 +36,28 @@ impl Ledger {
         batch: &SignedBatch,
         debtor: usize,
         records: &mut BatchRecords,
-        index: &I,
+        index: Option<&I>,
     ) -> Result<Vec<Outcome>, I::Error> {
         // Rules version 1 checks no UETR, but those that it settles are taken under later rules.
         let is_checked = self.rules.get_state().is_some();
-        let uetrs = Vec::from_iter(batch.transfers.iter().filter_map(|transfer| transfer.uetr));
-        let mut were_settled = if is_checked && !uetrs.is_empty() {
-            Overlay(records, index).find_settled_uetrs(batch.debtor, &uetrs, self.time_ms)?.into_iter()
-        } else {
-            Vec::new().into_iter()
-        };
+        // Only in an atomic batch does it matter whether a record in `records` is the batch's own.
+        let mut were_settled = Vec::new();
+        if is_checked && (index.is_some() || batch.atomic) {
+            let uetrs = Vec::from_iter(batch.transfers.iter().filter_map(|transfer| transfer.uetr));
+            were_settled = match index.filter(|_| !uetrs.is_empty()) {
+                Some(index) => index.find_settled_uetrs(batch.debtor, &uetrs, self.time_ms)?,
+                None => vec![false; uetrs.len()],
+            };
+            records.mark_settled_uetrs(batch.debtor, &uetrs, self.time_ms, &mut were_settled);
+        }
+        let mut were_settled = were_settled.into_iter();
         let (accounts, end_day) = (Arc::make_mut(&mut self.accounts), compute_uetr_end_day(self.time_ms));
         let (mut outcomes, mut replaced) = (Vec::with_capacity(batch.transfers.len()), Vec::new());
         for transfer in &batch.transfers {
-            let outcome = match (transfer.uetr, self.registry.find_member_index(transfer.creditor)) {
+            let key = transfer.uetr.map(|uetr| UetrKey::new(batch.debtor, uetr));
+            let outcome = match (key, self.registry.find_member_index(transfer.creditor)) {
                 (Some(_), _) if were_settled.next() == Some(true) => Outcome::DuplicateUetr,
-                // Only this batch can have added the record.
-                (Some(uetr), _)
-                    if is_checked && records.has_settled_uetr(batch.debtor, uetr, self.time_ms) =>
-                {
+                (Some(key), _) if is_checked && records.has_settled_uetr(key, self.time_ms) => {
                     if batch.atomic { Outcome::RepeatedUetr } else { Outcome::DuplicateUetr }
                 }
                 (_, None) => Outcome::UnknownCreditor,
@@ -68,19 +72,16 @@ impl Ledger {
                     }
                 }
             };
-            if let (Some(uetr), Outcome::Settled) = (transfer.uetr, outcome) {
-                let previous = records.uetrs.insert((batch.debtor, uetr), end_day);
-                replaced.extend(batch.atomic.then_some(((batch.debtor, uetr), previous)));
+            if let (Some(key), Outcome::Settled) = (key, outcome) {
+                let previous = records.replace_uetr(key, Some(end_day));
+                replaced.extend(batch.atomic.then_some((key, previous)));
             }
             outcomes.push(outcome);
         }
         if batch.atomic && outcomes.iter().any(|outcome| *outcome != Outcome::Settled) {
             self.revert_transfers(debtor, &batch.transfers, &mut outcomes);
             for (key, previous) in replaced.into_iter().rev() {
-                match previous {
-                    Some(end_day) => records.uetrs.insert(key, end_day),
-                    None => records.uetrs.remove(&key),
-                };
+                records.replace_uetr(key, previous);
             }
         }
         Ok(outcomes)

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use meridel_types::{
-    BatchRecord, Decision, Entry, EntryBody, ExclusionCause, ExecutedEntry, Item, Motion, MotionAction,
+    BatchKey, BatchRecord, Decision, Entry, EntryBody, ExclusionCause, ExecutedEntry, Hash, Item, Motion,
+    MotionAction, SignedBatch,
 };
 
 use crate::{
@@ -11,7 +13,6 @@ use crate::{
     accounts::Accounts,
     admission::{DisplacedRetries, NewBatch},
     governance::{ExecutedMotion, Governance},
-    index::Overlay,
     motions::MotionExecutor,
     rules::Rules,
     state::Registry,
@@ -30,21 +31,49 @@ pub struct ExecutedBlock {
 
 /// A block under execution.
 #[derive(Debug)]
-pub struct Execution(ExecutedBlock);
+pub struct Execution {
+    block: ExecutedBlock,
+    /// The content hashes of batches whose id and UETRs have no record as of the parent.
+    absent_batches: HashSet<Hash>,
+}
 
 impl Execution {
     pub fn new(parent: &Ledger) -> Self {
-        Self(ExecutedBlock {
+        let block = ExecutedBlock {
             ledger: parent.clone(),
             entries: Vec::new(),
             records: BatchRecords::default(),
             has_displaced_retry: false,
-        })
+        };
+        Self { block, absent_batches: HashSet::default() }
+    }
+
+    /// Looks up the batches that will be applied all at once, so that the cache misses overlap. It changes
+    /// no result. `index` must be the same as in every later call.
+    pub fn screen_batches<'a>(
+        &mut self,
+        batches: impl Iterator<Item = &'a SignedBatch>,
+        index: &impl BatchIndex,
+    ) {
+        let batches = Vec::from_iter(batches);
+        if batches.is_empty() {
+            return;
+        }
+        let are_absent = index.screen_batches(&batches);
+        let absent = Vec::from_iter(
+            std::iter::zip(batches, are_absent).filter_map(|(batch, is_absent)| is_absent.then_some(batch)),
+        );
+        let uetr_count = absent.iter().map(|batch| batch.transfers.len()).sum();
+        // A few new batches may not have been recognized.
+        let batch_count = absent.len() + absent.len() / 16;
+        self.block.entries.reserve(batch_count);
+        self.block.records.reserve(batch_count, uetr_count);
+        self.absent_batches.extend(absent.iter().map(|batch| batch.get_content_hash()));
     }
 
     /// Sets the time of the following entries. Ledger time never decreases within an epoch.
     pub fn advance_time(&mut self, time_ms: u64) {
-        self.0.ledger.time_ms = self.0.ledger.time_ms.max(time_ms);
+        self.block.ledger.time_ms = self.block.ledger.time_ms.max(time_ms);
     }
 
     /// Appends the entry for `item`, or changes nothing. `index` is the duplicate table as of the
@@ -83,7 +112,7 @@ impl Execution {
         index: &I,
         displaced_retries: DisplacedRetries,
     ) -> Result<Result<(), Unorderable>, I::Error> {
-        let ledger = &self.0.ledger;
+        let ledger = &self.block.ledger;
         let verdict = match item {
             Item::Batch(_) => Ok(()),
             Item::Proof(proof) => ledger.check_proof(proof),
@@ -99,21 +128,27 @@ impl Execution {
         index: &I,
         displaced_retries: DisplacedRetries,
     ) -> Result<Result<(), Unorderable>, I::Error> {
-        let ExecutedBlock { ledger, records, has_displaced_retry, .. } = &mut self.0;
+        let ExecutedBlock { ledger, records, has_displaced_retry, .. } = &mut self.block;
         if let Err(error) = ledger.rules.check_item(item) {
             return Ok(Err(error.into()));
         }
         let (body, previous) = match item {
             Item::Batch(batch) => {
-                let verdict =
-                    ledger.check_batch(batch, ledger.time_ms, &Overlay(records, index), displaced_retries)?;
+                let is_absent = self.absent_batches.contains(&batch.get_content_hash());
+                let find_record = |key: &BatchKey| match records.get(key) {
+                    Some(record) => Ok(Some(*record)),
+                    None if is_absent && *key == batch.get_id_key() => Ok(None),
+                    None => index.find_batch_record(key),
+                };
+                let verdict = ledger.check_batch(batch, ledger.time_ms, find_record, displaced_retries)?;
                 let NewBatch { previous, is_displaced_retry } = match verdict {
                     Ok(new) => new,
                     Err(reason) => return Ok(Err(reason)),
                 };
                 *has_displaced_retry |= is_displaced_retry;
                 let is_conflict = previous.is_some_and(|record| record.is_live(ledger.time_ms));
-                let result = ledger.execute_batch(batch, is_conflict, records, index)?;
+                let result =
+                    ledger.execute_batch(batch, is_conflict, records, (!is_absent).then_some(index))?;
                 (EntryBody::Batch { batch: batch.clone(), result }, previous)
             }
             Item::Proof(proof) => {
@@ -133,7 +168,7 @@ impl Execution {
     }
 
     fn append_entry(&mut self, body: EntryBody, previous: Option<BatchRecord>) {
-        let ExecutedBlock { ledger, entries, records, .. } = &mut self.0;
+        let ExecutedBlock { ledger, entries, records, .. } = &mut self.block;
         let entry = Entry { epoch: ledger.membership.get_epoch(), time_ms: ledger.time_ms, body };
         let executed = ExecutedEntry::new(entry, ledger.get_size(), previous);
         ledger.frontier.push(executed.leaf_hash);
@@ -142,7 +177,7 @@ impl Execution {
     }
 
     pub fn finish(self) -> ExecutedBlock {
-        let mut block = self.0;
+        let mut block = self.block;
         if !block.entries.is_empty() {
             block.ledger.account_tree = Arc::new(block.ledger.accounts.build_tree());
         }

@@ -1,9 +1,10 @@
 //! The duplicate table as execution sees it: the batch ids and the UETRs that are taken.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, hash::BuildHasher, sync::LazyLock};
 
-use foldhash::HashMap;
-use meridel_types::{BankId, BatchKey, BatchRecord, DAY_MS, Uetr};
+use foldhash::{HashMap, fast::RandomState};
+use hashbrown::HashTable;
+use meridel_types::{BankId, BatchKey, BatchRecord, DAY_MS, SignedBatch, Uetr};
 
 /// The duplicate table as of the state that an item is checked against.
 pub trait BatchIndex {
@@ -18,14 +19,58 @@ pub trait BatchIndex {
         uetrs: &[Uetr],
         time_ms: u64,
     ) -> Result<Vec<bool>, Self::Error>;
+
+    /// Returns true for each batch whose id and UETRs certainly have no record. It reads no disk, so it may
+    /// return false for any batch.
+    fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool>;
+}
+
+/// All blocks share one seed, so that one hash of a UETR serves for a whole branch.
+static UETR_HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+
+/// A debtor's UETR with its hash.
+#[derive(Clone, Copy)]
+pub(crate) struct UetrKey {
+    debtor: BankId,
+    uetr: Uetr,
+    hash: u64,
+}
+
+impl UetrKey {
+    #[inline]
+    pub fn new(debtor: BankId, uetr: Uetr) -> Self {
+        Self { debtor, uetr, hash: UETR_HASHER.hash_one((debtor, u128::from_le_bytes(uetr.0))) }
+    }
+
+    #[inline]
+    fn matches(&self, record: &UetrRecord) -> bool {
+        self.uetr == record.uetr && self.debtor == record.debtor
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct UetrRecord {
+    uetr: Uetr,
+    debtor: BankId,
+    /// The first day on which the UETR is free again.
+    end_day: u32,
+}
+
+impl UetrRecord {
+    fn to_key(self) -> UetrKey {
+        UetrKey::new(self.debtor, self.uetr)
+    }
+
+    fn is_live(&self, time_ms: u64) -> bool {
+        time_ms / DAY_MS < u64::from(self.end_day)
+    }
 }
 
 /// Records of the duplicate table in memory.
 #[derive(Clone, Debug, Default)]
 pub struct BatchRecords {
     pub(crate) batches: HashMap<BatchKey, BatchRecord>,
-    /// The first day on which each UETR is free again.
-    pub(crate) uetrs: HashMap<(BankId, Uetr), u32>,
+    uetrs: HashTable<UetrRecord>,
 }
 
 impl BatchRecords {
@@ -36,23 +81,66 @@ impl BatchRecords {
     /// Adds the records of later entries.
     pub fn extend(&mut self, later: Self) {
         self.batches.extend(later.batches);
-        self.uetrs.extend(later.uetrs);
+        later
+            .uetrs
+            .into_iter()
+            .for_each(|record| _ = self.replace_uetr(record.to_key(), Some(record.end_day)));
     }
 
     /// Deletes the records that have no effect from `time_ms` on.
     pub fn delete_expired(&mut self, time_ms: u64) {
         self.batches.retain(|_, record| record.is_live(time_ms));
-        self.uetrs.retain(|_, end_day| time_ms / DAY_MS < u64::from(*end_day));
+        self.uetrs.retain(|record| record.is_live(time_ms));
     }
 
-    pub(crate) fn has_settled_uetr(&self, debtor: BankId, uetr: Uetr, time_ms: u64) -> bool {
-        self.uetrs.get(&(debtor, uetr)).is_some_and(|end_day| time_ms / DAY_MS < u64::from(*end_day))
+    pub(crate) fn reserve(&mut self, batch_count: usize, uetr_count: usize) {
+        self.batches.reserve(batch_count);
+        self.uetrs.reserve(uetr_count, |record| record.to_key().hash);
+    }
+
+    #[inline]
+    fn find_uetr(&self, key: UetrKey) -> Option<&UetrRecord> {
+        self.uetrs.find(key.hash, |record| key.matches(record))
+    }
+
+    #[inline]
+    pub(crate) fn has_settled_uetr(&self, key: UetrKey, time_ms: u64) -> bool {
+        self.find_uetr(key).is_some_and(|record| record.is_live(time_ms))
+    }
+
+    /// Sets or removes the end day of a UETR, and returns the previous one.
+    #[inline]
+    pub(crate) fn replace_uetr(&mut self, key: UetrKey, end_day: Option<u32>) -> Option<u32> {
+        let previous = self
+            .uetrs
+            .find_entry(key.hash, |record| key.matches(record))
+            .ok()
+            .map(|entry| entry.remove().0.end_day);
+        if let Some(end_day) = end_day {
+            let record = UetrRecord { uetr: key.uetr, debtor: key.debtor, end_day };
+            self.uetrs.insert_unique(key.hash, record, |record| record.to_key().hash);
+        }
+        previous
+    }
+
+    /// Adds `layers` to `are_absent`, a result of [`BatchIndex::screen_batches`] for earlier entries.
+    pub fn screen_layers(layers: &[&Self], batches: &[&SignedBatch], are_absent: &mut [bool]) {
+        let layers = Vec::from_iter(
+            layers.iter().filter(|records| !records.batches.is_empty() || !records.uetrs.is_empty()),
+        );
+        for (batch, is_absent) in std::iter::zip(batches, are_absent) {
+            let uetrs = batch.transfers.iter().filter_map(|transfer| transfer.uetr);
+            let mut keys = uetrs.map(|uetr| UetrKey::new(batch.debtor, uetr));
+            *is_absent = *is_absent
+                && layers.iter().all(|records| records.get(&batch.get_id_key()).is_none())
+                && keys.all(|key| layers.iter().all(|records| records.find_uetr(key).is_none()));
+        }
     }
 
     /// Adds these records to `are_settled`, a result of [`BatchIndex::find_settled_uetrs`] for earlier entries.
     pub fn mark_settled_uetrs(&self, debtor: BankId, uetrs: &[Uetr], time_ms: u64, are_settled: &mut [bool]) {
         for (uetr, is_settled) in std::iter::zip(uetrs, are_settled) {
-            *is_settled |= self.has_settled_uetr(debtor, *uetr, time_ms);
+            *is_settled |= self.has_settled_uetr(UetrKey::new(debtor, *uetr), time_ms);
         }
     }
 }
@@ -70,28 +158,12 @@ impl BatchIndex for BatchRecords {
         uetrs: &[Uetr],
         time_ms: u64,
     ) -> Result<Vec<bool>, Infallible> {
-        Ok(uetrs.iter().map(|uetr| self.has_settled_uetr(debtor, *uetr, time_ms)).collect())
-    }
-}
-
-/// The records of a block under execution, over the table as of its parent.
-pub(crate) struct Overlay<'a, I>(pub &'a BatchRecords, pub &'a I);
-
-impl<I: BatchIndex> BatchIndex for Overlay<'_, I> {
-    type Error = I::Error;
-
-    fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, I::Error> {
-        self.0.get(key).map_or_else(|| self.1.find_batch_record(key), |record| Ok(Some(*record)))
+        Ok(uetrs.iter().map(|uetr| self.has_settled_uetr(UetrKey::new(debtor, *uetr), time_ms)).collect())
     }
 
-    fn find_settled_uetrs(
-        &self,
-        debtor: BankId,
-        uetrs: &[Uetr],
-        time_ms: u64,
-    ) -> Result<Vec<bool>, I::Error> {
-        let mut are_settled = self.1.find_settled_uetrs(debtor, uetrs, time_ms)?;
-        self.0.mark_settled_uetrs(debtor, uetrs, time_ms, &mut are_settled);
-        Ok(are_settled)
+    fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool> {
+        let mut are_absent = vec![true; batches.len()];
+        Self::screen_layers(&[self], batches, &mut are_absent);
+        are_absent
     }
 }

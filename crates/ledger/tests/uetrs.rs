@@ -87,6 +87,42 @@ fn batches_of_one_block_see_each_other() {
 }
 
 #[test]
+fn screening_changes_no_entry_of_blocks_with_repeated_ids_and_uetrs() {
+    let mut fixture = Fixture::new(4, 1);
+    let mut seen_outcomes = std::collections::HashSet::new();
+    for block_index in 0..8_usize {
+        let build_item = |index: usize| {
+            let number = block_index * 25 + index % 30;
+            let payments = [number * 7 % 251, number * 11 % 241, number * 7 % 251 * (number % 3 / 2)];
+            let payments = payments.map(|byte| (1, 1, byte as u8));
+            let batch = fixture.build_batch(number % 2, &(number % 170).to_string(), &payments);
+            let payment_key = &fixture.consortium.secrets[number % 2].payment_key;
+            Item::Batch(Batch { atomic: number.is_multiple_of(5), ..batch }.sign(payment_key))
+        };
+        let items = Vec::from_iter((0..35).map(build_item));
+        let [(expected_verdicts, expected), (verdicts, block)] = [0, items.len()].map(|screened_count| {
+            let mut execution = Execution::new(&fixture.ledger);
+            execution.advance_time(TEST_TIME_MS);
+            execution
+                .screen_batches(items[..screened_count].iter().filter_map(Item::as_batch), &fixture.records);
+            let verdicts =
+                Vec::from_iter(items.iter().map(|item| execution.apply_item(item, &fixture.records)));
+            (verdicts, execution.finish())
+        });
+        assert_eq!(verdicts, expected_verdicts);
+        assert_eq!(block.ledger.compute_commitment(), expected.ledger.compute_commitment());
+        for executed in block.entries {
+            if let EntryBody::Batch { result: BatchResult::Executed(outcomes), .. } = executed.entry.body {
+                seen_outcomes.extend(outcomes);
+            }
+        }
+        fixture.ledger = block.ledger;
+        fixture.records.extend(block.records);
+    }
+    assert_eq!(seen_outcomes, [Settled, DuplicateUetr, RepeatedUetr, AtomicBatchRejected].into());
+}
+
+#[test]
 fn a_uetr_is_taken_to_the_end_of_the_sixth_day_after_it_settled() {
     let mut fixture = Fixture::new(4, 1);
     // The window of this batch ends today, and that of its UETR does not.

@@ -35,9 +35,12 @@ pub fn run_node(config_path: &Path, interceptor: Option<Box<dyn Interceptor>>) -
     let config = NodeConfig::read(config_path)?;
     let log_writer = LogWriter::start().context("cannot start the log thread")?;
     install_subscriber(config.log, log_writer.clone());
-    // Each huge page fault zeroes 2 MiB on the voting thread, and huge pages more than double the
-    // resident memory. See journal/peer-network.md.
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+    // Huge pages for the whole heap more than double the resident memory (journal/peer-network.md). In
+    // the kernel's mode `madvise`, only the duplicate table's filters get them.
+    let huge_page_mode = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
+    if !huge_page_mode.is_ok_and(|mode| mode.contains("[madvise]"))
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
+    {
         warn!(%error, "cannot disable transparent huge pages");
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

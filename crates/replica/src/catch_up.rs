@@ -275,6 +275,10 @@ impl<S: Store> Replica<S> {
     /// Executes the next entries up to the root, which must be verified to be in its history.
     pub(crate) fn execute_certified_entries(&mut self, entries: &[Entry]) -> Fallible {
         let mut execution = Execution::new(&self.chain.ledger);
+        execution.screen_batches(
+            entries.iter().filter_map(Entry::as_batch),
+            &BranchIndex::from_store(&self.store),
+        );
         for entry in entries {
             execution.advance_time(entry.time_ms);
             // A refusal shows in the comparison below.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_consensus::{Basis, BlockRef};
-use meridel_ledger::{BatchIndex, ExecutedBlock, Ledger};
+use meridel_ledger::{BatchIndex, BatchRecords, ExecutedBlock, Ledger};
 use meridel_types::{BankId, BatchKey, BatchRecord, Certificate, Hash, Header, SignedBatch, Uetr, Verified};
 
 use crate::{LaneId, LaneRange, Proposal, Store, StoreError};
@@ -124,7 +124,7 @@ impl Chain {
     }
 
     pub fn build_index<'a, S: Store>(&'a self, tip: BlockKey, store: &'a S) -> BranchIndex<'a, S> {
-        BranchIndex { branch: self.get_branch(tip).collect(), store }
+        BranchIndex::new(self.get_branch(tip).map(|block| &block.executed.records).collect(), store)
     }
 
     /// Inserts a child of a held block. If the tree is too large, only its branch and those of
@@ -178,14 +178,19 @@ impl Chain {
 }
 
 /// The duplicate table as of the tip of a branch.
-pub(crate) struct BranchIndex<'a, S> {
-    branch: Vec<&'a Block>,
+pub struct BranchIndex<'a, S> {
+    branch: Vec<&'a BatchRecords>,
     store: &'a S,
 }
 
 impl<'a, S> BranchIndex<'a, S> {
+    /// `branch` has the records of the uncommitted blocks, children first.
+    pub fn new(branch: Vec<&'a BatchRecords>, store: &'a S) -> Self {
+        Self { branch, store }
+    }
+
     pub fn from_store(store: &'a S) -> Self {
-        Self { branch: Vec::new(), store }
+        Self::new(Vec::new(), store)
     }
 }
 
@@ -193,7 +198,7 @@ impl<S: Store> BatchIndex for BranchIndex<'_, S> {
     type Error = StoreError;
 
     fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError> {
-        match self.branch.iter().find_map(|block| block.executed.records.get(key)) {
+        match self.branch.iter().find_map(|records| records.get(key)) {
             Some(record) => Ok(Some(*record)),
             None => self.store.find_batch_record(key),
         }
@@ -206,9 +211,15 @@ impl<S: Store> BatchIndex for BranchIndex<'_, S> {
         time_ms: u64,
     ) -> Result<Vec<bool>, StoreError> {
         let mut are_settled = self.store.find_settled_uetrs(debtor, uetrs, time_ms)?;
-        for block in &self.branch {
-            block.executed.records.mark_settled_uetrs(debtor, uetrs, time_ms, &mut are_settled);
+        for records in &self.branch {
+            records.mark_settled_uetrs(debtor, uetrs, time_ms, &mut are_settled);
         }
         Ok(are_settled)
+    }
+
+    fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool> {
+        let mut are_absent = self.store.screen_batches(batches);
+        BatchRecords::screen_layers(&self.branch, batches, &mut are_absent);
+        are_absent
     }
 }

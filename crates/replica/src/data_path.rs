@@ -144,7 +144,8 @@ impl<S: Store> Replica<S> {
 
     /// Verifies a little lane data at once, and gives more to the driver.
     pub(crate) fn verify_lane_data(&mut self) {
-        let jobs = self.lanes.take_jobs(&self.chain.ledger);
+        let mut jobs = self.lanes.take_jobs(&self.chain.ledger);
+        jobs.iter_mut().for_each(|job| job.key_hasher = self.store.get_key_hasher());
         let is_inline = jobs.iter().map(|job| job.count_bytes()).sum::<usize>() <= MAX_INLINE_JOB_BYTES;
         for job in jobs {
             if is_inline {

@@ -58,6 +58,7 @@ mod voting;
 mod waste;
 mod window;
 
+pub use chain::BranchIndex;
 pub use encoded_entries::EncodedEntries;
 pub use fragments::FragmentJoiner;
 pub use interface::*;

@@ -253,6 +253,7 @@ impl<S: Store> Replica<S> {
         let index = self.chain.build_index(parent_key, &self.store);
         let mut execution = Execution::new(ledger);
         execution.advance_time(header.ledger.time_ms);
+        execution.screen_batches(payload.items.iter().filter_map(meridel_types::Item::as_batch), &index);
         for item in &payload.items {
             if execution.apply_ordered_item(item, &index)?.is_err() {
                 return Ok(None);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use meridel_types::{
-    BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Uetr,
+    BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, SignedBatch, TableKeyHasher, Uetr,
     merkle::{Frontier, ProofSource},
 };
 
@@ -163,6 +163,15 @@ pub trait Store: ProofSource<Error = StoreError> {
         uetrs: &[Uetr],
         time_ms: u64,
     ) -> Result<Vec<bool>, StoreError>;
+
+    /// Returns true for each batch whose id and UETRs certainly have no record. It reads no disk, so it may
+    /// return false for any batch.
+    fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool>;
+
+    /// Returns the hasher with which the store calls [`SignedBatch::get_table_keys`], so that another thread can call it first.
+    fn get_key_hasher(&self) -> Option<TableKeyHasher> {
+        None
+    }
 
     /// Follows a reset of ledger time to `time_ms`, which then counts as the time of the newest entry.
     /// Restores the records and UETRs of the entries from `first_position` on, which must be past the gap,

@@ -6,7 +6,7 @@ use std::{cell::RefCell, collections::BTreeSet, ops::Range, rc::Rc};
 
 use meridel_replica::{Checkpoint, Recovered, RepairStep, Store, StoreError, StoredRange, SyncId};
 use meridel_types::{
-    BankId, BatchKey, BatchRecord, DAY_MS, Entry, EpochLink, ExecutedEntry, Hash, Uetr,
+    BankId, BatchKey, BatchRecord, DAY_MS, Entry, EpochLink, ExecutedEntry, Hash, SignedBatch, Uetr,
     merkle::{self, Frontier, ProofSource, Tree},
 };
 use rand::RngExt;
@@ -423,6 +423,20 @@ impl Store for MemoryStore {
             end_day.is_some_and(|end_day| time_ms / DAY_MS < u64::from(*end_day))
         };
         Ok(uetrs.iter().map(is_settled).collect())
+    }
+
+    /// Like a filter with false positives, it leaves some absent batches to the exact lookups.
+    fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool> {
+        let table = &self.0.borrow().disk.table;
+        let is_absent = |batch: &&SignedBatch| {
+            let (key, mut uetrs) =
+                (batch.get_id_key(), batch.transfers.iter().filter_map(|transfer| transfer.uetr));
+            !key.0[0].is_multiple_of(8)
+                && !table.batch_records.contains_key(&key)
+                && !table.dead_batch_records.contains_key(&key)
+                && !uetrs.any(|uetr| table.uetr_end_days.contains_key(&(batch.debtor, uetr)))
+        };
+        batches.iter().map(is_absent).collect()
     }
 
     fn restore_records(&mut self, first_position: u64, time_ms: u64) -> Result<(), StoreError> {

@@ -3,7 +3,7 @@
 //!
 //!     cargo run --release -p meridel-storage --example measure_blocks -- DIRECTORY
 //!
-//! Another thread decodes the batches, so they are not in this thread's cache. No signature is checked.
+//! Another thread decodes and hashes the batches, so they are not in this thread's cache. No signature is checked.
 
 use std::{
     collections::VecDeque,
@@ -16,8 +16,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use meridel_ledger::{BatchIndex, ExecutedBlock, Execution, Ledger};
-use meridel_replica::{Checkpoint, Store, StoreError};
+use meridel_ledger::{ExecutedBlock, Execution, Ledger};
+use meridel_replica::{BranchIndex, Checkpoint, Store};
 use meridel_storage::{DiskStore, StoreOptions};
 use meridel_types::{
     merkle::ProofSource,
@@ -49,27 +49,6 @@ struct Arguments {
     /// One of this many batches gets a receipt. The busiest of 31 banks sends a quarter.
     #[arg(long, default_value_t = 4)]
     receipt_interval: usize,
-}
-
-struct BranchIndex<'a>(&'a VecDeque<(Payload, ExecutedBlock)>, &'a DiskStore);
-
-impl BatchIndex for BranchIndex<'_> {
-    type Error = StoreError;
-
-    fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError> {
-        match self.0.iter().find_map(|block| block.1.records.get(key)) {
-            Some(record) => Ok(Some(*record)),
-            None => self.1.find_batch_record(key),
-        }
-    }
-
-    fn find_settled_uetrs(&self, debtor: BankId, uetrs: &[Uetr], time_ms: u64) -> Result<Vec<bool>, StoreError> {
-        let mut are_settled = self.1.find_settled_uetrs(debtor, uetrs, time_ms)?;
-        for block in self.0 {
-            block.1.records.mark_settled_uetrs(debtor, uetrs, time_ms, &mut are_settled);
-        }
-        Ok(are_settled)
-    }
 }
 
 fn read_clock(clock: ClockId) -> Duration {
@@ -119,14 +98,17 @@ fn measure_blocks(arguments: &Arguments) -> Result<()> {
     DiskStore::create(&arguments.directory, chain_id, bank)?;
     let (sync_sender, syncs) = mpsc::channel();
     let on_synced = move |id| _ = sync_sender.send((id, Instant::now()));
-    let mut store = DiskStore::open(&arguments.directory, chain_id, bank, StoreOptions::default(), on_synced)?.0;
+    let mut store =
+        DiskStore::open(&arguments.directory, chain_id, bank, StoreOptions::default(), on_synced)?.0;
     let mut ledger = Ledger::new(consortium.genesis.clone())?;
     let &Arguments { block_count, block_batches, .. } = arguments;
     let (sender, blocks) = mpsc::sync_channel(2);
+    let hasher = store.get_key_hasher().context("the store has no key hasher")?;
     let generate_blocks = move || {
         for index in 0..block_count {
             let numbers = index * block_batches..(index + 1) * block_batches;
             let items = Vec::from_iter(numbers.map(|number| build_batch(&consortium, number)));
+            items.iter().filter_map(Item::as_batch).for_each(|batch| _ = batch.get_table_keys(&hasher));
             let _ = sender.send((items, read_clock(ClockId::ThreadCPUTime)));
         }
     };
@@ -143,7 +125,9 @@ fn measure_blocks(arguments: &Arguments) -> Result<()> {
         store_times.push(read_clock(ClockId::ProcessCPUTime) - timer.start - generator_time);
 
         let payload = Payload { items, read_markers: Vec::new() };
-        let (mut execution, table) = (Execution::new(&ledger), BranchIndex(&branch, &store));
+        let records = branch.iter().rev().map(|(_, block): &(_, ExecutedBlock)| &block.records);
+        let (mut execution, table) = (Execution::new(&ledger), BranchIndex::new(records.collect(), &store));
+        execution.screen_batches(payload.items.iter().filter_map(Item::as_batch), &table);
         execution.advance_time(TEST_TIME_MS + index as u64);
         for item in &payload.items {
             ensure!(execution.apply_item(item, &table)?.is_ok(), "a new batch is refused");
@@ -185,7 +169,11 @@ fn measure_blocks(arguments: &Arguments) -> Result<()> {
     }
     let store_time = store_times[block_count - 1] - store_times[block_count / 2];
     let ordering_time = timer.totals.iter().sum::<Duration>();
-    println!("in all {:.2?}; the store's threads {:.2?}", ordering_time / batch_count, store_time / batch_count);
+    println!(
+        "in all {:.2?}; the store's threads {:.2?}",
+        ordering_time / batch_count,
+        store_time / batch_count
+    );
     let mut sync_times = Vec::new();
     for (id, end) in syncs.try_iter() {
         sync_times.extend(sync_starts[sync_times.len()..id? as usize].iter().map(|start| end - *start));

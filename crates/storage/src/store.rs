@@ -12,7 +12,7 @@ use meridel_replica::{
     Checkpoint, EncodedEntries, Recovered, RepairStep, Store, StoreError, StoredRange, SyncId,
 };
 use meridel_types::{
-    BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash, Uetr,
+    BankId, BatchKey, BatchRecord, Entry, EpochLink, ExecutedEntry, Hash, SignedBatch, TableKeyHasher, Uetr,
     merkle::{Frontier, ProofSource},
 };
 
@@ -259,10 +259,8 @@ impl Store for DiskStore {
 
     fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError> {
         self.health.check()?;
-        for entry in entries {
-            self.table.apply(self.history.get_size(), &entry.entry, &entry.index_updates);
-            self.history.append_entry(entry);
-        }
+        self.table.apply(self.history.get_size(), entries);
+        entries.iter().for_each(|entry| self.history.append_entry(entry));
         let byte_count: usize = entries.iter().map(|entry| entry.encoded.len()).sum();
         let result = self.history.absorb_suffix((ABSORB_BYTES + 2 * byte_count) as u64);
         self.ignore_missing_data(result)?;
@@ -357,6 +355,14 @@ impl Store for DiskStore {
         time_ms: u64,
     ) -> Result<Vec<bool>, StoreError> {
         self.run_read(|| self.table.find_uetrs(debtor, uetrs, time_ms))
+    }
+
+    fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool> {
+        self.table.screen_batches(batches)
+    }
+
+    fn get_key_hasher(&self) -> Option<TableKeyHasher> {
+        Some(self.table.get_hasher())
     }
 
     fn restore_records(&mut self, first_position: u64, time_ms: u64) -> Result<(), StoreError> {

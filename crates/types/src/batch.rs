@@ -1,12 +1,17 @@
 //! A bank's signed batch of transfers.
 
-use std::{io, sync::Arc};
+use std::{
+    borrow::Cow,
+    io,
+    sync::{Arc, OnceLock},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BankId, BatchKey, Currency, DAY_MS, Date, Error, Hash, SecretKey, Signature, Uetr, decode, encode,
+    BankId, BatchKey, Currency, DAY_MS, Date, Error, Hash, SecretKey, Signature, TableKey, TableKeyHasher,
+    Uetr, decode, encode,
 };
 
 pub const BATCH_VERSION: u8 = 1;
@@ -220,6 +225,7 @@ struct SignedBatchInner {
     predecessor_key: Option<BatchKey>,
     /// Computed while the transfers are in the processor's cache.
     is_within_limits: bool,
+    table_keys: OnceLock<(TableKeyHasher, Box<[TableKey]>)>,
 }
 
 impl SignedBatchInner {
@@ -230,7 +236,16 @@ impl SignedBatchInner {
         let id_key = compute_key(&signed.batch.batch_id);
         let predecessor_key = signed.batch.predecessor.as_ref().map(compute_key);
         let is_within_limits = signed.batch.validate().is_ok();
-        Self { signed, encoded, content_length, content_hash, id_key, predecessor_key, is_within_limits }
+        Self {
+            signed,
+            encoded,
+            content_length,
+            content_hash,
+            id_key,
+            predecessor_key,
+            is_within_limits,
+            table_keys: OnceLock::new(),
+        }
     }
 
     fn encode(batch: Batch, signature: Signature) -> Self {
@@ -284,6 +299,14 @@ impl SignedBatch {
     /// Returns the id key of the batch's predecessor.
     pub fn get_predecessor_key(&self) -> Option<BatchKey> {
         self.0.predecessor_key
+    }
+
+    /// Returns the key of the batch's id, and then that of each UETR. Those of the first `hasher` are cached.
+    pub fn get_table_keys(&self, hasher: &TableKeyHasher) -> Cow<'_, [TableKey]> {
+        match self.0.table_keys.get_or_init(|| (*hasher, hasher.derive_keys(self))) {
+            (cached_hasher, keys) if cached_hasher == hasher => Cow::Borrowed(keys),
+            _ => Cow::Owned(hasher.derive_keys(self).into()),
+        }
     }
 
     pub fn get_encoded_length(&self) -> usize {

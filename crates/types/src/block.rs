@@ -109,6 +109,10 @@ pub fn compute_proof_key(offender: BankId) -> Hash {
 }
 
 impl Item {
+    pub fn as_batch(&self) -> Option<&SignedBatch> {
+        if let Self::Batch(batch) = self { Some(batch) } else { None }
+    }
+
     /// Returns a key that is equal for items of which at most one is ordered: the retries of a
     /// batch, the proofs against a voter, or a motion with different approvals.
     pub fn compute_key(&self) -> Hash {

@@ -103,6 +103,10 @@ define_formats! {
 }
 
 impl Entry {
+    pub fn as_batch(&self) -> Option<&SignedBatch> {
+        if let EntryBody::Batch { batch, .. } = &self.body { Some(batch) } else { None }
+    }
+
     pub fn compute_leaf_hash(&self) -> Hash {
         merkle::hash_leaf(&encode(self))
     }

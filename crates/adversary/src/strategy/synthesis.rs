@@ -129,9 +129,7 @@ impl Synthesizer {
                 let newest = observer.newest_proposal.as_ref()?;
                 let height = newest.header.height.saturating_add_signed(height_offset.into());
                 let kind = if is_commit { StatementKind::Commit } else { StatementKind::Prepare };
-                self.context.build_vote(
-                    build_statement(get_view(view_offset), height, kind, chain_id),
-                )
+                self.context.build_vote(build_statement(get_view(view_offset), height, kind, chain_id))
             }
             Template::Complaint { view_offset } => {
                 Message::Complaint { epoch, through_view: get_view(view_offset) }

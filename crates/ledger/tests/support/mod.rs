@@ -43,8 +43,13 @@ impl Fixture {
     pub fn apply_item(&mut self, item: Item) -> Result<EntryBody, Unorderable> {
         let mut execution = Execution::new(&self.ledger);
         execution.advance_time(self.time_ms);
+        let mut unscreened = Execution::new(&self.ledger);
+        unscreened.advance_time(self.time_ms);
+        execution.screen_batches(item.as_batch().into_iter(), &self.records);
         let Ok(outcome) = execution.apply_item(&item, &self.records);
+        assert_eq!(unscreened.apply_item(&item, &self.records), Ok(outcome.clone()));
         let mut block = execution.finish();
+        assert_eq!(unscreened.finish().ledger.compute_commitment(), block.ledger.compute_commitment());
         self.ledger = block.ledger;
         self.records.extend(block.records);
         outcome.map(|()| block.entries.remove(0).entry.body)

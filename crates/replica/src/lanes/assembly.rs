@@ -67,10 +67,15 @@ pub(crate) fn assemble_block<I: BatchIndex>(
     inline_items: &[Item],
     ranges: &[&[SignedBatch]],
 ) -> Result<Assembly, I::Error> {
-    let (items, skips, successors) = Default::default();
+    let batches = Vec::from_iter(ranges.iter().copied().flatten());
+    let (items, (skips, successors)) =
+        (Vec::with_capacity(batches.len() + inline_items.len()), Default::default());
     let mut assembler = Assembler { execution: Execution::new(parent), index, items, skips, successors };
     if !parent.is_closing() {
         assembler.execution.advance_time(time_ms);
+        assembler
+            .execution
+            .screen_batches(batches.into_iter().chain(inline_items.iter().filter_map(Item::as_batch)), index);
         // No batch may follow a proof or a motion that halts the ledger or closes the epoch.
         let (batches, others): (Vec<_>, Vec<_>) =
             inline_items.iter().cloned().partition(|item| matches!(item, Item::Batch(_)));

@@ -1,7 +1,7 @@
 //! Decodes, hashes and verifies lane data. A job needs nothing of the replica, so any thread can run it.
 
 use meridel_ledger::Ledger;
-use meridel_types::{Hash, SignatureCheck, SignedBatch, find_invalid_signatures};
+use meridel_types::{Hash, SignatureCheck, SignedBatch, TableKeyHasher, find_invalid_signatures};
 
 use super::lane::extend_hash;
 use crate::{LaneId, SizeClass};
@@ -17,6 +17,7 @@ pub(super) struct Slice<T> {
 #[derive(Clone, Debug)]
 pub struct VerificationJob {
     pub(super) ledger: Ledger,
+    pub(crate) key_hasher: Option<TableKeyHasher>,
     /// The lane's hash before each slice, and its bytes.
     pub(super) slices: Vec<Slice<(Hash, Vec<u8>)>>,
 }
@@ -58,6 +59,8 @@ impl VerificationJob {
                 SizeClass::from_batch(batch) == class && self.ledger.validate_batch(batch).is_ok()
             })
             .map(|batch: SignedBatch| {
+                // Fills the batch's cache, which saves the ordering thread the hashing.
+                _ = self.key_hasher.map(|hasher| batch.get_table_keys(&hasher));
                 let digest = batch.compute_signing_digest();
                 (batch, digest)
             })

@@ -7,7 +7,7 @@ use std::{io, ops::Range};
 
 use memmap2::{Advice, MmapMut};
 
-use super::keys::Key;
+use super::Key;
 use crate::checksum::get_array;
 
 pub const RECORDS_PER_BUCKET: u64 = 32;
@@ -30,9 +30,16 @@ impl Address {
         let index = (((key >> 64) * u128::from(bucket_count << SLOT_BITS)) >> 64) as usize;
         Self { bucket: index >> SLOT_BITS, slot: index % (1 << SLOT_BITS) }
     }
+
+    /// As [`Bucket::is_occupied`], and reads only one byte.
+    #[inline]
+    pub fn is_occupied_in(self, bucket: &EncodedBucket) -> bool {
+        bucket[self.slot / 8] >> (self.slot % 8) & 1 == 1
+    }
 }
 
 /// Takes other bits of the key than its address.
+#[inline]
 pub fn get_fingerprint(key: Key) -> Fingerprint {
     (key as u16).to_le_bytes()
 }
@@ -72,6 +79,7 @@ impl Bucket {
     }
 
     /// Returns the records that can be in an occupied slot: each other occupied slot has at least one.
+    #[inline]
     pub fn get_candidates(&self, address: Address) -> Range<usize> {
         let occupancy = self.occupancy;
         let lower_count = (occupancy & ((1 << address.slot) - 1)).count_ones();

@@ -1,16 +1,18 @@
 //! Looking up many keys in all runs at once, so that the cache misses and the disk reads overlap.
 
-use std::sync::Arc;
+use std::{hint::black_box, sync::Arc};
 
 use super::{
+    Key,
     filter::{Address, Bucket, Filter, get_fingerprint},
-    keys::Key,
     run::Run,
 };
 use crate::{error::Result, health::Worker};
 
-/// The number of keys in one pass, which bounds its memory and the reads in flight.
-const PASS_KEY_COUNT: usize = 512;
+/// The number of keys whose cache lines are loaded together. Those lines fit into the first-level cache.
+pub const PASS_KEY_COUNT: usize = 128;
+/// The most keys whose disk reads are in flight together.
+const READ_KEY_COUNT: usize = 512;
 const MIN_PARALLEL_LOAD_BYTES: u64 = 1 << 20;
 
 #[derive(Clone)]
@@ -56,48 +58,60 @@ pub struct Probe {
 
 /// Passes every record of each key to `visit` with the key's index, in the order of `runs`.
 pub fn visit_records(runs: &[&IndexedRun], keys: &[Key], mut visit: impl FnMut(usize, &[u8])) -> Result<()> {
-    for (start, keys) in std::iter::zip((0..).step_by(PASS_KEY_COUNT), keys.chunks(PASS_KEY_COUNT)) {
+    for (start, keys) in std::iter::zip((0..).step_by(READ_KEY_COUNT), keys.chunks(READ_KEY_COUNT)) {
         let probes = apply_filters(runs, keys);
         read_records(runs, keys, &probes, |key_index, record| visit(start + key_index, record))?;
     }
     Ok(())
 }
 
-/// Loads both ends of each short, non-empty slice, in a loop so tight that many cache misses are in flight at once.
-fn load_into_cache<'a>(slices: impl Iterator<Item = &'a [u8]>) {
-    std::hint::black_box(slices.fold(0, |sum, bytes| sum ^ bytes[0] ^ bytes[bytes.len() - 1]));
+/// Passes the index of each key that the run's filter does not rule out to `visit`.
+///
+/// The loops that only load are so tight that many cache misses are in flight at once, and no branch
+/// depends on a missing line.
+pub fn apply_filter(IndexedRun { run, filter }: &IndexedRun, keys: &[Key], mut visit: impl FnMut(usize)) {
+    let Some(filter) = filter else { return (0..keys.len()).for_each(visit) };
+    let ((buckets, fingerprints), info) = (filter.get_parts(), run.info);
+    let mut occupied = [0_u8; PASS_KEY_COUNT];
+    let mut candidates = [&fingerprints[..0]; PASS_KEY_COUNT];
+    for (start, keys) in std::iter::zip((0..).step_by(PASS_KEY_COUNT), keys.chunks(PASS_KEY_COUNT)) {
+        let get_bucket = |key: Key| (info.get_address(key), &buckets[info.get_address(key).bucket]);
+        black_box(keys.iter().fold(0, |sum, key| sum ^ get_bucket(*key).1[0] ^ get_bucket(*key).1[15]));
+        let mut count = 0;
+        for (index, key) in keys.iter().enumerate() {
+            let (address, encoded) = get_bucket(*key);
+            occupied[count] = index as u8;
+            count += usize::from(address.is_occupied_in(encoded));
+        }
+        let occupied = occupied[..count].iter().map(|index| usize::from(*index));
+        for (index, slice) in occupied.clone().zip(&mut candidates) {
+            let (address, encoded) = get_bucket(keys[index]);
+            *slice = &fingerprints[Bucket::decode(encoded).get_candidates(address)];
+        }
+        black_box(
+            candidates[..count].iter().fold(0, |sum, slice| sum ^ slice[0][0] ^ slice[slice.len() - 1][1]),
+        );
+        for (index, slice) in occupied.zip(&candidates) {
+            if slice.contains(&get_fingerprint(keys[index])) {
+                visit(start + index);
+            }
+        }
+    }
 }
 
 /// Returns the probes that no filter in memory rules out, in the order of `runs`.
 pub fn apply_filters(runs: &[&IndexedRun], keys: &[Key]) -> Vec<Probe> {
-    let (mut remaining, mut buckets) = (Vec::new(), Vec::with_capacity(runs.len() * keys.len()));
-    for (run_index, IndexedRun { run, filter }) in runs.iter().enumerate() {
-        let probes = keys.iter().enumerate().map(|(key_index, key)| Probe {
-            run_index,
-            key_index,
-            address: run.info.get_address(*key),
+    let mut probes = Vec::new();
+    for (run_index, indexed) in runs.iter().enumerate() {
+        apply_filter(indexed, keys, |key_index| {
+            probes.push(Probe {
+                run_index,
+                key_index,
+                address: indexed.run.info.get_address(keys[key_index]),
+            })
         });
-        match filter {
-            Some(filter) => {
-                let (encoded, fingerprints) = filter.get_parts();
-                buckets.extend(probes.map(|probe| (&encoded[probe.address.bucket], fingerprints, probe)));
-            }
-            None => remaining.extend(probes),
-        }
     }
-    load_into_cache(buckets.iter().map(|(encoded, ..)| &encoded[..]));
-    let mut candidates = Vec::with_capacity(buckets.len() / 2);
-    for (encoded, fingerprints, probe) in &buckets {
-        let bucket = Bucket::decode(encoded);
-        if bucket.is_occupied(probe.address) {
-            candidates.push((&fingerprints[bucket.get_candidates(probe.address)], probe));
-        }
-    }
-    load_into_cache(candidates.iter().map(|(fingerprints, _)| fingerprints.as_flattened()));
-    candidates.retain(|(fingerprints, probe)| fingerprints.contains(&get_fingerprint(keys[probe.key_index])));
-    remaining.extend(candidates.iter().map(|(_, probe)| **probe));
-    remaining.sort_by_key(|probe| probe.run_index);
-    remaining
+    probes
 }
 
 /// A bank can fill a batch with old UETRs, so all reads start before the first one is awaited.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use super::{
-    keys::Key,
+    Key,
     run::{Run, RunBuilder, get_end_day, get_key},
 };
 use crate::error::{Error, Result};

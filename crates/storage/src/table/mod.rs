@@ -4,8 +4,8 @@
 //! a dead record never exposes a live one, and no tombstone is needed.
 
 mod filter;
-mod keys;
 mod lookup;
+mod memtable;
 mod merge;
 mod run;
 #[cfg(test)]
@@ -19,12 +19,12 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::HashMap;
-use keys::{Key, KeyHasher};
-use lookup::{IndexedRun, load_filters, visit_records};
+use lookup::{IndexedRun, apply_filter, load_filters, visit_records};
+use memtable::Memtable;
 use meridel_types::{
-    BankId, BatchKey, BatchRecord, BatchResult, DAY_MS, DUPLICATE_WINDOW_MS, Entry, EntryBody, IndexUpdates,
-    Uetr, compute_uetr_end_day, derive_index_updates, list_settled_uetrs,
+    BankId, BatchKey, BatchRecord, BatchResult, DAY_MS, DUPLICATE_WINDOW_MS, Entry, EntryBody, ExecutedEntry,
+    IndexUpdates, Outcome, SignedBatch, TableKey as Key, TableKeyHasher, Uetr, compute_uetr_end_day,
+    derive_index_updates,
 };
 use run::{Kind, get_end_day};
 pub use run::{Run, RunBuilder, RunInfo};
@@ -43,6 +43,8 @@ const REBUILD_RECORD_COUNT: usize = if cfg!(test) { 200 } else { 400_000 };
 
 /// The size in the history of a transfer that has a UETR and no reference.
 const MIN_TRANSFER_BYTES: u64 = 39;
+/// The size in the history of a batch of one such transfer.
+const MIN_BATCH_BYTES: u64 = 190;
 
 /// The encoding of `TableState` in format version 1, whose runs hold no UETRs.
 pub type Version1TableState = (u128, u32, u64, Vec<(u64, u64, u64, u32)>);
@@ -95,39 +97,42 @@ impl TableState {
     }
 }
 
-#[derive(Default)]
-struct Memtable {
-    batches: HashMap<Key, BatchRecord>,
-    /// The end days. The alignment of a `Key` would add 12 bytes to each.
-    uetrs: HashMap<[u8; 16], u32>,
+const BATCH_RECORD_BYTES: usize = Kind::Batch.get_record_bytes();
+const UETR_RECORD_BYTES: usize = Kind::Uetr.get_record_bytes();
+
+struct Memtables {
+    batches: Memtable<BATCH_RECORD_BYTES>,
+    uetrs: Memtable<UETR_RECORD_BYTES>,
 }
 
-impl Memtable {
-    /// Growing a large map would stall the caller for 10 ms, so it starts with room for a checkpoint interval.
-    fn new(batch_count: usize, uetr_count: usize) -> Self {
-        let mut memtable = Self::default();
-        memtable.batches.reserve(batch_count);
-        memtable.uetrs.reserve(uetr_count);
-        memtable
+impl Memtables {
+    /// Returns empty tables for `interval_bytes` of history, in the memory of `retired` if there is one.
+    fn new(interval_bytes: u64, retired: Option<Self>) -> Self {
+        let [batch_count, uetr_count] =
+            [MIN_BATCH_BYTES, MIN_TRANSFER_BYTES].map(|bytes| (interval_bytes / bytes) as usize);
+        let Some(mut tables) = retired else {
+            return Self { batches: Memtable::new(batch_count), uetrs: Memtable::new(uetr_count) };
+        };
+        tables.batches.clear(batch_count);
+        tables.uetrs.clear(uetr_count);
+        tables
     }
+}
 
-    /// Returns the records of `kind` in the format of a run, in no order.
-    fn encode_records(&self, kind: Kind) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        match kind {
-            Kind::Batch => self.batches.iter().for_each(|(key, record)| {
-                bytes.extend(key.to_le_bytes());
-                bytes.extend(record.end_day.to_le_bytes());
-                bytes.extend(record.content_key.0);
-                bytes.extend(record.position.to_le_bytes());
-            }),
-            Kind::Uetr => self.uetrs.iter().for_each(|(key, end_day)| {
-                bytes.extend(key);
-                bytes.extend(end_day.to_le_bytes());
-            }),
-        }
-        bytes
-    }
+/// Returns a record that is zero after its end day.
+#[inline]
+fn encode_record<const N: usize>(key: Key, end_day: u32) -> [u8; N] {
+    let mut bytes = [0; N];
+    bytes[..16].copy_from_slice(&key.to_le_bytes());
+    bytes[16..20].copy_from_slice(&end_day.to_le_bytes());
+    bytes
+}
+
+fn encode_batch_record(key: Key, record: &BatchRecord) -> [u8; BATCH_RECORD_BYTES] {
+    let mut bytes = encode_record(key, record.end_day);
+    bytes[20..36].copy_from_slice(&record.content_key.0);
+    bytes[36..].copy_from_slice(&record.position.to_le_bytes());
+    bytes
 }
 
 fn decode_batch_record(record: &[u8]) -> BatchRecord {
@@ -142,8 +147,16 @@ fn decode_batch_record(record: &[u8]) -> BatchRecord {
 /// pointers, and frees what it replaced afterwards.
 #[derive(Default)]
 struct View {
-    frozen: VecDeque<Arc<Memtable>>,
+    frozen: VecDeque<Arc<Memtables>>,
     runs: Vec<IndexedRun>,
+    /// The tables that were flushed last. Their memory is reused.
+    retired: Option<Arc<Memtables>>,
+}
+
+impl View {
+    fn list_runs(&self, kind: Kind) -> impl Iterator<Item = &IndexedRun> {
+        self.runs.iter().filter(move |run| run.run.info.kind == kind)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -157,66 +170,75 @@ impl SharedView {
 
 /// The records of one checkpoint interval, on their way to [`TableWriter::flush`].
 pub struct Frozen {
-    records: Arc<Memtable>,
+    records: Arc<Memtables>,
     window: Window,
 }
 
 pub struct Table {
-    hasher: KeyHasher,
+    hasher: TableKeyHasher,
     window: Window,
-    memtable: Memtable,
-    /// The most UETRs that a checkpoint interval holds, up to those of the default one.
-    interval_uetr_count: usize,
+    memtables: Memtables,
+    /// The checkpoint interval, up to the default one.
+    interval_bytes: u64,
     view: SharedView,
 }
 
 impl Table {
     pub fn open(state: &TableState, runs: &[Arc<Run>], options: &StoreOptions) -> Result<Self> {
         let runs = load_filters(runs, &[], options.filter_memory_bytes)?;
-        let view = SharedView(Arc::new(Mutex::new(View { frozen: VecDeque::new(), runs })));
-        let (hasher, window) = (KeyHasher::new(&state.secret), state.window.clone());
+        let view = SharedView(Arc::new(Mutex::new(View { runs, ..View::default() })));
+        let (hasher, window) = (TableKeyHasher::new(&state.secret), state.window.clone());
         let interval_bytes =
             options.checkpoint_interval_bytes.min(StoreOptions::default().checkpoint_interval_bytes);
-        let interval_uetr_count = (interval_bytes / MIN_TRANSFER_BYTES) as usize;
-        Ok(Self {
-            hasher,
-            window,
-            memtable: Memtable::new(0, interval_uetr_count),
-            interval_uetr_count,
-            view,
-        })
+        Ok(Self { hasher, window, memtables: Memtables::new(interval_bytes, None), interval_bytes, view })
+    }
+
+    pub fn get_hasher(&self) -> TableKeyHasher {
+        self.hasher
     }
 
     pub fn get_day(&self) -> u32 {
         self.window.day
     }
 
-    /// Applies the updates of the newest entry, and records its settled UETRs.
-    pub fn apply(&mut self, position: u64, entry: &Entry, updates: &IndexUpdates) {
-        self.window.record_entry(position, entry.time_ms, get_day(entry.time_ms));
-        self.insert_records(entry, updates);
+    /// Applies the updates of the newest entries, and records their settled UETRs.
+    pub fn apply(&mut self, first_position: u64, entries: &[ExecutedEntry]) {
+        for (position, executed) in std::iter::zip(first_position.., entries) {
+            self.window.record_entry(position, executed.entry.time_ms, get_day(executed.entry.time_ms));
+        }
+        self.insert_records(entries.iter().map(|executed| (&executed.entry, &executed.index_updates)));
     }
 
-    fn insert_records(&mut self, entry: &Entry, updates: &IndexUpdates) {
-        for (key, record) in updates.iter().flatten() {
-            self.memtable.batches.insert(self.hasher.derive_batch_key(key), *record);
+    fn insert_records<'a>(&mut self, entries: impl ExactSizeIterator<Item = (&'a Entry, &'a IndexUpdates)>) {
+        let (mut batches, mut uetrs) =
+            (Vec::with_capacity(entries.len()), Vec::with_capacity(10 * entries.len()));
+        for (entry, updates) in entries {
+            let EntryBody::Batch { batch, result } = &entry.body else { continue };
+            let (keys, end_day) = (batch.get_table_keys(&self.hasher), compute_uetr_end_day(entry.time_ms));
+            for (key, record) in updates.iter().flatten() {
+                let key =
+                    if *key == batch.get_id_key() { keys[0] } else { self.hasher.derive_batch_key(key) };
+                batches.push(encode_batch_record(key, record));
+            }
+            let BatchResult::Executed(outcomes) = result else { continue };
+            // If every transfer has a UETR, the transfers need not be loaded.
+            let is_dense = keys.len() > batch.transfers.len();
+            let outcomes = std::iter::zip(outcomes, &batch.transfers)
+                .filter(|(_, transfer)| is_dense || transfer.uetr.is_some());
+            let settled = outcomes.zip(&keys[1..]).filter(|((outcome, _), _)| **outcome == Outcome::Settled);
+            uetrs.extend(settled.map(|(_, key)| encode_record(*key, end_day)));
         }
-        let end_day = compute_uetr_end_day(entry.time_ms);
-        // With no hashing between them, the cache misses of the insertions overlap.
-        let keys: Vec<_> = list_settled_uetrs(entry)
-            .map(|(debtor, uetr)| self.hasher.derive_uetr_key(debtor, uetr))
-            .collect();
-        for key in keys {
-            self.memtable.uetrs.insert(key.to_le_bytes(), end_day);
-        }
+        self.memtables.batches.insert_all(&batches);
+        self.memtables.uetrs.insert_all(&uetrs);
     }
 
     /// Returns only a live record, so that the result does not depend on the progress of merges.
     pub fn find(&self, key: &BatchKey) -> Result<Option<BatchRecord>> {
         let (key, view) = (self.hasher.derive_batch_key(key), self.view.lock());
-        let mut newest = self.list_memtables(&view).find_map(|memtable| memtable.batches.get(&key)).copied();
+        let newest = self.list_memtables(&view).find_map(|tables| tables.batches.find(key));
+        let mut newest = newest.map(|record| decode_batch_record(record));
         if newest.is_none() {
-            let runs: Vec<_> = view.runs.iter().filter(|run| run.run.info.kind == Kind::Batch).collect();
+            let runs = Vec::from_iter(view.list_runs(Kind::Batch));
             visit_records(&runs, &[key], |_, record| newest = Some(decode_batch_record(record)))?;
         }
         Ok(newest.filter(|record| self.window.day < record.end_day))
@@ -225,27 +247,51 @@ impl Table {
     pub fn find_uetrs(&self, debtor: BankId, uetrs: &[Uetr], time_ms: u64) -> Result<Vec<bool>> {
         let keys: Vec<_> = uetrs.iter().map(|uetr| self.hasher.derive_uetr_key(debtor, *uetr)).collect();
         let (day, view, mut answers) = (get_day(time_ms), self.view.lock(), vec![false; keys.len()]);
-        for memtable in self.list_memtables(&view) {
-            for (key, is_live) in std::iter::zip(&keys, &mut answers) {
-                *is_live |= memtable.uetrs.get(&key.to_le_bytes()).is_some_and(|end_day| day < *end_day);
-            }
-        }
-        let runs =
-            view.runs.iter().filter(|run| run.run.info.kind == Kind::Uetr && day < run.run.info.end_day);
-        visit_records(&Vec::from_iter(runs), &keys, |index, record| {
-            answers[index] |= day < get_end_day(record)
-        })?;
+        let mut visit = |index: usize, record: &[u8]| answers[index] |= day < get_end_day(record);
+        self.list_memtables(&view).for_each(|tables| tables.uetrs.visit_records(&keys, &mut visit));
+        let runs = view.list_runs(Kind::Uetr).filter(|run| day < run.run.info.end_day);
+        visit_records(&Vec::from_iter(runs), &keys, visit)?;
         Ok(answers)
     }
 
+    /// As [`meridel_replica::Store::screen_batches`].
+    pub fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool> {
+        let mut id_keys = Vec::with_capacity(batches.len());
+        let (mut uetr_keys, mut uetr_ends) =
+            (Vec::with_capacity(10 * batches.len()), Vec::with_capacity(batches.len()));
+        for keys in batches.iter().map(|batch| batch.get_table_keys(&self.hasher)) {
+            id_keys.push(keys[0]);
+            uetr_keys.extend_from_slice(&keys[1..]);
+            uetr_ends.push(uetr_keys.len());
+        }
+        let (view, mut are_absent) = (self.view.lock(), vec![true; batches.len()]);
+        for (kind, keys) in [(Kind::Batch, id_keys), (Kind::Uetr, uetr_keys)] {
+            let mut mark_key = |index: usize| match kind {
+                Kind::Batch => are_absent[index] = false,
+                Kind::Uetr => are_absent[uetr_ends.partition_point(|end| *end <= index)] = false,
+            };
+            for tables in self.list_memtables(&view) {
+                match kind {
+                    Kind::Batch => tables.batches.visit_records(&keys, |index, _| mark_key(index)),
+                    Kind::Uetr => tables.uetrs.visit_records(&keys, |index, _| mark_key(index)),
+                }
+            }
+            for run in view.list_runs(kind) {
+                apply_filter(run, &keys, &mut mark_key);
+            }
+        }
+        are_absent
+    }
+
     /// Returns the newest first.
-    fn list_memtables<'a>(&'a self, view: &'a View) -> impl Iterator<Item = &'a Memtable> {
-        std::iter::once(&self.memtable).chain(view.frozen.iter().rev().map(Arc::as_ref))
+    fn list_memtables<'a>(&'a self, view: &'a View) -> impl Iterator<Item = &'a Memtables> {
+        std::iter::once(&self.memtables).chain(view.frozen.iter().rev().map(Arc::as_ref))
     }
 
     pub fn freeze(&mut self) -> Frozen {
-        let next = Memtable::new(self.memtable.batches.len() * 3 / 2, self.interval_uetr_count);
-        let records = Arc::new(mem::replace(&mut self.memtable, next));
+        let retired = self.view.lock().retired.take().and_then(Arc::into_inner);
+        let records =
+            Arc::new(mem::replace(&mut self.memtables, Memtables::new(self.interval_bytes, retired)));
         self.view.lock().frozen.push_back(records.clone());
         Frozen { records, window: self.window.clone() }
     }
@@ -271,8 +317,10 @@ impl Table {
                 }
                 _ => None,
             };
-            self.insert_records(&entry, &derive_index_updates(&entry, position, previous));
-            if self.memtable.batches.len() + self.memtable.uetrs.len() >= REBUILD_RECORD_COUNT {
+            self.insert_records([(&entry, &derive_index_updates(&entry, position, previous))].into_iter());
+            if self.memtables.batches.count_records() + self.memtables.uetrs.count_records()
+                >= REBUILD_RECORD_COUNT
+            {
                 flush(self.freeze())?;
             }
             Ok(())

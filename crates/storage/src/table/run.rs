@@ -8,8 +8,8 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
+    Key,
     filter::{Address, BUCKET_BYTES, Bucket, Filter, Fingerprint, RECORDS_PER_BUCKET, get_fingerprint},
-    keys::Key,
 };
 use crate::{
     checksum::{CHECKSUM_BYTES, get_array, seal_block, verify_block},
@@ -42,10 +42,12 @@ impl Kind {
     }
 }
 
+#[inline]
 pub fn get_key(record: &[u8]) -> Key {
     Key::from_le_bytes(get_array(record, 0))
 }
 
+#[inline]
 pub fn get_end_day(record: &[u8]) -> u32 {
     u32::from_le_bytes(get_array(record, 16))
 }

@@ -2,10 +2,10 @@
 
 use std::sync::{Arc, atomic::AtomicBool};
 
-use meridel_types::{BankId, Uetr};
+use meridel_types::{BankId, TableKeyHasher, Uetr};
 
 use super::{
-    keys::{Key, KeyHasher},
+    Key,
     lookup::{IndexedRun, apply_filters, load_filters, visit_records},
     merge::merge_runs,
     run::{Kind, Run, RunBuilder, get_end_day},
@@ -14,7 +14,7 @@ use crate::file_system::Directory;
 
 /// The UETRs differ only in their highest bits, so they would collide under a multiplicative hash.
 fn derive_keys(numbers: std::ops::Range<u128>) -> Vec<Key> {
-    let (hasher, debtor) = (KeyHasher::new(&[7; 16]), BankId::from_devnet_index(0));
+    let (hasher, debtor) = (TableKeyHasher::new(&[7; 16]), BankId::from_devnet_index(0));
     numbers.map(|number| hasher.derive_uetr_key(debtor, Uetr((number << 100).to_le_bytes()))).collect()
 }
 

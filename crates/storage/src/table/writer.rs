@@ -9,10 +9,11 @@ use std::{
 };
 
 use super::{
-    Frozen, SharedView, TABLE_DIRECTORY, Table, TableState,
+    Frozen, SharedView, TABLE_DIRECTORY, Table, TableState, View,
     lookup::{IndexedRun, load_filters},
+    memtable::Memtable,
     merge::{merge_runs, select_merge_start},
-    run::{Kind, RUN_PREFIX, Run, RunBuilder, RunInfo, get_key},
+    run::{Kind, RUN_PREFIX, Run, RunBuilder, RunInfo},
 };
 use crate::{
     StoreOptions,
@@ -38,13 +39,6 @@ pub struct TableWriter {
     obsolete_runs: Vec<Arc<Run>>,
     merges: Vec<Merge>,
     is_stopping: Arc<AtomicBool>,
-}
-
-fn build_run<const N: usize>(records: &mut [u8], mut builder: RunBuilder) -> Result<Run> {
-    let records = records.as_chunks_mut::<N>().0;
-    records.sort_unstable_by_key(|record| get_key(record));
-    records.iter().try_for_each(|record| builder.push(record))?;
-    builder.finish()
 }
 
 impl TableWriter {
@@ -80,6 +74,15 @@ impl TableWriter {
         RunBuilder::new(&self.directory, id, kind, capacity)
     }
 
+    fn write_run<const N: usize>(&mut self, kind: Kind, memtable: &Memtable<N>) -> Result<()> {
+        if memtable.count_records() > 0 {
+            let mut builder = self.create_builder(kind, memtable.count_records() as u64)?;
+            memtable.sort_records().iter().try_for_each(|record| builder.push(record))?;
+            self.runs.push(Arc::new(builder.finish()?));
+        }
+        Ok(())
+    }
+
     fn is_merging(&self, run: &Run) -> bool {
         self.merges.iter().any(|merge| merge.input_ids.contains(&run.info.id))
     }
@@ -88,16 +91,8 @@ impl TableWriter {
     pub fn flush(&mut self, frozen: &Frozen) -> Result<TableState> {
         self.state.window.clone_from(&frozen.window);
         self.adopt_merges()?;
-        for kind in Kind::ALL {
-            let mut records = frozen.records.encode_records(kind);
-            if !records.is_empty() {
-                let builder = self.create_builder(kind, (records.len() / kind.get_record_bytes()) as u64)?;
-                self.runs.push(Arc::new(match kind {
-                    Kind::Batch => build_run::<{ Kind::Batch.get_record_bytes() }>(&mut records, builder)?,
-                    Kind::Uetr => build_run::<{ Kind::Uetr.get_record_bytes() }>(&mut records, builder)?,
-                }));
-            }
-        }
+        self.write_run(Kind::Batch, &frozen.records.batches)?;
+        self.write_run(Kind::Uetr, &frozen.records.uetrs)?;
         let is_needed = |run: &Arc<Run>| frozen.window.day < run.info.end_day || self.is_merging(run);
         let (needed, dead): (Vec<_>, Vec<_>) = self.runs.iter().cloned().partition(is_needed);
         self.runs = needed;
@@ -116,11 +111,11 @@ impl TableWriter {
                 "the duplicate table outgrows filter_memory_bytes, so lookups now read the disk; raise it"
             );
         }
-        {
-            let mut view = self.view.lock();
-            mem::swap(&mut view.runs, &mut runs);
-            view.frozen.pop_front();
-        }
+        let _replaced = {
+            let View { frozen, runs: indexed_runs, retired } = &mut *self.view.lock();
+            mem::swap(indexed_runs, &mut runs);
+            mem::replace(retired, frozen.pop_front())
+        };
         Ok(self.state.clone())
     }
 

@@ -55,6 +55,18 @@ pub fn compare_uetrs(store: &DiskStore, entries: &[ExecutedEntry]) -> Result<(),
             store.find_settled_uetrs(debtor, &uetrs, time_ms)? == expected,
             "the UETRs of {debtor} differ at {time_ms}"
         );
+        let build_batch = |uetr: &Uetr| {
+            let mut batch = CONSORTIUM.build_batch(debtor_index, "unused", &[(1, 1); 3]);
+            (batch.transfers[0].uetr, batch.transfers[2].uetr) = (Some(build_uetr(UETR_COUNT)), Some(*uetr));
+            SignedBatch::new(batch, Signature([0; 64]))
+        };
+        let batches = Vec::from_iter(uetrs.iter().step_by(7).map(build_batch));
+        let are_absent = store.screen_batches(&Vec::from_iter(&batches));
+        let mut answers = std::iter::zip(are_absent, expected.iter().step_by(7));
+        assert!(
+            !answers.any(|(is_absent, is_live)| is_absent && *is_live),
+            "a settled UETR passes the screening"
+        );
     }
     Ok(())
 }
@@ -395,6 +407,11 @@ impl Harness {
         for key in id_keys.chain(table.keys().copied()) {
             let expected = table.get(&key).copied().filter(|record| record.is_live(time_ms));
             assert_eq!(store.find_batch_record(&key)?, expected);
+        }
+        let batches = Vec::from_iter(entries.iter().filter_map(|executed| executed.entry.as_batch()));
+        for (batch, is_absent) in std::iter::zip(&batches, store.screen_batches(&batches)) {
+            let is_live = table.get(&batch.get_id_key()).is_some_and(|record| record.is_live(time_ms));
+            assert!(!(is_absent && is_live), "a reserved batch id passes the screening");
         }
         compare_uetrs(store, entries)?;
         assert!(store.read_entries(size, size + 1, 1).is_err());
