@@ -7,6 +7,8 @@ use crate::{
     },
 };
 
+const WINDOW_BYTES: u64 = 256 << 10;
+
 #[test]
 fn senders_take_turns_by_role() {
     // The roles of the senders, and the expected turns of each among the first 24.
@@ -45,9 +47,9 @@ fn a_grant_is_the_share_of_an_active_sender_without_its_queue() {
         for (index, count) in counts.into_iter().enumerate() {
             (0..count).for_each(|_| carrier.push_batch(get_bank(index), Voter, batch.clone(), 0));
         }
-        carrier.forget_idle_senders(now_us);
+        carrier.drop_expired_records(now_us);
         assert_eq!(
-            carrier.compute_grant_bytes(get_bank(0), SizeClass::Small, 10_000),
+            carrier.compute_grant_bytes(get_bank(0), SizeClass::Small, 10_000, now_us),
             expected,
             "{counts:?}"
         );
@@ -56,10 +58,11 @@ fn a_grant_is_the_share_of_an_active_sender_without_its_queue() {
 
 /// Queues large batches of `senders` until the carrier has no capacity for them.
 fn fill_carrier(senders: std::ops::Range<usize>, role: SenderRole) -> Carrier {
-    let (mut carrier, batch) = (Carrier::default(), build_batch(0, "a", LARGE_TRANSFER_COUNT));
+    let (mut carrier, mut batch_ids) = (Carrier::default(), 0..);
     for sender in senders.map(get_bank) {
-        while carrier.has_capacity(sender, role, SizeClass::Large, 31) {
-            carrier.push_batch(sender, role, batch.clone(), 0);
+        while carrier.has_capacity(sender, role, SizeClass::Large, WINDOW_BYTES, 0) {
+            let batch = build_batch(0, &batch_ids.next().unwrap().to_string(), 10 * LARGE_TRANSFER_COUNT);
+            carrier.push_batch(sender, role, batch, 0);
             assert!(carrier.get_byte_count() < 64 << 20, "the queue has no limit");
         }
     }
@@ -67,12 +70,38 @@ fn fill_carrier(senders: std::ops::Range<usize>, role: SenderRole) -> Carrier {
 }
 
 #[test]
+fn skipped_batches_cost_their_sender_its_grant_unless_they_commit_after_all() {
+    // Whether the batches wait for a predecessor, whether they commit, and whether the sender keeps its grant.
+    for (is_parked, is_committed, expected) in
+        [(false, false, false), (true, false, false), (true, true, true)]
+    {
+        let mut carrier = Carrier::default();
+        for batch in (0..40).map(|index| build_batch(0, &index.to_string(), 200)) {
+            carrier.push_batch(get_bank(0), Voter, batch.clone(), 0);
+            carrier.pop_batch(SizeClass::Small).unwrap();
+            carrier.record_skip(batch.get_content_hash(), is_parked, 0);
+            if is_committed {
+                carrier.record_commit(batch.get_content_hash());
+            }
+        }
+        carrier.drop_expired_records(2_000_000);
+        let has_grant = |index| {
+            carrier.compute_grant_bytes(get_bank(index), SizeClass::Small, WINDOW_BYTES, 2_000_000) > 0
+        };
+        assert_eq!([0, 1].map(has_grant), [expected, true], "{is_parked} {is_committed}");
+    }
+}
+
+#[test]
 fn full_senders_leave_capacity_for_every_other() {
     for (flooding_role, role) in [(Voter, Voter), (Observer, Voter), (Voter, Observer), (Observer, Observer)]
     {
         let carrier = fill_carrier(1..11, flooding_role);
-        assert!(carrier.has_capacity(get_bank(0), role, SizeClass::Large, 31), "{flooding_role:?} {role:?}");
-        assert!(carrier.has_capacity(get_bank(1), flooding_role, SizeClass::Small, 31));
+        assert!(
+            carrier.has_capacity(get_bank(0), role, SizeClass::Large, WINDOW_BYTES, 0),
+            "{flooding_role:?} {role:?}"
+        );
+        assert!(carrier.has_capacity(get_bank(1), flooding_role, SizeClass::Small, WINDOW_BYTES, 0));
         assert_eq!(SizeClass::ALL.map(|class| carrier.has_batches(class)), [false, true]);
     }
 }

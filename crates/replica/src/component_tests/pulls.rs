@@ -65,7 +65,7 @@ fn build_lacking_pulls(voters: &[usize]) -> Pulls {
 /// Returns each source, with the number of ranges that it is asked for. Only voter 3 is near.
 fn take_requests(pulls: &mut Pulls, timing: Timing) -> Vec<(BankId, usize)> {
     let (requests, _) =
-        pulls.take_requests(&build_lanes(), get_bank(LEADER), |bank| bank == get_bank(3), &timing);
+        pulls.take_requests(&build_lanes(), (1, get_bank(LEADER)), |bank| bank == get_bank(3), &timing);
     requests.into_iter().map(|(source, request)| (source, request.ranges.len())).collect()
 }
 

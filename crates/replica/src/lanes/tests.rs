@@ -31,6 +31,11 @@ fn build_data(batches: &[SignedBatch]) -> LaneData {
     LaneData { epoch: 0, class, start: 1, prefix_hash: Some(Hash::ZERO), bytes }
 }
 
+/// Returns the new bytes, and the wasted ones.
+fn receive_data(lanes: &mut Lanes, data: &LaneData) -> (usize, u64) {
+    lanes.receive_data(OWNER, data, 0)
+}
+
 /// Returns the number of rejections.
 fn run_jobs(lanes: &mut Lanes) -> usize {
     let mut rejection_count = 0;
@@ -44,7 +49,7 @@ fn run_jobs(lanes: &mut Lanes) -> usize {
 
 fn build_receiver(own_index: usize, batches: &[SignedBatch]) -> Lanes {
     let mut lanes = build_lanes(own_index);
-    lanes.receive_data(OWNER, &build_data(batches));
+    receive_data(&mut lanes, &build_data(batches));
     assert_eq!(run_jobs(&mut lanes), 0);
     lanes
 }
@@ -94,7 +99,7 @@ fn a_receiver_keeps_only_what_continues_the_lane() {
         for part in parts {
             let (start, prefix_hash) = (1 + part.start as u64, whole.prefix_hash.filter(|_| part.start == 0));
             let data = LaneData { start, prefix_hash, bytes: whole.bytes[part].to_vec(), ..whole };
-            assert_eq!((lanes.receive_data(OWNER, &data).1, run_jobs(&mut lanes)), (0, 0));
+            assert_eq!((receive_data(&mut lanes, &data).1, run_jobs(&mut lanes)), (0, 0));
         }
         assert_eq!(join_held_ids(&lanes), expected);
     }
@@ -105,7 +110,7 @@ fn extreme_positions_change_nothing() {
     for start in [1 << 62, u64::MAX] {
         let mut lanes = build_receiver(LEADER, &build_batches("a", 1));
         assert_eq!(
-            lanes.receive_data(OWNER, &LaneData { start, ..build_data(&build_batches("b", 1)) }),
+            receive_data(&mut lanes, &LaneData { start, ..build_data(&build_batches("b", 1)) }),
             (0, 0)
         );
         for owner in [0, u8::MAX] {
@@ -136,7 +141,7 @@ fn verification_stops_at_the_first_invalid_batch() {
     ] {
         let (mut lanes, mut data) = (build_lanes(LEADER), build_data(std::slice::from_ref(&first)));
         data.bytes.extend(middle.into_iter().chain(encode(&last)));
-        lanes.receive_data(OWNER, &data);
+        receive_data(&mut lanes, &data);
         let rejection_count = run_jobs(&mut lanes);
         assert_eq!((&*join_held_ids(&lanes), rejection_count), expected);
     }
@@ -145,16 +150,16 @@ fn verification_stops_at_the_first_invalid_batch() {
 #[test]
 fn the_result_of_a_job_counts_only_for_the_lane_that_it_was_taken_from() {
     let restart_lane: fn(&mut Lanes) =
-        |lanes| _ = lanes.receive_data(OWNER, &LaneData { start: 9, ..build_data(&build_batches("b", 1)) });
+        |lanes| _ = receive_data(lanes, &LaneData { start: 9, ..build_data(&build_batches("b", 1)) });
     let enter_next_epoch: fn(&mut Lanes) = |lanes| {
         *lanes = Lanes::new(1, QUORUMS, Some(LEADER), SALT);
-        lanes.receive_data(OWNER, &build_data(&build_batches("b", 1)));
+        receive_data(lanes, &build_data(&build_batches("b", 1)));
     };
     for (change_lane, expected) in
         [((|_| {}) as fn(&mut Lanes), "a"), (restart_lane, ""), (enter_next_epoch, "")]
     {
         let mut lanes = build_lanes(LEADER);
-        lanes.receive_data(OWNER, &build_data(&build_batches("a", 1)));
+        receive_data(&mut lanes, &build_data(&build_batches("a", 1)));
         let job = lanes.take_jobs(&build_ledger()).remove(0);
         change_lane(&mut lanes);
         assert_eq!(lanes.finish_job(job.run(), 0), []);
@@ -170,26 +175,24 @@ fn a_restart_counts_as_waste_only_for_bytes_that_no_block_has_used() {
         let content = lanes.find_range(&build_range(&lanes, 0..used_count), &SALT).unwrap();
         lanes.record_assembly(&[content], &[], &SALT, 0);
         let restart = LaneData { start: 9, ..build_data(&build_batches("d", 1)) };
-        assert_eq!(lanes.receive_data(OWNER, &restart), (size as usize, expected_count * size));
+        assert_eq!(receive_data(&mut lanes, &restart), (size as usize, expected_count * size));
     }
 }
 
 #[test]
-fn a_lane_that_ignores_its_credit_is_a_bounded_window() {
+fn a_lane_that_ignores_its_credit_is_held_only_up_to_a_limit() {
     let (mut lanes, mut data) = (build_lanes(LEADER), build_data(&build_batches("a", 10_000)));
     let max_bytes = 2 * QUORUMS.compute_max_unresolved_bytes(SizeClass::Large);
-    let (mut sent_bytes, mut dropped_bytes) = (0, 0);
+    let (mut sent_bytes, mut taken_bytes) = (0, 0);
     while sent_bytes < max_bytes + (1 << 20) {
-        dropped_bytes += lanes.receive_data(OWNER, &data).1;
+        taken_bytes += receive_data(&mut lanes, &data).0 as u64;
         run_jobs(&mut lanes);
         sent_bytes += data.bytes.len() as u64;
         (data.start, data.prefix_hash) = (1 + sent_bytes, None);
     }
     let held_bytes = lanes.count_unresolved_bytes(LaneId::new(OWNER, SizeClass::Large));
-    assert!(
-        held_bytes <= max_bytes && held_bytes + dropped_bytes == sent_bytes,
-        "{held_bytes} {dropped_bytes}"
-    );
+    assert!((max_bytes / 2..=max_bytes).contains(&held_bytes), "{held_bytes}");
+    assert_eq!(taken_bytes, held_bytes);
 }
 
 #[test]
@@ -264,7 +267,7 @@ fn the_send_window_follows_a_quorum_unless_a_cut_names_the_data() {
     ] {
         let mut owner = build_owner(&build_batches("a", 10_000));
         let (start, window_bytes) =
-            (get_lane(&owner, SizeClass::Large).get_start(), owner.get_window_bytes());
+            (get_lane(&owner, SizeClass::Large).get_start(), owner.get_window_bytes(SizeClass::Large));
         assert_eq!([1, 2, 3].map(|voter| count_sent_bytes(&mut owner, voter, 0)), [window_bytes; 3]);
         voters
             .iter()
@@ -348,14 +351,19 @@ fn acknowledgments_repeat_only_for_a_new_leader_or_after_an_interval() {
     }
 }
 
-/// Returns a leader that holds `ids`, and has the acknowledgments of voters 2 and 3, which hold `acknowledged`.
+/// Voters 2 and 3 hold `acknowledged`.
+fn record_acknowledgments(cutter: &mut Cutter, transfer_count: usize, acknowledged: [&str; 2], now_us: u64) {
+    for (voter, ids) in std::iter::zip(2.., acknowledged).filter(|(_, ids)| !ids.is_empty()) {
+        let mut holder = build_receiver(voter, &build_batches(ids, transfer_count));
+        cutter.record_acknowledgments(voter, &holder.take_acknowledgments(LEADER, 0).unwrap(), now_us);
+    }
+}
+
+/// Returns a leader that holds `ids`.
 fn build_leader(ids: &str, transfer_count: usize, acknowledged: [&str; 2]) -> (Lanes, Cutter) {
     let lanes = build_receiver(LEADER, &build_batches(ids, transfer_count));
     let mut cutter = Cutter::new(&lanes);
-    for (voter, ids) in std::iter::zip(2.., acknowledged).filter(|(_, ids)| !ids.is_empty()) {
-        let mut holder = build_receiver(voter, &build_batches(ids, transfer_count));
-        cutter.record_acknowledgments(voter, &holder.take_acknowledgments(LEADER, 0).unwrap());
-    }
+    record_acknowledgments(&mut cutter, transfer_count, acknowledged, 0);
     (lanes, cutter)
 }
 
@@ -370,6 +378,7 @@ fn a_cut_names_what_a_quorum_holds_and_a_little_more_of_a_prompt_small_lane() {
         (150, ["abc", "xbc"], 100_000, ""),
         (LARGE_TRANSFER_COUNT, ["a", ""], 0, ""),
         (LARGE_TRANSFER_COUNT, ["a", "ab"], 0, "a"),
+        (LARGE_TRANSFER_COUNT, ["a", "ab"], RETENTION_US, ""),
     ] {
         let (lanes, mut cutter) = build_leader("abcde", transfer_count, acknowledged);
         let contents = cutter.select_ranges(&lanes, [].iter(), &SALT, &LIMITS, &build_timing(now_us));
@@ -403,8 +412,9 @@ fn a_cut_exceeds_the_credit_and_the_block_size_by_at_most_one_batch() {
 #[test]
 fn a_large_batch_passes_the_least_credit_and_the_next_waits_until_that_has_paid_for_it() {
     let limits = CutLimits { credit_bytes: MIN_CREDIT_BYTES, ..LIMITS };
-    let (mut lanes, mut cutter) = build_leader("ab", 10_000, ["ab"; 2]);
+    let (mut lanes, mut cutter) = build_leader("ab", 10_000, [""; 2]);
     for (now_us, expected) in [(0, "a"), (100_000, ""), (1_000_000, "b")] {
+        record_acknowledgments(&mut cutter, 10_000, ["ab"; 2], now_us);
         let contents = cutter.select_ranges(&lanes, [].iter(), &SALT, &limits, &build_timing(now_us));
         assert_eq!(join_cut_ids(&contents), expected);
         contents.iter().for_each(|content| lanes.record_ordered(&[content.range]));

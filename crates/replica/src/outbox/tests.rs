@@ -95,9 +95,17 @@ fn lanes_rank_as_own_near_far_and_saturated() {
 }
 
 #[test]
-fn a_chain_leaves_in_order_once_its_first_batch_is_here() {
-    let batches = [build_successor("c", "b"), build_successor("b", "a"), build_batch(0, "a", 1)];
-    assert_eq!(place_batches(&mut build_outbox(&batches), 1, u64::MAX, 0), "abc");
+fn a_successor_waits_only_behind_a_predecessor_that_waits_here() {
+    let (first, last) = (build_batch(0, "a", 1), build_successor("c", "b"));
+    let middle = build_successor("b", "a");
+    // Its predecessor may be in another lane.
+    let mut outbox = build_outbox(std::slice::from_ref(&middle));
+    assert_eq!(place_batches(&mut outbox, 1, u64::MAX, 0), "b");
+    outbox.block_entry(EntryId::from_batch(&middle), 0);
+    for (batch, expected) in [(last, ""), (first, "abc")] {
+        outbox.insert_batch(EntryId::from_batch(&batch), batch, true, 1);
+        assert_eq!(place_batches(&mut outbox, 1, u64::MAX, 1), expected);
+    }
 }
 
 #[test]

@@ -3,17 +3,20 @@
 use std::sync::Arc;
 
 use meridel_replica::{Message, PullResponse, SizeClass};
-use meridel_sim::{Cluster, MILLISECOND_US, MessageKind, NodeIndex, RuleAction, SECOND_US, Violation};
-use meridel_types::MAX_TRANSFER_COUNT;
+use meridel_sim::{
+    Cluster, MILLISECOND_US, MessageKind, NodeIndex, RuleAction, SECOND_US, Violation, get_secrets,
+};
+use meridel_types::{Batch, MAX_TRANSFER_COUNT, SignatureScheme};
 
 use crate::{fault_cases::Editor, forgery::*, support::*};
 
 const LEADER: NodeIndex = 2;
 const VICTIM: NodeIndex = 0;
 
-fn assert_nobody_is_blamed(cluster: &Cluster) {
+/// `muted_count` is the number of provably false responses.
+fn assert_no_correct_node_is_blamed(cluster: &Cluster, muted_count: u64) {
     let counts = ["peers_muted", "invalid_blocks", "throttled_peers"].map(|name| cluster.sum_counter(name));
-    assert_eq!((counts, cluster.get_leader()), ([0; 3], LEADER));
+    assert_eq!((counts, cluster.get_leader()), ([muted_count, 0, 0], LEADER));
 }
 
 fn withhold_lanes(cluster: &mut Cluster, owners: &'static [NodeIndex], recipients: &'static [NodeIndex]) {
@@ -40,7 +43,7 @@ fn two_versions_of_a_lane_cost_no_view() -> TestResult {
     cluster.wait_for_receipts(&[operation], 100 * MILLISECOND_US)?;
     assert_eq!(cluster.list_batch_ids(), ["version-a", "batch"]);
     assert!(cluster.get_counter(VICTIM, "range_pulls") > 0);
-    assert_nobody_is_blamed(&cluster);
+    assert_no_correct_node_is_blamed(&cluster, 0);
     Ok(())
 }
 
@@ -63,7 +66,7 @@ fn a_lane_that_only_the_leader_gets_is_proposed_rarely() -> TestResult {
     cluster.wait_for_receipts(&operations, 100 * MILLISECOND_US)?;
     let pull_count = cluster.get_counter(VICTIM, "range_pulls");
     assert!((1..10).contains(&pull_count), "{pull_count} pulls");
-    assert_nobody_is_blamed(&cluster);
+    assert_no_correct_node_is_blamed(&cluster, 0);
     Ok(())
 }
 
@@ -88,7 +91,16 @@ fn sources_that_ignore_or_falsify_pulls_only_delay_a_block() -> TestResult {
             Arc::make_mut(response).ranges.iter_mut().for_each(|(_, batches)| batches.clear());
         }
     };
-    for edit in [ignore_pull, omit_batches] {
+    // These have the length of the range and a valid signature, so only the payload hash reveals them.
+    let replace_batches: fn(&mut Message) = |message| {
+        if let Message::PullResponse(response) = message {
+            let secrets = get_secrets(3, 0, SignatureScheme::Ed25519);
+            for batch in Arc::make_mut(response).ranges.iter_mut().flat_map(|(_, batches)| batches) {
+                *batch = Batch { atomic: true, ..Batch::clone(batch) }.sign(&secrets.payment_key);
+            }
+        }
+    };
+    for (edit, is_provable) in [(ignore_pull, false), (omit_batches, true), (replace_batches, false)] {
         let mut cluster = start_with_sources(&[5, 6], edit)?;
         let request_count = cluster.count_messages(|envelope| {
             envelope.recipient >= 5 && matches!(envelope.message, Message::PullRequest(_))
@@ -100,7 +112,7 @@ fn sources_that_ignore_or_falsify_pulls_only_delay_a_block() -> TestResult {
         }
         // A source that has failed is asked last.
         assert!((1..=2).contains(&request_count.get()), "{} requests to the liars", request_count.get());
-        assert_nobody_is_blamed(&cluster);
+        assert_no_correct_node_is_blamed(&cluster, if is_provable { request_count.get() as u64 } else { 0 });
     }
     Ok(())
 }

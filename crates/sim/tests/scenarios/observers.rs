@@ -1,7 +1,9 @@
 //! Members without a vote, which own no lane.
 
 use meridel_replica::{Message, SizeClass};
-use meridel_sim::{Cluster, MILLISECOND_US, MessageKind, NodeIndex, RuleAction, SECOND_US, Violation};
+use meridel_sim::{
+    Capacity, Cluster, MILLISECOND_US, MessageKind, NodeIndex, RuleAction, SECOND_US, Violation,
+};
 use meridel_types::Batch;
 
 use crate::{forgery::*, support::*};
@@ -90,17 +92,20 @@ fn all_observers_together_get_one_share_of_a_lane() -> TestResult {
     const CARRIER: NodeIndex = 0;
     const VOTER: NodeIndex = 3;
     let mut cluster = start_with_observers(6)?;
-    cluster.pause_node(CARRIER);
-    for index in 0..30 {
+    // Each sender ignores its grant, and offers about all that the lane can carry.
+    cluster.set_capacity(CARRIER, Capacity { uplink_mbit_s: Some(10), ..Capacity::default() });
+    let mut start_size = 0;
+    for index in 0..600 {
+        start_size = if index == 300 { cluster.list_batch_ids().len() } else { start_size };
         for sender in VOTER..10 {
             let item = build_padding_batch(&cluster, sender, &format!("{sender}-{index}"), 10);
             cluster.inject_copies(sender, &[CARRIER], &build_handoff(cluster.get_epoch(), [item]));
         }
+        cluster.run_for(5 * MILLISECOND_US)?;
     }
-    cluster.run_for(MILLISECOND_US)?;
-    cluster.resume_node(CARRIER)?;
-    cluster.wait_until("all batches have committed", |cluster| cluster.list_batch_ids().len() == 7 * 30)?;
-    let voter_count = cluster.list_batch_ids()[..60].iter().filter(|id| id.starts_with("3-")).count();
-    assert!((24..=30).contains(&voter_count), "the voter has {voter_count} of the first 60 batches");
+    let batch_ids = cluster.list_batch_ids().split_off(start_size);
+    let voter_count = batch_ids.iter().filter(|id| id.starts_with("3-")).count();
+    let voter_percent = 100 * voter_count / batch_ids.len();
+    assert!((40..=60).contains(&voter_percent), "the voter has {voter_count} of {} batches", batch_ids.len());
     Ok(())
 }
