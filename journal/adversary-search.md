@@ -101,3 +101,66 @@ On 31 separate machines the last variant did help. With the limited refund and a
 entries, against views 84 and 56 with 198,000 and 326,000. Those counts include the flood's own batches, and about ten views of the start. It was not kept:
 with it, `excluded_members_cannot_fill_the_mempool_of_a_follower_or_the_leader` fails, because a correct follower's own batches are late. By reading, the follower is
 throttled for the copies that hostile members gave both it and the leader. A next attempt needs credit that the leader grants before a peer sends, not a debt afterwards.
+
+## On lanes
+
+The sections above describe payload through the leader. `silent-relays` became `ignored-pulls`, and `throttled-forwards` became `throttled-lanes`.
+The floods now use handoffs or the member's own lane. The other new files were written from the rules of the data path, apart from four findings below.
+
+- **A rule streams its own lane.** Feeding the member's replica would obey credit and windows. The cost is that the faulty replica lacks that lane and pulls it, so it votes late.
+- **The first version of that did nothing to a quorum.** With f voters omitted, the lane had n - f - 1 acknowledgments, because the owner's replica acknowledged its own,
+  real lane. `withheld-ranges` gave 168 pulls and a p99 of 107 ms in 4 s. With the owner's acknowledgment it gave 2,312 and 270 ms. A test now requires such batches to commit.
+- **Wrong guess: that a flood which leaves p99 at 95 ms is not acting.** `ignored-credit` has 24 Mbit/s of its batches committed.
+- **A missing batch in a pull response** cannot pass once ranges are checked by their length, so `false-pull-responses` now reverses the batches. The table has the older form.
+
+`crates/sim/run strategy strategies/*.json --duration 10 --drain 3`: 31 voters, five sites, 100 Mbit/s, peak load, one run each. The fault-free p99 is 90 ms.
+A cell has the committed share and p99 in ms. The last two columns are of bdfc7b9, which bounds cuts and pulls and charges junk to its sender.
+
+| Strategy | c11540b | bdfc7b9 | Median second, times fault-free | View changes |
+|---|---|---|---|---|
+| `throttled-commit-votes` |  | 100%, 82 | 0.9 | 0 |
+| `false-credit` | 100%, 88 | 100%, 87 | 1.0 | 0 |
+| `delayed-handoffs` | 100%, 92 | 100%, 91 | 1.0 | 0 |
+| `dropped-handoffs` | 100%, 92 | 100%, 91 | 1.0 | 0 |
+| `pull-flood` | 100%, 95 | 100%, 91 | 1.0 | 0 |
+| `false-statuses` | 100%, 93 | 100%, 93 | 1.0 | 0 |
+| `forged-lanes` | 100%, 96 | 100%, 94 | 1.0 | 0 |
+| `ignored-credit` | 100%, 95 | 100%, 94 | 1.1 | 0 |
+| `duplicate-lanes` | 100%, 96 | 100%, 95 | 1.1 | 0 |
+| `orphan-lanes` | 100%, 97 | 100%, 95 | 1.1 | 0 |
+| `history-requests` | 100%, 99 | 100%, 96 | 1.1 | 0 |
+| `overdue-batch-flood` | 100%, 96 | 100%, 96 | 1.1 | 0 |
+| `slow-followers` | 100%, 98 | 100%, 97 | 1.1 | 0 |
+| `large-lane-flood` | 100%, 105 | 100%, 104 | 1.1 | 0 |
+| `two-lane-versions` | 100%, 143 | 100%, 143 | 1.6 | 0 |
+| `ignored-pulls` | 100%, 142 | 100%, 145 | 1.5 | 0 |
+| `false-pull-responses` | 100%, 142 | 100%, 148 | 1.6 | 0 |
+| `read-marker-flood` | 100%, 177 | 100%, 168 | 1.9 | 7 |
+| `lane-restarts` | 87%, 1,760 | 100%, 176 | 1.0 | 0 |
+| `committed-batch-lanes` | 100%, 395 | 100%, 200 | 1.0 | 0 |
+| `throttled-lanes` | 100%, 287 | 100%, 283 | 3.1 | 7 |
+| `handover-requests` | 100%, 303 | 100%, 291 | 1.5 | 19 |
+| `withheld-ranges` | 99%, 308 | 99%, 345 | 4.0 | 0 |
+| `lanes-to-leader` | 100%, 421 | 100%, 384 | 1.0 | 1 |
+| `padding-leader` | 100%, 394 | 100%, 393 | 1.0 | 7 |
+| `abandoned-large-blocks` | 100%, 598 | 100%, 594 | 1.1 | 7 |
+| `distorted-statuses` | 100%, 949 | 100%, 716 | 1.0 | 7 |
+| `truncated-cuts` | 100%, 730 | 100%, 765 | 8.5 | 0 |
+| `small-handoff-flood` | 99%, 581 | 98%, 818 | 9.7 | 0 |
+| `forged-batch-flood` | 100%, 1,539 | 100%, 852 | 1.6 | 7 |
+| `silent-leaders` | 100%, 1,834 | 100%, 1,836 | 1.0 | 7 |
+| `padded-blocks` | 100%, 1,875 | 100%, 1,902 | 1.0 | 7 |
+| `small-batch-flood` | 100%, 1,898 | 100%, 1,947 | 1.1 | 7 |
+| `false-cut-ranges` | 98%, 2,977 | 99%, 2,550 | 1.3 | 7 |
+| `large-batch-flood` | 93%, 1,834 | 94%, 3,067 | 32.2 | 23 |
+| `handoff-flood` | 94%, 1,745 | 91%, 3,526 | 36.5 | 1 |
+
+Seven view changes with a median second near 1 are seven adjacent faulty leaders, whose pause decides p99 in so short a run. The lasting damage comes from
+handoff floods, which a correct carrier multiplies by n - 1, and from a leader whose cuts fail for only f voters (`truncated-cuts`), who are too few to replace it.
+
+| Search, before bdfc7b9, with `--duration 4 --drain 1` | Evaluations | Kept, with its result in the search |
+|---|---|---|
+| `--voters 9 --rate 300 --mbit 30`, seed 0 | 609 | `committed-batch-lanes`: 74% commit. `small-handoff-flood`: p99 2.0 s. `distorted-statuses`: 643 ms |
+| `--voters 5 --rate 200 --mbit 30 --without handoff-`, seed 5 | 2,036 | `throttled-commit-votes`: one leader keeps its view while p99 is 2.9 s. It does nothing at 31 voters |
+
+Neither search violated a check.

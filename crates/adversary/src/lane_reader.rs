@@ -1,6 +1,6 @@
 //! Decodes the batches of a lane from its messages.
 
-use meridel_replica::LaneData;
+use meridel_replica::{LaneData, extend_hash};
 use meridel_types::{Hash, SignedBatch, decode};
 
 /// A longer length prefix shows that the reader has started inside a batch.
@@ -8,7 +8,7 @@ const MAX_BATCH_BYTES: usize = 2 << 20;
 
 /// Returns the hash of a lane after `batch`.
 pub fn extend_lane_hash(prefix_hash: &Hash, batch: &SignedBatch) -> Hash {
-    Hash::digest_parts(&[&prefix_hash.0, &batch.compute_signing_digest().0, &batch.get_signature().0])
+    extend_hash(prefix_hash, &batch.compute_signing_digest(), batch)
 }
 
 pub struct LaneBatch {

@@ -126,6 +126,9 @@ impl StrategyInterceptor {
                 }
             }
             (Filter::Falsify { field, value }, message) => falsify_field(message, field, value),
+            (Filter::Reverse, Message::PullResponse(response)) => {
+                Arc::make_mut(response).ranges.iter_mut().for_each(|(_, batches)| batches.reverse())
+            }
             (Filter::Truncate, message) => truncate_message(message),
             (Filter::Claim(claim), Message::Ping { progress, .. } | Message::Pong { progress, .. }) => {
                 *progress = self.observer.build_claim(claim);

@@ -143,7 +143,7 @@ impl<R: Rng> Generator<'_, R> {
             }
             7 => Filter::Repeat { count: self.draw_count() },
             8 => Filter::Pad { bytes: self.draw_bytes() },
-            9 => Filter::Truncate,
+            9 => self.choose_value(&[Filter::Truncate, Filter::Reverse]),
             10 => Filter::Claim(self.draw_claim()),
             11 => Filter::Forge,
             12 => Filter::Distort,
@@ -316,6 +316,7 @@ impl Action {
             Self::Outgoing { kind, filter } => match filter {
                 Filter::Pad { .. } => matches!(kind, Proposal | Forward | OverdueForward),
                 Filter::Falsify { field, .. } => field.is_in_kind(kind),
+                Filter::Reverse => kind == PullResponse,
                 Filter::Truncate => matches!(kind, Proposal | Acknowledgments | Handoff | PullResponse),
                 Filter::Claim(_) => matches!(kind, Any | Ping | Pong),
                 Filter::Forge => matches!(kind, Any | PrepareVote | CommitVote | Timeout | PullResponse),

@@ -137,7 +137,7 @@ impl StrategyInterceptor {
             if self.deceived_peers.contains(recipient) {
                 self.follow_replacements(now, message);
             }
-            // A vote carries the signature of its block, which conflicts with a synthesized one.
+            // The replica votes on its own blocks, which no peer gets in this view.
             if let Message::Vote(vote) = message
                 && self.synthesizer.synthesized_view == Some((vote.statement.epoch, vote.statement.view))
             {

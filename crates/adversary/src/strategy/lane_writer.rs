@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_replica::{
-    Acknowledgments, LaneData, LaneId, LaneRange, Message, Now, Routed, SizeClass, Status,
+    Acknowledgments, LaneData, LaneId, LaneRange, Message, Now, Routed, SizeClass, Status, compute_checksum,
 };
 use meridel_types::{BankId, Hash, SignedBatch, encode};
 
@@ -48,19 +48,15 @@ impl LaneWriter {
 
     /// The replica does not hold this lane, so a quorum would otherwise lack the owner.
     pub fn build_acknowledgments(&self, owner: u8) -> Message {
-        // With a zero salt, the checksum is a word of the hash.
-        let checksum = u32::from_le_bytes(std::array::from_fn(|index| self.hash.0[12 + index]));
+        let salt = [0; 16];
+        let checksum = compute_checksum(&self.hash, &salt);
         let range = LaneRange {
             lane: LaneId { owner, class: self.class },
             start: self.start,
             length: self.end - self.start,
             checksum,
         };
-        Message::Acknowledgments(Arc::new(Acknowledgments {
-            epoch: self.epoch,
-            salt: [0; 16],
-            ranges: vec![range],
-        }))
+        Message::Acknowledgments(Arc::new(Acknowledgments { epoch: self.epoch, salt, ranges: vec![range] }))
     }
 
     pub fn record_status(&mut self, now: Now, sender: BankId, status: &Status) {

@@ -181,6 +181,8 @@ pub enum Filter {
     },
     /// Removes the last range of a cut or of acknowledgments, or the last batch of a handoff or a pulled range.
     Truncate,
+    /// Reverses the batches of each pulled range, which keeps its length and its signatures.
+    Reverse,
     /// Replaces the progress that a message claims.
     Claim(Claim),
     /// Replaces the signature of a vote, a timeout or a pulled batch with an invalid one.
