@@ -17,20 +17,9 @@ const MAX_BYTES: u32 = 8_000_000;
 const MAX_LANE_DATA_BYTES: u32 = 1_000_000;
 
 /// The kinds that a steady view sends. Half of all draws are among these.
-const FREQUENT_KINDS: [MessageKind; 10] = {
+const FREQUENT_KINDS: [MessageKind; 8] = {
     use MessageKind::*;
-    [
-        Any,
-        Proposal,
-        PrepareVote,
-        CommitVote,
-        Forward,
-        Status,
-        LaneData,
-        Acknowledgments,
-        Handoff,
-        PullResponse,
-    ]
+    [Any, Proposal, PrepareVote, CommitVote, Status, LaneData, Acknowledgments, Handoff]
 };
 
 struct Generator<'a, R>(&'a mut R);
