@@ -73,7 +73,7 @@ impl Ledger {
                 }
             };
             if let (Some(key), Outcome::Settled) = (key, outcome) {
-                let previous = records.replace_uetr(key, Some(end_day));
+                let previous = records.replace_uetr(key, end_day);
                 replaced.extend(batch.atomic.then_some((key, previous)));
             }
             outcomes.push(outcome);

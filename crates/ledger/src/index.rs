@@ -4,7 +4,7 @@ use std::{convert::Infallible, hash::BuildHasher, sync::LazyLock};
 
 use foldhash::{HashMap, fast::RandomState};
 use hashbrown::HashTable;
-use meridel_types::{BankId, BatchKey, BatchRecord, DAY_MS, SignedBatch, Uetr};
+use meridel_types::{BankId, BatchKey, BatchRecord, BloomFilter, DAY_MS, SignedBatch, Uetr};
 
 /// The duplicate table as of the state that an item is checked against.
 pub trait BatchIndex {
@@ -70,7 +70,11 @@ impl UetrRecord {
 #[derive(Clone, Debug, Default)]
 pub struct BatchRecords {
     pub(crate) batches: HashMap<BatchKey, BatchRecord>,
-    uetrs: HashTable<UetrRecord>,
+    /// Appending here misses the processor's cache less often than inserting whole records at random.
+    uetrs: Vec<UetrRecord>,
+    uetr_indexes: HashTable<u32>,
+    /// Rules out most absent UETRs without an unpredictable branch.
+    uetr_filter: BloomFilter,
 }
 
 impl BatchRecords {
@@ -81,46 +85,59 @@ impl BatchRecords {
     /// Adds the records of later entries.
     pub fn extend(&mut self, later: Self) {
         self.batches.extend(later.batches);
+        // A reverted transfer leaves an end day of 0, which must not replace an earlier record.
         later
             .uetrs
             .into_iter()
-            .for_each(|record| _ = self.replace_uetr(record.to_key(), Some(record.end_day)));
+            .filter(|record| record.end_day > 0)
+            .for_each(|record| _ = self.replace_uetr(record.to_key(), record.end_day));
     }
 
     /// Deletes the records that have no effect from `time_ms` on.
     pub fn delete_expired(&mut self, time_ms: u64) {
         self.batches.retain(|_, record| record.is_live(time_ms));
-        self.uetrs.retain(|record| record.is_live(time_ms));
+        self.uetr_indexes.clear();
+        let live_records =
+            std::mem::take(&mut self.uetrs).into_iter().filter(|record| record.is_live(time_ms));
+        live_records.for_each(|record| _ = self.replace_uetr(record.to_key(), record.end_day));
     }
 
     pub(crate) fn reserve(&mut self, batch_count: usize, uetr_count: usize) {
+        if self.uetrs.is_empty() {
+            self.uetr_filter = BloomFilter::new(uetr_count);
+        }
         self.batches.reserve(batch_count);
-        self.uetrs.reserve(uetr_count, |record| record.to_key().hash);
+        self.uetrs.reserve(uetr_count);
+        self.uetr_indexes.reserve(uetr_count, |index| self.uetrs[*index as usize].to_key().hash);
     }
 
     #[inline]
-    fn find_uetr(&self, key: UetrKey) -> Option<&UetrRecord> {
-        self.uetrs.find(key.hash, |record| key.matches(record))
+    fn find_uetr_index(&self, key: UetrKey) -> Option<usize> {
+        if !self.uetr_filter.may_contain(key.hash) {
+            return None;
+        }
+        self.uetr_indexes
+            .find(key.hash, |index| key.matches(&self.uetrs[*index as usize]))
+            .map(|index| *index as usize)
     }
 
     #[inline]
     pub(crate) fn has_settled_uetr(&self, key: UetrKey, time_ms: u64) -> bool {
-        self.find_uetr(key).is_some_and(|record| record.is_live(time_ms))
+        self.find_uetr_index(key).is_some_and(|index| self.uetrs[index].is_live(time_ms))
     }
 
-    /// Sets or removes the end day of a UETR, and returns the previous one.
+    /// Sets the end day of a UETR, and returns the previous one. An end day of 0 is the same as no record.
     #[inline]
-    pub(crate) fn replace_uetr(&mut self, key: UetrKey, end_day: Option<u32>) -> Option<u32> {
-        let previous = self
-            .uetrs
-            .find_entry(key.hash, |record| key.matches(record))
-            .ok()
-            .map(|entry| entry.remove().0.end_day);
-        if let Some(end_day) = end_day {
-            let record = UetrRecord { uetr: key.uetr, debtor: key.debtor, end_day };
-            self.uetrs.insert_unique(key.hash, record, |record| record.to_key().hash);
+    pub(crate) fn replace_uetr(&mut self, key: UetrKey, end_day: u32) -> u32 {
+        if let Some(index) = self.find_uetr_index(key) {
+            return std::mem::replace(&mut self.uetrs[index].end_day, end_day);
         }
-        previous
+        self.uetr_filter.insert(key.hash);
+        self.uetr_indexes.insert_unique(key.hash, self.uetrs.len() as u32, |index| {
+            self.uetrs[*index as usize].to_key().hash
+        });
+        self.uetrs.push(UetrRecord { uetr: key.uetr, debtor: key.debtor, end_day });
+        0
     }
 
     /// Adds `layers` to `are_absent`, a result of [`BatchIndex::screen_batches`] for earlier entries.
@@ -133,7 +150,7 @@ impl BatchRecords {
             let mut keys = uetrs.map(|uetr| UetrKey::new(batch.debtor, uetr));
             *is_absent = *is_absent
                 && layers.iter().all(|records| records.get(&batch.get_id_key()).is_none())
-                && keys.all(|key| layers.iter().all(|records| records.find_uetr(key).is_none()));
+                && keys.all(|key| layers.iter().all(|records| records.find_uetr_index(key).is_none()));
         }
     }
 

@@ -27,22 +27,20 @@ const RESERVED_FILE_COUNT: u64 = 640;
 const API_LISTENER_COUNT: u64 = 2;
 /// For each member, two connections, and two handshakes in each direction.
 const FILES_PER_MEMBER: u64 = 6;
+/// `mi_option_purge_delay`, for which the bindings have no constant.
+const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
+/// Free memory returns to the kernel this often. With the default of 1 s, a busy node faults the same pages in again each second.
+const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
 
 /// Runs a node on the calling thread until SIGTERM or SIGINT, or until it fails. SIGHUP reloads its
 /// tokens and its HTTP certificate. The thread must not belong to a Tokio runtime. If there is an
 /// `interceptor`, every peer message passes through it.
 pub fn run_node(config_path: &Path, interceptor: Option<Box<dyn Interceptor>>) -> Result<()> {
+    delay_purges();
     let config = NodeConfig::read(config_path)?;
     let log_writer = LogWriter::start().context("cannot start the log thread")?;
     install_subscriber(config.log, log_writer.clone());
-    // Huge pages for the whole heap more than double the resident memory (journal/peer-network.md). In
-    // the kernel's mode `madvise`, only the duplicate table's filters get them.
-    let huge_page_mode = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
-    if !huge_page_mode.is_ok_and(|mode| mode.contains("[madvise]"))
-        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
-    {
-        warn!(%error, "cannot disable transparent huge pages");
-    }
+    restrict_huge_pages();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(run_until_signal(config_path, config, interceptor));
     match &result {
@@ -51,6 +49,25 @@ pub fn run_node(config_path: &Path, interceptor: Option<Box<dyn Interceptor>>) -
     }
     log_writer.finish();
     result
+}
+
+fn restrict_huge_pages() {
+    // Huge pages for the whole heap more than double the resident memory (journal/peer-network.md). In
+    // the kernel's mode `madvise`, only the duplicate table's filters get them.
+    let huge_page_mode = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled");
+    if !huge_page_mode.is_ok_and(|mode| mode.contains("[madvise]"))
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
+    {
+        warn!(%error, "cannot disable transparent huge pages");
+    }
+}
+
+fn delay_purges() {
+    // SAFETY: the call only writes the option's value, and no other thread is running yet.
+    #[allow(unsafe_code)]
+    unsafe {
+        libmimalloc_sys::mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS);
+    }
 }
 
 async fn run_until_signal(

@@ -167,7 +167,8 @@ fn measure_blocks(arguments: &Arguments) -> Result<()> {
     for (name, total) in std::iter::zip(PHASE_NAMES, timer.totals) {
         print!("{name} {:.2?}, ", total / batch_count);
     }
-    let store_time = store_times[block_count - 1] - store_times[block_count / 2];
+    // Merges are rare and long, so their time is averaged over both halves.
+    let store_time = store_times[block_count - 1] / 2;
     let ordering_time = timer.totals.iter().sum::<Duration>();
     println!(
         "in all {:.2?}; the store's threads {:.2?}",

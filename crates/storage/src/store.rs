@@ -207,6 +207,11 @@ impl ProofSource for DiskStore {
     fn get_subtree_hash(&self, level: u32, index: u64) -> Result<Hash, StoreError> {
         self.read_history(|history| history.get_subtree_hash(level, index))
     }
+
+    /// Reads the clock for the whole path, and not for each node.
+    fn build_inclusion_path(&self, index: u64, size: u64) -> Result<Vec<Hash>, StoreError> {
+        self.read_history(|history| history.build_inclusion_path(index, size))
+    }
 }
 
 impl Store for DiskStore {

@@ -225,6 +225,7 @@ struct SignedBatchInner {
     predecessor_key: Option<BatchKey>,
     /// Computed while the transfers are in the processor's cache.
     is_within_limits: bool,
+    signing_digest: OnceLock<Hash>,
     table_keys: OnceLock<(TableKeyHasher, Box<[TableKey]>)>,
 }
 
@@ -244,6 +245,7 @@ impl SignedBatchInner {
             id_key,
             predecessor_key,
             is_within_limits,
+            signing_digest: OnceLock::new(),
             table_keys: OnceLock::new(),
         }
     }
@@ -256,7 +258,9 @@ impl SignedBatchInner {
 
     fn compute_signing_digest(&self) -> Hash {
         let conditions = &self.encoded[self.content_length..self.encoded.len() - SIGNATURE_LENGTH];
-        Hash::digest_parts(&[b"meridel/batch/1\0", &self.content_hash.0, conditions])
+        *self
+            .signing_digest
+            .get_or_init(|| Hash::digest_parts(&[b"meridel/batch/1\0", &self.content_hash.0, conditions]))
     }
 }
 
@@ -278,6 +282,7 @@ impl SignedBatch {
         &self.0.signed.signature
     }
 
+    /// Only the first call hashes.
     pub fn compute_signing_digest(&self) -> Hash {
         self.0.compute_signing_digest()
     }

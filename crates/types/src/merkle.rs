@@ -105,7 +105,8 @@ pub trait ProofSource {
 
     /// Returns the siblings from leaf `index` up to the root of the first `size` leaves.
     fn build_inclusion_path(&self, index: u64, size: u64) -> Result<Vec<Hash>, Self::Error> {
-        let (mut start, mut end, mut path) = (0, size, Vec::new());
+        let (mut start, mut end) = (0, size);
+        let mut path = Vec::with_capacity((u64::BITS - size.leading_zeros()) as usize);
         while end - start > 1 {
             let middle = start + get_left_size(end - start);
             if index < middle {

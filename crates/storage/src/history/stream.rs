@@ -283,7 +283,9 @@ impl Stream {
             return None;
         }
         let page_count = self.tail.len() / PAGE_DATA_BYTES;
-        let rest = self.tail.split_off(page_count * PAGE_DATA_BYTES);
+        // Room for a chunk like this one saves the copies of a growing vector.
+        let mut rest = Vec::with_capacity(self.tail.len().min(min_bytes) * 2);
+        rest.extend(self.tail.drain(page_count * PAGE_DATA_BYTES..));
         let data = mem::replace(&mut self.tail, rest);
         let chunk = Arc::new(Chunk { kind: self.files.kind, first_page: self.page_count, data });
         self.page_count += page_count as u64;

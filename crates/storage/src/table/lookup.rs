@@ -5,6 +5,7 @@ use std::{hint::black_box, sync::Arc};
 use super::{
     Key,
     filter::{Address, Bucket, Filter, get_fingerprint},
+    group::get_summary_hash,
     run::Run,
 };
 use crate::{error::Result, health::Worker};
@@ -50,7 +51,7 @@ pub fn load_filters(runs: &[Arc<Run>], loaded: &[IndexedRun], max_bytes: u64) ->
 
 /// A run that may hold a key.
 #[derive(Clone, Copy)]
-pub struct Probe {
+struct Probe {
     run_index: usize,
     key_index: usize,
     address: Address,
@@ -59,22 +60,31 @@ pub struct Probe {
 /// Passes every record of each key to `visit` with the key's index, in the order of `runs`.
 pub fn visit_records(runs: &[&IndexedRun], keys: &[Key], mut visit: impl FnMut(usize, &[u8])) -> Result<()> {
     for (start, keys) in std::iter::zip((0..).step_by(READ_KEY_COUNT), keys.chunks(READ_KEY_COUNT)) {
-        let probes = apply_filters(runs, keys);
+        let mut probes = Vec::new();
+        apply_filters(runs, keys, |run_index, key_index| {
+            let address = runs[run_index].run.info.get_address(keys[key_index]);
+            probes.push(Probe { run_index, key_index, address })
+        });
         read_records(runs, keys, &probes, |key_index, record| visit(start + key_index, record))?;
     }
     Ok(())
+}
+
+/// Returns the keys of each pass, with the index of the first.
+pub fn split_passes(keys: &[Key]) -> impl Iterator<Item = (usize, &[Key])> {
+    (0..).step_by(PASS_KEY_COUNT).zip(keys.chunks(PASS_KEY_COUNT))
 }
 
 /// Passes the index of each key that the run's filter does not rule out to `visit`.
 ///
 /// The loops that only load are so tight that many cache misses are in flight at once, and no branch
 /// depends on a missing line.
-pub fn apply_filter(IndexedRun { run, filter }: &IndexedRun, keys: &[Key], mut visit: impl FnMut(usize)) {
+fn apply_filter(IndexedRun { run, filter }: &IndexedRun, keys: &[Key], mut visit: impl FnMut(usize)) {
     let Some(filter) = filter else { return (0..keys.len()).for_each(visit) };
     let ((buckets, fingerprints), info) = (filter.get_parts(), run.info);
     let mut occupied = [0_u8; PASS_KEY_COUNT];
     let mut candidates = [&fingerprints[..0]; PASS_KEY_COUNT];
-    for (start, keys) in std::iter::zip((0..).step_by(PASS_KEY_COUNT), keys.chunks(PASS_KEY_COUNT)) {
+    for (start, keys) in split_passes(keys) {
         let get_bucket = |key: Key| (info.get_address(key), &buckets[info.get_address(key).bucket]);
         black_box(keys.iter().fold(0, |sum, key| sum ^ get_bucket(*key).1[0] ^ get_bucket(*key).1[15]));
         let mut count = 0;
@@ -99,19 +109,29 @@ pub fn apply_filter(IndexedRun { run, filter }: &IndexedRun, keys: &[Key], mut v
     }
 }
 
-/// Returns the probes that no filter in memory rules out, in the order of `runs`.
-pub fn apply_filters(runs: &[&IndexedRun], keys: &[Key]) -> Vec<Probe> {
-    let mut probes = Vec::new();
+/// Passes the indexes of each run and key that no filter in memory rules out to `visit`, in the order of `runs`.
+pub fn apply_filters(runs: &[&IndexedRun], keys: &[Key], mut visit: impl FnMut(usize, usize)) {
+    let (mut last_summary, mut passed_indexes, mut passed_keys) = (None, Vec::new(), Vec::new());
     for (run_index, indexed) in runs.iter().enumerate() {
-        apply_filter(indexed, keys, |key_index| {
-            probes.push(Probe {
-                run_index,
-                key_index,
-                address: indexed.run.info.get_address(keys[key_index]),
-            })
-        });
+        let Some(summary) = &indexed.run.summary else {
+            apply_filter(indexed, keys, |key_index| visit(run_index, key_index));
+            continue;
+        };
+        if last_summary.replace(Arc::as_ptr(summary)) != Some(Arc::as_ptr(summary)) {
+            passed_indexes.clear();
+            for (start, keys) in split_passes(keys) {
+                let hashes = keys.iter().map(|key| get_summary_hash(*key));
+                summary.load_words(hashes.clone());
+                passed_indexes.extend(
+                    (start..).zip(hashes).filter(|pair| summary.may_contain(pair.1)).map(|pair| pair.0),
+                );
+            }
+            passed_keys = Vec::from_iter(passed_indexes.iter().map(|index| keys[*index]));
+        }
+        if !passed_keys.is_empty() {
+            apply_filter(indexed, &passed_keys, |index| visit(run_index, passed_indexes[index]));
+        }
     }
-    probes
 }
 
 /// A bank can fill a batch with old UETRs, so all reads start before the first one is awaited.

@@ -3,7 +3,11 @@
 //! Records are appended in the format of a run. An index of 4 bytes for each leads to them, so a lookup
 //! or an insertion touches one cache line at random. Keys are uniform, and serve as their own hash.
 
-use super::{Key, lookup::PASS_KEY_COUNT, run::get_key};
+use super::{
+    Key,
+    lookup::{PASS_KEY_COUNT, split_passes},
+    run::get_key,
+};
 
 const LINE_SLOTS: usize = 16;
 /// The index doubles when its lines hold this many records on average.
@@ -90,7 +94,7 @@ impl<const RECORD_BYTES: usize> Memtable<RECORD_BYTES> {
 
     /// Passes the record of each key that has one to `visit`, with the key's index.
     pub fn visit_records(&self, keys: &[Key], mut visit: impl FnMut(usize, &[u8])) {
-        for (start, keys) in std::iter::zip((0..).step_by(PASS_KEY_COUNT), keys.chunks(PASS_KEY_COUNT)) {
+        for (start, keys) in split_passes(keys) {
             self.load_lines(keys.iter().copied());
             for (index, key) in std::iter::zip(start.., keys) {
                 self.find(*key).into_iter().for_each(|record| visit(index, record));

@@ -1,6 +1,7 @@
 //! Merging runs, which keeps their number logarithmic and deletes dead records.
 
 use std::{
+    hint::select_unpredictable,
     ops::Range,
     sync::{
         Arc,
@@ -10,13 +11,13 @@ use std::{
 
 use super::{
     Key,
-    run::{Run, RunBuilder, get_end_day, get_key},
+    run::{Kind, Run, RunBuilder, get_end_day, get_key},
 };
 use crate::error::{Error, Result};
 
 /// A merge of more than this many records covers at most a third of those of its kind, which bounds
 /// the disk space and the filter memory that it needs besides.
-const MAX_SMALL_MERGE_RECORDS: u64 = 1 << 24;
+pub const MAX_SMALL_MERGE_RECORDS: u64 = 1 << 24;
 /// A merge pauses for a millisecond after this many bytes, which caps its writes at 190 MB/s and
 /// leaves the device to the log.
 const BYTES_PER_PAUSE: usize = 180_000;
@@ -42,49 +43,86 @@ struct Cursor<'a, I> {
     run: &'a Run,
     steps: I,
     records: Vec<u8>,
-    /// The offset and the key of the next record.
+    /// The offset of the next record. It is the length of `records` only at the end of the run.
     offset: usize,
-    key: Key,
 }
 
 impl<I: Iterator<Item = Range<usize>>> Cursor<'_, I> {
-    /// Skips `byte_count` bytes of records. Returns false at the end of the run.
+    /// Skips `byte_count` bytes of records. Returns the next key, or the greatest key at the end of the run.
     #[inline]
-    fn advance(&mut self, byte_count: usize) -> Result<bool> {
+    fn advance(&mut self, byte_count: usize) -> Result<Key> {
         self.offset += byte_count;
+        if self.offset == self.records.len() && !self.read_next_step()? {
+            return Ok(Key::MAX);
+        }
+        Ok(get_key(&self.records[self.offset..]))
+    }
+
+    #[cold]
+    fn read_next_step(&mut self) -> Result<bool> {
         while self.offset == self.records.len() {
             let Some(buckets) = self.steps.next() else { return Ok(false) };
             (self.records, self.offset) = (self.run.read_records(buckets)?, 0);
         }
-        self.key = get_key(&self.records[self.offset..]);
         Ok(true)
     }
 }
 
+/// A binary tree whose leaves are the cursors' keys and indexes. Each node is the lesser of its children.
+struct Tournament(Vec<(Key, usize)>);
+
+impl Tournament {
+    fn new(cursor_count: usize) -> Self {
+        Self(vec![(Key::MAX, usize::MAX); 2 * cursor_count])
+    }
+
+    /// Returns the new root. The comparisons are unpredictable, so no branch depends on them.
+    #[inline]
+    fn set_key(&mut self, cursor_index: usize, key: Key) -> (Key, usize) {
+        let (mut node, mut least) = (self.0.len() / 2 + cursor_index, (key, cursor_index));
+        while node > 1 {
+            self.0[node] = least;
+            let sibling = self.0[node ^ 1];
+            let is_less = (sibling.0 < least.0) | ((sibling.0 == least.0) & (sibling.1 < least.1));
+            least = (
+                select_unpredictable(is_less, sibling.0, least.0),
+                select_unpredictable(is_less, sibling.1, least.1),
+            );
+            node /= 2;
+        }
+        least
+    }
+}
+
 /// Writes the newest record of each key in `runs`, the oldest first, if it is live on `day`.
-pub fn merge_runs(
+pub fn merge_runs(runs: &[Arc<Run>], output: RunBuilder, day: u32, is_stopping: &AtomicBool) -> Result<Run> {
+    match runs[0].info.kind {
+        Kind::Batch => merge_records::<{ Kind::Batch.get_record_bytes() }>(runs, output, day, is_stopping),
+        Kind::Uetr => merge_records::<{ Kind::Uetr.get_record_bytes() }>(runs, output, day, is_stopping),
+    }
+}
+
+fn merge_records<const RECORD_BYTES: usize>(
     runs: &[Arc<Run>],
     mut output: RunBuilder,
     day: u32,
     is_stopping: &AtomicBool,
 ) -> Result<Run> {
-    let (record_bytes, mut cursors) = (runs[0].info.kind.get_record_bytes(), Vec::new());
-    for run in runs.iter().rev() {
-        let mut cursor = Cursor { run, steps: run.split_buckets(), records: Vec::new(), offset: 0, key: 0 };
-        cursors.extend(cursor.advance(0)?.then_some(cursor));
+    let (mut tournament, mut cursors, mut least) = (Tournament::new(runs.len()), Vec::new(), (0, 0));
+    // Of equal keys, the least has the lowest index, and so is in the newest run.
+    for (index, run) in runs.iter().rev().enumerate() {
+        cursors.push(Cursor { run, steps: run.split_buckets(), records: Vec::new(), offset: 0 });
+        least = tournament.set_key(index, cursors[index].advance(0)?);
     }
     let (mut previous_key, mut byte_count) = (None, 0);
-    // Of equal keys, `min_by_key` returns the first, which is in the newest run.
-    while let Some(index) = (0..cursors.len()).min_by_key(|&index| cursors[index].key) {
-        let cursor = &mut cursors[index];
-        let record = &cursor.records[cursor.offset..][..record_bytes];
-        if previous_key.replace(cursor.key) != Some(cursor.key) && day < get_end_day(record) {
+    while let Some(record) = cursors[least.1].records[cursors[least.1].offset..].first_chunk::<RECORD_BYTES>()
+    {
+        let (key, index) = least;
+        if previous_key.replace(key) != Some(key) && day < get_end_day(record) {
             output.push(record)?;
         }
-        if !cursor.advance(record_bytes)? {
-            cursors.remove(index);
-        }
-        byte_count += record_bytes;
+        least = tournament.set_key(index, cursors[index].advance(RECORD_BYTES)?);
+        byte_count += RECORD_BYTES;
         if byte_count >= BYTES_PER_PAUSE {
             if is_stopping.load(Ordering::Relaxed) {
                 return Err(Error::Failed("the store is closing".into()));

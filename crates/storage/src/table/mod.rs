@@ -4,6 +4,7 @@
 //! a dead record never exposes a live one, and no tombstone is needed.
 
 mod filter;
+mod group;
 mod lookup;
 mod memtable;
 mod merge;
@@ -19,7 +20,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lookup::{IndexedRun, apply_filter, load_filters, visit_records};
+use lookup::{IndexedRun, apply_filters, load_filters, visit_records};
 use memtable::Memtable;
 use meridel_types::{
     BankId, BatchKey, BatchRecord, BatchResult, DAY_MS, DUPLICATE_WINDOW_MS, Entry, EntryBody, ExecutedEntry,
@@ -276,9 +277,7 @@ impl Table {
                     Kind::Uetr => tables.uetrs.visit_records(&keys, |index, _| mark_key(index)),
                 }
             }
-            for run in view.list_runs(kind) {
-                apply_filter(run, &keys, &mut mark_key);
-            }
+            apply_filters(&Vec::from_iter(view.list_runs(kind)), &keys, |_, index| mark_key(index));
         }
         are_absent
     }

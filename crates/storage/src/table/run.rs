@@ -3,9 +3,10 @@
 //! The keys are uniform, so a key's top bits select its bucket and no search is needed. The file has
 //! the buckets' descriptors, the records' fingerprints, and the records. The first two are its filter.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meridel_types::BloomFilter;
 
 use super::{
     Key,
@@ -20,7 +21,7 @@ use crate::{
 pub const RUN_PREFIX: &str = "run";
 const DESCRIPTOR_BYTES: usize = BUCKET_BYTES + CHECKSUM_BYTES;
 /// The number of buckets in one sequential read or write.
-const STEP_BUCKETS: usize = 1024;
+const STEP_BUCKETS: usize = 512;
 /// The number of fingerprints under one checksum.
 const BLOCK_FINGERPRINTS: u64 = 1 << 16;
 
@@ -114,6 +115,8 @@ impl RunInfo {
 
 pub struct Run {
     pub info: RunInfo,
+    /// The filter that the run shares with the others of its group.
+    pub summary: Option<Arc<BloomFilter>>,
     file: File,
 }
 
@@ -123,7 +126,7 @@ impl Run {
         let file = directory.try_open(&name, Mode::Read)?.ok_or_else(|| {
             Error::Damaged(Location::Table, format!("{name} is missing from {}", directory.path.display()))
         })?;
-        let run = Self { info, file };
+        let run = Self { info, summary: None, file };
         if run.file.get_length()? != info.get_file_length() {
             return Err(run.build_damage("a wrong length"));
         }
@@ -146,6 +149,10 @@ impl Run {
     fn verify<'a>(&self, offset: u64, block: &'a [u8]) -> Result<&'a [u8]> {
         verify_block(self.info.get_checksum_address(offset), block)
             .ok_or_else(|| self.build_damage(&format!("a wrong checksum in the block at offset {offset}")))
+    }
+
+    pub fn has_summary(&self, summary: &Arc<BloomFilter>) -> bool {
+        self.summary.as_ref().is_some_and(|own| Arc::ptr_eq(own, summary))
     }
 
     /// Returns the ranges of buckets for reading the run in order.
@@ -280,7 +287,7 @@ impl RunBuilder {
     pub fn new(directory: &Directory, id: u64, kind: Kind, capacity: u64) -> Result<Self> {
         let info = RunInfo { id, kind, record_count: 0, capacity, end_day: 0 };
         Ok(Self {
-            run: Run { info, file: directory.create_file(&info.format_name())? },
+            run: Run { info, summary: None, file: directory.create_file(&info.format_name())? },
             bucket_index: 0,
             bucket: Bucket::default(),
             fingerprint_count: 0,
@@ -290,7 +297,8 @@ impl RunBuilder {
         })
     }
 
-    #[inline]
+    // Inlined, it copies a record of constant length.
+    #[inline(always)]
     pub fn push(&mut self, record: &[u8]) -> Result<()> {
         let key = get_key(record);
         let address = self.run.info.get_address(key);
@@ -318,7 +326,7 @@ impl RunBuilder {
     }
 
     fn finish_bucket(&mut self) -> Result<()> {
-        let Run { info, file } = &self.run;
+        let Run { info, file, .. } = &self.run;
         let next = Bucket { first_record: info.record_count as u32, ..Bucket::default() };
         self.descriptors.bytes.extend(std::mem::replace(&mut self.bucket, next).encode());
         self.bucket_index += 1;

@@ -5,7 +5,8 @@ use std::sync::{Arc, atomic::AtomicBool};
 use meridel_types::{BankId, TableKeyHasher, Uetr};
 
 use super::{
-    Key,
+    Key, UETR_RECORD_BYTES, encode_record,
+    group::Group,
     lookup::{IndexedRun, apply_filters, load_filters, visit_records},
     merge::merge_runs,
     run::{Kind, Run, RunBuilder, get_end_day},
@@ -22,7 +23,7 @@ fn build_run(directory: &Directory, id: u64, mut keys: Vec<Key>, end_day: u32) -
     let mut builder = RunBuilder::new(directory, id, Kind::Uetr, keys.len() as u64).unwrap();
     keys.sort_unstable();
     for key in keys {
-        builder.push(&[&key.to_le_bytes()[..], &end_day.to_le_bytes()].concat()).unwrap();
+        builder.push(&encode_record::<UETR_RECORD_BYTES>(key, end_day)).unwrap();
     }
     Arc::new(builder.finish().unwrap())
 }
@@ -60,11 +61,38 @@ fn lookups_are_exact_before_and_after_a_merge_with_any_filter_memory() {
 }
 
 #[test]
+fn lookups_and_merges_are_exact_across_groups_of_any_run_count() {
+    let temporary = tempfile::tempdir().unwrap();
+    let directory = Directory::from_os_path(temporary.path()).unwrap();
+    let (mut group, mut runs, mut expected) = (Group::default(), Vec::new(), vec![0; 8000]);
+    let keys = derive_keys(0..8000);
+    for index in 0..18 {
+        // Each run overlaps the one before, and the eighth outgrows its group.
+        let (range, end_day) =
+            (300 * index..300 * index + if index == 7 { 2000 } else { 400 }, index as u32 + 1);
+        let mut run = build_run(&directory, index as u64, keys[range.clone()].to_vec(), end_day);
+        Arc::get_mut(&mut run).unwrap().summary = group.add_run(keys[range.clone()].iter().copied());
+        runs.push(run);
+        expected[range].fill(end_day);
+        let capacity = runs.iter().map(|run| run.info.record_count).sum();
+        let output = RunBuilder::new(&directory, 100 + index as u64, Kind::Uetr, capacity).unwrap();
+        let merged = [Arc::new(merge_runs(&runs, output, 0, &AtomicBool::new(false)).unwrap())];
+        for runs in [&runs[..], &merged] {
+            assert!(
+                find_end_days(&load_filters(runs, &[], u64::MAX).unwrap(), &keys) == expected,
+                "after run {index}"
+            );
+        }
+    }
+}
+
+#[test]
 fn chosen_uetrs_pass_a_filter_no_more_often_than_random_ones() {
     let temporary = tempfile::tempdir().unwrap();
     let run = build_run(&Directory::from_os_path(temporary.path()).unwrap(), 0, derive_keys(0..100_000), 1);
     let indexed = load_filters(&[run], &[], u64::MAX).unwrap();
     // 1 in 60,000 would be 17.
-    let pass_count = apply_filters(&[&indexed[0]], &derive_keys(100_000..1_100_000)).len();
+    let mut pass_count = 0;
+    apply_filters(&[&indexed[0]], &derive_keys(100_000..1_100_000), |_, _| pass_count += 1);
     assert!((5..40).contains(&pass_count), "{pass_count} of a million absent keys pass");
 }

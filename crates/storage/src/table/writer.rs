@@ -10,10 +10,11 @@ use std::{
 
 use super::{
     Frozen, SharedView, TABLE_DIRECTORY, Table, TableState, View,
+    group::Group,
     lookup::{IndexedRun, load_filters},
     memtable::Memtable,
     merge::{merge_runs, select_merge_start},
-    run::{Kind, RUN_PREFIX, Run, RunBuilder, RunInfo},
+    run::{Kind, RUN_PREFIX, Run, RunBuilder, RunInfo, get_key},
 };
 use crate::{
     StoreOptions,
@@ -38,6 +39,8 @@ pub struct TableWriter {
     /// Runs that are replaced or dead, and not yet deleted.
     obsolete_runs: Vec<Arc<Run>>,
     merges: Vec<Merge>,
+    /// The group that takes new runs, for each kind.
+    groups: [Group; Kind::ALL.len()],
     is_stopping: Arc<AtomicBool>,
 }
 
@@ -63,6 +66,7 @@ impl TableWriter {
             durable_runs: state.runs.clone(),
             obsolete_runs: Vec::new(),
             merges: Vec::new(),
+            groups: Default::default(),
             is_stopping: Arc::default(),
         };
         Ok((table, writer))
@@ -77,8 +81,11 @@ impl TableWriter {
     fn write_run<const N: usize>(&mut self, kind: Kind, memtable: &Memtable<N>) -> Result<()> {
         if memtable.count_records() > 0 {
             let mut builder = self.create_builder(kind, memtable.count_records() as u64)?;
-            memtable.sort_records().iter().try_for_each(|record| builder.push(record))?;
-            self.runs.push(Arc::new(builder.finish()?));
+            let records = memtable.sort_records();
+            records.iter().try_for_each(|record| builder.push(record))?;
+            let mut run = builder.finish()?;
+            run.summary = self.groups[kind as usize].add_run(records.iter().map(|record| get_key(record)));
+            self.runs.push(Arc::new(run));
         }
         Ok(())
     }
@@ -143,7 +150,9 @@ impl TableWriter {
     }
 
     fn start_merge(&mut self, kind: Kind) -> Result<()> {
-        let mut inputs: Vec<_> = self.runs.iter().filter(|run| run.info.kind == kind).cloned().collect();
+        let is_input =
+            |run: &&Arc<Run>| run.info.kind == kind && !run.has_summary(&self.groups[kind as usize].summary);
+        let mut inputs: Vec<_> = self.runs.iter().filter(is_input).cloned().collect();
         let counts: Vec<_> = inputs.iter().map(|run| run.info.record_count).collect();
         // Runs newer than a long merge are merged among themselves meanwhile.
         let idle_start = inputs.iter().rposition(|run| self.is_merging(run)).map_or(0, |index| index + 1);

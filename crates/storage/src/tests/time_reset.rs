@@ -51,7 +51,8 @@ fn a_crash_at_every_operation_of_a_reset_leaves_it_repeatable() {
         let mut harness = original.fork(index as u64);
         harness.open().unwrap();
         harness.disk.replace_fault(Some((Fault::Crash, index)));
-        let result = harness.get_store().restore_records(0, TEST_TIME_MS + DAY_MS);
+        // The repetitions complete a group of runs, so that a crash meets its merge too.
+        let result = (0..3).try_for_each(|_| harness.get_store().restore_records(0, TEST_TIME_MS + DAY_MS));
         harness.lose_power();
         let has_crashed = harness.disk.replace_fault(None);
         harness.restart_intact();

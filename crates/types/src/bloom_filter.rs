@@ -1,0 +1,74 @@
+//! A Bloom filter that reads one word for each lookup.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// It passes 1 in 200 absent hashes at its capacity, and more beyond it. One thread at a time may insert
+/// while others look up earlier hashes.
+#[derive(Debug)]
+pub struct BloomFilter(Box<[AtomicU64]>);
+
+const HASHES_PER_WORD: usize = 4;
+
+impl BloomFilter {
+    pub fn new(capacity: usize) -> Self {
+        Self((0..=capacity / HASHES_PER_WORD).map(|_| AtomicU64::new(0)).collect())
+    }
+
+    /// Returns the word, which ascends with `hash`, and the four bits in it.
+    #[inline]
+    fn locate_bits(&self, hash: u64) -> (&AtomicU64, u64) {
+        let index = (u128::from(hash) * self.0.len() as u128) >> 64;
+        (
+            &self.0[index as usize],
+            [12, 18, 24, 30].iter().fold(0, |bits, shift| bits | 1 << (hash >> shift & 63)),
+        )
+    }
+
+    #[inline]
+    pub fn insert(&self, hash: u64) {
+        let (word, bits) = self.locate_bits(hash);
+        word.store(word.load(Relaxed) | bits, Relaxed);
+    }
+
+    #[inline]
+    pub fn may_contain(&self, hash: u64) -> bool {
+        let (word, bits) = self.locate_bits(hash);
+        word.load(Relaxed) & bits == bits
+    }
+
+    /// Loads the words of `hashes` in a loop so tight that many cache misses are in flight at once.
+    pub fn load_words(&self, hashes: impl Iterator<Item = u64>) {
+        std::hint::black_box(hashes.fold(0, |sum, hash| sum ^ self.locate_bits(hash).0.load(Relaxed)));
+    }
+}
+
+impl Default for BloomFilter {
+    fn default() -> Self {
+        Self::new(0)
+    }
+}
+
+impl Clone for BloomFilter {
+    fn clone(&self) -> Self {
+        Self(self.0.iter().map(|word| word.load(Relaxed).into()).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_filter_passes_every_inserted_hash_and_few_others() {
+        let hash = |number: u32| {
+            u64::from_le_bytes(*crate::Hash::digest_value("", &number).0.first_chunk().unwrap())
+        };
+        for (capacity, expected) in [(0, 20_000..20_001), (10_000, 60..160)] {
+            let filter = BloomFilter::new(capacity);
+            (0..10_000).for_each(|number| filter.insert(hash(number)));
+            assert!((0..10_000).all(|number| filter.may_contain(hash(number))));
+            let pass_count = (10_000..30_000).filter(|number| filter.may_contain(hash(*number))).count();
+            assert!(expected.contains(&pass_count), "{pass_count} absent hashes pass");
+        }
+    }
+}
