@@ -103,7 +103,8 @@ fn build_entry(batch: &SignedBatch, position: u64, time_ms: u64) -> ExecutedEntr
 }
 
 fn look_up_new_uetrs(store: &DiskStore, block: &Block, time_ms: u64) -> Result<()> {
-    for (batch, uetrs) in block {
+    let are_absent = store.screen_batches(&Vec::from_iter(block.iter().map(|(batch, _)| batch)));
+    for ((batch, uetrs), _) in std::iter::zip(block, are_absent).filter(|(_, is_absent)| !is_absent) {
         let answers = store.find_settled_uetrs(batch.debtor, uetrs, time_ms)?;
         ensure!(answers == [false; BATCH_TRANSFERS as usize], "a new UETR is reported as settled");
     }

@@ -70,7 +70,7 @@ impl Maintenance {
             Job::Write(chunk) => {
                 self.streams[chunk.kind as usize].write(chunk)?;
                 self.health.release_backlog(chunk.data.len());
-                Ok(())
+                self.table.poll_merges()
             }
             Job::Flush(records, _sender) => {
                 self.table.flush(records)?;

@@ -39,6 +39,7 @@ pub struct TableWriter {
     /// Runs that are replaced or dead, and not yet deleted.
     obsolete_runs: Vec<Arc<Run>>,
     merges: Vec<Merge>,
+    has_started_merges: bool,
     /// The group that takes new runs, for each kind.
     groups: [Group; Kind::ALL.len()],
     is_stopping: Arc<AtomicBool>,
@@ -66,6 +67,7 @@ impl TableWriter {
             durable_runs: state.runs.clone(),
             obsolete_runs: Vec::new(),
             merges: Vec::new(),
+            has_started_merges: false,
             groups: Default::default(),
             is_stopping: Arc::default(),
         };
@@ -108,22 +110,40 @@ impl TableWriter {
         if mem::replace(&mut self.state.runs, infos) != self.state.runs {
             self.directory.sync()?;
         }
+        self.publish_runs()?;
+        let _replaced = {
+            let View { frozen, retired, .. } = &mut *self.view.lock();
+            mem::replace(retired, frozen.pop_front())
+        };
+        Ok(self.state.clone())
+    }
+
+    /// Lets lookups use the merges that have finished since the last flush. The first call starts those
+    /// that the previous opening left undone, because its runs have no summary any more.
+    pub fn poll_merges(&mut self) -> Result<()> {
+        if !self.has_started_merges {
+            self.start_merges()?;
+        }
+        if self.merges.iter().any(|merge| merge.worker.is_finished()) {
+            self.adopt_merges()?;
+            self.publish_runs()?;
+        }
+        Ok(())
+    }
+
+    fn publish_runs(&self) -> Result<()> {
         let loaded = self.view.lock().runs.clone();
         let mut runs = load_filters(&self.runs, &loaded, self.filter_memory_bytes)?;
         let is_complete = |runs: &[IndexedRun]| runs.iter().all(|run| run.filter.is_some());
         if is_complete(&loaded) && !is_complete(&runs) {
-            let required_bytes: u64 = self.state.runs.iter().map(RunInfo::get_filter_bytes).sum();
+            let required_bytes: u64 = self.runs.iter().map(|run| run.info.get_filter_bytes()).sum();
             tracing::warn!(
                 required_bytes,
                 "the duplicate table outgrows filter_memory_bytes, so lookups now read the disk; raise it"
             );
         }
-        let _replaced = {
-            let View { frozen, runs: indexed_runs, retired } = &mut *self.view.lock();
-            mem::swap(indexed_runs, &mut runs);
-            mem::replace(retired, frozen.pop_front())
-        };
-        Ok(self.state.clone())
+        mem::swap(&mut self.view.lock().runs, &mut runs);
+        Ok(())
     }
 
     fn adopt_merges(&mut self) -> Result<()> {
@@ -146,6 +166,11 @@ impl TableWriter {
         for run in self.obsolete_runs.extract_if(.., |run| !self.durable_runs.contains(&run.info)) {
             self.directory.remove(&run.info.format_name())?;
         }
+        self.start_merges()
+    }
+
+    fn start_merges(&mut self) -> Result<()> {
+        self.has_started_merges = true;
         Kind::ALL.into_iter().try_for_each(|kind| self.start_merge(kind))
     }
 
