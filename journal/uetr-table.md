@@ -91,6 +91,8 @@ The append figure includes the batch's own record and the history's bookkeeping,
 
 ## What is left
 
+[ordering-thread.md](ordering-thread.md) has the later changes to lookups, memtables and merges.
+
 - **A million transfers a second needs the probes off the voting thread.** Runs are immutable, so the threads that verify signatures can probe them, and leave
   only the memtables and the newest runs. Lookups are at 2 to 3 times their floor, mostly because merges lag on a busy machine.
 - **A state sync** appends through the same hash map, which by the append figure adds up to 26 s for 100 million UETRs. Nothing looks them up meanwhile, so it could
