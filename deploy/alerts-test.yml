@@ -238,3 +238,65 @@ tests:
           - exp_labels: { severity: critical, member: B001ZZT0 }
             exp_annotations:
               summary: "The batches of B001ZZT0 are refused until 00:00 UTC, or until a motion raises its allowance."
+  # The count rises faster than it falls: newly found damage outpaces the repair.
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_missing_entries', values: 10 9 20 19 30 29 40 39 50 49 60 59 70 69 80 79 90 89 100 99 }
+    alert_rule_test:
+      - alertname: MeridelHistoryIncomplete
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "The node lacks entries, and no peer supplies them."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_disk_free_bytes{directory="data"}', values: 11e9x9 10e9x9 2e9x9 }
+    alert_rule_test:
+      - { alertname: MeridelDiskSpaceLow, eval_time: 9m }
+      - { alertname: MeridelDiskAlmostFull, eval_time: 19m }
+      - { alertname: MeridelDiskSpaceLow, eval_time: 29m }
+      - alertname: MeridelDiskSpaceLow
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: warning, directory: data }
+            exp_annotations:
+              summary: "The data directory has less than 10 GiB free."
+      - alertname: MeridelDiskAlmostFull
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: { severity: critical, directory: data }
+            exp_annotations:
+              summary: "The data directory has less than 2 GiB free. A node stops when its data directory is full."
+  # The data directory loses 1.2 GB a day, and the archive 29 GB. Two hours of samples are no trend.
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_disk_free_bytes{directory="data"}', values: 100000000000-800000x600 }
+      - { series: 'meridel_disk_free_bytes{directory="archive"}', values: 100000000000-20000000x600 }
+    alert_rule_test:
+      - { alertname: MeridelDiskFillingUp, eval_time: 2h }
+      - alertname: MeridelDiskFillingUp
+        eval_time: 8h
+        exp_alerts:
+          - exp_labels: { severity: warning, directory: archive }
+            exp_annotations:
+              summary: "At the rate of the last 6 hours, the archive directory is full within 4 days."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_reload_failed', values: 0x9 1x9 }
+      - { series: 'meridel_certificate_expiry_seconds', values: 1210200x19 }
+    alert_rule_test:
+      - { alertname: MeridelReloadFailed, eval_time: 9m }
+      - { alertname: MeridelCertificateExpiring, eval_time: 9m }
+      - alertname: MeridelReloadFailed
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "The last reload of tokens and certificate failed. `meridel reload` and the log name the cause."
+      - alertname: MeridelCertificateExpiring
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "The HTTP certificate expires within 14 days. Replace it, and reload the node."

@@ -67,7 +67,7 @@ groups:
         annotations:
           summary: "Only {{ $value }} voters report the whole history, fewer than f + 1. Replace no disk."
       - alert: MeridelHistoryIncomplete
-        expr: meridel_missing_entries > 0 and resets(meridel_missing_entries[5m]) == 0
+        expr: meridel_missing_entries > 0 and delta(meridel_missing_entries[5m]) >= 0
         for: 10m
         labels: { severity: warning }
         annotations:
@@ -120,3 +120,30 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The batches of {{ $labels.member }} are refused until 00:00 UTC, or until a motion raises its allowance."
+      - alert: MeridelDiskSpaceLow
+        expr: meridel_disk_free_bytes < 10 * 2^30 >= 2 * 2^30
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The {{ $labels.directory }} directory has less than 10 GiB free."
+      - alert: MeridelDiskAlmostFull
+        expr: meridel_disk_free_bytes < 2 * 2^30
+        labels: { severity: critical }
+        annotations:
+          summary: "The {{ $labels.directory }} directory has less than 2 GiB free. A node stops when its data directory is full."
+      - alert: MeridelDiskFillingUp
+        expr: predict_linear(meridel_disk_free_bytes[6h], 4 * 86400) < 0 and meridel_disk_free_bytes offset 6h
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "At the rate of the last 6 hours, the {{ $labels.directory }} directory is full within 4 days."
+      - alert: MeridelReloadFailed
+        expr: meridel_reload_failed == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "The last reload of tokens and certificate failed. `meridel reload` and the log name the cause."
+      - alert: MeridelCertificateExpiring
+        expr: meridel_certificate_expiry_seconds - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The HTTP certificate expires within 14 days. Replace it, and reload the node."

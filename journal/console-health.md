@@ -46,3 +46,19 @@ With one batch before the crash, and the same seed and limits, the 12 seeds need
 The page cached entries by position. After a tunnel was moved or a devnet was created again, it showed the old entries under the new chain id.
 Five modules hold state of a ledger, and each has requests in flight. Clearing each one would leave the next cache open to the same fault, and a late
 answer could fill it again. So the page reloads when the chain id changes. The operator must then sign in again, as the other node requires anyway.
+
+## Green only while blocks commit
+
+A stall takes up to 17 s to be certain, and the member tiles stayed green even under its banner. Green is now one class on the page, which needs a commit in the
+last 7.5 s and no red banner. The tests count green marks by their computed colour, not by class names.
+
+## Banners and lists that move
+
+| Problem | Options | Choice |
+|---|---|---|
+| Banners scroll away | Sticky banners: two of them fill half of a phone's screen. A sticky summary: it repeats the banner below it, and moves the page when it appears. | A fixed bar of one line, only while the banners are out of sight |
+| A click opens another entry | Ignoring clicks just after a move loses input. A list that never moves is no live view. | The list holds under the pointer or the focus. A touch screen reports no approach, so there it moves only on request. |
+
+Playwright drives Debian's unpatched Firefox through WebDriver BiDi, so one set of scenarios serves both browsers. The touch screen is simulated by replacing `matchMedia`.
+The screenshots showed what no assertion had: a timeout read "signal timed out", because a `DOMException` has a `code` like the node's errors, and Firefox's scroll bar
+left the members one column on a phone.

@@ -19,7 +19,9 @@ async function checkAgreement(cluster, { origin }, { availableCount, isStalled, 
 
 export async function testAvailability(cluster, ui) {
   await ui.waitForFigures({ quorum: 6, "quorum-margin": "1 more may fail", "available-count": "7 can vote · 0 excluded" });
-  await ui.waitForAbsence(".banner");
+  await ui.waitForAbsence(".banner:not(#disk_space_low)");
+  // The badge, and every voter but the leader.
+  await ui.waitForGreenMarks(7);
   await checkAgreement(cluster, ui, { availableCount: 7, isStalled: false, quorumLevel: "ok" });
   await ui.signIn("wrong", "not one of this node's tokens");
 
@@ -44,8 +46,8 @@ export async function testAvailability(cluster, ui) {
   await ui.waitForText("#members li.warning", /B006ZZT0\w+ · data loss/);
   await ui.waitForText("#ledger_stalled.danger [role=alert]", "The ledger is stalled");
   assert.match(await ui.page.title(), /^No quorum/);
-  assert.equal(await ui.page.locator("#phase.good").count(), 0);
-  await ui.checkLayout("no-quorum");
+  await ui.waitForGreenMarks(0);
+  await ui.checkLayout("no-quorum", /^No quorum · The ledger is stalled/);
   await checkAgreement(cluster, ui, { availableCount: 5, isStalled: true, quorumLevel: "error" });
 
   await cluster.stop();

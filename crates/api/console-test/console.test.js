@@ -1,19 +1,31 @@
-// Runs the console's scenarios at once, each on its own cluster.
+// Runs the console's scenarios at once in Chromium and in Firefox, each on its own cluster.
 
 import { execFileSync } from "node:child_process";
-import { chromium } from "playwright-core";
+import { chromium, firefox } from "playwright-core";
 import { testAvailability } from "./availability.js";
 import { testEntries } from "./entries.js";
 import { runScenario } from "./harness.js";
 import { testLedgerChange } from "./ledger-change.js";
+import { testOperator } from "./operator.js";
 
 const CHROMIUM_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--disable-background-networking"];
+/** A headless Firefox otherwise reports no mouse. */
+const FIREFOX_PREFERENCES = { "ui.primaryPointerCapabilities": 6, "ui.allPointerCapabilities": 6 };
 
-const executablePath = execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
-const browser = await chromium.launch({ executablePath, args: CHROMIUM_ARGUMENTS });
-const scenarios = [[7, testAvailability], [5, testEntries], [4, testLedgerChange]];
-const results = await Promise.allSettled(scenarios.map(([voterCount, scenario]) => runScenario(browser, voterCount, scenario)));
-await browser.close();
+const findProgram = (name) => execFileSync("sh", ["-c", `command -v ${name}`], { encoding: "utf8" }).trim();
+const LAUNCHERS = {
+  chromium: () => chromium.launch({ executablePath: findProgram("chromium"), args: CHROMIUM_ARGUMENTS }),
+  // This channel drives an unpatched Firefox through WebDriver BiDi.
+  firefox: () => firefox.launch({ executablePath: findProgram("firefox-esr"), channel: "moz-firefox", firefoxUserPrefs: FIREFOX_PREFERENCES }),
+};
+const SCENARIOS = [[7, testAvailability], [5, testEntries], [4, testLedgerChange], [5, testOperator]];
+
+// Each scenario has its own browser, because only one page of a Firefox has the keyboard's focus.
+const runs = Object.entries(LAUNCHERS).flatMap(([browserName, launch]) =>
+  SCENARIOS.map(([voterCount, scenario]) => ({ name: `${browserName}-${scenario.name}`, browserName, launch, voterCount, scenario })),
+);
+const selectedRuns = runs.filter(({ name }) => name.match(process.env.CONSOLE_TEST_FILTER ?? ""));
+const results = await Promise.allSettled(selectedRuns.map(runScenario));
 const errors = results.filter(({ status }) => status === "rejected").map(({ reason }) => reason);
 if (errors.length) throw new AggregateError(errors, "the console test failed");
-console.log("the console test passed");
+console.log(`${selectedRuns.length} console tests passed`);

@@ -1,10 +1,9 @@
 // Takes five voters through payments, mistyped input, motions, an exclusion and a halt.
 
 import assert from "node:assert/strict";
-import { CLIENT_CONFIG } from "./harness.js";
+import { CLIENT_CONFIG, OPERATOR_TOKEN_PATH } from "./harness.js";
 
 const MARKUP = "<img src=x onerror=alert(1)>";
-const OPERATOR_TOKEN_PATH = "banks/B001ZZT0/keys/operator.token";
 
 async function testPayments(cluster, ui) {
   await cluster.submitBatch(MARKUP, [`B002ZZT0,EUR,1250.05,${MARKUP}`, "B003ZZT0,JPY,999999999999999999,INV-2"]);
@@ -42,6 +41,10 @@ async function testRejectionOrder(ui) {
 async function testMistypedLookups(ui) {
   const cases = [
     ["7", "", "no entry at this position. The last position is 1."],
+    ["1,36", "", "A position is a whole number."],
+    ["1,360", "", "no entry at this position"],
+    ["0.5", "", "A position is a whole number."],
+    ["0 001", "", "Position 1 "],
     ["-1", "", "A position is a whole number."],
     ["99999999999999999999999", "", "no entry at this position"],
     [" ", "", "Enter a position or a batch id."],
@@ -96,7 +99,7 @@ async function testRareDecisions(ui) {
   for (const [body, expectedText] of cases) {
     const json = { ...receipt, entry: { ...receipt.entry, body } };
     await ui.page.route("**/v1/receipts/1000", (route) => route.fulfill({ json }), { times: 1 });
-    await ui.lookUpReceipt("1000", "", expectedText);
+    await ui.lookUpReceipt("1,000", "", expectedText);
   }
 }
 
@@ -113,12 +116,13 @@ async function testExclusions(cluster, ui) {
 
   await ui.tabTo("#members [data-value=B002ZZT0]");
   // The focus must survive refreshes.
-  for (let index = 0; index < 2; index++) await ui.page.waitForResponse("**/v1/overview");
+  await ui.waitForRefresh();
   await ui.page.keyboard.press("Enter");
   await ui.waitForText("#member-history:focus", /History of B002ZZT0.*of 2,048 MiB.*stolen.*credit limit.*fund.*withdraw/);
   await ui.lookUpReceipt("0", "", "1 of 2 settled");
   await ui.page.emulateMedia({ colorScheme: "dark" });
-  await ui.checkLayout("halted");
+  await ui.checkLayout("halted", "The ledger is halted");
+  await ui.waitForGreenMarks(0);
 
   // Once a motion has expired, the status no longer names it, and the epoch links lead to it.
   await ui.page.route("**/v1/overview", async (route) => {

@@ -6,11 +6,14 @@ import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
+import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 
 export const CLIENT_CONFIG = ["--config", "banks/B001ZZT0/client.toml"];
+export const OPERATOR_TOKEN_PATH = "banks/B001ZZT0/keys/operator.token";
 export const GENESIS = ["--genesis", "genesis.json"];
 export const PHONE_VIEWPORT = { width: 390, height: 800 };
+const TIMEOUT_MS = 60_000;
 const DESKTOP_VIEWPORT = { width: 1280, height: 800 };
 
 const [program, screenshotDirectory] = process.argv.slice(2).map((path) => resolve(path));
@@ -69,8 +72,8 @@ export class Cluster {
 }
 
 class ConsolePage {
-  constructor(page, origin) {
-    Object.assign(this, { page, origin });
+  constructor(page, origin, browserName) {
+    Object.assign(this, { page, origin, browserName });
   }
 
   waitForText = (selector, text) => this.page.locator(selector).filter({ hasText: text }).first().waitFor();
@@ -82,13 +85,16 @@ class ConsolePage {
 
   /** Presses Tab until the element that `selector` selects has the focus, which must be visible. */
   async tabTo(selector) {
+    const findKey = (selector) => {
+      if (document.activeElement.matches(selector)) return null;
+      // Firefox leaves the page after its last element, so an earlier element needs Shift.
+      const order = document.activeElement.compareDocumentPosition(document.querySelector(selector));
+      return order & Node.DOCUMENT_POSITION_PRECEDING ? "Shift+Tab" : "Tab";
+    };
     for (let pressCount = 0; pressCount < 80; pressCount++) {
-      await this.page.keyboard.press("Tab");
-      const outline = await this.page.evaluate(
-        (selector) => document.activeElement.matches(selector) && getComputedStyle(document.activeElement).outlineStyle,
-        selector,
-      );
-      if (outline) return assert.equal(outline, "solid");
+      const key = await this.page.evaluate(findKey, selector);
+      if (!key) return assert.equal(await this.page.evaluate(() => getComputedStyle(document.activeElement).outlineStyle), "solid");
+      await this.page.keyboard.press(key);
     }
     assert.fail(`the Tab key does not reach ${selector}`);
   }
@@ -107,12 +113,50 @@ class ConsolePage {
     await this.waitForText("#receipt", expectedText);
   }
 
+  /** Waits until the page has rendered an overview that it requested after this call. */
+  async waitForRefresh() {
+    for (let index = 0; index < 3; index++) await this.page.waitForResponse("**/v1/overview");
+  }
+
+  /** Waits until the number of visible green state marks is `expectedCount`, by their computed colour. */
+  waitForGreenMarks(expectedCount) {
+    const hasCount = (expectedCount) => {
+      const isGreen = (color) => {
+        const [red, green, blue] = color.match(/[\d.]+/g).map(Number);
+        return green > 1.2 * Math.max(red, blue);
+      };
+      const dots = [...document.querySelectorAll("#members b")].map((dot) => getComputedStyle(dot, "::before").backgroundColor);
+      const badges = [...document.querySelectorAll("#phase:not([hidden])")].map((badge) => getComputedStyle(badge).color);
+      return dots.length > 0 && [...dots, ...badges].filter(isGreen).length === expectedCount;
+    };
+    return this.waitUntil(() => this.page.evaluate(hasCount, expectedCount));
+  }
+
+  async waitUntil(condition) {
+    const deadlineMs = performance.now() + TIMEOUT_MS;
+    while (!(await condition())) {
+      assert.ok(performance.now() < deadlineMs, `still false after ${TIMEOUT_MS} ms: ${condition}`);
+      await setTimeout(100);
+    }
+  }
+
+  /** Checks that `text` is on the screen at the end of the page, and that the keyboard leads from there to the banners. */
+  async checkProblemBar(name, text) {
+    await this.page.evaluate(() => scrollTo(0, document.body.scrollHeight));
+    await this.waitForText("#problem-bar", text);
+    assert.equal(await this.page.evaluate(() => document.elementFromPoint(innerWidth / 2, 10).id), "problem-bar");
+    if (screenshotDirectory) await this.page.screenshot({ path: join(screenshotDirectory, `${this.browserName}-${name}-scrolled.png`) });
+    await this.page.press("#problem-bar", "Enter");
+    await this.page.locator("#problem-bar").waitFor({ state: "hidden" });
+    assert.deepEqual(await this.page.evaluate(() => [scrollY, document.activeElement.id]), [0, "problems"]);
+  }
+
   /** Checks at both widths that nothing needs horizontal scrolling, and that each critical banner starts on the first screen. */
-  async checkLayout(name) {
+  async checkLayout(name, criticalText) {
     for (const viewport of [PHONE_VIEWPORT, DESKTOP_VIEWPORT]) {
       await this.page.setViewportSize(viewport);
       if (screenshotDirectory) {
-        await this.page.screenshot({ path: join(screenshotDirectory, `${name}-${viewport.width}.png`), fullPage: true });
+        await this.page.screenshot({ path: join(screenshotDirectory, `${this.browserName}-${name}-${viewport.width}.png`), fullPage: true });
       }
       const faults = await this.page.evaluate(() => {
         const isClipped = (element) => element.scrollWidth > element.clientWidth;
@@ -122,30 +166,34 @@ class ConsolePage {
         return [...clipped, ...hidden].map((element) => element.cloneNode().outerHTML);
       });
       assert.deepEqual(faults, [], `the layout of ${name} at ${viewport.width} px`);
+      if (criticalText) await this.checkProblemBar(`${name}-${viewport.width}`, criticalText);
     }
   }
 }
 
 /** Runs `scenario(cluster, consolePage)`, and fails if the page throws, violates its policy or requests another origin. */
-export async function runScenario(browser, voterCount, scenario) {
-  const cluster = new Cluster();
+export async function runScenario({ name, browserName, launch, voterCount, scenario }) {
+  const [browser, cluster, startMs] = [await launch(), new Cluster(), performance.now()];
   const page = await browser.newPage({ viewport: DESKTOP_VIEWPORT });
   try {
     await cluster.start(voterCount);
     const origin = `http://${cluster.nodes.get("B001ZZT0").addresses.http}`;
     const errors = [];
-    page.setDefaultTimeout(60_000);
-    page.on("pageerror", (error) => errors.push(error.message));
+    page.setDefaultTimeout(TIMEOUT_MS);
+    // For a screenshot, Playwright inserts a style element, which Firefox reports.
+    const isScreenshotStyle = (text) => screenshotDirectory && text.includes("style-src-elem");
+    page.on("pageerror", ({ message }) => isScreenshotStyle(message) || errors.push(message));
     page.on("console", (message) => /Content.Security.Policy/.test(message.text()) && errors.push(message.text()));
     page.on("request", (request) => request.url().startsWith(`${origin}/`) || errors.push(request.url()));
     await page.goto(origin);
-    await scenario(cluster, new ConsolePage(page, origin));
+    await scenario(cluster, new ConsolePage(page, origin, browserName));
     assert.deepEqual(errors, []);
+    console.log(`${name} passed in ${Math.round((performance.now() - startMs) / 1000)} s`);
   } catch (error) {
-    console.error(await page.innerText("body"));
-    throw error;
+    console.error(`${name} failed on this page:`, (await page.innerText("body")).slice(0, 3000));
+    throw new Error(`${name} failed`, { cause: error });
   } finally {
-    await page.close();
+    await browser.close();
     await cluster.stop();
     rmSync(cluster.directory, { recursive: true });
   }

@@ -7,10 +7,16 @@ const AMOUNT_FIELDS = ["amount", "credit_limit"];
 /** `role` is "operator", "client", or null without a token. */
 export const session = { token: "", role: null };
 
+/** A browser's own errors can have a `code` too, which must not pass for the node's. */
+function throwConnectionError() {
+  throw new Error("the request failed or timed out");
+}
+
+/** An error has a `code` only if the node sent it. */
 export async function fetchText(path, token = session.token) {
   const headers = token ? { authorization: `Bearer ${token}` } : {};
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (response.ok) return response.text();
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(throwConnectionError);
+  if (response.ok) return response.text().catch(throwConnectionError);
   const { code, message } = await response.json().catch(() => ({ message: `HTTP status ${response.status}` }));
   throw Object.assign(new Error(message), { code });
 }

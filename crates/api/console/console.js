@@ -2,7 +2,7 @@
 
 import { fetchJson, fetchText, session, signIn, signOut } from "./api.js";
 import { renderActivity } from "./charts.js";
-import { createElement, createNote, formatName, formatNumber, getElement, setChildren, setText } from "./dom.js";
+import { createElement, createNote, formatDuration, formatName, formatNumber, formatTime, getElement, setChildren, setText } from "./dom.js";
 import { createEntryList, setCurrencies } from "./entries.js";
 import { renderFlags } from "./flags.js";
 import { history, refreshHistory } from "./history.js";
@@ -11,9 +11,14 @@ import { renderMembers } from "./members.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 const HISTORY_INTERVAL_MS = 2000;
+/** After 5 s without a commit, the next refresh makes the node start a read. */
+const MAX_COMMIT_AGE_MS = 7500;
 
-/** The node's last answer. */
+/** The node's last answer, and its time by the browser's clock. */
 let overview = null;
+let answerTimeMs = 0;
+/** The ledger's size as the list of recent entries shows it. */
+let listedSize = 0;
 let selectedBank = null;
 
 function renderFigures({ status, available_voter_count }) {
@@ -26,6 +31,7 @@ function renderFigures({ status, available_voter_count }) {
   setText("quorum", status.quorum, margin < 0 ? "danger" : "");
   if (margin < 0) setText("quorum-margin", `${-margin} more needed`, "detail danger");
   else if (overview.problems.some(({ name }) => name === "ledger_stalled")) setText("quorum-margin", "nothing commits", "detail danger");
+  else if (status.commit_age_ms >= MAX_COMMIT_AGE_MS) setText("quorum-margin", `no commit for ${formatDuration(status.commit_age_ms)}`, "detail warning");
   else setText("quorum-margin", `${margin} more may fail`, margin ? "detail" : "detail warning");
   setText("exclusions-left", status.exclusions_left, ["danger", "warning", "warning"][status.exclusions_left] ?? "");
   setText("exclusion-floor", `halts below ${3 * status.fault_bound + 1} voters`);
@@ -48,9 +54,18 @@ function createBanner({ name, is_critical, title, reason, next_step }) {
 
 function describeFailure({ code, message }) {
   const problem = { name: "no_status", is_critical: true };
-  if (code === "unauthorized") return { ...problem, title: "Sign in", reason: message, next_step: "enter a client or operator token" };
-  const reason = `${code ? message : "the request failed or timed out"}. Any values below are out of date`;
+  const age = overview
+    ? `. The values below are out of date since ${formatTime(answerTimeMs)} UTC, ${formatDuration(Date.now() - answerTimeMs)} ago`
+    : "";
+  const reason = message + age;
+  if (code === "unauthorized") return { ...problem, title: "Sign in", reason, next_step: "enter a client or operator token" };
   return { ...problem, title: "The node does not answer", reason, next_step: "check the node's process and its log" };
+}
+
+/** The bar repeats the titles while the banners are scrolled out of the viewport. */
+function updateProblemBar() {
+  const problems = getElement("problems");
+  getElement("problem-bar").hidden = !problems.hasChildNodes() || problems.getBoundingClientRect().top >= 0;
 }
 
 /** `error` is set if the last request for the overview failed. */
@@ -58,8 +73,14 @@ function renderProblems(error) {
   const problems = [...(error ? [describeFailure(error)] : []), ...(overview?.problems ?? [])];
   const critical = problems.find(({ is_critical }) => is_critical);
   setChildren("problems", ...problems.map(createBanner));
+  const titles = problems.map(({ name, title }) =>
+    name === "no_status" && overview ? `No answer since ${formatTime(answerTimeMs).slice(11)} UTC` : title,
+  );
+  setText("problem-bar", titles.join(" · "));
+  updateProblemBar();
   document.title = [critical?.title, overview?.status.bank, "Meridel console"].filter(Boolean).join(" · ");
   document.body.classList.toggle("critical", Boolean(critical));
+  document.body.classList.toggle("committing", !critical && overview.status.commit_age_ms < MAX_COMMIT_AGE_MS);
   getElement("content").classList.toggle("stale", Boolean(error));
   getElement("phase").hidden = Boolean(error);
 }
@@ -69,54 +90,74 @@ function renderOverview() {
   setCurrencies(currencies);
   setText("ledger-name", name);
   setText("node-identity", `Node ${status.bank} · chain ${status.chain_id.slice(0, 16)}`);
-  const hasCriticalProblem = overview.problems.some(({ is_critical }) => is_critical);
-  const tone = { voting: hasCriticalProblem ? "neutral" : "good", observing: "neutral" }[status.state] ?? "warning";
+  const tone = { voting: "good", observing: "neutral" }[status.state] ?? "warning";
   setText("phase", formatName(status.state), `badge ${tone}`);
   renderFigures(overview);
   renderMembers(status, selectedBank);
   getElement("content").hidden = false;
 }
 
-/** Loading the page again drops everything of the previous ledger: entries, charts, the token and requests in flight. */
-function discardLedger() {
+/** Loading the page again drops everything: entries, flags, charts, the token and requests in flight. */
+function resetPage() {
   getElement("content").hidden = true;
   location.reload();
+}
+
+function renderSession(text, tone) {
+  setText("token-status", text, tone);
+  getElement("sign-out").hidden = !session.token;
 }
 
 async function refreshOverview() {
   const token = session.token;
   try {
     const answer = await fetchJson("v1/overview");
-    if (overview && answer.status.chain_id !== overview.status.chain_id) return discardLedger();
-    overview = answer;
+    if (overview && answer.status.chain_id !== overview.status.chain_id) return resetPage();
+    [overview, answerTimeMs] = [answer, Date.now()];
     renderOverview();
     renderProblems(null);
   } catch (error) {
     if (error.code !== "unauthorized" || !token) return renderProblems(error);
     // The node has reloaded its tokens. A loopback listener still answers without one.
     if (session.token === token) signOut();
-    setText("token-status", "The token is no longer accepted.", "danger");
+    renderSession("The token is no longer accepted.", "danger");
   }
 }
 
 async function refreshMetrics() {
   const fetchFlags = () => (session.role === "operator" ? fetchJson("v1/flags").catch(() => null) : null);
   const [metrics, flags] = await Promise.all([fetchText("metrics").catch(() => null), fetchFlags()]);
-  if (metrics === null) return;
+  if (metrics === null) return ["rate", "latency"].forEach((id) => setChildren(id, "Not available"));
   renderActivity(metrics);
-  renderFlags(flags, metrics);
+  if (flags || session.role !== "operator") renderFlags(flags, metrics);
+}
+
+/**
+ * A list that moves takes an entry from under the focus, the pointer or an approaching finger.
+ * A touch screen reports no approach, so there the list moves only on request.
+ */
+function isListHeld() {
+  const list = getElement("recent");
+  return listedSize > 0 && (list.matches(":hover, :has(:focus-visible)") || matchMedia("(any-pointer: coarse)").matches);
+}
+
+function renderEntries(isHeld) {
+  const { ledger_size } = overview.status;
+  if (!isHeld) {
+    listedSize = (history.recent[0]?.position ?? -1) + 1;
+    const emptyText = ledger_size ? "" : "The ledger is empty.";
+    const note = history.error ? `Some entries are not available: ${history.error.message}.` : emptyText;
+    setChildren("recent", createEntryList(history.recent), note && createNote(note));
+  }
+  const newerCount = isHeld ? ledger_size - listedSize : 0;
+  if (newerCount > 0) setText("show-newest", `Show newest (${formatNumber(newerCount)} more)`, "plain accent");
+  else setText("show-newest", "Newest first", "plain");
 }
 
 async function refreshEntries() {
   await refreshHistory(overview.status);
   renderMembers(overview.status, selectedBank);
-  // A list that moves would take the entry from under the keyboard's focus.
-  const isPaused = getElement("recent").querySelector(":focus-visible") !== null;
-  setText("recent-state", isPaused ? "Paused while it has the focus" : "Newest first");
-  if (isPaused) return;
-  const emptyText = overview.status.ledger_size ? "" : "The ledger is empty.";
-  const note = history.error ? `Some entries are not available: ${history.error.message}.` : emptyText;
-  setChildren("recent", createEntryList(history.recent), note && createNote(note));
+  renderEntries(isListHeld());
 }
 
 /** Each part of the page has its own loop, so that no failure of another part can hide a problem. */
@@ -134,7 +175,7 @@ getElement("token-form").addEventListener("submit", async (event) => {
   getElement("token").value = "";
   if (!token) return setText("token-status", "Enter a token.", "danger");
   try {
-    if (await signIn(token)) setText("token-status", `Signed in with the ${session.role} token.`, "");
+    if (await signIn(token)) renderSession(`Signed in with the ${session.role} token.`, "");
     else setText("token-status", "That is not one of this node's tokens.", "danger");
   } catch {
     setText("token-status", "The node could not check the token. Try again.", "danger");
@@ -147,6 +188,12 @@ getElement("receipt-form").addEventListener("submit", (event) => {
 });
 
 const BUTTON_HANDLERS = {
+  "sign-out": resetPage,
+  "show-problems": () => {
+    scrollTo(0, 0);
+    getElement("problems").focus({ preventScroll: true });
+  },
+  "show-newest": () => renderEntries(false),
   "show-more": showMoreTransfers,
   "show-member": (bank) => {
     selectedBank = bank;
@@ -164,6 +211,8 @@ document.addEventListener("click", ({ target }) => {
   const { action, value } = target.closest("[data-action]")?.dataset ?? {};
   BUTTON_HANDLERS[action]?.(value);
 });
+
+document.addEventListener("scroll", updateProblemBar);
 
 await repeatForever(refreshOverview, REFRESH_INTERVAL_MS);
 repeatForever(refreshMetrics, REFRESH_INTERVAL_MS);

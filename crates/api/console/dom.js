@@ -6,6 +6,11 @@ export const formatName = (name) => name.replaceAll("_", " ");
 export const formatTime = (timeMs) => new Date(timeMs).toJSON()?.slice(0, -5).replace("T", " ") ?? `${timeMs} ms`;
 export const formatBytes = (byteCount) => `${formatNumber(byteCount / 2 ** 20)} MiB`;
 
+export function formatDuration(durationMs) {
+  const [unit, unitMs] = Object.entries({ h: 3_600_000, min: 60_000 }).find(([, unitMs]) => durationMs >= 2 * unitMs) ?? ["s", 1000];
+  return `${Math.max(0, Math.floor(durationMs / unitMs))} ${unit}`;
+}
+
 /** Returns the name and the value of an enum variant: "name" or {"name": value}. */
 export const splitVariant = (variant) => (typeof variant === "string" ? [variant] : Object.entries(variant)[0]);
 

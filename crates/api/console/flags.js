@@ -3,8 +3,6 @@
 import { parseMetric } from "./api.js";
 import { createBadge, createNote, createTable, formatName, formatNumber, formatTime, setChildren, setText, splitVariant } from "./dom.js";
 
-const MAX_FLAG_ROWS = 50;
-
 const sum = (values) => values.reduce((total, value) => total + value, 0);
 
 function createFlagRow({ time_ms, source, accusation, verdict }) {
@@ -29,7 +27,10 @@ export function renderFlags(flags, metrics) {
     const table = rows.length ? createTable(["Dismissal reason", "Flags"], rows) : "";
     return setChildren("flags", createNote("Sign in with the operator token to see each flag."), table);
   }
-  const takeNewest = (records) => records.toSorted((a, b) => b.time_ms - a.time_ms).slice(0, MAX_FLAG_ROWS);
-  const rows = [...takeNewest(flags.proven), ...takeNewest(flags.dismissed)].map(createFlagRow);
-  setChildren("flags", createTable(["Time (UTC)", "Accused", "Raised by", "Verdict"], rows));
+  const sortRecords = (records) => records.toSorted((a, b) => b.time_ms - a.time_ms);
+  const rows = [...sortRecords(flags.proven), ...sortRecords(flags.dismissed)].map(createFlagRow);
+  const notes = Object.entries({ proven: flags.proven_count, dismissed: sum(Object.values(flags.dismissed_counts)) })
+    .filter(([verdict, count]) => count > flags[verdict].length)
+    .map(([verdict, count]) => createNote(`The node keeps the newest ${flags[verdict].length} of ${formatNumber(count)} ${verdict} flags.`));
+  setChildren("flags", ...notes, createTable(["Time (UTC)", "Accused", "Raised by", "Verdict"], rows));
 }

@@ -5,6 +5,8 @@ import { createElement, formatNumber, getElement, setChildren } from "./dom.js";
 import { describeReceipt } from "./entries.js";
 
 const MAX_BATCH_ID_CHARACTERS = 35;
+/** The page writes 1,360, and other locales 1.360, 1 360 or 1'360. */
+const POSITION_PATTERN = /^(\d+|\d{1,3}([,.'’\s])\d{3}(\2\d{3})*)$/;
 
 let receipt = null;
 let pageCount = 1;
@@ -14,14 +16,15 @@ let lookupCount = 0;
 async function fetchReceipt(key, debtorText, status) {
   const debtor = debtorText.toUpperCase().replace(/^(.{8})XXX$/, "$1");
   if (!key) throw new Error("Enter a position or a batch id.");
-  if (!debtor && !/^\d+$/.test(key)) throw new Error("A position is a whole number. For a batch id, enter its debtor's BIC too.");
+  if (!debtor && !POSITION_PATTERN.test(key)) throw new Error("A position is a whole number. For a batch id, enter its debtor's BIC too.");
   if (debtor && ![status, ...status.peers].some(({ bank }) => bank === debtor)) throw new Error(`No member has the BIC ${debtor}.`);
+  const position = Number(key.replace(/\D/g, ""));
   const range = status.ledger_size ? `The last position is ${formatNumber(status.ledger_size - 1)}.` : "The ledger is empty.";
   const notFoundMessage = debtor
     ? `This node finds no recent batch of ${debtor} with this id. Check its case, or look an older batch up by position.`
     : `This node has no entry at this position. ${range}`;
-  if (debtor ? [...key].length > MAX_BATCH_ID_CHARACTERS : !Number.isSafeInteger(Number(key))) throw new Error(notFoundMessage);
-  const path = debtor ? `v1/receipts?${new URLSearchParams({ debtor, batch_id: key })}` : `v1/receipts/${Number(key)}`;
+  if (debtor ? [...key].length > MAX_BATCH_ID_CHARACTERS : !Number.isSafeInteger(position)) throw new Error(notFoundMessage);
+  const path = debtor ? `v1/receipts?${new URLSearchParams({ debtor, batch_id: key })}` : `v1/receipts/${position}`;
   return fetchJson(path).catch(({ code, message }) => {
     if (code === "not_found") throw new Error(notFoundMessage);
     throw new Error(code ? `The node cannot look this up now: ${message}.` : "The node does not answer. Try again.");

@@ -1,8 +1,11 @@
 //! Who may make which request.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
 
-use anyhow::ensure;
+use anyhow::{Context, anyhow};
 use meridel_types::{BankId, Error, ErrorCode, Hash, PublicKey, api::Request};
 
 use crate::ApiConfig;
@@ -18,6 +21,15 @@ impl TokenDigest {
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         Ok(Self::new(&meridel_keystore::read_token(path)?))
+    }
+
+    /// Adds a failure for each file that is missing or invalid. A reload must revoke its token all the same.
+    pub fn read_usable<'a>(
+        paths: impl IntoIterator<Item = &'a PathBuf>,
+        failures: &mut Vec<anyhow::Error>,
+    ) -> Vec<Self> {
+        let results = paths.into_iter().map(|path| Self::read(path).context("a token is not accepted"));
+        results.filter_map(|result| result.map_err(|error| failures.push(error)).ok()).collect()
     }
 }
 
@@ -68,29 +80,24 @@ pub(crate) struct AccessPolicy {
 }
 
 impl AccessPolicy {
-    pub(crate) fn load(config: &ApiConfig, own_bank: BankId) -> anyhow::Result<Self> {
-        let operator_token = config.operator_token.as_deref().map(TokenDigest::read).transpose()?;
-        let client_tokens =
-            config.client_tokens.iter().map(|path| TokenDigest::read(path)).collect::<Result<Vec<_>, _>>()?;
-        ensure!(
-            operator_token.is_none_or(|token| !client_tokens.contains(&token)),
-            "api.client_tokens contains the operator token; give clients another token"
-        );
+    /// Leaves out each token that cannot be used, and adds the cause to `failures`.
+    pub(crate) fn load(config: &ApiConfig, own_bank: BankId, failures: &mut Vec<anyhow::Error>) -> Self {
+        let mut operator_token = TokenDigest::read_usable(&config.operator_token, failures).pop();
+        let client_tokens = TokenDigest::read_usable(&config.client_tokens, failures);
+        if operator_token.take_if(|token| client_tokens.contains(token)).is_some() {
+            failures
+                .push(anyhow!("api.client_tokens contains the operator token; give clients another token"));
+        }
         for address in [config.stream_listen, config.http_listen] {
-            ensure!(
-                !config.is_protected(address) || config.accept_access_keys || !client_tokens.is_empty(),
-                "the API listener on {address} needs client credentials: \
-                 set api.accept_access_keys = true or list a file in api.client_tokens"
-            );
+            if config.is_protected(address) && !config.accept_access_keys && client_tokens.is_empty() {
+                failures.push(anyhow!(
+                    "the API listener on {address} needs client credentials: \
+                     set api.accept_access_keys = true or list a file in api.client_tokens"
+                ));
+            }
         }
         let accepts_access_keys = config.accept_access_keys;
-        Ok(Self {
-            own_bank,
-            operator_token,
-            client_tokens,
-            accepts_access_keys,
-            access_keys: BTreeMap::new(),
-        })
+        Self { own_bank, operator_token, client_tokens, accepts_access_keys, access_keys: BTreeMap::new() }
     }
 
     /// A token decides if there is one. Without valid credentials, the role is `Role::Anonymous`.

@@ -25,6 +25,7 @@ use crate::{
     command::call_node,
     cost,
     metrics::{self, Interface, RequestKind},
+    volumes::find_space_problem,
     web::{ConnectionInfo, HttpError, LimitedBody, find_bearer_token, parse_json},
 };
 
@@ -235,13 +236,16 @@ async fn get_overview(caller: Authorized) -> HttpResult<Json<Value>> {
     let status = fetch_status(&caller.shared, caller.connection.permit.get_meter().as_ref()).await?;
     request_commit_if_idle(&caller.shared, &status);
     let genesis = &caller.shared.genesis;
+    let mut problems = status.list_problems();
+    problems.extend(find_space_problem(&caller.shared.volumes.list_spaces()));
+    problems.sort_by_key(|problem| !problem.is_critical);
     Ok(Json(json!({
         "name": genesis.name,
         "currencies": genesis.currencies,
         "halt_reason": status.halt.as_ref().map(Halt::to_string),
         "next_step": status.halt.as_ref().map(|_| Halt::NEXT_STEP),
         "available_voter_count": status.count_available_voters(),
-        "problems": status.list_problems(),
+        "problems": problems,
         "status": status,
     })))
 }
@@ -251,8 +255,8 @@ async fn get_metrics(caller: Authorized) -> HttpResult {
     let (status, flags) =
         tokio::try_join!(fetch_status(shared, meter.as_ref()), fetch_flags(shared, meter.as_ref()))?;
     request_commit_if_idle(shared, &status);
-    Ok(([(CONTENT_TYPE, metrics::CONTENT_TYPE)], caller.shared.metrics.encode(&status, &flags))
-        .into_response())
+    let text = shared.metrics.encode(&status, &flags, &shared.volumes.list_spaces());
+    Ok(([(CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response())
 }
 
 /// An idle ledger and a stalled one look alike until work waits. A read needs a commit but adds no entry,

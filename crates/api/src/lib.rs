@@ -14,10 +14,12 @@ mod listener;
 mod log_writer;
 mod memory;
 mod metrics;
+mod reload;
 mod stream;
+mod volumes;
 pub mod web;
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 
 use anyhow::Context;
 pub use command::{COMMAND_CAPACITY, Command, Reply};
@@ -25,12 +27,14 @@ pub use config::*;
 pub use log_writer::LogWriter;
 use meridel_network::tls::{ClientAuthentication, Identity, build_server_config};
 use meridel_types::{BankId, Error, Genesis, MemberRecord, SecretKey};
+pub use reload::{ReloadRequest, listen_for_reloads, request_reload};
 use rustls::ServerConfig;
 use tokio::{
     runtime::{Builder, Handle},
     sync::{mpsc, oneshot, watch},
     task::JoinSet,
 };
+pub use volumes::DiskSpace;
 
 use crate::{
     access::{AccessPolicy, Credentials, Grant, Role},
@@ -40,7 +44,8 @@ use crate::{
     listener::{Listener, build_connection_limit_error},
     metrics::Metrics,
     stream::StreamTls,
-    web::{HttpServer, TlsSlot},
+    volumes::Volumes,
+    web::{HttpServer, ServerCertificate, TlsSlot},
 };
 
 /// What the API needs from its node.
@@ -61,6 +66,7 @@ struct Shared {
     limits: Limits,
     metrics: Metrics,
     last_probe: http::LastProbe,
+    volumes: Volumes,
 }
 
 impl Shared {
@@ -98,26 +104,48 @@ impl ApiHandle {
         self.shared.access.send_modify(|policy| policy.access_keys = access_keys.collect());
         self.shared.response_sizes.set_members(&members);
     }
+
+    /// Adds the free space of `directory` to the metrics and to the console's problems.
+    pub fn watch_disk_space(&self, name: &'static str, directory: PathBuf) -> std::io::Result<()> {
+        self.shared.volumes.watch_directory(name, directory)
+    }
 }
 
 #[derive(Clone)]
 pub struct CredentialReloader {
-    access: watch::Sender<AccessPolicy>,
+    shared: Arc<Shared>,
+    /// The last configuration that could be read.
+    config: ApiConfig,
     bank: BankId,
     transport_key: SecretKey,
     http_tls: TlsSlot,
 }
 
 impl CredentialReloader {
-    /// Reads the tokens and the HTTP certificate of `config` again. A token that is gone stops
-    /// working on open connections too. After an error, nothing has changed.
-    pub fn reload_credentials(&self, config: &ApiConfig) -> anyhow::Result<()> {
-        let mut new_policy = AccessPolicy::load(config, self.bank)?;
-        self.http_tls.replace_config(build_http_tls(config, &self.transport_key)?)?;
-        self.access.send_modify(|policy| {
+    /// Reads the tokens and the HTTP certificate again, and returns the failures. No failure delays a
+    /// revocation: afterwards only the tokens that could be read are accepted, also on open connections.
+    pub fn reload_credentials(&mut self, config: anyhow::Result<ApiConfig>) -> Vec<anyhow::Error> {
+        let mut failures = Vec::new();
+        match config {
+            Ok(config) => self.config = config,
+            Err(error) => failures.push(error.context("the previous list of credential files stays in use")),
+        }
+        let mut new_policy = AccessPolicy::load(&self.config, self.bank, &mut failures);
+        self.shared.access.send_modify(|policy| {
             new_policy.access_keys = std::mem::take(&mut policy.access_keys);
             *policy = new_policy;
         });
+        failures.extend(self.reload_certificate().context("the previous certificate stays in use").err());
+        self.shared.metrics.set_reload_failed(!failures.is_empty());
+        failures
+    }
+
+    fn reload_certificate(&self) -> anyhow::Result<()> {
+        let certificate = self.config.http_certificate.as_ref().map(ServerCertificate::read).transpose()?;
+        certificate.iter().try_for_each(ServerCertificate::check_validity)?;
+        let expiry_s = certificate.as_ref().map(ServerCertificate::get_expiry_s);
+        self.http_tls.replace_config(build_http_tls(&self.config, certificate, &self.transport_key))?;
+        self.shared.metrics.set_certificate_expiry(expiry_s);
         Ok(())
     }
 }
@@ -131,11 +159,14 @@ fn build_pinned_tls(
     config.is_protected(address).then(build_config)
 }
 
-fn build_http_tls(config: &ApiConfig, transport_key: &SecretKey) -> anyhow::Result<Option<ServerConfig>> {
-    match &config.http_certificate {
-        Some(files) => web::load_certificate(files).map(Some),
-        None => Ok(build_pinned_tls(config, config.http_listen, transport_key)),
-    }
+fn build_http_tls(
+    config: &ApiConfig,
+    certificate: Option<ServerCertificate>,
+    transport_key: &SecretKey,
+) -> Option<ServerConfig> {
+    certificate
+        .map(|certificate| certificate.config)
+        .or_else(|| build_pinned_tls(config, config.http_listen, transport_key))
 }
 
 /// Binds both listeners and starts to serve them. No access key is accepted before the first
@@ -145,16 +176,26 @@ pub async fn start_api(config: ApiConfig, context: ApiContext) -> anyhow::Result
     limits.validate()?;
     let ApiContext { genesis, bank, transport_key, commands } = context;
     let budgets = Budgets::new(&limits, genesis.fault_bound);
+    let mut failures = Vec::new();
+    let policy = AccessPolicy::load(&config, bank, &mut failures);
+    failures.into_iter().try_for_each(Err)?;
     let shared = Arc::new(Shared {
         response_sizes: ResponseSizes::new(&genesis),
         genesis,
         commands,
-        access: watch::Sender::new(AccessPolicy::load(&config, bank)?),
+        access: watch::Sender::new(policy),
         limits,
         metrics: Metrics::new(),
         last_probe: Default::default(),
+        volumes: Volumes::default(),
     });
-    let http_tls = build_http_tls(&config, &transport_key)?;
+    let certificate = config.http_certificate.as_ref().map(ServerCertificate::read).transpose()?;
+    // The voter must start: this certificate serves only HTTP clients.
+    if let Err(error) = certificate.iter().try_for_each(ServerCertificate::check_validity) {
+        tracing::warn!(%error, "clients will refuse api.http_certificate");
+    }
+    shared.metrics.set_certificate_expiry(certificate.as_ref().map(ServerCertificate::get_expiry_s));
+    let http_tls = build_http_tls(&config, certificate, &transport_key);
 
     let http_thread = HttpThread::spawn().context("cannot start the HTTP thread")?;
     let http_server = {
@@ -182,7 +223,7 @@ pub async fn start_api(config: ApiConfig, context: ApiContext) -> anyhow::Result
     Ok(ApiHandle {
         stream_address,
         http_address,
-        reloader: CredentialReloader { access: shared.access.clone(), bank, transport_key, http_tls },
+        reloader: CredentialReloader { shared: Arc::clone(&shared), config, bank, transport_key, http_tls },
         shared,
         _stream_task: stream_task,
         _http_thread: http_thread,

@@ -16,7 +16,7 @@ use crate::connection_table::{ConnectionPermit, ConnectionTable};
 const BACKLOG: i32 = 1024;
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 const MAX_DISCARDED_BYTES: u64 = 128 << 20;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) trait Transport: AsyncRead + AsyncWrite + Send + Unpin {}
 

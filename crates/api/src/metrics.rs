@@ -21,6 +21,8 @@ use prometheus_client::{
 };
 use serde::Serialize;
 
+use crate::DiskSpace;
+
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 const LATENCY_BUCKETS: [f64; 22] = [
@@ -106,6 +108,9 @@ pub(crate) struct Metrics {
     latencies: Family<LatencyLabels, Histogram, fn() -> Histogram>,
     errors: Family<ErrorLabels, Counter>,
     stream_count: Gauge,
+    reload_failed: Gauge,
+    /// 0 without a certificate.
+    certificate_expiry_s: Gauge,
 }
 
 /// Counts an open stream until it is dropped.
@@ -123,6 +128,8 @@ impl Metrics {
             latencies: Family::new_with_constructor(|| Histogram::new(LATENCY_BUCKETS)),
             errors: Family::default(),
             stream_count: Gauge::default(),
+            reload_failed: Gauge::default(),
+            certificate_expiry_s: Gauge::default(),
         }
     }
 
@@ -140,11 +147,34 @@ impl Metrics {
         StreamCount(self.stream_count.clone())
     }
 
-    pub(crate) fn encode(&self, status: &NodeStatus, flags: &FlagList) -> String {
+    pub(crate) fn set_reload_failed(&self, has_failed: bool) {
+        self.reload_failed.set(has_failed.into());
+    }
+
+    pub(crate) fn set_certificate_expiry(&self, expiry_s: Option<i64>) {
+        self.certificate_expiry_s.set(expiry_s.unwrap_or(0));
+    }
+
+    pub(crate) fn encode(
+        &self,
+        status: &NodeStatus,
+        flags: &FlagList,
+        spaces: &[(&'static str, DiskSpace)],
+    ) -> String {
         let mut registry = Registry::with_prefix("meridel");
         register_status(&mut registry, status);
         register_peers(&mut registry, &status.peers);
         register_flags(&mut registry, flags);
+        register_disk_spaces(&mut registry, spaces);
+        registry.register(
+            "reload_failed",
+            "1 if the last reload of credentials failed",
+            self.reload_failed.clone(),
+        );
+        if self.certificate_expiry_s.get() != 0 {
+            let expiry = self.certificate_expiry_s.clone();
+            registry.register("certificate_expiry_seconds", "When the HTTP certificate expires", expiry);
+        }
         let api = registry.sub_registry_with_prefix("api");
         api.register("request_duration_seconds", "Time from a request to its result", self.latencies.clone());
         api.register("errors", "Requests and streams that ended in an error", self.errors.clone());
@@ -248,6 +278,15 @@ fn register_peers(registry: &mut Registry, peers: &[PeerStatus]) {
     register("peer_round_trip_seconds", "The round trip to the peer", |peer| {
         Some(peer.round_trip_us? as f64 / 1e6)
     });
+}
+
+fn register_disk_spaces(registry: &mut Registry, spaces: &[(&'static str, DiskSpace)]) {
+    let mut register = |name, help, get_bytes: fn(&DiskSpace) -> u64| {
+        let values = spaces.iter().map(|(name, space)| ([("directory", *name)], get_bytes(space) as f64));
+        registry.register(name, help, build_gauges(values));
+    };
+    register("disk_free_bytes", "The free space of the directory's file system", |space| space.free_bytes);
+    register("disk_size_bytes", "The size of the directory's file system", |space| space.size_bytes);
 }
 
 fn register_flags(registry: &mut Registry, flags: &FlagList) {

@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use futures_util::{StreamExt, stream};
+use meridel_api::{DiskSpace, web::load_certificate};
 use meridel_client::{Client, ClientConfig, get_unix_ms};
 use meridel_keystore::{KeyFile, get_key_path, get_role_name, read_genesis, read_node_keys, read_token};
 use meridel_node::NodeConfig;
@@ -31,8 +32,6 @@ use crate::{
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_PROBE_COUNT: usize = 128;
 const MAX_CLOCK_OFFSET_MS: u64 = 1000;
-/// About ten days of history at 400 GB a year.
-const MIN_FREE_BYTES: u64 = 10 << 30;
 const MAX_SYNC_TIME: Duration = Duration::from_millis(20);
 
 #[derive(Args)]
@@ -74,7 +73,9 @@ struct Checks(Vec<Check>);
 
 impl Checks {
     fn add_check(&mut self, name: &'static str, result: Result<Finding>) {
-        let (level, detail) = result.unwrap_or_else(|error| (Level::Error, format!("{error:#}")));
+        let (level, detail) = result.unwrap_or_else(|error| {
+            (if error.is::<FirstReleaseNode>() { Level::Warning } else { Level::Error }, format!("{error:#}"))
+        });
         self.0.push(Check { name, level, detail });
     }
 
@@ -122,8 +123,21 @@ pub async fn run_doctor(arguments: DoctorArguments, output: &Output) -> Result<(
     Ok(())
 }
 
+/// Such a node is no fault before an upgrade.
+#[derive(Debug, thiserror::Error)]
+#[error("it runs version 0.1.0, whose status only the `doctor` of 0.1.0 can check")]
+struct FirstReleaseNode;
+
+impl FirstReleaseNode {
+    /// With this, 0.1.0 closes a stream that requests the status in the current encoding.
+    const REFUSAL: &str = "closed by the node: invalid binary encoding: Unexpected variant tag";
+}
+
 async fn probe_node(client: &Client, bank: BankId) -> Result<NodeStatus> {
-    let status = client.with_entry_node(bank).with_timeout(PROBE_TIMEOUT).get_node_status().await?;
+    let status = match client.with_entry_node(bank).with_timeout(PROBE_TIMEOUT).get_node_status().await {
+        Err(error) if error.to_string().contains(FirstReleaseNode::REFUSAL) => bail!(FirstReleaseNode),
+        result => result?,
+    };
     let expected = (bank, client.get_verifier().get_chain_id());
     ensure!(
         (status.bank, status.chain_id) == expected,
@@ -224,8 +238,12 @@ fn check_peers(probes: &[(BankId, Result<i128>)]) -> Result<Finding> {
         .iter()
         .filter_map(|(bank, result)| result.as_ref().err().map(|error| format!("\n{bank}: {error}")))
         .collect();
-    let detail =
-        format!("{} of {} nodes answer{}", probes.len() - failures.len(), probes.len(), failures.concat());
+    let detail = format!(
+        "{} of {} nodes give their status{}",
+        probes.len() - failures.len(),
+        probes.len(),
+        failures.concat()
+    );
     warn_if(!failures.is_empty(), detail)
 }
 
@@ -250,7 +268,7 @@ fn check_ledger_time(ledger_time_ms: u64, clock_ms: i128) -> Result<Finding> {
 
 fn check_clock(median_offset_ms: Option<i128>) -> Result<Finding> {
     let Some(offset_ms) = median_offset_ms else {
-        return warn_if(true, "no other node answers, so there is no clock to compare with".into());
+        return warn_if(true, "no other node gives its status, so there is no clock to compare with".into());
     };
     let detail =
         format!("this machine's clock differs by {offset_ms:+} ms from the median of the other nodes");
@@ -313,6 +331,7 @@ fn check_node_config(config: &NodeConfig, client: &Client, member: Option<&Membe
     for path in config.api.operator_token.iter().chain(&config.api.client_tokens) {
         read_token(path)?;
     }
+    config.api.http_certificate.as_ref().map(load_certificate).transpose()?;
     let listeners = [config.network.listen, config.api.stream_listen, config.api.http_listen];
     let registered =
         member.map(|Member { addresses, .. }| [&addresses.peer, &addresses.stream, &addresses.http]);
@@ -341,12 +360,10 @@ fn check_node_keys(config: &NodeConfig, member: Option<&Member>) -> Result<Findi
 
 fn check_disk(data_directory: &Path) -> Result<Finding> {
     let context = || format!("cannot use {}", data_directory.display());
-    let statistics = rustix::fs::statvfs(data_directory).with_context(context)?;
-    let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    let space = DiskSpace::measure(data_directory).with_context(context)?;
     let sync_time = measure_sync_time(data_directory).with_context(context)?;
-    let detail =
-        format!("{:.1} GiB free; a sync takes {sync_time:.1?}", free_bytes as f64 / f64::from(1 << 30));
-    warn_if(free_bytes < MIN_FREE_BYTES || sync_time > MAX_SYNC_TIME, detail)
+    let detail = format!("{}; a sync takes {sync_time:.1?}", space.describe());
+    warn_if(space.is_low() || sync_time > MAX_SYNC_TIME, detail)
 }
 
 /// Returns the median of several synced writes to a file without a name.

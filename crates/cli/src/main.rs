@@ -22,6 +22,7 @@ mod proof;
 mod read;
 mod receipt;
 mod recovery;
+mod reload;
 mod statement;
 mod submit;
 
@@ -112,6 +113,8 @@ enum Command {
     NodeStatus(read::NodeStatusArguments),
     /// Check configuration, keys, clock, disk and peers
     Doctor(doctor::DoctorArguments),
+    /// Make a running server read its tokens and certificate again, and report the result
+    Reload(reload::ReloadArguments),
     /// Copy a node's data directory, also while the node runs
     Backup(backup::BackupArguments),
     /// Fill a stopped node's empty data directory from a backup
@@ -171,6 +174,7 @@ async fn run_tool(command: Command, output: &Output) -> Result<()> {
         Command::Init(arguments) => keys::initialize_node(arguments, output),
         Command::NodeStatus(arguments) => read::show_node_status(arguments, output).await,
         Command::Doctor(arguments) => doctor::run_doctor(arguments, output).await,
+        Command::Reload(arguments) => reload::reload_server(arguments, output).await,
         Command::Backup(arguments) => backup::create_backup(arguments, output),
         Command::Restore(arguments) => backup::restore_backup(arguments, output),
         Command::Completions { shell } => {

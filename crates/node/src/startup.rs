@@ -3,7 +3,9 @@
 use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
-use meridel_api::{ApiContext, COMMAND_CAPACITY, CredentialReloader, LogWriter, start_api};
+use meridel_api::{
+    ApiContext, COMMAND_CAPACITY, CredentialReloader, LogWriter, listen_for_reloads, start_api,
+};
 use meridel_keystore::{read_genesis, read_node_keys};
 use meridel_network::Network;
 use meridel_replica::{Interceptor, Replica, ReplicaConfig};
@@ -27,8 +29,8 @@ const API_LISTENER_COUNT: u64 = 2;
 /// For each member, two connections, and two handshakes in each direction.
 const FILES_PER_MEMBER: u64 = 6;
 
-/// Runs a node on the calling thread until SIGTERM or SIGINT, or until it fails. SIGHUP reloads its
-/// tokens and its HTTP certificate. The thread must not belong to a Tokio runtime. If there is an
+/// Runs a node on the calling thread until SIGTERM or SIGINT, or until it fails. SIGHUP and `meridel reload`
+/// reload its tokens and its HTTP certificate. The thread must not belong to a Tokio runtime. If there is an
 /// `interceptor`, every peer message passes through it.
 pub fn run_node(config_path: &Path, interceptor: Option<Box<dyn Interceptor>>) -> Result<()> {
     let config = NodeConfig::read(config_path)?;
@@ -55,22 +57,18 @@ async fn run_until_signal(
     interceptor: Option<Box<dyn Interceptor>>,
 ) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let mut hangup = signal(SignalKind::hangup())?;
-    let (mut driver, reloader) = start_driver(config, interceptor).await?;
+    let mut reloads = listen_for_reloads()?;
+    let (mut driver, mut reloader) = start_driver(config, interceptor).await?;
     let signal_name = loop {
-        tokio::select! {
+        let reload = tokio::select! {
             biased;
             _ = terminate.recv() => break "SIGTERM",
             _ = interrupt.recv() => break "SIGINT",
-            _ = hangup.recv() => {}
+            Some(reload) = reloads.recv() => reload,
             error = driver.run_until_failure() => return Err(error),
-        }
-        match NodeConfig::read(config_path).and_then(|config| reloader.reload_credentials(&config.api)) {
-            Ok(()) => info!("reloaded the tokens and the HTTP certificate"),
-            Err(error) => {
-                error!(cause = format!("{error:#}"), "cannot reload; the previous credentials stay in use")
-            }
-        }
+        };
+        let config = NodeConfig::read(config_path).map(|config| config.api);
+        reload.report_result(&reloader.reload_credentials(config));
     };
     info!(signal = signal_name, "node stopping");
     Ok(())
@@ -90,6 +88,7 @@ async fn start_driver(
     // The channel holds at most one value for each sync that the replica has requested.
     let (sync_sender, syncs) = mpsc::unbounded_channel();
     let on_synced = move |result| _ = sync_sender.send(result);
+    let archive_directory = config.storage.archive_directory.clone();
     let (store, recovered) = DiskStore::open(data_directory, chain_id, bank, config.storage, on_synced)
         .with_context(|| format!("cannot open the data directory {}", data_directory.display()))?;
     let clock = Clock::new()?;
@@ -110,6 +109,8 @@ async fn start_driver(
     let context =
         ApiContext { genesis, bank, transport_key: keys.transport_key.clone(), commands: command_sender };
     let api = start_api(config.api, context).await?;
+    api.watch_disk_space("data", data_directory.clone())?;
+    archive_directory.into_iter().try_for_each(|directory| api.watch_disk_space("archive", directory))?;
     info!(
         version = env!("CARGO_PKG_VERSION"),
         %bank,

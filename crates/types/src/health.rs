@@ -124,6 +124,13 @@ impl NodeStatus {
             reason: format!("its batches have added {} of {} bytes today", own.used_bytes, own.daily_bytes),
             next_step: "wait until 00:00 UTC, or pass the motion `change-allowance`",
         });
+        let exclusion = self.excluded.contains(&self.bank).then(|| Problem {
+            name: "bank_excluded",
+            is_critical: true,
+            title: "This bank is excluded",
+            reason: format!("{} has lost its vote; it still pays, receives and reads", self.bank),
+            next_step: "run `meridel members`, and follow \"Your bank is flagged\" in docs/runbooks.md",
+        });
         let readiness = self.check_readiness().err().map(|error| Problem {
             name: "node_not_ready",
             is_critical: false,
@@ -131,7 +138,8 @@ impl NodeStatus {
             reason: error.message,
             next_step: "wait for it to catch up, and run `meridel doctor` if it does not",
         });
-        let problems = [halt, self.find_quorum_problem(), self.find_stall(), time_lead, allowance, readiness];
+        let problems =
+            [halt, self.find_quorum_problem(), self.find_stall(), time_lead, allowance, exclusion, readiness];
         let mut problems: Vec<_> = problems.into_iter().flatten().collect();
         problems.sort_by_key(|problem| !problem.is_critical);
         problems

@@ -3,11 +3,11 @@
 
 mod body;
 mod browser;
+mod certificate;
 mod error;
 
 use std::{net::SocketAddr, sync::Arc};
 
-use anyhow::Context;
 use axum::{
     Router,
     http::{HeaderMap, header::AUTHORIZATION},
@@ -18,21 +18,16 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use meridel_network::tls::{self, ClientAuthentication};
 use meridel_types::PublicKey;
 pub use rustls::ServerConfig;
-use rustls::{
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-    sign::{CertifiedKey, SingleCertAndKey},
-};
 use tokio::{net::TcpStream, sync::watch, task::JoinSet, time::Instant};
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 
-pub use self::{body::*, error::*};
+pub use self::{body::*, certificate::*, error::*};
 pub use crate::access::TokenDigest;
 use crate::{
-    CertificateFiles, Limits,
+    Limits,
     budget::{Budgets, PacedTransport},
     connection_table::{ConnectionPermit, ConnectionTable},
     listener::{Listener, open_transport, wait_for_client_close},
@@ -150,20 +145,6 @@ async fn serve_connection(
         .ok()?;
     let close = wait_for_client_close(parts.io.into_inner());
     tokio::time::timeout(limits.get_handshake_timeout(), close).await.ok()?.ok()
-}
-
-/// Builds a TLS server from PEM files. Only its owner may be able to read the key file.
-pub fn load_certificate(files: &CertificateFiles) -> anyhow::Result<ServerConfig> {
-    let (chain_path, key_path) = (files.chain.display(), files.key.display());
-    let chain = CertificateDer::pem_file_iter(&files.chain)
-        .and_then(Iterator::collect::<Result<Vec<_>, _>>)
-        .with_context(|| format!("cannot read the PEM certificates in {chain_path}"))?;
-    let key = PrivateKeyDer::from_pem_slice(meridel_keystore::read_private_file(&files.key)?.as_bytes())
-        .with_context(|| format!("cannot read the PEM private key in {key_path}"))?;
-    let certified_key = CertifiedKey::from_der(chain, key, &tls::get_provider())
-        .with_context(|| format!("{chain_path} holds no certificate for the key in {key_path}"))?;
-    let resolver = Arc::new(SingleCertAndKey::from(certified_key));
-    Ok(tls::build_server_config_with_resolver(resolver, ClientAuthentication::Optional))
 }
 
 /// Returns the token of an `Authorization: Bearer` header.

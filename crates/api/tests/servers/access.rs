@@ -1,6 +1,6 @@
-use std::{net::Ipv4Addr, sync::Arc};
+use std::net::Ipv4Addr;
 
-use meridel_api::{ApiConfig, CertificateFiles};
+use meridel_api::ApiConfig;
 use meridel_types::{
     Accusation, ErrorCode, Hash, KeyRole, ProvenKey, RecoveryOrder, SecretKey, SignedRecoveryOrder,
     api::{ClientFrame, Request, STREAM_PREAMBLE},
@@ -183,34 +183,4 @@ async fn start_is_refused_with_an_unsafe_configuration() {
         let message = format!("{:#}", TestApi::try_start(configure).await.err().unwrap());
         assert!(message.contains(expected), "{message}");
     }
-}
-
-#[tokio::test]
-async fn pem_certificate_passes_standard_verification_and_still_needs_credentials() {
-    let directory = tempfile::tempdir().unwrap();
-    let files =
-        CertificateFiles { chain: directory.path().join("chain.pem"), key: directory.path().join("key.pem") };
-    let certified = rcgen::generate_simple_self_signed(["node.example".to_owned()]).unwrap();
-    std::fs::write(&files.chain, certified.cert.pem()).unwrap();
-    meridel_keystore::create_private_file(&files.key, certified.signing_key.serialize_pem().as_bytes())
-        .unwrap();
-    let api = TestApi::start(|config| config.http_certificate = Some(files)).await;
-
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(certified.cert.der().clone()).unwrap();
-    let builder = rustls::ClientConfig::builder_with_provider(meridel_network::tls::get_provider());
-    let config = builder
-        .with_safe_default_protocol_versions()
-        .unwrap()
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
-    let connection = connector.connect("node.example".try_into().unwrap(), api.open_http().await);
-    let mut socket: Socket = Box::new(connection.await.unwrap());
-    let headers = ["host: node.example", &format!("authorization: Bearer {}", api.client_token)];
-    assert_eq!(exchange_http(&mut socket, "GET /v1/genesis", &headers, b"").await.status, 200);
-    assert_eq!(
-        exchange_http(&mut socket, "GET /v1/genesis", &headers[..1], b"").await.to_error(),
-        UNAUTHORIZED
-    );
 }

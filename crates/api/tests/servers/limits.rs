@@ -187,14 +187,15 @@ async fn reload_replaces_tokens_also_on_open_streams() {
         stream
     };
     let mut old_stream = open_stream(&api, &api.client_token).await;
+    assert!(api.handle.reloader.reload_credentials(Ok(api.config.clone())).is_empty());
+    assert_served(&mut api, &mut old_stream).await;
     let mut member_stream = open_member_stream(&mut api, 1).await;
     std::fs::remove_file(&api.config.client_tokens[0]).unwrap();
-    api.handle.reloader.reload_credentials(&api.config).unwrap_err();
-    assert_served(&mut api, &mut old_stream).await;
+    assert_eq!(api.handle.reloader.reload_credentials(Ok(api.config.clone())).len(), 1);
+    assert_eq!(old_stream.receive_close().await, ErrorCode::Unauthorized);
 
     let token = meridel_keystore::generate_token(&api.config.client_tokens[0]).unwrap();
-    api.handle.reloader.reload_credentials(&api.config).unwrap();
-    assert_eq!(old_stream.receive_close().await, ErrorCode::Unauthorized);
+    assert!(api.handle.reloader.reload_credentials(Ok(api.config.clone())).is_empty());
     let mut new_stream = open_stream(&api, &token).await;
     assert_served(&mut api, &mut new_stream).await;
     assert_served(&mut api, &mut member_stream).await;

@@ -1,6 +1,7 @@
 //! Both servers over real sockets. Each test plays the node's loop itself.
 
 mod access;
+mod certificates;
 mod fixture;
 mod http;
 mod limits;

@@ -8,6 +8,7 @@ mod harness;
 mod history;
 mod host_events;
 mod lifecycle;
+mod node_operation;
 mod offline;
 mod payment_safety;
 mod payments;
