@@ -285,6 +285,7 @@ tests:
     input_series:
       - { series: 'meridel_reload_failed', values: 0x9 1x9 }
       - { series: 'meridel_certificate_expiry_seconds', values: 1210200x19 }
+      - { series: 'meridel_certificate_expiry_seconds{instance="without-certificate"}', values: 0x19 }
     alert_rule_test:
       - { alertname: MeridelReloadFailed, eval_time: 9m }
       - { alertname: MeridelCertificateExpiring, eval_time: 9m }

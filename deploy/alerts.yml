@@ -143,7 +143,7 @@ groups:
         annotations:
           summary: "The last reload of tokens and certificate failed. `meridel reload` and the log name the cause."
       - alert: MeridelCertificateExpiring
-        expr: meridel_certificate_expiry_seconds - time() < 14 * 86400
+        expr: (meridel_certificate_expiry_seconds != 0) - time() < 14 * 86400
         labels: { severity: warning }
         annotations:
           summary: "The HTTP certificate expires within 14 days. Replace it, and reload the node."

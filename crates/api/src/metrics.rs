@@ -171,10 +171,8 @@ impl Metrics {
             "1 if the last reload of credentials failed",
             self.reload_failed.clone(),
         );
-        if self.certificate_expiry_s.get() != 0 {
-            let expiry = self.certificate_expiry_s.clone();
-            registry.register("certificate_expiry_seconds", "When the HTTP certificate expires", expiry);
-        }
+        let expiry = self.certificate_expiry_s.clone();
+        registry.register("certificate_expiry_seconds", "When the HTTP certificate expires, or 0", expiry);
         let api = registry.sub_registry_with_prefix("api");
         api.register("request_duration_seconds", "Time from a request to its result", self.latencies.clone());
         api.register("errors", "Requests and streams that ended in an error", self.errors.clone());
