@@ -897,7 +897,7 @@ components:
     MemberState:
       type: string
       description: A voter counts towards the quorum only in the state `voting`.
-      enum: [voting, observing, disconnected, unresponsive, data_loss, recovering, catching_up, fenced, lagging]
+      enum: [voting, observing, disconnected, unresponsive, data_loss, recovering, catching_up, fenced, lagging, hsm_unavailable]
     PeerStatus:
       type: object
       additionalProperties: false

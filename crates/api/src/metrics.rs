@@ -205,6 +205,11 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         ("excluded", "1 if this node's bank lost its vote", status.excluded.contains(&status.bank).into()),
         ("leader", "1 if this node leads the current view", (status.leader == status.bank).into()),
         ("data_loss", "1 while this node knows that it lost data", status.data_loss_id.is_some().into()),
+        (
+            "hsm_unavailable",
+            "1 while the HSM that holds the voting key does not sign",
+            (status.state == MemberState::HsmUnavailable).into(),
+        ),
         ("ledger_entries", "Committed entries", status.ledger_size),
         ("rules_version", "The version of the ledger's rules in force", status.rules_version.into()),
         ("committed_height", "The height of the newest committed block", status.committed_rank.height),

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use meridel_keystore::KeyFile;
+use meridel_keystore::StoredKey;
 use meridel_types::{Approval, BankId, Hash, KeyRole, PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,9 @@ pub struct ApproveArguments {
     /// The bank's governance.key
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
+    /// A private file with the key's passphrase, if it has one [default: ask on the terminal]
+    #[arg(long, value_name = "FILE")]
+    passphrase_file: Option<PathBuf>,
     /// The approval file to write
     #[arg(long, value_name = "OUT")]
     output: PathBuf,
@@ -50,9 +53,9 @@ pub fn write_approval(
     description: &str,
     output: &Output,
 ) -> Result<()> {
-    let key_file = KeyFile::read_with_role(&arguments.key, KeyRole::Governance)?;
-    let key = key_file.to_secret_key();
-    let approval = Approval::new(key_file.bank, &key, &digest);
+    let key_file = StoredKey::read_with_role(&arguments.key, KeyRole::Governance)?;
+    let (bank, key) = (key_file.bank, key_file.unlock(arguments.passphrase_file.as_deref())?.into_handle()?);
+    let approval = Approval { bank, signature: key.try_sign(&digest)? };
     let file = ApprovalFile {
         version: APPROVAL_FILE_VERSION,
         digest,

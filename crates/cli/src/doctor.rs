@@ -11,7 +11,9 @@ use clap::Args;
 use futures_util::{StreamExt, stream};
 use meridel_api::{DiskSpace, web::load_certificate};
 use meridel_client::{Client, ClientConfig, get_unix_ms};
-use meridel_keystore::{KeyFile, get_key_path, get_role_name, read_genesis, read_node_keys, read_token};
+use meridel_keystore::{
+    CLIENT_HSM_TIMEOUT, StoredKey, get_key_path, get_role_name, read_genesis, read_node_keys, read_token,
+};
 use meridel_node::NodeConfig;
 use meridel_storage::StoreSummary;
 use meridel_types::{
@@ -281,6 +283,11 @@ fn check_clock(median_offset_ms: Option<i128>) -> Result<Finding> {
 
 const NO_RECORD_DETAIL: &str = "readable, but no current member record is available to compare with";
 
+/// Has the token sign, if the key is in one.
+fn check_hsm(key: &StoredKey) -> Result<()> {
+    Ok(key.to_hsm_key(CLIENT_HSM_TIMEOUT).map_or(Ok(()), |key| key.check_signing())?)
+}
+
 fn check_client_keys(config: &ClientConfig, member: Option<&Member>) -> Result<Finding> {
     let Some(member) = member else { return warn_if(true, NO_RECORD_DETAIL.into()) };
     let keys = [
@@ -289,14 +296,15 @@ fn check_client_keys(config: &ClientConfig, member: Option<&Member>) -> Result<F
     ];
     for (path, role, registered) in keys {
         let Some(path) = path else { continue };
-        let key = KeyFile::read_with_role(path, role)?.to_secret_key().get_public_key();
+        let key = StoredKey::read_with_role(path, role)?;
         ensure!(
-            key == registered.key,
+            key.format_public_key() == registered.key.to_string(),
             "{} is not the registered {} key {}",
             path.display(),
             get_role_name(role),
             registered.key
         );
+        check_hsm(&key)?;
     }
     Ok((Level::Ok, "the configured keys are private and match the member record".into()))
 }
@@ -351,7 +359,12 @@ fn check_node_keys(config: &NodeConfig, member: Option<&Member>) -> Result<Findi
         bail!("transport.key in {directory} is not the registered key {}", member.transport_key.key);
     }
     let has_voting_key = keys.voting_keys.iter().any(|key| key.get_public_key() == member.voting_key.key);
-    ensure!(has_voting_key, "no voting*.key in {directory} is the registered voting key");
+    let registered_key = hex::encode(member.voting_key.key.as_bytes());
+    ensure!(
+        has_voting_key || keys.hsm_voting_keys.iter().any(|key| key.format_public_key() == registered_key),
+        "no voting*.key in {directory} is the registered voting key"
+    );
+    keys.hsm_voting_keys.iter().try_for_each(check_hsm)?;
     if get_key_path(&config.key_directory, KeyRole::Governance).exists() {
         return warn_if(true, format!("governance.key is in {directory}; move it to an offline machine"));
     }

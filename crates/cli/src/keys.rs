@@ -5,19 +5,18 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use meridel_keystore::{
-    KEY_ROLES, KeyFile, create_private_directory, generate_member_keys, get_role_name, read_genesis,
-    read_member, read_node_keys, write_member,
+    KEY_ROLES, NewKey, Protection, StoredKey, create_private_directory, generate_member_keys, get_role_name,
+    read_genesis, read_member, read_node_keys, write_member,
 };
 use meridel_node::NodeConfig;
-use meridel_types::{
-    Addresses, BankId, Hash, KeyRole, Member, MemberSecrets, ProvenKey, ProvenVotingKey, SignatureScheme,
-};
+use meridel_types::{Addresses, BankId, Hash, KeyRole, Member, MemberSecrets, SignatureScheme};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{
     describe::describe_member,
     files::{check_version, create_json, read_json},
+    key_protection::{ProtectionArguments, read_new_passphrase},
     output::Output,
 };
 
@@ -32,6 +31,8 @@ pub enum KeysCommand {
     Generate(GenerateArguments),
     /// Generate one replacement key, and the public file for its motion
     Rotate(RotateArguments),
+    /// Copy a governance key to a file with a new passphrase
+    Encrypt(EncryptArguments),
 }
 
 #[derive(Args)]
@@ -59,6 +60,8 @@ pub struct GenerateArguments {
     /// The scheme of the voting key, the same for all banks: ed25519 or bls12381
     #[arg(long, value_name = "SCHEME", default_value_t = SignatureScheme::Ed25519)]
     signature_scheme: SignatureScheme,
+    #[command(flatten)]
+    protection: ProtectionArguments,
 }
 
 #[derive(Args)]
@@ -77,6 +80,23 @@ pub struct RotateArguments {
     /// The public key file to create
     #[arg(long, value_name = "OUT")]
     public_output: PathBuf,
+    #[command(flatten)]
+    protection: ProtectionArguments,
+}
+
+#[derive(Args)]
+pub struct EncryptArguments {
+    /// The governance key file, which is left as it is
+    key: PathBuf,
+    /// The key file to create
+    #[arg(long, value_name = "OUT")]
+    output: PathBuf,
+    /// A private file with the present passphrase, if the key has one [default: ask on the terminal]
+    #[arg(long, value_name = "FILE")]
+    old_passphrase_file: Option<PathBuf>,
+    /// A private file with the new passphrase [default: ask on the terminal]
+    #[arg(long, value_name = "FILE")]
+    passphrase_file: Option<PathBuf>,
 }
 
 #[derive(Args)]
@@ -92,14 +112,6 @@ pub struct InitArguments {
     fingerprint: Hash,
 }
 
-/// A public key with its proof of possession.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields, rename_all = "snake_case")]
-pub enum NewKey {
-    Voting(ProvenVotingKey),
-    Other { role: KeyRole, key: ProvenKey },
-}
-
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PublicKeyFile {
@@ -112,10 +124,11 @@ pub fn run_command(command: KeysCommand, output: &Output) -> Result<()> {
     match command {
         KeysCommand::Generate(arguments) => generate_keys(arguments, output),
         KeysCommand::Rotate(arguments) => rotate_key(arguments, output),
+        KeysCommand::Encrypt(arguments) => encrypt_key(arguments, output),
     }
 }
 
-fn parse_role(text: &str) -> Result<KeyRole, String> {
+pub fn parse_role(text: &str) -> Result<KeyRole, String> {
     let role = KEY_ROLES.into_iter().find(|role| get_role_name(*role) == text);
     role.ok_or_else(|| format!("expected one of {}", KEY_ROLES.map(get_role_name).join(", ")))
 }
@@ -144,19 +157,20 @@ impl AddressArguments {
 }
 
 fn generate_keys(arguments: GenerateArguments, output: &Output) -> Result<()> {
-    let GenerateArguments { bank, directory, addresses, aliases, signature_scheme } = arguments;
+    let GenerateArguments { bank, directory, addresses, aliases, signature_scheme, protection } = arguments;
     let addresses = addresses.build_addresses()?;
-    let build_member = |secrets: MemberSecrets| Member {
-        aliases: aliases.clone(),
-        ..secrets.build_member(addresses.clone())
-    };
     // A trial with placeholder keys, so that invalid aliases leave no key file behind.
-    build_member(MemberSecrets::from_seeds(bank, signature_scheme, |role| [role as u8; 32]))
+    let placeholders = MemberSecrets::from_seeds(bank, signature_scheme, |role| [role as u8; 32]);
+    Member { aliases: aliases.clone(), ..placeholders.build_member(addresses.clone()) }
         .verify(signature_scheme)?;
     let (key_directory, member_path) = (directory.join(KEY_DIRECTORY_NAME), directory.join(MEMBER_FILE_NAME));
     ensure!(!member_path.exists(), "{} already exists and is not overwritten", member_path.display());
+    let protections = protection.build_protections(&KEY_ROLES, signature_scheme)?;
     create_private_directory(&directory)?;
-    let member = build_member(generate_member_keys(&key_directory, bank, signature_scheme)?);
+    let member = Member {
+        aliases,
+        ..generate_member_keys(&key_directory, bank, signature_scheme, addresses, &protections)?
+    };
     write_member(&member_path, &member)?;
     output.print_result(&json!({ "bank": bank, "fingerprint": compute_fingerprint(&member) }), || {
         format!(
@@ -169,24 +183,39 @@ fn generate_keys(arguments: GenerateArguments, output: &Output) -> Result<()> {
 }
 
 fn rotate_key(arguments: RotateArguments, output: &Output) -> Result<()> {
-    let RotateArguments { bank, role, genesis, key_output, public_output } = arguments;
-    ensure!(!public_output.exists(), "{} already exists and is not overwritten", public_output.display());
-    let key_file = KeyFile::generate(bank, role, read_genesis(&genesis)?.signature_scheme);
-    let key = match role {
-        KeyRole::Voting => NewKey::Voting(ProvenVotingKey::new(bank, &key_file.to_voting_key())),
-        role => NewKey::Other { role, key: ProvenKey::new(bank, role, &key_file.to_secret_key()) },
-    };
-    key_file.write(&key_output)?;
+    let RotateArguments { bank, role, genesis, key_output, public_output, protection } = arguments;
+    for path in [&key_output, &public_output] {
+        ensure!(!path.exists(), "{} already exists and is not overwritten", path.display());
+    }
+    let scheme = read_genesis(&genesis)?.signature_scheme;
+    let protection = protection.build_protections(&[role], scheme)?.pop();
+    let protection = protection.map_or(Protection::None, |(_, protection)| protection);
+    let (key_file, key) = StoredKey::generate(&key_output, bank, role, scheme, &protection)?;
+    key_file.write()?;
     create_json(&public_output, &PublicKeyFile { version: PUBLIC_KEY_FILE_VERSION, bank, key })?;
     let public_key = key_file.format_public_key();
     output.print_result(&json!({ "bank": bank, "role": role, "public_key": public_key }), || {
         format!(
-            "new {} key of {bank}: {public_key}\nsecret: {}\nfor `meridel motion propose`: {}",
+            "new {} key of {bank}: {public_key}\nkey file: {}\nfor `meridel motion propose`: {}",
             get_role_name(role),
             key_output.display(),
             public_output.display()
         )
     })
+}
+
+fn encrypt_key(arguments: EncryptArguments, output: &Output) -> Result<()> {
+    let EncryptArguments { key: key_path, output: output_path, old_passphrase_file, passphrase_file } =
+        arguments;
+    let key = StoredKey::read_with_role(&key_path, KeyRole::Governance)?;
+    let key = key.unlock(old_passphrase_file.as_deref())?.into_key_file()?;
+    let encrypted =
+        StoredKey::from_key(&output_path, key, Some(&read_new_passphrase(passphrase_file.as_deref())?));
+    encrypted.write()?;
+    output
+        .print_result(&json!({ "bank": encrypted.bank, "public_key": encrypted.format_public_key() }), || {
+            format!("wrote {}; destroy {} and its copies", output_path.display(), key_path.display())
+        })
 }
 
 /// The caller checks the proof of possession, as part of the motion.

@@ -14,6 +14,7 @@ mod files;
 mod flag;
 mod genesis;
 mod history;
+mod key_protection;
 mod keys;
 mod motion;
 mod motion_action;

@@ -6,13 +6,13 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use meridel_client::get_unix_ms;
 use meridel_iso20022::{Reason, parse_amount};
-use meridel_keystore::read_member;
+use meridel_keystore::{NewKey, read_member};
 use meridel_types::{BankId, Currency, Genesis, MotionAction, ProvenVotingKey};
 use serde_json::json;
 
 use crate::{
     connect::parse_currency,
-    keys::{AddressArguments, NewKey, read_public_key_file},
+    keys::{AddressArguments, read_public_key_file},
 };
 
 #[derive(Args)]

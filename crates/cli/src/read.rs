@@ -146,6 +146,9 @@ fn describe_node_status(status: &NodeStatus) -> String {
     if status.missing_entry_count > 0 {
         text += &format!("\nmissing entries, which the node is fetching: {}", status.missing_entry_count);
     }
+    if status.state == meridel_types::api::MemberState::HsmUnavailable {
+        text += "\nthe node does not vote, because its HSM is unavailable; its log has the reason";
+    }
     if let Some(id) = status.data_loss_id {
         text += &format!("\nthe node has lost data (mark {id}) and counts as faulty until it has recovered");
     }

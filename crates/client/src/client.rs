@@ -11,7 +11,7 @@ use std::{
 
 use meridel_types::{
     BATCH_VERSION, BankId, Batch, Certificate, DEFAULT_VALIDITY_MS, Date, EpochLink, ErrorCode, Genesis,
-    Hash, Membership, SecretKey, SignedBatch, Transfer,
+    Hash, KeyHandle, Membership, SecretKey, SignedBatch, Transfer,
     api::{Request, Response},
 };
 
@@ -35,7 +35,7 @@ pub struct ClientOptions {
     pub verifier: Arc<Verifier>,
     /// The debtor of the batches that the client builds.
     pub bank: BankId,
-    pub payment_key: Option<SecretKey>,
+    pub payment_key: Option<KeyHandle>,
     pub access_key: Option<SecretKey>,
     /// Each token is sent only to the node of its bank.
     pub operator_tokens: Vec<(BankId, String)>,
@@ -73,7 +73,7 @@ pub(crate) struct ClientInner {
     pub hedging: [Hedging; 3],
     pub failover_window: FailoverWindow,
     bank: BankId,
-    payment_key: Option<SecretKey>,
+    payment_key: Option<KeyHandle>,
     is_refreshing_members: AtomicBool,
 }
 
@@ -167,7 +167,7 @@ impl Client {
         }
     }
 
-    /// Checks the limits, and signs with the payment key.
+    /// Checks the limits, and signs with the payment key. A key in an HSM can block the thread for 10 s.
     pub fn sign_batch(&self, batch: Batch) -> Result<SignedBatch, ClientError> {
         let ClientInner { bank, payment_key, .. } = &*self.inner;
         let key = payment_key
@@ -178,7 +178,7 @@ impl Client {
             return Err(ClientError::Invalid(ErrorCode::InvalidKey.with(message)));
         }
         batch.validate().map_err(ClientError::Invalid)?;
-        Ok(batch.sign(key))
+        batch.try_sign(key).map_err(|error| ClientError::Config(error.message))
     }
 
     pub(crate) fn check_chain_id(&self, chain_id: Hash) -> Result<(), ClientError> {

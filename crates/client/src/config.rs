@@ -6,7 +6,7 @@ use std::{
 };
 
 use meridel_iso20022::BusinessTimeZone;
-use meridel_keystore::{KeyFile, KeystoreError, read_genesis, read_token};
+use meridel_keystore::{KeyFile, KeystoreError, StoredKey, read_genesis, read_token};
 use meridel_types::{BankId, KeyRole};
 use serde::{Deserialize, Serialize};
 
@@ -62,16 +62,20 @@ impl ClientConfig {
         Verifier::new(Arc::new(read_genesis(&self.genesis)?), self.state_directory.as_deref())
     }
 
-    /// Reads the keys. Clients of several banks can share `verifier`.
+    /// Reads the key files, and opens no HSM. Clients of several banks can share `verifier`.
     pub fn load_options(&self, verifier: Arc<Verifier>) -> Result<ClientOptions, ClientError> {
-        let read_key = |path: &Option<PathBuf>, role| {
-            let key = path.as_ref().map(|path| KeyFile::read_with_owner(path, self.bank, role)).transpose();
-            key.map(|key| key.map(|key| key.to_secret_key()))
-        };
+        let read_payment_key =
+            |path| StoredKey::read_with_owner(path, self.bank, KeyRole::Payment)?.into_handle();
+        let read_access_key = |path| KeyFile::read_with_owner(path, self.bank, KeyRole::Access);
         let operator_token = self.operator_token.as_deref().map(read_token).transpose()?;
         Ok(ClientOptions {
-            payment_key: read_key(&self.payment_key, KeyRole::Payment)?,
-            access_key: read_key(&self.access_key, KeyRole::Access)?,
+            payment_key: self.payment_key.as_deref().map(read_payment_key).transpose()?,
+            access_key: self
+                .access_key
+                .as_deref()
+                .map(read_access_key)
+                .transpose()?
+                .map(|key| key.to_secret_key()),
             operator_tokens: operator_token.map(|token| (self.bank, token)).into_iter().collect(),
             protect_loopback: self.protect_loopback,
             nodes: self.nodes.clone(),

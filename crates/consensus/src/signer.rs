@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use meridel_types::{
-    Certificate, Header, Membership, Rank, SignedStatement, StatementKind, TimeoutCertificate,
-    TimeoutStatement, Verified, VoteSignature, VoterIndex, VotingSecretKey,
+    Certificate, Hash, Header, Membership, Rank, SignedStatement, StatementKind, TimeoutCertificate,
+    TimeoutStatement, Verified, VoteSignature, VoterIndex, VotingKeyHandle,
 };
 
 use crate::{BlockRef, compute_leader};
@@ -60,6 +60,8 @@ pub enum SignerRefusal {
     Unjustified,
     #[error("the state that the signature vouches for is not on disk")]
     NotDurable,
+    #[error("the HSM that holds the voting key is unavailable")]
+    KeyUnavailable,
 }
 
 fn require(condition: bool, refusal: SignerRefusal) -> Result<(), SignerRefusal> {
@@ -78,7 +80,7 @@ struct Signed {
 #[derive(Clone, Debug)]
 pub struct Signer {
     membership: Arc<Membership>,
-    key: Option<(VoterIndex, VotingSecretKey)>,
+    key: Option<(VoterIndex, VotingKeyHandle)>,
     genesis: BlockRef,
     view: u64,
     /// The block of the highest certificate, or `genesis`.
@@ -93,11 +95,15 @@ pub struct Signer {
 impl Signer {
     /// Creates the signer of a starting node, which signs nothing until [`Self::set_fence`].
     /// It uses the one of `keys` that `membership` names.
-    pub fn new(membership: Arc<Membership>, genesis: BlockRef, keys: &[VotingSecretKey]) -> Self {
-        let key = keys.iter().find_map(|key| {
+    pub fn new(
+        membership: Arc<Membership>,
+        genesis: BlockRef,
+        keys: &[impl Clone + Into<VotingKeyHandle>],
+    ) -> Self {
+        let key = keys.iter().cloned().map(Into::<VotingKeyHandle>::into).find_map(|key| {
             let public_key = key.get_public_key();
             let index = membership.get_voters().position(|voter| voter.key == public_key)?;
-            Some((index as VoterIndex, key.clone()))
+            Some((index as VoterIndex, key))
         });
         Self {
             durable: DurableState { epoch: membership.get_epoch(), ..DurableState::default() },
@@ -119,7 +125,7 @@ impl Signer {
         certificate: &Verified<Certificate>,
         next: Arc<Membership>,
         genesis: BlockRef,
-        keys: &[VotingSecretKey],
+        keys: &[impl Clone + Into<VotingKeyHandle>],
     ) -> Option<Self> {
         let closes_epoch = certificate.kind == StatementKind::Commit
             && certificate.header.epoch == self.get_epoch()
@@ -272,37 +278,45 @@ impl Signer {
         self.durable = self.durable.max(state.min(self.get_state()));
     }
 
-    fn get_key(&self) -> Result<&VotingSecretKey, SignerRefusal> {
+    fn get_key(&self) -> Result<&VotingKeyHandle, SignerRefusal> {
         self.key.as_ref().map(|(_, key)| key).ok_or(SignerRefusal::NotAVoter)
+    }
+
+    /// Returns true while this node is a voter whose HSM does not sign.
+    pub fn is_key_unavailable(&self) -> bool {
+        self.get_key().is_ok_and(|key| !key.is_available())
     }
 
     /// Checks what every proposal and vote in the current view requires.
     pub fn check_can_vote(&self) -> Result<(), SignerRefusal> {
-        self.get_key()?;
+        require(self.get_key()?.is_available(), SignerRefusal::KeyUnavailable)?;
         require(!self.is_fenced(), SignerRefusal::Fenced)?;
         require(!self.has_timed_out(), SignerRefusal::TimedOut)
     }
 
-    fn sign_header(
-        &self,
-        header: &Header,
-        kind: StatementKind,
-        signed_height: u64,
-    ) -> Result<SignedStatement, SignerRefusal> {
+    fn check_header(&self, header: &Header, signed_height: u64) -> Result<(), SignerRefusal> {
         self.check_can_vote()?;
         require(header.epoch == self.get_epoch() && header.view == self.view, SignerRefusal::WrongView)?;
-        require(header.height > signed_height, SignerRefusal::AlreadySigned)?;
+        require(header.height > signed_height, SignerRefusal::AlreadySigned)
+    }
+
+    fn sign_digest(&self, digest: &Hash) -> Result<VoteSignature, SignerRefusal> {
+        self.get_key()?.try_sign(digest).map_err(|_| SignerRefusal::KeyUnavailable)
+    }
+
+    /// The caller has recorded the statement, because an HSM may sign even if the call fails.
+    fn sign_header(&self, header: &Header, kind: StatementKind) -> Result<SignedStatement, SignerRefusal> {
         let statement = header.build_statement(self.membership.get_chain_id(), kind);
-        Ok(SignedStatement { statement, signature: self.get_key()?.sign(&statement.compute_digest()) })
+        Ok(SignedStatement { statement, signature: self.sign_digest(&statement.compute_digest())? })
     }
 
     /// Consensus rule 1: the leader signs at most one proposal for each height of its view.
     pub fn sign_proposal(&mut self, header: &Header) -> Result<SignedStatement, SignerRefusal> {
         let leader = compute_leader(&self.membership, self.view);
         require(self.get_index() == Some(leader), SignerRefusal::NotTheLeader)?;
-        let signed = self.sign_header(header, StatementKind::Proposal, self.signed.proposal_height)?;
+        self.check_header(header, self.signed.proposal_height)?;
         self.signed.proposal_height = header.height;
-        Ok(signed)
+        self.sign_header(header, StatementKind::Proposal)
     }
 
     /// Consensus rule 2: signs a prepare vote for a block that the caller has verified and executed.
@@ -323,9 +337,9 @@ impl Signer {
             SignerRefusal::Unjustified,
         )?;
         let prepared_height = self.signed.prepared.map_or(0, |prepared| prepared.get_rank().height);
-        let signed = self.sign_header(header, StatementKind::Prepare, prepared_height)?;
+        self.check_header(header, prepared_height)?;
         self.signed.prepared = Some(BlockRef::from_header(header));
-        Ok(signed)
+        self.sign_header(header, StatementKind::Prepare)
     }
 
     /// Consensus rule 5: the first block of a view extends the highest rank among its timeouts.
@@ -352,9 +366,9 @@ impl Signer {
     ) -> Result<SignedStatement, SignerRefusal> {
         let header = &certificate.header;
         require(self.durable.highest_rank >= header.get_rank(), SignerRefusal::NotDurable)?;
-        let signed = self.sign_header(header, StatementKind::Commit, self.signed.commit_height)?;
+        self.check_header(header, self.signed.commit_height)?;
         self.signed.commit_height = header.height;
-        Ok(signed)
+        self.sign_header(header, StatementKind::Commit)
     }
 
     /// Consensus rule 5: signs the timeout for the current view, once [`Self::begin_timeout`] is on disk.
@@ -367,6 +381,6 @@ impl Signer {
             view: self.view,
             highest_rank: self.durable.highest_rank,
         };
-        Ok((statement, self.get_key()?.sign(&statement.compute_digest(self.membership.get_chain_id()))))
+        Ok((statement, self.sign_digest(&statement.compute_digest(self.membership.get_chain_id()))?))
     }
 }

@@ -1,11 +1,13 @@
 mod support;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use meridel_consensus::{Basis, BlockRef, DurableState, Fence, Signer, SignerRefusal};
 use meridel_types::{
-    Header, Rank, SignedStatement,
+    Error, ErrorCode, ExternalKey, Hash, Header, KeyHandle, PublicKey, Rank, SecretKey, Signature,
+    SignedStatement,
     StatementKind::{self, Commit, Prepare},
+    VotingKeyHandle,
 };
 use support::{Fixture, VIEW, build_child, sync_signer};
 
@@ -29,7 +31,7 @@ fn cross_boundary(fixture: &Fixture, signer: &Signer, kind: StatementKind, heade
 #[test]
 fn a_node_without_a_voting_key_signs_nothing() {
     let fixture = Fixture::new();
-    let mut signer = Signer::new(Arc::clone(&fixture.membership), fixture.genesis, &[]);
+    let mut signer = Signer::new(Arc::clone(&fixture.membership), fixture.genesis, &fixture.get_keys(0)[..0]);
     signer.set_fence();
     signer.adopt_timeouts(&fixture.certify_timeouts(VIEW - 1, Rank::default()));
     let header = build_child(&fixture.genesis, VIEW, 0);
@@ -220,4 +222,67 @@ fn a_fence_on_a_closing_state_and_its_data_loss_mark_carry_into_the_next_epoch()
     signer.set_fence();
     let next = cross_boundary(&fixture, &signer, Commit, closing).unwrap();
     assert_eq!((next.get_fence(), next.has_lost_data()), (Fence::Unknown, true));
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum DeviceState {
+    Healthy,
+    /// It looks available, and the call times out.
+    Late,
+    Unavailable,
+}
+
+#[derive(Debug)]
+struct Device {
+    key: SecretKey,
+    state: Mutex<DeviceState>,
+}
+
+impl ExternalKey for Device {
+    fn get_public_key(&self) -> PublicKey {
+        self.key.get_public_key()
+    }
+
+    fn is_available(&self) -> bool {
+        *self.state.lock().unwrap() != DeviceState::Unavailable
+    }
+
+    fn try_sign(&self, digest: &Hash) -> Result<Signature, Error> {
+        let is_healthy = *self.state.lock().unwrap() == DeviceState::Healthy;
+        is_healthy.then(|| self.key.sign(digest)).ok_or_else(|| ErrorCode::Unavailable.with("timeout"))
+    }
+}
+
+#[test]
+fn statement_counts_as_signed_once_an_external_key_was_asked() {
+    let fixture = Fixture::new();
+    let leader = meridel_consensus::compute_leader(&fixture.membership, VIEW);
+    let key = SecretKey::from_seed(fixture.get_keys(leader)[0].get_seed());
+    let device = Arc::new(Device { key, state: Mutex::new(DeviceState::Healthy) });
+    let keys: [VotingKeyHandle; 1] = [KeyHandle::External(device.clone())];
+    let [first, second] = [0, 1].map(|payload| build_child(&fixture.genesis, VIEW, payload));
+    let mut fresh = Signer::new(Arc::clone(&fixture.membership), fixture.genesis, &keys);
+    fresh.set_fence();
+    fresh.adopt_timeouts(&fixture.certify_timeouts(VIEW - 1, Rank::default()));
+    let sign_all = |signer: &mut Signer, header: &Header, state| {
+        *device.state.lock().unwrap() = state;
+        let (proposal, prepare) = (signer.sign_proposal(header), vote_on_genesis(&fixture, signer, header));
+        let certificate = fixture.certify_block(Prepare, *header);
+        signer.adopt_certificate(&certificate);
+        sync_signer(signer);
+        [proposal, prepare, signer.sign_commit(&certificate)].map(Result::err)
+    };
+
+    let mut signer = fresh.clone();
+    assert_eq!(sign_all(&mut signer, &first, DeviceState::Late), [Some(SignerRefusal::KeyUnavailable); 3]);
+    let expected = [SignerRefusal::AlreadySigned, SignerRefusal::Unjustified, SignerRefusal::AlreadySigned];
+    assert_eq!(sign_all(&mut signer, &second, DeviceState::Healthy), expected.map(Some));
+
+    // A device that is known to be unavailable is not asked, so nothing is recorded.
+    assert_eq!(
+        sign_all(&mut fresh, &first, DeviceState::Unavailable),
+        [Some(SignerRefusal::KeyUnavailable); 3]
+    );
+    assert!(fresh.is_key_unavailable());
+    assert_eq!(sign_all(&mut fresh, &first, DeviceState::Healthy), [None; 3]);
 }

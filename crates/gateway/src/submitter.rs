@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use meridel_client::{Client, ClientConfig};
-use meridel_types::{Batch, SecretKey};
+use meridel_types::{Batch, KeyHandle, SignedBatch};
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, timeout},
@@ -121,14 +121,14 @@ impl Submitter {
         progress
     }
 
-    fn read_payment_key(&self) -> Result<Arc<SecretKey>> {
+    fn read_payment_key(&self) -> Result<Arc<KeyHandle>> {
         let path = &self.client_config_path;
         let config = ClientConfig { operator_token: None, ..ClientConfig::read(path)? };
         let key = config.load_options(Arc::clone(self.client.get_verifier()))?.payment_key;
         key.map(Arc::new).with_context(|| format!("{} names no payment_key", path.display()))
     }
 
-    async fn run_rounds(self: Arc<Self>, mut payment_key: Arc<SecretKey>) {
+    async fn run_rounds(self: Arc<Self>, mut payment_key: Arc<KeyHandle>) {
         loop {
             match self.run_round(&mut payment_key).await {
                 Ok(ledger_time_ms) => self.wait_for_work(ledger_time_ms).await,
@@ -154,7 +154,7 @@ impl Submitter {
     }
 
     /// Returns the ledger time of the round.
-    async fn run_round(self: &Arc<Self>, payment_key: &mut Arc<SecretKey>) -> Result<u64> {
+    async fn run_round(self: &Arc<Self>, payment_key: &mut Arc<KeyHandle>) -> Result<u64> {
         let start = Instant::now();
         let (ledger, arrival) = self.driver.scan_history().await?;
         let clock = LedgerClock { time_ms: ledger.time_ms, instant: arrival.into() };
@@ -164,6 +164,8 @@ impl Submitter {
         if candidates.iter().any(|candidate| candidate.failure_count > 0) {
             // A motion may have replaced the key.
             match self.read_payment_key() {
+                // An unchanged key keeps its session with the HSM.
+                Ok(key) if key.get_public_key() == payment_key.get_public_key() => {}
                 Ok(key) => *payment_key = key,
                 Err(error) => {
                     tracing::warn!(reason = ?format!("{error:#}"), "cannot read the payment key again")
@@ -223,13 +225,16 @@ impl Submitter {
         &self,
         attempt: &Attempt,
         verdict: Verdict,
-        payment_key: &SecretKey,
+        payment_key: &KeyHandle,
         predecessor: Option<(String, watch::Receiver<Progress>)>,
         (sequence, failure_count): (u64, u32),
     ) -> Option<PaymentResult> {
         let (predecessor, predecessor_progress) = predecessor.unzip();
         let send_batch = |batch| async move {
-            Ok(self.client.submit_batch(&Batch { predecessor, ..batch }.sign(payment_key)).await?)
+            Ok(self
+                .client
+                .submit_batch(&sign_batch(Batch { predecessor, ..batch }, payment_key).await?)
+                .await?)
         };
         let error = match self.driver.complete_attempt(attempt, verdict, send_batch).await {
             Ok(result) => return result,
@@ -250,4 +255,15 @@ impl Submitter {
     fn lock_queue(&self) -> MutexGuard<'_, Queue> {
         self.queue.lock().expect("no holder of the lock panics")
     }
+}
+
+/// An HSM can block for seconds, which must not stall the runtime's threads.
+async fn sign_batch(batch: Batch, payment_key: &KeyHandle) -> Result<SignedBatch> {
+    Ok(match payment_key {
+        KeyHandle::Memory(key) => batch.sign(key),
+        KeyHandle::External(_) => {
+            let payment_key = payment_key.clone();
+            tokio::task::spawn_blocking(move || batch.try_sign(&payment_key)).await??
+        }
+    })
 }

@@ -1,4 +1,4 @@
-//! Failures, each with the path that caused it.
+//! Failures, each with the path or the token that caused it.
 
 use std::{
     io,
@@ -15,6 +15,18 @@ pub enum KeystoreError {
     NotPrivate { path: PathBuf, mode: u32 },
     #[error("{path} is invalid: {reason}")]
     Invalid { path: PathBuf, reason: String },
+    #[error("cannot use the HSM token {label:?}: {reason}")]
+    Hsm { label: String, reason: String },
+    #[error(transparent)]
+    Signing(#[from] meridel_types::Error),
+    #[error("cannot protect the {role} key: {reason}")]
+    Unsupported { role: &'static str, reason: &'static str },
+    #[error("cannot ask for {name}: {cause}")]
+    Prompt { name: String, cause: io::Error },
+    #[error("a passphrase must have at least {} characters", crate::encryption::MIN_PASSPHRASE_LENGTH)]
+    ShortPassphrase,
+    #[error("the passphrase of {path} is wrong, or the file is damaged")]
+    WrongPassphrase { path: PathBuf },
 }
 
 impl KeystoreError {

@@ -5,16 +5,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use meridel_types::{BankId, KeyRole, MemberSecrets, SecretKey, SignatureScheme, VotingSecretKey, parse_hex};
-use serde::{Deserialize, Serialize};
-
-use crate::{
-    KeystoreError, create_private_directory, create_private_file,
-    files::{format_json, parse_versioned_json},
-    read_private_file,
+use meridel_types::{
+    Addresses, BankId, KeyRole, Member, MemberSecrets, SecretKey, SignatureScheme, VotingSecretKey,
 };
 
-const KEY_FILE_VERSION: u8 = 1;
+use crate::{KeyStorage, KeystoreError, NewKey, Protection, StoredKey, create_private_directory};
 
 pub const KEY_ROLES: [KeyRole; 5] =
     [KeyRole::Voting, KeyRole::Transport, KeyRole::Payment, KeyRole::Governance, KeyRole::Access];
@@ -34,18 +29,6 @@ pub fn get_key_path(key_directory: &Path, role: KeyRole) -> PathBuf {
     key_directory.join(format!("{}.key", get_role_name(role)))
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct KeyDocument {
-    version: u8,
-    bank: BankId,
-    role: KeyRole,
-    scheme: SignatureScheme,
-    /// Derived from `seed`. It lets an operator identify the key, and reveals a damaged seed.
-    public_key: String,
-    seed: String,
-}
-
 /// One secret key with its owner and purpose.
 #[derive(Clone)]
 pub struct KeyFile {
@@ -53,7 +36,7 @@ pub struct KeyFile {
     pub role: KeyRole,
     /// Ed25519 for every role except `Voting`.
     pub scheme: SignatureScheme,
-    seed: [u8; 32],
+    pub(crate) seed: [u8; 32],
 }
 
 impl KeyFile {
@@ -67,50 +50,24 @@ impl KeyFile {
         Self { bank, role, scheme, seed }
     }
 
-    /// Reads a key of any role.
+    /// Reads a plain key of any role. [`StoredKey`] also reads protected ones.
     pub fn read(path: &Path) -> Result<Self, KeystoreError> {
-        let document: KeyDocument = parse_versioned_json(path, &read_private_file(path)?, KEY_FILE_VERSION)?;
-        let seed = parse_hex(&document.seed)
-            .map_err(|error| KeystoreError::from_reason(path, format!("seed: {error}")))?;
-        let key = Self::from_seed(document.bank, document.role, document.scheme, seed);
-        if key.format_public_key() != document.public_key {
-            return Err(KeystoreError::from_reason(path, "public_key does not match seed"));
-        }
-        Ok(key)
+        StoredKey::read(path)?.into_key_file()
     }
 
-    /// Reads a key, and refuses one of another role.
+    /// Reads a plain key, and refuses one of another role.
     pub fn read_with_role(path: &Path, expected_role: KeyRole) -> Result<Self, KeystoreError> {
-        let key = Self::read(path)?;
-        if key.role != expected_role {
-            let (role, expected_role) = (get_role_name(key.role), get_role_name(expected_role));
-            let reason = format!("the key's role is {role}, expected {expected_role}");
-            return Err(KeystoreError::from_reason(path, reason));
-        }
-        Ok(key)
+        StoredKey::read_with_role(path, expected_role)?.into_key_file()
     }
 
-    /// Reads a key, and refuses one of another role or bank.
+    /// Reads a plain key, and refuses one of another role or bank.
     pub fn read_with_owner(path: &Path, bank: BankId, role: KeyRole) -> Result<Self, KeystoreError> {
-        let key = Self::read_with_role(path, role)?;
-        if key.bank != bank {
-            let reason = format!("the key belongs to {}, expected {bank}", key.bank);
-            return Err(KeystoreError::from_reason(path, reason));
-        }
-        Ok(key)
+        StoredKey::read_with_owner(path, bank, role)?.into_key_file()
     }
 
     /// Creates the file. Fails if `path` exists.
     pub fn write(&self, path: &Path) -> Result<(), KeystoreError> {
-        let document = KeyDocument {
-            version: KEY_FILE_VERSION,
-            bank: self.bank,
-            role: self.role,
-            scheme: self.scheme,
-            public_key: self.format_public_key(),
-            seed: hex::encode(self.seed),
-        };
-        create_private_file(path, &format_json(&document))
+        StoredKey::from_key(path, self.clone(), None).write()
     }
 
     pub fn to_secret_key(&self) -> SecretKey {
@@ -133,24 +90,55 @@ impl std::fmt::Debug for KeyFile {
     }
 }
 
-/// Creates `key_directory` and one new key for each role. Writes nothing if any of the five exists.
+/// Creates `key_directory` and one new key for each role, and returns the member without aliases. A role
+/// that `protections` lacks gets a plain seed. Writes no file if any of the five exists or cannot be generated.
 pub fn generate_member_keys(
     key_directory: &Path,
     bank: BankId,
     scheme: SignatureScheme,
-) -> Result<MemberSecrets, KeystoreError> {
-    create_private_directory(key_directory)?;
+    addresses: Addresses,
+    protections: &[(KeyRole, Protection)],
+) -> Result<Member, KeystoreError> {
     let mut paths = KEY_ROLES.into_iter().map(|role| get_key_path(key_directory, role));
     if let Some(path) = paths.find(|path| path.symlink_metadata().is_ok()) {
         return Err(KeystoreError::AlreadyExists { path });
     }
+    let (mut stored_keys, mut new_keys) = (Vec::new(), Vec::new());
     for role in KEY_ROLES {
-        KeyFile::generate(bank, role, scheme).write(&get_key_path(key_directory, role))?;
+        let protection = protections.iter().find(|(protected_role, _)| *protected_role == role);
+        let protection = protection.map_or(&Protection::None, |(_, protection)| protection);
+        let (stored_key, new_key) =
+            StoredKey::generate(&get_key_path(key_directory, role), bank, role, scheme, protection)?;
+        stored_keys.push(stored_key);
+        new_keys.push(new_key);
     }
-    read_member_secrets(key_directory)
+    create_private_directory(key_directory)?;
+    stored_keys.iter().try_for_each(StoredKey::write)?;
+    let Ok(
+        [
+            NewKey::Voting(voting_key),
+            NewKey::Other { key: transport_key, .. },
+            NewKey::Other { key: payment_key, .. },
+            NewKey::Other { key: governance_key, .. },
+            NewKey::Other { key: access_key, .. },
+        ],
+    ) = <[NewKey; 5]>::try_from(new_keys)
+    else {
+        unreachable!("the keys are in the order of KEY_ROLES")
+    };
+    Ok(Member {
+        bank,
+        voting_key,
+        transport_key,
+        payment_key,
+        governance_key,
+        access_key,
+        addresses,
+        aliases: Vec::new(),
+    })
 }
 
-/// Reads the five keys that [`generate_member_keys`] wrote.
+/// Reads the five keys of a directory in which all are plain.
 pub fn read_member_secrets(key_directory: &Path) -> Result<MemberSecrets, KeystoreError> {
     let voting_key = KeyFile::read_with_role(&get_key_path(key_directory, KeyRole::Voting), KeyRole::Voting)?;
     let bank = voting_key.bank;
@@ -171,8 +159,9 @@ pub fn read_member_secrets(key_directory: &Path) -> Result<MemberSecrets, Keysto
 /// The only keys that a node holds.
 #[derive(Clone, Debug)]
 pub struct NodeKeys {
-    /// In file name order. Empty for a node that only observes.
+    /// The plain ones, in file name order. A node that only observes has no voting key.
     pub voting_keys: Vec<VotingSecretKey>,
+    pub hsm_voting_keys: Vec<StoredKey>,
     pub transport_key: SecretKey,
 }
 
@@ -181,11 +170,15 @@ pub struct NodeKeys {
 pub fn read_node_keys(key_directory: &Path, bank: BankId) -> Result<NodeKeys, KeystoreError> {
     let transport_path = get_key_path(key_directory, KeyRole::Transport);
     let transport_key = KeyFile::read_with_owner(&transport_path, bank, KeyRole::Transport)?.to_secret_key();
-    let voting_keys = list_voting_key_paths(key_directory)?
-        .iter()
-        .map(|path| Ok(KeyFile::read_with_owner(path, bank, KeyRole::Voting)?.to_voting_key()))
-        .collect::<Result<_, KeystoreError>>()?;
-    Ok(NodeKeys { voting_keys, transport_key })
+    let mut keys = NodeKeys { voting_keys: Vec::new(), hsm_voting_keys: Vec::new(), transport_key };
+    for path in list_voting_key_paths(key_directory)? {
+        let key = StoredKey::read_with_owner(&path, bank, KeyRole::Voting)?;
+        match key.storage {
+            KeyStorage::Hsm(..) => keys.hsm_voting_keys.push(key),
+            _ => keys.voting_keys.push(key.into_key_file()?.to_voting_key()),
+        }
+    }
+    Ok(keys)
 }
 
 /// Returns the sorted paths that match `<key_directory>/voting*.key`.

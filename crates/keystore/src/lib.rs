@@ -2,13 +2,23 @@
 //! and genesis. Writes are atomic and durable, and a secret is never overwritten.
 
 mod documents;
+mod encryption;
 mod error;
 mod files;
+mod hsm_key;
 mod keys;
+mod pkcs11;
+mod secret;
+mod stored_key;
 mod token;
 
 pub use documents::*;
+pub use encryption::*;
 pub use error::*;
 pub use files::*;
+pub use hsm_key::*;
 pub use keys::*;
+pub use pkcs11::*;
+pub use secret::*;
+pub use stored_key::*;
 pub use token::*;

@@ -5,15 +5,30 @@ use std::{
 };
 
 use meridel_keystore::*;
-use meridel_types::{BankId, KeyRole, MemberSecrets, SignatureScheme, testing::TestConsortium};
+use meridel_types::{
+    Addresses, BankId, KeyRole, Member, MemberSecrets, SignatureScheme, testing::TestConsortium,
+};
 use tempfile::TempDir;
 
 const SCHEME: SignatureScheme = SignatureScheme::Ed25519;
 
 fn generate_keys() -> (TempDir, MemberSecrets) {
     let directory = TempDir::new().unwrap();
-    let secrets = generate_member_keys(directory.path(), BankId::from_devnet_index(0), SCHEME).unwrap();
+    let member = generate_member(directory.path()).unwrap();
+    let secrets = read_member_secrets(directory.path()).unwrap();
+    assert_eq!(secrets.build_member(member.addresses.clone()), member);
     (directory, secrets)
+}
+
+fn generate_member(key_directory: &Path) -> Result<Member, KeystoreError> {
+    let [peer, stream, http] = [1, 2, 3].map(|port| format!("127.0.0.1:{port}"));
+    generate_member_keys(
+        key_directory,
+        BankId::from_devnet_index(0),
+        SCHEME,
+        Addresses { peer, stream, http },
+        &[],
+    )
 }
 
 fn replace_text(path: &Path, old_text: &str, new_text: &str) {
@@ -47,7 +62,7 @@ fn existing_key_is_not_overwritten() {
     assert_error(KeyFile::generate(secrets.bank, KeyRole::Payment, SCHEME).write(&path), "already exists");
     let voting_path = get_key_path(directory.path(), KeyRole::Voting);
     fs::remove_file(&voting_path).unwrap();
-    assert_error(generate_member_keys(directory.path(), secrets.bank, SCHEME), "already exists");
+    assert_error(generate_member(directory.path()), "already exists");
     assert!(!voting_path.exists());
     assert_eq!(
         KeyFile::read_with_role(&path, KeyRole::Payment).unwrap().to_secret_key().get_seed(),
@@ -75,8 +90,8 @@ fn wrong_role_bank_seed_or_version_is_refused() {
     assert_error(read_node_keys(directory.path(), BankId::from_devnet_index(1)), "belongs to B001ZZT0");
     replace_text(&path, &hex::encode(secrets.payment_key.get_seed()), &"07".repeat(32));
     assert_error(KeyFile::read(&path), "does not match seed");
-    replace_text(&path, "\"version\": 1", "\"added\": 0, \"version\": 2");
-    assert_error(KeyFile::read(&path), "version is 2, expected 1");
+    replace_text(&path, "\"version\": 1", "\"added\": 0, \"version\": 3");
+    assert_error(KeyFile::read(&path), "version is 3, expected 2");
 }
 
 #[test]

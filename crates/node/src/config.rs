@@ -31,9 +31,24 @@ pub struct NodeConfig {
     #[serde(default, skip_serializing_if = "is_default")]
     pub log: LogConfig,
     #[serde(default, skip_serializing_if = "is_default")]
+    pub hsm: HsmConfig,
+    #[serde(default, skip_serializing_if = "is_default")]
     pub replica: Settings,
     #[serde(default, skip_serializing_if = "is_default")]
     pub storage: StoreOptions,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HsmConfig {
+    /// How long the ordering thread waits for one signature.
+    pub timeout_ms: std::num::NonZeroU16,
+}
+
+impl Default for HsmConfig {
+    fn default() -> Self {
+        Self { timeout_ms: const { std::num::NonZeroU16::new(100).unwrap() } }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +94,7 @@ impl NodeConfig {
             network: NetworkConfig::default(),
             api: ApiConfig::default(),
             log: LogConfig::default(),
+            hsm: HsmConfig::default(),
             replica: Settings::default(),
             storage: StoreOptions::default(),
         }

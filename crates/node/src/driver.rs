@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Result, bail};
 use foldhash::HashMap;
 use meridel_api::{ApiHandle, Command, Reply};
+use meridel_keystore::HsmKey;
 use meridel_network::{Network, NetworkCounters, NetworkEvent};
 use meridel_replica::{FatalError, Interceptor, Now, Output, Replica, RequestId, Routed, StoreError, SyncId};
 use meridel_storage::DiskStore;
@@ -37,6 +38,7 @@ pub(crate) struct DriverParts {
     pub syncs: mpsc::UnboundedReceiver<Result<SyncId, StoreError>>,
     pub clock: Clock,
     pub transport_key: PublicKey,
+    pub hsm_keys: Vec<Arc<HsmKey>>,
     pub interceptor: Option<Box<dyn Interceptor>>,
 }
 
@@ -126,7 +128,7 @@ impl Driver {
     }
 
     fn apply_outputs(&mut self, now: Now) {
-        let DriverParts { network, replica, interceptor, .. } = &mut self.parts;
+        let DriverParts { network, replica, interceptor, hsm_keys, .. } = &mut self.parts;
         let mut newest_members = None;
         for output in replica.drain_outputs() {
             match (output, &mut *interceptor) {
@@ -141,6 +143,7 @@ impl Driver {
                     let Some(reply) = self.replies.remove(&id) else { continue };
                     if let Response::NodeStatus(status) = &mut response {
                         add_network_counters(status, network.get_counters());
+                        add_hsm_counters(status, hsm_keys);
                     }
                     if let Some(interceptor) = interceptor {
                         interceptor.handle_response(now, &mut response);
@@ -242,4 +245,17 @@ fn add_network_counters(status: &mut NodeStatus, counters: NetworkCounters) {
         ("peer_invalid_frames", counters.invalid_frames),
     ];
     status.counters.extend(values.map(|(name, value)| (name.into(), value)));
+}
+
+fn add_hsm_counters(status: &mut NodeStatus, keys: &[Arc<HsmKey>]) {
+    for counters in keys.iter().map(|key| key.get_counters()) {
+        let values = [
+            ("hsm_signatures", counters.signature_count),
+            ("hsm_outages", counters.outage_count),
+            ("hsm_wait_us", counters.wait_us),
+        ];
+        for (name, value) in values {
+            *status.counters.entry(name.into()).or_default() += value;
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! Starts a node from its configuration file, and stops it on a signal.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use meridel_api::{
@@ -10,6 +10,7 @@ use meridel_keystore::{read_genesis, read_node_keys};
 use meridel_network::Network;
 use meridel_replica::{Interceptor, Replica, ReplicaConfig};
 use meridel_storage::DiskStore;
+use meridel_types::KeyHandle;
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::mpsc,
@@ -82,6 +83,12 @@ async fn start_driver(
     let genesis = Arc::new(read_genesis(&config.genesis)?);
     let chain_id = genesis.compute_chain_id();
     let keys = read_node_keys(&config.key_directory, bank)?;
+    let hsm_timeout = Duration::from_millis(config.hsm.timeout_ms.get().into());
+    let hsm_keys: Vec<_> =
+        keys.hsm_voting_keys.iter().filter_map(|key| key.to_hsm_key(hsm_timeout)).map(Arc::new).collect();
+    // A replacement key is thus ready when its epoch begins.
+    hsm_keys.iter().for_each(|key| key.connect());
+    let external_keys = hsm_keys.iter().map(|key| KeyHandle::External(Arc::clone(key) as _));
     let reserved_count = RESERVED_FILE_COUNT + FILES_PER_MEMBER * genesis.members.len() as u64;
     config.api.limits.fit_file_limit(reserved_count, API_LISTENER_COUNT)?;
 
@@ -95,7 +102,7 @@ async fn start_driver(
     let replica_config = ReplicaConfig {
         genesis: Arc::clone(&genesis),
         bank,
-        voting_keys: keys.voting_keys,
+        voting_keys: keys.voting_keys.into_iter().map(KeyHandle::Memory).chain(external_keys).collect(),
         transport_key: keys.transport_key.clone(),
         random_seed: rand::random(),
         settings: config.replica,
@@ -122,6 +129,7 @@ async fn start_driver(
     );
     let transport_key = keys.transport_key.get_public_key();
     let reloader = api.reloader.clone();
-    let parts = DriverParts { network, api, replica, commands, syncs, clock, transport_key, interceptor };
+    let parts =
+        DriverParts { network, api, replica, commands, syncs, clock, transport_key, hsm_keys, interceptor };
     Ok((Driver::new(parts), reloader))
 }

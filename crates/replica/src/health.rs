@@ -59,6 +59,7 @@ impl<S: Store> Replica<S> {
         match self.get_phase() {
             // Such a node signs no timeout, so it cannot help to replace a leader.
             _ if self.recovery.data_loss_id.is_some() => MemberState::DataLoss,
+            _ if self.epoch.signer.is_key_unavailable() => MemberState::HsmUnavailable,
             NodePhase::Recovering => MemberState::Recovering,
             NodePhase::CatchingUp => MemberState::CatchingUp,
             NodePhase::Fenced => MemberState::Fenced,

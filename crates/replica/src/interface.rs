@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meridel_types::{
-    BankId, Genesis, MemberRecord, SecretKey, VotingSecretKey,
+    BankId, Genesis, MemberRecord, SecretKey, VotingKeyHandle,
     api::{NodeStatus, Response},
 };
 
@@ -103,7 +103,7 @@ pub struct ReplicaConfig {
     pub genesis: Arc<Genesis>,
     pub bank: BankId,
     /// The replica votes with the one that the epoch's membership names, and else observes.
-    pub voting_keys: Vec<VotingSecretKey>,
+    pub voting_keys: Vec<VotingKeyHandle>,
     pub transport_key: SecretKey,
     /// Secret, and different at every start. Nonces are derived from it.
     pub random_seed: [u8; 32],

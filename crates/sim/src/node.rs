@@ -148,7 +148,7 @@ impl Cluster {
         ReplicaConfig {
             genesis: Arc::clone(&self.genesis),
             bank: get_bank(bank_index),
-            voting_keys: (0..KEY_GENERATION_COUNT).map(get_voting_key).collect(),
+            voting_keys: (0..KEY_GENERATION_COUNT).map(get_voting_key).map(Into::into).collect(),
             transport_key: get_secrets(bank_index, 0, scheme).transport_key.clone(),
             random_seed: self.random.random(),
             settings: self.nodes[node].settings.clone(),

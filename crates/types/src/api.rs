@@ -95,6 +95,8 @@ define_formats! {
         Fenced,
         /// Lacks a commit that others have held for several seconds.
         Lagging,
+        /// Its voting key is in an HSM that is absent, slow or faulty.
+        HsmUnavailable,
     }
 
     pub struct PeerStatus {
@@ -193,6 +195,9 @@ impl NodeStatus {
             NodePhase::CatchingUp => "the node's phase is catching_up".into(),
             NodePhase::Fenced => "the node's phase is fenced".into(),
             _ if self.data_loss_id.is_some() => "the node has lost data and has not recovered yet".into(),
+            _ if self.state == MemberState::HsmUnavailable => {
+                "the node cannot vote, because its HSM is unavailable; its log has the reason".into()
+            }
             _ if self.missing_entry_count > 0 => {
                 format!(
                     "the node is no full copy of the history: missing_entry_count is {}",

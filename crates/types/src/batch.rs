@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BankId, BatchKey, Currency, DAY_MS, Date, Error, Hash, SecretKey, Signature, Uetr, decode, encode,
+    BankId, BatchKey, Currency, DAY_MS, Date, Error, Hash, KeyHandle, SecretKey, Signature, Uetr, decode,
+    encode,
 };
 
 pub const BATCH_VERSION: u8 = 1;
@@ -202,11 +203,20 @@ impl Batch {
     }
 
     pub fn sign(self, payment_key: &SecretKey) -> SignedBatch {
+        let Ok(signed) = self.sign_with(|digest| Ok::<_, std::convert::Infallible>(payment_key.sign(digest)));
+        signed
+    }
+
+    pub fn try_sign(self, payment_key: &KeyHandle) -> Result<SignedBatch, Error> {
+        self.sign_with(|digest| payment_key.try_sign(digest))
+    }
+
+    fn sign_with<E>(self, sign_digest: impl FnOnce(&Hash) -> Result<Signature, E>) -> Result<SignedBatch, E> {
         let mut inner = SignedBatchInner::encode(self, Signature([0; 64]));
-        inner.signed.signature = payment_key.sign(&inner.compute_signing_digest());
+        inner.signed.signature = sign_digest(&inner.compute_signing_digest())?;
         let signature_offset = inner.encoded.len() - SIGNATURE_LENGTH;
         inner.encoded[signature_offset..].copy_from_slice(&inner.signed.signature.0);
-        SignedBatch(Arc::new(inner))
+        Ok(SignedBatch(Arc::new(inner)))
     }
 }
 

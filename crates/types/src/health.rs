@@ -35,6 +35,7 @@ impl MemberState {
             Self::CatchingUp => "catching up",
             Self::Fenced => "fenced",
             Self::Lagging => "lagging",
+            Self::HsmUnavailable => "HSM unavailable",
         }
     }
 }

@@ -1,8 +1,8 @@
 //! A member bank's public record: its keys, each with proof of possession, and its addresses.
 
 use crate::{
-    BankId, Error, Hash, PublicKey, SecretKey, Signature, SignatureScheme, VoteSignature, VotingKey,
-    VotingSecretKey,
+    BankId, Error, Hash, KeyHandle, PublicKey, SecretKey, Signature, SignatureScheme, VoteSignature,
+    VotingKey, VotingSecretKey,
 };
 
 pub const MAX_MEMBER_COUNT: usize = 4096;
@@ -78,6 +78,11 @@ impl ProvenKey {
     pub fn new(bank: BankId, role: KeyRole, secret_key: &SecretKey) -> Self {
         let key = secret_key.get_public_key();
         Self { key, possession_proof: secret_key.sign(&compute_possession_digest(bank, role, &key.0)) }
+    }
+
+    pub fn try_new(bank: BankId, role: KeyRole, handle: &KeyHandle) -> Result<Self, Error> {
+        let key = handle.get_public_key();
+        Ok(Self { key, possession_proof: handle.try_sign(&compute_possession_digest(bank, role, &key.0))? })
     }
 
     pub fn verify(&self, bank: BankId, role: KeyRole) -> Result<(), Error> {

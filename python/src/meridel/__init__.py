@@ -17,7 +17,7 @@ from .formats import (
     Transfer,
 )
 from .proofs import verify_receipt_file
-from .signatures import read_secret_key
+from .signatures import read_payment_key, read_secret_key
 from .transport import Node
 from .validation import read_genesis
 
@@ -46,6 +46,7 @@ __all__ = [
     "format_json",
     "parse_json",
     "read_genesis",
+    "read_payment_key",
     "read_secret_key",
     "verify_receipt_file",
 ]

@@ -42,7 +42,7 @@ from .hedging import FailoverWindow, LatencyEstimate
 from .membership import EpochChain, Membership
 from .primitives import U64, BankId
 from .proofs import check_proof, verify_history_page, verify_read, verify_receipt
-from .signatures import read_secret_key
+from .signatures import PaymentKey, read_payment_key, read_secret_key
 from .transport import Node, Session, build_pinning_context
 from .validation import read_genesis, sign_batch
 
@@ -125,7 +125,7 @@ class Client:
         genesis: Genesis,
         bank: str,
         *,
-        payment_key: Ed25519PrivateKey | None = None,
+        payment_key: PaymentKey | None = None,
         access_key: Ed25519PrivateKey | None = None,
         nodes: Sequence[Node] | None = None,
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
@@ -156,9 +156,13 @@ class Client:
         with Path(path).open("rb") as file, report_malformed(str(path)):
             config = tomllib.load(file)
             genesis_path, bank = directory / config["genesis"], config["bank"]
-            payment_key, access_key = (
-                read_secret_key(directory / config[f"{role}_key"], role) if f"{role}_key" in config else None
-                for role in (KeyRole.PAYMENT, KeyRole.ACCESS)
+            payment_key = (
+                read_payment_key(directory / config["payment_key"]) if "payment_key" in config else None
+            )
+            access_key = (
+                read_secret_key(directory / config["access_key"], KeyRole.ACCESS)
+                if "access_key" in config
+                else None
             )
             protect_loopback = config.get("protect_loopback", False)
             require(

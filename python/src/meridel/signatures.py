@@ -4,6 +4,7 @@ import json
 import os
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any, Protocol
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -20,6 +21,13 @@ from .formats import (
     VoteSignature,
     VotingKey,
 )
+from .hsm import HsmKey
+
+
+class PaymentKey(Protocol):
+    """An `Ed25519PrivateKey`, or a key in an HSM."""
+
+    def sign(self, digest: bytes, /) -> bytes: ...
 
 
 def is_curve_point(key: VotingKey) -> bool:
@@ -52,17 +60,50 @@ def _is_private(status: os.stat_result) -> bool:
     return status.st_mode & (0o037 if is_mounted else 0o077) == 0
 
 
-def read_secret_key(path: str | os.PathLike[str], role: KeyRole) -> Ed25519PrivateKey:
-    """Reads a key file of any role except voting. Other users must have no access to it."""
+def _read_private_file(path: str | os.PathLike[str]) -> str:
     with Path(path).open("rb") as file:
         is_private = os.name != "posix" or _is_private(os.fstat(file.fileno()))
         require(is_private, "invalid_key", f"{path} is accessible to other users; run chmod 600 on it")
-        text = file.read().decode(errors="replace")
+        return file.read().decode(errors="replace")
+
+
+def _read_key_file(path: str | os.PathLike[str], role: KeyRole) -> Any:
+    text = _read_private_file(path)
     with report_malformed(f"the key file {path}"):
         content = json.loads(text)
-        require(content["version"] == 1, "unsupported_version", f"{path} is not a key file of version 1")
+        version = 2 if "hsm" in content else 1
+        require(
+            content["version"] == version,
+            "unsupported_version",
+            f"{path} is not a key file of version {version}",
+        )
         has_role = content["role"] == role and content["scheme"] == "ed25519"
         require(has_role, "invalid_key", f"{path} is not an Ed25519 {role} key")
+    return content
+
+
+def read_payment_key(path: str | os.PathLike[str]) -> PaymentKey:
+    """Reads a payment key file, which holds a seed or names a key in an HSM."""
+    content, directory = _read_key_file(path, KeyRole.PAYMENT), Path(path).absolute().parent
+    if "hsm" not in content:
+        return read_secret_key(path, KeyRole.PAYMENT)
+    with report_malformed(f"the key file {path}"):
+        token, key_id = content["hsm"]["token"], bytes.fromhex(content["hsm"]["key_id"])
+        pin_path = directory / token["pin_file"]
+        return HsmKey(
+            directory / token["module"],
+            token["label"],
+            key_id,
+            bytes.fromhex(content["public_key"]),
+            lambda: _read_private_file(pin_path).partition("\n")[0].removesuffix("\r"),
+        )
+
+
+def read_secret_key(path: str | os.PathLike[str], role: KeyRole) -> Ed25519PrivateKey:
+    """Reads a key file of any role except voting. Other users must have no access to it."""
+    content = _read_key_file(path, role)
+    require("hsm" not in content, "invalid_key", f"the key of {path} is in an HSM; use read_payment_key")
+    with report_malformed(f"the key file {path}"):
         key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(content["seed"]))
         is_intact = key.public_key().public_bytes_raw().hex() == content["public_key"]
     require(is_intact, "invalid_key", f"the seed in {path} does not match its public_key")

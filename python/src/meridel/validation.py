@@ -6,8 +6,6 @@ import unicodedata
 from collections.abc import Hashable, Sequence
 from pathlib import Path
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
 from .codec import compute_digest, encode, parse_json
 from .errors import require
 from .formats import (
@@ -21,7 +19,7 @@ from .formats import (
     SignedBatch,
 )
 from .primitives import MAX_VOTER_COUNT, BankId, add_length
-from .signatures import is_strong_key, verify_vote
+from .signatures import PaymentKey, is_strong_key, verify_vote
 
 RULES_VERSION = 2
 MAX_AMOUNT = 10**18 - 1
@@ -140,7 +138,7 @@ def validate_batch(batch: Batch) -> None:
         require(len((transfer.reference or "").encode()) <= MAX_REFERENCE_BYTES, "invalid_reference", message)
 
 
-def sign_batch(batch: Batch, payment_key: Ed25519PrivateKey) -> SignedBatch:
+def sign_batch(batch: Batch, payment_key: PaymentKey) -> SignedBatch:
     validate_batch(batch)
     return SignedBatch(batch, payment_key.sign(batch.compute_digest()))
 

@@ -77,6 +77,7 @@ impl Workspace {
         command
             .args(arguments.split_whitespace())
             .current_dir(self.directory.path())
+            .env("SOFTHSM2_CONF", "softhsm2.conf")
             .env_remove("MERIDEL_CLIENT_CONFIG");
         command
     }

@@ -7,6 +7,7 @@ mod governance;
 mod harness;
 mod history;
 mod host_events;
+mod hsm;
 mod lifecycle;
 mod node_operation;
 mod offline;

@@ -171,7 +171,7 @@ impl MockCluster {
     pub fn build_options(&self) -> ClientOptions {
         let verifier = Verifier::new(Arc::clone(&self.consortium.genesis), None).unwrap();
         ClientOptions {
-            payment_key: Some(self.consortium.secrets[0].payment_key.clone()),
+            payment_key: Some(self.consortium.secrets[0].payment_key.clone().into()),
             nodes: self.endpoints.clone(),
             timeout: Duration::from_secs(30),
             hedge_delay: LONG_DURATION,

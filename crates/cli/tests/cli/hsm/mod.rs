@@ -1,0 +1,6 @@
+//! Keys in SoftHSM, and governance keys under a passphrase.
+
+mod consortium;
+mod faults;
+mod options;
+mod rehearsal;

@@ -1,0 +1,66 @@
+"""A payment key in an HSM, through PKCS#11. It needs the extra `meridel[hsm]`."""
+
+import contextlib
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from . import ed25519
+from .errors import InvalidDataError, require
+
+
+class HsmKey:
+    """Logs in at the first signature, and again after a failure. A call blocks as long as the HSM does."""
+
+    def __init__(
+        self, module: Path, token_label: str, key_id: bytes, public_key: bytes, read_pin: Callable[[], str]
+    ) -> None:
+        self._module, self._token_label, self._key_id = module, token_label, key_id
+        self._public_key, self._read_pin = public_key, read_pin
+        self._lock = threading.Lock()
+        self._session: Any = None
+        self._refused_pin: str | None = None
+
+    def sign(self, digest: bytes, /) -> bytes:
+        """Returns a verified signature."""
+        try:
+            import pkcs11
+        except ImportError as error:
+            raise InvalidDataError(
+                "invalid_key", "a key in an HSM needs `pip install meridel[hsm]`"
+            ) from error
+        with self._lock:
+            try:
+                self._session = self._session or self._open_session(pkcs11)
+                key = self._session.get_key(pkcs11.ObjectClass.PRIVATE_KEY, id=self._key_id)
+                signature = bytes(key.sign(digest, mechanism=pkcs11.Mechanism.EDDSA))
+            except pkcs11.PKCS11Error as error:
+                self._close_session(pkcs11)
+                message = f"the HSM token {self._token_label!r} cannot sign: {error!r}"
+                raise InvalidDataError("unavailable", message) from error
+        is_valid = ed25519.verify_signature(self._public_key, digest, signature)
+        require(
+            is_valid, "invalid_signature", f"the HSM token {self._token_label!r} made an invalid signature"
+        )
+        return signature
+
+    def _open_session(self, pkcs11: Any) -> Any:
+        pin = self._read_pin()
+        # A token locks itself after a few wrong PINs.
+        if pin == self._refused_pin:
+            raise pkcs11.PinIncorrect
+        token = pkcs11.lib(str(self._module)).get_token(token_label=self._token_label)
+        try:
+            return token.open(user_pin=pin)
+        except pkcs11.UserAlreadyLoggedIn:
+            return token.open()
+        except pkcs11.PinIncorrect:
+            self._refused_pin = pin
+            raise
+
+    def _close_session(self, pkcs11: Any) -> None:
+        session, self._session = self._session, None
+        if session is not None:
+            with contextlib.suppress(pkcs11.PKCS11Error):
+                session.close()
