@@ -139,7 +139,15 @@ tests:
   - interval: 1m
     input_series:
       - { series: 'meridel_data_loss', values: 0x9 1x9 }
+      - { series: 'meridel_hsm_unavailable', values: 0x4 1 0x3 1x9 }
     alert_rule_test:
+      - { alertname: MeridelHsmUnavailable, eval_time: 5m }
+      - alertname: MeridelHsmUnavailable
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "The node does not vote, because its HSM does not sign. Its log has the reason."
       - { alertname: MeridelDataLoss, eval_time: 12m }
       - alertname: MeridelDataLoss
         eval_time: 16m

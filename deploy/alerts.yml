@@ -60,6 +60,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The node lost data and has not recovered. It counts among the f faulty voters."
+      - alert: MeridelHsmUnavailable
+        expr: meridel_hsm_unavailable == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The node does not vote, because its HSM does not sign. Its log has the reason."
       - alert: MeridelHistoryAtRisk
         expr: meridel_full_copies <= meridel_fault_bound
         for: 2m
