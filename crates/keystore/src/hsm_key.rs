@@ -23,6 +23,9 @@ use crate::{
 pub const CLIENT_HSM_TIMEOUT: Duration = Duration::from_secs(10);
 /// The delay from the last call to a probe. It also bounds how often a bad device can stall a caller.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// SoftHSM rewrites a token at each login, during which other processes do not find it.
+const FIRST_OPEN_RETRY_COUNT: usize = 8;
+const MAX_RETRY_DELAY_MS: u64 = 100;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -157,6 +160,18 @@ impl Drop for HsmKey {
 }
 
 impl Shared {
+    /// Only the first opening is retried here, because a command waits for it. Probes repeat the later ones.
+    fn open_session(&self) -> Result<KeySession, TokenError> {
+        let is_first = lock(&self.state).availability == Availability::Connecting;
+        for _ in 0..if is_first { FIRST_OPEN_RETRY_COUNT } else { 0 } {
+            if let Ok(session) = KeySession::open(&self.location) {
+                return Ok(session);
+            }
+            thread::sleep(Duration::from_millis(rand::random_range(0..MAX_RETRY_DELAY_MS)));
+        }
+        KeySession::open(&self.location)
+    }
+
     fn build_error(&self, reason: &str) -> Error {
         ErrorCode::Unavailable
             .with(format!("the HSM token {:?} cannot sign: {reason}", self.location.token.label))
@@ -249,7 +264,7 @@ impl Worker {
     }
 
     fn sign_and_verify(&mut self, digest: &Hash) -> Result<Signature, TokenError> {
-        let Shared { location, public_key, timeout, state } = &*self.shared;
+        let Shared { public_key, timeout, state, .. } = &*self.shared;
         let (session, verifier) = match &mut self.session {
             Some(session) => session,
             empty => {
@@ -257,7 +272,7 @@ impl Worker {
                 lock(state).deadline = Some(Instant::now() + CLIENT_HSM_TIMEOUT);
                 let verifier =
                     PreparedKey::new(public_key).map_err(|error| TokenError::Other(error.message))?;
-                empty.insert((KeySession::open(location)?, verifier))
+                empty.insert((self.shared.open_session()?, verifier))
             }
         };
         lock(state).deadline = Some(Instant::now() + *timeout);

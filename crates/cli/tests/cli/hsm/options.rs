@@ -85,3 +85,22 @@ fn governance_key_with_a_passphrase_approves_motions() {
         workspace.run_json(&format!("{} --passphrase-file first", format_approval(key)));
     }
 }
+
+#[test]
+fn commands_share_a_token_concurrently() {
+    let workspace = create_workspace();
+    let _devnet = workspace.create_cluster(4);
+    create_token(&workspace, "token");
+    workspace.run_json(&format!("{GENERATE} --hsm-module {SOFTHSM_MODULE} --hsm-key governance:token:pin"));
+    workspace.run_text("motion propose --genesis genesis.json --output motion.json exclude B004ZZT0");
+    let approve = "motion approve motion.json --genesis genesis.json --key bank/keys/governance.key";
+    std::thread::scope(|scope| {
+        for index in 0..8 {
+            let workspace = &workspace;
+            scope.spawn(move || workspace.run_json(&format!("{approve} --output {index}.json")));
+        }
+    });
+    assert!(
+        (1..8).all(|index| workspace.read_file(&format!("{index}.json")) == workspace.read_file("0.json"))
+    );
+}
