@@ -75,6 +75,10 @@ fn main() -> Result<(), Box<dyn Error>> {
             validate_xml(&schema_path, &fixtures::write_statement(format, header.clone(), &entries)?)?;
         }
     }
+    match Path::new(&xsd_directory).join("camt.054.001.08.xsd") {
+        path if path.exists() => validate_xml(&path, &fixtures::build_notification())?,
+        path => eprintln!("camt.054 is not validated, because {} does not exist", path.display()),
+    }
     eprintln!("{} status reports and the statements are valid", reports.len());
     Ok(())
 }

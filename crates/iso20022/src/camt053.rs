@@ -1,4 +1,4 @@
-//! Statements as camt.053.
+//! Statements as camt.053, and the entries that camt.054 shares with them.
 
 use std::{
     fs::File,
@@ -8,7 +8,7 @@ use std::{
 use meridel_types::{BankId, Currency, Hash};
 
 use crate::{
-    Movement, MovementSource, StatementHeader, StatementSummary, format_amount,
+    BusinessTimeZone, Movement, MovementSource, StatementHeader, StatementSummary, format_amount,
     statement::build_input_error,
     xml_writer::{XmlWriter, convert_time, format_transfer_reference, has_country_code, is_version_4},
 };
@@ -46,10 +46,20 @@ pub(crate) const VERSION_8: Schema = Schema {
     has_2019_elements: true,
 };
 
+/// All that an entry needs to know about its account.
+pub(crate) struct AccountFormat {
+    pub chain_id: Hash,
+    pub bank: BankId,
+    pub currency: Currency,
+    pub exponent: u8,
+    pub time_zone: BusinessTimeZone,
+}
+
 /// The closing balance precedes the entries in the message, so they wait in a temporary file.
 pub(crate) struct CamtWriter<W> {
     schema: &'static Schema,
     header: StatementHeader,
+    account: AccountFormat,
     output: W,
     entries: BufWriter<File>,
     entry_xml: XmlWriter,
@@ -62,20 +72,20 @@ fn format_magnitude(minor_units: i128, exponent: u8) -> io::Result<String> {
     let decimal_count = fraction.trim_end_matches('0').len();
     if decimal_count > MAX_DECIMAL_COUNT || integer.len() + decimal_count > MAX_DIGIT_COUNT {
         return Err(build_input_error(format!(
-            "camt.053 allows {MAX_DIGIT_COUNT} digits with {MAX_DECIMAL_COUNT} decimals, \
-             so it cannot represent {text}; use the CSV format"
+            "ISO 20022 allows {MAX_DIGIT_COUNT} digits with {MAX_DECIMAL_COUNT} decimals, \
+             so it cannot represent {text}; use the CSV or JSON format"
         )));
     }
     Ok(text)
 }
 
 /// Some importers fail on a fraction or on `Z`.
-fn format_time_in_seconds(header: &StatementHeader, time_ms: u64) -> String {
-    format!("{:.0}", convert_time(time_ms).display_with_offset(header.time_zone.get_offset(time_ms)))
+pub(crate) fn format_time_in_seconds(account: &AccountFormat, time_ms: u64) -> String {
+    format!("{:.0}", convert_time(time_ms).display_with_offset(account.time_zone.get_offset(time_ms)))
 }
 
-fn write_signed_amount(xml: &mut XmlWriter, header: &StatementHeader, amount: i64) -> io::Result<()> {
-    xml.write_amount(header.currency, &format_magnitude(amount.into(), header.exponent)?);
+fn write_signed_amount(xml: &mut XmlWriter, account: &AccountFormat, amount: i64) -> io::Result<()> {
+    xml.write_amount(account.currency, &format_magnitude(amount.into(), account.exponent)?);
     xml.write_text("CdtDbtInd", if amount < 0 { "DBIT" } else { "CRDT" });
     Ok(())
 }
@@ -141,14 +151,41 @@ impl Schema {
     fn write_transaction_amount(
         &self,
         xml: &mut XmlWriter,
-        header: &StatementHeader,
+        account: &AccountFormat,
         amount: i64,
     ) -> io::Result<()> {
         if self.has_2019_elements {
-            return write_signed_amount(xml, header, amount);
+            return write_signed_amount(xml, account, amount);
         }
         xml.open_element("AmtDtls/TxAmt");
-        xml.write_amount(header.currency, &format_magnitude(amount.into(), header.exponent)?);
+        xml.write_amount(account.currency, &format_magnitude(amount.into(), account.exponent)?);
+        xml.close_element();
+        Ok(())
+    }
+
+    pub(crate) fn write_entry(
+        &self,
+        xml: &mut XmlWriter,
+        account: &AccountFormat,
+        movement: &Movement,
+    ) -> io::Result<()> {
+        let (entry_id, date) =
+            (format_entry_id(movement), account.time_zone.get_date(movement.time_ms).to_string());
+        let transaction_code = match (&movement.source, movement.amount < 0) {
+            (MovementSource::Transfer { .. }, true) => ["PMNT", "ICDT", "FICT"],
+            (MovementSource::Transfer { .. }, false) => ["PMNT", "RCDT", "FICT"],
+            (MovementSource::Funding { .. }, true) => ["ACMT", "MDOP", "OTHR"],
+            (MovementSource::Funding { .. }, false) => ["ACMT", "MCOP", "OTHR"],
+        };
+        xml.open_element("Ntry");
+        xml.write_text("NtryRef", &entry_id);
+        write_signed_amount(xml, account, movement.amount)?;
+        xml.write_text(self.status_path, "BOOK");
+        xml.write_text("BookgDt/Dt", &date);
+        xml.write_text("ValDt/Dt", &date);
+        xml.write_text("AcctSvcrRef", &entry_id);
+        write_transaction_code(xml, transaction_code);
+        self.write_details(xml, account, movement, &entry_id)?;
         xml.close_element();
         Ok(())
     }
@@ -156,11 +193,11 @@ impl Schema {
     fn write_details(
         &self,
         xml: &mut XmlWriter,
-        header: &StatementHeader,
+        account: &AccountFormat,
         movement: &Movement,
         entry_id: &str,
     ) -> io::Result<()> {
-        let time = format_time_in_seconds(header, movement.time_ms);
+        let time = format_time_in_seconds(account, movement.time_ms);
         xml.open_element("NtryDtls/TxDtls");
         match &movement.source {
             MovementSource::Transfer {
@@ -174,8 +211,8 @@ impl Schema {
                 xml.write_uetr("UETR", uetr.filter(|_| has_uetr_element));
                 xml.write_text("ClrSysRef", &format_transfer_reference(movement.position, *transfer_index));
                 xml.close_element();
-                self.write_transaction_amount(xml, header, movement.amount)?;
-                self.write_parties(xml, *debtor, *creditor, header.currency);
+                self.write_transaction_amount(xml, account, movement.amount)?;
+                self.write_parties(xml, *debtor, *creditor, account.currency);
                 xml.write_text("RmtInf/Ustrd", reference.as_deref().unwrap_or_default());
                 xml.write_text("RltdDts/TxDtTm", &time);
                 if let Some(uetr) = uetr.filter(|_| !has_uetr_element) {
@@ -186,7 +223,7 @@ impl Schema {
             MovementSource::Funding { note, .. } => {
                 let party = if movement.amount < 0 { "Cdtr" } else { "Dbtr" };
                 xml.write_text("Refs/AcctSvcrRef", entry_id);
-                self.write_transaction_amount(xml, header, movement.amount)?;
+                self.write_transaction_amount(xml, account, movement.amount)?;
                 xml.write_text(&format!("RltdPties/{party}/{}", self.party_name_path), SERVICER_NAME);
                 xml.write_text("RltdDts/TxDtTm", &time);
                 xml.close_element();
@@ -197,18 +234,18 @@ impl Schema {
     }
 }
 
-fn write_account(xml: &mut XmlWriter, header: &StatementHeader) {
+pub(crate) fn write_account(xml: &mut XmlWriter, account: &AccountFormat) {
     xml.open_element("Acct");
-    xml.write_text("Id/Othr/Id", &format_account_id(header.bank, header.currency));
-    xml.write_text("Ccy", &header.currency.to_string());
+    xml.write_text("Id/Othr/Id", &format_account_id(account.bank, account.currency));
+    xml.write_text("Ccy", &account.currency.to_string());
     xml.open_element("Ownr");
-    xml.write_text("Nm", &header.bank.to_string());
-    xml.write_text("Id/OrgId/Othr/Id", &header.bank.to_string());
+    xml.write_text("Nm", &account.bank.to_string());
+    xml.write_text("Id/OrgId/Othr/Id", &account.bank.to_string());
     xml.close_element();
     xml.open_element("Svcr/FinInstnId");
     xml.write_text("Nm", SERVICER_NAME);
     // A ledger has no BIC. The bank id of an OFX file has at most nine characters.
-    xml.write_text("Othr/Id", &header.chain_id.to_string()[..8]);
+    xml.write_text("Othr/Id", &account.chain_id.to_string()[..8]);
     xml.close_element();
     xml.close_element();
 }
@@ -233,6 +270,7 @@ fn write_totals(xml: &mut XmlWriter, summary: &StatementSummary, exponent: u8) {
 fn build_preamble(
     schema: &Schema,
     header: &StatementHeader,
+    account: &AccountFormat,
     summary: &StatementSummary,
 ) -> io::Result<XmlWriter> {
     let &StatementHeader { chain_id, bank, currency, start_ms, end_ms, is_final, .. } = header;
@@ -244,18 +282,18 @@ fn build_preamble(
     xml.open_element("BkToCstmrStmt");
     xml.open_element("GrpHdr");
     xml.write_text("MsgId", statement_id);
-    xml.write_text("CreDtTm", &format_time_in_seconds(header, end_ms));
+    xml.write_text("CreDtTm", &format_time_in_seconds(account, end_ms));
     xml.close_element();
     xml.open_element("Stmt");
     xml.write_text("Id", statement_id);
     // Statements of consecutive days have consecutive numbers.
     xml.write_text("ElctrncSeqNb", &header.time_zone.get_date(start_ms).0.to_string());
-    xml.write_text("CreDtTm", &format_time_in_seconds(header, end_ms));
+    xml.write_text("CreDtTm", &format_time_in_seconds(account, end_ms));
     xml.open_element("FrToDt");
-    xml.write_text("FrDtTm", &format_time_in_seconds(header, start_ms));
-    xml.write_text("ToDtTm", &format_time_in_seconds(header, header.get_last_ms()));
+    xml.write_text("FrDtTm", &format_time_in_seconds(account, start_ms));
+    xml.write_text("ToDtTm", &format_time_in_seconds(account, header.get_last_ms()));
     xml.close_element();
-    write_account(&mut xml, header);
+    write_account(&mut xml, account);
     let last_code = if is_final { "CLBD" } else { "ITBD" };
     for (code, balance, time_ms) in [
         ("OPBD", summary.opening_balance, start_ms),
@@ -263,7 +301,7 @@ fn build_preamble(
     ] {
         xml.open_element("Bal");
         xml.write_text("Tp/CdOrPrtry/Cd", code);
-        write_signed_amount(&mut xml, header, balance)?;
+        write_signed_amount(&mut xml, account, balance)?;
         xml.write_text("Dt/Dt", &header.time_zone.get_date(time_ms).to_string());
         xml.close_element();
     }
@@ -274,35 +312,28 @@ fn build_preamble(
 impl<W: Write> CamtWriter<W> {
     pub(crate) fn new(schema: &'static Schema, header: StatementHeader, output: W) -> io::Result<Self> {
         let entries = BufWriter::with_capacity(BUFFER_BYTES, tempfile::tempfile()?);
-        Ok(Self { schema, header, output, entries, entry_xml: XmlWriter::start_fragment(ENTRY_DEPTH) })
+        let StatementHeader { chain_id, bank, currency, exponent, .. } = header;
+        let account =
+            AccountFormat { chain_id, bank, currency, exponent, time_zone: header.time_zone.clone() };
+        Ok(Self {
+            schema,
+            header,
+            account,
+            output,
+            entries,
+            entry_xml: XmlWriter::start_fragment(ENTRY_DEPTH),
+        })
     }
 
     pub(crate) fn write_entry(&mut self, movement: &Movement) -> io::Result<()> {
         let xml = &mut self.entry_xml;
-        let (entry_id, date) =
-            (format_entry_id(movement), self.header.time_zone.get_date(movement.time_ms).to_string());
-        let transaction_code = match (&movement.source, movement.amount < 0) {
-            (MovementSource::Transfer { .. }, true) => ["PMNT", "ICDT", "FICT"],
-            (MovementSource::Transfer { .. }, false) => ["PMNT", "RCDT", "FICT"],
-            (MovementSource::Funding { .. }, true) => ["ACMT", "MDOP", "OTHR"],
-            (MovementSource::Funding { .. }, false) => ["ACMT", "MCOP", "OTHR"],
-        };
         xml.text.clear();
-        xml.open_element("Ntry");
-        xml.write_text("NtryRef", &entry_id);
-        write_signed_amount(xml, &self.header, movement.amount)?;
-        xml.write_text(self.schema.status_path, "BOOK");
-        xml.write_text("BookgDt/Dt", &date);
-        xml.write_text("ValDt/Dt", &date);
-        xml.write_text("AcctSvcrRef", &entry_id);
-        write_transaction_code(xml, transaction_code);
-        self.schema.write_details(xml, &self.header, movement, &entry_id)?;
-        xml.close_element();
+        self.schema.write_entry(xml, &self.account, movement)?;
         self.entries.write_all(xml.text.as_bytes())
     }
 
     pub(crate) fn finish(mut self, summary: &StatementSummary) -> io::Result<()> {
-        let mut xml = build_preamble(self.schema, &self.header, summary)?;
+        let mut xml = build_preamble(self.schema, &self.header, &self.account, summary)?;
         self.output.write_all(std::mem::take(&mut xml.text).as_bytes())?;
         let mut entries = self.entries.into_inner()?;
         entries.rewind()?;

@@ -13,6 +13,7 @@
 
 mod amount;
 mod camt053;
+mod camt054;
 mod csv_amount;
 mod csv_columns;
 mod csv_file;
@@ -34,6 +35,7 @@ mod xml_reader;
 mod xml_writer;
 
 pub use amount::{format_amount, parse_amount};
+pub use camt054::format_notification;
 pub use directory::{BankName, Directory};
 pub use movement::*;
 pub use payment_file::*;

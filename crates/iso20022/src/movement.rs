@@ -1,12 +1,13 @@
 //! A bank's debits and credits, derived from entries of the history.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{
     BankId, BatchResult, Currency, Date, Decision, Entry, EntryBody, Hash, MotionAction, Outcome, Uetr,
 };
 use serde::Serialize;
 
-/// One change of one balance.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+/// One change of one balance. The history index stores its binary encoding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Movement {
     pub position: u64,
     pub time_ms: u64,
@@ -17,7 +18,7 @@ pub struct Movement {
     pub source: MovementSource,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum MovementSource {
     Transfer {

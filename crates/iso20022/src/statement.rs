@@ -73,7 +73,7 @@ pub struct StatementSummary {
 }
 
 enum Backend<W: Write> {
-    Camt053(CamtWriter<W>),
+    Camt053(Box<CamtWriter<W>>),
     Csv(Box<CsvWriter<W>>),
 }
 
@@ -97,10 +97,10 @@ impl<W: Write> StatementWriter<W> {
         }
         let backend = match format {
             StatementFormat::Camt053 => {
-                Backend::Camt053(CamtWriter::new(&VERSION_8, header.clone(), output)?)
+                Backend::Camt053(Box::new(CamtWriter::new(&VERSION_8, header.clone(), output)?))
             }
             StatementFormat::Camt053v2 => {
-                Backend::Camt053(CamtWriter::new(&VERSION_2, header.clone(), output)?)
+                Backend::Camt053(Box::new(CamtWriter::new(&VERSION_2, header.clone(), output)?))
             }
             StatementFormat::Csv => Backend::Csv(Box::new(CsvWriter::new(header.clone(), output)?)),
         };

@@ -96,3 +96,16 @@ pub fn write_statement(
     writer.finish()?;
     Ok(String::from_utf8(output).unwrap())
 }
+
+/// Notifies the movements of [`build_entries`], of which the first is changed to JPY.
+pub fn build_notification() -> String {
+    let StatementHeader { chain_id, bank, time_zone, .. } = build_header();
+    let entries = std::iter::zip(0.., build_entries());
+    let mut movements =
+        Vec::from_iter(entries.flat_map(|(position, entry)| list_movements(bank, position, &entry)));
+    movements[0].currency = "JPY".parse().unwrap();
+    let find_exponent = |currency| Some(if currency == get_euro() { 2 } else { 0 });
+    meridel_iso20022::format_notification(chain_id, bank, find_exponent, &time_zone, &movements)
+        .unwrap()
+        .unwrap()
+}

@@ -6,7 +6,7 @@ use meridel_iso20022::{
 use meridel_types::testing::TEST_TIME_MS;
 
 use crate::{
-    fixtures::{MARKUP_REFERENCE, build_entries, build_header, write_statement},
+    fixtures::{MARKUP_REFERENCE, build_entries, build_header, build_notification, write_statement},
     select_texts,
 };
 
@@ -160,4 +160,20 @@ fn refuses_what_it_cannot_state_exactly() {
         let message = write_statement(Camt053, header, &entries).unwrap_err().to_string();
         assert!(message.contains(cause), "{message}");
     }
+}
+
+#[test]
+fn camt054_has_the_entries_of_the_statement_by_currency() {
+    let statement = write_statement(Camt053, build_header(), &build_entries()).unwrap();
+    let notification = build_notification();
+    assert_eq!(select_texts(&notification, "Ntfctn/Acct/Ccy"), ["EUR", "JPY"]);
+    let list_entries = |xml: &str| {
+        Vec::from_iter(
+            xml.split("<Ntry>").skip(1).map(|rest| rest.split("</Ntry>").next().unwrap().to_owned()),
+        )
+    };
+    let (expected, entries) = (list_entries(&statement), list_entries(&notification));
+    assert_eq!(entries[..entries.len() - 1], expected[1..]);
+    let first_amount = select_texts(&statement, "Ntry/Amt")[0].replace('.', "");
+    assert_eq!(select_texts(&notification, "Ntry/Amt").last().unwrap(), first_amount.trim_start_matches('0'));
 }
