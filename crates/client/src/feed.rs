@@ -44,7 +44,7 @@ impl Feed {
     }
 }
 
-pub(crate) fn list_page_movements(bank: BankId, page: &HistoryPage) -> Vec<Movement> {
+pub fn list_page_movements(bank: BankId, page: &HistoryPage) -> Vec<Movement> {
     let entries = std::iter::zip(page.frontier.get_size().., &page.entries);
     entries.flat_map(|(position, entry)| list_movements(bank, position, entry)).collect()
 }

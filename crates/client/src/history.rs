@@ -1,5 +1,7 @@
 //! Verified history, page by page.
 
+use std::sync::Arc;
+
 use meridel_types::{
     HistoryPage, LedgerCommitment,
     api::{Request, Response},
@@ -7,7 +9,7 @@ use meridel_types::{
 };
 use tokio::task::JoinHandle;
 
-use crate::{Client, ClientError, NodeFailure, hedging::CallKind};
+use crate::{Client, ClientError, NodeFailure, hedging::CallKind, node::Node};
 
 const PAGE_LIMIT: u64 = 4096;
 
@@ -17,20 +19,40 @@ impl Client {
     /// Returns 1 to `limit` entries from `position` on. An empty page proves nothing, so it is
     /// never accepted: `position` must be below a ledger size that the caller has verified.
     async fn fetch_page(&self, position: u64, limit: u32) -> PageResult {
-        let request = &Request::GetHistory { position, limit };
         self.call_with_failover(CallKind::Lookup, |node| async move {
-            let Response::History(mut page) = node.call(request).await? else {
-                return Err(NodeFailure::from_unexpected_response());
-            };
-            if page.frontier.get_size() != position || !(1..=limit as usize).contains(&page.entries.len()) {
-                let message = format!("the page does not hold 1 to {limit} entries from position {position}");
-                return Err(NodeFailure::from_invalid_answer(message));
-            }
-            page.certificate = self.verify_certificate(&node, &page.certificate).await?;
-            let frontier = page.verify_inclusion().map_err(NodeFailure::InvalidAnswer)?;
-            Ok((page, frontier))
+            let page = self.request_page(&node, position, limit).await?;
+            page.ok_or_else(|| NodeFailure::from_invalid_answer(format!("the page at {position} is empty")))
         })
         .await
+    }
+
+    /// Returns verified entries from `position` on, if the first node that answers has any. It needs
+    /// no quorum. `None` proves nothing, because that node may lag or lie.
+    pub async fn poll_history(&self, position: u64) -> Result<Option<HistoryPage>, ClientError> {
+        let attempt =
+            |node: Arc<Node>| async move { self.request_page(&node, position, PAGE_LIMIT as u32).await };
+        Ok(self.call_with_failover(CallKind::Lookup, attempt).await?.map(|(page, _)| page))
+    }
+
+    async fn request_page(
+        &self,
+        node: &Node,
+        position: u64,
+        limit: u32,
+    ) -> Result<Option<(HistoryPage, Frontier)>, NodeFailure> {
+        let Response::History(mut page) = node.call(&Request::GetHistory { position, limit }).await? else {
+            return Err(NodeFailure::from_unexpected_response());
+        };
+        if page.frontier.get_size() != position || page.entries.len() > limit as usize {
+            let message = format!("the page does not hold at most {limit} entries from position {position}");
+            return Err(NodeFailure::from_invalid_answer(message));
+        }
+        if page.entries.is_empty() {
+            return Ok(None);
+        }
+        page.certificate = self.verify_certificate(node, &page.certificate).await?;
+        let frontier = page.verify_inclusion().map_err(NodeFailure::InvalidAnswer)?;
+        Ok(Some((page, frontier)))
     }
 
     /// Reads every entry from `position` to the end of `ledger`, which comes from a verified read.

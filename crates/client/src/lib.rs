@@ -33,10 +33,10 @@ pub use client::{Client, ClientOptions, DEFAULT_HEDGE_DELAY, DEFAULT_TIMEOUT, ge
 pub use config::ClientConfig;
 pub use connection::PING_REQUEST;
 pub use error::{ClientError, NodeFailure};
-pub use feed::{Feed, FeedPage};
+pub use feed::{Feed, FeedPage, list_page_movements};
 pub use history::HistoryReader;
 pub use meridel_iso20022::{BusinessTimeZone, Movement, MovementSource, list_movements};
 pub use node_table::NodeEndpoint;
 pub use read::{Balance, LedgerStatus, VerifiedRead};
-pub use statement::{Statement, StatementQuery};
+pub use statement::{Statement, StatementBuilder, StatementQuery};
 pub use verifier::Verifier;

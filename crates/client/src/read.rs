@@ -54,7 +54,7 @@ pub struct LedgerStatus {
 }
 
 impl VerifiedRead {
-    pub(crate) fn find_account(&self, bank: BankId, currency: Currency) -> Result<Account, ClientError> {
+    pub fn find_account(&self, bank: BankId, currency: Currency) -> Result<Account, ClientError> {
         self.accounts.iter().find(|account| account.currency == currency).copied().ok_or_else(|| {
             ClientError::Invalid(ErrorCode::NotFound.with(format!("{bank} has no {currency} account")))
         })

@@ -8,7 +8,7 @@ use meridel_iso20022::{
 use meridel_types::{BankId, Currency, ErrorCode, LedgerCommitment};
 use serde::Serialize;
 
-use crate::{Client, ClientError, feed::list_page_movements};
+use crate::{Client, ClientError, Verifier, feed::list_page_movements};
 
 #[derive(Clone, Debug)]
 pub struct StatementQuery {
@@ -33,63 +33,105 @@ pub struct Statement {
     pub is_final: bool,
 }
 
+impl StatementQuery {
+    /// Returns true if `ledger_time_ms` has passed the period. Refuses a period that has not begun.
+    pub fn check_period(&self, ledger_time_ms: u64) -> Result<bool, ClientError> {
+        let Self { time_zone, period_ms, .. } = self;
+        if period_ms.is_empty() {
+            return Err(ClientError::Invalid(ErrorCode::Malformed.with("the period ends before it starts")));
+        }
+        if period_ms.start > ledger_time_ms {
+            return Err(ClientError::Invalid(ErrorCode::Malformed.with(format!(
+                "the period starts on {}, but has not begun in ledger time, which is on {} ({time_zone})",
+                time_zone.get_date(period_ms.start),
+                time_zone.get_date(ledger_time_ms)
+            ))));
+        }
+        Ok(period_ms.end <= ledger_time_ms)
+    }
+}
+
+/// Writes a statement from verified movements, whether they come from the nodes or from an index.
+pub struct StatementBuilder<W: Write> {
+    writer: StatementWriter<W>,
+    last_ms: u64,
+    is_final: bool,
+}
+
+fn convert_output_error(error: std::io::Error) -> ClientError {
+    ClientError::Output(error.to_string())
+}
+
+impl<W: Write> StatementBuilder<W> {
+    pub fn new(
+        verifier: &Verifier,
+        query: &StatementQuery,
+        ledger_time_ms: u64,
+        opening_balance: i64,
+        output: W,
+    ) -> Result<Self, ClientError> {
+        let &StatementQuery { bank, currency, format, ref time_zone, ref period_ms } = query;
+        let is_final = query.check_period(ledger_time_ms)?;
+        let last_ms = ledger_time_ms.min(period_ms.end - 1);
+        let header = StatementHeader {
+            chain_id: verifier.get_chain_id(),
+            bank,
+            currency,
+            exponent: verifier
+                .get_genesis()
+                .find_exponent(currency)
+                .expect("genesis has each account's currency"),
+            opening_balance,
+            start_ms: period_ms.start,
+            end_ms: last_ms + 1,
+            is_final,
+            time_zone: time_zone.clone(),
+        };
+        let writer = StatementWriter::new(format, header, output).map_err(convert_output_error)?;
+        Ok(Self { writer, last_ms, is_final })
+    }
+
+    pub fn add_movement(&mut self, mut movement: Movement) -> Result<(), ClientError> {
+        // Only an entry from while ledger time was ahead has a time after its period.
+        movement.time_ms = movement.time_ms.min(self.last_ms);
+        self.writer.add_movement(&movement).map_err(convert_output_error)
+    }
+
+    pub fn finish(self, positions: Range<u64>) -> Result<Statement, ClientError> {
+        let summary = self.writer.finish().map_err(convert_output_error)?;
+        Ok(Statement {
+            summary,
+            start_position: positions.start,
+            end_position: positions.end,
+            is_final: self.is_final,
+        })
+    }
+}
+
 impl Client {
-    /// Writes a statement in constant memory. After an error, `output` is incomplete. A period that
-    /// has not begun in ledger time is refused.
+    /// Writes a statement in constant memory, from all banks' entries of its period and of the history
+    /// before or after it. After an error, `output` is incomplete. A period that has not begun in ledger
+    /// time is refused.
     pub async fn write_statement(
         &self,
         query: &StatementQuery,
         output: impl Write,
     ) -> Result<Statement, ClientError> {
-        let &StatementQuery {
-            bank,
-            currency,
-            format,
-            ref time_zone,
-            period_ms: Range { start: start_ms, end: end_ms },
-        } = query;
-        if end_ms <= start_ms {
-            return Err(ClientError::Invalid(ErrorCode::Malformed.with("the period ends before it starts")));
-        }
+        let &StatementQuery { bank, currency, ref period_ms, .. } = query;
         let read = self.read_state(Some(bank), false).await?;
         let (balance, ledger) = (read.find_account(bank, currency)?.balance, read.ledger);
-        if start_ms > ledger.time_ms {
-            return Err(ClientError::Invalid(ErrorCode::Malformed.with(format!(
-                "the period starts on {}, but has not begun in ledger time, which is on {} ({time_zone})",
-                time_zone.get_date(start_ms),
-                time_zone.get_date(ledger.time_ms)
-            ))));
-        }
-        let is_final = end_ms <= ledger.time_ms;
-        let start_position = self.find_position_by_time(start_ms, ledger.size).await?;
-        let end_position =
-            if is_final { self.find_position_by_time(end_ms, ledger.size).await? } else { ledger.size };
-        let last_ms = ledger.time_ms.min(end_ms - 1);
-        let header = StatementHeader {
-            chain_id: self.inner.verifier.get_chain_id(),
-            bank,
-            currency,
-            exponent: self
-                .get_genesis()
-                .find_exponent(currency)
-                .expect("genesis has each account's currency"),
-            opening_balance: self.compute_balance_before(query, start_position, ledger, balance).await?,
-            start_ms,
-            end_ms: last_ms + 1,
-            is_final,
-            time_zone: time_zone.clone(),
+        let is_final = query.check_period(ledger.time_ms)?;
+        let start = self.find_position_by_time(period_ms.start, ledger.size).await?;
+        let end = if is_final {
+            self.find_position_by_time(period_ms.end, ledger.size).await?
+        } else {
+            ledger.size
         };
-        let convert_error = |error: std::io::Error| ClientError::Output(error.to_string());
-        let mut writer = StatementWriter::new(format, header, output).map_err(convert_error)?;
-        // Only an entry from while ledger time was ahead has a time after its period.
-        let add_movement = |movement: &Movement| {
-            writer
-                .add_movement(&Movement { time_ms: movement.time_ms.min(last_ms), ..movement.clone() })
-                .map_err(convert_error)
-        };
-        self.visit_movements(query, start_position..end_position, ledger, add_movement).await?;
-        let summary = writer.finish().map_err(convert_error)?;
-        Ok(Statement { summary, start_position, end_position, is_final })
+        let opening_balance = self.compute_balance_before(query, start, ledger, balance).await?;
+        let mut builder =
+            StatementBuilder::new(&self.inner.verifier, query, ledger.time_ms, opening_balance, output)?;
+        self.visit_movements(query, start..end, ledger, |movement| builder.add_movement(movement)).await?;
+        builder.finish(start..end)
     }
 
     /// Adds up the movements from genesis, or back from `current_balance`, whichever is nearer.
@@ -108,7 +150,7 @@ impl Client {
         } else {
             (i128::from(current_balance), position..ledger.size, -1)
         };
-        let add_movement = |movement: &Movement| {
+        let add_movement = |movement: Movement| {
             balance += sign * i128::from(movement.amount);
             Ok(())
         };
@@ -123,13 +165,13 @@ impl Client {
         query: &StatementQuery,
         positions: Range<u64>,
         ledger: LedgerCommitment,
-        mut visit: impl FnMut(&Movement) -> Result<(), ClientError>,
+        mut visit: impl FnMut(Movement) -> Result<(), ClientError>,
     ) -> Result<(), ClientError> {
         let mut reader = self.read_history(positions.start, ledger).with_end(positions.end);
         while let Some(page) = reader.read_page().await? {
             let movements = list_page_movements(query.bank, &page);
             movements
-                .iter()
+                .into_iter()
                 .filter(|movement| movement.currency == query.currency)
                 .try_for_each(&mut visit)?;
         }

@@ -113,7 +113,8 @@ impl MockLedger {
     }
 
     pub fn build_page(&self, position: u64, limit: usize) -> HistoryPage {
-        let epoch = self.entries[position as usize].epoch;
+        let newest_epoch = self.certificates.len() as u64 - 1;
+        let epoch = self.entries.get(position as usize).map_or(newest_epoch, |entry| entry.epoch);
         let candidates = self.entries[position as usize..].iter().take(limit.min(PAGE_LENGTH));
         let entries: Vec<_> = candidates.take_while(|entry| entry.epoch == epoch).cloned().collect();
         let certificate = Arc::clone(&self.certificates[epoch as usize]);

@@ -1,0 +1,136 @@
+//! The records that entries yield. A record is a byte string that starts with its table and its key.
+//! Records with the same table and prefix are in the order of their positions.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridel_client::{Movement, list_movements};
+use meridel_types::{BankId, Currency, Entry, EntryBody, Genesis, Hash, encode, merkle::Frontier};
+
+pub(crate) type Record = Vec<u8>;
+
+/// No key is longer.
+pub(crate) const MAX_KEY_BYTES: usize = 16;
+pub(crate) const POSITION_BYTES: usize = 6;
+const KEY_HASH_BYTES: usize = 7;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Table {
+    /// A truncated hash of the identifier, and the position of an entry that may have it.
+    Uetrs = 0,
+    References = 1,
+    BatchIds = 2,
+    /// The currency, the position, a `u32` ordinal within the entry, and a [`StoredMovement`].
+    Movements = 3,
+    /// The start of a [`TimeRun`], a time, and the first position of that run with that time.
+    Times = 4,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredMovement {
+    pub balance_before: i64,
+    pub movement: Movement,
+}
+
+/// Entries whose times do not decrease. Each reset of ledger time starts another run.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TimeRun {
+    pub start: u64,
+    pub first_time_ms: u64,
+}
+
+/// All that is needed to continue after a prefix of the history.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct IndexState {
+    pub frontier: Frontier,
+    /// The time of the last entry.
+    pub time_ms: u64,
+    pub time_runs: Vec<TimeRun>,
+    pub balances: BTreeMap<Currency, i64>,
+}
+
+pub(crate) fn encode_position(position: u64) -> [u8; POSITION_BYTES] {
+    *position.to_be_bytes().last_chunk().expect("a u64 has 8 bytes")
+}
+
+/// Returns the position at the end of a record.
+pub(crate) fn decode_position(record: &[u8]) -> u64 {
+    record[record.len() - POSITION_BYTES..].iter().fold(0, |position, byte| position << 8 | u64::from(*byte))
+}
+
+pub(crate) fn build_identifier_prefix(table: Table, identifier: &[u8]) -> Record {
+    let mut prefix = Vec::with_capacity(MAX_KEY_BYTES);
+    prefix.push(table as u8);
+    prefix.extend(&Hash::digest_parts(&[identifier]).0[..KEY_HASH_BYTES]);
+    prefix
+}
+
+pub(crate) fn build_movement_prefix(currency: Currency) -> Record {
+    encode(&(Table::Movements as u8, currency))
+}
+
+pub(crate) fn build_time_prefix(run: TimeRun) -> Record {
+    [&[Table::Times as u8][..], &encode_position(run.start)].concat()
+}
+
+impl IndexState {
+    pub fn from_genesis(genesis: &Genesis, bank: BankId) -> Self {
+        let accounts = genesis.accounts.iter().filter(|account| account.bank == bank);
+        let balances = accounts.map(|account| (account.currency, account.balance)).collect();
+        Self { frontier: Frontier::default(), time_ms: 0, time_runs: Vec::new(), balances }
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.frontier.get_size()
+    }
+
+    /// Appends `entries`, and returns their sorted records.
+    pub fn apply_entries(&mut self, bank: BankId, entries: &[Entry]) -> Vec<Record> {
+        let mut records = Vec::new();
+        for entry in entries {
+            records.extend(self.advance_time(entry.time_ms));
+            self.add_identifiers(entry, &mut records);
+            self.add_movements(bank, entry, &mut records);
+            self.frontier.push(entry.compute_leaf_hash());
+        }
+        records.sort_unstable();
+        records.dedup();
+        records
+    }
+
+    fn advance_time(&mut self, time_ms: u64) -> Option<Record> {
+        let (position, previous_ms) = (self.get_size(), std::mem::replace(&mut self.time_ms, time_ms));
+        if position == 0 || time_ms < previous_ms {
+            self.time_runs.push(TimeRun { start: position, first_time_ms: time_ms });
+        } else if time_ms == previous_ms {
+            return None;
+        }
+        let prefix = build_time_prefix(*self.time_runs.last()?);
+        Some([&prefix[..], &time_ms.to_be_bytes(), &encode_position(position)].concat())
+    }
+
+    fn add_identifiers(&self, entry: &Entry, records: &mut Vec<Record>) {
+        let EntryBody::Batch { batch, .. } = &entry.body else { return };
+        let mut add_identifier = |table, identifier: &[u8]| {
+            let mut record = build_identifier_prefix(table, identifier);
+            record.extend(encode_position(self.get_size()));
+            records.push(record);
+        };
+        add_identifier(Table::BatchIds, batch.batch_id.as_bytes());
+        for transfer in &batch.transfers {
+            transfer.uetr.iter().for_each(|uetr| add_identifier(Table::Uetrs, &uetr.0));
+            transfer.reference.iter().for_each(|text| add_identifier(Table::References, text.as_bytes()));
+        }
+    }
+
+    fn add_movements(&mut self, bank: BankId, entry: &Entry, records: &mut Vec<Record>) {
+        for (ordinal, movement) in std::iter::zip(0u32.., list_movements(bank, self.get_size(), entry)) {
+            let balance = self.balances.entry(movement.currency).or_default();
+            let balance_before = std::mem::replace(balance, balance.wrapping_add(movement.amount));
+            let (prefix, position) =
+                (build_movement_prefix(movement.currency), encode_position(movement.position));
+            let value = encode(&StoredMovement { balance_before, movement });
+            records.push([&prefix[..], &position, &ordinal.to_be_bytes(), &value].concat());
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Statements from the index alone.
+
+use std::{io::Write, sync::Arc};
+
+use meridel_client::{ClientError, Statement, StatementBuilder, StatementQuery};
+use meridel_types::ErrorCode;
+
+use crate::{
+    Freshness, HistoryIndex,
+    error::Result,
+    index::{View, run_blocking},
+};
+
+impl HistoryIndex {
+    /// Writes the same bytes as [`meridel_client::Client::write_statement`], for the index's own bank.
+    /// After an error, `output` is incomplete. Without a fresh read, ledger time is that of the last
+    /// indexed entry, so a later period is refused and an open one yields an interim statement.
+    pub async fn write_statement(
+        &self,
+        query: &StatementQuery,
+        freshness: Freshness,
+        output: impl Write + Send + 'static,
+    ) -> Result<Statement> {
+        let (view, positions, opening_balance) =
+            self.retry_after_damage(|| self.prepare_statement(query, freshness)).await?;
+        let (query, verifier) = (query.clone(), Arc::clone(self.client.get_verifier()));
+        run_blocking(move || {
+            let View { snapshot, coverage, .. } = view;
+            let mut builder =
+                StatementBuilder::new(&verifier, &query, coverage.ledger_time_ms, opening_balance, output)?;
+            for movement in snapshot.list_movements([query.currency].into_iter(), positions.clone()) {
+                builder.add_movement(movement?)?;
+            }
+            Ok(builder.finish(positions)?)
+        })
+        .await
+    }
+
+    /// Returns the positions and the opening balance. It reads every movement once, so that damage is
+    /// repaired before any output.
+    async fn prepare_statement(
+        &self,
+        query: &StatementQuery,
+        freshness: Freshness,
+    ) -> Result<(View, std::ops::Range<u64>, i64)> {
+        let StatementQuery { bank, currency, period_ms, .. } = query.clone();
+        let own_bank = self.client.get_bank();
+        if bank != own_bank {
+            let message = format!("the index holds the movements of {own_bank}, not of {bank}");
+            return Err(ClientError::Invalid(ErrorCode::Malformed.with(message)).into());
+        }
+        let view = self.open_view(freshness).await?;
+        let account = view.read.as_ref().map(|read| read.find_account(bank, currency)).transpose()?;
+        if account.is_none() && !view.snapshot.state.balances.contains_key(&currency) {
+            let message = format!("the index has no {currency} account of {bank}");
+            return Err(ClientError::Invalid(ErrorCode::NotFound.with(message)).into());
+        }
+        let (is_final, index) = (query.check_period(view.coverage.ledger_time_ms)?, self.clone());
+        run_blocking(move || {
+            let (snapshot, size) = (&view.snapshot, view.coverage.ledger_size);
+            let balance = snapshot.find_balance(currency, size)?;
+            if let Some(account) = account.filter(|account| account.balance != balance) {
+                let cause = format!("its {currency} balance is {balance}, expected {}", account.balance);
+                return Err(index.report_divergence(cause));
+            }
+            let start = snapshot.find_position_by_time(period_ms.start, size)?;
+            let end = if is_final { snapshot.find_position_by_time(period_ms.end, size)? } else { size };
+            snapshot
+                .list_movements([currency].into_iter(), start..end)
+                .try_for_each(|movement| movement.map(drop))?;
+            let opening_balance = snapshot.find_balance(currency, start)?;
+            Ok((view, start..end, opening_balance))
+        })
+        .await
+    }
+}

@@ -1,0 +1,173 @@
+//! The directory of segments, and the records that are not in it yet.
+
+use std::{
+    collections::BTreeSet,
+    fs, io,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use itertools::Itertools;
+use meridel_types::HistoryPage;
+use tokio::sync::watch;
+
+use crate::{
+    error::{IndexError, Result, convert_io_error},
+    records::{IndexState, Record},
+    segment::{Owner, Segment, TEMPORARY_PREFIX, parse_segment_name, write_segment},
+    snapshot::{Part, Snapshot, Storage, merge_records},
+};
+
+/// A writer that has not touched its temporary file for this long was killed.
+const ORPHAN_AGE: Duration = Duration::from_secs(600);
+const MAX_LISTING_COUNT: usize = 16;
+
+pub(crate) struct Store {
+    pub directory: PathBuf,
+    pub owner: Owner,
+    pub snapshot: watch::Sender<Arc<Snapshot>>,
+    initial_state: IndexState,
+    /// Every open segment, including those after a gap. It is never locked during I/O.
+    segments: Mutex<Vec<Arc<Part>>>,
+    reload_lock: Mutex<()>,
+}
+
+fn ignore_missing_file<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    result
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(T::default()) } else { Err(error) })
+}
+
+fn remove_file(path: &Path) -> Result<()> {
+    ignore_missing_file(fs::remove_file(path)).map_err(convert_io_error(path))
+}
+
+impl Store {
+    pub fn open(directory: PathBuf, owner: Owner, initial_state: IndexState) -> Result<Self> {
+        let snapshot = watch::Sender::new(Arc::new(Snapshot::new(&[], &initial_state)));
+        let (segments, reload_lock) = Default::default();
+        let store = Self { directory, owner, snapshot, initial_state, segments, reload_lock };
+        store.reload_segments().map(|()| store)
+    }
+
+    pub fn get_snapshot(&self) -> Arc<Snapshot> {
+        Arc::clone(&self.snapshot.borrow())
+    }
+
+    pub fn report_divergence(&self, cause: String) -> IndexError {
+        IndexError::Diverged { path: self.directory.clone(), cause }
+    }
+
+    fn publish_snapshot(&self, new_part: Option<Part>) {
+        self.snapshot.send_modify(|snapshot| {
+            let buffered = snapshot.parts.iter().filter(|part| part.get_segment().is_none()).cloned();
+            let mut candidates = Vec::from_iter(buffered.chain(new_part.map(Arc::new)));
+            candidates.extend(self.segments.lock().expect("no holder panics").iter().cloned());
+            *snapshot = Arc::new(Snapshot::new(&candidates, &self.initial_state));
+        });
+    }
+
+    /// Adds a verified page that follows `state`.
+    pub fn append_page(&self, mut state: IndexState, page: &HistoryPage) -> Result<()> {
+        let start = state.get_size();
+        if page.frontier != state.frontier {
+            return Err(self.report_divergence(format!("the first {start} entries have another root")));
+        }
+        let storage = Storage::Memory(state.apply_entries(self.owner.1, &page.entries));
+        self.publish_snapshot(Some(Part { start, state, storage }));
+        Ok(())
+    }
+
+    fn list_file_names(&self) -> Result<BTreeSet<String>> {
+        let list_names = || {
+            let files = fs::read_dir(&self.directory)?;
+            files.map_ok(|file| file.file_name().to_string_lossy().into_owned()).collect()
+        };
+        ignore_missing_file(list_names()).map_err(convert_io_error(&self.directory))
+    }
+
+    /// Opens the segments that any process has written, and deletes the damaged ones.
+    pub fn reload_segments(&self) -> Result<()> {
+        let _guard = self.reload_lock.lock().expect("no holder panics");
+        let mut segments = self.segments.lock().expect("no holder panics").clone();
+        for damaged in segments.extract_if(.., |part| part.get_segment().is_some_and(Segment::is_damaged)) {
+            damaged.get_segment().into_iter().try_for_each(|segment| remove_file(&segment.path))?;
+        }
+        // A listing that overlaps a merge can miss both its inputs and its output, so it is repeated
+        // until it is stable. A miss would only make this process read that range from the nodes.
+        let mut previous_names = BTreeSet::new();
+        for _ in 0..MAX_LISTING_COUNT {
+            let mut names = self.list_file_names()?;
+            names.retain(|name| !name.starts_with(TEMPORARY_PREFIX));
+            let open_segment = |name: &String| self.open_segment(name, &segments).transpose();
+            segments = names.iter().filter_map(open_segment).try_collect()?;
+            if names == previous_names {
+                break;
+            }
+            previous_names = names;
+        }
+        let _previous = std::mem::replace(&mut *self.segments.lock().expect("no holder panics"), segments);
+        self.publish_snapshot(None);
+        Ok(())
+    }
+
+    fn open_segment(&self, name: &str, open_segments: &[Arc<Part>]) -> Result<Option<Arc<Part>>> {
+        let Some(positions) = parse_segment_name(name) else { return Ok(None) };
+        if let Some(part) = open_segments.iter().find(|part| part.get_positions() == positions) {
+            return Ok(Some(Arc::clone(part)));
+        }
+        match Segment::open(self.directory.join(name), self.owner, &positions) {
+            Ok((segment, state)) => {
+                Ok(Some(Arc::new(Part { start: positions.start, state, storage: Storage::File(segment) })))
+            }
+            Err(IndexError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error @ IndexError::Damaged { .. }) => {
+                tracing::warn!("{error}; its entries are read again");
+                remove_file(&self.directory.join(name)).map(|()| None)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Writes consecutive `parts` as one segment. `check_record` may abort that with an error.
+    pub fn write_parts(
+        &self,
+        parts: &[Arc<Part>],
+        check_record: impl Fn(Record) -> Result<Record>,
+    ) -> Result<()> {
+        let (Some(start), Some(last)) = (parts.iter().map(|part| part.start).min(), parts.last()) else {
+            return Ok(());
+        };
+        let records = merge_records(parts.iter().map(|part| part.read_records(&[])), 0)
+            .dedup_by(|left, right| matches!((left, right), (Ok(left), Ok(right)) if left == right))
+            .map(|record| record.and_then(&check_record));
+        write_segment(&self.directory, self.owner, start, &last.state, records)
+    }
+
+    /// Writes the buffered records.
+    pub fn flush_records(&self) -> Result<()> {
+        let snapshot = self.get_snapshot();
+        snapshot
+            .parts
+            .split(|part| part.get_segment().is_some())
+            .try_for_each(|parts| self.write_parts(parts, Ok))?;
+        self.reload_segments()
+    }
+
+    /// Deletes the segments that another one contains, and the temporary files of killed processes.
+    pub fn remove_obsolete_files(&self) -> Result<()> {
+        let names = self.list_file_names()?;
+        let ranges = Vec::from_iter(names.iter().filter_map(|name| parse_segment_name(name)));
+        for name in &names {
+            let path = self.directory.join(name);
+            let is_contained = parse_segment_name(name).is_some_and(|own| {
+                ranges.iter().any(|other| *other != own && other.start <= own.start && own.end <= other.end)
+            });
+            let find_age = || path.metadata().ok()?.modified().ok()?.elapsed().ok();
+            if is_contained || (name.starts_with(TEMPORARY_PREFIX) && find_age() > Some(ORPHAN_AGE)) {
+                remove_file(&path)?;
+            }
+        }
+        self.reload_segments()
+    }
+}

@@ -1,0 +1,166 @@
+use std::{fs, time::Duration};
+
+use meridel_client::ClientError;
+use meridel_index::{FeedQuery, Freshness, HistoryIndex, IndexError, LookupKey, LookupQuery};
+use meridel_types::api::{Request, Response};
+
+use crate::{
+    Fixture, build_statement_query,
+    mock_ledger::MockLedger,
+    mock_node::{LONG_DURATION, Reply, get_bank, wait_until},
+};
+
+/// Returns an index with three segments of 20 entries.
+async fn create_segments(fixture: &mut Fixture) -> HistoryIndex {
+    let index = fixture.open_index();
+    for _ in 0..3 {
+        fixture.add_entries(20);
+        index.update_index(Freshness::Fresh).await.unwrap();
+        index.save_records().await.unwrap();
+    }
+    index
+}
+
+#[tokio::test]
+async fn damaged_missing_or_swapped_segments_change_no_answer() {
+    let damages: [fn(&[std::path::PathBuf]); 5] = [
+        |paths| fs::remove_file(&paths[1]).unwrap(),
+        |paths| fs::write(&paths[0], []).unwrap(),
+        |paths| _ = fs::copy(&paths[0], &paths[2]).unwrap(),
+        |paths| fs::remove_dir_all(paths[0].parent().unwrap()).unwrap(),
+        |paths| {
+            for path in paths {
+                let mut bytes = fs::read(path).unwrap();
+                bytes[20] ^= 1;
+                fs::write(path, bytes).unwrap();
+            }
+        },
+    ];
+    for (seed, damage) in std::iter::zip(0.., damages) {
+        let mut fixture = Fixture::start(seed).await;
+        let running = create_segments(&mut fixture).await;
+        damage(&fixture.list_segments());
+        let started = fixture.open_index();
+        fixture.check_statement(&started, 0..u64::MAX).await;
+        fixture.check_answers(&running).await;
+        started.save_records().await.unwrap();
+        let reopened = fixture.open_index();
+        assert_eq!((reopened.remove_damaged_segments().await.unwrap(), reopened.get_size()), (0, 60));
+    }
+}
+
+#[tokio::test]
+async fn repair_reads_only_the_range_of_the_damaged_segment() {
+    let mut fixture = Fixture::start(0).await;
+    let index = create_segments(&mut fixture).await;
+    let path = &fixture.list_segments()[1];
+    let mut bytes = fs::read(path).unwrap();
+    bytes[20] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert_eq!((index.remove_damaged_segments().await.unwrap(), index.get_size()), (1, 20));
+    fixture.cluster.set_behavior(0, |ledger, request| match request {
+        // The page after the range may be prefetched.
+        Request::GetHistory { position, .. } if !(20..45).contains(position) => Reply::Ignore,
+        _ => Reply::Respond(ledger.answer_request(request)),
+    });
+    fixture.check_lookups(&index).await;
+}
+
+#[tokio::test]
+async fn lying_node_can_neither_omit_nor_invent_an_entry() {
+    let lies: [fn(&MockLedger, u64) -> meridel_types::HistoryPage; 4] = [
+        |ledger, position| {
+            let mut page = ledger.build_page(position, 3);
+            page.entries.drain(..page.entries.len().min(1));
+            page
+        },
+        |ledger, position| {
+            let mut page = ledger.build_page(position, 3);
+            page.entries.push(ledger.build_receipt(0).unwrap().entry);
+            page
+        },
+        |ledger, position| ledger.build_page(position.saturating_sub(1), 3),
+        |ledger, position| ledger.build_page(position, 0),
+    ];
+    for lie in lies {
+        let mut fixture = Fixture::start(0).await;
+        fixture.add_entries(12);
+        fixture.cluster.set_behavior(0, move |ledger, request| match request {
+            Request::GetHistory { position, .. } => Reply::Respond(Response::History(lie(ledger, *position))),
+            _ => Reply::Respond(ledger.answer_request(request)),
+        });
+        let index = fixture.open_index();
+        index.update_index(Freshness::AllowStale).await.unwrap();
+        fixture.check_answers(&index).await;
+        let wait = index.wait_for_movements(FeedQuery::new(get_bank(0), 12), LONG_DURATION);
+        let pay = async {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            fixture.pay_own_bank("withheld", &[5]);
+        };
+        let (page, ()) = tokio::join!(tokio::time::timeout(Duration::from_secs(30), wait), pay);
+        assert_eq!(page.unwrap().unwrap().movements[0].amount, 5);
+    }
+}
+
+#[tokio::test]
+async fn answer_without_a_quorum_is_given_only_on_request_and_is_never_complete() {
+    let fixture = Fixture::start(0).await;
+    fixture.pay_own_bank("first", &[5]);
+    for node_index in 0..4 {
+        fixture.cluster.set_behavior(node_index, |ledger, request| match request {
+            Request::Read(_) => Reply::Ignore,
+            _ => Reply::Respond(ledger.answer_request(request)),
+        });
+    }
+    let (index, query) = (fixture.open_index(), LookupQuery::new(LookupKey::BatchId("first".into())));
+    let page = index.find_transfers(&query, Freshness::AllowStale).await.unwrap();
+    assert_eq!((page.transfers.len(), page.complete, page.coverage.is_fresh), (1, false, false));
+    let short_timeout_index = index.with_client(index.get_client().with_timeout(Duration::from_millis(100)));
+    let error = short_timeout_index.find_transfers(&query, Freshness::Fresh).await.unwrap_err();
+    assert!(matches!(error, IndexError::Client(ClientError::Unknown { .. })), "{error}");
+
+    // Movements need no node at all.
+    fixture.pay_own_bank("second", &[6]);
+    fixture.cluster.lock_state().frozen_indexes = (0..4).collect();
+    let statement_query = build_statement_query(0..u64::MAX);
+    let (page, statement) = tokio::join!(
+        index.read_feed(FeedQuery::new(get_bank(0), 0), Freshness::AllowStale),
+        index.write_statement(&statement_query, Freshness::AllowStale, std::io::sink())
+    );
+    let (page, statement) = (page.unwrap(), statement.unwrap());
+    assert_eq!((page.movements.len(), page.cursor, page.complete), (1, 1, false));
+    assert_eq!((statement.summary.credit_sum, statement.is_final), (5, false));
+}
+
+#[tokio::test]
+async fn index_of_another_history_with_the_same_genesis_is_refused() {
+    for entry_count in [1, 2, 3] {
+        let fixture = Fixture::start(0).await;
+        let empty_ledger = fixture.cluster.lock_state().ledger.clone();
+        (1..=2).for_each(|amount| fixture.pay_own_bank("old", &[amount]));
+        let index = fixture.open_index();
+        index.update_index(Freshness::Fresh).await.unwrap();
+        fixture.cluster.lock_state().ledger = empty_ledger;
+        (1..=entry_count).for_each(|amount| fixture.pay_own_bank("new", &[amount]));
+        let query = LookupQuery::new(LookupKey::BatchId("new".into()));
+        let lookup_error = index.find_transfers(&query, Freshness::Fresh).await.unwrap_err();
+        let query = FeedQuery { limit: 1, ..FeedQuery::new(get_bank(0), 0) };
+        for error in [lookup_error, index.read_feed(query, Freshness::Fresh).await.unwrap_err()] {
+            assert!(matches!(error, IndexError::Diverged { .. }), "{error}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn follower_passes_a_node_that_withholds_every_entry() {
+    let mut fixture = Fixture::start(0).await;
+    fixture.add_entries(5);
+    fixture.cluster.set_behavior(0, |ledger, request| match request {
+        Request::GetHistory { position, .. } => {
+            Reply::Respond(Response::History(ledger.build_page(*position, 0)))
+        }
+        _ => Reply::Respond(ledger.answer_request(request)),
+    });
+    tokio::spawn(fixture.open_index().with_max_lag(1).follow_ledger());
+    wait_until(|| fixture.open_index().get_size() == 5).await;
+}
