@@ -24,7 +24,11 @@ pub enum SubmitFailure {
 
 /// Returns the stable snake_case code of the first cause that has one.
 fn find_error_code(error: &anyhow::Error) -> Value {
-    if let Some(error) = error.downcast_ref::<ClientError>() {
+    let client_error = match error.downcast_ref() {
+        Some(meridel_index::IndexError::Client(error)) => Some(error),
+        _ => error.downcast_ref::<ClientError>(),
+    };
+    if let Some(error) = client_error {
         return match (error, error.get_code()) {
             (ClientError::Unknown { .. }, _) => json!("unknown"),
             (_, code) => json!(code),

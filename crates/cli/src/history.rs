@@ -1,15 +1,19 @@
 //! `meridel history`, `feed` and `lookup`.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
-use clap::Args;
+use clap::{ArgGroup, Args};
 use meridel_client::{Movement, MovementSource};
-use meridel_gateway::lookup::{Lookup, TransferMatch, look_up_uetr};
+use meridel_gateway::lookup::{Lookup, LookupRequest, run_lookup};
+use meridel_index::{FeedQuery, HistoryIndex, LookupKey, TransferMatch};
 use meridel_types::{BankId, Date, Entry, Genesis, Uetr};
 use serde::Serialize;
 
 use crate::{
     connect::{ClientArguments, refresh_members},
     describe::{describe_transfer, format_money, format_name, format_time, summarize_entry},
+    index::{FreshnessArguments, STALE_NOTE, run_with_progress, save_index},
     output::Output,
 };
 
@@ -71,39 +75,38 @@ pub struct FeedArguments {
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
     limit: u64,
     /// The owner of the accounts [default: the own bank]
-    #[arg(long, value_name = "BIC", value_parser = BankId::normalize)]
+    #[arg(long, value_name = "BIC", value_parser = BankId::normalize, conflicts_with = "allow_stale")]
     bank: Option<BankId>,
-}
-
-#[derive(Serialize)]
-struct FeedReport {
-    movements: Vec<Movement>,
-    cursor: u64,
-    ledger_size: u64,
-    /// True if `cursor` has reached `ledger_size`.
-    complete: bool,
+    /// Leave out the debits
+    #[arg(long)]
+    credits: bool,
+    /// Wait this long for a movement, if there is none
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=86_400), conflicts_with = "allow_stale")]
+    wait_s: Option<u64>,
+    #[command(flatten)]
+    freshness: FreshnessArguments,
 }
 
 pub async fn show_feed(arguments: FeedArguments, output: &Output) -> Result<()> {
     let client = arguments.client.open_client()?;
-    let mut feed = client.open_feed(arguments.bank.unwrap_or(client.get_bank()), arguments.cursor).await?;
-    let (mut movements, limit) = (Vec::new(), arguments.limit as usize);
-    while movements.len() < limit
-        && let Some(page) = feed.read_page().await?
-    {
-        movements.extend(page.movements);
-    }
-    // A cursor is a position, so the movements of one entry stay together.
-    let cursor = movements.get(limit - 1).map_or(feed.get_cursor(), |last| last.position + 1);
-    movements.retain(|movement| movement.position < cursor);
-    let ledger_size = feed.get_end_state().ledger.size;
-    refresh_members(&client).await;
-    let report = FeedReport { movements, cursor, ledger_size, complete: cursor == ledger_size };
-    output.print_result(&report, || {
+    let index = HistoryIndex::open(client.clone())?;
+    let query = FeedQuery {
+        limit: arguments.limit as usize,
+        credits_only: arguments.credits,
+        ..FeedQuery::new(arguments.bank.unwrap_or(client.get_bank()), arguments.cursor)
+    };
+    let page = match arguments.wait_s {
+        Some(wait_s) => index.wait_for_movements(query, Duration::from_secs(wait_s)).await?,
+        None => index.read_feed(query, arguments.freshness.get_freshness()).await?,
+    };
+    output.print_result(&page, || {
         let describe = |movement| describe_movement(client.get_genesis(), movement) + "\n";
-        let lines: String = report.movements.iter().map(describe).collect();
-        format!("{lines}cursor {cursor}, ledger size {ledger_size}")
-    })
+        let lines: String = page.movements.iter().map(describe).collect();
+        let note = if arguments.freshness.allow_stale { STALE_NOTE } else { "" };
+        format!("{lines}cursor {}, ledger size {}{note}", page.cursor, page.ledger_size)
+    })?;
+    save_index(&index, &arguments.freshness).await;
+    Ok(())
 }
 
 fn describe_movement(genesis: &Genesis, movement: &Movement) -> String {
@@ -119,21 +122,43 @@ fn describe_movement(genesis: &Genesis, movement: &Movement) -> String {
 }
 
 #[derive(Args)]
+#[command(group(ArgGroup::new("key").required(true)))]
 pub struct LookupArguments {
     #[command(flatten)]
     client: ClientArguments,
-    #[arg(value_parser = |text: &str| text.trim().to_ascii_lowercase().parse::<Uetr>())]
-    uetr: Uetr,
-    /// The first day to search, in the configuration's business_time_zone [default: 7 days ago]
+    #[arg(group = "key", value_parser = |text: &str| text.trim().to_ascii_lowercase().parse::<Uetr>())]
+    uetr: Option<Uetr>,
+    /// Find the transfers with exactly this reference
+    #[arg(long, group = "key", value_name = "TEXT", allow_hyphen_values = true)]
+    reference: Option<String>,
+    /// Find the transfers of any bank's batches with exactly this id
+    #[arg(long, group = "key", value_name = "ID", allow_hyphen_values = true)]
+    batch_id: Option<String>,
+    /// The first day to search, in the configuration's business_time_zone [default: the whole history]
     #[arg(long, value_name = "YYYY-MM-DD")]
     since: Option<Date>,
+    /// The next_cursor that the previous call printed
+    #[arg(long, default_value_t = 0)]
+    cursor: u64,
+    #[command(flatten)]
+    freshness: FreshnessArguments,
 }
 
 pub async fn find_transfers(arguments: LookupArguments, output: &Output) -> Result<()> {
-    let client = arguments.client.open_client()?;
-    let lookup =
-        look_up_uetr(&client, arguments.uetr, arguments.since, &arguments.client.read_time_zone()?).await?;
-    refresh_members(&client).await;
+    let LookupArguments { uetr, reference, batch_id, since, cursor, freshness, .. } = arguments;
+    let key = uetr
+        .map(LookupKey::Uetr)
+        .or(reference.map(LookupKey::Reference))
+        .or(batch_id.map(LookupKey::BatchId));
+    let request = LookupRequest {
+        key: key.expect("the group is required"),
+        since,
+        cursor,
+        freshness: freshness.get_freshness(),
+    };
+    let (client, time_zone) = (arguments.client.open_client()?, arguments.client.read_time_zone()?);
+    let index = HistoryIndex::open(client.clone())?;
+    let lookup = run_with_progress(&index, run_lookup(&index, request, &time_zone)).await?;
     output.print_result(&lookup, || {
         let describe =
             |TransferMatch { position, debtor, batch_id, transfer, outcome, .. }: &TransferMatch| {
@@ -141,8 +166,21 @@ pub async fn find_transfers(arguments: LookupArguments, output: &Output) -> Resu
                     (describe_transfer(client.get_genesis(), transfer), format_name(outcome));
                 format!("position {position}, batch {batch_id:?} of {debtor}: {transfer}: {outcome}\n")
             };
-        let Lookup { uetr, since, transfers } = &lookup;
-        let lines: String = transfers.iter().map(describe).collect();
-        format!("{lines}transfers with UETR {uetr} since {since}: {}", transfers.len())
-    })
+        let Lookup { key, page, .. } = &lookup;
+        let key = match key {
+            LookupKey::Uetr(uetr) => format!("UETR {uetr}"),
+            LookupKey::Reference(reference) => format!("reference {reference:?}"),
+            LookupKey::BatchId(batch_id) => format!("batch id {batch_id:?}"),
+        };
+        format!(
+            "{}transfers with {key}{}: {}{}{}",
+            String::from_iter(page.transfers.iter().map(describe)),
+            since.map_or(String::new(), |since| format!(" since {since}")),
+            page.transfers.len(),
+            page.next_cursor.map_or(String::new(), |cursor| format!("; continue with --cursor {cursor}")),
+            if page.coverage.is_fresh { "" } else { STALE_NOTE }
+        )
+    })?;
+    save_index(&index, &freshness).await;
+    Ok(())
 }

@@ -14,6 +14,7 @@ mod files;
 mod flag;
 mod genesis;
 mod history;
+mod index;
 mod key_protection;
 mod keys;
 mod motion;
@@ -81,10 +82,12 @@ enum Command {
     History(history::HistoryArguments),
     /// List a bank's debits and credits from a cursor, with none omitted
     Feed(history::FeedArguments),
-    /// Find transfers by UETR
+    /// Find transfers by UETR, reference or batch id
     Lookup(history::LookupArguments),
     /// Write an account statement as camt.053 or CSV
     Statement(statement::StatementArguments),
+    /// Build, follow or check the local index that lookups, feeds and statements use
+    Index(index::IndexArguments),
     /// Replay the whole history from genesis and check it
     Audit(connect::ClientArguments),
     /// Propose, inspect, approve and submit changes of members, keys and accounts
@@ -164,6 +167,7 @@ async fn run_tool(command: Command, output: &Output) -> Result<()> {
         Command::Feed(arguments) => history::show_feed(arguments, output).await,
         Command::Lookup(arguments) => history::find_transfers(arguments, output).await,
         Command::Statement(arguments) => statement::write_statement(arguments, output).await,
+        Command::Index(arguments) => index::update_index(arguments, output).await,
         Command::Audit(arguments) => audit::run_audit(arguments, output).await,
         Command::Motion(command) => motion::run_command(command, output).await,
         Command::Flag(command) => flag::run_command(command, output).await,

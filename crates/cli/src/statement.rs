@@ -5,13 +5,15 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 use meridel_client::{Statement, StatementQuery};
+use meridel_index::HistoryIndex;
 use meridel_iso20022::StatementFormat;
 use meridel_types::{BankId, Currency, Date};
 
 use crate::{
-    connect::{ClientArguments, parse_currency, refresh_members},
+    connect::{ClientArguments, parse_currency},
     describe::format_money,
     files::OutputFile,
+    index::{FreshnessArguments, run_with_progress, save_index},
     output::Output,
 };
 
@@ -35,8 +37,10 @@ pub struct StatementArguments {
     #[arg(long, value_name = "OUT")]
     output: PathBuf,
     /// The owner of the account [default: the own bank]
-    #[arg(long, value_name = "BIC", value_parser = BankId::normalize)]
+    #[arg(long, value_name = "BIC", value_parser = BankId::normalize, conflicts_with = "allow_stale")]
     bank: Option<BankId>,
+    #[command(flatten)]
+    freshness: FreshnessArguments,
 }
 
 pub async fn write_statement(arguments: StatementArguments, output: &Output) -> Result<()> {
@@ -52,9 +56,16 @@ pub async fn write_statement(arguments: StatementArguments, output: &Output) -> 
         format,
     };
     let file = OutputFile::open(&arguments.output)?;
-    let statement = client.write_statement(&query, file.get_file()).await?;
+    let index = HistoryIndex::open(client.clone())?;
+    // A temporary index would read the whole history, and a scan reads at most half of it.
+    let statement =
+        if query.bank != client.get_bank() || (index.is_temporary() && !arguments.freshness.allow_stale) {
+            client.write_statement(&query, file.get_file()).await?
+        } else {
+            let (freshness, writer) = (arguments.freshness.get_freshness(), file.get_file().try_clone()?);
+            run_with_progress(&index, index.write_statement(&query, freshness, writer)).await?
+        };
     file.finish()?;
-    refresh_members(&client).await;
     output.print_result(&statement, || {
         let Statement { summary, is_final, .. } = statement;
         let format = |amount: i128| format_money(client.get_genesis(), currency, amount);
@@ -70,5 +81,7 @@ pub async fn write_statement(arguments: StatementArguments, output: &Output) -> 
             arguments.output.display(),
             if is_final { "" } else { " (interim: ledger time has not passed the end of the period)" }
         )
-    })
+    })?;
+    save_index(&index, &arguments.freshness).await;
+    Ok(())
 }

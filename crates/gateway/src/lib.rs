@@ -9,7 +9,9 @@ mod classification;
 mod config;
 mod credentials;
 pub mod driver;
+mod feed;
 mod held_payments;
+mod history_service;
 mod identity;
 pub mod journal;
 pub mod lookup;
@@ -41,7 +43,7 @@ use meridel_iso20022::{BusinessTimeZone, Directory, MAX_FILE_BYTES};
 use meridel_types::DAY_MS;
 use tokio::{
     signal::unix::{Signal, SignalKind, signal},
-    sync::{Semaphore, watch},
+    sync::watch,
     time::{Instant, sleep},
 };
 
@@ -50,6 +52,7 @@ use crate::{
     config::GatewayConfig,
     credentials::{Tokens, read_credentials},
     driver::Driver,
+    history_service::HistoryService,
     journal::Journal,
     submitter::{LedgerClock, Submitter},
 };
@@ -57,14 +60,10 @@ use crate::{
 const WORKER_THREAD_COUNT: usize = 4;
 /// Parsing takes several times the size of a file in memory.
 const MAX_PARSER_COUNT: usize = 4;
-/// Requests that read the history at the same time.
-const MAX_SCAN_COUNT: usize = 8;
-/// Statements in temporary files that their clients have yet to read.
-const MAX_STATEMENT_COUNT: usize = 16;
-/// File descriptors for the journal, the statements and name lookups.
-const RESERVED_FILE_COUNT: u64 = 128;
-/// A connection to each member's node, and an attempt at a second address.
-const FILES_PER_MEMBER: u64 = 2;
+/// File descriptors for the journal, the index, the statements and name lookups.
+const RESERVED_FILE_COUNT: u64 = 256;
+/// A connection to each member's node for payments, the feed and lookups, and an attempt at a second address.
+const FILES_PER_MEMBER: u64 = 4;
 const PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
 /// The time that a killed predecessor gets to release the journal.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -79,8 +78,7 @@ struct Gateway {
     business_time_zone: BusinessTimeZone,
     ignored_columns: Vec<String>,
     parsers: BlockingPool,
-    statement_permits: Arc<Semaphore>,
-    scan_permits: Semaphore,
+    history: HistoryService,
 }
 
 /// Runs a gateway until SIGINT or SIGTERM. Prints `ready` and its URL once it listens.
@@ -117,6 +115,7 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
     let journal_path = Journal::get_path(&client)?;
     let _lock = lock_journal(&journal_path).await?;
     let (journal, journal_exit) = Journal::open(&client, &journal_path)?;
+    let history = HistoryService::start(&client_config, client.get_verifier())?;
     let server = bind_server(&config, tls, client.get_genesis().members.len())?;
     let reload = reload_on_hangup(hangups, config_path, tokens.clone(), server.get_tls_slot());
     let validity_ms = 1000 * u64::from(config.expires_in_s);
@@ -141,10 +140,9 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
     let gateway = Gateway {
         genesis_directory: Arc::new(Directory::from_genesis(client.get_genesis(), client.get_bank())),
         parsers: BlockingPool::new(MAX_PARSER_COUNT),
-        statement_permits: Arc::new(Semaphore::new(MAX_STATEMENT_COUNT)),
         business_time_zone,
         ignored_columns: [&config.ignore_columns[..], &client_config.ignore_columns].concat(),
-        scan_permits: Semaphore::new(MAX_SCAN_COUNT),
+        history,
         config,
         tokens,
         driver: Driver::new(client.clone(), journal),

@@ -1,69 +1,36 @@
-//! The search for a UETR that the gateway and `meridel lookup` share.
+//! The lookup that the gateway and `meridel lookup` share.
 
-use meridel_client::{BusinessTimeZone, Client, ClientError};
-use meridel_types::{BankId, BatchResult, DAY_MS, Date, EntryBody, Outcome, Receipt, Transfer, Uetr};
+use meridel_client::BusinessTimeZone;
+use meridel_index::{Freshness, HistoryIndex, IndexError, LookupKey, LookupPage, LookupQuery};
+use meridel_types::Date;
 use serde::Serialize;
 
-/// Covers the whole date window of every batch that can still be ordered.
-const DEFAULT_DAY_COUNT: u64 = 7;
+pub struct LookupRequest {
+    pub key: LookupKey,
+    /// The first business day to search. The default is the whole history.
+    pub since: Option<Date>,
+    pub cursor: u64,
+    pub freshness: Freshness,
+}
 
 #[derive(Serialize)]
 pub struct Lookup {
-    pub uetr: Uetr,
+    #[serde(flatten)]
+    pub key: LookupKey,
     /// The first day that was searched.
     pub since: Date,
-    pub transfers: Vec<TransferMatch>,
-}
-
-#[derive(Serialize)]
-pub struct TransferMatch {
-    pub position: u64,
-    pub time_ms: u64,
-    pub debtor: BankId,
-    pub batch_id: String,
-    pub transfer_index: usize,
     #[serde(flatten)]
-    pub transfer: Transfer,
-    pub outcome: MatchOutcome,
+    pub page: LookupPage,
 }
 
-#[derive(Serialize)]
-#[serde(untagged)]
-pub enum MatchOutcome {
-    Transfer(Outcome),
-    /// A conflict or an expiry.
-    Batch(BatchResult),
-}
-
-fn build_match(receipt: &Receipt, transfer_index: usize) -> Option<TransferMatch> {
-    let EntryBody::Batch { batch, result } = &receipt.entry.body else { return None };
-    Some(TransferMatch {
-        position: receipt.position,
-        time_ms: receipt.entry.time_ms,
-        debtor: batch.debtor,
-        batch_id: batch.batch_id.clone(),
-        transfer_index,
-        transfer: batch.transfers.get(transfer_index)?.clone(),
-        outcome: match result {
-            BatchResult::Executed(outcomes) => MatchOutcome::Transfer(*outcomes.get(transfer_index)?),
-            result => MatchOutcome::Batch(result.clone()),
-        },
-    })
-}
-
-/// Returns every transfer with `uetr` from the business day `since` on, by default of the last 7 days of ledger time.
-pub async fn look_up_uetr(
-    client: &Client,
-    uetr: Uetr,
-    since: Option<Date>,
+pub async fn run_lookup(
+    index: &HistoryIndex,
+    request: LookupRequest,
     time_zone: &BusinessTimeZone,
-) -> Result<Lookup, ClientError> {
-    let since = match since {
-        Some(since) => since,
-        None => time_zone
-            .get_date(client.get_status().await?.ledger_time_ms.saturating_sub(DEFAULT_DAY_COUNT * DAY_MS)),
-    };
-    let found = client.find_transfers_by_uetr(uetr, time_zone.get_period_ms(since, since).start).await?;
-    let transfers = found.iter().filter_map(|(receipt, index)| build_match(receipt, *index)).collect();
-    Ok(Lookup { uetr, since, transfers })
+) -> Result<Lookup, IndexError> {
+    let LookupRequest { key, since, cursor, freshness } = request;
+    let since_ms = since.map_or(0, |since| time_zone.get_period_ms(since, since).start);
+    let query = LookupQuery { key, since_ms, cursor };
+    let page = index.find_transfers(&query, freshness).await?;
+    Ok(Lookup { key: query.key, since: since.unwrap_or(Date(0)), page })
 }

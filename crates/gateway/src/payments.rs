@@ -121,7 +121,7 @@ pub(crate) fn reject_unknown_batch(batch_id: &str) -> Error {
     ErrorCode::NotFound.with(format!("the journal has no batch {batch_id:?}"))
 }
 
-fn convert_wait(wait_ms: u64) -> Result<Duration, Error> {
+pub(crate) fn convert_wait(wait_ms: u64) -> Result<Duration, Error> {
     if wait_ms > MAX_WAIT_MS {
         return Err(ErrorCode::Malformed.with(format!("wait_ms is {wait_ms}; the limit is {MAX_WAIT_MS}")));
     }

@@ -1,6 +1,10 @@
 //! The endpoints that read the ledger. Each returns only what the client has verified.
 
-use std::{io::Seek, sync::Arc, time::Duration};
+use std::{
+    fs::File,
+    io::{self, Seek, Write},
+    sync::Arc,
+};
 
 use axum::{
     Json,
@@ -9,42 +13,35 @@ use axum::{
     http::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderName},
     response::{IntoResponse, Response},
 };
-use meridel_client::{LedgerStatus, Movement, StatementQuery};
+use meridel_client::{LedgerStatus, StatementQuery};
+use meridel_index::{Freshness, IndexError, IndexStatus, LookupKey};
 use meridel_iso20022::StatementFormat;
-use meridel_types::{Currency, Date, Error, ErrorCode, Uetr};
-use serde::{Deserialize, Serialize};
+use meridel_types::{Currency, Date, ErrorCode};
+use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::{sync::SemaphorePermit, time::Instant};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::io::{InspectReader, ReaderStream};
 
 use crate::{
     Gateway,
-    lookup::{Lookup, look_up_uetr},
+    history_service::convert_index_error,
+    lookup::{LookupRequest, run_lookup},
     routes::{HttpResult, convert_client_error},
 };
 
-/// A feed response ends with the history page that reaches either bound.
-const FEED_MOVEMENT_COUNT: usize = 10_000;
-const FEED_TIME: Duration = Duration::from_secs(5);
 const STATEMENT_CHUNK_BYTES: usize = 256 << 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct FeedQuery {
-    cursor: u64,
-}
-
-#[derive(Serialize)]
-pub(crate) struct FeedResponse {
-    movements: Vec<Movement>,
-    cursor: u64,
-    has_more: bool,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
 pub(crate) struct TransferQuery {
+    uetr: Option<String>,
+    reference: Option<String>,
+    batch_id: Option<String>,
     since: Option<Date>,
+    #[serde(default)]
+    cursor: u64,
+    #[serde(default)]
+    allow_stale: bool,
 }
 
 #[derive(Deserialize)]
@@ -54,6 +51,25 @@ pub(crate) struct PeriodQuery {
     from: Date,
     to: Option<Date>,
     format: Option<StatementFormat>,
+    #[serde(default)]
+    allow_stale: bool,
+}
+
+/// Holds its permit for as long as it is written or sent, also after its request is cancelled.
+#[derive(Clone)]
+struct StatementFile {
+    file: Arc<File>,
+    permit: Arc<OwnedSemaphorePermit>,
+}
+
+impl Write for StatementFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
 }
 
 pub(crate) async fn get_status(State(gateway): State<Arc<Gateway>>) -> HttpResult<Json<LedgerStatus>> {
@@ -66,35 +82,43 @@ pub(crate) async fn get_balances(State(gateway): State<Arc<Gateway>>) -> HttpRes
     Ok(Json(json!({ "bank": bank, "ledger_size": read.ledger.size, "accounts": read.accounts })))
 }
 
-pub(crate) async fn get_feed(
-    State(gateway): State<Arc<Gateway>>,
-    Query(query): Query<FeedQuery>,
-) -> HttpResult<Json<FeedResponse>> {
-    let (client, _permit) = (&gateway.client, acquire_scan_permit(&gateway)?);
-    let mut feed = client.open_feed(client.get_bank(), query.cursor).await.map_err(convert_client_error)?;
-    let (mut movements, deadline) = (Vec::new(), Instant::now() + FEED_TIME);
-    while movements.len() < FEED_MOVEMENT_COUNT
-        && Instant::now() < deadline
-        && let Some(page) = feed.read_page().await.map_err(convert_client_error)?
-    {
-        movements.extend(page.movements);
+pub(crate) async fn get_index_status(State(gateway): State<Arc<Gateway>>) -> Json<Value> {
+    let IndexStatus { entry_count, segment_count, byte_count, .. } = gateway.history.feed_index.get_status();
+    Json(json!({ "entry_count": entry_count, "segment_count": segment_count, "byte_count": byte_count }))
+}
+
+pub(crate) async fn find_transfers_by_uetr(
+    gateway: State<Arc<Gateway>>,
+    Path(uetr): Path<String>,
+    Query(mut query): Query<TransferQuery>,
+) -> HttpResult<Response> {
+    if query.uetr.replace(uetr).is_some() {
+        return Err(ErrorCode::Malformed.with("uetr is in both the path and the query").into());
     }
-    let cursor = feed.get_cursor();
-    Ok(Json(FeedResponse { movements, cursor, has_more: cursor < feed.get_end_state().ledger.size }))
+    find_transfers(gateway, Query(query)).await
 }
 
 pub(crate) async fn find_transfers(
     State(gateway): State<Arc<Gateway>>,
-    Path(uetr): Path<String>,
     Query(query): Query<TransferQuery>,
-) -> HttpResult<Json<Lookup>> {
-    let uetr: Uetr = uetr.to_ascii_lowercase().parse()?;
-    let _permit = acquire_scan_permit(&gateway)?;
-    Ok(Json(
-        look_up_uetr(&gateway.client, uetr, query.since, &gateway.business_time_zone)
-            .await
-            .map_err(convert_client_error)?,
-    ))
+) -> HttpResult<Response> {
+    let TransferQuery { uetr, reference, batch_id, since, cursor, allow_stale } = query;
+    let key = match (uetr, reference, batch_id) {
+        (Some(uetr), None, None) => LookupKey::Uetr(uetr.to_ascii_lowercase().parse()?),
+        (None, Some(reference), None) => LookupKey::Reference(reference),
+        (None, None, Some(batch_id)) => LookupKey::BatchId(batch_id),
+        _ => {
+            return Err(ErrorCode::Malformed.with("give exactly one of uetr, reference and batch_id").into());
+        }
+    };
+    let request = LookupRequest { key, since, cursor, freshness: Freshness::from_allow_stale(allow_stale) };
+    let (time_zone, permit) =
+        (gateway.business_time_zone.clone(), gateway.history.acquire_lookup_permit().await?);
+    let find = |index| async move {
+        let (lookup, _permit) = (run_lookup(&index, request, &time_zone).await, permit);
+        Ok(Json(lookup.map_err(convert_index_error)?).into_response())
+    };
+    Ok(gateway.history.run_query(find).await?)
 }
 
 /// Writes the statement to a temporary file first, so that a failure yields an error response
@@ -103,19 +127,28 @@ pub(crate) async fn get_statement(
     State(gateway): State<Arc<Gateway>>,
     Query(query): Query<PeriodQuery>,
 ) -> HttpResult<Response> {
-    let PeriodQuery { currency, from, to, format } = query;
+    let PeriodQuery { currency, from, to, format, allow_stale } = query;
     let format = format.unwrap_or(StatementFormat::Camt053);
     let time_zone = gateway.business_time_zone.clone();
     let period_ms = time_zone.get_period_ms(from, to.unwrap_or(from));
     let query = StatementQuery { bank: gateway.client.get_bank(), currency, period_ms, time_zone, format };
-    let _permit = acquire_scan_permit(&gateway)?;
-    let file_permit = Arc::clone(&gateway.statement_permits).try_acquire_owned().map_err(|_| {
-        ErrorCode::Overloaded.with(format!("{} statements are still being sent", crate::MAX_STATEMENT_COUNT))
-    })?;
     let convert_io_error =
         |error| ErrorCode::Unavailable.with(format!("cannot buffer the statement: {error}"));
-    let mut file = tempfile::tempfile().map_err(convert_io_error)?;
-    let statement = gateway.client.write_statement(&query, &file).await.map_err(convert_client_error)?;
+    let permit = Arc::new(gateway.history.acquire_statement_permit()?);
+    let buffer = StatementFile { file: Arc::new(tempfile::tempfile().map_err(convert_io_error)?), permit };
+    let (output, freshness) = (buffer.clone(), Freshness::from_allow_stale(allow_stale));
+    let write = |index: meridel_index::HistoryIndex| async move {
+        match index.write_statement(&query, freshness, output.clone()).await {
+            // Nothing is written yet.
+            Err(IndexError::Behind { .. }) => {
+                index.get_client().write_statement(&query, output).await.map_err(convert_client_error)
+            }
+            result => result.map_err(convert_index_error),
+        }
+    };
+    let statement = gateway.history.run_query(write).await?;
+    let StatementFile { file, permit } = buffer;
+    let mut file = file.try_clone().map_err(convert_io_error)?;
     let length =
         file.stream_position().and_then(|length| file.rewind().map(|()| length)).map_err(convert_io_error)?;
     let content_type =
@@ -125,15 +158,9 @@ pub(crate) async fn get_statement(
         (CONTENT_LENGTH, length.to_string()),
         (HeaderName::from_static("meridel-statement-final"), statement.is_final.to_string()),
     ];
-    // The reader holds the permit for as long as the file exists.
     let reader = InspectReader::new(tokio::fs::File::from_std(file), move |_| {
-        let _permit = &file_permit;
+        let _permit = &permit;
     });
     let chunks = ReaderStream::with_capacity(reader, STATEMENT_CHUNK_BYTES);
     Ok((headers, Body::from_stream(chunks)).into_response())
-}
-
-fn acquire_scan_permit(gateway: &Gateway) -> Result<SemaphorePermit<'_>, Error> {
-    let message = format!("{} requests are already reading the history", crate::MAX_SCAN_COUNT);
-    gateway.scan_permits.try_acquire().map_err(|_| ErrorCode::Overloaded.with(message))
 }

@@ -15,7 +15,7 @@ use meridel_client::ClientError;
 use meridel_types::{Error, ErrorCode};
 use serde_json::{Value, json};
 
-use crate::{Gateway, credentials::Tokens, held_payments, payments, queries};
+use crate::{Gateway, credentials::Tokens, feed, held_payments, payments, queries};
 
 pub(crate) type HttpResult<T> = Result<T, HttpError>;
 
@@ -28,8 +28,11 @@ pub(crate) fn build_router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/backlog", get(get_backlog))
         .route("/v1/status", get(queries::get_status))
         .route("/v1/balances", get(queries::get_balances))
-        .route("/v1/feed", get(queries::get_feed))
-        .route("/v1/transfers/{uetr}", get(queries::find_transfers))
+        .route("/v1/feed", get(feed::get_feed))
+        .route("/v1/credits", get(feed::get_credits))
+        .route("/v1/index", get(queries::get_index_status))
+        .route("/v1/transfers", get(queries::find_transfers))
+        .route("/v1/transfers/{uetr}", get(queries::find_transfers_by_uetr))
         .route("/v1/statement", get(queries::get_statement))
         .route_layer(middleware::from_fn_with_state(Arc::clone(&gateway), authorize))
         .route("/healthz", get(get_health))

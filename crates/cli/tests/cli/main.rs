@@ -6,6 +6,7 @@ mod fixtures;
 mod governance;
 mod harness;
 mod history;
+mod history_index;
 mod host_events;
 mod hsm;
 mod lifecycle;

@@ -7,6 +7,7 @@ mod delayed_copies;
 mod duplicates;
 mod fixture;
 mod held_payments;
+mod history;
 mod ordering;
 mod requests;
 mod similar_payments;
@@ -70,6 +71,8 @@ fn list_tests() -> Vec<Trial> {
         duplicates::settled_payment_is_never_reported_as_unpaid,
         duplicates::unpaid_transfer_is_never_reported_as_a_duplicate,
         duplicates::gateway_sees_the_payments_of_other_clients,
+        history::credits_are_pushed_as_json_and_camt054_during_lookups,
+        history::lookups_take_one_key_and_answer_without_a_quorum_on_request,
         held_payments::copy_of_a_pending_or_held_file_pays_none_of_its_rows,
         held_payments::held_payment_keeps_its_identifiers_until_it_is_withdrawn,
         held_payments::signed_payment_cannot_be_withdrawn,
