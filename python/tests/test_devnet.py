@@ -57,9 +57,13 @@ def open_client(directory, **options):
 
 
 def exclude_bank(directory, bank):
-    genesis, motion = directory / "genesis.json", directory / f"exclude-{bank}.json"
-    run_command("motion", "propose", "--genesis", genesis, "--output", motion, "exclude", bank)
-    approvals = {voter: directory / f"{bank}-{voter}.approval" for voter in BANKS[:4]}
+    pass_motion(directory, "exclude", bank)
+
+
+def pass_motion(directory, *action):
+    genesis, motion = directory / "genesis.json", directory / f"{uuid.uuid4()}.json"
+    run_command("motion", "propose", "--genesis", genesis, "--output", motion, *action)
+    approvals = {voter: motion.with_suffix(f".{voter}.approval") for voter in BANKS[:4]}
     for voter, approval in approvals.items():
         key = directory / "banks" / voter / "keys" / "governance.key"
         run_command("motion", "approve", motion, "--genesis", genesis, "--key", key, "--output", approval)

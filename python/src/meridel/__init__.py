@@ -16,12 +16,15 @@ from .formats import (
     SignedBatch,
     Transfer,
 )
+from .history import AccountStatement, FeedPage, History, LookupPage, TransferMatch
+from .movements import FundingSource, Movement, TransferSource
 from .proofs import verify_receipt_file
 from .signatures import read_payment_key, read_secret_key
 from .transport import Node
 from .validation import read_genesis
 
 __all__ = [
+    "AccountStatement",
     "Balance",
     "Batch",
     "BatchReceipt",
@@ -29,10 +32,15 @@ __all__ = [
     "Conflict",
     "Executed",
     "Expired",
+    "FeedPage",
+    "FundingSource",
     "Genesis",
+    "History",
     "InvalidDataError",
     "KeyRole",
+    "LookupPage",
     "MeridelError",
+    "Movement",
     "NoAnswerError",
     "Node",
     "NodeError",
@@ -42,6 +50,8 @@ __all__ = [
     "SignedBatch",
     "Status",
     "Transfer",
+    "TransferMatch",
+    "TransferSource",
     "UnknownResultError",
     "format_json",
     "parse_json",

@@ -361,27 +361,39 @@ class Client:
         voters = [record.member for record in self.get_members() if isinstance(record.status, VoterStatus)]
         self.nodes = self._sort_nodes(map(Node.from_member, voters))
 
-    def _fetch_entries(self, position: int) -> tuple[Entry, ...]:
-        def fetch_from_node(session: Session) -> tuple[Entry, ...]:
-            body = session.send_request(f"/v1/history?position={position}&limit={_HISTORY_PAGE_LIMIT}")
-            page = parse_json(HistoryPage, body)
+    def fetch_history_page(self, position: int, limit: int = _HISTORY_PAGE_LIMIT) -> HistoryPage:
+        """Returns a verified page that is not empty. `position` must be below a verified ledger size."""
+
+        def fetch_from_node(session: Session) -> HistoryPage:
+            page = _request_page(session, position, limit)
             check_proof(
                 page.frontier.size == position and page.entries,
                 f"the page has no entry at position {position}",
             )
             verify_history_page(page, self._fetch_membership(session, page.certificate.header.epoch))
-            return page.entries
+            return page
 
         return self._call_nodes(fetch_from_node)
+
+    def poll_history(self, position: int) -> bool:
+        """Returns whether one node claims to have an entry at `position`. That is unverified."""
+        return self._call_nodes(lambda session: bool(_request_page(session, position, 1).entries))
+
+    def read_entries(self, start: int, end: int) -> Iterator[tuple[int, Entry]]:
+        """Yields each position and entry before `end`, which must be at most a verified ledger size."""
+        while start < end:
+            entries = self.fetch_history_page(start).entries[: end - start]
+            yield from enumerate(entries, start)
+            start += len(entries)
 
     def read_history(self, position: int = 0) -> Iterator[tuple[int, Entry]]:
         """Yields each position and entry from `position` up to a fresh ledger size. No node can omit one."""
         encode(U64, position)
-        ledger_size = self.read_state().certificate.header.ledger.size
-        while position < ledger_size:
-            entries = self._fetch_entries(position)[: ledger_size - position]
-            yield from enumerate(entries, position)
-            position += len(entries)
+        yield from self.read_entries(position, self.read_state().certificate.header.ledger.size)
+
+
+def _request_page(session: Session, position: int, limit: int) -> HistoryPage:
+    return parse_json(HistoryPage, session.send_request(f"/v1/history?position={position}&limit={limit}"))
 
 
 def _get_current_epoch(proof: ReadProof) -> int:

@@ -1,0 +1,301 @@
+"""Lookups, the feed and statements: from the bank's local index, and from the nodes for what it lacks."""
+
+import hashlib
+import heapq
+import itertools
+import os
+import time
+import tomllib
+import uuid
+import warnings
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import TypeVar
+
+from . import merkle
+from .client import Client
+from .codec import decode, report_malformed
+from .errors import require
+from .formats import BatchEntry, BatchResult, Entry, Executed, Outcome, Transfer
+from .index_files import POSITION_BYTES, DamagedSegmentError, IndexSnapshot, encode_position, open_snapshot
+from .movements import Movement, list_movements
+from .primitives import I64
+
+T = TypeVar("T")
+
+_UETRS, _REFERENCES, _BATCH_IDS, _MOVEMENTS, _TIMES = (bytes([table]) for table in range(5))
+_KEY_HASH_BYTES = 7
+_ORDINAL_BYTES = 4
+_MAX_PAGE_ENTRY_COUNT = 100
+_MAX_PAGE_TRANSFER_COUNT = 10_000
+_POLL_INTERVAL_SECONDS = 0.02
+_FRESH_READ_INTERVAL_SECONDS = 1.0
+
+
+@dataclass(frozen=True)
+class TransferMatch:
+    """`outcome` is `Conflict()` or `Expired()` if the batch was not executed."""
+
+    position: int
+    time_ms: int
+    debtor: str
+    batch_id: str
+    transfer_index: int
+    transfer: Transfer
+    outcome: Outcome | BatchResult
+
+
+@dataclass(frozen=True)
+class LookupPage:
+    """`complete` is true if no match is missing: the answer is fresh and has no `next_cursor`."""
+
+    transfers: tuple[TransferMatch, ...]
+    next_cursor: int | None
+    complete: bool
+
+
+@dataclass(frozen=True)
+class FeedPage:
+    """Every movement before `cursor`. `complete` is true if a fresh read shows that the ledger ends there."""
+
+    movements: tuple[Movement, ...]
+    cursor: int
+    complete: bool
+
+
+@dataclass(frozen=True)
+class AccountStatement:
+    """`closing_balance` is an interim balance unless `is_final`."""
+
+    opening_balance: int
+    closing_balance: int
+    movements: tuple[Movement, ...]
+    is_final: bool
+
+
+@dataclass(frozen=True)
+class _StoredMovement:
+    balance_before: I64
+    movement: Movement
+
+
+def _decode_movement(record: bytes) -> _StoredMovement:
+    return decode(_StoredMovement, record[POSITION_BYTES + _ORDINAL_BYTES :])
+
+
+class _View:
+    """The history up to a fresh read, or else the index alone."""
+
+    def __init__(self, client: Client, index: IndexSnapshot, allow_stale: bool) -> None:
+        self.client, self.index, self.is_fresh = client, index, not allow_stale
+        accounts = (account for account in client.genesis.accounts if account.bank == client.bank)
+        self.indexed_balances = {account.currency: account.balance for account in accounts}
+        self.indexed_balances.update(index.state.balances if index.state else ())
+        self.size, self.time_ms = index.size, index.state.time_ms if index.state else 0
+        self.currencies = set(self.indexed_balances)
+        if self.is_fresh:
+            proof = client.read_state(client.bank)
+            ledger = proof.certificate.header.ledger
+            self.size, self.time_ms = ledger.size, ledger.time_ms
+            self.currencies = (
+                {account.currency for account in proof.accounts[0].accounts} if proof.accounts else set()
+            )
+            if index.state:
+                is_prefix = (
+                    client.fetch_history_page(index.size, 1).frontier == index.state.frontier
+                    if index.size < ledger.size
+                    else merkle.compute_frontier_root(index.state.frontier) == ledger.history_root
+                )
+                require(is_prefix, "invalid_proof", "the history index contradicts the certified ledger")
+
+    def check_cursor(self, cursor: int) -> None:
+        require(0 <= cursor <= self.size, "not_found", f"cursor is {cursor}, expected 0 to {self.size}")
+
+    def read_unindexed_entries(self, position: int) -> Iterator[tuple[int, Entry]]:
+        return self.client.read_entries(max(position, self.index.size), self.size)
+
+    def scan_movements(self, currency: str, position: int) -> Iterator[bytes]:
+        return self.index.scan_prefix(_MOVEMENTS + currency.encode(), encode_position(position))
+
+    def read_movements(self, position: int) -> Iterator[Movement]:
+        for record in heapq.merge(
+            *(self.scan_movements(currency, position) for currency in self.indexed_balances)
+        ):
+            yield _decode_movement(record).movement
+        for entry_position, entry in self.read_unindexed_entries(position):
+            yield from list_movements(self.client.bank, entry_position, entry)
+
+    def find_indexed_position(self, time_ms: int) -> int:
+        """Returns the position after the last indexed entry whose time is before `time_ms`."""
+        end = self.index.size
+        for run in reversed(self.index.state.time_runs if self.index.state else ()):
+            if run.first_time_ms < time_ms:
+                record = next(
+                    self.index.scan_prefix(_TIMES + encode_position(run.start), time_ms.to_bytes(8, "big")),
+                    None,
+                )
+                return int.from_bytes(record[-POSITION_BYTES:], "big") if record else end
+            end = run.start
+        return 0
+
+
+class History:
+    """The history of the client's bank. It is safe to share between threads.
+
+    It only reads the index in `state_directory`, which a gateway or `meridel index --follow` keeps current.
+    Entries that the index lacks are read from the nodes and verified on every call, so the time of a call
+    grows with their number. With `allow_stale`, a call needs no quorum and leaves those entries out.
+    """
+
+    def __init__(self, client: Client, state_directory: str | os.PathLike[str] | None = None) -> None:
+        self.client = client
+        self._state_directory = None if state_directory is None else Path(state_directory)
+
+    @classmethod
+    def from_config_file(cls, path: str | os.PathLike[str]) -> "History":
+        with Path(path).open("rb") as file, report_malformed(str(path)):
+            name = tomllib.load(file).get("state_directory")
+            state_directory = None if name is None else Path(path).parent / name
+        return cls(Client.from_config_file(path), state_directory)
+
+    def _run_query(self, query: Callable[[_View], T], allow_stale: bool) -> T:
+        chain_id, damaged_paths = self.client.epoch_chain.get_newest().chain_id, set[Path]()
+        while True:
+            try:
+                with open_snapshot(self._state_directory, chain_id, self.client.bank, damaged_paths) as index:
+                    return query(_View(self.client, index, allow_stale))
+            except DamagedSegmentError as error:
+                warnings.warn(f"{error}; `meridel index --verify` replaces it", stacklevel=3)
+                damaged_paths.add(error.path)
+
+    def find_transfers(
+        self,
+        *,
+        uetr: uuid.UUID | None = None,
+        reference: str | None = None,
+        batch_id: str | None = None,
+        cursor: int = 0,
+        allow_stale: bool = False,
+    ) -> LookupPage:
+        """Finds the transfers of every bank with exactly one of the identifiers, whatever their outcome."""
+        keys = [(_UETRS, uetr.bytes)] if uetr else []
+        keys += [
+            (table, text.encode())
+            for table, text in ((_REFERENCES, reference), (_BATCH_IDS, batch_id))
+            if text is not None
+        ]
+        require(len(keys) == 1, "malformed", "give exactly one of uetr, reference and batch_id")
+        prefix = keys[0][0] + hashlib.sha256(keys[0][1]).digest()[:_KEY_HASH_BYTES]
+
+        def list_matches(position: int, entry: Entry) -> Iterator[TransferMatch]:
+            if isinstance(body := entry.body, BatchEntry):
+                batch = body.batch.batch
+                for index, transfer in enumerate(batch.transfers):
+                    if (
+                        uetr in (None, transfer.uetr)
+                        and reference in (None, transfer.reference)
+                        and batch_id in (None, batch.batch_id)
+                    ):
+                        outcome = (
+                            body.result.outcomes[index] if isinstance(body.result, Executed) else body.result
+                        )
+                        yield TransferMatch(
+                            position, entry.time_ms, batch.debtor, batch.batch_id, index, transfer, outcome
+                        )
+
+        def read_page(view: _View) -> LookupPage:
+            view.check_cursor(cursor)
+            positions = (
+                int.from_bytes(record, "big")
+                for record in view.index.scan_prefix(prefix, encode_position(cursor))
+            )
+            indexed = ((position, self.client.get_receipt(position).entry) for position in positions)
+            transfers: list[TransferMatch] = []
+            entry_count = 0
+            for position, entry in itertools.chain(indexed, view.read_unindexed_entries(cursor)):
+                if matches := list(list_matches(position, entry)):
+                    if entry_count == _MAX_PAGE_ENTRY_COUNT or len(transfers) >= _MAX_PAGE_TRANSFER_COUNT:
+                        return LookupPage(tuple(transfers), position, complete=False)
+                    transfers += matches
+                    entry_count += 1
+            return LookupPage(tuple(transfers), None, view.is_fresh)
+
+        return self._run_query(read_page, allow_stale)
+
+    def read_feed(
+        self, cursor: int = 0, *, limit: int = 10_000, credits_only: bool = False, allow_stale: bool = False
+    ) -> FeedPage:
+        """The page ends with the entry that brings it to `limit` movements."""
+        require(limit > 0, "malformed", f"limit is {limit}, expected at least 1")
+
+        def read_page(view: _View) -> FeedPage:
+            view.check_cursor(cursor)
+            movements: list[Movement] = []
+            for movement in view.read_movements(cursor):
+                if len(movements) >= limit and movement.position > movements[-1].position:
+                    return FeedPage(tuple(movements), movement.position, complete=False)
+                if movement.amount > 0 or not credits_only:
+                    movements.append(movement)
+            return FeedPage(tuple(movements), view.size, view.is_fresh)
+
+        return self._run_query(read_page, allow_stale)
+
+    def wait_for_movements(self, cursor: int, timeout: float, *, credits_only: bool = False) -> FeedPage:
+        """Returns the next movements, or an empty page after `timeout` seconds."""
+        deadline = time.monotonic() + timeout
+        while True:
+            page = self.read_feed(cursor, credits_only=credits_only)
+            if page.movements or time.monotonic() >= deadline:
+                return page
+            # A node can withhold entries from a poll, but not from the next fresh read.
+            cursor, read_time = page.cursor, min(deadline, time.monotonic() + _FRESH_READ_INTERVAL_SECONDS)
+            while time.monotonic() < read_time and not self.client.poll_history(cursor):
+                time.sleep(_POLL_INTERVAL_SECONDS)
+
+    def get_statement(
+        self, currency: str, start_ms: int, end_ms: int, *, allow_stale: bool = False
+    ) -> AccountStatement:
+        """Covers ledger time from `start_ms`, which must have passed, to just before `end_ms`."""
+        require(0 <= start_ms < end_ms, "malformed", f"the period {start_ms} to {end_ms} is empty")
+
+        def read_statement(view: _View) -> AccountStatement:
+            require(
+                currency in view.currencies, "not_found", f"{self.client.bank} has no account in {currency!r}"
+            )
+            require(
+                start_ms <= view.time_ms,
+                "malformed",
+                f"start_ms is after ledger time, which is {view.time_ms}",
+            )
+            is_final = end_ms <= view.time_ms
+            start = view.find_indexed_position(start_ms)
+            end = view.find_indexed_position(end_ms) if is_final else view.size
+            unindexed: list[Movement] = []
+            for position, entry in view.read_unindexed_entries(0):
+                start = position + 1 if entry.time_ms < start_ms else start
+                end = position + 1 if is_final and entry.time_ms < end_ms else end
+                unindexed += (
+                    movement
+                    for movement in list_movements(self.client.bank, position, entry)
+                    if movement.currency == currency
+                )
+            stored = map(_decode_movement, view.scan_movements(currency, start))
+            indexed = itertools.takewhile(lambda stored: stored.movement.position < end, stored)
+            movements = [stored.movement for stored in indexed]
+            movements += (movement for movement in unindexed if start <= movement.position < end)
+            first = next(view.scan_movements(currency, start), None)
+            opening_balance = (
+                _decode_movement(first).balance_before if first else view.indexed_balances.get(currency, 0)
+            )
+            opening_balance += sum(movement.amount for movement in unindexed if movement.position < start)
+            # Only an entry from while ledger time was ahead has a time after its period.
+            last_ms = min(view.time_ms, end_ms - 1)
+            return AccountStatement(
+                opening_balance,
+                opening_balance + sum(movement.amount for movement in movements),
+                tuple(replace(movement, time_ms=min(movement.time_ms, last_ms)) for movement in movements),
+                is_final,
+            )
+
+        return self._run_query(read_statement, allow_stale)

@@ -1,0 +1,104 @@
+"""Lookups, the feed and statements with the index that `meridel index` writes, against real nodes."""
+
+import threading
+import uuid
+from pathlib import Path
+
+import pytest
+from test_devnet import (
+    BANKS,
+    DATE,
+    OPENING_BALANCE,
+    get_config_path,
+    open_client,
+    pass_motion,
+    run_command,
+    run_devnet,
+)
+
+import meridel
+from meridel import Transfer
+
+END_MS = 2**62
+
+
+def build_uetr(number):
+    return uuid.UUID(int=number, version=4)
+
+
+def pay_transfers(client, number):
+    """The batch spans several blocks of a segment."""
+    transfers = [
+        Transfer(
+            BANKS[index % 3],
+            ("EUR", "USD")[index % 2],
+            index + 1,
+            f"R-{index}",
+            build_uetr(1000 * number + index),
+        )
+        for index in range(150)
+    ]
+    batch = client.sign_batch(f"b-{number}", DATE, [*transfers, Transfer(BANKS[0], "EUR", 10**18 - 1, "R-7")])
+    return client.submit_batch(batch).receipt.entry.time_ms
+
+
+def collect_answers(history, times_ms):
+    return (
+        [history.find_transfers(uetr=build_uetr(number)) for number in (0, 1149, 3001, 999)],
+        [history.find_transfers(reference="R-7", cursor=cursor) for cursor in (0, 2)],
+        history.find_transfers(batch_id="b-1"),
+        [history.read_feed(cursor, limit=limit) for cursor, limit in ((0, 10_000), (1, 1), (5, 1))],
+        [
+            history.get_statement("EUR", start_ms, end_ms)
+            for start_ms in times_ms
+            for end_ms in (*times_ms, END_MS)
+            if start_ms < end_ms
+        ],
+    )
+
+
+def test_answers_are_equal_with_a_current_a_lagging_a_damaged_and_no_index(tmp_path):
+    directory = tmp_path / "devnet"
+    with run_devnet(directory):
+        config, client = get_config_path(directory), open_client(directory)
+        other = meridel.Client.from_config_file(directory / "banks" / BANKS[1] / "client.toml")
+        history, times_ms = meridel.History.from_config_file(config), [0]
+        pass_motion(directory, "fund", BANKS[0], "EUR", "5.00")
+        for number in range(4):
+            times_ms.append(pay_transfers((client, other)[number % 2], number))
+            if number in (0, 2):
+                run_command("index", "--config", config)
+        expected = collect_answers(meridel.History(client), times_ms)
+        lookups, (by_reference, _), _, (feed, *_), _ = expected
+        assert [[found.position for found in page.transfers] for page in lookups] == [[1], [2], [4], []]
+        assert [found.outcome for found in by_reference.transfers] == ["settled", "insufficient_funds"] * 4
+        rust_movements = run_command("feed", "--config", config)["movements"]
+        assert [movement.amount for movement in feed.movements] == [
+            movement["amount"] for movement in rust_movements
+        ]
+        statement = history.get_statement("EUR", 0, END_MS)
+        assert (statement.opening_balance, statement.closing_balance) == (
+            OPENING_BALANCE,
+            client.get_balance("EUR").balance,
+        )
+
+        assert collect_answers(history, times_ms) == expected
+        stale = history.find_transfers(reference="R-7", allow_stale=True)
+        assert (stale.transfers, stale.complete) == (by_reference.transfers[:6], False)
+        index_directory = Path(run_command("index", "--config", config)["directory"])
+        assert collect_answers(history, times_ms) == expected
+        path = sorted(index_directory.iterdir())[1]
+        original = path.read_bytes()
+        for damaged in (b"", original[:20] + bytes([original[20] ^ 1]) + original[21:]):
+            path.write_bytes(damaged)
+            with pytest.warns(UserWarning, match="is damaged"):
+                answers = (history.find_transfers(uetr=build_uetr(0), cursor=1), history.read_feed())
+            assert answers == (lookups[0], feed)
+        path.write_bytes(original)
+
+        assert history.wait_for_movements(5, 0.05) == meridel.FeedPage((), 5, complete=True)
+        threading.Timer(0.1, pay_transfers, (other, 4)).start()
+        assert len(history.wait_for_movements(5, 60, credits_only=True).movements) == 50
+        with pytest.raises(meridel.InvalidDataError, match="exactly one"):
+            history.find_transfers(reference="a", batch_id="b")
+    assert history.read_feed(allow_stale=True) == meridel.FeedPage(feed.movements, 5, complete=False)
