@@ -4,10 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use indicatif::ProgressBar;
+use indicatif::{HumanBytes, ProgressBar};
 use meridel_keystore::read_genesis;
 use meridel_node::NodeConfig;
-use meridel_storage::{StoreOptions, StoreSummary, Verification, verify_store};
+use meridel_storage::{
+    PreviousBackup, StoreOptions, StoreSummary, Verification, create_incremental_backup, verify_store,
+};
 
 use crate::output::{Output, create_progress_bar};
 
@@ -19,6 +21,12 @@ pub struct BackupArguments {
     /// A missing or empty directory. The backup holds no key
     #[arg(long, value_name = "DIRECTORY")]
     output_directory: PathBuf,
+    /// An earlier backup on the same file system. Its unchanged files become hard links, and are not copied
+    #[arg(long, value_name = "DIRECTORY")]
+    previous_directory: Option<PathBuf>,
+    /// Read all of the earlier backup's history, and copy each damaged file from the node again
+    #[arg(long, requires = "previous_directory")]
+    verify_previous: bool,
 }
 
 #[derive(Args)]
@@ -66,26 +74,40 @@ pub fn check_completeness(directory: &Path, summary: &StoreSummary) -> Result<()
 fn copy_store(
     source: &Path,
     destination: &Path,
+    previous: Option<PreviousBackup>,
     options: &StoreOptions,
     output: &Output,
 ) -> Result<StoreSummary> {
-    let summary =
-        show_byte_progress(|report| meridel_storage::create_backup(source, destination, options, report))
-            .with_context(|| format!("cannot copy {} to {}", source.display(), destination.display()))?;
+    let summary = show_byte_progress(|report| {
+        create_incremental_backup(source, destination, previous, options, report)
+    })
+    .with_context(|| format!("cannot copy {} to {}", source.display(), destination.display()))?;
     output.print_result(&summary, || {
-        let StoreSummary { bank, ledger_size, log_record_count, .. } = &summary;
+        let StoreSummary { bank, ledger_size, log_record_count, .. } = &summary.store;
+        let reused_text = previous.map(|previous| {
+            format!(
+                "\n{} of {} are shared with {}",
+                HumanBytes(summary.reused_byte_count),
+                HumanBytes(summary.store.byte_count),
+                previous.directory.display()
+            )
+        });
         format!(
             "copied the data of {bank} to {}: {ledger_size} entries up to the last checkpoint, and \
-             {log_record_count} log records after it",
-            destination.display()
+             {log_record_count} log records after it{}",
+            destination.display(),
+            reused_text.unwrap_or_default()
         )
     })?;
-    Ok(summary)
+    Ok(summary.store)
 }
 
 pub fn create_backup(arguments: BackupArguments, output: &Output) -> Result<()> {
     let config = NodeConfig::read(&arguments.node_config)?;
-    let summary = copy_store(&config.data_directory, &arguments.output_directory, &config.storage, output)?;
+    let previous = (arguments.previous_directory.as_deref())
+        .map(|directory| PreviousBackup { directory, verifies_segments: arguments.verify_previous });
+    let summary =
+        copy_store(&config.data_directory, &arguments.output_directory, previous, &config.storage, output)?;
     check_completeness(&arguments.output_directory, &summary)
 }
 
@@ -109,5 +131,5 @@ pub fn restore_backup(arguments: RestoreArguments, output: &Output) -> Result<()
         backup.display(),
         config.bank
     );
-    copy_store(backup, &config.data_directory, &options, output).map(drop)
+    copy_store(backup, &config.data_directory, None, &options, output).map(drop)
 }

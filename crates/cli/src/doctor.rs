@@ -12,7 +12,7 @@ use futures_util::{StreamExt, stream};
 use meridel_api::{DiskSpace, web::load_certificate};
 use meridel_client::{Client, ClientConfig, get_unix_ms};
 use meridel_keystore::{
-    CLIENT_HSM_TIMEOUT, StoredKey, get_key_path, get_role_name, read_genesis, read_node_keys, read_token,
+    CLIENT_HSM_TIMEOUT, NodeKeys, StoredKey, get_key_path, get_role_name, read_genesis, read_node_keys, read_token,
 };
 use meridel_node::NodeConfig;
 use meridel_storage::StoreSummary;
@@ -46,6 +46,9 @@ pub struct DoctorArguments {
     /// Also read the whole data directory, and check every checksum
     #[arg(long, requires = "node_config")]
     verify_data: bool,
+    /// Check a second site before its failover: its node need not run, and must hold none of the keys in force
+    #[arg(long, requires = "node_config")]
+    standby: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -108,10 +111,10 @@ pub async fn run_doctor(arguments: DoctorArguments, output: &Output) -> Result<(
         )
     };
     if let Some((client, config)) = checks.add_step("client_config", opened, describe_client) {
-        let member = check_cluster(&mut checks, &client).await;
+        let member = check_cluster(&mut checks, &client, arguments.standby).await;
         checks.add_check("client_keys", check_client_keys(&config, member.as_ref()));
         if let Some(path) = &arguments.node_config {
-            check_node(&mut checks, path, &client, member.as_ref(), arguments.verify_data);
+            check_node(&mut checks, path, &client, member.as_ref(), &arguments);
         }
     }
     let error_count = checks.0.iter().filter(|check| check.level == Level::Error).count();
@@ -162,7 +165,7 @@ pub async fn collect_node_statuses(client: &Client) -> Vec<(BankId, Result<NodeS
 }
 
 /// Returns the bank's current record, or that of genesis if no verified read is possible.
-async fn check_cluster(checks: &mut Checks, client: &Client) -> Option<Member> {
+async fn check_cluster(checks: &mut Checks, client: &Client, is_standby: bool) -> Option<Member> {
     let own_bank = client.get_bank();
     let read = client.with_timeout(PROBE_TIMEOUT).read_state(None, true).await.map_err(Into::into);
     let read = checks.add_step("ledger", read, |read| match &read.halt {
@@ -173,7 +176,9 @@ async fn check_cluster(checks: &mut Checks, client: &Client) -> Option<Member> {
             warn_if(read.membership.get_exclusions_left() == 0, detail)
         }
     });
-    if let Some(status) = checks.add_step("own_node", probe_node(client, own_bank).await, check_own_node) {
+    if !is_standby
+        && let Some(status) = checks.add_step("own_node", probe_node(client, own_bank).await, check_own_node)
+    {
         checks.add_check(
             "quorum",
             report_problem(status.find_quorum_problem(), status.describe_available_voters()),
@@ -309,12 +314,21 @@ fn check_client_keys(config: &ClientConfig, member: Option<&Member>) -> Result<F
     Ok((Level::Ok, "the configured keys are private and match the member record".into()))
 }
 
-fn check_node(checks: &mut Checks, path: &Path, client: &Client, member: Option<&Member>, verify_data: bool) {
-    let describe = |config: &NodeConfig| check_node_config(config, client, member);
+fn check_node(
+    checks: &mut Checks,
+    path: &Path,
+    client: &Client,
+    member: Option<&Member>,
+    arguments: &DoctorArguments,
+) {
+    // The registered addresses are those of the other site.
+    let describe =
+        |config: &NodeConfig| check_node_config(config, client, member.filter(|_| !arguments.standby));
     let Some(config) = checks.add_step("node_config", NodeConfig::read(path), describe) else { return };
-    checks.add_check("node_keys", check_node_keys(&config, member));
+    let check_keys = if arguments.standby { check_standby_keys } else { check_node_keys };
+    checks.add_check("node_keys", check_keys(&config, member));
     checks.add_check("disk", check_disk(&config.data_directory));
-    if verify_data {
+    if arguments.verify_data {
         let describe = |StoreSummary { ledger_size, log_record_count, .. }| {
             (
                 Level::Ok,
@@ -351,6 +365,30 @@ fn check_node_config(config: &NodeConfig, client: &Client, member: Option<&Membe
     Ok((Level::Ok, format!("listens on {}", listeners.map(|listener| listener.to_string()).join(", "))))
 }
 
+fn has_voting_key(keys: &NodeKeys, member: &Member) -> bool {
+    let registered_key = member.voting_key.key;
+    keys.voting_keys.iter().any(|key| key.get_public_key() == registered_key)
+        || keys.hsm_voting_keys.iter().any(|key| key.format_public_key() == hex::encode(registered_key.as_bytes()))
+}
+
+/// Two nodes with one voting key sign conflicting votes, which is proof for an exclusion.
+fn check_standby_keys(config: &NodeConfig, member: Option<&Member>) -> Result<Finding> {
+    let (keys, directory) =
+        (read_node_keys(&config.key_directory, config.bank)?, config.key_directory.display());
+    let member = member.context("no current member record is available to compare with")?;
+    ensure!(keys.voting_keys.len() + keys.hsm_voting_keys.len() > 0, "{directory} holds no voting*.key");
+    ensure!(
+        !has_voting_key(&keys, member),
+        "{directory} holds the voting key in force; a standby needs its own, or starting it gets the bank excluded"
+    );
+    ensure!(
+        keys.transport_key.get_public_key() != member.transport_key.key,
+        "{directory} holds the transport key in force; a standby needs its own"
+    );
+    keys.hsm_voting_keys.iter().try_for_each(check_hsm)?;
+    Ok((Level::Ok, "the keys are private, and none of them is in force".into()))
+}
+
 fn check_node_keys(config: &NodeConfig, member: Option<&Member>) -> Result<Finding> {
     let keys = read_node_keys(&config.key_directory, config.bank)?;
     let Some(member) = member else { return warn_if(true, NO_RECORD_DETAIL.into()) };
@@ -358,10 +396,8 @@ fn check_node_keys(config: &NodeConfig, member: Option<&Member>) -> Result<Findi
     if keys.transport_key.get_public_key() != member.transport_key.key {
         bail!("transport.key in {directory} is not the registered key {}", member.transport_key.key);
     }
-    let has_voting_key = keys.voting_keys.iter().any(|key| key.get_public_key() == member.voting_key.key);
-    let registered_key = hex::encode(member.voting_key.key.as_bytes());
     ensure!(
-        has_voting_key || keys.hsm_voting_keys.iter().any(|key| key.format_public_key() == registered_key),
+        has_voting_key(&keys, member),
         "no voting*.key in {directory} is the registered voting key"
     );
     keys.hsm_voting_keys.iter().try_for_each(check_hsm)?;

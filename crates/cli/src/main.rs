@@ -9,6 +9,7 @@ mod demo;
 mod describe;
 mod devnet;
 mod doctor;
+mod failover;
 mod failure;
 mod files;
 mod flag;
@@ -93,6 +94,9 @@ enum Command {
     /// Propose, inspect, approve and submit changes of members, keys and accounts
     #[command(subcommand)]
     Motion(motion::MotionCommand),
+    /// Move a bank's vote to a standby node with its own keys
+    #[command(subcommand)]
+    Failover(failover::FailoverCommand),
     /// Raise and list accusations at the own node
     #[command(subcommand)]
     Flag(flag::FlagCommand),
@@ -170,6 +174,7 @@ async fn run_tool(command: Command, output: &Output) -> Result<()> {
         Command::Index(arguments) => index::update_index(arguments, output).await,
         Command::Audit(arguments) => audit::run_audit(arguments, output).await,
         Command::Motion(command) => motion::run_command(command, output).await,
+        Command::Failover(command) => failover::run_command(command, output).await,
         Command::Flag(command) => flag::run_command(command, output).await,
         Command::Proof(command) => proof::run_command(command, output).await,
         Command::Recovery(command) => recovery::run_command(command, output).await,

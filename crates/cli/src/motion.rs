@@ -41,20 +41,27 @@ pub enum MotionCommand {
     Submit(SubmitArguments),
 }
 
+/// What every new motion needs beside its action.
 #[derive(Args)]
-pub struct ProposeArguments {
+pub struct MotionArguments {
     /// The genesis.json of the ledger
     #[arg(long, value_name = "FILE")]
-    genesis: PathBuf,
+    pub genesis: PathBuf,
+    /// The reason, which the ledger records
+    #[arg(long, default_value = "")]
+    pub note: String,
+    /// The days until the motion expires
+    #[arg(long, value_name = "DAYS", default_value_t = 7, value_parser = clap::value_parser!(u64).range(1..=30))]
+    pub valid_days: u64,
+}
+
+#[derive(Args)]
+pub struct ProposeArguments {
+    #[command(flatten)]
+    motion: MotionArguments,
     /// The motion file to write
     #[arg(long, value_name = "OUT")]
     output: PathBuf,
-    /// The reason, which the ledger records
-    #[arg(long, default_value = "")]
-    note: String,
-    /// The days until the motion expires
-    #[arg(long, value_name = "DAYS", default_value_t = 7, value_parser = clap::value_parser!(u64).range(1..=30))]
-    valid_days: u64,
     #[command(subcommand)]
     action: ActionArguments,
 }
@@ -119,7 +126,7 @@ pub fn build_motion(
     Ok(motion)
 }
 
-fn read_motion(path: &Path, genesis: &Genesis) -> Result<Motion> {
+pub fn read_motion(path: &Path, genesis: &Genesis) -> Result<Motion> {
     let motion: Motion = read_json(path, "motion")?;
     let expected = genesis.compute_chain_id();
     ensure!(
@@ -133,7 +140,7 @@ fn read_motion(path: &Path, genesis: &Genesis) -> Result<Motion> {
     Ok(motion)
 }
 
-fn describe_motion(genesis: &Genesis, motion: &Motion) -> String {
+pub fn describe_motion(genesis: &Genesis, motion: &Motion) -> String {
     format!(
         "motion: {}\nnote: {:?}\nexpires: {}\ndigest: {}",
         describe_action(genesis, &motion.action),
@@ -176,9 +183,10 @@ impl<'a> MotionReport<'a> {
 }
 
 fn propose_motion(arguments: ProposeArguments, output: &Output) -> Result<()> {
-    let genesis = read_genesis(&arguments.genesis)?;
+    let MotionArguments { genesis, note, valid_days } = arguments.motion;
+    let genesis = read_genesis(&genesis)?;
     let action = arguments.action.build_action(&genesis)?;
-    let motion = build_motion(&genesis, action, arguments.note, arguments.valid_days * DAY_MS)?;
+    let motion = build_motion(&genesis, action, note, valid_days * DAY_MS)?;
     create_json(&arguments.output, &motion)?;
     MotionReport::new(&motion).print(&genesis, output)
 }
@@ -196,7 +204,7 @@ fn approve_motion(arguments: &ApproveArguments, output: &Output) -> Result<()> {
 
 /// The approvals, checked against the voters in force.
 #[derive(Serialize)]
-struct Tally {
+pub struct Tally {
     quorum: usize,
     approved: Vec<BankId>,
     /// Not voters, or not signed with the bank's current governance key.
@@ -204,7 +212,7 @@ struct Tally {
 }
 
 impl Tally {
-    fn new(read: &VerifiedRead, motion: &Motion, approvals: &[Approval]) -> Self {
+    pub fn new(read: &VerifiedRead, motion: &Motion, approvals: &[Approval]) -> Self {
         let digest = motion.compute_digest();
         let mut tally =
             Self { quorum: read.membership.get_quorum(), approved: Vec::new(), ignored: Vec::new() };
@@ -219,7 +227,11 @@ impl Tally {
         tally
     }
 
-    fn describe(&self) -> String {
+    pub fn has_quorum(&self) -> bool {
+        self.approved.len() >= self.quorum
+    }
+
+    pub fn describe(&self) -> String {
         let mut text = format!("{} valid approvals, and the quorum is {}", self.approved.len(), self.quorum);
         if !self.ignored.is_empty() {
             let banks = format_banks(self.ignored.iter().copied());
@@ -291,6 +303,17 @@ async fn submit_motion(arguments: SubmitArguments, output: &Output) -> Result<()
     report_decision(&client, result, receipt_file, output).await
 }
 
+pub fn explain_unknown_result(result: Result<Receipt, ClientError>) -> Result<Receipt> {
+    match result {
+        Err(error @ ClientError::Unknown { .. }) => {
+            bail!(SubmitFailure::Unknown(format!(
+                "{error}\nSubmit the same files again: they take effect at most once."
+            )))
+        }
+        result => Ok(result?),
+    }
+}
+
 /// Reports the submission of a motion or a proof. It fails if the ledger rejected the motion.
 pub async fn report_decision(
     client: &Client,
@@ -298,14 +321,7 @@ pub async fn report_decision(
     receipt_file: Option<OutputFile>,
     output: &Output,
 ) -> Result<()> {
-    let receipt = match result {
-        Err(error @ ClientError::Unknown { .. }) => {
-            bail!(SubmitFailure::Unknown(format!(
-                "{error}\nSubmit the same files again: they take effect at most once."
-            )))
-        }
-        result => result?,
-    };
+    let receipt = explain_unknown_result(result)?;
     output.print_result(&ReceiptSummary::new(&receipt), || {
         summarize_entry(client.get_genesis(), receipt.position, &receipt.entry)
     })?;

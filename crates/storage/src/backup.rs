@@ -1,22 +1,25 @@
 //! Online backup.
 
-use std::path::Path;
+use std::{cell::Cell, fs, path::Path};
 
 use meridel_replica::StoreError;
 
 use crate::{
     StoreOptions, StoreSummary,
     error::{Error, Result},
-    file_system::Directory,
-    history::HISTORY_DIRECTORY,
+    file_system::{BLOCK_BYTES, Directory, Lock},
+    history::{HISTORY_DIRECTORY, StreamFiles, StreamKind},
     log::{GroupWriter, LogStart, Segments},
-    manifest::Manifest,
+    manifest::{Identity, Manifest},
     snapshot::Snapshot,
     table::{Run, RunBuilder, RunInfo, TABLE_DIRECTORY},
 };
 
 /// The root of a new ext4 volume holds this directory, and counts as empty.
 pub const LOST_AND_FOUND: &str = "lost+found";
+/// Their sealed segments follow from the chain's entries alone. Links differ in their signers after a
+/// repair, and each state sync starts another suffix.
+const IMMUTABLE_STREAMS: [StreamKind; 3] = [StreamKind::Entries, StreamKind::EntryOffsets, StreamKind::Tree];
 
 /// Copies the store in `directory`, whether or not a node is using it, to the missing or empty
 /// `output_directory`. `on_progress` receives the bytes done and their total.
@@ -34,16 +37,131 @@ pub fn create_backup(
     Ok(copy_store(&root, &output, options, &mut on_progress)?)
 }
 
+/// An earlier backup on the file system of the output directory.
+#[derive(Clone, Copy, Debug)]
+pub struct PreviousBackup<'a> {
+    pub directory: &'a Path,
+    /// Whether to check every page of a segment before it is reused, and not only the last.
+    pub verifies_segments: bool,
+}
+
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct BackupSummary {
+    #[serde(flatten)]
+    pub store: StoreSummary,
+    /// The size of the files that are hard links into the previous backup.
+    pub reused_byte_count: u64,
+}
+
+/// Like [`create_backup`], but files that `previous` already holds become hard links. Both
+/// backups are complete, and either can be deleted.
+pub fn create_incremental_backup(
+    directory: &Path,
+    output_directory: &Path,
+    previous: Option<PreviousBackup>,
+    options: &StoreOptions,
+    mut on_progress: impl FnMut(u64, u64),
+) -> Result<BackupSummary, StoreError> {
+    let (root, output) = (Directory::from_os_path(directory)?, Directory::from_os_path(output_directory)?);
+    Ok(copy_changes(&root, &output, previous, options, &mut on_progress)?)
+}
+
+/// The files of a previous backup that the new one can share.
+struct Base {
+    snapshot: Snapshot,
+    directory: Directory,
+    verifies_segments: bool,
+    reused_byte_count: Cell<u64>,
+    _lock: Lock,
+}
+
+impl Base {
+    fn open(previous: PreviousBackup, root: &Directory, identity: &Identity) -> Result<Self> {
+        let directory = Directory::from_os_path(previous.directory)?;
+        let snapshot = Snapshot::take(&directory, &StoreOptions::default())?;
+        let (path, found) = (directory.path.display(), snapshot.manifest.identity);
+        // A link into a node's own files would be no copy of them.
+        let is_source = fs::canonicalize(&directory.path).ok() == fs::canonicalize(&root.path).ok();
+        if is_source || !snapshot.manifest.has_lost_data {
+            return Err(Error::Failed(format!("{path} is a node's data directory, expected a backup")));
+        }
+        if found != *identity {
+            return Err(Error::Failed(format!(
+                "{path} is a backup of {} on chain {}, expected {} on chain {}",
+                found.bank, found.chain_id, identity.bank, identity.chain_id
+            )));
+        }
+        let (_lock, verifies_segments) = (directory.lock()?, previous.verifies_segments);
+        Ok(Self { snapshot, directory, verifies_segments, reused_byte_count: Cell::new(0), _lock })
+    }
+
+    /// Returns whether this backup holds `segment` of `files`, which has `page_count` pages in all.
+    fn has_segment(&self, files: &StreamFiles, segment: u64, page_count: u64) -> bool {
+        let own_files = &self.snapshot.history.get_streams()[files.kind as usize].files;
+        let own_page_count = self.snapshot.manifest.history.streams[files.kind as usize].page_count;
+        let end = (segment + 1) * files.segment_pages;
+        let read_last_page =
+            |files: &StreamFiles| files.read_pages(&files.open_segment(segment, end)?, end - 1..end);
+        IMMUTABLE_STREAMS.contains(&files.kind)
+            && end <= page_count.min(own_page_count)
+            && matches!((read_last_page(files), read_last_page(own_files)), (Ok(new), Ok(old)) if new == old)
+            && (!self.verifies_segments || own_files.scan_segment(segment, end, |_, _| Ok(())).is_ok())
+    }
+
+    /// Compares the records, because a restored or crashed store can give an id to another run.
+    fn find_equal_run(&self, run: &Run) -> Option<RunInfo> {
+        let get_shape = |run: &Run| (run.info.id, run.info.kind, run.info.record_count);
+        let own_run = self.snapshot.runs.iter().flatten().find(|own| get_shape(own) == get_shape(run))?;
+        own_run.scan_fingerprints(|_| ()).ok()?;
+        let mut own_chunks = own_run.split_buckets().map(|buckets| own_run.read_records(buckets));
+        let mut own_records = Vec::new();
+        for buckets in run.split_buckets() {
+            let records = run.read_records(buckets).ok()?;
+            while own_records.len() < records.len() {
+                own_records.extend(own_chunks.next()?.ok()?);
+            }
+            own_records.starts_with(&records).then_some(())?;
+            own_records.drain(..records.len());
+        }
+        // Only empty buckets are left, and their descriptors must be intact too.
+        own_chunks.all(|records| records.is_ok()).then_some(own_run.info)
+    }
+
+    fn link_file(&self, subdirectory: &str, name: &str, output: &Directory, byte_count: u64) -> Result<()> {
+        let path = self.directory.path.join(subdirectory).join(name);
+        fs::hard_link(&path, output.path.join(name)).map_err(|error| {
+            let path = path.display();
+            Error::Failed(format!(
+                "cannot link {path}: {error}; both backups must be on one file system with hard links"
+            ))
+        })?;
+        self.reused_byte_count.update(|count| count + byte_count);
+        Ok(())
+    }
+}
+
 pub fn copy_store(
     root: &Directory,
     output: &Directory,
     options: &StoreOptions,
     on_progress: &mut dyn FnMut(u64, u64),
 ) -> Result<StoreSummary> {
+    Ok(copy_changes(root, output, None, options, on_progress)?.store)
+}
+
+pub fn copy_changes(
+    root: &Directory,
+    output: &Directory,
+    previous: Option<PreviousBackup>,
+    options: &StoreOptions,
+    on_progress: &mut dyn FnMut(u64, u64),
+) -> Result<BackupSummary> {
     let snapshot = Snapshot::take(root, options)?;
     if let Some(damage) = &snapshot.log.damage {
         return Err(Error::Failed(format!("cannot back up {}: {damage}", root.path.display())));
     }
+    let base =
+        previous.map(|previous| Base::open(previous, root, &snapshot.manifest.identity)).transpose()?;
     output.create()?;
     let _lock = output.lock()?;
     if output.list()?.iter().any(|name| name != LOST_AND_FOUND) {
@@ -55,12 +173,24 @@ pub fn copy_store(
         copied_bytes = summary.byte_count.min(copied_bytes + byte_count);
         on_progress(copied_bytes, summary.byte_count);
     };
-    copy_history(&snapshot, &output.join(HISTORY_DIRECTORY), &mut add_progress)?;
+    copy_history(&snapshot, base.as_ref(), &output.join(HISTORY_DIRECTORY), &mut add_progress)?;
     let table_directory = output.join(TABLE_DIRECTORY);
     table_directory.create()?;
     let mut table = snapshot.manifest.table.clone();
     for (run, info) in snapshot.runs.iter().zip(table.iter_mut().flat_map(|table| &mut table.runs)) {
-        *info = copy_run(run.as_ref().map_err(Error::clone)?, &table_directory)?.info;
+        let run = run.as_ref().map_err(Error::clone)?;
+        *info = match base.as_ref().and_then(|base| Some((base, base.find_equal_run(run)?))) {
+            Some((base, info)) => {
+                base.link_file(
+                    TABLE_DIRECTORY,
+                    &info.format_name(),
+                    &table_directory,
+                    info.get_file_length(),
+                )?;
+                info
+            }
+            None => copy_run(run, &table_directory)?.info,
+        };
         add_progress(info.get_file_length());
     }
     table_directory.sync()?;
@@ -68,15 +198,30 @@ pub fn copy_store(
     // The manifest comes last, so an interrupted backup holds no store.
     Manifest { has_lost_data: true, log_start, table, ..snapshot.manifest }.write(output)?;
     add_progress(summary.byte_count);
-    Ok(summary)
+    Ok(BackupSummary {
+        store: summary,
+        reused_byte_count: base.map_or(0, |base| base.reused_byte_count.get()),
+    })
 }
 
-fn copy_history(snapshot: &Snapshot, output: &Directory, add_progress: &mut impl FnMut(u64)) -> Result<()> {
+fn copy_history(
+    snapshot: &Snapshot,
+    base: Option<&Base>,
+    output: &Directory,
+    add_progress: &mut impl FnMut(u64),
+) -> Result<()> {
     output.create()?;
     for (stream, state) in snapshot.history.get_streams().iter().zip(&snapshot.manifest.history.streams) {
         let files = &stream.files;
         for segment in 0..state.page_count.div_ceil(files.segment_pages) {
-            output.replace_file(&files.format_name(segment), |copy| {
+            let name = files.format_name(segment);
+            if let Some(base) = base.filter(|base| base.has_segment(files, segment, state.page_count)) {
+                let byte_count = files.segment_pages * BLOCK_BYTES as u64;
+                base.link_file(HISTORY_DIRECTORY, &name, output, byte_count)?;
+                add_progress(byte_count);
+                continue;
+            }
+            output.replace_file(&name, |copy| {
                 files.scan_segment(segment, state.page_count, |offset, pages| {
                     add_progress(pages.len() as u64);
                     copy.write_through(offset, pages)
@@ -84,7 +229,7 @@ fn copy_history(snapshot: &Snapshot, output: &Directory, add_progress: &mut impl
             })?;
         }
     }
-    Ok(())
+    output.sync()
 }
 
 fn copy_run(run: &Run, output: &Directory) -> Result<Run> {

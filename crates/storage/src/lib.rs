@@ -22,7 +22,7 @@ mod table;
 mod upgrade;
 mod verify;
 
-pub use backup::{LOST_AND_FOUND, create_backup};
+pub use backup::{BackupSummary, LOST_AND_FOUND, PreviousBackup, create_backup, create_incremental_backup};
 pub use clone::clone_store;
 pub use options::StoreOptions;
 pub use snapshot::StoreSummary;

@@ -2,6 +2,7 @@
 
 mod bank_settings;
 mod ceremony;
+mod failover;
 mod fixtures;
 mod governance;
 mod harness;

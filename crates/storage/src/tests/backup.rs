@@ -1,9 +1,15 @@
 //! Backups, restored after a power loss.
 
-use std::path::Path;
+use std::{fs, path::Path};
 
 use super::harness::{Harness, ROOT, Step::*, draw_steps};
-use crate::{backup::copy_store, error::Result, file_system::FileSystem};
+use crate::{
+    BackupSummary, PreviousBackup, StoreOptions,
+    backup::{copy_changes, copy_store},
+    error::Result,
+    file_system::{Directory, FileSystem},
+    verify_store,
+};
 
 fn create_backup(harness: &Harness) -> Result<u64> {
     let (root, output) = (harness.disk.get_directory(ROOT), harness.disk.get_directory("/backup"));
@@ -45,4 +51,103 @@ fn a_backup_of_damaged_data_fails_and_leaves_no_store() {
         assert!(create_backup(&harness).unwrap_err().to_string().contains("wrong checksum"), "{path}");
         assert!(harness.disk.list_files("/backup").iter().all(|file| file.0 != "/backup/manifest"));
     }
+}
+
+/// Hard links need a real file system, so only the source is simulated.
+fn write_backup(harness: &Harness, output: &Path, previous: Option<(&Path, bool)>) -> Result<BackupSummary> {
+    let previous =
+        previous.map(|(directory, verifies_segments)| PreviousBackup { directory, verifies_segments });
+    let (root, output) = (harness.disk.get_directory(ROOT), Directory::from_os_path(output)?);
+    copy_changes(&root, &output, previous, &harness.options, &mut |_, _| ())
+}
+
+fn list_problems(backup: &Path) -> Vec<String> {
+    verify_store(backup, &StoreOptions::default(), |_, _| ()).unwrap().problems
+}
+
+/// Replaces the harness's store with `backup`, and compares every read with the reference.
+fn check_restore(harness: &mut Harness, backup: &Path) {
+    let (source, output) =
+        (Directory::from_os_path(backup).unwrap(), harness.disk.get_directory("/restored"));
+    let summary = copy_store(&source, &output, &StoreOptions::default(), &mut |_, _| ()).unwrap();
+    harness.lose_power();
+    harness.disk.rename(Path::new("/restored"), Path::new(ROOT)).unwrap();
+    harness.options.archive_directory = None;
+    let record_count = harness.reference.records.len();
+    assert!(harness.restart().unwrap());
+    assert_eq!(
+        (harness.reference.records.len(), harness.reference.entries.len() as u64),
+        (record_count, summary.ledger_size)
+    );
+    harness.compare_reads().unwrap();
+}
+
+fn append_entries(harness: &mut Harness, count: usize) {
+    harness.run(&[AppendEntries { count }, Checkpoint, WaitForCheckpoint, WaitForSync]).unwrap();
+}
+
+#[test]
+fn the_last_of_several_incremental_backups_restores_after_the_others_are_deleted() {
+    for seed in 0..6 {
+        let (mut harness, directory) = (Harness::start(seed), tempfile::tempdir().unwrap());
+        let get_path = |generation: u64| directory.path().join(generation.to_string());
+        append_entries(&mut harness, 200);
+        assert_eq!(write_backup(&harness, &get_path(0), None).unwrap().reused_byte_count, 0);
+        for generation in 1..4 {
+            harness.run(&draw_steps(4 * seed + generation, 20)).unwrap();
+            harness.run(&[WaitForCheckpoint, WaitForSync]).unwrap();
+            let previous = get_path(generation - 1);
+            let summary = write_backup(&harness, &get_path(generation), Some((&previous, false))).unwrap();
+            assert!(summary.reused_byte_count > 0);
+            assert_eq!(list_problems(&previous), Vec::<String>::new());
+            fs::remove_dir_all(previous).unwrap();
+        }
+        assert_eq!(list_problems(&get_path(3)), Vec::<String>::new());
+        check_restore(&mut harness, &get_path(3));
+    }
+}
+
+#[test]
+fn an_incremental_backup_replaces_damaged_files_of_the_previous_one() {
+    let (mut harness, directory) = (Harness::start(2), tempfile::tempdir().unwrap());
+    append_entries(&mut harness, 200);
+    let flip_bit: fn(&Path) = |path| {
+        let mut content = fs::read(path).unwrap();
+        content[100] ^= 1;
+        fs::write(path, content).unwrap();
+    };
+    let cases = [
+        ("history/entries-000000000000", flip_bit, true),
+        ("history/entries-000000000000", |path| fs::write(path, "short").unwrap(), false),
+        ("history/entries-000000000000", |path| fs::remove_file(path).unwrap(), false),
+        ("duplicates/run-000000000000", flip_bit, false),
+    ];
+    for (index, (name, damage_file, verifies_segments)) in cases.into_iter().enumerate() {
+        let [full, intact, repaired] =
+            ["full", "intact", "repaired"].map(|name| directory.path().join(format!("{name}-{index}")));
+        write_backup(&harness, &full, None).unwrap();
+        let intact_bytes =
+            write_backup(&harness, &intact, Some((&full, verifies_segments))).unwrap().reused_byte_count;
+        damage_file(&full.join(name));
+        let reused_bytes =
+            write_backup(&harness, &repaired, Some((&full, verifies_segments))).unwrap().reused_byte_count;
+        assert!((1..intact_bytes).contains(&reused_bytes), "{name}");
+        assert_eq!(list_problems(&repaired), Vec::<String>::new());
+    }
+}
+
+/// Two test clusters can share a genesis, and thus the names and sizes of their files.
+#[test]
+fn an_incremental_backup_reuses_nothing_of_another_history() {
+    let (mut original, directory) = (Harness::start(2), tempfile::tempdir().unwrap());
+    original.close();
+    let mut forks = [1, 2].map(|seed| original.fork(seed));
+    for fork in &mut forks {
+        fork.restart().unwrap();
+        append_entries(fork, 200);
+    }
+    let [first, second] = ["first", "second"].map(|name| directory.path().join(name));
+    write_backup(&forks[0], &first, None).unwrap();
+    assert_eq!(write_backup(&forks[1], &second, Some((&first, false))).unwrap().reused_byte_count, 0);
+    check_restore(&mut forks[1], &second);
 }

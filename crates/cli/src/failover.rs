@@ -1,0 +1,241 @@
+//! `meridel failover`: moves a bank's vote to a standby that has its own voting and transport keys.
+//!
+//! No key is ever at both sites, so the old node cannot sign a conflicting statement, even if it keeps running.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, Subcommand};
+use meridel_client::{Client, VerifiedRead, get_unix_ms};
+use meridel_keystore::read_genesis;
+use meridel_types::{
+    BankId, DAY_MS, Decision, EntryBody, Genesis, Hash, KeyRole, Member, MemberStatus, Motion, MotionAction,
+    SignedMotion, api::MemberState,
+};
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::{
+    approval::read_approvals,
+    connect::{ClientArguments, refresh_members},
+    describe::{format_name, format_time, summarize_entry},
+    doctor::collect_node_statuses,
+    files::{create_json, read_json},
+    keys::AddressArguments,
+    motion::{MotionArguments, Tally, build_motion, describe_motion, explain_unknown_result, read_motion},
+    motion_action::ActionArguments,
+    output::Output,
+};
+
+/// In the order of submission. The ledger is most likely to reject the first, which then changes nothing.
+const MOTION_FILE_NAMES: [&str; 3] = ["voting.json", "transport.json", "addresses.json"];
+
+#[derive(Subcommand)]
+pub enum FailoverCommand {
+    /// Write the three motions that replace a bank's voting key, transport key and addresses (offline)
+    Propose(ProposeArguments),
+    /// Check that all three motions can pass, and submit them in order. It can be repeated
+    Submit(SubmitArguments),
+}
+
+#[derive(Args)]
+pub struct ProposeArguments {
+    #[command(flatten)]
+    motion: MotionArguments,
+    /// The directory to create for the motion files
+    #[arg(long, value_name = "DIRECTORY")]
+    output_directory: PathBuf,
+    /// The standby's public voting key, from `meridel keys rotate`
+    #[arg(long, value_name = "FILE")]
+    voting_key: PathBuf,
+    /// The standby's public transport key, from `meridel keys rotate`
+    #[arg(long, value_name = "FILE")]
+    transport_key: PathBuf,
+    #[command(flatten)]
+    addresses: AddressArguments,
+}
+
+#[derive(Args)]
+pub struct SubmitArguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    /// The output directory of `meridel failover propose`
+    directory: PathBuf,
+    /// The approval files of all three motions, in any order
+    #[arg(required = true)]
+    approvals: Vec<PathBuf>,
+    /// Run the checks, and submit nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Go on although fewer than a quorum of the other voters report that they can vote
+    #[arg(long)]
+    force: bool,
+}
+
+pub async fn run_command(command: FailoverCommand, output: &Output) -> Result<()> {
+    match command {
+        FailoverCommand::Propose(arguments) => propose_failover(arguments, output),
+        FailoverCommand::Submit(arguments) => submit_failover(arguments, output).await,
+    }
+}
+
+/// Returns the bank, if `actions` are the steps of one bank's failover.
+fn find_bank(actions: &[&MotionAction]) -> Result<BankId> {
+    match actions {
+        [
+            MotionAction::ReplaceVotingKey { bank, .. },
+            MotionAction::ReplaceKey { bank: transport_bank, role: KeyRole::Transport, .. },
+            MotionAction::ChangeAddresses { bank: address_bank, .. },
+        ] if bank == transport_bank && bank == address_bank => Ok(*bank),
+        _ => bail!("a failover needs a voting key, a transport key and addresses, all of one bank"),
+    }
+}
+
+fn propose_failover(arguments: ProposeArguments, output: &Output) -> Result<()> {
+    let MotionArguments { genesis, note, valid_days } = arguments.motion;
+    let (genesis, directory) = (read_genesis(&genesis)?, arguments.output_directory);
+    let read_key = |public_key_file| ActionArguments::ReplaceKey { public_key_file }.build_action(&genesis);
+    let (voting, transport) = (read_key(arguments.voting_key)?, read_key(arguments.transport_key)?);
+    let MotionAction::ReplaceVotingKey { bank, .. } = voting else {
+        bail!("--voting-key holds no voting key")
+    };
+    let actions = [
+        voting,
+        transport,
+        MotionAction::ChangeAddresses { bank, addresses: arguments.addresses.build_addresses()? },
+    ];
+    find_bank(&actions.each_ref())?;
+    let motions = actions.map(|action| build_motion(&genesis, action, note.clone(), valid_days * DAY_MS));
+    let motions = motions.into_iter().collect::<Result<Vec<_>>>()?;
+    fs::create_dir(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    let mut descriptions = Vec::new();
+    for (name, motion) in MOTION_FILE_NAMES.iter().zip(&motions) {
+        create_json(&directory.join(name), motion)?;
+        descriptions.push(format!(
+            "{}\n{}",
+            directory.join(name).display(),
+            describe_motion(&genesis, motion)
+        ));
+    }
+    let digests: Vec<_> = motions.iter().map(Motion::compute_digest).collect();
+    output.print_result(&json!({ "bank": bank, "digests": digests }), || descriptions.join("\n\n"))
+}
+
+/// Reads the motions, and gives each approval to the one that it names.
+fn read_signed_motions(
+    directory: &Path,
+    approval_paths: &[PathBuf],
+    genesis: &Genesis,
+) -> Result<Vec<SignedMotion>> {
+    #[derive(Deserialize)]
+    struct ApprovalHeader {
+        digest: Hash,
+    }
+
+    let motions = MOTION_FILE_NAMES.map(|name| read_motion(&directory.join(name), genesis));
+    let mut steps =
+        motions.into_iter().map(|motion| Ok((motion?, Vec::new()))).collect::<Result<Vec<_>>>()?;
+    for path in approval_paths {
+        let ApprovalHeader { digest } = read_json(path, "approval")?;
+        let (_, paths) = (steps.iter_mut().find(|(motion, _)| motion.compute_digest() == digest))
+            .with_context(|| format!("{} approves no motion in {}", path.display(), directory.display()))?;
+        paths.push(path.clone());
+    }
+    let sign_motion = |(motion, paths): (Motion, Vec<_>)| {
+        Ok(SignedMotion { approvals: read_approvals(&paths, motion.compute_digest())?, motion })
+    };
+    steps.into_iter().map(sign_motion).collect()
+}
+
+fn is_in_force(action: &MotionAction, member: &Member) -> bool {
+    match action {
+        MotionAction::ReplaceVotingKey { voting_key, .. } => *voting_key == member.voting_key,
+        MotionAction::ReplaceKey { key, .. } => *key == member.transport_key,
+        MotionAction::ChangeAddresses { addresses, .. } => *addresses == member.addresses,
+        _ => false,
+    }
+}
+
+/// Returns the motions that are not in force yet, if each of them can pass. A failover that stops
+/// after its first motion would leave the bank without a vote at either site.
+fn list_pending_motions<'a>(
+    read: &VerifiedRead,
+    bank: BankId,
+    motions: &'a [SignedMotion],
+) -> Result<Vec<&'a SignedMotion>> {
+    let record = read.members.iter().find(|record| record.member.bank == bank);
+    let record = record.with_context(|| format!("{bank} is no member"))?;
+    let is_pending = |signed: &SignedMotion| !is_in_force(&signed.motion.action, &record.member);
+    ensure!(
+        record.status == MemberStatus::Voter || !is_pending(&motions[0]),
+        "{bank} is no voter; pass transport.json and addresses.json with `meridel motion submit`, and \
+         then `readmit` with the standby's voting key"
+    );
+    for (name, signed) in MOTION_FILE_NAMES.iter().zip(motions).filter(|(_, signed)| is_pending(signed)) {
+        let (tally, expiry_ms) =
+            (Tally::new(read, &signed.motion, &signed.approvals), signed.motion.expires_at_ms);
+        ensure!(tally.has_quorum(), "{name} has {}", tally.describe());
+        ensure!(
+            expiry_ms > get_unix_ms().max(read.ledger.time_ms),
+            "{name} expired at {}",
+            format_time(expiry_ms)
+        );
+    }
+    Ok(motions.iter().filter(|signed| is_pending(signed)).collect())
+}
+
+/// From the first motion until the standby has caught up, the ledger must commit without `bank`.
+async fn check_other_voters(client: &Client, read: &VerifiedRead, bank: BankId) -> Result<()> {
+    let statuses = collect_node_statuses(client).await;
+    let other_voters =
+        statuses.iter().filter(|(other, _)| *other != bank && read.membership.find_index(*other).is_some());
+    let voting_count = other_voters
+        .filter(|(_, status)| status.as_ref().is_ok_and(|status| status.state == MemberState::Voting))
+        .count();
+    let quorum = read.membership.get_quorum();
+    ensure!(
+        voting_count >= quorum,
+        "{voting_count} other voters report that they can vote, and the quorum is {quorum}; without {bank}, the \
+         ledger would stop after the first motion. Restore them, or pass --force if their reports are wrong"
+    );
+    Ok(())
+}
+
+async fn submit_failover(arguments: SubmitArguments, output: &Output) -> Result<()> {
+    let client = arguments.client.open_client()?;
+    let motions = read_signed_motions(&arguments.directory, &arguments.approvals, client.get_genesis())?;
+    let bank = find_bank(&motions.iter().map(|signed| &signed.motion.action).collect::<Vec<_>>())?;
+    let read = client.read_state(None, true).await?;
+    let pending = list_pending_motions(&read, bank, &motions)?;
+    if !pending.is_empty() && !arguments.force {
+        check_other_voters(&client, &read, bank).await?;
+    }
+    if arguments.dry_run {
+        let report = json!({ "bank": bank, "pending_count": pending.len() });
+        return output
+            .print_result(&report, || format!("{} motions are pending, and can pass", pending.len()));
+    }
+    let mut positions = Vec::new();
+    for signed in pending {
+        let receipt = explain_unknown_result(client.submit_motion(signed).await)?;
+        output.print_progress(&summarize_entry(client.get_genesis(), receipt.position, &receipt.entry))?;
+        if let EntryBody::Motion { decision: Decision::Rejected(rejection), .. } = &receipt.entry.body {
+            bail!("the failover stopped, because a motion had no effect: {}", format_name(rejection));
+        }
+        positions.push(receipt.position);
+    }
+    // The motions of an earlier failover return their old receipts, and change nothing.
+    let members = client.read_state(None, true).await?.members;
+    let is_current = |member| motions.iter().all(|signed| is_in_force(&signed.motion.action, member));
+    ensure!(
+        members.iter().any(|record| record.member.bank == bank && is_current(&record.member)),
+        "these motions executed earlier, and later ones have replaced them; propose a failover with new keys"
+    );
+    refresh_members(&client).await;
+    output.print_result(&json!({ "bank": bank, "positions": positions }), || {
+        format!("the standby's keys and addresses are in force for {bank}; check its node with `meridel node-status --wait`")
+    })
+}

@@ -1,0 +1,193 @@
+//! The runbook for a second site, with the old node running throughout.
+
+use std::{
+    fs,
+    process::Stdio,
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+};
+
+use meridel_devnet::Devnet;
+use meridel_keystore::generate_token;
+use serde_json::json;
+
+use crate::{
+    harness::{OPENING_BALANCE, Workspace, get_config, wait_until},
+    lifecycle::ChildGuard,
+};
+
+const PRIMARY: &str = "banks/B001ZZT0";
+const STANDBY: &str = "banks/standby";
+const STANDBY_DOCTOR: &str =
+    "doctor --config banks/standby/client.toml --node-config banks/standby/node.toml";
+
+/// Fills `site` with new node keys and a configuration for the ports of `port_owner`'s node `index`, and
+/// writes its motions to `site`/motions.
+fn prepare_site(workspace: &Workspace, devnet: &Devnet, site: &str, port_owner: &Devnet, index: usize) {
+    fs::create_dir_all(workspace.get_path(&format!("{site}/keys"))).unwrap();
+    for name in ["client.toml", "keys/payment.key", "keys/access.key"] {
+        let [source, copy] =
+            [PRIMARY, site].map(|directory| workspace.get_path(&format!("{directory}/{name}")));
+        fs::copy(source, copy).unwrap();
+    }
+    generate_token(&workspace.get_path(&format!("{site}/keys/operator.token"))).unwrap();
+    let mut config = devnet.get_node(0).read_config().unwrap();
+    let ports = port_owner.get_node(index).read_config().unwrap();
+    (config.network.listen, config.api) = (ports.network.listen, ports.api);
+    config.api.operator_token = Some("keys/operator.token".into());
+    (config.key_directory, config.data_directory) = ("keys".into(), "data".into());
+    config.write(&workspace.get_path(&format!("{site}/node.toml"))).unwrap();
+    for role in ["voting", "transport"] {
+        workspace.run_text(&format!(
+            "keys rotate --bank B001ZZT0 --role {role} --genesis genesis.json \
+             --key-output {site}/keys/{role}.key --public-output {site}/{role}.json"
+        ));
+    }
+    workspace.run_json(&format!(
+        "failover propose --genesis genesis.json --output-directory {site}/motions --voting-key {site}/voting.json \
+         --transport-key {site}/transport.json --host 127.0.0.1 --base-port {}",
+        config.network.listen.port()
+    ));
+}
+
+/// Returns the command that submits the failover to `site`, with the approvals of banks 1 to 3.
+fn approve_failover(workspace: &Workspace, site: &str) -> String {
+    let approvals = ["voting", "transport", "addresses"].map(|name| {
+        let files = workspace.approve_file("motion", &format!("{site}/motions/{name}.json"), 1..4);
+        files.split_once(' ').unwrap().1.to_owned()
+    });
+    format!("failover submit --config {site}/client.toml {site}/motions {}", approvals.join(" "))
+}
+
+fn start_node(workspace: &Workspace, site: &str) -> ChildGuard {
+    let mut command = workspace.build_command(&format!("node --config {site}/node.toml"));
+    ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
+}
+
+/// Ends the payments of another thread, also when the test panics.
+struct StopGuard<'a>(&'a AtomicBool);
+
+impl Drop for StopGuard<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+#[test]
+fn standby_takes_the_vote_under_payments_while_the_old_node_runs() {
+    let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
+    let (devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
+    prepare_site(&workspace, &devnet, STANDBY, &port_owner, 0);
+    let backup = format!("backup --node-config {PRIMARY}/node.toml --output-directory");
+    workspace.run_json(&format!("{backup} monday"));
+    workspace.settle_payment(0, "before");
+    workspace.run_json(&format!("{backup} tuesday --previous-directory monday"));
+    fs::remove_dir_all(workspace.get_path("monday")).unwrap();
+    workspace.run_json(&format!("restore --node-config {STANDBY}/node.toml --backup-directory tuesday"));
+    workspace.run_json(&format!("{STANDBY_DOCTOR} --standby --verify-data"));
+    let submit = approve_failover(&workspace, STANDBY);
+
+    let is_stopped = AtomicBool::new(false);
+    let (_standby, payment_count) = thread::scope(|scope| {
+        let stop_guard = StopGuard(&is_stopped);
+        // This client knows only the old node at first.
+        let payments = scope.spawn(|| {
+            let numbers = (0..).take_while(|number| *number == 0 || !is_stopped.load(Ordering::Relaxed));
+            numbers.inspect(|number| _ = workspace.settle_payment(0, &format!("during-{number}"))).count()
+        });
+        let standby = start_node(&workspace, STANDBY);
+        assert_eq!(workspace.run_json(&submit)["positions"].as_array().unwrap().len(), 3);
+        let status =
+            workspace.run_json(&format!("node-status --config {STANDBY}/client.toml --wait --timeout-s 120"));
+        assert_eq!((&status["phase"], &status["epoch"]), (&json!("voting"), &json!(3)));
+        drop(stop_guard);
+        (standby, payments.join().unwrap())
+    });
+    assert_eq!(workspace.run_json(&submit)["positions"], json!([]));
+    workspace.run_json(STANDBY_DOCTOR);
+
+    // Each commit now needs the standby's vote, and a restart gives the old node no way back in.
+    devnet.get_node(3).stop().unwrap();
+    devnet.get_node(0).check_process().unwrap();
+    workspace.settle_payment(0, "beside-the-old-node");
+    devnet.get_node(0).stop().unwrap();
+    devnet.get_node(0).start().unwrap();
+    wait_until(|| devnet.get_node(0).fetch_status().is_ok());
+    workspace.settle_payment(0, "beside-the-restarted-node");
+    assert!(devnet.get_node(0).fetch_status().unwrap().peers.iter().all(|peer| !peer.is_connected));
+    assert_eq!(workspace.get_balance(0), OPENING_BALANCE - 1000 * (payment_count as i64 + 3));
+    let status = workspace.get_status();
+    assert_eq!((&status["voter_count"], &status["halted"]), (&json!(4), &json!(false)));
+    for index in [1, 2] {
+        assert_eq!(workspace.run_json(&format!("flag list {}", get_config(index)))["proven_count"], 0);
+    }
+
+    // The way back is another failover, here with an empty disk. The spent motions cannot undo it.
+    devnet.get_node(3).start().unwrap();
+    workspace.run_json(&format!("node-status {} --wait --timeout-s 120", get_config(3)));
+    prepare_site(&workspace, &devnet, "banks/return", &port_owner, 1);
+    let submit_return = approve_failover(&workspace, "banks/return");
+    workspace.run_json(&submit_return);
+    let _returned = start_node(&workspace, "banks/return");
+    workspace.run_json("node-status --config banks/return/client.toml --wait --timeout-s 120");
+    workspace.run_failing(&submit, "executed earlier");
+    workspace.run_json("audit --config banks/return/client.toml");
+}
+
+#[test]
+fn failover_that_could_not_finish_changes_nothing() {
+    let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
+    let (devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
+    prepare_site(&workspace, &devnet, STANDBY, &port_owner, 0);
+    let submit = approve_failover(&workspace, STANDBY);
+    assert_eq!(workspace.run_json(&format!("{submit} --dry-run"))["pending_count"], 3);
+    workspace.run_failing(submit.rsplit_once(' ').unwrap().0, "addresses.json has 2 valid approvals");
+    let other_files = workspace.prepare_motion("exclude B002ZZT0", 1);
+    workspace
+        .run_failing(&format!("{submit} {}", other_files.split_once(' ').unwrap().1), "approves no motion");
+    let propose = "failover propose --genesis genesis.json --output-directory unused --host standby.example";
+    for (voting, transport, cause) in
+        [("voting", "voting", "a transport key"), ("transport", "transport", "no voting key")]
+    {
+        let keys = format!("--voting-key {STANDBY}/{voting}.json --transport-key {STANDBY}/{transport}.json");
+        workspace.run_failing(&format!("{propose} {keys}"), cause);
+    }
+    devnet.get_node(3).stop().unwrap();
+    workspace.run_failing(&submit, "2 other voters report that they can vote, and the quorum is 3");
+    assert_eq!(workspace.get_status()["epoch"], 0);
+}
+
+#[test]
+fn doctor_refuses_a_standby_with_a_key_of_the_running_node() {
+    let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
+    let (devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
+    prepare_site(&workspace, &devnet, STANDBY, &port_owner, 0);
+    fs::create_dir(workspace.get_path(&format!("{STANDBY}/data"))).unwrap();
+    let doctor = format!("{STANDBY_DOCTOR} --standby");
+    for (name, copy_name) in [("voting.key", "voting-2.key"), ("transport.key", "transport.key")] {
+        workspace.run_json(&doctor);
+        let copy = workspace.get_path(&format!("{STANDBY}/keys/{copy_name}"));
+        fs::copy(workspace.get_path(&format!("{PRIMARY}/keys/{name}")), &copy).unwrap();
+        assert!(workspace.run_failing(&doctor, "1 of ").json.to_string().contains("a standby needs its own"));
+        fs::remove_file(copy).unwrap();
+        // The check must also pass while the first site is down.
+        devnet.get_node(0).stop().unwrap();
+    }
+}
+
+#[test]
+fn incremental_backup_accepts_only_a_backup_of_the_same_node() {
+    let workspace = Workspace::new();
+    workspace.create_cluster(4);
+    workspace.run_json("backup --node-config banks/B002ZZT0/node.toml --output-directory other");
+    fs::create_dir(workspace.get_path("interrupted")).unwrap();
+    for (previous, cause) in [
+        ("other", "is a backup of B002ZZT0"),
+        ("banks/B001ZZT0/data", "expected a backup"),
+        ("interrupted", "holds no store"),
+    ] {
+        let backup = format!("backup --node-config {PRIMARY}/node.toml --output-directory new");
+        workspace.run_failing(&format!("{backup} --previous-directory {previous}"), cause);
+        assert!(!workspace.get_path("new").exists());
+    }
+}
