@@ -26,3 +26,5 @@ The cost is that a file of the wrong mode locks its client out until the next re
 
 Only the leaf's dates are checked, since a served chain may hold an expired cross-signed issuer that clients do not need. A start only warns: refusing
 it would cost the ledger a voter for the sake of its console.
+
+`meridel reload` took 7 ms with one token and 16 ms with 1,000, in one run each on a busy machine. The files are read on the voting thread.

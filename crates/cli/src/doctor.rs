@@ -12,7 +12,8 @@ use futures_util::{StreamExt, stream};
 use meridel_api::{DiskSpace, web::load_certificate};
 use meridel_client::{Client, ClientConfig, get_unix_ms};
 use meridel_keystore::{
-    CLIENT_HSM_TIMEOUT, NodeKeys, StoredKey, get_key_path, get_role_name, read_genesis, read_node_keys, read_token,
+    CLIENT_HSM_TIMEOUT, NodeKeys, StoredKey, get_key_path, get_role_name, read_genesis, read_node_keys,
+    read_token,
 };
 use meridel_node::NodeConfig;
 use meridel_storage::StoreSummary;
@@ -368,7 +369,10 @@ fn check_node_config(config: &NodeConfig, client: &Client, member: Option<&Membe
 fn has_voting_key(keys: &NodeKeys, member: &Member) -> bool {
     let registered_key = member.voting_key.key;
     keys.voting_keys.iter().any(|key| key.get_public_key() == registered_key)
-        || keys.hsm_voting_keys.iter().any(|key| key.format_public_key() == hex::encode(registered_key.as_bytes()))
+        || keys
+            .hsm_voting_keys
+            .iter()
+            .any(|key| key.format_public_key() == hex::encode(registered_key.as_bytes()))
 }
 
 /// Two nodes with one voting key sign conflicting votes, which is proof for an exclusion.
@@ -396,10 +400,7 @@ fn check_node_keys(config: &NodeConfig, member: Option<&Member>) -> Result<Findi
     if keys.transport_key.get_public_key() != member.transport_key.key {
         bail!("transport.key in {directory} is not the registered key {}", member.transport_key.key);
     }
-    ensure!(
-        has_voting_key(&keys, member),
-        "no voting*.key in {directory} is the registered voting key"
-    );
+    ensure!(has_voting_key(&keys, member), "no voting*.key in {directory} is the registered voting key");
     keys.hsm_voting_keys.iter().try_for_each(check_hsm)?;
     if get_key_path(&config.key_directory, KeyRole::Governance).exists() {
         return warn_if(true, format!("governance.key is in {directory}; move it to an offline machine"));

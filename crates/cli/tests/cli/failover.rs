@@ -7,8 +7,9 @@ use std::{
     thread,
 };
 
-use meridel_devnet::Devnet;
+use meridel_devnet::Node;
 use meridel_keystore::generate_token;
+use meridel_node::NodeConfig;
 use serde_json::json;
 
 use crate::{
@@ -17,13 +18,13 @@ use crate::{
 };
 
 const PRIMARY: &str = "banks/B001ZZT0";
-const STANDBY: &str = "banks/standby";
-const STANDBY_DOCTOR: &str =
+pub const STANDBY: &str = "banks/standby";
+pub const STANDBY_DOCTOR: &str =
     "doctor --config banks/standby/client.toml --node-config banks/standby/node.toml";
 
-/// Fills `site` with new node keys and a configuration for the ports of `port_owner`'s node `index`, and
-/// writes its motions to `site`/motions.
-fn prepare_site(workspace: &Workspace, devnet: &Devnet, site: &str, port_owner: &Devnet, index: usize) {
+/// Fills `site` with new node keys and a configuration for the ports of `port_owner`, and writes its
+/// motions to `site`/motions. `voting_options` go to `keys rotate` for the voting key.
+pub fn prepare_site(workspace: &Workspace, site: &str, port_owner: &Node, voting_options: &str) {
     fs::create_dir_all(workspace.get_path(&format!("{site}/keys"))).unwrap();
     for name in ["client.toml", "keys/payment.key", "keys/access.key"] {
         let [source, copy] =
@@ -31,16 +32,18 @@ fn prepare_site(workspace: &Workspace, devnet: &Devnet, site: &str, port_owner: 
         fs::copy(source, copy).unwrap();
     }
     generate_token(&workspace.get_path(&format!("{site}/keys/operator.token"))).unwrap();
-    let mut config = devnet.get_node(0).read_config().unwrap();
-    let ports = port_owner.get_node(index).read_config().unwrap();
+    fs::copy(workspace.get_path("genesis.json"), workspace.get_path(&format!("{site}/genesis.json")))
+        .unwrap();
+    let mut config =
+        NodeConfig::read_unresolved(&workspace.get_path(&format!("{PRIMARY}/node.toml"))).unwrap();
+    let ports = port_owner.read_config().unwrap();
     (config.network.listen, config.api) = (ports.network.listen, ports.api);
     config.api.operator_token = Some("keys/operator.token".into());
-    (config.key_directory, config.data_directory) = ("keys".into(), "data".into());
     config.write(&workspace.get_path(&format!("{site}/node.toml"))).unwrap();
-    for role in ["voting", "transport"] {
+    for (role, options) in [("voting", voting_options), ("transport", "")] {
         workspace.run_text(&format!(
             "keys rotate --bank B001ZZT0 --role {role} --genesis genesis.json \
-             --key-output {site}/keys/{role}.key --public-output {site}/{role}.json"
+             --key-output {site}/keys/{role}.key --public-output {site}/{role}.json {options}"
         ));
     }
     workspace.run_json(&format!(
@@ -51,7 +54,7 @@ fn prepare_site(workspace: &Workspace, devnet: &Devnet, site: &str, port_owner: 
 }
 
 /// Returns the command that submits the failover to `site`, with the approvals of banks 1 to 3.
-fn approve_failover(workspace: &Workspace, site: &str) -> String {
+pub fn approve_failover(workspace: &Workspace, site: &str) -> String {
     let approvals = ["voting", "transport", "addresses"].map(|name| {
         let files = workspace.approve_file("motion", &format!("{site}/motions/{name}.json"), 1..4);
         files.split_once(' ').unwrap().1.to_owned()
@@ -59,7 +62,7 @@ fn approve_failover(workspace: &Workspace, site: &str) -> String {
     format!("failover submit --config {site}/client.toml {site}/motions {}", approvals.join(" "))
 }
 
-fn start_node(workspace: &Workspace, site: &str) -> ChildGuard {
+pub fn start_node(workspace: &Workspace, site: &str) -> ChildGuard {
     let mut command = workspace.build_command(&format!("node --config {site}/node.toml"));
     ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
 }
@@ -77,7 +80,7 @@ impl Drop for StopGuard<'_> {
 fn standby_takes_the_vote_under_payments_while_the_old_node_runs() {
     let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
     let (devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
-    prepare_site(&workspace, &devnet, STANDBY, &port_owner, 0);
+    prepare_site(&workspace, STANDBY, port_owner.get_node(0), "");
     let backup = format!("backup --node-config {PRIMARY}/node.toml --output-directory");
     workspace.run_json(&format!("{backup} monday"));
     workspace.settle_payment(0, "before");
@@ -125,7 +128,7 @@ fn standby_takes_the_vote_under_payments_while_the_old_node_runs() {
     // The way back is another failover, here with an empty disk. The spent motions cannot undo it.
     devnet.get_node(3).start().unwrap();
     workspace.run_json(&format!("node-status {} --wait --timeout-s 120", get_config(3)));
-    prepare_site(&workspace, &devnet, "banks/return", &port_owner, 1);
+    prepare_site(&workspace, "banks/return", port_owner.get_node(1), "");
     let submit_return = approve_failover(&workspace, "banks/return");
     workspace.run_json(&submit_return);
     let _returned = start_node(&workspace, "banks/return");
@@ -138,7 +141,7 @@ fn standby_takes_the_vote_under_payments_while_the_old_node_runs() {
 fn failover_that_could_not_finish_changes_nothing() {
     let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
     let (devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
-    prepare_site(&workspace, &devnet, STANDBY, &port_owner, 0);
+    prepare_site(&workspace, STANDBY, port_owner.get_node(0), "");
     let submit = approve_failover(&workspace, STANDBY);
     assert_eq!(workspace.run_json(&format!("{submit} --dry-run"))["pending_count"], 3);
     workspace.run_failing(submit.rsplit_once(' ').unwrap().0, "addresses.json has 2 valid approvals");
@@ -161,7 +164,7 @@ fn failover_that_could_not_finish_changes_nothing() {
 fn doctor_refuses_a_standby_with_a_key_of_the_running_node() {
     let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
     let (devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
-    prepare_site(&workspace, &devnet, STANDBY, &port_owner, 0);
+    prepare_site(&workspace, STANDBY, port_owner.get_node(0), "");
     fs::create_dir(workspace.get_path(&format!("{STANDBY}/data"))).unwrap();
     let doctor = format!("{STANDBY_DOCTOR} --standby");
     for (name, copy_name) in [("voting.key", "voting-2.key"), ("transport.key", "transport.key")] {

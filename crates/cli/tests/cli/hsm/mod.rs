@@ -1,6 +1,7 @@
 //! Keys in SoftHSM, and governance keys under a passphrase.
 
 mod consortium;
+mod failover;
 mod faults;
 mod options;
 mod rehearsal;
