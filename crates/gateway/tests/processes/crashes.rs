@@ -33,6 +33,7 @@ pub fn payment_accepted_during_an_outage_survives_a_kill() {
     assert_eq!((answer.status, answer.list_codes()), (202, vec!["PDNG".into()]));
     let answer = gateway.post_xml("", &build_pacs("pacs.009", "first", &[(1, 100), (2, 5)]));
     assert_eq!((answer.status, answer.list_codes()), (409, vec!["DU01".into(), "DU01".into()]));
+    assert!(answer.text.contains("is pending"), "{answer:?}");
     cluster.start_nodes();
     gateway.wait_for_empty_backlog();
     assert_eq!(gateway.get_path("/v1/payments/second?format=pacs002").list_codes(), ["AM05"]);

@@ -26,7 +26,7 @@ pub fn transaction_id_settles_once_under_any_message_id() {
 
     // On another day, only the journal that signed the payment knows its transaction id.
     cluster.advance_clock(9 * DAY_S);
-    assert_eq!(post(&cluster.start_gateway(0), "fourth", &[(1, 10)], 9).list_codes(), ["DU03"]);
+    post(&cluster.start_gateway(0), "fourth", &[(1, 10)], 9).assert_names_settled(&["DU03"], 0);
     cluster.delete_journal();
     let gateway = cluster.start_gateway(0);
     assert_eq!(post(&gateway, "fourth", &[(1, 10)], 0).list_codes(), ["AM05"]);
@@ -72,7 +72,7 @@ pub fn transaction_id_settles_once_with_and_without_a_uetr() {
 
     cluster.delete_journal();
     let gateway = cluster.start_gateway(0);
-    assert_eq!(gateway.post_xml("", &build_with_uetr("j", 3, 3)).list_codes(), ["DU03"]);
+    gateway.post_xml("", &build_with_uetr("j", 3, 3)).assert_names_settled(&["DU03"], 2);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 500);
 }
 
@@ -107,7 +107,7 @@ pub fn batch_id_settles_once_under_any_date_and_spelling() {
             let answer = post_csv(gateway, batch_id, 0, first_row);
             assert_eq!(answer.list_elements("ClrSysRef"), [expected], "{answer:?}");
             let answer = post_csv(gateway, batch_id, day_count, &[second_row, first_row].concat());
-            assert_eq!((answer.status, answer.list_codes()), (409, vec!["DU01".into(); 2]));
+            answer.assert_names_settled(&["DU01"; 2], expected[..1].parse().unwrap());
         }
     };
     let gateway = cluster.start_gateway(0);
@@ -121,7 +121,7 @@ pub fn batch_id_settles_once_under_any_date_and_spelling() {
 
     cluster.delete_journal();
     let gateway = cluster.start_gateway(0);
-    assert_eq!(post_csv(&gateway, "payroll", 9, &first_row.repeat(2)).list_codes(), ["DU01"; 2]);
+    post_csv(&gateway, "payroll", 9, &first_row.repeat(2)).assert_names_settled(&["DU01"; 2], 0);
     assert_repetitions(&gateway, 9);
     assert_eq!(post_csv(&gateway, "9409", 9, &first_row.repeat(2)).list_codes(), ["ACSC", "ACSC"]);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 400);
@@ -190,7 +190,7 @@ pub fn settled_payment_is_never_reported_as_unpaid() {
             assert_eq!(post(&message).list_elements("ClrSysRef"), ["0-0"]);
             if day_count > 0 {
                 let malformed = message.replace("<NbOfTxs>1", "<NbOfTxs>2");
-                assert_eq!(post(&malformed).list_codes(), ["DU01"]);
+                post(&malformed).assert_names_settled(&["DU01"], 0);
                 assert_eq!(post(&malformed.replace("first", "third")).list_codes(), ["AM05"]);
             }
             assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);

@@ -228,6 +228,14 @@ impl Answer {
         self.text.split("<TxInfAndSts>").skip(1).map(find_code).collect()
     }
 
+    /// DU01 and DU03 do not say that the known payment has settled, so their text must.
+    #[track_caller]
+    pub fn assert_names_settled(&self, codes: &[&str], position: u64) {
+        let text = self.list_elements("AddtlInf").concat();
+        let names_position = text.contains(&format!("settled at position {position}"));
+        assert!(self.status == 409 && self.list_codes() == codes && names_position, "{self:?}");
+    }
+
     /// Returns the text of each XML element called `name`.
     pub fn list_elements(&self, name: &str) -> Vec<&str> {
         self.text.split(&format!("<{name}>")).skip(1).map(|rest| rest.split('<').next().unwrap()).collect()

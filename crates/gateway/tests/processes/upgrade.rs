@@ -128,7 +128,7 @@ pub fn version_1_journal_keeps_every_result_and_pays_every_pending_payment() {
     let answer = gateway.post_xml("", &refused);
     assert!(answer.list_codes() == ["DU01"] && answer.text.contains("settled at position 2"), "{answer:?}");
     assert_eq!(gateway.post_xml("", &settled).list_elements("ClrSysRef"), ["2-0"]);
-    assert_eq!(gateway.post_xml("", &refused.replace("settled", "new")).list_codes(), ["DU03"]);
+    gateway.post_xml("", &refused.replace("settled", "new")).assert_names_settled(&["DU03"], 2);
     assert_eq!(
         gateway.post_xml("", &refused.replace("settled", "new").replace("<TxId>0", "<TxId>X")).status,
         422
@@ -173,7 +173,7 @@ pub fn message_that_had_a_placeholder_as_its_batch_id_is_still_a_retry() {
 
     cluster.delete_journal();
     let gateway = cluster.start_gateway(0);
-    assert_eq!(gateway.post_xml("", &change_creation_date(&message, 1)).list_codes(), ["DU01"]);
+    gateway.post_xml("", &change_creation_date(&message, 1)).assert_names_settled(&["DU01"], 0);
     assert_eq!(gateway.post_xml("", &message).list_elements("ClrSysRef"), ["0-0"]);
     assert_eq!(gateway.post_xml("", &build_message("second", 2)).list_codes(), ["ACSC"]);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 300);

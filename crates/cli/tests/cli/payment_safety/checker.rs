@@ -163,16 +163,28 @@ fn check_answer(
         }
         Answer::Duplicate if !is_before(size_after) => Err("reported as a duplicate but unpaid"),
         Answer::Rejected(ref code) if code == "DU01" || code == "DU03" => {
+            let is_settled_copy = |other: &Attempt| {
+                (other.sender, &other.message) == (attempt.sender, &attempt.message)
+                    && other.ledger_sizes.1 <= size_before
+                    && other.answers.iter().any(|answer| matches!(answer, Answer::Settled { .. }))
+                    && is_before(size_before)
+            };
+            if attempt.message.replacement.is_none() && attempts.iter().any(is_settled_copy) {
+                return Err("reported as moving no money but paid through this message");
+            }
+            let has_own_cause = |payment| has_other_use(attempts, &attempt.message, payment, code);
             // A repeat in a message that another transfer refuses is DU03 while its first copy is pending.
+            let is_repeat = attempts
+                .iter()
+                .any(|other| other.message != attempt.message && other.message.payments.contains(payment));
             let is_in_refused_message = code == "DU03"
+                && is_repeat
                 && !is_before(size_before)
-                && attempt
-                    .answers
-                    .iter()
-                    .filter(|other| **other == Answer::Duplicate || *other == answer)
-                    .count()
-                    > 1;
-            let has_cause = is_in_refused_message || has_other_use(attempts, &attempt.message, payment, code);
+                && attempt.list_answers().any(|(other, other_answer)| {
+                    other != payment
+                        && (*other_answer == Answer::Duplicate || (other_answer == answer && has_own_cause(other)))
+                });
+            let has_cause = is_in_refused_message || has_own_cause(payment);
             has_cause.then_some(()).ok_or("refused as a duplicate without a cause")
         }
         Answer::Rejected(_) if is_before(size_before) => Err("reported as rejected but paid"),
