@@ -13,6 +13,7 @@ mod failover;
 mod failure;
 mod files;
 mod flag;
+mod gateway;
 mod genesis;
 mod history;
 mod index;
@@ -61,12 +62,8 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Run a bank's payment gateway
-    Gateway {
-        /// The gateway.toml
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-    },
+    /// Run a bank's payment gateway, or back up its journal
+    Gateway(gateway::GatewayArguments),
     /// Sign and submit a CSV, pacs.008 or pacs.009 file, and verify its receipt
     Submit(submit::SubmitArguments),
     /// Read a balance, fresh and verified
@@ -144,7 +141,7 @@ fn run_command(command: Command, output: &Output) -> Result<()> {
     // A server sets up its own logging and runtime.
     match &command {
         Command::Node { config } => return meridel_node::run_node(config, None),
-        Command::Gateway { config } => return meridel_gateway::run_gateway(config),
+        Command::Gateway(arguments) => return gateway::run_command(arguments, output),
         _ => {}
     }
     let warnings = tracing_subscriber::filter::LevelFilter::WARN;
@@ -158,7 +155,7 @@ fn run_command(command: Command, output: &Output) -> Result<()> {
 
 async fn run_tool(command: Command, output: &Output) -> Result<()> {
     match command {
-        Command::Node { .. } | Command::Gateway { .. } => unreachable!("run_command runs servers"),
+        Command::Node { .. } | Command::Gateway(_) => unreachable!("run_command runs servers"),
         Command::Demo(arguments) => demo::run_demo(arguments, output).await,
         Command::Devnet(arguments) => devnet::run_devnet(arguments, output).await,
         Command::Submit(arguments) => submit::submit_file(arguments, output).await,

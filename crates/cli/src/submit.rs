@@ -33,6 +33,8 @@ use crate::{
 
 /// How often a submission without an answer checks whether the ledger is halted.
 const HALT_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const MIN_OVERLOAD_DELAY: Duration = Duration::from_millis(250);
+const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(4);
 
 #[derive(Args)]
 pub struct SubmitArguments {
@@ -130,14 +132,16 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
     let (journal_path, _temporary_directory) = locate_journal(&client)?;
     let (journal, journal_exit) = Journal::open(&client, &journal_path).with_context(refusal_context)?;
     let driver = Driver::new(client.clone(), journal);
-    let validity_ms = 1000 * u64::from(arguments.expires_in_s);
+    let (validity_ms, timeout) =
+        (1000 * u64::from(arguments.expires_in_s), Duration::from_secs(arguments.call.timeout_s));
     let (original, answer) = match message {
         Ok(Message { payment, ignored_columns, .. }) => {
             warn_about_ignored_columns(&ignored_columns);
-            let payment = Arc::new(payment.with_similar_allowed(arguments.allow_similar));
+            let payment = driver.assign_batch_id(payment.with_similar_allowed(arguments.allow_similar)).await;
+            let payment = Arc::new(payment.with_context(refusal_context)?);
             (
-                payment.describe_message(None),
-                submit_payment(&client, &driver, &payment, start, validity_ms).await,
+                driver.describe_payment(&payment),
+                submit_payment(&client, &driver, &payment, start, validity_ms, timeout).await,
             )
         }
         Err(rejection) => {
@@ -270,8 +274,9 @@ async fn submit_payment(
     payment: &Arc<Payment>,
     start: Instant,
     validity_ms: u64,
+    timeout: Duration,
 ) -> Result<Answer> {
-    let send_batch = |batch| wait_for_receipt(client, batch);
+    let send_batch = |batch| wait_for_receipt(client, batch, timeout);
     let mut result = driver.settle_payment(payment, start, validity_ms, send_batch).await?;
     let report = driver.build_report(payment, &result).await?;
     match &result {
@@ -295,7 +300,31 @@ async fn submit_payment(
     Ok(Answer { result, report })
 }
 
-async fn wait_for_receipt(client: &Client, batch: Batch) -> Result<Receipt> {
+/// Repeats `submit` after each `overloaded` refusal, with growing delays, for up to `timeout`.
+async fn retry_while_overloaded<T>(
+    timeout: Duration,
+    submit: impl AsyncFn() -> Result<T, ClientError>,
+) -> Result<T, ClientError> {
+    let (deadline, mut delay) = (tokio::time::Instant::now() + timeout, MIN_OVERLOAD_DELAY);
+    loop {
+        let result = submit().await;
+        let is_overloaded =
+            result.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::Overloaded));
+        if !is_overloaded || tokio::time::Instant::now() + delay > deadline {
+            return result;
+        }
+        if delay == MIN_OVERLOAD_DELAY {
+            print_note(&format!(
+                "note: the nodes are overloaded; retrying for up to {} s",
+                timeout.as_secs()
+            ));
+        }
+        tokio::time::sleep(delay).await;
+        delay = MAX_OVERLOAD_DELAY.min(2 * delay);
+    }
+}
+
+async fn wait_for_receipt(client: &Client, batch: Batch, timeout: Duration) -> Result<Receipt> {
     let batch = &client.sign_batch(batch)?;
     let wait_for_halt = async {
         loop {
@@ -306,7 +335,7 @@ async fn wait_for_receipt(client: &Client, batch: Batch) -> Result<Receipt> {
         }
     };
     tokio::select! {
-        result = client.submit_batch(batch) => Ok(result?),
+        result = retry_while_overloaded(timeout, async || client.submit_batch(batch).await) => Ok(result?),
         halt = wait_for_halt => Err(HaltError(halt).into()),
     }
 }
@@ -343,7 +372,13 @@ impl MissingReceipt {
         let halt = halt.map_or(String::new(), |halt| describe_halt(&halt) + "\n");
         let advice =
             "The batch may still settle. Submit the same file and batch id again: it settles at most once.";
-        Err(SubmitFailure::Unknown(format!("{cause}\n{halt}{advice}")).into())
+        let delay = match refusal {
+            Some(ErrorCode::Overloaded) => {
+                format!(" Wait {} s first, or raise --timeout-s.", MAX_OVERLOAD_DELAY.as_secs())
+            }
+            _ => String::new(),
+        };
+        Err(SubmitFailure::Unknown(format!("{cause}\n{halt}{advice}{delay}")).into())
     }
 }
 
@@ -363,4 +398,20 @@ fn report_receipt(client: &Client, receipt: &Receipt, output: &Output) -> Result
         ))?,
         _ => Ok(()),
     }
+}
+
+#[tokio::test]
+async fn only_overloaded_is_retried_and_only_until_the_timeout() {
+    let count_attempts = async |code: ErrorCode, refusal_count, timeout_ms| {
+        let attempt_count = std::cell::Cell::new(0);
+        let submit = async || match attempt_count.replace(attempt_count.get() + 1) < refusal_count {
+            true => Err(ClientError::Refused { error: code.with("refused"), banks: Vec::new() }),
+            false => Ok(()),
+        };
+        let result = retry_while_overloaded(Duration::from_millis(timeout_ms), submit).await;
+        (result.is_ok(), attempt_count.get())
+    };
+    assert_eq!(count_attempts(ErrorCode::Overloaded, 2, 60_000).await, (true, 3));
+    assert_eq!(count_attempts(ErrorCode::Overloaded, 2, 100).await, (false, 1));
+    assert_eq!(count_attempts(ErrorCode::InvalidSignature, 2, 60_000).await, (false, 1));
 }

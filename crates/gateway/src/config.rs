@@ -1,8 +1,10 @@
 //! The gateway.toml file.
 
 use std::{
+    collections::BTreeMap,
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +12,8 @@ use meridel_api::CertificateFiles;
 use meridel_client::ClientConfig;
 use meridel_iso20022::BusinessTimeZone;
 use serde::Deserialize;
+
+use crate::token_limits::TokenLimits;
 
 /// A record must outlive the seven days in which the ledger can order its batch.
 const MIN_RETENTION_DAYS: u32 = 8;
@@ -22,9 +26,9 @@ pub(crate) struct GatewayConfig {
     pub client: PathBuf,
     pub listen: SocketAddr,
     /// Files with bearer tokens that may pay and read.
-    pub tokens: Vec<PathBuf>,
+    pub tokens: Vec<String>,
     /// Files with bearer tokens that may only read.
-    pub read_tokens: Vec<PathBuf>,
+    pub read_tokens: Vec<String>,
     pub certificate: Option<CertificateFiles>,
     /// For a gateway whose client.toml does not state it.
     business_time_zone: Option<BusinessTimeZone>,
@@ -36,6 +40,15 @@ pub(crate) struct GatewayConfig {
     pub retention_days: u32,
     pub max_pending_payments: usize,
     pub max_pending_transfers: usize,
+    /// Held payments have limits of their own, so that they cannot lock out those that are due.
+    pub max_held_payments: usize,
+    pub max_held_transfers: usize,
+    pub max_connections: usize,
+    /// By the name of a token, which is its path as `tokens` or `read_tokens` has it.
+    pub limits: BTreeMap<String, Arc<TokenLimits>>,
+    /// The directory of the file.
+    #[serde(skip)]
+    pub directory: PathBuf,
 }
 
 impl Default for GatewayConfig {
@@ -52,6 +65,11 @@ impl Default for GatewayConfig {
             retention_days: 90,
             max_pending_payments: 10_000,
             max_pending_transfers: 500_000,
+            max_held_payments: 100_000,
+            max_held_transfers: 1_000_000,
+            max_connections: 16_384,
+            limits: BTreeMap::new(),
+            directory: PathBuf::new(),
         }
     }
 }
@@ -62,10 +80,11 @@ impl GatewayConfig {
             std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
         let parse = || toml::from_str::<Self>(&text)?.validate();
         let mut config = parse().with_context(|| format!("{} is invalid", path.display()))?;
-        let Self { client, tokens, read_tokens, certificate, .. } = &mut config;
+        let Self { client, certificate, directory, .. } = &mut config;
+        *directory = path.parent().unwrap_or(Path::new("")).into();
         let certificate_paths = certificate.iter_mut().flat_map(|files| [&mut files.chain, &mut files.key]);
-        for relative in [client].into_iter().chain(tokens).chain(read_tokens).chain(certificate_paths) {
-            *relative = path.parent().unwrap_or(Path::new("")).join(&relative);
+        for relative in [client].into_iter().chain(certificate_paths) {
+            *relative = directory.join(&relative);
         }
         Ok(config)
     }
@@ -93,10 +112,20 @@ impl GatewayConfig {
             retention_days >= MIN_RETENTION_DAYS,
             "retention_days is {retention_days}, expected at least {MIN_RETENTION_DAYS}"
         );
-        ensure!(
-            self.expires_in_s > 0 && self.max_pending_payments > 0 && self.max_pending_transfers > 0,
-            "expires_in_s, max_pending_payments and max_pending_transfers must be positive"
-        );
+        let counts = [
+            ("expires_in_s", self.expires_in_s as usize),
+            ("max_pending_payments", self.max_pending_payments),
+            ("max_pending_transfers", self.max_pending_transfers),
+            ("max_held_payments", self.max_held_payments),
+            ("max_held_transfers", self.max_held_transfers),
+        ];
+        for (name, count) in counts {
+            ensure!(count > 0, "{name} must be positive");
+        }
+        for name in self.limits.keys() {
+            let is_listed = self.tokens.contains(name) || self.read_tokens.contains(name);
+            ensure!(is_listed, "limits names {name:?}, which is in neither tokens nor read_tokens");
+        }
         Ok(self)
     }
 }

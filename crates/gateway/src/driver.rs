@@ -10,12 +10,12 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use meridel_client::{Client, ClientError};
-use meridel_iso20022::{Rejection, StatusReport};
+use meridel_iso20022::{Directory, OriginalMessage, Rejection, StatusReport};
 use meridel_types::{Batch, EntryBody, Error, ErrorCode, LedgerCommitment, Receipt};
 
 use crate::{
     identity::Identity,
-    journal::{Delay, Journal, Verdict},
+    journal::{Attempt, Delay, Journal, Verdict},
     message::Payment,
     result::{PaymentResult, Refusal, is_conflict, list_settled_transfers},
 };
@@ -29,25 +29,31 @@ const MAX_STALE_CHECK_COUNT: u32 = 3;
 #[derive(Clone)]
 pub struct Driver {
     client: Client,
+    pub(crate) genesis_directory: Arc<Directory>,
     pub(crate) journal: Journal,
-}
-
-/// One check of a payment, against `ledger`.
-pub(crate) struct Attempt {
-    pub payment: Arc<Payment>,
-    /// `None` for `meridel submit`.
-    pub sequence: Option<u64>,
-    pub ledger: LedgerCommitment,
-    pub expires_at_ms: u64,
 }
 
 impl Driver {
     pub fn new(client: Client, journal: Journal) -> Self {
-        Self { client, journal }
+        let genesis_directory = Arc::new(Directory::from_genesis(client.get_genesis(), client.get_bank()));
+        Self { client, genesis_directory, journal }
     }
 
     pub fn into_journal(self) -> Journal {
         self.journal
+    }
+
+    /// Returns the transfers of a payment without a result, for its report.
+    pub fn describe_payment(&self, payment: &Payment) -> OriginalMessage {
+        payment.describe_message(None, &self.genesis_directory)
+    }
+
+    /// Like [`Journal::assign_batch_id`], for a journal that no gateway keeps up to date.
+    pub async fn assign_batch_id(&self, payment: Payment) -> Result<Payment, Error> {
+        if payment.original.has_generated_id {
+            self.try_scan_history().await;
+        }
+        self.journal.assign_batch_id(payment).await
     }
 
     /// Indexes the bank's entries up to a fresh read. Returns the ledger of that read, and when it arrived.
@@ -64,14 +70,6 @@ impl Driver {
         Some(ledger.time_ms)
     }
 
-    pub(crate) fn check_attempt(
-        &self,
-        attempt: &Attempt,
-    ) -> impl Future<Output = Result<Verdict, Error>> + use<> {
-        let Attempt { payment, sequence, ledger, expires_at_ms } = attempt;
-        self.journal.check_payment(payment, *sequence, ledger.time_ms, *expires_at_ms)
-    }
-
     /// Returns the recorded result, or `None` if the payment must be checked again. `send_batch` signs
     /// and submits a batch. A payment that must wait has no result, which is an error.
     pub(crate) async fn complete_attempt<F: Future<Output = Result<Receipt>>>(
@@ -80,7 +78,7 @@ impl Driver {
         mut verdict: Verdict,
         send_batch: impl FnOnce(Batch) -> F,
     ) -> Result<Option<PaymentResult>> {
-        let Attempt { payment, sequence, ledger, expires_at_ms } = attempt;
+        let Attempt { payment, sequence, ledger, expires_at_ms, .. } = attempt;
         if matches!(verdict, Verdict::Refuse(_)) {
             let entries = self.journal.search_date_window(payment, *ledger).await?;
             if !entries.is_empty() {
@@ -113,7 +111,7 @@ impl Driver {
                 PaymentResult::Refused(Refusal::from_rejection(rejection.reason.with(message)))
             }
             Verdict::Wait(Delay::Behind { cause, .. }) => bail!(cause),
-            Verdict::Wait(Delay::Withdrawn) => return Ok(None),
+            Verdict::Wait(Delay::Withdrawn | Delay::Suspended) => return Ok(None),
         };
         self.journal.record_result(*sequence, Arc::clone(payment), result.clone(), ledger.time_ms).await?;
         Ok(Some(result))
@@ -137,8 +135,14 @@ impl Driver {
             self.journal.prune_history(ledger.time_ms).await?;
             let accepted_at_ms = ledger.time_ms.saturating_sub(1 + (arrival - start).as_millis() as u64);
             let expires_at_ms = payment.compute_expiry_ms(accepted_at_ms, validity_ms);
-            let attempt = Attempt { payment: Arc::clone(payment), sequence: None, ledger, expires_at_ms };
-            let verdict = self.check_attempt(&attempt).await?;
+            let attempt = Attempt {
+                payment: Arc::clone(payment),
+                sequence: None,
+                ledger,
+                expires_at_ms,
+                is_suspended: false,
+            };
+            let verdict = self.journal.check_payment(attempt.clone()).await?;
             match self.complete_attempt(&attempt, verdict, &send_batch).await {
                 Ok(Some(result)) => return Ok(result),
                 Ok(None) => {}
@@ -161,7 +165,10 @@ impl Driver {
         if result.has_rejected_transfer() {
             duplicates = self.journal.list_duplicates(payment.compute_identity()).await?;
         }
-        Ok(result.build_report(payment.describe_message(result.get_receipt()), &duplicates))
+        Ok(result.build_report(
+            payment.describe_message(result.get_receipt(), &self.genesis_directory),
+            &duplicates,
+        ))
     }
 
     /// Returns the answer to a message that the parser refused. Its id or its payments may be known, from
@@ -189,6 +196,7 @@ impl Driver {
             }
         }
         let result = PaymentResult::Refused(refusal.unwrap_or_else(|| Refusal::from_rejection(rejection)));
+        let original = payment.map_or(original, |payment| self.describe_payment(&payment));
         let report = result.build_report(original, &[]);
         Ok((result, report))
     }

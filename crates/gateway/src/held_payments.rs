@@ -3,58 +3,79 @@
 use std::sync::Arc;
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Path, Query, State},
     http::StatusCode,
-    response::{IntoResponse, Response},
+    response::Response,
 };
-use serde_json::{Value, json};
+use meridel_types::ErrorCode;
+use serde::Serialize;
 
 use crate::{
     Gateway,
+    credentials::Token,
     journal::{StoredPayment, Withdrawal},
-    message::Payment,
-    payments::{ReportQuery, reject_unknown_batch},
-    queue::{Progress, Stage},
+    payment_list::PaymentSummary,
+    payments::{ReportQuery, check_fence, reject_unknown_batch},
+    queue::{Candidate, Progress},
     report::Report,
-    routes::HttpResult,
+    routes::{HttpResult, build_refusal},
 };
 
-pub(crate) async fn list_held_payments(State(gateway): State<Arc<Gateway>>) -> Json<Value> {
-    let ledger_time_ms = gateway.submitter.estimate_ledger_time_ms().unwrap_or(0);
-    let describe = |(payment, stage, progress): (Arc<Payment>, Stage, Progress)| {
-        let (Payment { batch, window, .. }, Progress::Pending(message)) = (&*payment, progress) else {
-            return None;
-        };
-        // A payment that is not checked yet, as in an outage, is listed by its earliest time.
-        let is_held = matches!(stage, Stage::Held { .. }) || window.get_earliest_ms() > ledger_time_ms;
-        is_held.then(|| {
-            json!({
-                "batch_id": batch.batch_id,
-                "value_date": window.value_date,
-                "not_before_ms": batch.not_before_ms,
-                "transfer_count": batch.transfers.len(),
-                "message": message,
-            })
+#[derive(Serialize)]
+pub(crate) struct HeldPayments {
+    payments: Vec<HeldPayment>,
+}
+
+#[derive(Serialize)]
+struct HeldPayment {
+    #[serde(flatten)]
+    summary: PaymentSummary,
+    suspended: bool,
+    message: String,
+}
+
+pub(crate) async fn list_held_payments(State(gateway): State<Arc<Gateway>>) -> Json<HeldPayments> {
+    let describe = |(Candidate { payment, is_suspended, .. }, progress)| {
+        let Progress::Pending { reason, .. } = progress else { return None };
+        Some(HeldPayment {
+            summary: PaymentSummary::new(&payment, None),
+            suspended: is_suspended,
+            message: reason,
         })
     };
-    Json(
-        json!({ "payments": Vec::from_iter(gateway.submitter.list_payments().into_iter().filter_map(describe)) }),
-    )
+    let held = gateway.submitter.lock_queue().list_held_payments();
+    Json(HeldPayments { payments: held.into_iter().filter_map(describe).collect() })
 }
 
 pub(crate) async fn withdraw_payment(
     State(gateway): State<Arc<Gateway>>,
+    Extension(token): Extension<Arc<Token>>,
     Path(batch_id): Path<String>,
     Query(query): Query<ReportQuery>,
 ) -> HttpResult<Response> {
     // Another client may have sent the same batch.
-    let ledger_time_ms =
-        gateway.driver.try_scan_history().await.or(gateway.submitter.estimate_ledger_time_ms());
+    let scan_time_ms = gateway.driver.try_scan_history().await;
+    let ledger_time_ms = scan_time_ms.or(gateway.submitter.estimate_ledger_time_ms());
+    // The gateway with the current key may hold the payment too.
+    if scan_time_ms.is_some() {
+        gateway
+            .submitter
+            .update_fence()
+            .await
+            .map_err(|error| ErrorCode::Unavailable.with(format!("{error:#}")))?;
+    }
+    check_fence(gateway.submitter.is_fenced())?;
     let submitter = Arc::clone(&gateway.submitter);
     let remove = move |withdrawal| {
-        if let Withdrawal::Withdrawn(stored) = &withdrawal {
-            submitter.remove_payment(stored);
+        match &withdrawal {
+            Withdrawal::Withdrawn(StoredPayment { sequence, payment, result: Some(result) }) => {
+                tracing::info!(token = token.name, batch_id = payment.batch.batch_id, "withdrew a payment");
+                submitter.finish_payment(*sequence, payment, result.clone());
+            }
+            // Another client may have sent it, which its report must show.
+            Withdrawal::TooLate(stored) => submitter.update_queue(|queue| queue.end_hold(stored.sequence)),
+            _ => {}
         }
         withdrawal
     };
@@ -68,8 +89,7 @@ pub(crate) async fn withdraw_payment(
         Withdrawal::NotFound => Err(reject_unknown_batch(&batch_id).into()),
         _ => {
             let message = format!("batch {batch_id:?} cannot be withdrawn: it was signed, or has a result");
-            Ok((StatusCode::CONFLICT, Json(json!({ "code": "not_withdrawable", "message": message })))
-                .into_response())
+            Ok(build_refusal(StatusCode::CONFLICT, "not_withdrawable", &message))
         }
     }
 }

@@ -16,6 +16,9 @@ mod identity;
 pub mod journal;
 pub mod lookup;
 pub mod message;
+mod metrics;
+mod monitoring;
+mod payment_list;
 mod payments;
 mod queries;
 mod queue;
@@ -23,26 +26,27 @@ mod report;
 pub mod result;
 mod routes;
 mod submitter;
+mod token_limits;
 
 use std::{
     fs::{File, TryLockError},
     io::Write,
     os::fd::AsFd,
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail};
 use meridel_api::{
-    Limits, LogWriter,
-    web::{HttpServer, ServerConfig, TlsSlot},
+    Limits, LogWriter, listen_for_reloads,
+    web::{HttpServer, ServerConfig},
 };
 use meridel_client::{Client, ClientConfig};
-use meridel_iso20022::{BusinessTimeZone, Directory, MAX_FILE_BYTES};
+use meridel_iso20022::{BusinessTimeZone, MAX_FILE_BYTES};
 use meridel_types::DAY_MS;
 use tokio::{
-    signal::unix::{Signal, SignalKind, signal},
+    signal::unix::{SignalKind, signal},
     sync::watch,
     time::{Instant, sleep},
 };
@@ -50,10 +54,11 @@ use tokio::{
 use crate::{
     blocking_pool::BlockingPool,
     config::GatewayConfig,
-    credentials::{Tokens, read_credentials},
+    credentials::{Credentials, serve_reloads},
     driver::Driver,
     history_service::HistoryService,
-    journal::Journal,
+    journal::{BackupSummary, Journal},
+    monitoring::Monitor,
     submitter::{LedgerClock, Submitter},
 };
 
@@ -70,9 +75,10 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Gateway {
     config: GatewayConfig,
-    tokens: watch::Sender<Tokens>,
+    credentials: watch::Sender<Credentials>,
+    monitor: Arc<Monitor>,
+    journal_path: PathBuf,
     client: Client,
-    genesis_directory: Arc<Directory>,
     driver: Driver,
     submitter: Arc<Submitter>,
     business_time_zone: BusinessTimeZone,
@@ -82,14 +88,26 @@ struct Gateway {
 }
 
 /// Runs a gateway until SIGINT or SIGTERM. Prints `ready` and its URL once it listens.
-/// SIGHUP reloads its tokens and its certificate.
+/// SIGHUP and `meridel reload` reload its tokens and its certificate.
 pub fn run_gateway(config_path: &Path) -> Result<()> {
     let log_writer = LogWriter::start().context("cannot start the log thread")?;
     let subscriber_writer = log_writer.clone();
-    let _ = tracing_subscriber::fmt().with_writer(move || subscriber_writer.clone()).try_init();
+    let _ = tracing_subscriber::fmt()
+        .with_target(false)
+        .with_writer(move || subscriber_writer.clone())
+        .try_init();
     let result = run_runtime(config_path);
     log_writer.finish();
     result
+}
+
+/// Copies the journal into the new directory `output_directory`, also while the gateway runs.
+pub fn create_backup(config_path: &Path, output_directory: &Path) -> Result<BackupSummary> {
+    let client_config = ClientConfig::read(&GatewayConfig::read(config_path)?.client)?;
+    Journal::create_backup(
+        &Journal::locate(&*client_config.load_verifier()?, client_config.bank)?,
+        output_directory,
+    )
 }
 
 fn run_runtime(config_path: &Path) -> Result<()> {
@@ -105,9 +123,9 @@ fn run_runtime(config_path: &Path) -> Result<()> {
 
 async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let hangups = signal(SignalKind::hangup())?;
-    let (tokens, tls) = read_credentials(&config)?;
-    let tokens = watch::Sender::new(tokens);
+    let reloads = listen_for_reloads()?;
+    let (credentials, tls) = Credentials::read(&config)?;
+    let (credentials, monitor) = (watch::Sender::new(credentials), Arc::new(Monitor::new()));
     let client_config = ClientConfig { operator_token: None, ..ClientConfig::read(&config.client)? };
     let business_time_zone = config.select_time_zone(&client_config)?;
     let client = Client::new(client_config.load_options(client_config.load_verifier()?)?)?;
@@ -117,20 +135,23 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
     let (journal, journal_exit) = Journal::open(&client, &journal_path)?;
     let history = HistoryService::start(&client_config, client.get_verifier())?;
     let server = bind_server(&config, tls, client.get_genesis().members.len())?;
-    let reload = reload_on_hangup(hangups, config_path, tokens.clone(), server.get_tls_slot());
+    let reload =
+        serve_reloads(reloads, config_path, config.clone(), credentials.clone(), server.get_tls_slot());
     let validity_ms = 1000 * u64::from(config.expires_in_s);
     let submitter = match Submitter::start(
         client.clone(),
         config.client.clone(),
         Driver::new(client.clone(), journal.clone()),
         validity_ms,
+        Arc::clone(&monitor),
     )
     .await
     {
         Ok(submitter) => submitter,
         Err(error) => return Err(journal.close(journal_exit).await.err().unwrap_or(error)),
     };
-    tracing::info!(pending_payments = submitter.get_backlog().payment_count, "opened the journal");
+    let queue::Backlog { due, held } = submitter.lock_queue().get_backlog();
+    tracing::info!(pending_payments = due.payment_count + held.payment_count, "opened the journal");
     tokio::spawn(prune_periodically(journal.clone(), Arc::clone(&submitter), config.retention_days));
     let scheme = if config.certificate.is_some() { "https" } else { "http" };
     let ready_line = format!("ready {scheme}://{}\n", server.get_address()?);
@@ -138,13 +159,14 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
     let mut stdout = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
     std::thread::spawn(move || stdout.write_all(ready_line.as_bytes()));
     let gateway = Gateway {
-        genesis_directory: Arc::new(Directory::from_genesis(client.get_genesis(), client.get_bank())),
         parsers: BlockingPool::new(MAX_PARSER_COUNT),
         business_time_zone,
         ignored_columns: [&config.ignore_columns[..], &client_config.ignore_columns].concat(),
         history,
         config,
-        tokens,
+        credentials,
+        monitor,
+        journal_path,
         driver: Driver::new(client.clone(), journal),
         client,
         submitter,
@@ -174,33 +196,11 @@ async fn lock_journal(journal_path: &Path) -> Result<File> {
     }
 }
 
-async fn reload_on_hangup(
-    mut hangups: Signal,
-    config_path: &Path,
-    tokens: watch::Sender<Tokens>,
-    tls_slot: TlsSlot,
-) {
-    let reload = || -> Result<()> {
-        let (new_tokens, tls) = read_credentials(&GatewayConfig::read(config_path)?)?;
-        tls_slot.replace_config(tls)?;
-        tokens.send_replace(new_tokens);
-        Ok(())
-    };
-    while hangups.recv().await.is_some() {
-        match reload() {
-            Ok(()) => tracing::info!("reloaded the tokens and the certificate"),
-            Err(error) => tracing::error!(
-                cause = format!("{error:#}"),
-                "cannot reload; the previous credentials stay in use"
-            ),
-        }
-    }
-}
-
 fn bind_server(config: &GatewayConfig, tls: Option<ServerConfig>, member_count: usize) -> Result<HttpServer> {
     let mut limits = Limits {
+        max_connections: config.max_connections,
         // One core banking system may be the only client.
-        max_connections_per_address: 512,
+        max_connections_per_address: config.max_connections.div_ceil(2),
         max_connection_bytes: MAX_FILE_BYTES,
         max_total_bytes: 8 * MAX_FILE_BYTES,
         ..Limits::default()

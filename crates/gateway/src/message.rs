@@ -1,6 +1,6 @@
 //! From the bytes of a request or a file to a payment.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use meridel_api::web::parse_json;
 use meridel_client::Client;
@@ -12,7 +12,7 @@ use meridel_types::{
     BankId, Batch, Currency, Date, EntryBody, ErrorCode, HistoryCheck, LedgerCommitment, Receipt, Transfer,
     Uetr,
 };
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, Serialize};
 
 pub use crate::identity::SimilarPolicy;
 use crate::identity::{BatchContent, Identity, RowUetrs, derive_uetr};
@@ -25,6 +25,38 @@ pub struct Payment {
     pub original: OriginalMessage,
     pub window: SettlementWindow,
     pub similar_policy: SimilarPolicy,
+    pub priority: Priority,
+    /// `None` for `meridel submit`, and for a payment that a version before 0.3.0 accepted.
+    pub origin: Option<Origin>,
+}
+
+/// The gateway orders the payments of each priority apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Priority {
+    Urgent,
+    #[default]
+    Normal,
+}
+
+/// The request in which the gateway accepted a payment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Origin {
+    pub token: String,
+    pub accepted_at_ms: u64,
+    /// Whether its amounts count against the token's `daily_amount`.
+    pub is_charged: bool,
+}
+
+/// Minor units by currency.
+pub(crate) type Totals = BTreeMap<Currency, u128>;
+
+pub(crate) fn sum_amounts<'a>(transfers: impl IntoIterator<Item = &'a Transfer>) -> Totals {
+    let mut totals = Totals::new();
+    for transfer in transfers {
+        *totals.entry(transfer.currency).or_default() += u128::from(transfer.amount);
+    }
+    totals
 }
 
 pub struct Message {
@@ -47,13 +79,21 @@ impl Payment {
             transfer.uetr = (transfer.uetr.or_else(derive))
                 .or_else(|| row_uetrs.derive_uetr(debtor, &batch.batch_id, transfer));
         }
-        Self { batch, original, window, similar_policy: SimilarPolicy::Refuse }
+        Self {
+            batch,
+            original,
+            window,
+            similar_policy: SimilarPolicy::Refuse,
+            priority: Priority::Normal,
+            origin: None,
+        }
     }
 
     pub(crate) fn from_file(client: &Client, file: &PaymentFile) -> Result<Self, Rejection> {
         let batch = file.build_batch(client.get_verifier().get_chain_id(), client.get_bank(), u64::MAX)?;
         batch.validate().map_err(convert_error)?;
-        Ok(Self::from_message(batch, file.original.clone(), file.window.clone()))
+        let priority = if file.is_urgent { Priority::Urgent } else { Priority::Normal };
+        Ok(Self { priority, ..Self::from_message(batch, file.original.clone(), file.window.clone()) })
     }
 
     pub fn with_similar_allowed(self, allows_similar: bool) -> Self {
@@ -77,15 +117,22 @@ impl Payment {
         Identity { content: Some(content), similar_policy: self.similar_policy, ..identity }
     }
 
-    /// Returns the identifiers for a report, with the UETRs that the receipt, the feed and statements show.
-    pub fn describe_message(&self, receipt: Option<&Receipt>) -> OriginalMessage {
+    pub(crate) fn get_token_name(&self) -> Option<&str> {
+        self.origin.as_ref().map(|origin| origin.token.as_str())
+    }
+
+    /// Returns the transfers for a report, with the UETRs that the receipt, the feed and statements show.
+    pub(crate) fn describe_message(
+        &self,
+        receipt: Option<&Receipt>,
+        directory: &Directory,
+    ) -> OriginalMessage {
         let transfers = match receipt.map(|receipt| &receipt.entry.body) {
             Some(EntryBody::Batch { batch, .. }) => &batch.transfers,
             _ => &self.batch.transfers,
         };
         let mut original = self.original.clone();
-        std::iter::zip(&mut original.transactions, transfers)
-            .for_each(|(transaction, transfer)| transaction.uetr = transfer.uetr);
+        original.add_transfers(transfers, directory);
         original
     }
 

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Path, Query, State},
     http::{HeaderMap, StatusCode, header::CONTENT_TYPE},
     response::Response,
@@ -18,16 +18,24 @@ use tokio::sync::watch;
 
 use crate::{
     Gateway,
-    journal::{Admission, StoredPayment},
-    message::{Message, Payment, needs_member_list, parse_file_message, parse_json_message},
-    queue::Progress,
+    credentials::Token,
+    journal::{Admission, AdmissionTerms, StoredPayment},
+    message::{
+        Message, Origin, Payment, Priority, needs_member_list, parse_file_message, parse_json_message,
+    },
+    queue::{Backlog, Load, Progress},
     report::{Report, ReportFormat},
     result::PaymentResult,
-    routes::{HttpResult, convert_client_error},
+    routes::{HttpResult, build_refusal, convert_client_error},
+    submitter::FENCE_CAUSE,
 };
 
 const DEFAULT_WAIT_MS: u64 = 30_000;
 const MAX_WAIT_MS: u64 = 300_000;
+/// The wait for the first check of a payment that cannot settle within `wait_ms`. That check may refuse it.
+const HELD_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Parsing a shorter body takes less time than handing it to another thread.
+const MAX_INLINE_BODY_BYTES: usize = 8 << 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -39,6 +47,7 @@ pub(crate) struct SubmitQuery {
     ignore_columns: Option<String>,
     #[serde(default)]
     allow_similar: bool,
+    priority: Option<Priority>,
     format: Option<ReportFormat>,
     wait_ms: Option<u64>,
 }
@@ -59,6 +68,7 @@ enum BodyType {
 
 pub(crate) async fn submit_payment(
     State(gateway): State<Arc<Gateway>>,
+    Extension(token): Extension<Arc<Token>>,
     Query(query): Query<SubmitQuery>,
     headers: HeaderMap,
     LimitedBody(body): LimitedBody<MAX_FILE_BYTES>,
@@ -67,9 +77,15 @@ pub(crate) async fn submit_payment(
     let (body_type, options, default_format) = select_body_type(&gateway, &headers, &query)?;
     let report = match parse_message(&gateway, &body, body_type, options).await? {
         Ok(Message { payment, ignored_columns, .. }) => {
-            let payment = payment.with_similar_allowed(query.allow_similar);
-            let mut report =
-                admit_payment(&gateway, payment, body).await?.wait_for_report(&gateway, wait).await?;
+            let mut payment = payment.with_similar_allowed(query.allow_similar);
+            payment.priority = query.priority.unwrap_or(payment.priority);
+            let payment = gateway.driver.journal.assign_batch_id(payment).await?;
+            let mut tracked = match admit_payment(&gateway, token, payment, body).await? {
+                Ok(tracked) => tracked,
+                Err(cause) => return Ok(build_refusal(StatusCode::FORBIDDEN, "limit_exceeded", &cause)),
+            };
+            tracked.wait_unless_held(&gateway, wait).await;
+            let mut report = tracked.build_report(&gateway).await?;
             report.ignored_columns = ignored_columns;
             report
         }
@@ -77,6 +93,7 @@ pub(crate) async fn submit_payment(
             let answer = gateway.driver.answer_rejection(rejection).await;
             let (result, report) =
                 answer.map_err(|error| ErrorCode::Unavailable.with(format!("{error:#}")))?;
+            gateway.monitor.record_invalid_message(&token.name, &report);
             Report::from_result(&result, report)
         }
     };
@@ -89,8 +106,9 @@ pub(crate) async fn get_payment(
     Query(query): Query<ReportQuery>,
 ) -> HttpResult<Response> {
     let wait = convert_wait(query.wait_ms)?;
-    let payment = get_tracked_payment(&gateway, batch_id).await?;
-    Ok(payment.wait_for_report(&gateway, wait).await?.to_response(query.format))
+    let mut tracked = get_tracked_payment(&gateway, batch_id).await?;
+    tracked.wait_for_progress(wait, Progress::is_finished).await;
+    Ok(tracked.build_report(&gateway).await?.to_response(query.format))
 }
 
 pub(crate) async fn get_receipt_file(
@@ -174,47 +192,90 @@ async fn parse_message(
 ) -> Result<Result<Message, Rejection>, Error> {
     let parse = |directory: Arc<Directory>| {
         let (client, body, options) = (gateway.client.clone(), body.clone(), options.clone());
+        let is_short = body.len() <= MAX_INLINE_BODY_BYTES;
         let work = move || match body_type {
             BodyType::Json => parse_json_message(&client, &body, &options),
             BodyType::File => parse_file_message(&client, &body, &options, &directory),
         };
-        async move { gateway.parsers.run_work(work).await.map_err(convert_join_error) }
+        async move {
+            if is_short {
+                Ok(work())
+            } else {
+                gateway.parsers.run_work(work).await.map_err(convert_join_error)
+            }
+        }
     };
-    let result = parse(Arc::clone(&gateway.genesis_directory)).await?;
+    let result = parse(Arc::clone(&gateway.driver.genesis_directory)).await?;
     if !needs_member_list(&result) {
         return Ok(result);
     }
     let members = gateway.client.get_members().await.map_err(convert_client_error)?;
-    parse(Arc::new(Directory::clone(&gateway.genesis_directory).with_members(&members))).await
+    parse(Arc::new(Directory::clone(&gateway.driver.genesis_directory).with_members(&members))).await
 }
 
-/// `body` holds the memory reservation of the request until the journal has the payment.
-async fn admit_payment(gateway: &Gateway, payment: Payment, body: Bytes) -> Result<TrackedPayment, Error> {
-    let (payment, submitter) = (Arc::new(payment), Arc::clone(&gateway.submitter));
-    let (backlog, expires_at_ms) = (submitter.get_backlog(), submitter.estimate_expiry_ms(&payment));
-    let ledger_time_ms = submitter.estimate_ledger_time_ms();
-    let has_capacity = backlog.payment_count < gateway.config.max_pending_payments
-        && backlog.transfer_count < gateway.config.max_pending_transfers;
+pub(crate) fn check_fence(is_fenced: bool) -> Result<(), Error> {
+    if is_fenced { Err(ErrorCode::Unavailable.with(FENCE_CAUSE)) } else { Ok(()) }
+}
+
+fn check_capacity(gateway: &Gateway, is_held: bool) -> Result<(), Error> {
+    let (Backlog { due, held }, config) = (gateway.submitter.lock_queue().get_backlog(), &gateway.config);
+    let (load, has_capacity, state, advice) = if is_held {
+        let has_capacity = held.is_below(config.max_held_payments, config.max_held_transfers);
+        (held, has_capacity, "held", "when it is due, or raise max_held_payments and max_held_transfers")
+    } else {
+        (due, due.is_below(config.max_pending_payments, config.max_pending_transfers), "pending", "in 1 s")
+    };
+    let Load { payment_count, transfer_count } = load;
+    has_capacity.then_some(()).ok_or_else(|| {
+        ErrorCode::Overloaded.with(format!(
+            "{payment_count} payments with {transfer_count} transfers are {state}; this one was not accepted, \
+             so send it again {advice}"
+        ))
+    })
+}
+
+/// Returns the cause if the payment exceeds a limit of `token`. `body` holds the memory reservation of
+/// the request until the journal has the payment.
+async fn admit_payment(
+    gateway: &Gateway,
+    token: Arc<Token>,
+    mut payment: Payment,
+    body: Bytes,
+) -> Result<Result<TrackedPayment, String>, Error> {
+    let (submitter, monitor) = (Arc::clone(&gateway.submitter), Arc::clone(&gateway.monitor));
+    let (accepted_at_ms, is_charged) = (submitter.estimate_time_ms(), token.limits.has_daily_amount());
+    payment.origin = Some(Origin { token: token.name.clone(), accepted_at_ms, is_charged });
+    let capacity = check_fence(submitter.is_fenced())
+        .and_then(|()| check_capacity(gateway, payment.window.get_earliest_ms() > accepted_at_ms));
+    let terms = AdmissionTerms {
+        ledger_time_ms: submitter.estimate_ledger_time_ms(),
+        expires_at_ms: submitter.estimate_expiry_ms(&payment),
+        allows_new: capacity.is_ok(),
+        limits: Arc::clone(&token.limits),
+    };
+    let (payment, journal) = (Arc::new(payment), &gateway.driver.journal);
+    let new_payment = Arc::clone(&payment);
     // The callback also runs if the caller disconnects, so no journaled payment waits for a restart.
     let track = move |admission| {
         drop(body);
-        match admission {
-            Admission::Accepted(stored) => Ok(submitter.track_payment(stored)),
-            Admission::Refused(refusal) => {
-                Ok(watch::channel(Progress::Finished(PaymentResult::Refused(refusal))).1)
+        monitor.record_admission(&payment, &admission);
+        let progress = match admission {
+            Admission::Accepted(stored) => submitter.track_payment(stored),
+            Admission::Repeated(stored) => {
+                submitter.update_queue(|queue| queue.end_suspension(stored.sequence));
+                submitter.track_payment(stored)
             }
-            Admission::Declined => Err(ErrorCode::Overloaded.with(format!(
-                "{} payments with {} transfers are pending; this one was not accepted",
-                backlog.payment_count, backlog.transfer_count
-            ))),
-        }
+            Admission::Refused(refusal) => {
+                watch::channel(Progress::Finished(PaymentResult::Refused(refusal))).1
+            }
+            Admission::Declined => return Err(capacity.expect_err("allows_new was false")),
+            Admission::OverLimit(cause) => {
+                return Ok(Err(format!("the token {:?} may not send this payment: {cause}", token.name)));
+            }
+        };
+        Ok(Ok(TrackedPayment { payment, progress }))
     };
-    let progress = gateway
-        .driver
-        .journal
-        .admit_payment(Arc::clone(&payment), ledger_time_ms, expires_at_ms, has_capacity, track)
-        .await??;
-    Ok(TrackedPayment { payment, progress })
+    journal.admit_payment(new_payment, terms, track).await?
 }
 
 /// A payment that has its result or is being submitted.
@@ -224,16 +285,32 @@ struct TrackedPayment {
 }
 
 impl TrackedPayment {
-    async fn wait_for_report(mut self, gateway: &Gateway, wait: Duration) -> Result<Report, Error> {
-        let finish = self.progress.wait_for(Progress::is_finished);
-        let _ = tokio::time::timeout(wait, finish).await.map(drop);
+    async fn wait_for_progress(&mut self, wait: Duration, is_reached: impl FnMut(&Progress) -> bool) {
+        if !wait.is_zero() {
+            let _ = tokio::time::timeout(wait, self.progress.wait_for(is_reached)).await.map(drop);
+        }
+    }
+
+    /// Waits for the result, unless the payment is held for longer than `wait`.
+    async fn wait_unless_held(&mut self, gateway: &Gateway, wait: Duration) {
+        let find_end_ms = || Some(gateway.submitter.estimate_ledger_time_ms()? + wait.as_millis() as u64);
+        let is_beyond_wait = |time_ms| find_end_ms().is_some_and(|end_ms| time_ms > end_ms);
+        let is_early = is_beyond_wait(self.payment.window.get_earliest_ms());
+        let is_reached =
+            |progress: &Progress| progress.is_finished() || is_beyond_wait(progress.get_earliest_ms());
+        self.wait_for_progress(if is_early { wait.min(HELD_CHECK_TIMEOUT) } else { wait }, is_reached).await;
+    }
+
+    async fn build_report(&self, gateway: &Gateway) -> Result<Report, Error> {
         let (progress, payment) = (self.progress.borrow().clone(), &self.payment);
         Ok(match progress {
             Progress::Finished(result) => {
                 let report = gateway.driver.build_report(payment, &result).await?;
                 Report::from_result(&result, report)
             }
-            Progress::Pending(reason) => Report::from_pending(payment.describe_message(None), reason),
+            Progress::Pending { reason, .. } => {
+                Report::from_pending(gateway.driver.describe_payment(payment), reason)
+            }
         })
     }
 }

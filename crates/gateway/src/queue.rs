@@ -1,24 +1,29 @@
 //! The pending payments in the order of their acceptance, and which of them may be sent next.
 //!
-//! A batch names only a predecessor that was accepted before it, so copies that were signed at
-//! different times, or before a restart, cannot wait for each other.
+//! Each priority has a chain of its own. A batch names only a predecessor that was accepted before it,
+//! so copies that were signed at different times, or before a restart, cannot wait for each other.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use tokio::{sync::watch, time::Instant};
 
-use crate::{message::Payment, result::PaymentResult};
+use crate::{journal::PendingPayment, message::Payment, result::PaymentResult};
 
-/// Bound the payments that are being sent, so that those which wait for a predecessor cannot fill a node.
+/// Bound the payments of one priority that are being sent, so that those which wait for a predecessor
+/// cannot fill a node, and an urgent payment finds little ahead of it on the links.
 const MAX_ACTIVE_PAYMENT_COUNT: usize = 1024;
-const MAX_ACTIVE_TRANSFER_COUNT: usize = 50_000;
+const MAX_ACTIVE_TRANSFER_COUNT: usize = 20_000;
 /// A held payment is checked daily, so that it meets a copy from another journal before the index forgets that.
 pub(crate) const MAX_HOLD_STEP_MS: u64 = meridel_types::DAY_MS;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Progress {
-    /// Holds the reason why there is no result yet.
-    Pending(String),
+    /// No result is expected before the ledger time `earliest_ms`.
+    Pending { reason: String, earliest_ms: u64 },
     /// The result is in the journal.
     Finished(PaymentResult),
 }
@@ -27,27 +32,55 @@ impl Progress {
     pub fn is_finished(&self) -> bool {
         matches!(self, Self::Finished(_))
     }
+
+    pub fn get_earliest_ms(&self) -> u64 {
+        if let Self::Pending { earliest_ms, .. } = self { *earliest_ms } else { 0 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Load {
+    pub payment_count: usize,
+    pub transfer_count: usize,
+}
+
+impl Load {
+    fn add_payment(&mut self, payment: &Payment) {
+        self.payment_count += 1;
+        self.transfer_count += payment.batch.transfers.len();
+    }
+
+    fn remove_payment(&mut self, payment: &Payment) {
+        self.payment_count -= 1;
+        self.transfer_count -= payment.batch.transfers.len();
+    }
+
+    pub fn is_below(self, payment_count: usize, transfer_count: usize) -> bool {
+        self.payment_count < payment_count && self.transfer_count < transfer_count
+    }
 }
 
 /// What the gateway holds in memory for payments without a result.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Backlog {
-    pub payment_count: usize,
-    pub transfer_count: usize,
+    pub due: Load,
+    pub held: Load,
+}
+
+/// Delays no other payment. It ends at the ledger time `until_ms`, or with the result of the payment `blocker`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Hold {
+    pub until_ms: u64,
+    pub blocker: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Stage {
+enum Stage {
     /// Waits for the next round.
     Ready,
-    /// Delays no other payment until the ledger time `until_ms`, or the result of the payment `blocker`.
-    Held {
-        until_ms: u64,
-        blocker: Option<u64>,
-    },
-    Sending,
-    /// Will not be sent, but its result needs the nodes.
-    Resolving,
+    Held(Hold),
+    /// Is being sent, or its result needs the nodes.
+    Running,
 }
 
 #[derive(Clone)]
@@ -59,157 +92,282 @@ pub(crate) struct Candidate {
     /// `None` until it is first signed, unless the journal had it.
     pub expires_at_ms: Option<u64>,
     pub failure_count: u32,
+    pub is_suspended: bool,
 }
 
 struct Slot {
     candidate: Candidate,
     stage: Stage,
+    /// `None` while it counts as held: from its acceptance or a hold until its next attempt.
+    due_since: Option<Instant>,
     progress: watch::Sender<Progress>,
+}
+
+/// The payments of one priority, by sequence number.
+#[derive(Default)]
+struct Lane {
+    /// The signed payments.
+    chain: BTreeSet<u64>,
+    chain_load: Load,
+    /// Those in `Stage::Ready`.
+    ready: BTreeSet<u64>,
 }
 
 #[derive(Default)]
 pub(crate) struct Queue {
     slots: BTreeMap<u64, Slot>,
-    /// The batch ids of the signed payments, by sequence number.
-    chain: BTreeMap<u64, String>,
-    transfer_count: usize,
-    has_round_failed: bool,
+    /// By `Priority`.
+    lanes: [Lane; 2],
+    /// Each pairs a field of a `Hold` with its payment.
+    hold_ends: BTreeSet<(u64, u64)>,
+    blockers: BTreeSet<(u64, u64)>,
+    backlog: Backlog,
+    round_failure: Option<String>,
+}
+
+impl Backlog {
+    fn select_load(&mut self, slot: &Slot) -> &mut Load {
+        if slot.due_since.is_some() { &mut self.due } else { &mut self.held }
+    }
+}
+
+fn update_set<T: Ord>(set: &mut BTreeSet<T>, value: T, is_member: bool) -> bool {
+    if is_member { set.insert(value) } else { set.remove(&value) }
 }
 
 impl Queue {
     pub fn get_backlog(&self) -> Backlog {
-        Backlog { payment_count: self.slots.len(), transfer_count: self.transfer_count }
+        self.backlog
     }
 
     pub fn is_failing(&self) -> bool {
         let has_failed = |sequence| self.slots[sequence].candidate.failure_count > 0;
-        self.has_round_failed || self.chain.keys().next().is_some_and(has_failed)
+        self.round_failure.is_some()
+            || self.lanes.iter().filter_map(|lane| lane.chain.first()).any(has_failed)
+    }
+
+    /// Returns the longest time for which a payment has been due.
+    pub fn find_longest_wait(&self) -> Duration {
+        self.slots
+            .values()
+            .filter_map(|slot| slot.due_since)
+            .min()
+            .map_or(Duration::ZERO, |start| start.elapsed())
+    }
+
+    pub fn count_suspended_payments(&self) -> usize {
+        self.slots.values().filter(|slot| slot.candidate.is_suspended).count()
     }
 
     /// Returns the progress of the payment, which may already be queued.
     pub fn insert_payment(
         &mut self,
-        sequence: u64,
-        payment: Arc<Payment>,
-        expires_at_ms: Option<u64>,
+        pending: PendingPayment,
+        ledger_time_ms: u64,
     ) -> watch::Receiver<Progress> {
-        let slot = self.slots.entry(sequence).or_insert_with(|| {
-            self.transfer_count += payment.batch.transfers.len();
-            Slot {
+        let PendingPayment { stored, expires_at_ms, is_suspended } = pending;
+        let (sequence, payment, acceptance) = (stored.sequence, stored.payment, Instant::now());
+        if !self.slots.contains_key(&sequence) {
+            let is_held = is_suspended || payment.window.get_earliest_ms() > ledger_time_ms;
+            let reason = self.round_failure.as_deref().unwrap_or("no receipt has arrived yet").into();
+            let slot = Slot {
                 candidate: Candidate {
                     sequence,
                     payment,
-                    acceptance: Instant::now(),
+                    acceptance,
                     expires_at_ms,
                     failure_count: 0,
+                    is_suspended,
                 },
                 stage: Stage::Ready,
-                progress: watch::Sender::new(Progress::Pending("no receipt has arrived yet".into())),
-            }
-        });
-        slot.progress.subscribe()
+                due_since: (!is_held).then_some(acceptance),
+                progress: watch::Sender::new(Progress::Pending { reason, earliest_ms: 0 }),
+            };
+            self.slots.insert(sequence, slot);
+            self.index_slot(sequence, true);
+        }
+        self.slots[&sequence].progress.subscribe()
     }
 
-    /// Returns the payments in the order of their acceptance, each with the reason why it has no result.
-    pub fn list_payments(&self) -> Vec<(Arc<Payment>, Stage, Progress)> {
-        let describe =
-            |slot: &Slot| (Arc::clone(&slot.candidate.payment), slot.stage, slot.progress.borrow().clone());
-        self.slots.values().map(describe).collect()
+    /// Adds the slot to the sets and counts that its fields imply, or removes it from them.
+    fn index_slot(&mut self, sequence: u64, is_added: bool) {
+        let slot = &self.slots[&sequence];
+        let (payment, load) = (&slot.candidate.payment, self.backlog.select_load(slot));
+        if is_added {
+            load.add_payment(payment)
+        } else {
+            load.remove_payment(payment)
+        }
+        match slot.stage {
+            Stage::Ready => {
+                _ = update_set(&mut self.lanes[payment.priority as usize].ready, sequence, is_added)
+            }
+            Stage::Held(Hold { until_ms, blocker }) => {
+                update_set(&mut self.hold_ends, (until_ms, sequence), is_added);
+                blocker.map(|blocker| update_set(&mut self.blockers, (blocker, sequence), is_added));
+            }
+            Stage::Running => {}
+        }
+    }
+
+    /// Does nothing if the payment was withdrawn meanwhile.
+    fn update_slot(&mut self, sequence: u64, update: impl FnOnce(&mut Slot)) {
+        if self.slots.contains_key(&sequence) {
+            self.index_slot(sequence, false);
+            self.slots.entry(sequence).and_modify(update);
+            self.index_slot(sequence, true);
+        }
+    }
+
+    fn set_signed(&mut self, sequence: u64, is_signed: bool) {
+        let Some(Slot { candidate: Candidate { payment, .. }, .. }) = self.slots.get(&sequence) else {
+            return;
+        };
+        let Lane { chain, chain_load, .. } = &mut self.lanes[payment.priority as usize];
+        match (update_set(chain, sequence, is_signed), is_signed) {
+            (true, true) => chain_load.add_payment(payment),
+            (true, false) => chain_load.remove_payment(payment),
+            (false, _) => {}
+        }
+    }
+
+    /// Returns the held payments in the order of their acceptance.
+    pub fn list_held_payments(&self) -> Vec<(Candidate, Progress)> {
+        let held = self.slots.values().filter(|slot| slot.due_since.is_none());
+        held.map(|slot| (slot.candidate.clone(), slot.progress.borrow().clone())).collect()
     }
 
     /// Returns the first end of a hold after `ledger_time_ms`.
     pub fn find_next_release_ms(&self, ledger_time_ms: u64) -> Option<u64> {
-        let find_end_ms = |slot: &Slot| match slot.stage {
-            Stage::Held { until_ms, .. } if until_ms > ledger_time_ms => Some(until_ms),
-            _ => None,
-        };
-        self.slots.values().filter_map(find_end_ms).min()
+        self.hold_ends.range((ledger_time_ms + 1, 0)..).next().map(|&(until_ms, _)| until_ms)
     }
 
-    /// Returns, in order, the payments to check at `ledger_time_ms` that were accepted by `deadline`.
-    pub fn list_candidates(&self, ledger_time_ms: u64, deadline: Instant) -> Vec<Candidate> {
-        let chain_end = self.chain.keys().next_back();
-        let (mut candidates, mut active, mut is_blocked) = (Vec::new(), Backlog::default(), false);
-        for (sequence, Slot { candidate, stage, .. }) in &self.slots {
-            let is_signed = self.chain.contains_key(sequence);
-            let is_due = match stage {
-                Stage::Ready => true,
-                // A hold that ends days later began before a reset of ledger time.
-                Stage::Held { until_ms, .. }
-                    if !(ledger_time_ms + 1..=ledger_time_ms + 2 * MAX_HOLD_STEP_MS).contains(until_ms) =>
-                {
-                    true
+    /// Makes the next round check a held payment again.
+    pub fn end_hold(&mut self, sequence: u64) {
+        self.update_slot(sequence, |slot| {
+            if slot.stage != Stage::Running {
+                slot.stage = Stage::Ready;
+            }
+        });
+    }
+
+    pub fn end_suspension(&mut self, sequence: u64) {
+        if self.slots.get_mut(&sequence).is_some_and(|slot| std::mem::take(&mut slot.candidate.is_suspended))
+        {
+            self.end_hold(sequence);
+            self.set_reason(sequence, "no receipt has arrived yet".into(), 0);
+        }
+    }
+
+    /// Returns the payments to check at `ledger_time_ms` that were accepted by `deadline`: the urgent ones
+    /// first, and otherwise in order.
+    pub fn list_candidates(&mut self, ledger_time_ms: u64, deadline: Instant) -> Vec<Candidate> {
+        // A hold that ends days later began before a reset of ledger time.
+        let stale = self.hold_ends.range((ledger_time_ms + 2 * MAX_HOLD_STEP_MS + 1, 0)..);
+        let ended = Vec::from_iter(self.hold_ends.range(..(ledger_time_ms + 1, 0)).chain(stale).copied());
+        ended.into_iter().for_each(|(_, sequence)| self.end_hold(sequence));
+        let mut candidates = Vec::new();
+        for Lane { chain, chain_load, ready } in &self.lanes {
+            let (mut active, mut is_blocked) = (*chain_load, false);
+            for sequence in ready {
+                let (candidate, is_signed) = (&self.slots[sequence].candidate, chain.contains(sequence));
+                // A payment that was held joins the chain once the later payments in it have their results.
+                is_blocked |= !is_signed
+                    && (Some(sequence) < chain.last()
+                        || candidate.acceptance > deadline
+                        || !active.is_below(MAX_ACTIVE_PAYMENT_COUNT, MAX_ACTIVE_TRANSFER_COUNT));
+                if is_blocked && Some(sequence) > chain.last() {
+                    break;
                 }
-                Stage::Held { blocker: Some(blocker), .. } if !self.slots.contains_key(blocker) => true,
-                Stage::Sending => false,
-                Stage::Held { .. } | Stage::Resolving => continue,
-            };
-            // A payment that was held joins the chain once the later payments in it have their results.
-            is_blocked |= !is_signed
-                && (Some(sequence) < chain_end
-                    || candidate.acceptance > deadline
-                    || active.payment_count >= MAX_ACTIVE_PAYMENT_COUNT
-                    || active.transfer_count >= MAX_ACTIVE_TRANSFER_COUNT);
-            if is_blocked && Some(sequence) > chain_end {
-                break;
+                if is_signed || !is_blocked {
+                    candidates.push(candidate.clone());
+                }
+                if !is_signed {
+                    active.add_payment(&candidate.payment);
+                }
             }
-            if is_due && (is_signed || !is_blocked) {
-                candidates.push(candidate.clone());
-            }
-            active.payment_count += 1;
-            active.transfer_count += candidate.payment.batch.transfers.len();
         }
         candidates
     }
 
-    /// Adds the payment to the chain, and returns the batch id and the progress of its predecessor.
+    /// Starts an attempt that sends nothing.
+    pub fn start_resolution(&mut self, sequence: u64) {
+        self.set_signed(sequence, false);
+        self.update_slot(sequence, |slot| {
+            slot.stage = Stage::Running;
+            slot.due_since.get_or_insert_with(Instant::now);
+        });
+    }
+
+    /// Adds the payment to its chain, and returns the batch id and the progress of its predecessor.
     pub fn start_submission(
         &mut self,
         sequence: u64,
         expires_at_ms: u64,
     ) -> Option<(String, watch::Receiver<Progress>)> {
-        let Slot { candidate, stage, .. } = self.slots.get_mut(&sequence)?;
-        (*stage, candidate.expires_at_ms) = (Stage::Sending, Some(expires_at_ms));
-        self.chain.insert(sequence, candidate.payment.batch.batch_id.clone());
-        let (predecessor, batch_id) = self.chain.range(..sequence).next_back()?;
-        Some((batch_id.clone(), self.slots[predecessor].progress.subscribe()))
+        self.start_resolution(sequence);
+        self.set_signed(sequence, true);
+        let candidate = &mut self.slots.get_mut(&sequence)?.candidate;
+        candidate.expires_at_ms = Some(expires_at_ms);
+        let chain = &self.lanes[candidate.payment.priority as usize].chain;
+        let predecessor = &self.slots[chain.range(..sequence).next_back()?];
+        Some((predecessor.candidate.payment.batch.batch_id.clone(), predecessor.progress.subscribe()))
     }
 
-    /// Takes a payment that is not sent out of the chain.
-    pub fn set_stage(&mut self, sequence: u64, stage: Stage, reason: Option<String>) {
-        self.chain.remove(&sequence);
-        if let Some(slot) = self.slots.get_mut(&sequence) {
-            slot.stage = stage;
-            reason.map(|reason| slot.progress.send_replace(Progress::Pending(reason)));
+    /// Takes a payment that is not sent out of its chain. `checked` is its state at the time of the check.
+    pub fn hold_payment(&mut self, checked: &Candidate, hold: Hold, cause: &str) {
+        let Some(slot) = self.slots.get(&checked.sequence) else { return };
+        let blocker = hold.blocker.map(|blocker| self.slots.get(&blocker));
+        let is_outdated =
+            checked.is_suspended != slot.candidate.is_suspended || blocker.is_some_and(|slot| slot.is_none());
+        let blocker_ms = blocker.flatten().map_or(0, |slot| slot.progress.borrow().get_earliest_ms());
+        let earliest_ms = blocker_ms.max(checked.payment.window.get_earliest_ms());
+        self.set_signed(checked.sequence, false);
+        if !is_outdated {
+            self.update_slot(checked.sequence, |slot| {
+                (slot.stage, slot.due_since) = (Stage::Held(hold), None)
+            });
+            self.set_reason(checked.sequence, format!("held: {cause}"), earliest_ms);
+        }
+    }
+
+    fn set_reason(&self, sequence: u64, reason: String, earliest_ms: u64) {
+        if let Some(slot) = self.slots.get(&sequence) {
+            slot.progress.send_replace(Progress::Pending { reason, earliest_ms });
         }
     }
 
     pub fn record_failure(&mut self, sequence: u64, reason: String) {
-        if let Some(slot) = self.slots.get_mut(&sequence) {
-            slot.candidate.failure_count += 1;
-            slot.progress.send_replace(Progress::Pending(reason));
-        }
+        self.slots.entry(sequence).and_modify(|slot| slot.candidate.failure_count += 1);
+        self.set_reason(sequence, reason, 0);
     }
 
     /// Gives `reason` to the payments that wait for a round. `None` means that the round succeeded.
-    pub fn set_round_failure(&mut self, reason: Option<String>) {
-        self.has_round_failed = reason.is_some();
-        let Some(reason) = reason else { return };
-        for slot in self.slots.values().filter(|slot| slot.stage == Stage::Ready) {
-            slot.progress.send_replace(Progress::Pending(reason.clone()));
+    /// Returns whether it differs from that of the last round.
+    pub fn set_round_failure(&mut self, reason: Option<String>) -> bool {
+        let has_changed = reason != self.round_failure;
+        if let Some(reason) = reason.as_ref().filter(|_| has_changed) {
+            let waiting = self.lanes.iter().flat_map(|lane| &lane.ready);
+            waiting.for_each(|&sequence| self.set_reason(sequence, reason.clone(), 0));
         }
+        self.round_failure = reason;
+        has_changed
     }
 
-    /// Removes a payment with a result, and returns one without to the next round.
-    pub fn finish_attempt(&mut self, sequence: u64, result: Option<PaymentResult>) {
-        let Some(result) = result else {
-            self.slots.entry(sequence).and_modify(|slot| slot.stage = Stage::Ready);
-            return;
-        };
-        self.chain.remove(&sequence);
-        if let Some(slot) = self.slots.remove(&sequence) {
-            self.transfer_count -= slot.candidate.payment.batch.transfers.len();
-            slot.progress.send_replace(Progress::Finished(result));
-        }
+    /// Returns a payment without a result to the next round.
+    pub fn repeat_attempt(&mut self, sequence: u64) {
+        self.update_slot(sequence, |slot| slot.stage = Stage::Ready);
+    }
+
+    /// Returns for how long the payment was due, or `None` if it was removed before.
+    pub fn remove_payment(&mut self, sequence: u64, result: PaymentResult) -> Option<Duration> {
+        self.slots.get(&sequence)?;
+        self.set_signed(sequence, false);
+        self.index_slot(sequence, false);
+        let slot = self.slots.remove(&sequence)?;
+        slot.progress.send_replace(Progress::Finished(result));
+        let blocked = Vec::from_iter(self.blockers.range((sequence, 0)..=(sequence, u64::MAX)).copied());
+        blocked.into_iter().for_each(|(_, other)| self.end_hold(other));
+        Some(slot.due_since.map_or(Duration::ZERO, |start| start.elapsed()))
     }
 }

@@ -6,7 +6,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use meridel_client::get_unix_ms;
-use meridel_iso20022::{OriginalMessage, PaymentStatus, Reason, StatusReport};
+use meridel_iso20022::{OriginalMessage, PaymentStatus, Reason, StatusReport, TransferTerms};
 use meridel_types::Uetr;
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +49,8 @@ struct JsonTransferStatus<'a> {
     uetr: Option<Uetr>,
     #[serde(skip_serializing_if = "Option::is_none")]
     transaction_id: Option<&'a str>,
+    #[serde(flatten)]
+    terms: Option<TransferTerms>,
     #[serde(flatten)]
     status: &'a PaymentStatus,
 }
@@ -99,6 +101,7 @@ impl Report {
                 reference: transaction.end_to_end_id.as_deref(),
                 uetr: transaction.uetr,
                 transaction_id: transaction.transaction_id.as_deref(),
+                terms: transaction.terms,
                 status,
             }
         });

@@ -79,6 +79,19 @@ impl PaymentResult {
         if let Self::Ordered(receipt) = self { Some(receipt) } else { None }
     }
 
+    pub(crate) fn count_settled_transfers(&self) -> usize {
+        self.get_receipt().map_or(0, |receipt| list_settled_transfers(&receipt.entry).count())
+    }
+
+    /// Returns the `status` of the report on a payment of `transfer_count` transfers.
+    pub(crate) fn get_status_name(&self, transfer_count: usize) -> &'static str {
+        match self.count_settled_transfers() {
+            0 => "rejected",
+            settled_count if settled_count < transfer_count => "partially_settled",
+            _ => "settled",
+        }
+    }
+
     /// Whether the payment has used up its batch id.
     pub(crate) fn holds_batch_id(&self) -> bool {
         self.get_receipt().is_some_and(|receipt| !is_conflict(&receipt.entry))

@@ -7,7 +7,7 @@ use axum::{
     extract::{Request, State},
     http::{Method, StatusCode},
     middleware::{self, Next},
-    response::Response,
+    response::{IntoResponse, Response},
     routing::{get, post},
 };
 use meridel_api::web::{HttpError, TokenDigest, find_bearer_token};
@@ -15,13 +15,13 @@ use meridel_client::ClientError;
 use meridel_types::{Error, ErrorCode};
 use serde_json::{Value, json};
 
-use crate::{Gateway, credentials::Tokens, feed, held_payments, payments, queries};
+use crate::{Gateway, feed, held_payments, metrics, payment_list, payments, queries, queue::Backlog};
 
 pub(crate) type HttpResult<T> = Result<T, HttpError>;
 
 pub(crate) fn build_router(gateway: Arc<Gateway>) -> Router {
     Router::new()
-        .route("/v1/payments", post(payments::submit_payment))
+        .route("/v1/payments", post(payments::submit_payment).get(payment_list::list_payments))
         .route("/v1/payments/{batch_id}", get(payments::get_payment).delete(held_payments::withdraw_payment))
         .route("/v1/payments/{batch_id}/receipt", get(payments::get_receipt_file))
         .route("/v1/held", get(held_payments::list_held_payments))
@@ -34,6 +34,7 @@ pub(crate) fn build_router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/transfers", get(queries::find_transfers))
         .route("/v1/transfers/{uetr}", get(queries::find_transfers_by_uetr))
         .route("/v1/statement", get(queries::get_statement))
+        .route("/metrics", get(metrics::get_metrics))
         .route_layer(middleware::from_fn_with_state(Arc::clone(&gateway), authorize))
         .route("/healthz", get(get_health))
         .with_state(gateway)
@@ -42,16 +43,24 @@ pub(crate) fn build_router(gateway: Arc<Gateway>) -> Router {
 /// A token is needed on loopback too, since the gateway signs whatever it accepts.
 async fn authorize(
     State(gateway): State<Arc<Gateway>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> HttpResult<Response> {
     let token = find_bearer_token(request.headers()).map(TokenDigest::new);
-    let is_listed = |tokens: &[TokenDigest]| token.is_some_and(|token| tokens.contains(&token));
     let is_read = request.method() == Method::GET;
-    let is_allowed = |tokens: &Tokens| is_listed(&tokens.paying) || (is_read && is_listed(&tokens.reading));
-    if is_allowed(&gateway.tokens.borrow()) {
-        return Ok(next.run(request).await);
+    let token = token.and_then(|digest| gateway.credentials.borrow().find_token(digest));
+    if let Some(token) = token.filter(|token| token.may_pay || is_read) {
+        let response = match token.count_request() {
+            Ok(()) => {
+                request.extensions_mut().insert(Arc::clone(&token));
+                next.run(request).await
+            }
+            Err(error) => HttpError::from(error).into_response(),
+        };
+        gateway.monitor.record_response(&token.name, response.status());
+        return Ok(response);
     }
+    gateway.monitor.record_response("", StatusCode::UNAUTHORIZED);
     let lists = if is_read { "tokens or read_tokens" } else { "tokens" };
     Err(ErrorCode::Unauthorized
         .with(format!("this request needs a bearer token from the gateway's {lists}"))
@@ -60,7 +69,7 @@ async fn authorize(
 
 /// Needs no token, so it gives no cause.
 async fn get_health(State(gateway): State<Arc<Gateway>>) -> (StatusCode, Json<Value>) {
-    let (http_status, status) = if gateway.submitter.is_failing() {
+    let (http_status, status) = if gateway.submitter.lock_queue().is_failing() {
         (StatusCode::SERVICE_UNAVAILABLE, "failing")
     } else {
         (StatusCode::OK, "ok")
@@ -69,8 +78,18 @@ async fn get_health(State(gateway): State<Arc<Gateway>>) -> (StatusCode, Json<Va
 }
 
 async fn get_backlog(State(gateway): State<Arc<Gateway>>) -> Json<Value> {
-    let backlog = gateway.submitter.get_backlog();
-    Json(json!({ "pending_payments": backlog.payment_count, "pending_transfers": backlog.transfer_count }))
+    let Backlog { due, held } = gateway.submitter.lock_queue().get_backlog();
+    Json(json!({
+        "pending_payments": due.payment_count + held.payment_count,
+        "pending_transfers": due.transfer_count + held.transfer_count,
+        "held_payments": held.payment_count,
+        "held_transfers": held.transfer_count,
+    }))
+}
+
+/// Returns an error with a code that only the gateway has.
+pub(crate) fn build_refusal(status: StatusCode, code: &str, message: &str) -> Response {
+    (status, Json(json!({ "code": code, "message": message }))).into_response()
 }
 
 /// Keeps only the codes that concern the caller's request. The gateway's own lack of access to the

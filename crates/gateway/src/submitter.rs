@@ -5,41 +5,51 @@
 //! result as its predecessor, so that the ledger keeps that order whichever nodes receive them.
 
 use std::{
-    path::PathBuf,
-    sync::{Arc, Mutex, MutexGuard},
+    path::{Path, PathBuf},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
-use anyhow::{Context, Result};
-use meridel_client::{Client, ClientConfig};
-use meridel_types::{Batch, KeyHandle, SignedBatch};
+use anyhow::{Context, Result, ensure};
+use meridel_client::{Client, ClientConfig, get_unix_ms};
+use meridel_types::{Batch, KeyHandle, PublicKey, SignedBatch};
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, timeout},
 };
 
 use crate::{
-    driver::{Attempt, Driver},
-    journal::{Delay, StoredPayment, Verdict},
+    driver::Driver,
+    journal::{Attempt, Delay, PendingPayment, StoredPayment, Verdict},
     message::Payment,
-    queue::{Backlog, Candidate, MAX_HOLD_STEP_MS, Progress, Queue, Stage},
+    monitoring::Monitor,
+    queue::{Candidate, Hold, MAX_HOLD_STEP_MS, Progress, Queue},
     result::PaymentResult,
 };
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// A standby gateway stays fenced for months.
+const FENCED_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Bounds the history that a payment must scan before it is signed.
 const SCAN_INTERVAL: Duration = Duration::from_secs(10);
 /// The least wait for a held payment, in case ledger time stands still.
 const MIN_HOLD_DELAY: Duration = Duration::from_millis(100);
 /// The interval between checks of a payment behind one of `meridel submit`, which notifies nobody.
 const SUBMIT_POLL_INTERVAL_MS: u64 = 2000;
+pub(crate) const FENCE_CAUSE: &str = "this gateway does not have the bank's current payment key; \
+    install that key, or use the gateway that has it";
+const SUSPENSION_CAUSE: &str = "it was pending in the backup from which the journal was restored; \
+    send it again, or withdraw it";
 
 /// A verified ledger time, and when it arrived.
 #[derive(Clone, Copy)]
 pub(crate) struct LedgerClock {
     pub time_ms: u64,
-    instant: Instant,
+    pub instant: Instant,
 }
 
 impl LedgerClock {
@@ -51,6 +61,27 @@ impl LedgerClock {
     }
 }
 
+fn read_payment_key(client: &Client, path: &Path) -> Result<Arc<KeyHandle>> {
+    let config = ClientConfig { operator_token: None, ..ClientConfig::read(path)? };
+    let key = config.load_options(Arc::clone(client.get_verifier()))?.payment_key;
+    key.map(Arc::new).with_context(|| format!("{} names no payment_key", path.display()))
+}
+
+/// Returns the hold that `verdict` asks for, and its cause.
+fn find_hold<'a>(attempt: &Attempt, verdict: &'a Verdict) -> Option<(Hold, &'a str)> {
+    let (time_ms, earliest_ms) = (attempt.ledger.time_ms, attempt.payment.window.get_earliest_ms());
+    let (until_ms, blocker, cause) = match verdict {
+        Verdict::Wait(Delay::Early(rejection)) => (earliest_ms, None, rejection.message.as_str()),
+        Verdict::Wait(Delay::Behind { cause, sequence: None }) => {
+            (time_ms + SUBMIT_POLL_INTERVAL_MS, None, &**cause)
+        }
+        Verdict::Wait(Delay::Behind { cause, sequence }) => (u64::MAX, *sequence, &**cause),
+        Verdict::Wait(Delay::Suspended) => (u64::MAX, None, SUSPENSION_CAUSE),
+        _ => return None,
+    };
+    Some((Hold { until_ms: until_ms.min(time_ms + MAX_HOLD_STEP_MS), blocker }, cause))
+}
+
 pub(crate) struct Submitter {
     client: Client,
     client_config_path: PathBuf,
@@ -58,6 +89,11 @@ pub(crate) struct Submitter {
     validity_ms: u64,
     queue: Mutex<Queue>,
     queue_change: Notify,
+    monitor: Arc<Monitor>,
+    /// The bank's payment key in the ledger, and the epoch in which that was read.
+    ledger_key: Mutex<Option<(u64, PublicKey)>>,
+    payment_key: watch::Sender<Arc<KeyHandle>>,
+    is_fenced: AtomicBool,
     /// `None` before the first scan.
     pub clock: watch::Sender<Option<LedgerClock>>,
 }
@@ -69,29 +105,37 @@ impl Submitter {
         client_config_path: PathBuf,
         driver: Driver,
         validity_ms: u64,
+        monitor: Arc<Monitor>,
     ) -> Result<Arc<Self>> {
         let mut queue = Queue::default();
-        for (stored, expires_at_ms) in driver.journal.list_pending_payments().await? {
-            queue.insert_payment(stored.sequence, stored.payment, expires_at_ms);
+        for pending in driver.journal.list_pending_payments().await? {
+            queue.insert_payment(pending, get_unix_ms());
         }
-        let (queue, queue_change, clock) = (Mutex::new(queue), Notify::new(), watch::Sender::new(None));
-        let submitter =
-            Arc::new(Self { client, client_config_path, driver, validity_ms, queue, queue_change, clock });
-        tokio::spawn(Arc::clone(&submitter).run_rounds(submitter.read_payment_key()?));
+        let submitter = Arc::new(Self {
+            payment_key: watch::Sender::new(read_payment_key(&client, &client_config_path)?),
+            client,
+            client_config_path,
+            driver,
+            validity_ms,
+            queue: Mutex::new(queue),
+            queue_change: Notify::new(),
+            monitor,
+            ledger_key: Mutex::default(),
+            is_fenced: AtomicBool::new(false),
+            clock: watch::Sender::new(None),
+        });
+        tokio::spawn(Arc::clone(&submitter).run_rounds());
         Ok(submitter)
     }
 
-    pub fn get_backlog(&self) -> Backlog {
-        self.lock_queue().get_backlog()
+    /// Whether the ledger has another payment key for the bank, as after a failover to another site.
+    pub fn is_fenced(&self) -> bool {
+        self.is_fenced.load(Ordering::Relaxed)
     }
 
-    /// Whether the last attempt to read the ledger, or to submit the first payment, has failed.
-    pub fn is_failing(&self) -> bool {
-        self.lock_queue().is_failing()
-    }
-
-    pub fn list_payments(&self) -> Vec<(Arc<Payment>, Stage, Progress)> {
-        self.lock_queue().list_payments()
+    /// Uses the local clock before the first scan, so it must decide no result.
+    pub fn estimate_time_ms(&self) -> u64 {
+        self.estimate_ledger_time_ms().unwrap_or_else(get_unix_ms)
     }
 
     /// Returns `None` before the first scan.
@@ -104,10 +148,18 @@ impl Submitter {
         Some(payment.compute_expiry_ms(self.estimate_ledger_time_ms()?, self.validity_ms))
     }
 
-    /// Ends a payment that the journal has withdrawn. Call it from the journal's callback.
-    pub fn remove_payment(&self, stored: &StoredPayment) {
-        self.lock_queue().finish_attempt(stored.sequence, stored.result.clone());
+    /// Ends a payment whose result is in the journal.
+    pub fn finish_payment(&self, sequence: u64, payment: &Payment, result: PaymentResult) {
+        let duration = self.lock_queue().remove_payment(sequence, result.clone());
+        duration.into_iter().for_each(|duration| self.monitor.record_result(payment, &result, duration));
         self.queue_change.notify_one();
+    }
+
+    /// Applies `change` to the queue, and starts a round if that makes a payment due.
+    pub fn update_queue<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> T {
+        let value = change(&mut self.lock_queue());
+        self.queue_change.notify_one();
+        value
     }
 
     /// Returns the progress of a payment, and queues it if it is new. Call it from a callback of the
@@ -116,27 +168,52 @@ impl Submitter {
         if let Some(result) = stored.result {
             return watch::channel(Progress::Finished(result)).1;
         }
-        let progress = self.lock_queue().insert_payment(stored.sequence, stored.payment, None);
-        self.queue_change.notify_one();
-        progress
+        let pending = PendingPayment { stored, expires_at_ms: None, is_suspended: false };
+        self.update_queue(|queue| queue.insert_payment(pending, self.estimate_time_ms()))
     }
 
-    fn read_payment_key(&self) -> Result<Arc<KeyHandle>> {
-        let path = &self.client_config_path;
-        let config = ClientConfig { operator_token: None, ..ClientConfig::read(path)? };
-        let key = config.load_options(Arc::clone(self.client.get_verifier()))?.payment_key;
-        key.map(Arc::new).with_context(|| format!("{} names no payment_key", path.display()))
+    /// Compares the payment key with that of the last scan's epoch, and returns it.
+    pub async fn update_fence(&self) -> Result<Arc<KeyHandle>> {
+        let ledger_key = self.fetch_ledger_key().await?;
+        if ledger_key != self.payment_key.borrow().get_public_key() {
+            // The operator may have installed the new key.
+            match read_payment_key(&self.client, &self.client_config_path) {
+                Ok(key) if key.get_public_key() == ledger_key => _ = self.payment_key.send_replace(key),
+                Ok(_) => {}
+                Err(error) => {
+                    tracing::warn!(reason = ?format!("{error:#}"), "cannot read the payment key again")
+                }
+            }
+        }
+        let payment_key = Arc::clone(&self.payment_key.borrow());
+        self.is_fenced.store(ledger_key != payment_key.get_public_key(), Ordering::Relaxed);
+        Ok(payment_key)
     }
 
-    async fn run_rounds(self: Arc<Self>, mut payment_key: Arc<KeyHandle>) {
+    /// Reads the bank's payment key once in each epoch, since a replacement starts a new one.
+    async fn fetch_ledger_key(&self) -> Result<PublicKey> {
+        let lock_key = || self.ledger_key.lock().expect("no holder of the lock panics");
+        let epoch = self.client.get_verifier().get_newest_membership().get_epoch();
+        if let Some((_, key)) = lock_key().filter(|&(key_epoch, _)| key_epoch == epoch) {
+            return Ok(key);
+        }
+        let members = self.client.get_members().await?;
+        let own = members.iter().find(|record| record.member.bank == self.client.get_bank());
+        let key = own.context("the bank is no member")?.member.payment_key.key;
+        *lock_key() = Some((epoch, key));
+        Ok(key)
+    }
+
+    async fn run_rounds(self: Arc<Self>) {
         loop {
-            match self.run_round(&mut payment_key).await {
+            match self.run_round().await {
                 Ok(ledger_time_ms) => self.wait_for_work(ledger_time_ms).await,
                 Err(error) => {
                     let reason = format!("{error:#}");
-                    tracing::warn!(?reason, "no payment can be checked");
-                    self.lock_queue().set_round_failure(Some(reason));
-                    sleep(MIN_RETRY_DELAY).await;
+                    if self.lock_queue().set_round_failure(Some(reason.clone())) {
+                        tracing::warn!(?reason, "no payment can be checked");
+                    }
+                    sleep(if self.is_fenced() { FENCED_RETRY_DELAY } else { MIN_RETRY_DELAY }).await;
                 }
             }
         }
@@ -154,66 +231,43 @@ impl Submitter {
     }
 
     /// Returns the ledger time of the round.
-    async fn run_round(self: &Arc<Self>, payment_key: &mut Arc<KeyHandle>) -> Result<u64> {
+    async fn run_round(self: &Arc<Self>) -> Result<u64> {
         let start = Instant::now();
         let (ledger, arrival) = self.driver.scan_history().await?;
         let clock = LedgerClock { time_ms: ledger.time_ms, instant: arrival.into() };
         self.clock.send_replace(Some(clock));
+        let payment_key = self.update_fence().await?;
+        ensure!(!self.is_fenced(), FENCE_CAUSE);
         // The read is fresh only for the payments that were accepted before it.
         let candidates = self.lock_queue().list_candidates(ledger.time_ms, start);
-        if candidates.iter().any(|candidate| candidate.failure_count > 0) {
-            // A motion may have replaced the key.
-            match self.read_payment_key() {
-                // An unchanged key keeps its session with the HSM.
-                Ok(key) if key.get_public_key() == payment_key.get_public_key() => {}
-                Ok(key) => *payment_key = key,
-                Err(error) => {
-                    tracing::warn!(reason = ?format!("{error:#}"), "cannot read the payment key again")
-                }
-            }
-        }
-        let start_check = |Candidate { sequence, payment, acceptance, expires_at_ms, failure_count }| {
-            let expires_at_ms = expires_at_ms
-                .unwrap_or(payment.compute_expiry_ms(clock.convert_instant(acceptance), self.validity_ms));
-            let attempt = Attempt { payment, sequence: Some(sequence), ledger, expires_at_ms };
-            (self.driver.check_attempt(&attempt), attempt, sequence, failure_count)
+        let start_check = |candidate: Candidate| {
+            let (payment, accepted_at_ms) =
+                (Arc::clone(&candidate.payment), clock.convert_instant(candidate.acceptance));
+            let expires_at_ms = candidate
+                .expires_at_ms
+                .unwrap_or(payment.compute_expiry_ms(accepted_at_ms, self.validity_ms));
+            let (sequence, is_suspended) = (Some(candidate.sequence), candidate.is_suspended);
+            let attempt = Attempt { payment, sequence, ledger, expires_at_ms, is_suspended };
+            (self.driver.journal.check_payment(attempt.clone()), attempt, candidate)
         };
-        for (check, attempt, sequence, failure_count) in
-            Vec::from_iter(candidates.into_iter().map(start_check))
-        {
+        for (check, attempt, candidate) in Vec::from_iter(candidates.into_iter().map(start_check)) {
             let verdict = check.await?;
-            let (mut queue, mut predecessor) = (self.lock_queue(), None);
-            let next_check_ms = ledger.time_ms + MAX_HOLD_STEP_MS;
-            match verdict {
-                Verdict::Sign => predecessor = queue.start_submission(sequence, attempt.expires_at_ms),
-                Verdict::Wait(Delay::Early(rejection)) => {
-                    let until_ms = next_check_ms.min(attempt.payment.window.get_earliest_ms());
-                    queue.set_stage(
-                        sequence,
-                        Stage::Held { until_ms, blocker: None },
-                        Some(format!("held: {rejection}")),
-                    );
+            let (mut queue, mut predecessor, sequence) = (self.lock_queue(), None, candidate.sequence);
+            match (&verdict, find_hold(&attempt, &verdict)) {
+                (_, Some((hold, cause))) => {
+                    queue.hold_payment(&candidate, hold, cause);
                     continue;
                 }
-                Verdict::Wait(Delay::Behind { cause, sequence: blocker }) => {
-                    let until_ms =
-                        blocker.map_or(ledger.time_ms + SUBMIT_POLL_INTERVAL_MS, |_| next_check_ms);
-                    queue.set_stage(
-                        sequence,
-                        Stage::Held { until_ms, blocker },
-                        Some(format!("held: {cause}")),
-                    );
-                    continue;
-                }
-                _ => queue.set_stage(sequence, Stage::Resolving, None),
+                (Verdict::Sign, _) => predecessor = queue.start_submission(sequence, attempt.expires_at_ms),
+                _ => queue.start_resolution(sequence),
             }
-            let (submitter, payment_key) = (Arc::clone(self), Arc::clone(payment_key));
+            let (submitter, payment_key) = (Arc::clone(self), Arc::clone(&payment_key));
             tokio::spawn(async move {
-                let result = submitter
-                    .run_attempt(&attempt, verdict, &payment_key, predecessor, (sequence, failure_count))
-                    .await;
-                submitter.lock_queue().finish_attempt(sequence, result);
-                submitter.queue_change.notify_one();
+                let counts = (sequence, candidate.failure_count);
+                match submitter.run_attempt(&attempt, verdict, &payment_key, predecessor, counts).await {
+                    Some(result) => submitter.finish_payment(sequence, &attempt.payment, result),
+                    None => submitter.update_queue(|queue| queue.repeat_attempt(sequence)),
+                }
             });
         }
         self.lock_queue().set_round_failure(None);
@@ -252,7 +306,7 @@ impl Submitter {
         None
     }
 
-    fn lock_queue(&self) -> MutexGuard<'_, Queue> {
+    pub fn lock_queue(&self) -> MutexGuard<'_, Queue> {
         self.queue.lock().expect("no holder of the lock panics")
     }
 }

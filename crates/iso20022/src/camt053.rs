@@ -66,7 +66,7 @@ pub(crate) struct CamtWriter<W> {
 }
 
 /// Formats the magnitude of an amount, or fails if the schema cannot represent it exactly.
-fn format_magnitude(minor_units: i128, exponent: u8) -> io::Result<String> {
+pub(crate) fn format_magnitude(minor_units: i128, exponent: u8) -> io::Result<String> {
     let text = format_amount(minor_units.abs(), exponent);
     let (integer, fraction) = text.split_once('.').unwrap_or((&text, ""));
     let decimal_count = fraction.trim_end_matches('0').len();

@@ -350,6 +350,7 @@ fn read_file(
         date: reader.date.ok_or_else(|| reject_missing_value("date", "--date"))?,
         debtor: None,
         atomic: reader.atomic.unwrap_or(false),
+        is_urgent: false,
         transfers,
         window: SettlementWindow::default(),
         ignored_columns: list_ignored_columns(&header.row, &header.columns, &rows),

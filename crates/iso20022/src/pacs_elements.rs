@@ -86,8 +86,7 @@ const TRANSACTION: Rules = &[
     ("AddtlDtTm", Children(&[("XpryDtTm", Time(Latest)), ("AccptncDtTm PoolgAdjstmntDt", Descriptive)])),
     ("PmtTpInf", Children(PAYMENT_TYPE)),
     ("PmtSgntr", Refused("the ledger cannot verify a cryptographic condition of a payment")),
-    // Every payment settles at once, so a priority has no effect.
-    ("SttlmPrty", Descriptive),
+    ("SttlmPrty", Mapped),
     // Times of earlier legs and of the customer's account.
     ("SttlmTmIndctn AccptncDtTm PoolgAdjstmntDt", Descriptive),
     // IntrBkSttlmAmt is the result of these.

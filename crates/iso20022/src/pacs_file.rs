@@ -13,7 +13,8 @@ use crate::{
     pacs_times::{build_window, read_value_date},
     parse_amount,
     payment_file::{
-        TransferList, check_batch_id, check_transfer_count, is_placeholder, merge_value, parse_uetr,
+        TransferList, check_batch_id, check_transfer_count, generate_batch_id, is_placeholder, merge_value,
+        parse_uetr,
     },
     rejection::quote_excerpt,
     xml_reader::{Element, find_outermost, parse_xml},
@@ -99,6 +100,7 @@ fn read_identifiers(transaction: Element) -> Result<OriginalTransaction, Rejecti
         end_to_end_id: transaction.find_text("PmtId/EndToEndId")?,
         transaction_id: transaction.find_text("PmtId/TxId")?,
         uetr: transaction.find_text("PmtId/UETR")?.as_deref().map(parse_uetr).transpose()?,
+        terms: None,
     })
 }
 
@@ -252,15 +254,39 @@ impl<'a> Message<'a> {
     }
 
     /// T2 writes `NONREF` as every `MsgId`, and identifies a message by its application header.
-    fn read_message_id(&self) -> Result<String, Rejection> {
-        let message_id = self.group_header.get_text("MsgId")?;
-        if !is_placeholder(&message_id) {
-            return Ok(message_id);
+    fn find_own_id(&self, stated_id: &str) -> Result<Option<String>, Rejection> {
+        if !is_placeholder(stated_id) {
+            return Ok(Some(stated_id.into()));
         }
         let header_id = self.application_header.map(|header| header.find_text("BizMsgIdr")).transpose()?;
-        let first_uetr = self.transactions.first().and_then(|&first| read_identifiers(first).ok()?.uetr);
-        let header_id = header_id.flatten().filter(|identifier| !is_placeholder(identifier));
-        Ok(header_id.or(first_uetr.map(|uetr| uetr.to_string().replace('-', ""))).unwrap_or(message_id))
+        Ok(header_id.flatten().filter(|identifier| !is_placeholder(identifier)))
+    }
+
+    /// Returns an id that a retry of the message gets too, so `CreDtTm` is no part of it.
+    fn generate_id(&self, transactions: &[OriginalTransaction]) -> String {
+        if let Some(uetr) = transactions.first().and_then(|first| first.uetr) {
+            return uetr.to_string().replace('-', "");
+        }
+        let find_text = |parent: Element, name| parent.find_text(name).ok().flatten().unwrap_or_default();
+        // Without transaction ids, a copy with another value date must get DU01, since no other rule stops it.
+        let has_payment_ids = transactions.iter().all(|transaction| transaction.get_payment_id().is_some());
+        let find_value_date =
+            |parent| if has_payment_ids { find_text(parent, "IntrBkSttlmDt") } else { String::new() };
+        let mut source = find_value_date(self.group_header);
+        for &transaction in &self.transactions {
+            let amount = Decimal::parse(&find_text(transaction, "IntrBkSttlmAmt"))
+                .and_then(|amount| amount.scale(SUM_EXPONENT));
+            source += &format!("\0{}\0{}", amount.unwrap_or(0), find_value_date(transaction));
+            for name in ["PmtId/InstrId", "PmtId/EndToEndId", "PmtId/TxId"] {
+                source.extend(["\0", &find_text(transaction, name)]);
+            }
+        }
+        generate_batch_id(&source)
+    }
+
+    fn is_urgent(&self) -> bool {
+        let mut priorities = self.transactions.iter().flat_map(|element| element.list_children("SttlmPrty"));
+        priorities.any(|priority| priority.read_text().is_ok_and(|code| code.eq_ignore_ascii_case("URGT")))
     }
 
     /// Returns the date as written: a conversion to UTC could change it.
@@ -301,6 +327,7 @@ impl<'a> Message<'a> {
             date,
             debtor,
             atomic: options.atomic,
+            is_urgent: self.is_urgent(),
             transfers,
             ignored_columns: Vec::new(),
             window: SettlementWindow::default(),
@@ -323,12 +350,14 @@ pub(crate) fn parse_pacs(
     // These serve a rejection too, so an unreadable identifier is reported later, with its transfer.
     let transactions =
         message.transactions.iter().map(|&transaction| read_identifiers(transaction).unwrap_or_default());
-    let (message_id, stated_id) = (message.read_message_id()?, message.group_header.get_text("MsgId")?);
+    let (transactions, stated_id) = (Vec::from_iter(transactions), message.group_header.get_text("MsgId")?);
+    let own_id = message.find_own_id(&stated_id)?;
     let original = OriginalMessage {
-        placeholder_id: (stated_id != message_id).then_some(stated_id),
-        message_id,
+        placeholder_id: is_placeholder(&stated_id).then_some(stated_id),
+        has_generated_id: own_id.is_none(),
+        message_id: own_id.unwrap_or_else(|| message.generate_id(&transactions)),
         message_name: message.name.to_owned(),
-        transactions: transactions.collect(),
+        transactions,
     };
     message
         .build_file(&original, options)

@@ -47,6 +47,9 @@ pub struct OriginalMessage {
     /// The `MsgId`, such as `NONREF`, if `message_id` replaces it. Version 0.1.0 took it as the batch id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub placeholder_id: Option<String>,
+    /// Whether the message has no id of its own, so that `message_id` comes from its transactions.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_generated_id: bool,
     /// Such as `pacs.009.001.08`.
     pub message_name: String,
     pub transactions: Vec<OriginalTransaction>,
@@ -58,6 +61,21 @@ pub struct OriginalTransaction {
     pub end_to_end_id: Option<String>,
     pub transaction_id: Option<String>,
     pub uetr: Option<Uetr>,
+    /// Set only for a report, by [`OriginalMessage::add_transfers`].
+    #[serde(skip)]
+    pub terms: Option<TransferTerms>,
+}
+
+/// What a transfer pays, which a report repeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct TransferTerms {
+    pub creditor: BankId,
+    pub currency: Currency,
+    /// In minor units.
+    pub amount: u64,
+    /// `None` for a code that is no currency.
+    #[serde(skip)]
+    pub exponent: Option<u8>,
 }
 
 impl OriginalTransaction {
@@ -93,6 +111,9 @@ pub struct PaymentFile {
     /// `None` for CSV, whose debtor is the signing bank.
     pub debtor: Option<BankName>,
     pub atomic: bool,
+    /// Whether a transaction has the `SttlmPrty` URGT.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_urgent: bool,
     pub transfers: Vec<FileTransfer>,
     /// The CSV columns that are not read: those that the caller declared, and unknown ones that are empty.
     pub ignored_columns: Vec<String>,
@@ -195,6 +216,16 @@ impl OriginalMessage {
         self.message_name != NOT_PROVIDED
     }
 
+    /// Adds the UETR and the terms of the transfer that each transaction became.
+    pub fn add_transfers(&mut self, transfers: &[Transfer], directory: &Directory) {
+        for (transaction, transfer) in std::iter::zip(&mut self.transactions, transfers) {
+            let &Transfer { creditor, currency, amount, uetr, .. } = transfer;
+            let exponent = directory.find_exponent(currency);
+            (transaction.uetr, transaction.terms) =
+                (uetr, Some(TransferTerms { creditor, currency, amount, exponent }));
+        }
+    }
+
     /// Describes a batch that came from no ISO 20022 message.
     pub fn from_batch(batch: &Batch) -> Self {
         let transfers = batch.transfers.iter().map(|transfer| (&transfer.reference, transfer.uetr));
@@ -213,6 +244,7 @@ impl OriginalMessage {
         Self {
             message_id: batch_id.into(),
             placeholder_id: None,
+            has_generated_id: false,
             message_name: NOT_PROVIDED.into(),
             transactions: transactions.collect(),
         }
@@ -232,6 +264,11 @@ pub fn find_whole_number(identifier: &str) -> Option<&str> {
         && digits.bytes().all(|byte| byte.is_ascii_digit())
         && matches!(fraction, "0" | "00");
     is_number.then(|| &digits[digits.find(|digit| digit != '0').unwrap_or(digits.len() - 1)..])
+}
+
+/// Returns a batch id for a message that has none. Retries depend on it, so it must never change.
+pub fn generate_batch_id(source: &str) -> String {
+    Hash::digest_value("meridel/generated-batch-id/1", &source).to_string()[..32].into()
 }
 
 /// Whether a sender wrote `identifier` only to fill a mandatory element.

@@ -70,7 +70,9 @@ impl Reason {
             Self::WrongSum => "AM10",
             Self::UnknownAccount => "AC01",
             Self::Expired => "TM01",
-            Self::FutureSettlementDate | Self::PastSettlementDate | Self::InconsistentTimes => "DT01",
+            Self::InconsistentTimes => "DT01",
+            Self::FutureSettlementDate => "DT04",
+            Self::PastSettlementDate => "DT05",
             Self::Other => "NARR",
         }
     }

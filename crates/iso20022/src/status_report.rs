@@ -4,7 +4,8 @@ use meridel_types::{BatchResult, Entry, EntryBody, Hash, Outcome};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    OriginalMessage, OriginalTransaction, Reason, Rejection,
+    OriginalMessage, OriginalTransaction, Reason, Rejection, TransferTerms,
+    camt053::format_magnitude,
     payment_file::NOT_PROVIDED,
     xml_writer::{XmlWriter, format_time, format_transfer_reference, is_identifier},
 };
@@ -171,6 +172,14 @@ fn write_transaction(xml: &mut XmlWriter, transaction: &OriginalTransaction, sta
     if let &PaymentStatus::Settled { position, transfer_index, time_ms } = status {
         xml.write_text("FctvIntrBkSttlmDt/DtTm", &format_time(time_ms));
         xml.write_text("ClrSysRef", &format_transfer_reference(position, transfer_index));
+    }
+    // The schema has no form for an amount of over 18 digits or 5 decimals.
+    if let Some(TransferTerms { currency, amount, exponent: Some(exponent), .. }) = transaction.terms
+        && let Ok(amount) = format_magnitude(amount.into(), exponent)
+    {
+        xml.open_element("OrgnlTxRef");
+        xml.write_named_amount("IntrBkSttlmAmt", currency, &amount);
+        xml.close_element();
     }
     xml.close_element();
 }

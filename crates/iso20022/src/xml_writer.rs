@@ -94,8 +94,12 @@ impl XmlWriter {
     }
 
     pub(crate) fn write_amount(&mut self, currency: Currency, amount: &str) {
+        self.write_named_amount("Amt", currency, amount);
+    }
+
+    pub(crate) fn write_named_amount(&mut self, name: &str, currency: Currency, amount: &str) {
         self.write_indentation();
-        self.text.extend(["<Amt Ccy=\"", &currency.to_string(), "\">", amount, "</Amt>\n"]);
+        self.text.extend(["<", name, " Ccy=\"", &currency.to_string(), "\">", amount, "</", name, ">\n"]);
     }
 }
 

@@ -188,7 +188,7 @@ fn pacs009_settles_once_and_the_creditor_reconciles_it() {
     let future = "</PmtId><IntrBkSttlmDt>2140-01-01</IntrBkSttlmDt>";
     workspace.write_file("m.xml", format_pacs009("M-1", &date).replace("</PmtId>", future));
     workspace.run_failing(&submit, "IntrBkSttlmDt 2140-01-01");
-    assert!(workspace.read_file("answer.xml").contains("DT01"));
+    assert!(workspace.read_file("answer.xml").contains("DT04"));
     workspace.write_file("m.xml", format_pacs009("M-1", &date));
     for _ in 0..2 {
         assert_eq!(workspace.run_json(&submit)["position"], 0);

@@ -4,19 +4,21 @@
 use std::{collections::HashSet, sync::Arc};
 
 use anyhow::Result;
-use meridel_iso20022::{Reason, Rejection};
+use meridel_iso20022::{OriginalMessage, OriginalTransaction, Reason, Rejection, generate_batch_id};
 use meridel_types::{DAY_MS, Date, Entry, EntryBody, Error, LedgerCommitment};
 
 use super::{
     Journal,
     claims::{allocate_sequence, insert_claim, is_pending, record_signature},
-    history::record_entry,
+    history::{list_ordered_batches, record_entry},
     known::{IdClaim, KnownReader},
     records::Records,
     retention::RETENTION_MS,
 };
 use crate::{
-    classification::{Classification, Duplicate, Known, Status, classify_message, list_duplicates},
+    classification::{
+        Classification, Duplicate, Known, KnownBatch, Status, classify_message, list_duplicates,
+    },
     identity::{Identity, SimilarPolicy, compute_signed_hash, normalize_batch_id},
     message::Payment,
     result::Refusal,
@@ -24,6 +26,18 @@ use crate::{
 
 /// Bounds how long a mistyped year occupies the gateway.
 const MAX_HOLD_DAYS: u64 = 366;
+
+/// One check of a payment, against `ledger`.
+#[derive(Clone)]
+pub(crate) struct Attempt {
+    pub payment: Arc<Payment>,
+    /// `None` for `meridel submit`.
+    pub sequence: Option<u64>,
+    pub ledger: LedgerCommitment,
+    pub expires_at_ms: u64,
+    /// Only an entry of the ledger decides a suspended payment.
+    pub is_suspended: bool,
+}
 
 #[derive(Debug)]
 pub(crate) enum Verdict {
@@ -48,23 +62,44 @@ pub(crate) enum Delay {
         sequence: Option<u64>,
     },
     Withdrawn,
+    /// It comes from a backup, after which it may have been withdrawn.
+    Suspended,
 }
 
 impl Journal {
-    /// Checks a payment that expires at `expires_at_ms`, and is the gateway's if it has a `sequence`.
-    /// The history must be indexed up to a fresh read with `ledger_time_ms`. The check is queued at
-    /// once, so that several share a commit.
+    /// The history must be indexed up to the ledger of `attempt`, from a fresh read. The check is queued
+    /// at once, so that several share a commit.
     pub(crate) fn check_payment(
         &self,
-        payment: &Arc<Payment>,
-        sequence: Option<u64>,
-        ledger_time_ms: u64,
-        expires_at_ms: u64,
+        attempt: Attempt,
     ) -> impl Future<Output = Result<Verdict, Error>> + use<> {
-        let payment = Arc::clone(payment);
-        self.database.run_operation(move |records| {
-            check_payment(records, &payment, sequence, ledger_time_ms, expires_at_ms)
-        })
+        self.database.run_operation(move |records| check_payment(records, &attempt))
+    }
+
+    /// Gives a message without an id of its own the first generated id that cannot lock it out: one that
+    /// is free, or under which these transfers moved money. The table then decides by their identifiers.
+    pub(crate) async fn assign_batch_id(&self, mut payment: Payment) -> Result<Payment, Error> {
+        let OriginalMessage { has_generated_id, transactions, .. } = &payment.original;
+        let is_identified = |transaction: &OriginalTransaction| {
+            transaction.uetr.is_some() || transaction.get_payment_id().is_some()
+        };
+        if !has_generated_id || !transactions.iter().all(is_identified) {
+            return Ok(payment);
+        }
+        let (transfers_hash, transfer_count) = (payment.compute_content().transfers_hash, transactions.len());
+        let is_used_up = move |(_, batch): &(_, KnownBatch)| {
+            batch.content.transfers_hash != transfers_hash
+                || matches!(batch.status, Status::Ordered { rejected_count, .. } if rejected_count == transfer_count)
+        };
+        let assign = move |records: Records| loop {
+            let batches = list_ordered_batches(records, &payment.batch.batch_id)?;
+            if batches.is_empty() || !batches.iter().all(is_used_up) {
+                return Ok(payment);
+            }
+            payment.batch.batch_id = generate_batch_id(&payment.batch.batch_id);
+            payment.original.message_id = payment.batch.batch_id.clone();
+        };
+        self.database.run_operation(assign).await
     }
 
     /// Returns the position of a copy in the index of which every transfer settled.
@@ -164,13 +199,9 @@ fn convert_classification(classification: Classification) -> Option<Verdict> {
     })
 }
 
-fn check_payment(
-    records: Records,
-    payment: &Payment,
-    sequence: Option<u64>,
-    ledger_time_ms: u64,
-    expires_at_ms: u64,
-) -> Result<Verdict> {
+fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
+    let &Attempt { ref payment, sequence, ledger, expires_at_ms, is_suspended } = attempt;
+    let ledger_time_ms = ledger.time_ms;
     if let Some(sequence) = sequence
         && !is_pending(records, sequence)?
     {
@@ -202,6 +233,9 @@ fn check_payment(
         }
         _ => false,
     };
+    if is_suspended && !is_decided {
+        return Ok(Verdict::Wait(Delay::Suspended));
+    }
     let verdict = convert_classification(classification).filter(|_| is_decided || !may_settle);
     let verdict = verdict.unwrap_or_else(|| check_times(payment, ledger_time_ms, may_settle));
     match (&verdict, accepted.filter(|_| sequence.is_none()).and_then(|copy| copy.status)) {

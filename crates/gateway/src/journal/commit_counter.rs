@@ -14,7 +14,8 @@ const CONTENT_LENGTH: usize = 16;
 pub(super) struct CommitCounter(File);
 
 impl CommitCounter {
-    pub fn open(path: &Path) -> Result<Self> {
+    pub fn open(database_path: &Path) -> Result<Self> {
+        let path = &database_path.with_extension("sqlite-commits");
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
         Ok(Self(file.with_context(|| format!("cannot open {}", path.display()))?))
     }

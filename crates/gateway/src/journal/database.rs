@@ -13,7 +13,7 @@ use super::{commit_counter::CommitCounter, keys::Table, records::Records};
 const FIRST_RECORDS_VERSION: u32 = 2;
 const MAX_OPERATIONS_PER_COMMIT: usize = 256;
 /// The wait for the transaction of another process.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const RECOVERY_STEP: &str = "if the journal is damaged, move its directory away, and send every message \
     without a final report again under its old id";
 
@@ -91,7 +91,7 @@ fn open_files(
     // SQLite does not wait for its locks while it switches a new file to WAL mode.
     let directory = File::open(path.parent().context("the path has no directory")?)?;
     directory.lock()?;
-    let counter = CommitCounter::open(&path.with_extension("sqlite-commits"))?;
+    let counter = CommitCounter::open(path)?;
     let connection = Connection::open(path)?;
     connection.busy_timeout(LOCK_TIMEOUT)?;
     connection.execute_batch(&format!("{DAMAGE_SETTINGS} {LOG_SETTINGS}"))?;

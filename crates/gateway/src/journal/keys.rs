@@ -44,6 +44,10 @@ pub(super) enum Table {
     ClaimedBatches = 21,
     /// By identifier, transfer index and sequence number: a transfer of such a message.
     ClaimedTransfers = 22,
+    /// By token name: the day of its last payment, and its totals on that day.
+    TokenUsage = 23,
+    /// By sequence number: nothing, for a payment that was pending in a backup and was not sent again.
+    Suspended = 24,
 }
 
 impl Table {

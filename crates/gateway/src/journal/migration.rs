@@ -17,7 +17,7 @@ use super::{
 use crate::{
     classification::Duplicate,
     identity::SimilarPolicy,
-    message::Payment,
+    message::{Payment, Priority},
     result::{PaymentResult, Refusal},
 };
 
@@ -77,6 +77,8 @@ fn migrate_payment(records: Records, row: &Row) -> Result<()> {
             original: serde_json::from_str(&original)?,
             window: SettlementWindow::default(),
             similar_policy: SimilarPolicy::RefuseOnSameDate,
+            priority: Priority::Normal,
+            origin: None,
         };
         let batch = &payment.batch;
         let has_same_shape = batch.transfers.len() == payment.original.transactions.len();

@@ -1,6 +1,7 @@
 //! A bank's durable record of the payments that its gateway accepted, and its index of the history,
 //! which keeps it from signing a payment twice. The gateway and `meridel submit` open the same file.
 
+mod backup;
 mod checks;
 mod claims;
 mod commit_counter;
@@ -8,10 +9,12 @@ mod database;
 mod history;
 mod keys;
 mod known;
+mod listing;
 mod migration;
 mod payments;
 mod records;
 mod retention;
+mod token_usage;
 
 use std::{
     path::{Path, PathBuf},
@@ -19,13 +22,16 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use meridel_client::Client;
+use meridel_client::{Client, Verifier};
+use meridel_types::BankId;
 use tokio::sync::Mutex;
 
-pub use self::database::DatabaseExit;
+pub use self::{backup::BackupSummary, database::DatabaseExit};
 pub(crate) use self::{
-    checks::{Delay, Verdict},
-    payments::{Admission, StoredPayment, Withdrawal},
+    backup::find_backup_time_s,
+    checks::{Attempt, Delay, Verdict},
+    listing::{PageCursor, PaymentKind},
+    payments::{Admission, AdmissionTerms, PendingPayment, StoredPayment, Withdrawal},
 };
 use self::{database::Database, keys::Table, records::Records};
 
@@ -40,9 +46,13 @@ pub struct Journal {
 
 impl Journal {
     pub fn get_path(client: &Client) -> Result<PathBuf> {
-        let directory = client.get_verifier().get_directory();
+        Self::locate(client.get_verifier(), client.get_bank())
+    }
+
+    pub(crate) fn locate(verifier: &Verifier, bank: BankId) -> Result<PathBuf> {
+        let directory = verifier.get_directory();
         let directory = directory.context("client.toml names no state_directory, which holds the journal")?;
-        Ok(directory.join(format!("journal-{}.sqlite", client.get_bank())))
+        Ok(directory.join(format!("journal-{bank}.sqlite")))
     }
 
     /// Opens or creates the journal of the client's bank, and refuses one of another ledger or bank.

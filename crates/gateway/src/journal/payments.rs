@@ -17,12 +17,14 @@ use super::{
     known::KnownReader,
     records::Records,
     retention::PRUNED_PER_OPERATION,
+    token_usage::{charge_token, refund_token},
 };
 use crate::{
     classification::{Classification, Known, KnownBatch, Status, classify_message},
     identity::{Identity, SimilarPolicy},
-    message::Payment,
+    message::{Origin, Payment, Priority},
     result::{PaymentResult, Refusal, list_settled_transfers},
+    token_limits::TokenLimits,
 };
 
 pub(crate) struct StoredPayment {
@@ -34,24 +36,49 @@ pub(crate) struct StoredPayment {
 }
 
 pub(crate) enum Admission {
-    /// The journal holds this payment, from this call or an earlier one.
     Accepted(StoredPayment),
+    /// The journal holds this payment from an earlier call.
+    Repeated(StoredPayment),
     Refused(Refusal),
     /// The payment is new, and new payments were not allowed.
     Declined,
+    /// The payment is new, and exceeds a limit of its token for this cause.
+    OverLimit(String),
+}
+
+/// The circumstances of an admission.
+pub(crate) struct AdmissionTerms {
+    pub ledger_time_ms: Option<u64>,
+    /// Applies after a restart.
+    pub expires_at_ms: Option<u64>,
+    pub allows_new: bool,
+    pub limits: Arc<TokenLimits>,
+}
+
+/// A payment without a result, at the start of the gateway.
+pub(crate) struct PendingPayment {
+    pub stored: StoredPayment,
+    pub expires_at_ms: Option<u64>,
+    pub is_suspended: bool,
 }
 
 pub(crate) enum Withdrawal {
     /// By this call or an earlier one.
     Withdrawn(StoredPayment),
     /// The payment has another result, or a node may hold it.
-    TooLate,
+    TooLate(StoredPayment),
     NotFound,
 }
 
-/// Version 2 stored no policy.
+/// Version 2 stored only the first two.
 #[derive(Deserialize)]
-struct Description(OriginalMessage, SettlementWindow, #[serde(default)] SimilarPolicy);
+struct Description(
+    OriginalMessage,
+    SettlementWindow,
+    #[serde(default)] SimilarPolicy,
+    #[serde(default)] Priority,
+    #[serde(default)] Option<Origin>,
+);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct PaymentRecord {
@@ -69,19 +96,15 @@ enum ResultRecord {
 }
 
 impl Journal {
-    /// Answers from the table if that needs no fresh history. Otherwise, if `allows_new`, stores the payment
-    /// with the expiry that applies after a restart. `callback` runs in the order of acceptance.
+    /// Answers from the table if that needs no fresh history, and otherwise stores the payment if `terms`
+    /// allow that. `callback` runs in the order of acceptance.
     pub(crate) async fn admit_payment<T: Send + 'static>(
         &self,
         payment: Arc<Payment>,
-        ledger_time_ms: Option<u64>,
-        expires_at_ms: Option<u64>,
-        allows_new: bool,
+        terms: AdmissionTerms,
         callback: impl FnOnce(Admission) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let admit = move |records: Records| {
-            admit_payment(records, payment, ledger_time_ms, expires_at_ms, allows_new)
-        };
+        let admit = move |records: Records| admit_payment(records, payment, terms);
         self.database.run_with_callback(admit, callback).await
     }
 
@@ -106,14 +129,15 @@ impl Journal {
         self.database.run_with_callback(withdraw, callback).await
     }
 
-    /// Returns the payments without a result and their expiries, in the order of their acceptance.
-    pub(crate) async fn list_pending_payments(&self) -> Result<Vec<(StoredPayment, Option<u64>)>, Error> {
+    /// Returns the payments without a result, in the order of their acceptance.
+    pub(crate) async fn list_pending_payments(&self) -> Result<Vec<PendingPayment>, Error> {
         let list = |records: Records| {
             let load = |(key, (batch_id, expires_at_ms)): (Vec<u8>, (String, _))| {
-                let record = records.find_value(&build_key(Table::Payments, &batch_id))?;
-                let stored = load_payment(records, record.context("a pending payment is missing")?)?;
+                let stored = read_payment(records, &batch_id)?;
                 anyhow::ensure!(stored.sequence == get_final_number(&key), "a pending payment is replaced");
-                Ok((stored, expires_at_ms))
+                let suspension_key = Table::Suspended.build_number_key(stored.sequence, &[]);
+                let is_suspended = records.find_value::<()>(&suspension_key)?.is_some();
+                Ok(PendingPayment { stored, expires_at_ms, is_suspended })
             };
             records.list_prefix(&Table::Pending.build_key(&[]))?.into_iter().map(load).collect()
         };
@@ -162,6 +186,11 @@ fn build_key(table: Table, batch_id: &str) -> Vec<u8> {
     table.build_id_key(batch_id, batch_id.as_bytes())
 }
 
+pub(super) fn read_payment(records: Records, batch_id: &str) -> Result<StoredPayment> {
+    let record = records.find_value(&build_key(Table::Payments, batch_id))?;
+    load_payment(records, record.context("a payment is missing")?)
+}
+
 pub(super) fn load_payment(records: Records, record: PaymentRecord) -> Result<StoredPayment> {
     let PaymentRecord { sequence, batch, description } = record;
     let result = match records.find_value::<(u64, _)>(&build_key(Table::Results, &batch.batch_id))? {
@@ -171,10 +200,11 @@ pub(super) fn load_payment(records: Records, record: PaymentRecord) -> Result<St
         }
         None => None,
     };
-    let Description(original, window, similar_policy) = serde_json::from_slice(&description)?;
+    let Description(original, window, similar_policy, priority, origin) =
+        serde_json::from_slice(&description)?;
     Ok(StoredPayment {
         sequence,
-        payment: Arc::new(Payment { batch, original, window, similar_policy }),
+        payment: Arc::new(Payment { batch, original, window, similar_policy, priority, origin }),
         result,
     })
 }
@@ -211,13 +241,8 @@ impl StoredPayment {
     }
 }
 
-fn admit_payment(
-    records: Records,
-    payment: Arc<Payment>,
-    ledger_time_ms: Option<u64>,
-    expires_at_ms: Option<u64>,
-    allows_new: bool,
-) -> Result<Admission> {
+fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTerms) -> Result<Admission> {
+    let AdmissionTerms { ledger_time_ms, expires_at_ms, allows_new, limits } = terms;
     let identity = payment.compute_identity();
     let mut others = list_payments(records, &identity.batch_id)?;
     // A refused payment leaves its id free, and is checked again if it is sent again.
@@ -239,7 +264,10 @@ fn admit_payment(
         }
     };
     match classify_beside(&others) {
-        Ok(Some(index)) => return Ok(Admission::Accepted(others.swap_remove(index))),
+        Ok(Some(index)) => {
+            records.remove_key(&Table::Suspended.build_number_key(others[index].sequence, &[]))?;
+            return Ok(Admission::Repeated(others.swap_remove(index)));
+        }
         Err(refusal) => return Ok(Admission::Refused(refusal)),
         Ok(None) => {}
     }
@@ -247,7 +275,7 @@ fn admit_payment(
     if let Ok(Some(index)) = classify_beside(&refused)
         && refused[index].is_withdrawn()
     {
-        return Ok(Admission::Accepted(refused.swap_remove(index)));
+        return Ok(Admission::Repeated(refused.swap_remove(index)));
     }
     // Settled transfers wait for the check, since an entry that is not indexed yet may make this a retry.
     match classify_message(
@@ -259,7 +287,15 @@ fn admit_payment(
             return Ok(Admission::Refused(Refusal::from_duplicates(duplicates)));
         }
         _ if !allows_new => return Ok(Admission::Declined),
-        _ => {}
+        // The first copy came through another client, so this one moves no money and is not charged.
+        Classification::Retry(KnownBatch { status: Status::Ordered { .. }, .. }) => {
+            Arc::make_mut(&mut payment).origin.iter_mut().for_each(|origin| origin.is_charged = false);
+        }
+        _ => {
+            if let Err(cause) = charge_token(records, &payment, &limits)? {
+                return Ok(Admission::OverLimit(cause));
+            }
+        }
     }
     refused.iter().try_for_each(|stored| delete_finished_payment(records, &stored.payment.batch.batch_id))?;
     let sequence = insert_payment(records, &payment, &identity, expires_at_ms)?;
@@ -269,10 +305,14 @@ fn admit_payment(
 fn withdraw_payment(records: Records, batch_id: &str, ledger_time_ms: Option<u64>) -> Result<Withdrawal> {
     let Some(stored) = find_payment(records, batch_id)? else { return Ok(Withdrawal::NotFound) };
     if stored.result.is_some() {
-        return Ok(if stored.is_withdrawn() { Withdrawal::Withdrawn(stored) } else { Withdrawal::TooLate });
+        return Ok(if stored.is_withdrawn() {
+            Withdrawal::Withdrawn(stored)
+        } else {
+            Withdrawal::TooLate(stored)
+        });
     }
     if KnownReader::new(records, ledger_time_ms).was_sent(&stored.payment.compute_identity())? {
-        return Ok(Withdrawal::TooLate);
+        return Ok(Withdrawal::TooLate(stored));
     }
     let refusal =
         Refusal::from_rejection(Reason::Withdrawn.with("the payment was withdrawn before it was sent"));
@@ -289,10 +329,10 @@ pub(super) fn insert_payment(
     identity: &Identity,
     expires_at_ms: Option<u64>,
 ) -> Result<u64> {
-    let Payment { batch, original, window, similar_policy } = payment;
+    let Payment { batch, original, window, similar_policy, priority, origin } = payment;
     let sequence = allocate_sequence(records)?;
     records.put_value(&Table::Pending.build_number_key(sequence, &[]), &(&batch.batch_id, expires_at_ms))?;
-    let description = serde_json::to_vec(&(original, window, similar_policy))?;
+    let description = serde_json::to_vec(&(original, window, similar_policy, priority, origin))?;
     let record = PaymentRecord { sequence, batch: batch.clone(), description };
     records.put_value(&build_key(Table::Payments, &batch.batch_id), &record)?;
     insert_claim(records, payment, identity, sequence).map(|()| sequence)
@@ -312,6 +352,7 @@ pub(super) fn record_result(
     if !result.holds_batch_id() {
         remove_claim(records, payment, sequence)?;
     }
+    refund_token(records, payment, &result)?;
     let record = match result {
         PaymentResult::Ordered(receipt) => {
             record_transaction_ids(records, payment, &receipt)?;

@@ -88,6 +88,18 @@ impl Records<'_> {
         self.load_rows(self.read_span(start, |key, row_count| key < end && row_count < limit)?)
     }
 
+    /// Reads every record, and fails if one is damaged or missing.
+    pub fn verify_all(self) -> Result<()> {
+        const ROWS_PER_READ: usize = 4096;
+        let mut start = vec![0];
+        while !start.is_empty() {
+            let span = self.read_span(&start, |_, row_count| row_count < ROWS_PER_READ)?;
+            span.rows.into_iter().try_for_each(|row| self.load_bytes(row.value).map(drop))?;
+            start = span.next_key;
+        }
+        Ok(())
+    }
+
     pub fn put_value(self, key: &[u8], value: &impl BorshSerialize) -> Result<()> {
         let Span { predecessor, rows, next_key } = self.read_key(key)?;
         let value = self.store_value(encode(value))?;
@@ -139,7 +151,11 @@ impl Records<'_> {
     }
 
     fn load_value<T: BorshDeserialize>(self, value: Value) -> Result<T> {
-        let bytes = match value {
+        Ok(decode(&self.load_bytes(value)?)?)
+    }
+
+    fn load_bytes(self, value: Value) -> Result<Vec<u8>> {
+        Ok(match value {
             Value::Empty => Vec::new(),
             Value::Inline(bytes) => bytes,
             Value::Blob { id, checksum } => {
@@ -149,8 +165,7 @@ impl Records<'_> {
                 ensure!(crc32fast::hash(&bytes) == checksum, "a value is damaged");
                 bytes
             }
-        };
-        Ok(decode(&bytes)?)
+        })
     }
 
     fn store_value(self, bytes: Vec<u8>) -> Result<Value> {

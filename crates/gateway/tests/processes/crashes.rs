@@ -129,6 +129,8 @@ pub fn gateway_outlasts_a_locked_journal_and_reports_it() {
 pub fn pending_payment_settles_with_a_new_payment_key_without_a_restart() {
     let cluster = Cluster::start();
     let (gateway, client) = (cluster.start_gateway(0), cluster.open_client(0));
+    // The gateway must not have seen the motion when it accepts the next payment.
+    assert_eq!(gateway.post_json("", &build_json("before", &[(2, 1)])).status, 200);
     let (bank, role) = (client.get_bank(), KeyRole::Payment);
     let key_file = KeyFile::generate(bank, role, SignatureScheme::Ed25519);
     let key = ProvenKey::new(bank, role, &key_file.to_secret_key());

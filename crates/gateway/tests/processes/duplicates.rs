@@ -232,3 +232,26 @@ pub fn gateway_sees_the_payments_of_other_clients() {
     assert_eq!(gateway.post_json("", &build_json("library", &[(1, 1)])).to_json()["position"], 0);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 1);
 }
+
+pub fn placeholder_message_id_locks_out_no_payment() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway(0);
+    let post = |message: &str| gateway.post_xml("", message).list_codes().join(" ");
+    let [first, second] = [1, 2].map(|number| build_pacs_without_uetrs("NONREF", &[(number, 1)]));
+    assert_eq!([&first, &second, &first].map(|message| post(message)), ["ACSC"; 3]);
+    assert_eq!(post(&change_creation_date(&first, 1)), "DU01");
+
+    let large = build_pacs("pacs.009", "NONREF", &[(3, OPENING_BALANCE as u64 / 100)]);
+    assert_eq!([post(&large), post(&large)], ["AM04"; 2]);
+    let mut credit = build_json("credit", &[(0, 300)]);
+    credit["transfers"][0]["creditor"] = "B001ZZT0".into();
+    assert_eq!(cluster.start_gateway(1).post_json("", &credit).status, 200);
+    assert_eq!([post(&large), post(&large)], ["ACSC"; 2]);
+    assert_eq!(post(&build_pacs("pacs.009", "NONREF", &[(3, 1)])), "DU03");
+    // A corrected amount is no reuse of a message id.
+    assert_eq!(
+        [2, 1].map(|amount| post(&build_pacs("pacs.009", "NONREF", &[(4, amount)]))),
+        ["AM04", "ACSC"]
+    );
+    assert_eq!(gateway.get_euro_balance(), 0);
+}

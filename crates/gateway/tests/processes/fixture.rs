@@ -3,7 +3,7 @@
 use std::{
     env, fs,
     io::{BufRead, BufReader, Read},
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     thread,
     time::{Duration, Instant},
@@ -24,7 +24,7 @@ pub const DAY_S: i64 = 86_400;
 /// In cents.
 pub const OPENING_BALANCE: i64 = 100_000_000_000;
 pub const CONFIG: &str = "listen = '127.0.0.1:0'\ntokens = ['pay.token']\nread_tokens = ['read.token']\n";
-const PAY_TOKEN: &str = "0123456789abcdef0123456789abcdef-pay";
+pub const PAY_TOKEN: &str = "0123456789abcdef0123456789abcdef-pay";
 pub const READ_TOKEN: &str = "0123456789abcdef0123456789abcdef-read";
 
 pub struct Cluster {
@@ -145,9 +145,12 @@ impl Cluster {
 
     /// Returns the error output of a gateway that does not start.
     pub fn try_start_gateway(&self, index: usize, config: &str) -> Result<Gateway, String> {
-        let path = self.devnet.get_node(index).get_directory().join("gateway.toml");
+        self.try_start_gateway_at(&self.devnet.get_node(index).get_directory().join("gateway.toml"), config)
+    }
+
+    pub fn try_start_gateway_at(&self, path: &Path, config: &str) -> Result<Gateway, String> {
         let log_path = path.with_extension("log");
-        fs::write(&path, config).unwrap();
+        fs::write(path, config).unwrap();
         let mut command = Command::new(env::current_exe().unwrap());
         self.clock.iter().for_each(|clock| clock.apply_to_command(&mut command));
         let mut process = command
@@ -174,6 +177,20 @@ pub struct Gateway {
 }
 
 impl Gateway {
+    pub fn get_config_path(&self) -> PathBuf {
+        self.log_path.with_extension("toml")
+    }
+
+    pub fn read_log(&self) -> String {
+        fs::read_to_string(&self.log_path).unwrap()
+    }
+
+    /// Returns the causes if the reload fails.
+    pub fn reload_credentials(&self) -> Result<(), String> {
+        let reload = meridel_api::request_reload(self.process.id(), TIMEOUT);
+        tokio::runtime::Runtime::new().unwrap().block_on(reload).map_err(|error| error.to_string())
+    }
+
     /// Waits until the gateway has failed, and returns its error output.
     pub fn wait_for_failure(mut self) -> String {
         wait_until(|| self.process.try_wait().unwrap().is_some());
@@ -275,6 +292,18 @@ impl Caller {
 
     pub fn post_xml(&self, query: &str, text: &str) -> Answer {
         self.post_payment(query, "application/xml", text)
+    }
+
+    pub fn withdraw_payment(&self, batch_id: &str) -> Answer {
+        let request = self.agent.delete(format!("{}/v1/payments/{batch_id}", self.url));
+        let mut response = request.header("authorization", format!("Bearer {}", self.token)).call().unwrap();
+        Answer { status: response.status().as_u16(), text: response.body_mut().read_to_string().unwrap() }
+    }
+
+    /// `series` is a name without its prefix, with its labels.
+    pub fn get_metric(&self, series: &str) -> f64 {
+        let (text, prefix) = (self.get_path("/metrics").text, format!("meridel_gateway_{series} "));
+        text.lines().find_map(|line| line.strip_prefix(&prefix)).expect(&text).parse().unwrap()
     }
 
     pub fn get_euro_balance(&self) -> i64 {

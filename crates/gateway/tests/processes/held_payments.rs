@@ -11,11 +11,11 @@ fn post_file(gateway: &Caller, batch_id: &str, uetr_number: u64, day_count: i16)
     gateway.post_payment(&format!("wait_ms=0&batch_id={batch_id}&date={}", get_date()), "text/csv", &text)
 }
 
-fn wait_for_codes(gateway: &Caller, batch_id: &str) -> String {
+pub fn wait_for_codes(gateway: &Caller, batch_id: &str) -> String {
     gateway.get_path(&format!("/v1/payments/{batch_id}?format=pacs002&wait_ms=90000")).list_codes().join(" ")
 }
 
-fn list_held_ids(gateway: &Caller) -> Vec<String> {
+pub fn list_held_ids(gateway: &Caller) -> Vec<String> {
     let held = gateway.get_path("/v1/held").to_json();
     held["payments"]
         .as_array()
@@ -23,11 +23,6 @@ fn list_held_ids(gateway: &Caller) -> Vec<String> {
         .iter()
         .map(|payment| payment["batch_id"].as_str().unwrap().into())
         .collect()
-}
-
-fn withdraw_payment(gateway: &Caller, batch_id: &str) -> u16 {
-    let request = gateway.agent.delete(format!("{}/v1/payments/{batch_id}", gateway.url));
-    request.header("authorization", format!("Bearer {}", gateway.token)).call().unwrap().status().as_u16()
 }
 
 pub fn copy_of_a_pending_or_held_file_pays_none_of_its_rows() {
@@ -67,9 +62,9 @@ pub fn held_payment_keeps_its_identifiers_until_it_is_withdrawn() {
     }
     assert_eq!(list_held_ids(&gateway), ["wrong"]);
 
-    assert_eq!(withdraw_payment(&Caller { token: READ_TOKEN, ..gateway.clone() }, "wrong"), 401);
+    assert_eq!(Caller { token: READ_TOKEN, ..gateway.clone() }.withdraw_payment("wrong").status, 401);
     let statuses =
-        ["settled", "unknown", "wrong", "wrong"].map(|batch_id| withdraw_payment(&gateway, batch_id));
+        ["settled", "unknown", "wrong", "wrong"].map(|batch_id| gateway.withdraw_payment(batch_id).status);
     assert_eq!(statuses, [409, 404, 200, 200]);
     assert_eq!(gateway.post_xml("", &wrong).list_codes(), ["DS02"], "a retry does not undo the withdrawal");
     assert_eq!(gateway.post_xml("wait_ms=0", &correction).status, 202);
@@ -92,7 +87,48 @@ pub fn signed_payment_cannot_be_withdrawn() {
     }
     // The copy is checked after the first is signed.
     wait_until(|| list_held_ids(&gateway) == ["copy"]);
-    assert_eq!(["signed", "copy"].map(|batch_id| withdraw_payment(&gateway, batch_id)), [409, 200]);
+    assert_eq!(["signed", "copy"].map(|batch_id| gateway.withdraw_payment(batch_id).status), [409, 200]);
     cluster.pass_motion(meridel_types::MotionAction::WithdrawExclusion { bank });
     assert_eq!(wait_for_codes(&gateway, "signed"), "ACSC");
+}
+
+pub fn held_payments_are_answered_at_once_and_lock_out_no_due_payment() {
+    let cluster = Cluster::start_at_noon();
+    let config = format!("{CONFIG}max_pending_payments = 1\nmax_held_payments = 3");
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    let post = |message_id: &str, number, day_count| {
+        let message =
+            add_elements(&build_pacs("pacs.009", message_id, &[(number, 1)]), &format_value_date(day_count));
+        let start = std::time::Instant::now();
+        let answer = gateway.post_xml("wait_ms=300000", &message);
+        assert!(start.elapsed() < TIMEOUT, "{message_id} waited for a result that cannot come");
+        answer
+    };
+    // The copy is due, but waits behind a held payment.
+    for (message_id, number, day_count) in [("a", 1, 30), ("copy", 1, 0), ("b", 2, 30)] {
+        assert_eq!(post(message_id, number, day_count).status, 202);
+    }
+    let answer = post("c", 3, 30);
+    assert!(answer.status == 429 && answer.text.contains("max_held_payments"), "{answer:?}");
+    assert_eq!([post("a", 1, 30).status, post("due", 4, 0).status], [202, 200]);
+    let backlog = gateway.get_path("/v1/backlog").to_json();
+    assert_eq!([&backlog["pending_payments"], &backlog["held_payments"]], [3, 3]);
+
+    cluster.devnet.stop_all().unwrap();
+    assert_eq!(gateway.post_json("wait_ms=0", &build_json("first", &[(5, 1)])).status, 202);
+    let answer = gateway.post_json("wait_ms=0", &build_json("second", &[(6, 1)]));
+    assert!(answer.status == 429 && answer.text.contains("again in 1 s"), "{answer:?}");
+}
+
+/// A copy that reached the ledger would count against the allowance for transfers that do not settle.
+pub fn copies_from_an_outage_reach_no_node() {
+    let cluster = Cluster::create();
+    let gateway = cluster.start_gateway(0);
+    let transfers = Vec::from_iter((1..=100).map(|number| (number, 1)));
+    for batch_id in ["file", "copy-1", "copy-2"] {
+        assert_eq!(gateway.post_json("wait_ms=0", &build_json(batch_id, &transfers)).status, 202);
+    }
+    cluster.start_nodes();
+    gateway.wait_for_empty_backlog();
+    assert_eq!(gateway.post_json("", &build_json("next", &[(0, 1)])).to_json()["position"], 1);
 }

@@ -5,14 +5,18 @@ mod crashes;
 mod damage;
 mod delayed_copies;
 mod duplicates;
+mod failover;
 mod fixture;
 mod held_payments;
 mod history;
+mod openapi;
+mod operations;
 mod ordering;
 mod requests;
 mod similar_payments;
 mod times;
 mod timing;
+mod tokens;
 mod upgrade;
 
 use std::{env, process::ExitCode};
@@ -38,7 +42,7 @@ fn list_tests() -> Vec<Trial> {
             })),*]
         };
     }
-    let ignored = build_trials![timing::time_interfaces, timing::time_throughput]
+    let ignored = build_trials![timing::time_interfaces, timing::time_operations, timing::time_throughput]
         .into_iter()
         .map(|trial| trial.with_ignored_flag(true));
     let mut trials = build_trials![
@@ -83,6 +87,17 @@ fn list_tests() -> Vec<Trial> {
         similar_payments::derived_uetrs_differ_between_debtors_and_agree_between_outputs,
         similar_payments::transaction_id_outlasts_a_reset_of_ledger_time,
         similar_payments::largest_file_may_repeat_one_transaction_id,
+        duplicates::placeholder_message_id_locks_out_no_payment,
+        held_payments::held_payments_are_answered_at_once_and_lock_out_no_due_payment,
+        held_payments::copies_from_an_outage_reach_no_node,
+        failover::second_site_takes_over_while_the_first_still_runs,
+        failover::backup_under_load_is_whole_and_damage_fails_it,
+        openapi::document_matches_the_routes_and_their_answers,
+        operations::log_metrics_and_list_show_each_payment_with_its_token,
+        operations::connections_are_limited_by_the_configuration,
+        tokens::amount_limits_count_what_may_move_money,
+        tokens::failed_reload_keeps_the_certificate_and_still_revokes,
+        ordering::urgent_payments_go_first_and_keep_their_own_order,
         ordering::accepted_order_survives_failover_and_restarts,
         ordering::earlier_payment_gets_the_funds_after_an_outage,
         ordering::held_payments_are_released_in_their_order,

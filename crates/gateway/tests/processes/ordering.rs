@@ -79,3 +79,31 @@ pub fn held_payments_are_released_in_their_order() {
         assert!(positions.is_sorted(), "{prefix}: {positions:?}");
     }
 }
+
+pub fn urgent_payments_go_first_and_keep_their_own_order() {
+    let cluster = Cluster::create();
+    let gateway = cluster.start_gateway(0);
+    // More than the gateway has in flight at once.
+    for index in 0..4 {
+        let payroll = build_json(&format!("payroll-{index}"), &[(0, 1); 10_000]);
+        assert_eq!(gateway.post_json("wait_ms=0", &payroll).status, 202);
+    }
+    let build_message = |message_id, number, code| {
+        add_elements(
+            &build_pacs("pacs.009", message_id, &[(number, 1)]),
+            &format!("<SttlmPrty>{code}</SttlmPrty>"),
+        )
+    };
+    assert_eq!(gateway.post_xml("wait_ms=0", &build_message("normal", 1, "NORM")).status, 202);
+    assert_eq!(gateway.post_xml("wait_ms=0", &build_message("urgent-1", 2, "URGT")).status, 202);
+    assert_eq!(
+        gateway.post_json("wait_ms=0&priority=urgent", &build_json("urgent-2", &[(3, 1)])).status,
+        202
+    );
+    drop(gateway);
+    cluster.start_nodes();
+    let gateway = cluster.start_gateway(0);
+    let batch_ids = ["urgent-1", "urgent-2", "payroll-3", "normal"];
+    let positions = list_positions(&gateway, batch_ids.into_iter().map(str::to_owned));
+    assert!(positions.is_sorted(), "{positions:?}");
+}

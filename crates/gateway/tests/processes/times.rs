@@ -37,8 +37,8 @@ pub fn payment_settles_only_inside_its_times() {
     };
     assert_eq!(post(1, format_value_date(0) + &format_time_limit("RjctTm", "13:00:00")), "ACSC");
     assert_eq!(post(2, format_time_limit("RjctTm", "09:00:00")), "TM01");
-    assert_eq!(post(3, format_value_date(-1)), "DT01");
-    assert_eq!(post(4, format_value_date(400)), "DT01");
+    assert_eq!(post(3, format_value_date(-1)), "DT05");
+    assert_eq!(post(4, format_value_date(400)), "DT04");
     // A refusal leaves the id free.
     assert_eq!(post(3, format_value_date(0)), "ACSC");
 
@@ -70,7 +70,7 @@ pub fn payment_settles_only_inside_its_times() {
     // The gateway is down for the whole value date of payment 8.
     cluster.advance_clock(7 * DAY_S);
     let gateway = cluster.try_start_gateway(0, &config).unwrap();
-    assert_eq!([7, 8].map(|number| wait_for_code(&gateway, number)), ["ACSC", "DT01"]);
+    assert_eq!([7, 8].map(|number| wait_for_code(&gateway, number)), ["ACSC", "DT05"]);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 600);
 }
 

@@ -125,3 +125,37 @@ pub fn time_throughput() {
         }
     }
 }
+
+/// Times the list, the metrics and the backup on a small and a large journal.
+pub fn time_operations() {
+    for (payment_count, transfer_count) in [(10, 1), (1000, 1000)] {
+        println!(
+            "\n{payment_count} settled and {payment_count} held payments of {transfer_count} transfers:"
+        );
+        let cluster = Cluster::start();
+        let gateway = cluster.start_gateway(0);
+        let send_payments = || {
+            for _ in 0..payment_count / 10 {
+                let transfers = Vec::from_iter(
+                    (0..transfer_count).map(|index| (generate_number() * u64::from(index == 0), 1)),
+                );
+                assert_eq!(gateway.post_json("", &build_json(&generate_id(), &transfers)).status, 200);
+                let rows = format!("B002ZZT0,EUR,0.01,{}\n", get_later_date(30)).repeat(transfer_count);
+                let query = format!("wait_ms=0&batch_id={}&date={}", generate_id(), get_date());
+                let text = format!("creditor,currency,amount,value_date\n{rows}");
+                assert_eq!(gateway.post_payment(&query, "text/csv", &text).status, 202);
+            }
+        };
+        thread::scope(|scope| (0..10).for_each(|_| drop(scope.spawn(send_payments))));
+        for target in ["/v1/payments?limit=1000", "/v1/held", "/metrics"] {
+            print_time(target, || (), |()| assert_eq!(gateway.get_path(target).status, 200));
+        }
+        print_time("reload", || (), |()| gateway.reload_credentials().unwrap());
+        let create_backup = |directory: &tempfile::TempDir| {
+            meridel_gateway::create_backup(&gateway.get_config_path(), &directory.path().join("backup"))
+                .unwrap();
+        };
+        print_time("backup", || tempfile::tempdir().unwrap(), create_backup);
+        println!("  the journal has {} bytes", gateway.get_metric("journal_bytes"));
+    }
+}

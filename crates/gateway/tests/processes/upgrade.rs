@@ -162,8 +162,8 @@ pub fn message_that_had_a_placeholder_as_its_batch_id_is_still_a_retry() {
         format!("<Envelope>{header}{}</Envelope>", build_pacs_without_uetrs("NONREF", &[(1, amount)]))
     };
     let (cluster, message) = (Cluster::create(), build_message("first", 1));
-    let (batch, original) = parse_message(&cluster, &build_pacs_without_uetrs("NONREF", &[(1, 1)]));
-    assert_eq!(batch.batch_id, "NONREF");
+    let (mut batch, mut original) = parse_message(&cluster, &build_pacs_without_uetrs("old", &[(1, 1)]));
+    (batch.batch_id, original.message_id) = ("NONREF".into(), "NONREF".into());
     OldJournal::create(&cluster).add_message(&batch, &original, None);
     let gateway = cluster.start_gateway(0);
     assert_eq!(gateway.post_xml("wait_ms=0", &message).status, 202);
@@ -175,6 +175,8 @@ pub fn message_that_had_a_placeholder_as_its_batch_id_is_still_a_retry() {
     let gateway = cluster.start_gateway(0);
     gateway.post_xml("", &change_creation_date(&message, 1)).assert_names_settled(&["DU01"], 0);
     assert_eq!(gateway.post_xml("", &message).list_elements("ClrSysRef"), ["0-0"]);
+    let without_header = build_pacs_without_uetrs("NONREF", &[(1, 1)]);
+    assert_eq!(gateway.post_xml("", &without_header).list_elements("ClrSysRef"), ["0-0"]);
     assert_eq!(gateway.post_xml("", &build_message("second", 2)).list_codes(), ["ACSC"]);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 300);
 }

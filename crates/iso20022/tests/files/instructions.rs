@@ -62,9 +62,16 @@ fn refuses_an_unclassified_element_at_every_level() {
 }
 
 #[test]
+fn urgent_priority_changes_nothing_else() {
+    let mut expected = parse_xml(PACS009).unwrap();
+    assert!(!std::mem::replace(&mut expected.is_urgent, true));
+    assert_eq!(parse_xml(insert_elements("", "<SttlmPrty>URGT</SttlmPrty>")), Ok(expected));
+}
+
+#[test]
 fn descriptive_elements_change_nothing() {
     let elements = "<PmtTpInf><SvcLvl><Cd>G004</Cd></SvcLvl><ClrChanl>RTGS</ClrChanl></PmtTpInf>\
-        <SttlmPrty>URGT</SttlmPrty><InstdAmt Ccy='USD'>9</InstdAmt><ChrgsInf><Amt Ccy='EUR'>1</Amt></ChrgsInf>\
+        <SttlmPrty>HIGH</SttlmPrty><InstdAmt Ccy='USD'>9</InstdAmt><ChrgsInf><Amt Ccy='EUR'>1</Amt></ChrgsInf>\
         <UndrlygFICdtTrf><IntrBkSttlmDt>2020-01-01</IntrBkSttlmDt></UndrlygFICdtTrf>\
         <SplmtryData><Envlp><Any/></Envlp></SplmtryData>";
     assert_eq!(parse_xml(insert_elements("<BtchBookg>true</BtchBookg>", elements)), parse_xml(PACS009));

@@ -29,7 +29,7 @@ fn assert_window(file: &PaymentFile, earliest: &str, latest: &str, late_code: &s
     let get_code = |time_ms| file.window.check_time(time_ms).err().map(|error| error.reason.get_iso_code());
     assert_eq!(
         [earliest_ms - 1, earliest_ms, latest_ms, latest_ms + 1].map(get_code),
-        [Some("DT01"), None, None, Some(late_code)],
+        [Some("DT04"), None, None, Some(late_code)],
         "{:?}",
         file.window
     );
@@ -70,7 +70,7 @@ fn a_value_date_is_one_day_in_the_business_time_zone() {
             format!("creditor,currency,amount,batch_id,date,{name}\nB002ZZT0,EUR,1,b,2027-01-08,{date}\n")
         }));
         for text in texts {
-            assert_window(&parse_in_zone(&text, zone).unwrap(), earliest, latest, "DT01");
+            assert_window(&parse_in_zone(&text, zone).unwrap(), earliest, latest, "DT05");
         }
     }
     assert!("Europe/Atlantis".parse::<BusinessTimeZone>().unwrap_err().contains("IANA name"));
@@ -97,7 +97,7 @@ fn every_time_request_narrows_the_value_date() {
         assert_window(&file, &format!("2027-01-11T{earliest}Z"), &format!("2027-01-11T{latest}Z"), "TM01");
     }
     let file = parse_xml(build_time_request("<RjctTm>24:00:00Z</RjctTm>")).unwrap();
-    assert_window(&file, "2027-01-11T00:00Z", "2027-01-11T23:59:59.999Z", "DT01");
+    assert_window(&file, "2027-01-11T00:00Z", "2027-01-11T23:59:59.999Z", "DT05");
 }
 
 #[test]
@@ -147,14 +147,14 @@ fn a_time_of_day_lies_inside_the_value_date() {
             "<FrTm>08:00:00Z</FrTm><RjctTm>08:00:00Z</RjctTm>",
             "01-11T08:00",
             "01-12T07:59:59.999",
-            "DT01",
+            "DT05",
         ),
         // A day of 25 hours has 22:30 UTC twice, but 23:30 in the bank's own offset once.
         ("Europe/Berlin", "10-31", "<RjctTm>22:30:00Z</RjctTm>", "10-30T22:00", "10-30T22:30", "TM01"),
-        ("Europe/Berlin", "10-31", "<FrTm>22:30:00Z</FrTm>", "10-31T22:30", "10-31T22:59:59.999", "DT01"),
+        ("Europe/Berlin", "10-31", "<FrTm>22:30:00Z</FrTm>", "10-31T22:30", "10-31T22:59:59.999", "DT05"),
         ("Europe/Berlin", "10-31", "<RjctTm>23:30:00+01:00</RjctTm>", "10-30T22:00", "10-31T22:30", "TM01"),
         // A day of 23 hours does not have it.
-        ("Europe/Berlin", "03-28", "<RjctTm>22:30:00Z</RjctTm>", "03-27T23:00", "03-28T21:59:59.999", "DT01"),
+        ("Europe/Berlin", "03-28", "<RjctTm>22:30:00Z</RjctTm>", "03-27T23:00", "03-28T21:59:59.999", "DT05"),
     ] {
         let file = parse_in_zone(&build_time_request(times).replace("01-11", date), zone).unwrap();
         assert_window(&file, &format!("2027-{earliest}Z"), &format!("2027-{latest}Z"), late_code);
@@ -173,7 +173,7 @@ fn a_time_without_a_value_date_is_on_the_business_day_of_creation() {
     ] {
         let message = crate::replace_first(&message, "2027-01-08T23:30:00-05:00", creation_time);
         let file = parse_in_zone(&message, zone).unwrap();
-        assert_window(&file, "2027-01-08T22:00Z", latest, "DT01");
+        assert_window(&file, "2027-01-08T22:00Z", latest, "DT05");
         assert_eq!(file.date.to_string(), creation_time[..10]);
     }
 }
@@ -204,7 +204,7 @@ fn an_expiry_applies_at_each_level() {
 fn the_processing_date_of_the_application_header_is_an_earliest_time() {
     let header = "<AppHdr><BizPrcgDt>2027-01-11T08:00:00Z</BizPrcgDt></AppHdr>";
     let file = parse_xml(crate::build_envelope(header, &insert_elements(VALUE_DATE, ""))).unwrap();
-    assert_window(&file, "2027-01-11T08:00Z", "2027-01-11T23:59:59.999Z", "DT01");
+    assert_window(&file, "2027-01-11T08:00Z", "2027-01-11T23:59:59.999Z", "DT05");
 }
 
 #[test]

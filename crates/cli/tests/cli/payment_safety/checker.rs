@@ -182,7 +182,8 @@ fn check_answer(
                 && !is_before(size_before)
                 && attempt.list_answers().any(|(other, other_answer)| {
                     other != payment
-                        && (*other_answer == Answer::Duplicate || (other_answer == answer && has_own_cause(other)))
+                        && (*other_answer == Answer::Duplicate
+                            || (other_answer == answer && has_own_cause(other)))
                 });
             let has_cause = is_in_refused_message || has_own_cause(payment);
             has_cause.then_some(()).ok_or("refused as a duplicate without a cause")

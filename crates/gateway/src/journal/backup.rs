@@ -1,0 +1,86 @@
+//! A consistent copy of a journal that is in use, as a new state directory.
+
+use std::{
+    fs::{self, File},
+    path::Path,
+    time::UNIX_EPOCH,
+};
+
+use anyhow::{Context, Result, ensure};
+use rusqlite::{Connection, OpenFlags};
+use serde::Serialize;
+
+use super::{
+    JOURNAL_VERSION, Journal,
+    commit_counter::CommitCounter,
+    database::{DAMAGE_SETTINGS, LOCK_TIMEOUT},
+    keys::{Table, get_final_number},
+    records::Records,
+};
+
+/// An empty file beside the journal, whose modification time is that of the last backup.
+const MARKER_EXTENSION: &str = "backup-time";
+
+#[derive(Serialize)]
+pub struct BackupSummary {
+    pub bytes: u64,
+    pub pending_payments: usize,
+}
+
+pub(crate) fn find_backup_time_s(journal_path: &Path) -> Option<u64> {
+    let time = fs::metadata(journal_path.with_extension(MARKER_EXTENSION)).ok()?.modified().ok()?;
+    Some(time.duration_since(UNIX_EPOCH).ok()?.as_secs())
+}
+
+impl Journal {
+    /// `output_directory` appears only once the copy is verified and durable.
+    pub(crate) fn create_backup(path: &Path, output_directory: &Path) -> Result<BackupSummary> {
+        ensure!(!output_directory.exists(), "{} exists; name a new directory", output_directory.display());
+        ensure!(path.exists(), "there is no journal {}", path.display());
+        let output_path = std::path::absolute(output_directory)?;
+        let parent = output_path.parent().context("the output directory has no parent")?;
+        let staging = tempfile::Builder::new().prefix(".meridel-backup-").tempdir_in(parent);
+        let staging = staging.with_context(|| format!("cannot write to {}", parent.display()))?;
+        let state = staging.path().join("state");
+        let chain_directory = path.parent().context("the journal has no directory")?;
+        let copy_directory = state.join(chain_directory.file_name().unwrap_or_default());
+        meridel_keystore::create_private_directory(&copy_directory)?;
+        let summary = copy_journal(path, &copy_directory.join(path.file_name().unwrap_or_default()))
+            .with_context(|| format!("cannot back up the journal {}", path.display()))?;
+        [&copy_directory, &state].into_iter().try_for_each(|path| File::open(path)?.sync_all())?;
+        fs::rename(&state, &output_path)?;
+        File::open(parent)?.sync_all()?;
+        File::create(path.with_extension(MARKER_EXTENSION))?.set_modified(std::time::SystemTime::now())?;
+        Ok(summary)
+    }
+}
+
+fn copy_journal(path: &Path, copy_path: &Path) -> Result<BackupSummary> {
+    let counter = CommitCounter::open(path)?;
+    let expected_count = counter.run_locked(|| counter.read_count())?;
+    let source = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    source.busy_timeout(LOCK_TIMEOUT)?;
+    let version: u32 = source.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    ensure!(version == JOURNAL_VERSION, "its version is {version}, expected {JOURNAL_VERSION}");
+    // It reads one snapshot, which in WAL mode blocks no writer.
+    source.execute("VACUUM INTO ?", [copy_path.to_str().context("the output path is not UTF-8")?])?;
+    drop(source);
+
+    let copy = Connection::open(copy_path)?;
+    copy.execute_batch(&format!("{DAMAGE_SETTINGS} BEGIN"))?;
+    let records = Records(&copy);
+    records.verify_all()?;
+    let count = records.find_value(&Table::CommitCount.build_key(&[]))?.unwrap_or(0u64);
+    ensure!(count >= expected_count, "it holds {count} of {expected_count} commits, so a file is damaged");
+    // Any of them may be withdrawn after the backup, so a restored gateway must not pay them by itself.
+    let pending = records.list_prefix::<(String, Option<u64>)>(&Table::Pending.build_key(&[]))?;
+    for (key, _) in &pending {
+        records.put_value(&Table::Suspended.build_number_key(get_final_number(key), &[]), &())?;
+    }
+    copy.execute_batch("COMMIT")?;
+    drop(copy);
+    CommitCounter::open(copy_path)?.write_count(count)?;
+    let file = File::open(copy_path)?;
+    file.sync_all()?;
+    Ok(BackupSummary { bytes: file.metadata()?.len(), pending_payments: pending.len() })
+}

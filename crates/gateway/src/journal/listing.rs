@@ -1,0 +1,70 @@
+//! Pages of the journal's payments: the pending ones by acceptance, then the others by the time of their result.
+
+use anyhow::Result;
+use meridel_types::Error;
+use serde::{Deserialize, Serialize};
+
+use super::{Journal, StoredPayment, keys::Table, payments::read_payment, records::Records};
+
+/// A page ends with the payment that reaches this, which bounds the time for which new payments wait.
+const MAX_PAGE_TRANSFER_COUNT: usize = 20_000;
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum PaymentKind {
+    Pending,
+    Finished,
+}
+
+/// The key at which a page starts.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct PageCursor(#[serde(with = "hex")] Vec<u8>);
+
+impl Journal {
+    /// Returns up to `limit` payments, and the start of the next page if there is one. `since_ms` is
+    /// the earliest ledger time of a result.
+    pub(crate) async fn list_page(
+        &self,
+        kind: Option<PaymentKind>,
+        since_ms: u64,
+        PageCursor(cursor): PageCursor,
+        limit: usize,
+    ) -> Result<(Vec<StoredPayment>, Option<PageCursor>), Error> {
+        let list = move |records: Records| {
+            let select_range = |table: Table, first_number| {
+                (table.build_number_key(first_number, &[]).max(cursor.clone()), [table as u8 + 1])
+            };
+            let mut batch_ids: Vec<(Vec<u8>, String)> = Vec::new();
+            if let (start, end) = select_range(Table::Pending, 0)
+                && kind != Some(PaymentKind::Finished)
+            {
+                let pending = records.list_range::<(_, Option<u64>)>(&start, &end, limit + 1)?;
+                batch_ids.extend(pending.into_iter().map(|(key, (batch_id, _))| (key, batch_id)));
+            }
+            if let (start, end) = select_range(Table::Finished, since_ms)
+                && kind != Some(PaymentKind::Pending)
+            {
+                batch_ids.extend(records.list_range(&start, &end, limit + 1)?);
+            }
+            read_page(records, batch_ids, limit)
+        };
+        self.database.run_operation(list).await
+    }
+}
+
+fn read_page(
+    records: Records,
+    batch_ids: Vec<(Vec<u8>, String)>,
+    limit: usize,
+) -> Result<(Vec<StoredPayment>, Option<PageCursor>)> {
+    let (mut payments, mut transfer_count) = (Vec::new(), 0);
+    for (key, batch_id) in batch_ids {
+        if payments.len() == limit || transfer_count >= MAX_PAGE_TRANSFER_COUNT {
+            return Ok((payments, Some(PageCursor(key))));
+        }
+        let stored = read_payment(records, &batch_id)?;
+        transfer_count += stored.payment.batch.transfers.len();
+        payments.push(stored);
+    }
+    Ok((payments, None))
+}

@@ -1,0 +1,135 @@
+//! Backups, and a rehearsal of "Fail over to a second site" in docs/gateway-operations.md.
+
+use std::{
+    fs,
+    path::PathBuf,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering},
+    thread,
+};
+
+use meridel_gateway::create_backup;
+use meridel_keystore::KeyFile;
+use meridel_types::{KeyRole, MotionAction, ProvenKey, SignatureScheme};
+
+use crate::{
+    fixture::*,
+    held_payments::{list_held_ids, wait_for_codes},
+};
+
+fn get_bank_path(cluster: &Cluster, name: &str) -> PathBuf {
+    cluster.devnet.get_node(0).get_directory().join(name)
+}
+
+/// Starts a gateway whose state directory is `backup`, with `payment_key` or the bank's first key.
+fn start_second_site(cluster: &Cluster, payment_key: Option<&str>) -> Gateway {
+    let text = fs::read_to_string(cluster.devnet.get_node(0).get_client_config_path()).unwrap();
+    let mut config: toml::Table = text.parse().unwrap();
+    config["state_directory"] = "backup".into();
+    payment_key.into_iter().for_each(|path| config["payment_key"] = path.into());
+    fs::write(get_bank_path(cluster, "second-client.toml"), config.to_string()).unwrap();
+    let config = format!("{CONFIG}client = 'second-client.toml'");
+    cluster.try_start_gateway_at(&get_bank_path(cluster, "second.toml"), &config).unwrap()
+}
+
+pub fn second_site_takes_over_while_the_first_still_runs() {
+    let mut cluster = Cluster::start_at_noon();
+    let first = cluster.start_gateway(0);
+    // No transfer has an identifier, so only its batch id and the fence keep it from being paid twice.
+    let post = |gateway: &Caller, batch_id: &str, amount: u64, day_count| {
+        let text = format!(
+            "creditor,currency,amount,value_date\nB002ZZT0,EUR,{amount}.00,{}\n",
+            get_later_date(day_count)
+        );
+        gateway.post_payment(&format!("batch_id={batch_id}&date={}", get_date()), "text/csv", &text)
+    };
+    assert_eq!(post(&first, "before", 1, 0).status, 200);
+    for (batch_id, amount) in [("held", 10), ("withdrawn-first", 100), ("withdrawn-second", 1000)] {
+        assert_eq!(post(&first, batch_id, amount, 1).status, 202);
+    }
+    let backup = create_backup(&first.get_config_path(), &get_bank_path(&cluster, "backup")).unwrap();
+    assert!(backup.pending_payments == 3 && first.get_metric("last_backup_seconds") > 0.0);
+    assert_eq!(post(&first, "after", 10_000, 0).status, 200);
+    assert_eq!(post(&first, "held-after", 100_000, 1).status, 202);
+    assert_eq!(first.withdraw_payment("withdrawn-first").status, 200);
+
+    let (bank, role) = (cluster.open_client(0).get_bank(), KeyRole::Payment);
+    let key_file = KeyFile::generate(bank, role, SignatureScheme::Ed25519);
+    key_file.write(&get_bank_path(&cluster, "payment-2.key")).unwrap();
+    let second = start_second_site(&cluster, Some("payment-2.key"));
+    wait_until(|| second.get_path("/healthz").status == 503);
+    assert_eq!(post(&second, "early", 1_000_000, 0).to_error(), (503, "unavailable".into()));
+
+    let key = ProvenKey::new(bank, role, &key_file.to_secret_key());
+    cluster.pass_motion(MotionAction::ReplaceKey { bank, role, key });
+    wait_until(|| second.get_path("/healthz").status == 200);
+    // The first site can no longer stop the payment, and must not say that it has.
+    assert_eq!(first.withdraw_payment("held").to_error(), (503, "unavailable".into()));
+    assert_eq!(post(&first, "late", 1_000_000, 0).status, 503);
+    assert_eq!([&first, &second].map(|gateway| gateway.get_metric("fenced")), [1.0, 0.0]);
+
+    assert_eq!(second.get_path("/v1/payments/before").to_json()["position"], 0);
+    assert_eq!(post(&second, "after", 10_000, 0).to_json()["position"], 1);
+    for (batch_id, amount) in [("held", 10), ("held-after", 100_000)] {
+        assert_eq!(post(&second, batch_id, amount, 1).status, 202);
+    }
+    assert_eq!(second.withdraw_payment("withdrawn-second").status, 200);
+    drop(second);
+
+    cluster.advance_clock(DAY_S);
+    let second = start_second_site(&cluster, Some("payment-2.key"));
+    assert_eq!(["held", "held-after"].map(|batch_id| wait_for_codes(&second, batch_id)), ["ACSC"; 2]);
+    assert_eq!(list_held_ids(&second), ["withdrawn-first"]);
+    assert_eq!(second.get_metric("suspended_payments"), 1.0);
+    // The first site reads the ledger on the value date, and signs nothing.
+    let failure_time = std::time::Instant::now();
+    wait_until(|| first.get_metric("ledger_read_age_seconds") < failure_time.elapsed().as_secs_f64());
+    wait_until(|| first.get_path("/healthz").status == 503);
+    assert_eq!(first.get_path("/v1/payments/withdrawn-second").status, 202);
+    assert_eq!(second.withdraw_payment("withdrawn-first").status, 200);
+    assert_eq!(post(&second, "new", 2_000_000, 1).status, 200);
+    assert_eq!(second.get_euro_balance(), OPENING_BALANCE - 100 * 2_110_011);
+}
+
+pub fn backup_under_load_is_whole_and_damage_fails_it() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway(0);
+    let build_payment = |number| build_json(&format!("p{number}"), &[(0, 1)]);
+    let (accepted_count, is_done) = (AtomicU64::new(0), AtomicBool::new(false));
+    let (config_path, backup_path) = (gateway.get_config_path(), get_bank_path(&cluster, "backup"));
+    let saved_count = thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Ordering::SeqCst) {
+                let payment = build_payment(accepted_count.load(Ordering::SeqCst));
+                assert_eq!(gateway.post_json("wait_ms=0", &payment).status / 100, 2);
+                accepted_count.fetch_add(1, Ordering::SeqCst);
+            }
+        });
+        wait_until(|| accepted_count.load(Ordering::SeqCst) >= 50);
+        let (saved_count, result) =
+            (accepted_count.load(Ordering::SeqCst), create_backup(&config_path, &backup_path));
+        is_done.store(true, Ordering::SeqCst);
+        result.map(|_| saved_count).unwrap()
+    });
+    assert!(
+        create_backup(&config_path, &backup_path).is_err_and(|error| error.to_string().contains("exists"))
+    );
+    gateway.wait_for_empty_backlog();
+    drop(gateway);
+
+    // Those that were pending in the backup have settled since, which needs no repetition to be found.
+    let restored = start_second_site(&cluster, None);
+    restored.wait_for_empty_backlog();
+    for number in 0..saved_count {
+        assert_eq!(restored.get_path(&format!("/v1/payments/p{number}")).to_json()["position"], number);
+    }
+    assert_eq!(restored.get_euro_balance(), OPENING_BALANCE - accepted_count.into_inner() as i64);
+
+    let connection = rusqlite::Connection::open(cluster.get_journal_path(0)).unwrap();
+    connection.execute("UPDATE blobs SET bytes = x'00' WHERE id = 7", []).unwrap();
+    let damaged_path = get_bank_path(&cluster, "damaged");
+    assert!(
+        create_backup(&config_path, &damaged_path)
+            .is_err_and(|error| format!("{error:#}").contains("damaged"))
+    );
+    assert!(!damaged_path.exists());
+}

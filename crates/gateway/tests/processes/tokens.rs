@@ -1,0 +1,99 @@
+//! The limits of a token, and the reload of credentials.
+
+use std::fs;
+
+use meridel_keystore::create_private_file;
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+
+use crate::fixture::*;
+
+const OTHER_TOKEN: &str = "0123456789abcdef0123456789abcdef-other";
+
+pub fn amount_limits_count_what_may_move_money() {
+    let mut cluster = Cluster::start_at_noon();
+    let directory = cluster.devnet.get_node(0).get_directory().to_owned();
+    create_private_file(&directory.join("other.token"), OTHER_TOKEN.as_bytes()).unwrap();
+    let config = CONFIG.replace("['pay.token']", "['pay.token', 'other.token']")
+        + "limits.'pay.token' = { transfer_amount = { EUR = 600 }, daily_amount = { EUR = 1000 } }\n\
+           limits.'read.token' = { requests_per_second = 1 }\n";
+    let output = cluster.try_start_gateway(0, &config.replace("s.'read", "s.'typo")).err().unwrap();
+    assert!(output.contains("limits names \"typo.token\""), "{output}");
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    let post = |gateway: &Caller, batch_id, amounts: &[u64]| {
+        let transfers = Vec::from_iter(amounts.iter().map(|&amount| (0, amount)));
+        gateway.post_json("", &build_json(batch_id, &transfers))
+    };
+    let assert_refusal = |answer: Answer, cause| {
+        assert!(
+            answer.to_error() == (403, "limit_exceeded".into()) && answer.text.contains(cause),
+            "{answer:?}"
+        );
+    };
+    assert_refusal(post(&gateway, "a", &[1, 601]), "transfer 2 has 601");
+    let mut dollars = build_json("a", &[(0, 1)]);
+    dollars["transfers"][0]["currency"] = "USD".into();
+    assert_refusal(gateway.post_json("", &dollars), "transfer_amount is 0");
+    // A retry and a rejected transfer use nothing.
+    assert_eq!([(); 2].map(|()| post(&gateway, "a", &[600]).status), [200; 2]);
+    let mut partial = build_json("partial", &[(0, 100), (0, 300)]);
+    partial["transfers"][1]["creditor"] = "NONEZZT0".into();
+    assert_eq!(gateway.post_json("", &partial).to_json()["status"], "partially_settled");
+    drop(gateway);
+
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    assert_refusal(post(&gateway, "b", &[300, 1]), "700 of the daily_amount of 1000");
+    assert_eq!([post(&gateway, "b", &[300]).status, post(&gateway, "a", &[600]).status], [200; 2]);
+    assert_eq!(post(&Caller { token: OTHER_TOKEN, ..gateway.clone() }, "c", &[5000]).status, 200);
+    let reader = Caller { token: READ_TOKEN, ..gateway.clone() };
+    [429, 200].into_iter().for_each(|status| wait_until(|| reader.get_path("/v1/backlog").status == status));
+    drop(gateway);
+
+    cluster.advance_clock(DAY_S);
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    assert_eq!(post(&gateway, "d", &[600, 400]).status, 200);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 7000);
+}
+
+pub fn failed_reload_keeps_the_certificate_and_still_revokes() {
+    let cluster = Cluster::create();
+    let directory = cluster.devnet.get_node(0).get_directory();
+    let write_certificate = |last_year| {
+        let (key, mut parameters) = (
+            rcgen::KeyPair::generate().unwrap(),
+            rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap(),
+        );
+        parameters.not_after = rcgen::date_time_ymd(last_year, 1, 1);
+        let certificate = parameters.self_signed(&key).unwrap();
+        fs::write(directory.join("chain.pem"), certificate.pem()).unwrap();
+        let _ = fs::remove_file(directory.join("key.pem"));
+        create_private_file(&directory.join("key.pem"), key.serialize_pem().as_bytes()).unwrap();
+        certificate
+    };
+    let first = write_certificate(2200);
+    let config = format!("{CONFIG}certificate = {{ chain = 'chain.pem', key = 'key.pem' }}");
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    let connect = |root: &rcgen::Certificate, token| {
+        let roots = RootCerts::new_with_certs(&[Certificate::from_der(root.der()).to_owned()]);
+        let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+        let agent = config.tls_config(TlsConfig::builder().root_certs(roots).build()).build().into();
+        Caller { agent, token, ..gateway.clone() }
+    };
+    let (reader, expiry_s) = (connect(&first, READ_TOKEN), 7_258_118_400.0);
+    assert_eq!(reader.get_metric("certificate_expiry_seconds"), expiry_s);
+
+    write_certificate(2000);
+    fs::write(gateway.get_config_path(), config.replace("'read.token'", "")).unwrap();
+    assert!(gateway.reload_credentials().unwrap_err().contains("expired"));
+    assert_eq!(reader.get_path("/v1/backlog").status, 401);
+    let metrics = ["reload_failed", "certificate_expiry_seconds"];
+    assert_eq!(metrics.map(|name| connect(&first, PAY_TOKEN).get_metric(name)), [1.0, expiry_s]);
+
+    let second = write_certificate(2201);
+    gateway.reload_credentials().unwrap();
+    assert_eq!(connect(&second, PAY_TOKEN).get_metric("reload_failed"), 0.0);
+
+    fs::write(gateway.get_config_path(), "not TOML").unwrap();
+    fs::remove_file(directory.join("pay.token")).unwrap();
+    assert!(gateway.reload_credentials().unwrap_err().contains("pay.token"));
+    assert_eq!(connect(&second, PAY_TOKEN).get_path("/v1/backlog").status, 401);
+}
