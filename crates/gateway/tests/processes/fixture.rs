@@ -181,6 +181,10 @@ impl Gateway {
         self.log_path.with_extension("toml")
     }
 
+    pub fn get_process_id(&self) -> u32 {
+        self.process.id()
+    }
+
     pub fn read_log(&self) -> String {
         fs::read_to_string(&self.log_path).unwrap()
     }

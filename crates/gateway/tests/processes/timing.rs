@@ -103,26 +103,49 @@ fn time_gateway(cluster: &Cluster, generate_transfers: impl Fn() -> Vec<(u64, u6
     print_time("gateway: camt.053", || format!("/v1/statement?currency=EUR&from={}", get_date()), get);
 }
 
-/// Sends messages of one transfer. One sender that does not wait shows the rate of ordered payments.
+/// Returns the processor time in seconds of the process's threads whose name starts with `prefix`.
+fn read_cpu_time_s(process_id: u32, prefix: &str) -> f64 {
+    let threads = std::fs::read_dir(format!("/proc/{process_id}/task")).unwrap().flatten();
+    let read_time_ns = |thread: std::fs::DirEntry| {
+        let read_file = |name| std::fs::read_to_string(thread.path().join(name)).ok();
+        read_file("comm").filter(|name| name.starts_with(prefix))?;
+        read_file("schedstat")?.split(' ').next()?.parse::<f64>().ok()
+    };
+    threads.filter_map(read_time_ns).sum::<f64>() / 1e9
+}
+
+/// Sends messages of one transfer, with random batch ids. Senders that do not wait show the rate of acceptance.
 pub fn time_throughput() {
-    const MESSAGE_COUNT: usize = 4096;
     let cluster = Cluster::start();
-    let gateway = cluster.start_gateway(0);
-    for (sender_count, query) in [(1, "wait_ms=0"), (64, "")] {
-        for has_uetr in [false, true] {
-            let send_messages = || {
-                for _ in 0..MESSAGE_COUNT / sender_count {
-                    let number = if has_uetr { generate_number() } else { 0 };
-                    let message = build_json(&generate_id(), &[(number, 1)]);
-                    assert!(matches!(gateway.post_json(query, &message).status, 200 | 202));
-                }
-            };
-            let start = Instant::now();
-            thread::scope(|scope| (0..sender_count).for_each(|_| drop(scope.spawn(send_messages))));
-            gateway.wait_for_empty_backlog();
-            let rate = MESSAGE_COUNT as f64 / start.elapsed().as_secs_f64();
-            println!("  {sender_count:2} senders, {query:9} has_uetr={has_uetr:5} {rate:6.0} messages/s");
-        }
+    let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}max_pending_payments = 100000")).unwrap();
+    for (sender_count, query, has_uetr, message_count) in [
+        (1, "", true, 200),
+        (512, "", false, 20_480),
+        (512, "", true, 20_480),
+        (256, "wait_ms=0", true, 20_480),
+    ] {
+        let send_messages = || {
+            let agent = ureq::Agent::config_builder().proxy(None).build().into();
+            let sender = Caller { agent, ..gateway.clone() };
+            for _ in 0..message_count / sender_count {
+                let number = if has_uetr { generate_number() } else { 0 };
+                let answer = sender.post_json(query, &build_json(&generate_id(), &[(number, 1)]));
+                assert!(answer.status == 202 || answer.to_json()["status"] == "settled", "{answer:?}");
+            }
+        };
+        let read_times_s = || ["", "journal"].map(|prefix| read_cpu_time_s(gateway.get_process_id(), prefix));
+        let (start, start_times_s) = (Instant::now(), read_times_s());
+        thread::scope(|scope| (0..sender_count).for_each(|_| drop(scope.spawn(send_messages))));
+        let compute_rate = || message_count as f64 / start.elapsed().as_secs_f64();
+        let answer_rate = compute_rate();
+        gateway.wait_for_empty_backlog();
+        let (rate, times_s) = (compute_rate(), read_times_s());
+        let [total_us, journal_us] =
+            [0, 1].map(|index| (times_s[index] - start_times_s[index]) * 1e6 / message_count as f64);
+        println!(
+            "  {sender_count:3} senders, {query:9} has_uetr={has_uetr:5} {answer_rate:6.0} answers/s {rate:6.0} settled/s \
+             {total_us:5.0} us of CPU each, {journal_us:4.0} in the journal"
+        );
     }
 }
 

@@ -62,7 +62,7 @@ pub enum Format {
     Pacs009,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Message {
     pub batch_id: String,
     pub date: Date,
