@@ -62,3 +62,6 @@ last 7.5 s and no red banner. The tests count green marks by their computed colo
 Playwright drives Debian's unpatched Firefox through WebDriver BiDi, so one set of scenarios serves both browsers. The touch screen is simulated by replacing `matchMedia`.
 The screenshots showed what no assertion had: a timeout read "signal timed out", because a `DOMException` has a `code` like the node's errors, and Firefox's scroll bar
 left the members one column on a phone.
+
+With 31 voters under 200 batches a second, taps in Chromium's touch emulation and mouse clicks opened the entry that had been seen 3 s earlier. That run also showed the heading wrap on a phone as
+its count grew, which moved the list. After 8 voters were paused, the page was red in 5.4 s. `/metrics` took 3.0 ms and `/v1/overview` 2.3 ms, on a busy machine.

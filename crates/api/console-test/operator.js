@@ -8,8 +8,13 @@ const PAYMENT_ROWS = ["B002ZZT0,EUR,1.00,INV-1"];
 
 /** Checks that a new entry does not move the held list, and that `activate` opens the entry that was first. */
 async function checkHeldList(cluster, ui, heldId, newId, activate) {
+  const getListTop = () => ui.page.evaluate(() => document.getElementById("recent").offsetTop - document.getElementById("show-newest").closest(".card").offsetTop);
+  const listTop = await getListTop();
   await cluster.submitBatch(newId, PAYMENT_ROWS);
   await ui.waitForText("#show-newest", "Show newest (1 more)");
+  // A count with more digits must not wrap the heading.
+  await ui.page.evaluate(() => void (document.getElementById("show-newest").textContent = "Show newest (100,000 more)"));
+  assert.equal(await getListTop(), listTop);
   await activate();
   await ui.waitForText("#receipt", `Batch of B001ZZT0 ${heldId} `);
 }
