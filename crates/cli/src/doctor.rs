@@ -9,8 +9,12 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use futures_util::{StreamExt, stream};
+use meridel_api::{DiskSpace, web::load_certificate};
 use meridel_client::{Client, ClientConfig, get_unix_ms};
-use meridel_keystore::{KeyFile, get_key_path, get_role_name, read_genesis, read_node_keys, read_token};
+use meridel_keystore::{
+    CLIENT_HSM_TIMEOUT, NodeKeys, StoredKey, get_key_path, get_role_name, read_genesis, read_node_keys,
+    read_token,
+};
 use meridel_node::NodeConfig;
 use meridel_storage::StoreSummary;
 use meridel_types::{
@@ -31,8 +35,6 @@ use crate::{
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_PROBE_COUNT: usize = 128;
 const MAX_CLOCK_OFFSET_MS: u64 = 1000;
-/// About ten days of history at 400 GB a year.
-const MIN_FREE_BYTES: u64 = 10 << 30;
 const MAX_SYNC_TIME: Duration = Duration::from_millis(20);
 
 #[derive(Args)]
@@ -45,6 +47,9 @@ pub struct DoctorArguments {
     /// Also read the whole data directory, and check every checksum
     #[arg(long, requires = "node_config")]
     verify_data: bool,
+    /// Check a second site before its failover: its node need not run, and must hold none of the keys in force
+    #[arg(long, requires = "node_config")]
+    standby: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -74,7 +79,9 @@ struct Checks(Vec<Check>);
 
 impl Checks {
     fn add_check(&mut self, name: &'static str, result: Result<Finding>) {
-        let (level, detail) = result.unwrap_or_else(|error| (Level::Error, format!("{error:#}")));
+        let (level, detail) = result.unwrap_or_else(|error| {
+            (if error.is::<FirstReleaseNode>() { Level::Warning } else { Level::Error }, format!("{error:#}"))
+        });
         self.0.push(Check { name, level, detail });
     }
 
@@ -105,10 +112,10 @@ pub async fn run_doctor(arguments: DoctorArguments, output: &Output) -> Result<(
         )
     };
     if let Some((client, config)) = checks.add_step("client_config", opened, describe_client) {
-        let member = check_cluster(&mut checks, &client).await;
+        let member = check_cluster(&mut checks, &client, arguments.standby).await;
         checks.add_check("client_keys", check_client_keys(&config, member.as_ref()));
         if let Some(path) = &arguments.node_config {
-            check_node(&mut checks, path, &client, member.as_ref(), arguments.verify_data);
+            check_node(&mut checks, path, &client, member.as_ref(), &arguments);
         }
     }
     let error_count = checks.0.iter().filter(|check| check.level == Level::Error).count();
@@ -122,8 +129,21 @@ pub async fn run_doctor(arguments: DoctorArguments, output: &Output) -> Result<(
     Ok(())
 }
 
+/// Such a node is no fault before an upgrade.
+#[derive(Debug, thiserror::Error)]
+#[error("it runs version 0.1.0, whose status only the `doctor` of 0.1.0 can check")]
+struct FirstReleaseNode;
+
+impl FirstReleaseNode {
+    /// With this, 0.1.0 closes a stream that requests the status in the current encoding.
+    const REFUSAL: &str = "closed by the node: invalid binary encoding: Unexpected variant tag";
+}
+
 async fn probe_node(client: &Client, bank: BankId) -> Result<NodeStatus> {
-    let status = client.with_entry_node(bank).with_timeout(PROBE_TIMEOUT).get_node_status().await?;
+    let status = match client.with_entry_node(bank).with_timeout(PROBE_TIMEOUT).get_node_status().await {
+        Err(error) if error.to_string().contains(FirstReleaseNode::REFUSAL) => bail!(FirstReleaseNode),
+        result => result?,
+    };
     let expected = (bank, client.get_verifier().get_chain_id());
     ensure!(
         (status.bank, status.chain_id) == expected,
@@ -146,7 +166,7 @@ pub async fn collect_node_statuses(client: &Client) -> Vec<(BankId, Result<NodeS
 }
 
 /// Returns the bank's current record, or that of genesis if no verified read is possible.
-async fn check_cluster(checks: &mut Checks, client: &Client) -> Option<Member> {
+async fn check_cluster(checks: &mut Checks, client: &Client, is_standby: bool) -> Option<Member> {
     let own_bank = client.get_bank();
     let read = client.with_timeout(PROBE_TIMEOUT).read_state(None, true).await.map_err(Into::into);
     let read = checks.add_step("ledger", read, |read| match &read.halt {
@@ -157,7 +177,9 @@ async fn check_cluster(checks: &mut Checks, client: &Client) -> Option<Member> {
             warn_if(read.membership.get_exclusions_left() == 0, detail)
         }
     });
-    if let Some(status) = checks.add_step("own_node", probe_node(client, own_bank).await, check_own_node) {
+    if !is_standby
+        && let Some(status) = checks.add_step("own_node", probe_node(client, own_bank).await, check_own_node)
+    {
         checks.add_check(
             "quorum",
             report_problem(status.find_quorum_problem(), status.describe_available_voters()),
@@ -224,8 +246,12 @@ fn check_peers(probes: &[(BankId, Result<i128>)]) -> Result<Finding> {
         .iter()
         .filter_map(|(bank, result)| result.as_ref().err().map(|error| format!("\n{bank}: {error}")))
         .collect();
-    let detail =
-        format!("{} of {} nodes answer{}", probes.len() - failures.len(), probes.len(), failures.concat());
+    let detail = format!(
+        "{} of {} nodes give their status{}",
+        probes.len() - failures.len(),
+        probes.len(),
+        failures.concat()
+    );
     warn_if(!failures.is_empty(), detail)
 }
 
@@ -250,7 +276,7 @@ fn check_ledger_time(ledger_time_ms: u64, clock_ms: i128) -> Result<Finding> {
 
 fn check_clock(median_offset_ms: Option<i128>) -> Result<Finding> {
     let Some(offset_ms) = median_offset_ms else {
-        return warn_if(true, "no other node answers, so there is no clock to compare with".into());
+        return warn_if(true, "no other node gives its status, so there is no clock to compare with".into());
     };
     let detail =
         format!("this machine's clock differs by {offset_ms:+} ms from the median of the other nodes");
@@ -263,6 +289,11 @@ fn check_clock(median_offset_ms: Option<i128>) -> Result<Finding> {
 
 const NO_RECORD_DETAIL: &str = "readable, but no current member record is available to compare with";
 
+/// Has the token sign, if the key is in one.
+fn check_hsm(key: &StoredKey) -> Result<()> {
+    Ok(key.to_hsm_key(CLIENT_HSM_TIMEOUT).map_or(Ok(()), |key| key.check_signing())?)
+}
+
 fn check_client_keys(config: &ClientConfig, member: Option<&Member>) -> Result<Finding> {
     let Some(member) = member else { return warn_if(true, NO_RECORD_DETAIL.into()) };
     let keys = [
@@ -271,24 +302,34 @@ fn check_client_keys(config: &ClientConfig, member: Option<&Member>) -> Result<F
     ];
     for (path, role, registered) in keys {
         let Some(path) = path else { continue };
-        let key = KeyFile::read_with_role(path, role)?.to_secret_key().get_public_key();
+        let key = StoredKey::read_with_role(path, role)?;
         ensure!(
-            key == registered.key,
+            key.format_public_key() == registered.key.to_string(),
             "{} is not the registered {} key {}",
             path.display(),
             get_role_name(role),
             registered.key
         );
+        check_hsm(&key)?;
     }
     Ok((Level::Ok, "the configured keys are private and match the member record".into()))
 }
 
-fn check_node(checks: &mut Checks, path: &Path, client: &Client, member: Option<&Member>, verify_data: bool) {
-    let describe = |config: &NodeConfig| check_node_config(config, client, member);
+fn check_node(
+    checks: &mut Checks,
+    path: &Path,
+    client: &Client,
+    member: Option<&Member>,
+    arguments: &DoctorArguments,
+) {
+    // The registered addresses are those of the other site.
+    let describe =
+        |config: &NodeConfig| check_node_config(config, client, member.filter(|_| !arguments.standby));
     let Some(config) = checks.add_step("node_config", NodeConfig::read(path), describe) else { return };
-    checks.add_check("node_keys", check_node_keys(&config, member));
+    let check_keys = if arguments.standby { check_standby_keys } else { check_node_keys };
+    checks.add_check("node_keys", check_keys(&config, member));
     checks.add_check("disk", check_disk(&config.data_directory));
-    if verify_data {
+    if arguments.verify_data {
         let describe = |StoreSummary { ledger_size, log_record_count, .. }| {
             (
                 Level::Ok,
@@ -313,6 +354,7 @@ fn check_node_config(config: &NodeConfig, client: &Client, member: Option<&Membe
     for path in config.api.operator_token.iter().chain(&config.api.client_tokens) {
         read_token(path)?;
     }
+    config.api.http_certificate.as_ref().map(load_certificate).transpose()?;
     let listeners = [config.network.listen, config.api.stream_listen, config.api.http_listen];
     let registered =
         member.map(|Member { addresses, .. }| [&addresses.peer, &addresses.stream, &addresses.http]);
@@ -324,6 +366,33 @@ fn check_node_config(config: &NodeConfig, client: &Client, member: Option<&Membe
     Ok((Level::Ok, format!("listens on {}", listeners.map(|listener| listener.to_string()).join(", "))))
 }
 
+fn has_voting_key(keys: &NodeKeys, member: &Member) -> bool {
+    let registered_key = member.voting_key.key;
+    keys.voting_keys.iter().any(|key| key.get_public_key() == registered_key)
+        || keys
+            .hsm_voting_keys
+            .iter()
+            .any(|key| key.format_public_key() == hex::encode(registered_key.as_bytes()))
+}
+
+/// Two nodes with one voting key sign conflicting votes, which is proof for an exclusion.
+fn check_standby_keys(config: &NodeConfig, member: Option<&Member>) -> Result<Finding> {
+    let (keys, directory) =
+        (read_node_keys(&config.key_directory, config.bank)?, config.key_directory.display());
+    let member = member.context("no current member record is available to compare with")?;
+    ensure!(keys.voting_keys.len() + keys.hsm_voting_keys.len() > 0, "{directory} holds no voting*.key");
+    ensure!(
+        !has_voting_key(&keys, member),
+        "{directory} holds the voting key in force; a standby needs its own, or starting it gets the bank excluded"
+    );
+    ensure!(
+        keys.transport_key.get_public_key() != member.transport_key.key,
+        "{directory} holds the transport key in force; a standby needs its own"
+    );
+    keys.hsm_voting_keys.iter().try_for_each(check_hsm)?;
+    Ok((Level::Ok, "the keys are private, and none of them is in force".into()))
+}
+
 fn check_node_keys(config: &NodeConfig, member: Option<&Member>) -> Result<Finding> {
     let keys = read_node_keys(&config.key_directory, config.bank)?;
     let Some(member) = member else { return warn_if(true, NO_RECORD_DETAIL.into()) };
@@ -331,8 +400,8 @@ fn check_node_keys(config: &NodeConfig, member: Option<&Member>) -> Result<Findi
     if keys.transport_key.get_public_key() != member.transport_key.key {
         bail!("transport.key in {directory} is not the registered key {}", member.transport_key.key);
     }
-    let has_voting_key = keys.voting_keys.iter().any(|key| key.get_public_key() == member.voting_key.key);
-    ensure!(has_voting_key, "no voting*.key in {directory} is the registered voting key");
+    ensure!(has_voting_key(&keys, member), "no voting*.key in {directory} is the registered voting key");
+    keys.hsm_voting_keys.iter().try_for_each(check_hsm)?;
     if get_key_path(&config.key_directory, KeyRole::Governance).exists() {
         return warn_if(true, format!("governance.key is in {directory}; move it to an offline machine"));
     }
@@ -341,12 +410,10 @@ fn check_node_keys(config: &NodeConfig, member: Option<&Member>) -> Result<Findi
 
 fn check_disk(data_directory: &Path) -> Result<Finding> {
     let context = || format!("cannot use {}", data_directory.display());
-    let statistics = rustix::fs::statvfs(data_directory).with_context(context)?;
-    let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    let space = DiskSpace::measure(data_directory).with_context(context)?;
     let sync_time = measure_sync_time(data_directory).with_context(context)?;
-    let detail =
-        format!("{:.1} GiB free; a sync takes {sync_time:.1?}", free_bytes as f64 / f64::from(1 << 30));
-    warn_if(free_bytes < MIN_FREE_BYTES || sync_time > MAX_SYNC_TIME, detail)
+    let detail = format!("{}; a sync takes {sync_time:.1?}", space.describe());
+    warn_if(space.is_low() || sync_time > MAX_SYNC_TIME, detail)
 }
 
 /// Returns the median of several synced writes to a file without a name.

@@ -9,11 +9,15 @@ mod demo;
 mod describe;
 mod devnet;
 mod doctor;
+mod failover;
 mod failure;
 mod files;
 mod flag;
+mod gateway;
 mod genesis;
 mod history;
+mod index;
+mod key_protection;
 mod keys;
 mod motion;
 mod motion_action;
@@ -22,6 +26,7 @@ mod proof;
 mod read;
 mod receipt;
 mod recovery;
+mod reload;
 mod statement;
 mod submit;
 
@@ -57,12 +62,8 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Run a bank's payment gateway
-    Gateway {
-        /// The gateway.toml
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-    },
+    /// Run a bank's payment gateway, or back up its journal
+    Gateway(gateway::GatewayArguments),
     /// Sign and submit a CSV, pacs.008 or pacs.009 file, and verify its receipt
     Submit(submit::SubmitArguments),
     /// Read a balance, fresh and verified
@@ -79,15 +80,20 @@ enum Command {
     History(history::HistoryArguments),
     /// List a bank's debits and credits from a cursor, with none omitted
     Feed(history::FeedArguments),
-    /// Find transfers by UETR
+    /// Find transfers by UETR, reference or batch id
     Lookup(history::LookupArguments),
     /// Write an account statement as camt.053 or CSV
     Statement(statement::StatementArguments),
+    /// Build, follow or check the local index that lookups, feeds and statements use
+    Index(index::IndexArguments),
     /// Replay the whole history from genesis and check it
     Audit(connect::ClientArguments),
     /// Propose, inspect, approve and submit changes of members, keys and accounts
     #[command(subcommand)]
     Motion(motion::MotionCommand),
+    /// Move a bank's vote to a standby node with its own keys
+    #[command(subcommand)]
+    Failover(failover::FailoverCommand),
     /// Raise and list accusations at the own node
     #[command(subcommand)]
     Flag(flag::FlagCommand),
@@ -112,6 +118,8 @@ enum Command {
     NodeStatus(read::NodeStatusArguments),
     /// Check configuration, keys, clock, disk and peers
     Doctor(doctor::DoctorArguments),
+    /// Make a running server read its tokens and certificate again, and report the result
+    Reload(reload::ReloadArguments),
     /// Copy a node's data directory, also while the node runs
     Backup(backup::BackupArguments),
     /// Fill a stopped node's empty data directory from a backup
@@ -133,7 +141,7 @@ fn run_command(command: Command, output: &Output) -> Result<()> {
     // A server sets up its own logging and runtime.
     match &command {
         Command::Node { config } => return meridel_node::run_node(config, None),
-        Command::Gateway { config } => return meridel_gateway::run_gateway(config),
+        Command::Gateway(arguments) => return gateway::run_command(arguments, output),
         _ => {}
     }
     let warnings = tracing_subscriber::filter::LevelFilter::WARN;
@@ -147,7 +155,7 @@ fn run_command(command: Command, output: &Output) -> Result<()> {
 
 async fn run_tool(command: Command, output: &Output) -> Result<()> {
     match command {
-        Command::Node { .. } | Command::Gateway { .. } => unreachable!("run_command runs servers"),
+        Command::Node { .. } | Command::Gateway(_) => unreachable!("run_command runs servers"),
         Command::Demo(arguments) => demo::run_demo(arguments, output).await,
         Command::Devnet(arguments) => devnet::run_devnet(arguments, output).await,
         Command::Submit(arguments) => submit::submit_file(arguments, output).await,
@@ -160,8 +168,10 @@ async fn run_tool(command: Command, output: &Output) -> Result<()> {
         Command::Feed(arguments) => history::show_feed(arguments, output).await,
         Command::Lookup(arguments) => history::find_transfers(arguments, output).await,
         Command::Statement(arguments) => statement::write_statement(arguments, output).await,
+        Command::Index(arguments) => index::update_index(arguments, output).await,
         Command::Audit(arguments) => audit::run_audit(arguments, output).await,
         Command::Motion(command) => motion::run_command(command, output).await,
+        Command::Failover(command) => failover::run_command(command, output).await,
         Command::Flag(command) => flag::run_command(command, output).await,
         Command::Proof(command) => proof::run_command(command, output).await,
         Command::Recovery(command) => recovery::run_command(command, output).await,
@@ -171,6 +181,7 @@ async fn run_tool(command: Command, output: &Output) -> Result<()> {
         Command::Init(arguments) => keys::initialize_node(arguments, output),
         Command::NodeStatus(arguments) => read::show_node_status(arguments, output).await,
         Command::Doctor(arguments) => doctor::run_doctor(arguments, output).await,
+        Command::Reload(arguments) => reload::reload_server(arguments, output).await,
         Command::Backup(arguments) => backup::create_backup(arguments, output),
         Command::Restore(arguments) => backup::restore_backup(arguments, output),
         Command::Completions { shell } => {

@@ -1,13 +1,16 @@
 //! Starts a node from its configuration file, and stops it on a signal.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use meridel_api::{ApiContext, COMMAND_CAPACITY, CredentialReloader, LogWriter, start_api};
+use meridel_api::{
+    ApiContext, COMMAND_CAPACITY, CredentialReloader, LogWriter, listen_for_reloads, start_api,
+};
 use meridel_keystore::{read_genesis, read_node_keys};
 use meridel_network::Network;
 use meridel_replica::{Interceptor, Replica, ReplicaConfig};
 use meridel_storage::DiskStore;
+use meridel_types::KeyHandle;
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::mpsc,
@@ -32,8 +35,8 @@ const PURGE_DELAY_OPTION: libmimalloc_sys::mi_option_t = 15;
 /// Free memory returns to the kernel this often. With the default of 1 s, a busy node faults the same pages in again each second.
 const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
 
-/// Runs a node on the calling thread until SIGTERM or SIGINT, or until it fails. SIGHUP reloads its
-/// tokens and its HTTP certificate. The thread must not belong to a Tokio runtime. If there is an
+/// Runs a node on the calling thread until SIGTERM or SIGINT, or until it fails. SIGHUP and `meridel reload`
+/// reload its tokens and its HTTP certificate. The thread must not belong to a Tokio runtime. If there is an
 /// `interceptor`, every peer message passes through it.
 pub fn run_node(config_path: &Path, interceptor: Option<Box<dyn Interceptor>>) -> Result<()> {
     delay_purges();
@@ -76,22 +79,18 @@ async fn run_until_signal(
     interceptor: Option<Box<dyn Interceptor>>,
 ) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let mut hangup = signal(SignalKind::hangup())?;
-    let (mut driver, reloader) = start_driver(config, interceptor).await?;
+    let mut reloads = listen_for_reloads()?;
+    let (mut driver, mut reloader) = start_driver(config, interceptor).await?;
     let signal_name = loop {
-        tokio::select! {
+        let reload = tokio::select! {
             biased;
             _ = terminate.recv() => break "SIGTERM",
             _ = interrupt.recv() => break "SIGINT",
-            _ = hangup.recv() => {}
+            Some(reload) = reloads.recv() => reload,
             error = driver.run_until_failure() => return Err(error),
-        }
-        match NodeConfig::read(config_path).and_then(|config| reloader.reload_credentials(&config.api)) {
-            Ok(()) => info!("reloaded the tokens and the HTTP certificate"),
-            Err(error) => {
-                error!(cause = format!("{error:#}"), "cannot reload; the previous credentials stay in use")
-            }
-        }
+        };
+        let config = NodeConfig::read(config_path).map(|config| config.api);
+        reload.report_result(&reloader.reload_credentials(config));
     };
     info!(signal = signal_name, "node stopping");
     Ok(())
@@ -105,19 +104,26 @@ async fn start_driver(
     let genesis = Arc::new(read_genesis(&config.genesis)?);
     let chain_id = genesis.compute_chain_id();
     let keys = read_node_keys(&config.key_directory, bank)?;
+    let hsm_timeout = Duration::from_millis(config.hsm.timeout_ms.get().into());
+    let hsm_keys: Vec<_> =
+        keys.hsm_voting_keys.iter().filter_map(|key| key.to_hsm_key(hsm_timeout)).map(Arc::new).collect();
+    // A replacement key is thus ready when its epoch begins.
+    hsm_keys.iter().for_each(|key| key.connect());
+    let external_keys = hsm_keys.iter().map(|key| KeyHandle::External(Arc::clone(key) as _));
     let reserved_count = RESERVED_FILE_COUNT + FILES_PER_MEMBER * genesis.members.len() as u64;
     config.api.limits.fit_file_limit(reserved_count, API_LISTENER_COUNT)?;
 
     // The channel holds at most one value for each sync that the replica has requested.
     let (sync_sender, syncs) = mpsc::unbounded_channel();
     let on_synced = move |result| _ = sync_sender.send(result);
+    let archive_directory = config.storage.archive_directory.clone();
     let (store, recovered) = DiskStore::open(data_directory, chain_id, bank, config.storage, on_synced)
         .with_context(|| format!("cannot open the data directory {}", data_directory.display()))?;
     let clock = Clock::new()?;
     let replica_config = ReplicaConfig {
         genesis: Arc::clone(&genesis),
         bank,
-        voting_keys: keys.voting_keys,
+        voting_keys: keys.voting_keys.into_iter().map(KeyHandle::Memory).chain(external_keys).collect(),
         transport_key: keys.transport_key.clone(),
         random_seed: rand::random(),
         settings: config.replica,
@@ -131,6 +137,8 @@ async fn start_driver(
     let context =
         ApiContext { genesis, bank, transport_key: keys.transport_key.clone(), commands: command_sender };
     let api = start_api(config.api, context).await?;
+    api.watch_disk_space("data", data_directory.clone())?;
+    archive_directory.into_iter().try_for_each(|directory| api.watch_disk_space("archive", directory))?;
     info!(
         version = env!("CARGO_PKG_VERSION"),
         %bank,
@@ -143,7 +151,17 @@ async fn start_driver(
     let transport_key = keys.transport_key.get_public_key();
     let reloader = api.reloader.clone();
     let verifiers = Verifiers::start().context("cannot start the verifier threads")?;
-    let parts =
-        DriverParts { network, api, replica, commands, syncs, verifiers, clock, transport_key, interceptor };
+    let parts = DriverParts {
+        network,
+        api,
+        replica,
+        commands,
+        syncs,
+        verifiers,
+        clock,
+        transport_key,
+        hsm_keys,
+        interceptor,
+    };
     Ok((Driver::new(parts), reloader))
 }

@@ -42,7 +42,7 @@ from .hedging import FailoverWindow, LatencyEstimate
 from .membership import EpochChain, Membership
 from .primitives import U64, BankId
 from .proofs import check_proof, verify_history_page, verify_read, verify_receipt
-from .signatures import read_secret_key
+from .signatures import PaymentKey, read_payment_key, read_secret_key
 from .transport import Node, Session, build_pinning_context
 from .validation import read_genesis, sign_batch
 
@@ -125,7 +125,7 @@ class Client:
         genesis: Genesis,
         bank: str,
         *,
-        payment_key: Ed25519PrivateKey | None = None,
+        payment_key: PaymentKey | None = None,
         access_key: Ed25519PrivateKey | None = None,
         nodes: Sequence[Node] | None = None,
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
@@ -156,9 +156,13 @@ class Client:
         with Path(path).open("rb") as file, report_malformed(str(path)):
             config = tomllib.load(file)
             genesis_path, bank = directory / config["genesis"], config["bank"]
-            payment_key, access_key = (
-                read_secret_key(directory / config[f"{role}_key"], role) if f"{role}_key" in config else None
-                for role in (KeyRole.PAYMENT, KeyRole.ACCESS)
+            payment_key = (
+                read_payment_key(directory / config["payment_key"]) if "payment_key" in config else None
+            )
+            access_key = (
+                read_secret_key(directory / config["access_key"], KeyRole.ACCESS)
+                if "access_key" in config
+                else None
             )
             protect_loopback = config.get("protect_loopback", False)
             require(
@@ -357,27 +361,39 @@ class Client:
         voters = [record.member for record in self.get_members() if isinstance(record.status, VoterStatus)]
         self.nodes = self._sort_nodes(map(Node.from_member, voters))
 
-    def _fetch_entries(self, position: int) -> tuple[Entry, ...]:
-        def fetch_from_node(session: Session) -> tuple[Entry, ...]:
-            body = session.send_request(f"/v1/history?position={position}&limit={_HISTORY_PAGE_LIMIT}")
-            page = parse_json(HistoryPage, body)
+    def fetch_history_page(self, position: int, limit: int = _HISTORY_PAGE_LIMIT) -> HistoryPage:
+        """Returns a verified page that is not empty. `position` must be below a verified ledger size."""
+
+        def fetch_from_node(session: Session) -> HistoryPage:
+            page = _request_page(session, position, limit)
             check_proof(
                 page.frontier.size == position and page.entries,
                 f"the page has no entry at position {position}",
             )
             verify_history_page(page, self._fetch_membership(session, page.certificate.header.epoch))
-            return page.entries
+            return page
 
         return self._call_nodes(fetch_from_node)
+
+    def poll_history(self, position: int) -> bool:
+        """Returns whether one node claims to have an entry at `position`. That is unverified."""
+        return self._call_nodes(lambda session: bool(_request_page(session, position, 1).entries))
+
+    def read_entries(self, start: int, end: int) -> Iterator[tuple[int, Entry]]:
+        """Yields each position and entry before `end`, which must be at most a verified ledger size."""
+        while start < end:
+            entries = self.fetch_history_page(start).entries[: end - start]
+            yield from enumerate(entries, start)
+            start += len(entries)
 
     def read_history(self, position: int = 0) -> Iterator[tuple[int, Entry]]:
         """Yields each position and entry from `position` up to a fresh ledger size. No node can omit one."""
         encode(U64, position)
-        ledger_size = self.read_state().certificate.header.ledger.size
-        while position < ledger_size:
-            entries = self._fetch_entries(position)[: ledger_size - position]
-            yield from enumerate(entries, position)
-            position += len(entries)
+        yield from self.read_entries(position, self.read_state().certificate.header.ledger.size)
+
+
+def _request_page(session: Session, position: int, limit: int) -> HistoryPage:
+    return parse_json(HistoryPage, session.send_request(f"/v1/history?position={position}&limit={limit}"))
 
 
 def _get_current_epoch(proof: ReadProof) -> int:

@@ -2,12 +2,16 @@
 
 mod bank_settings;
 mod ceremony;
+mod failover;
 mod fixtures;
 mod governance;
 mod harness;
 mod history;
+mod history_index;
 mod host_events;
+mod hsm;
 mod lifecycle;
+mod node_operation;
 mod offline;
 mod payment_safety;
 mod payments;

@@ -33,6 +33,7 @@ pub fn payment_accepted_during_an_outage_survives_a_kill() {
     assert_eq!((answer.status, answer.list_codes()), (202, vec!["PDNG".into()]));
     let answer = gateway.post_xml("", &build_pacs("pacs.009", "first", &[(1, 100), (2, 5)]));
     assert_eq!((answer.status, answer.list_codes()), (409, vec!["DU01".into(), "DU01".into()]));
+    assert!(answer.text.contains("is pending"), "{answer:?}");
     cluster.start_nodes();
     gateway.wait_for_empty_backlog();
     assert_eq!(gateway.get_path("/v1/payments/second?format=pacs002").list_codes(), ["AM05"]);
@@ -128,6 +129,8 @@ pub fn gateway_outlasts_a_locked_journal_and_reports_it() {
 pub fn pending_payment_settles_with_a_new_payment_key_without_a_restart() {
     let cluster = Cluster::start();
     let (gateway, client) = (cluster.start_gateway(0), cluster.open_client(0));
+    // The gateway must not have seen the motion when it accepts the next payment.
+    assert_eq!(gateway.post_json("", &build_json("before", &[(2, 1)])).status, 200);
     let (bank, role) = (client.get_bank(), KeyRole::Payment);
     let key_file = KeyFile::generate(bank, role, SignatureScheme::Ed25519);
     let key = ProvenKey::new(bank, role, &key_file.to_secret_key());

@@ -103,25 +103,82 @@ fn time_gateway(cluster: &Cluster, generate_transfers: impl Fn() -> Vec<(u64, u6
     print_time("gateway: camt.053", || format!("/v1/statement?currency=EUR&from={}", get_date()), get);
 }
 
-/// Sends messages of one transfer. One sender that does not wait shows the rate of ordered payments.
+/// Returns the processor time in seconds of the process's threads whose name starts with `prefix`.
+fn read_cpu_time_s(process_id: u32, prefix: &str) -> f64 {
+    let threads = std::fs::read_dir(format!("/proc/{process_id}/task")).unwrap().flatten();
+    let read_time_ns = |thread: std::fs::DirEntry| {
+        let read_file = |name| std::fs::read_to_string(thread.path().join(name)).ok();
+        read_file("comm").filter(|name| name.starts_with(prefix))?;
+        read_file("schedstat")?.split(' ').next()?.parse::<f64>().ok()
+    };
+    threads.filter_map(read_time_ns).sum::<f64>() / 1e9
+}
+
+/// Sends messages of one transfer, with random batch ids. Senders that do not wait show the rate of acceptance.
 pub fn time_throughput() {
-    const MESSAGE_COUNT: usize = 4096;
     let cluster = Cluster::start();
-    let gateway = cluster.start_gateway(0);
-    for (sender_count, query) in [(1, "wait_ms=0"), (64, "")] {
-        for has_uetr in [false, true] {
-            let send_messages = || {
-                for _ in 0..MESSAGE_COUNT / sender_count {
-                    let number = if has_uetr { generate_number() } else { 0 };
-                    let message = build_json(&generate_id(), &[(number, 1)]);
-                    assert!(matches!(gateway.post_json(query, &message).status, 200 | 202));
-                }
-            };
-            let start = Instant::now();
-            thread::scope(|scope| (0..sender_count).for_each(|_| drop(scope.spawn(send_messages))));
-            gateway.wait_for_empty_backlog();
-            let rate = MESSAGE_COUNT as f64 / start.elapsed().as_secs_f64();
-            println!("  {sender_count:2} senders, {query:9} has_uetr={has_uetr:5} {rate:6.0} messages/s");
+    let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}max_pending_payments = 100000")).unwrap();
+    for (sender_count, query, has_uetr, message_count) in [
+        (1, "", true, 200),
+        (512, "", false, 20_480),
+        (512, "", true, 20_480),
+        (256, "wait_ms=0", true, 20_480),
+    ] {
+        let send_messages = || {
+            let agent = ureq::Agent::config_builder().proxy(None).build().into();
+            let sender = Caller { agent, ..gateway.clone() };
+            for _ in 0..message_count / sender_count {
+                let number = if has_uetr { generate_number() } else { 0 };
+                let answer = sender.post_json(query, &build_json(&generate_id(), &[(number, 1)]));
+                assert!(answer.status == 202 || answer.to_json()["status"] == "settled", "{answer:?}");
+            }
+        };
+        let read_times_s = || ["", "journal"].map(|prefix| read_cpu_time_s(gateway.get_process_id(), prefix));
+        let (start, start_times_s) = (Instant::now(), read_times_s());
+        thread::scope(|scope| (0..sender_count).for_each(|_| drop(scope.spawn(send_messages))));
+        let compute_rate = || message_count as f64 / start.elapsed().as_secs_f64();
+        let answer_rate = compute_rate();
+        gateway.wait_for_empty_backlog();
+        let (rate, times_s) = (compute_rate(), read_times_s());
+        let [total_us, journal_us] =
+            [0, 1].map(|index| (times_s[index] - start_times_s[index]) * 1e6 / message_count as f64);
+        println!(
+            "  {sender_count:3} senders, {query:9} has_uetr={has_uetr:5} {answer_rate:6.0} answers/s {rate:6.0} settled/s \
+             {total_us:5.0} us of CPU each, {journal_us:4.0} in the journal"
+        );
+    }
+}
+
+/// Times the list, the metrics and the backup on a small and a large journal.
+pub fn time_operations() {
+    for (payment_count, transfer_count) in [(10, 1), (1000, 1000)] {
+        println!(
+            "\n{payment_count} settled and {payment_count} held payments of {transfer_count} transfers:"
+        );
+        let cluster = Cluster::start();
+        let gateway = cluster.start_gateway(0);
+        let send_payments = || {
+            for _ in 0..payment_count / 10 {
+                let transfers = Vec::from_iter(
+                    (0..transfer_count).map(|index| (generate_number() * u64::from(index == 0), 1)),
+                );
+                assert_eq!(gateway.post_json("", &build_json(&generate_id(), &transfers)).status, 200);
+                let rows = format!("B002ZZT0,EUR,0.01,{}\n", get_later_date(30)).repeat(transfer_count);
+                let query = format!("wait_ms=0&batch_id={}&date={}", generate_id(), get_date());
+                let text = format!("creditor,currency,amount,value_date\n{rows}");
+                assert_eq!(gateway.post_payment(&query, "text/csv", &text).status, 202);
+            }
+        };
+        thread::scope(|scope| (0..10).for_each(|_| drop(scope.spawn(send_payments))));
+        for target in ["/v1/payments?limit=1000", "/v1/held", "/metrics"] {
+            print_time(target, || (), |()| assert_eq!(gateway.get_path(target).status, 200));
         }
+        print_time("reload", || (), |()| gateway.reload_credentials().unwrap());
+        let create_backup = |directory: &tempfile::TempDir| {
+            meridel_gateway::create_backup(&gateway.get_config_path(), &directory.path().join("backup"))
+                .unwrap();
+        };
+        print_time("backup", || tempfile::tempdir().unwrap(), create_backup);
+        println!("  the journal has {} bytes", gateway.get_metric("journal_bytes"));
     }
 }
