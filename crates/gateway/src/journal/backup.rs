@@ -68,7 +68,8 @@ fn copy_journal(path: &Path, copy_path: &Path) -> Result<BackupSummary> {
 
     let copy = Connection::open(copy_path)?;
     copy.execute_batch(&format!("{DAMAGE_SETTINGS} BEGIN"))?;
-    let records = Records(&copy);
+    let cache = Default::default();
+    let records = Records(&copy, &cache);
     records.verify_all()?;
     let count = records.find_value(&Table::CommitCount.build_key(&[]))?.unwrap_or(0u64);
     ensure!(count >= expected_count, "it holds {count} of {expected_count} commits, so a file is damaged");
@@ -77,6 +78,7 @@ fn copy_journal(path: &Path, copy_path: &Path) -> Result<BackupSummary> {
     for (key, _) in &pending {
         records.put_value(&Table::Suspended.build_number_key(get_final_number(key), &[]), &())?;
     }
+    records.write_changes()?;
     copy.execute_batch("COMMIT")?;
     drop(copy);
     CommitCounter::open(copy_path)?.write_count(count)?;

@@ -44,10 +44,13 @@ fn get_deletion_ms(payment: &Payment) -> u64 {
     payment.batch.get_window_ms().end + RETENTION_MS
 }
 
+fn read_next_sequence(records: Records) -> Result<u64> {
+    Ok(records.find_value(&Table::NextSequence.build_key(&[]))?.unwrap_or(0))
+}
+
 pub(super) fn allocate_sequence(records: Records) -> Result<u64> {
-    let key = Table::NextSequence.build_key(&[]);
-    let sequence = records.find_value(&key)?.unwrap_or(0u64);
-    records.put_value(&key, &(sequence + 1)).map(|()| sequence)
+    let sequence = read_next_sequence(records)?;
+    records.put_value(&Table::NextSequence.build_key(&[]), &(sequence + 1)).map(|()| sequence)
 }
 
 pub(super) fn insert_claim(
@@ -87,7 +90,9 @@ pub(super) fn record_signature(records: Records, payment: &Payment, last_ms: u64
     let last_ms = last_ms.min(end_ms - 1);
     if records.find_value::<u64>(&key)? < Some(last_ms) {
         records.put_value(&key, &last_ms)?;
-        schedule_deletion(records, Table::Deletions, end_ms, &[key])?;
+        // The sequence number keeps the deletions of one commit on one page.
+        let suffix = [&read_next_sequence(records)?.to_be_bytes(), &key[..]].concat();
+        records.put_value(&Table::Deletions.build_number_key(end_ms, &suffix), &vec![key])?;
     }
     Ok(())
 }

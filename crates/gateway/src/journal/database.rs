@@ -1,17 +1,24 @@
 //! SQLite on a thread of its own, with group commit.
 
-use std::{fs::File, path::Path, sync::mpsc, time::Duration};
+use std::{
+    cell::RefCell,
+    fs::File,
+    path::Path,
+    sync::mpsc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use meridel_types::{Error, ErrorCode};
 use rusqlite::{Connection, Transaction, TransactionBehavior};
 use tokio::sync::oneshot;
 
-use super::{commit_counter::CommitCounter, keys::Table, records::Records};
+use super::{commit_counter::CommitCounter, keys::Table, records::Records, rows::RowCache};
 
 /// Earlier versions had plain tables and no commit counter.
 const FIRST_RECORDS_VERSION: u32 = 2;
-const MAX_OPERATIONS_PER_COMMIT: usize = 256;
+/// A group takes no further operation after this time, which bounds the wait of its first one.
+const MAX_GROUP_DURATION: Duration = Duration::from_millis(40);
 /// The wait for the transaction of another process.
 pub(super) const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const RECOVERY_STEP: &str = "if the journal is damaged, move its directory away, and send every message \
@@ -98,26 +105,28 @@ fn open_files(
     let transaction = Transaction::new_unchecked(&connection, TransactionBehavior::Immediate)?;
     let stored_version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
     ensure!(stored_version <= version, "its version is {stored_version}, expected at most {version}");
+    let cache = RefCell::default();
     if stored_version < FIRST_RECORDS_VERSION {
         counter.initialize_count()?;
         directory.sync_all()?;
-        Records(&connection).create_tables()?;
+        Records(&connection, &cache).create_tables()?;
     }
     if stored_version < version {
         connection.pragma_update(None, "user_version", version)?;
     }
-    commit_transaction(transaction, &counter, |records| initialize(records, stored_version))?;
+    commit_transaction(transaction, &cache, &counter, |records| initialize(records, stored_version))?;
     Ok((connection, counter))
 }
 
 /// Checks that no commit is lost, runs `update`, and makes its changes durable.
 fn commit_transaction<T>(
     transaction: Transaction,
+    cache: &RefCell<RowCache>,
     counter: &CommitCounter,
     update: impl FnOnce(Records) -> Result<T>,
 ) -> Result<T> {
     counter.run_locked(|| {
-        let (records, key) = (Records(&transaction), Table::CommitCount.build_key(&[]));
+        let (records, key) = (Records(&transaction, cache), Table::CommitCount.build_key(&[]));
         let (expected_count, mut count) = (counter.read_count()?, records.find_value(&key)?.unwrap_or(0u64));
         ensure!(
             count >= expected_count,
@@ -126,9 +135,11 @@ fn commit_transaction<T>(
         );
         let change_count = transaction.total_changes();
         let value = update(records)?;
+        records.write_changes()?;
         if transaction.total_changes() != change_count {
             count += 1;
             records.put_value(&key, &count)?;
+            records.write_changes()?;
         }
         transaction.commit()?;
         if count > expected_count {
@@ -143,6 +154,7 @@ fn run_groups(
     counter: &CommitCounter,
     operations: &mpsc::Receiver<Operation>,
 ) -> Result<()> {
+    let (cache, mut cached_version) = (RefCell::default(), None);
     while let Ok(first) = operations.recv() {
         let transaction = match Transaction::new_unchecked(connection, TransactionBehavior::Immediate) {
             Err(error) if error.sqlite_error_code() == Some(rusqlite::ErrorCode::DatabaseBusy) => {
@@ -151,9 +163,17 @@ fn run_groups(
             }
             result => result?,
         };
-        let group = std::iter::once(first).chain(operations.try_iter()).take(MAX_OPERATIONS_PER_COMMIT);
+        // It changes when another connection commits.
+        let version: i64 =
+            transaction.prepare_cached("PRAGMA data_version")?.query_row([], |row| row.get(0))?;
+        if cached_version.replace(version) != Some(version) {
+            cache.take();
+        }
+        let deadline = Instant::now() + MAX_GROUP_DURATION;
+        let receive_next = || (Instant::now() < deadline).then(|| operations.try_recv().ok()).flatten();
+        let group = std::iter::once(first).chain(std::iter::from_fn(receive_next));
         let run_group = |records: Records| group.map(|operation| operation(records)).collect();
-        let completions: Vec<_> = commit_transaction(transaction, counter, run_group)?;
+        let completions: Vec<_> = commit_transaction(transaction, &cache, counter, run_group)?;
         completions.into_iter().for_each(|complete| complete());
     }
     Ok(())

@@ -28,7 +28,7 @@ pub(super) enum Table {
     // 11 to 13 held the index of version 2, which `DelayedDeletions` removes.
     /// From version 2. By the UETR derived from a transaction id, the signed UETR, and content: the batch id.
     LegacyTransactions = 14,
-    /// By ledger time and first key: the keys to delete after that time.
+    /// By ledger time and any unique suffix: the keys to delete after that time.
     Deletions = 15,
     /// The ledger time up to which the next run of `DelayedDeletions` deletes.
     DeletionMark = 16,

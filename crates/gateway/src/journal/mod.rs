@@ -14,6 +14,7 @@ mod migration;
 mod payments;
 mod records;
 mod retention;
+mod rows;
 mod token_usage;
 
 use std::{

@@ -1,13 +1,13 @@
-//! An ordered map in SQLite that detects damage, which SQLite itself does not.
-//!
-//! The checksum of a row covers its key, its value and the key of the next row. A read verifies the
-//! rows from the predecessor of its range on, so it detects a row that is altered, missing or
-//! unreachable. The row with the empty key precedes all others. See journal/gateway-journal.md.
+//! An ordered map of typed values that detects a record that is altered, missing or unreachable.
+
+use std::cell::{RefCell, RefMut};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{decode, encode};
-use rusqlite::{Connection, params};
+use rusqlite::Connection;
+
+use super::rows::{RowCache, Value, read_rows};
 
 /// Longer values are stored apart, since SQLite reads a whole row to compare its key.
 const MAX_INLINE_BYTES: usize = 256;
@@ -16,66 +16,33 @@ const SCHEMA: &str = "
     CREATE TABLE records (key BLOB PRIMARY KEY, body BLOB NOT NULL) STRICT, WITHOUT ROWID;
     CREATE TABLE blobs (id INTEGER PRIMARY KEY, bytes BLOB NOT NULL) STRICT;";
 
-#[derive(BorshSerialize, BorshDeserialize)]
-enum Value {
-    Empty,
-    Inline(Vec<u8>),
-    Blob { id: i64, checksum: u32 },
-}
-
-struct Row {
-    key: Vec<u8>,
-    value: Value,
-}
-
-/// Consecutive verified rows.
-struct Span {
-    predecessor: Row,
-    rows: Vec<Row>,
-    /// Empty at the end of the table.
-    next_key: Vec<u8>,
-}
-
-fn compute_checksum(key: &[u8], value: &[u8], next_key: &[u8]) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new();
-    for part in [key, value, next_key] {
-        hasher.update(&(part.len() as u32).to_le_bytes());
-        hasher.update(part);
-    }
-    hasher.finalize().to_le_bytes()
-}
-
-fn encode_body(key: &[u8], value: &Value, next_key: &[u8]) -> Vec<u8> {
-    let mut body = encode(value);
-    body.extend(compute_checksum(key, &body, next_key));
-    body
-}
-
-fn decode_row(key: Vec<u8>, body: &[u8], next_key: &[u8]) -> Result<Row> {
-    let parts = body.split_last_chunk();
-    let (value, _) = parts
-        .filter(|(value, checksum)| **checksum == compute_checksum(&key, value, next_key))
-        .context("a record is damaged or missing")?;
-    Ok(Row { key, value: decode(value)? })
-}
-
-/// The map, within a transaction.
+/// The map, within a transaction. Call `write_changes` before the commit.
 #[derive(Clone, Copy)]
-pub(crate) struct Records<'a>(pub &'a Connection);
+pub(super) struct Records<'a>(pub &'a Connection, pub &'a RefCell<RowCache>);
 
-impl Records<'_> {
+impl<'a> Records<'a> {
     pub fn create_tables(self) -> Result<()> {
         self.0.execute_batch(SCHEMA)?;
-        self.insert_row(&[], &Value::Empty, &[])
+        self.1.borrow_mut().create_first_row();
+        Ok(())
+    }
+
+    fn borrow_cache(self) -> Result<RefMut<'a, RowCache>> {
+        let mut cache = self.1.borrow_mut();
+        cache.evict_if_full(self.0).map(|()| cache)
+    }
+
+    pub fn write_changes(self) -> Result<()> {
+        self.1.borrow_mut().write_changes(self.0)
     }
 
     pub fn find_value<T: BorshDeserialize>(self, key: &[u8]) -> Result<Option<T>> {
-        self.read_key(key)?.rows.pop().map(|row| self.load_value(row.value)).transpose()
+        self.borrow_cache()?.find_value(self.0, key)?.map(|value| self.load_value(value)).transpose()
     }
 
     /// Returns the records whose keys start with `prefix`, in the order of their keys.
     pub fn list_prefix<T: BorshDeserialize>(self, prefix: &[u8]) -> Result<Vec<(Vec<u8>, T)>> {
-        self.load_rows(self.read_span(prefix, |key, _| key.starts_with(prefix))?)
+        self.list_records(prefix, |key, _| key.starts_with(prefix))
     }
 
     /// Returns the first `limit` records with a key in `start..end`.
@@ -85,69 +52,37 @@ impl Records<'_> {
         end: &[u8],
         limit: usize,
     ) -> Result<Vec<(Vec<u8>, T)>> {
-        self.load_rows(self.read_span(start, |key, row_count| key < end && row_count < limit)?)
+        self.list_records(start, |key, record_count| key < end && record_count < limit)
     }
 
-    /// Reads every record, and fails if one is damaged or missing.
+    /// Reads every stored record, and fails if one is damaged or missing.
     pub fn verify_all(self) -> Result<()> {
-        const ROWS_PER_READ: usize = 4096;
-        let mut start = vec![0];
-        while !start.is_empty() {
-            let span = self.read_span(&start, |_, row_count| row_count < ROWS_PER_READ)?;
-            span.rows.into_iter().try_for_each(|row| self.load_bytes(row.value).map(drop))?;
-            start = span.next_key;
-        }
-        Ok(())
+        read_rows(self.0, &[0], |_, row| self.load_bytes(row.value).map(|_| true))
     }
 
     pub fn put_value(self, key: &[u8], value: &impl BorshSerialize) -> Result<()> {
-        let Span { predecessor, rows, next_key } = self.read_key(key)?;
         let value = self.store_value(encode(value))?;
-        if let Some(row) = rows.first() {
-            self.delete_blob(&row.value)?;
-            return self.update_row(key, &value, &next_key);
-        }
-        self.update_row(&predecessor.key, &predecessor.value, key)?;
-        self.insert_row(key, &value, &next_key)
+        self.delete_blob(self.borrow_cache()?.insert_row(self.0, key, value)?)
     }
 
     pub fn remove_key(self, key: &[u8]) -> Result<()> {
-        let Span { predecessor, rows, next_key } = self.read_key(key)?;
-        let Some(row) = rows.first() else { return Ok(()) };
-        self.delete_blob(&row.value)?;
-        self.update_row(&predecessor.key, &predecessor.value, &next_key)?;
-        self.change_row("DELETE FROM records WHERE key = ?", [key])
+        self.delete_blob(self.borrow_cache()?.remove_row(self.0, key)?)
     }
 
-    fn read_key(self, key: &[u8]) -> Result<Span> {
-        self.read_span(key, |other, _| other == key)
-    }
-
-    /// Reads from `start` on while `is_included` holds for a key and the number of rows before it.
-    fn read_span(self, start: &[u8], is_included: impl Fn(&[u8], usize) -> bool) -> Result<Span> {
-        let query = "SELECT key, body FROM records
-            WHERE key >= (SELECT max(key) FROM records WHERE key < ?) ORDER BY key";
-        let mut statement = self.0.prepare_cached(query)?;
-        let mut results = statement.query_map([start], |row| <(Vec<u8>, Vec<u8>)>::try_from(row))?;
-        let (mut key, mut body) = results.next().context("a record is missing")??;
-        let mut rows = Vec::new();
-        loop {
-            let (next_key, next_body) = results.next().transpose()?.unwrap_or_default();
-            ensure!((key.as_slice() < start) == rows.is_empty(), "the index of the records is damaged");
-            rows.push(decode_row(key, &body, &next_key)?);
-            ensure!(
-                next_key.is_empty() || next_key.as_slice() >= start,
-                "the index of the records is damaged"
-            );
-            if next_key.is_empty() || !is_included(&next_key, rows.len() - 1) {
-                return Ok(Span { predecessor: rows.remove(0), rows, next_key });
-            }
-            (key, body) = (next_key, next_body);
+    /// Reads from `start` on while `is_included` holds for a key and the number of records before it.
+    fn list_records<T: BorshDeserialize>(
+        self,
+        start: &[u8],
+        is_included: impl Fn(&[u8], usize) -> bool,
+    ) -> Result<Vec<(Vec<u8>, T)>> {
+        let (mut cache, mut records) = (self.borrow_cache()?, Vec::new());
+        let mut key = cache.find_next_key(self.0, start)?;
+        while !key.is_empty() && is_included(&key, records.len()) {
+            let (value, next_key) =
+                cache.visit_row(self.0, &key, |row| (row.value.clone(), row.next_key.clone()))?;
+            records.push((std::mem::replace(&mut key, next_key).into_vec(), self.load_value(value)?));
         }
-    }
-
-    fn load_rows<T: BorshDeserialize>(self, span: Span) -> Result<Vec<(Vec<u8>, T)>> {
-        span.rows.into_iter().map(|row| Ok((row.key, self.load_value(row.value)?))).collect()
+        Ok(records)
     }
 
     fn load_value<T: BorshDeserialize>(self, value: Value) -> Result<T> {
@@ -179,23 +114,10 @@ impl Records<'_> {
         })
     }
 
-    fn delete_blob(self, value: &Value) -> Result<()> {
-        let Value::Blob { id, .. } = value else { return Ok(()) };
-        self.change_row("DELETE FROM blobs WHERE id = ?", [id])
-    }
-
-    fn insert_row(self, key: &[u8], value: &Value, next_key: &[u8]) -> Result<()> {
-        self.change_row("INSERT INTO records VALUES (?, ?)", params![key, encode_body(key, value, next_key)])
-    }
-
-    fn update_row(self, key: &[u8], value: &Value, next_key: &[u8]) -> Result<()> {
-        let body = encode_body(key, value, next_key);
-        self.change_row("UPDATE records SET body = ? WHERE key = ?", params![body, key])
-    }
-
-    fn change_row(self, statement: &str, values: impl rusqlite::Params) -> Result<()> {
-        let row_count = self.0.prepare_cached(statement)?.execute(values)?;
-        ensure!(row_count == 1, "the index of the records is damaged");
+    fn delete_blob(self, value: Option<Value>) -> Result<()> {
+        let Some(Value::Blob { id, .. }) = value else { return Ok(()) };
+        let row_count = self.0.prepare_cached("DELETE FROM blobs WHERE id = ?")?.execute([id])?;
+        ensure!(row_count == 1, "a value is damaged or missing");
         Ok(())
     }
 }
@@ -229,13 +151,52 @@ mod tests {
     }
 
     #[test]
+    fn cached_and_stored_records_agree_with_a_map() {
+        let (connection, cache, mut expected) =
+            (Connection::open_in_memory().unwrap(), RefCell::default(), BTreeMap::new());
+        let records = Records(&connection, &cache);
+        records.create_tables().unwrap();
+        for step in 0..20_000u32 {
+            let [choice, number, length, ..] = Hash::digest_value("step", &step).0;
+            let key = build_key(u32::from(number) % KEY_COUNT);
+            match choice {
+                0..90 => {
+                    records.remove_key(&key).unwrap();
+                    expected.remove(&key);
+                }
+                90..180 => {
+                    let value = vec![step as u8; 2 * usize::from(length)];
+                    records.put_value(&key, &value).unwrap();
+                    expected.insert(key, value);
+                }
+                180..210 => assert_eq!(records.find_value(&key).unwrap().as_ref(), expected.get(&key)),
+                210..240 => {
+                    let range = expected
+                        .range(key.clone()..)
+                        .take(3)
+                        .map(|(key, value)| (key.clone(), value.clone()));
+                    assert_eq!(records.list_range(&key, &[0xff; 13], 3).unwrap(), Vec::from_iter(range));
+                }
+                _ => {
+                    records.write_changes().unwrap();
+                    compare_records(Records(&connection, &RefCell::default()), &expected, "stored").unwrap();
+                    if length < 200 {
+                        cache.take();
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
     fn a_flipped_bit_in_any_byte_gives_an_error_or_the_right_result() {
         let directory = tempfile::tempdir().unwrap();
         let (path, mut expected) = (directory.path().join("records"), BTreeMap::new());
         let connection = Connection::open(&path).unwrap();
         // Small pages give a small file interior, overflow and free pages.
         connection.execute_batch(&format!("PRAGMA page_size = 512; {DAMAGE_SETTINGS} BEGIN")).unwrap();
-        let records = Records(&connection);
+        let cache = RefCell::default();
+        let records = Records(&connection, &cache);
         records.create_tables().unwrap();
         for step in 0..4 * KEY_COUNT {
             let [choice, number, ..] = Hash::digest_value("step", &step).0;
@@ -248,6 +209,8 @@ mod tests {
                 records.put_value(&key, &value).unwrap();
                 expected.insert(key, value);
             }
+            // Writing each change leaves freed space, as in a journal that has run for long.
+            records.write_changes().unwrap();
         }
         connection.execute_batch("COMMIT").unwrap();
         compare_records(records, &expected, "without damage").unwrap();
@@ -261,7 +224,9 @@ mod tests {
             let connection = Connection::open(&path).unwrap();
             let result = connection.execute_batch(&format!("{DAMAGE_SETTINGS} BEGIN")).map_err(Into::into);
             let context = format!("offset {offset}");
-            let result = result.and_then(|()| compare_records(Records(&connection), &expected, &context));
+            let result = result.and_then(|()| {
+                compare_records(Records(&connection, &RefCell::default()), &expected, &context)
+            });
             error_count += usize::from(result.is_err());
             file.write_all_at(&[byte], offset).unwrap();
         }
