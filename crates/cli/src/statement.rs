@@ -57,14 +57,8 @@ pub async fn write_statement(arguments: StatementArguments, output: &Output) -> 
     };
     let file = OutputFile::open(&arguments.output)?;
     let index = HistoryIndex::open(client.clone())?;
-    // A temporary index would read the whole history, and a scan reads at most half of it.
-    let statement =
-        if query.bank != client.get_bank() || (index.is_temporary() && !arguments.freshness.allow_stale) {
-            client.write_statement(&query, file.get_file()).await?
-        } else {
-            let (freshness, writer) = (arguments.freshness.get_freshness(), file.get_file().try_clone()?);
-            run_with_progress(&index, index.write_statement(&query, freshness, writer)).await?
-        };
+    let (freshness, writer) = (arguments.freshness.get_freshness(), file.get_file().try_clone()?);
+    let statement = run_with_progress(&index, index.write_statement(&query, freshness, writer)).await?;
     file.finish()?;
     output.print_result(&statement, || {
         let Statement { summary, is_final, .. } = statement;

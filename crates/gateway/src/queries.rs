@@ -14,7 +14,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use meridel_client::{LedgerStatus, StatementQuery};
-use meridel_index::{Freshness, IndexError, IndexStatus, LookupKey};
+use meridel_index::{Freshness, HistoryIndex, IndexStatus, LookupKey};
 use meridel_iso20022::StatementFormat;
 use meridel_types::{Currency, Date, ErrorCode};
 use serde::Deserialize;
@@ -137,14 +137,8 @@ pub(crate) async fn get_statement(
     let permit = Arc::new(gateway.history.acquire_statement_permit()?);
     let buffer = StatementFile { file: Arc::new(tempfile::tempfile().map_err(convert_io_error)?), permit };
     let (output, freshness) = (buffer.clone(), Freshness::from_allow_stale(allow_stale));
-    let write = |index: meridel_index::HistoryIndex| async move {
-        match index.write_statement(&query, freshness, output.clone()).await {
-            // Nothing is written yet.
-            Err(IndexError::Behind { .. }) => {
-                index.get_client().write_statement(&query, output).await.map_err(convert_client_error)
-            }
-            result => result.map_err(convert_index_error),
-        }
+    let write = |index: HistoryIndex| async move {
+        index.write_statement(&query, freshness, output).await.map_err(convert_index_error)
     };
     let statement = gateway.history.run_query(write).await?;
     let StatementFile { file, permit } = buffer;

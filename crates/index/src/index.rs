@@ -109,24 +109,20 @@ impl HistoryIndex {
     /// Opens the index in the client's state directory, or a temporary one if it has none.
     pub fn open(client: Client) -> Result<Self> {
         if let Some(directory) = client.get_verifier().get_directory().map(Path::to_path_buf) {
-            return Self::open_directory(client, &directory, None);
+            return Ok(Self::open_directory(client, &directory, None));
         }
         let directory = tempfile::tempdir().map_err(crate::error::convert_io_error(&std::env::temp_dir()))?;
         let path = directory.path().to_path_buf();
-        Self::open_directory(client, &path, Some(directory))
+        Ok(Self::open_directory(client, &path, Some(directory)))
     }
 
-    fn open_directory(
-        client: Client,
-        parent: &Path,
-        temporary_directory: Option<tempfile::TempDir>,
-    ) -> Result<Self> {
+    fn open_directory(client: Client, parent: &Path, temporary_directory: Option<tempfile::TempDir>) -> Self {
         let bank = client.get_bank();
         let store = Store::open(
             parent.join(format!("history-{FORMAT_VERSION}-{bank}")),
             (client.get_verifier().get_chain_id(), bank),
             IndexState::from_genesis(client.get_genesis(), bank),
-        )?;
+        );
         let shared = Shared {
             store: Arc::new(store),
             catch_up_lock: Mutex::default(),
@@ -134,7 +130,7 @@ impl HistoryIndex {
             merger: Mutex::default(),
             temporary_directory,
         };
-        Ok(Self { client, max_lag: u64::MAX, shared: Arc::new(shared) })
+        Self { client, max_lag: u64::MAX, shared: Arc::new(shared) }
     }
 
     /// Returns a clone that uses other connections. `client` must be of the same bank and chain.
@@ -143,8 +139,8 @@ impl HistoryIndex {
         Self { client, ..self.clone() }
     }
 
-    /// Returns a clone whose fresh lookups and statements fail with [`IndexError::Behind`] if they
-    /// would first have to index more than `entry_count` entries.
+    /// Returns a clone whose queries index at most `entry_count` entries. If more are missing, a fresh
+    /// lookup fails with [`IndexError::Behind`], and a statement is read from the nodes.
     #[must_use]
     pub fn with_max_lag(&self, entry_count: u64) -> Self {
         Self { max_lag: entry_count, ..self.clone() }

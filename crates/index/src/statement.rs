@@ -6,23 +6,35 @@ use meridel_client::{ClientError, Statement, StatementBuilder, StatementQuery};
 use meridel_types::ErrorCode;
 
 use crate::{
-    Freshness, HistoryIndex,
+    Freshness, HistoryIndex, IndexError,
     error::Result,
     index::{View, run_blocking},
 };
 
 impl HistoryIndex {
-    /// Writes the same bytes as [`meridel_client::Client::write_statement`], for the index's own bank.
-    /// After an error, `output` is incomplete. Without a fresh read, ledger time is that of the last
-    /// indexed entry, so a later period is refused and an open one yields an interim statement.
+    /// Writes the same bytes as [`meridel_client::Client::write_statement`], which it calls for another
+    /// bank and if the index is unusable or too far behind. After an error, `output` is incomplete.
+    /// Without a fresh read, ledger time is that of the last indexed entry.
     pub async fn write_statement(
         &self,
         query: &StatementQuery,
         freshness: Freshness,
         output: impl Write + Send + 'static,
     ) -> Result<Statement> {
+        // A temporary index would read the whole history, of which a scan reads only a part.
+        if freshness == Freshness::Fresh && (query.bank != self.client.get_bank() || self.is_temporary()) {
+            return Ok(self.client.write_statement(query, output).await?);
+        }
         let (view, positions, opening_balance) =
-            self.retry_after_damage(|| self.prepare_statement(query, freshness)).await?;
+            match self.retry_after_damage(|| self.prepare_statement(query, freshness)).await {
+                Err(error @ (IndexError::Behind { .. } | IndexError::Io { .. }))
+                    if freshness == Freshness::Fresh =>
+                {
+                    tracing::warn!("{error}; the statement is read from the nodes");
+                    return Ok(self.client.write_statement(query, output).await?);
+                }
+                result => result?,
+            };
         let (query, verifier) = (query.clone(), Arc::clone(self.client.get_verifier()));
         run_blocking(move || {
             let View { snapshot, coverage, .. } = view;

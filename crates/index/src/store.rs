@@ -43,11 +43,13 @@ fn remove_file(path: &Path) -> Result<()> {
 }
 
 impl Store {
-    pub fn open(directory: PathBuf, owner: Owner, initial_state: IndexState) -> Result<Self> {
+    /// An unusable directory yields an empty index, so that it stops nothing that can do without one.
+    pub fn open(directory: PathBuf, owner: Owner, initial_state: IndexState) -> Self {
         let snapshot = watch::Sender::new(Arc::new(Snapshot::new(&[], &initial_state)));
         let (segments, reload_lock) = Default::default();
         let store = Self { directory, owner, snapshot, initial_state, segments, reload_lock };
-        store.reload_segments().map(|()| store)
+        store.reload_segments().unwrap_or_else(|error| tracing::warn!("{error}"));
+        store
     }
 
     pub fn get_snapshot(&self) -> Arc<Snapshot> {

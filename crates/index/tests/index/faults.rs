@@ -164,3 +164,23 @@ async fn follower_passes_a_node_that_withholds_every_entry() {
     tokio::spawn(fixture.open_index().with_max_lag(1).follow_ledger());
     wait_until(|| fixture.open_index().get_size() == 5).await;
 }
+
+#[tokio::test]
+async fn feed_and_statements_need_no_usable_index() {
+    let fixture = Fixture::start(0).await;
+    // More pages than the index keeps in memory.
+    (1..=1600).for_each(|amount| fixture.pay_own_bank(&amount.to_string(), &[amount % 7 + 1]));
+    fixture.check_statement(&fixture.open_index().with_max_lag(10), 0..u64::MAX).await;
+    let directory = fixture.open_index().get_status().directory;
+    fs::create_dir_all(directory.parent().unwrap()).unwrap();
+    fs::write(directory, "no directory").unwrap();
+    let index = fixture.open_index();
+    let page = index.read_feed(FeedQuery::new(get_bank(0), 0), Freshness::Fresh).await.unwrap();
+    assert_eq!((page.movements.len(), page.complete), (1600, true));
+    fixture.check_statement(&index, 0..u64::MAX).await;
+    let error = index
+        .find_transfers(&LookupQuery::new(LookupKey::BatchId("1".into())), Freshness::Fresh)
+        .await
+        .unwrap_err();
+    assert!(matches!(error, IndexError::Io { .. }), "{error}");
+}
