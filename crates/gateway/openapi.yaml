@@ -165,6 +165,7 @@ paths:
         - $ref: "#/components/parameters/AllowStale"
       responses:
         "200": { $ref: "#/components/responses/Movements" }
+        "204": { $ref: "#/components/responses/NoMovements" }
         default: { $ref: "#/components/responses/Error" }
   /v1/credits:
     get:
@@ -173,6 +174,7 @@ paths:
       parameters: *feed
       responses:
         "200": { $ref: "#/components/responses/Movements" }
+        "204": { $ref: "#/components/responses/NoMovements" }
         default: { $ref: "#/components/responses/Error" }
   /v1/index:
     get:
@@ -278,8 +280,14 @@ components:
       content:
         application/json:
           schema: { type: object, required: [status], properties: { status: { enum: [ok, failing] } } }
+    NoMovements:
+      description: A page without movements, which camt.054 cannot express
+      headers: &feed_headers
+        Meridel-Cursor: { description: The cursor of the next request, schema: { type: integer } }
+        Meridel-Has-More: { description: False only if a fresh read ends at the cursor, schema: { type: boolean } }
     Movements:
       description: One page
+      headers: *feed_headers
       content:
         application/json:
           schema:
@@ -296,9 +304,14 @@ components:
         application/json:
           schema:
             type: object
-            required: [transfers]
+            required: [transfers, next_cursor, complete, is_fresh, ledger_size, ledger_time_ms]
             properties:
               transfers: { type: array, items: { type: object, required: [position, outcome] } }
+              next_cursor: { type: [integer, "null"], description: Set if further matches may follow }
+              complete: { type: boolean, description: The answer is fresh and has no next page }
+              is_fresh: { type: boolean }
+              ledger_size: { type: integer, description: The entries that were searched }
+              ledger_time_ms: { type: integer }
   schemas:
     Date: { type: string, format: date }
     Priority: { enum: [urgent, normal] }
