@@ -260,7 +260,7 @@ async fn get_metrics(caller: Authorized) -> HttpResult {
 }
 
 /// An idle ledger and a stalled one look alike until work waits. A read needs a commit but adds no entry,
-/// and its marker waits in the mempool after the call has timed out.
+/// and its marker waits in the node after the call has timed out.
 fn request_commit_if_idle(shared: &Shared, status: &NodeStatus) {
     if status.commit_wait_ms.is_none() && status.commit_age_ms >= MAX_IDLE_MS {
         let (commands, timeout) = (shared.commands.clone(), shared.limits.get_handshake_timeout());

@@ -100,7 +100,7 @@ impl<S: Store> Replica<S> {
         Ok(Some(now_us + RETRY_INTERVAL_US))
     }
 
-    /// Draws a peer that claims at least `size` entries. The leader is the busiest node, so it is
+    /// Draws a peer that claims at least `size` entries. Every block waits for the leader, so it is
     /// not asked while another peer is expected to respond.
     fn select_entry_source(&mut self, size: u64, window: usize) -> Option<(BankId, Standing)> {
         let (now_us, open_count) = (self.now.monotonic_us, self.fetcher.count_requests(Standing::Reliable));

@@ -17,7 +17,7 @@ use crate::{
 
 /// Well above what a leader builds, and below the limits of a message and of a log record.
 pub(crate) const MAX_BLOCK_BYTES: usize = 8 << 20;
-/// Twice what a leader adds. Markers are free to make, and each costs every voter two hashes.
+/// Well above what a leader adds. Markers are free to make, and each costs every voter two hashes.
 pub(crate) const MAX_MARKER_COUNT: usize = 16 << 10;
 /// A node that has been given another block takes up to a second to learn of it.
 const KEPT_PROPOSAL_COUNT: usize = 1024;

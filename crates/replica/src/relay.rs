@@ -1,6 +1,6 @@
 //! Sends a leader's blocks and certificates through relays, so that no link carries n copies.
 //!
-//! Votes acknowledge delivery. The leader offers what has not been acknowledged through other relays,
+//! Votes acknowledge delivery. The leader repeats what has not been acknowledged through other relays,
 //! and avoids a relay whose recipients fall silent. A faulty relay costs time, never safety.
 
 use std::{

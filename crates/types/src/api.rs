@@ -147,6 +147,7 @@ define_formats! {
         pub commit_wait_ms: Option<u64>,
         /// The batches in proposed, uncommitted blocks.
         pub uncommitted_batch_count: u64,
+        /// The open batches of this node's clients, those that wait for its lanes, and inline work.
         pub mempool_count: u64,
         pub mempool_bytes: u64,
         pub view_timeout_us: u64,
