@@ -1,5 +1,7 @@
 # Flow control
 
+This records the design of release 0.2.0. [Lanes](../docs/protocol.md#lanes) have replaced its mempool, rate estimate and staged batches.
+
 Problem: with 100 Mbit/s for each node, peak load stopped the ledger. Peak is 0.9 MB/s of batches, and the leader sent 30 copies, 345 Mbit/s
 with its votes. Blocks queued in the sockets ahead of everything else, the view timed out, every node sent its backlog to every voter, and the
 next leader started behind that queue. One member could cause the same on any link.

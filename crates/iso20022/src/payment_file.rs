@@ -141,14 +141,6 @@ pub fn parse_payment_file(
 }
 
 impl PaymentFile {
-    /// Refuses a new payment outside its window, with the identifiers for a status report.
-    pub fn check_settlement_date(&self, ledger_time_ms: u64) -> Result<(), Rejection> {
-        let original = || Some(Box::new(self.original.clone()));
-        self.window
-            .check_time(ledger_time_ms)
-            .map_err(|rejection| Rejection { original: original(), ..rejection })
-    }
-
     /// Completes a file with the result of reading its instructions.
     pub(crate) fn apply_instructions(
         self,

@@ -133,7 +133,7 @@ fn ten_consecutive_censoring_leaders_delay_a_batch_by_seconds_only() -> TestResu
     cluster.start_and_settle()?;
     assert_eq!(cluster.get_leader(), liars.start);
     cluster.commit_batch(0, "censored")?;
-    // The last failed view skips fewer than f further ones.
+    // A complaint may also cover the following leaders, if they are suspected.
     assert!((liars.end..liars.end + liars.len()).contains(&cluster.get_leader()));
     // The first correct leader that proposes keeps the lead.
     let has_proposed = |&node: &usize| cluster.get_status(node).counters.contains_key("proposed_blocks");
