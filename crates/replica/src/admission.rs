@@ -147,17 +147,11 @@ impl<S: Store> Replica<S> {
             }
             (Origin::Client(_), _) => has_inline_capacity(self.config.bank, Duty::Own),
             (Origin::Handoff(bank), Item::Batch(batch)) => {
-                let (role, class) = (self.get_sender_role(bank), SizeClass::from_batch(batch));
+                let class = SizeClass::from_batch(batch);
                 !is_muted(bank)
                     && match self.has_lanes() {
-                        true => self.carrier.has_capacity(
-                            bank,
-                            role,
-                            class,
-                            self.get_carried_window_bytes(class),
-                            now_us,
-                        ),
-                        false => self.carrier.has_leader_capacity(bank, class, self.epoch.members.len()),
+                        true => self.carrier.has_capacity(bank, class, now_us),
+false => self.carrier.has_leader_capacity(bank, class, self.epoch.members.len()),
                     }
             }
             (Origin::Handoff(_), _) => false,
@@ -265,7 +259,10 @@ impl<S: Store> Replica<S> {
             (Origin::Handoff(bank), Item::Batch(batch)) => {
                 let channel = [Channel::Control, Channel::Payload][SizeClass::from_batch(&batch) as usize];
                 self.refund_bytes(bank, channel, batch.get_encoded_length());
-                self.carrier.push_batch(bank, self.get_sender_role(bank), batch, now_us);
+                match self.has_lanes() {
+                    true => self.carrier.accept_handoff(bank, self.get_sender_role(bank), batch, now_us),
+                    false => self.carrier.push_batch(bank, self.get_sender_role(bank), batch, now_us),
+                }
             }
             (Origin::Forward(bank, duty), item) => {
                 _ = self.inline_work.insert_work(Work::Item(item), bank, duty, now_us)

@@ -1,13 +1,14 @@
 //! The verified batches that wait for this node's lane or, without lanes, for its next block.
 //!
 //! Senders take turns. Each is granted only its share of the send window, so a backlog stays at its origin.
+//! A lane sends each byte to every voter, so a sender must also earn what it may have uncommitted here.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
 use meridel_types::{BankId, Hash, SignedBatch};
 
-use crate::{SizeClass, fair_queue::FairQueue, rate_limit::RateLimit};
+use crate::{SizeClass, fair_queue::FairQueue};
 
 /// Two ordinary batches. An idle sender gets no more, because all of them may start at once.
 pub(crate) const MIN_SHARE_BYTES: u64 = 1_100;
@@ -15,24 +16,55 @@ pub(crate) const MIN_SHARE_BYTES: u64 = 1_100;
 const ACTIVE_US: u64 = 200_000;
 /// The own bank gets this many turns for each of another voter's.
 const OWN_WEIGHT: u64 = 3;
-/// A sender acts on older grants too, so it may have this many shares waiting, or these bytes.
-const TOLERATED_SHARE_COUNT: u64 = 3;
-const MIN_TOLERATED_BYTES: u64 = 4 << 10;
 /// Without lanes, what all members together may have waiting at the leader.
 const MAX_LEADER_BYTES: usize = 64 << 20;
-/// Beyond this, a member without a vote may add no large batch.
-const MAX_OBSERVER_BYTES: usize = 1 << 20;
-/// A sender may waste this much of the lane at once, and one byte in each of these intervals.
-const JUNK_BURST_BYTES: u64 = 32 << 10;
-const JUNK_INTERVAL_US: u64 = 500;
-/// A carried batch that has waited this long for its predecessor is junk.
-const MAX_CARRIED_US: u64 = 2_000_000;
+/// Each byte that commits raises its sender's allowance by one, and each byte of junk lowers it by `JUNK_COST`.
+const INITIAL_ALLOWANCE_BYTES: i64 = 6 << 10;
+const MAX_ALLOWANCE_BYTES: i64 = 512 << 10;
+const JUNK_COST: i64 = 4;
+/// A lower allowance returns to the initial one at this rate, within about two minutes.
+const RECOVERY_BYTES_PER_MS: i64 = 2;
+const MIN_ALLOWANCE_BYTES: i64 = -(256 << 10);
+/// A handoff is remembered this long after it has arrived or been parked. If it is parked then, it is junk.
+const MAX_CARRIED_US: u64 = 3_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    Open,
+    /// A block has skipped it for lack of its predecessor.
+    Parked,
+    /// Perhaps from another lane, in which case a block will skip the copy here.
+    Committed,
+}
 
 #[derive(Clone, Copy, Debug)]
 struct Carried {
     sender: BankId,
+    class: SizeClass,
     byte_count: u64,
-    is_skipped: bool,
+    state: State,
+    expiry_us: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Account {
+    allowance_bytes: i64,
+    updated_us: u64,
+    /// By class.
+    open_bytes: [u64; 2],
+}
+
+impl Default for Account {
+    fn default() -> Self {
+        Self { allowance_bytes: INITIAL_ALLOWANCE_BYTES, updated_us: 0, open_bytes: [0; 2] }
+    }
+}
+
+impl Account {
+    fn compute_allowance_bytes(&self, now_us: u64) -> i64 {
+        let recovered_bytes = (now_us / 1000 - self.updated_us / 1000) as i64 * RECOVERY_BYTES_PER_MS;
+        self.allowance_bytes.max(INITIAL_ALLOWANCE_BYTES.min(self.allowance_bytes + recovered_bytes))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,10 +80,10 @@ pub(crate) struct Carrier {
     queues: [FairQueue<BankId, SignedBatch>; 2],
     /// When each active sender last handed off a batch.
     senders: BTreeMap<BankId, (SenderRole, u64)>,
-    /// The recent handoffs by content hash, and their times of arrival.
+    /// The recent handoffs by content hash, and their expiry times.
     carried: HashMap<Hash, Carried>,
-    arrivals: VecDeque<(u64, Hash)>,
-    junk_limits: BTreeMap<BankId, RateLimit>,
+    expiries: VecDeque<(u64, Hash)>,
+    accounts: BTreeMap<BankId, Account>,
 }
 
 impl Carrier {
@@ -69,46 +101,59 @@ impl Carrier {
 
     pub fn drop_expired_records(&mut self, now_us: u64) {
         self.senders.retain(|_, (_, time_us)| now_us < *time_us + ACTIVE_US);
-        while let Some((_, hash)) =
-            self.arrivals.pop_front_if(|(time_us, _)| now_us >= *time_us + MAX_CARRIED_US)
-        {
-            if let Some(carried) = self.carried.remove(&hash).filter(|carried| carried.is_skipped) {
-                self.charge_junk(carried, now_us);
+        while let Some((expiry_us, hash)) = self.expiries.pop_front_if(|(expiry_us, _)| now_us >= *expiry_us) {
+            if let Some(carried) = self.carried.get(&hash).filter(|carried| carried.expiry_us == expiry_us) {
+                self.set_state(hash, None, if carried.state == State::Parked { -JUNK_COST } else { 0 }, now_us);
             }
         }
     }
 
-    fn charge_junk(&mut self, carried: Carried, now_us: u64) {
-        let limit = self.junk_limits.entry(carried.sender).or_default();
-        limit.pay(now_us, carried.byte_count * JUNK_INTERVAL_US, 4 * JUNK_BURST_BYTES * JUNK_INTERVAL_US);
+    /// Changes the sender's allowance by `gain_per_byte`. `None` forgets the handoff.
+    fn set_state(&mut self, content_hash: Hash, state: Option<State>, gain_per_byte: i64, now_us: u64) {
+        let Some(carried) = self.carried.remove(&content_hash) else { return };
+        let account = self.accounts.entry(carried.sender).or_default();
+        let allowance_bytes = account.compute_allowance_bytes(now_us) + gain_per_byte * carried.byte_count as i64;
+        account.allowance_bytes = allowance_bytes.clamp(MIN_ALLOWANCE_BYTES, MAX_ALLOWANCE_BYTES);
+        account.updated_us = now_us;
+        if carried.state != State::Committed {
+            account.open_bytes[carried.class as usize] -= carried.byte_count;
+        }
+        if let Some(state) = state {
+            self.insert_carried(content_hash, Carried { state, ..carried }, now_us);
+        }
+    }
+
+    fn insert_carried(&mut self, content_hash: Hash, mut carried: Carried, now_us: u64) {
+        if carried.state != State::Committed {
+            self.accounts.entry(carried.sender).or_default().open_bytes[carried.class as usize] += carried.byte_count;
+            carried.expiry_us = now_us + MAX_CARRIED_US;
+            self.expiries.push_back((carried.expiry_us, content_hash));
+        }
+        self.carried.insert(content_hash, carried);
+    }
+
+    fn find_state(&self, content_hash: Hash) -> Option<State> {
+        self.carried.get(&content_hash).map(|carried| carried.state)
     }
 
     /// Runs for a batch of the own lane that a committed block has skipped.
     pub fn record_skip(&mut self, content_hash: Hash, is_parked: bool, now_us: u64) {
-        if is_parked {
-            self.carried.entry(content_hash).and_modify(|carried| carried.is_skipped = true);
-        } else if let Some(carried) = self.carried.remove(&content_hash) {
-            self.charge_junk(carried, now_us);
+        match self.find_state(content_hash) {
+            Some(State::Committed) => self.set_state(content_hash, None, -JUNK_COST - 1, now_us),
+            _ if is_parked => self.set_state(content_hash, Some(State::Parked), 0, now_us),
+            _ => self.set_state(content_hash, None, -JUNK_COST, now_us),
         }
     }
 
-    pub fn record_commit(&mut self, content_hash: Hash) {
-        if !self.carried.is_empty() {
-            self.carried.remove(&content_hash);
+    pub fn record_commit(&mut self, content_hash: Hash, now_us: u64) {
+        if self.find_state(content_hash).is_some() {
+            self.set_state(content_hash, Some(State::Committed), 1, now_us);
         }
     }
 
-    fn compute_share_bytes(&self, sender: BankId, window_bytes: u64, now_us: u64) -> u64 {
-        let limit = self.junk_limits.get(&sender);
-        match self.senders.contains_key(&sender) {
-            _ if limit
-                .is_some_and(|limit| !limit.can_pay(now_us, 0, JUNK_BURST_BYTES * JUNK_INTERVAL_US)) =>
-            {
-                0
-            }
-            true => MIN_SHARE_BYTES.max(window_bytes / self.senders.len() as u64),
-            false => MIN_SHARE_BYTES,
-        }
+    fn compute_free_bytes(&self, sender: BankId, class: SizeClass, now_us: u64) -> u64 {
+        let account = self.accounts.get(&sender).copied().unwrap_or_default();
+        (account.compute_allowance_bytes(now_us).max(0) as u64).saturating_sub(account.open_bytes[class as usize])
     }
 
     /// Returns what `sender` may hand off now, if the lane takes `window_bytes` in a round trip.
@@ -119,27 +164,22 @@ impl Carrier {
         window_bytes: u64,
         now_us: u64,
     ) -> u64 {
-        let waiting_bytes = self.queues[class as usize].get_flow_bytes(sender) as u64;
-        self.compute_share_bytes(sender, window_bytes, now_us).saturating_sub(waiting_bytes)
+        let (role, share_bytes) = match self.senders.get(&sender) {
+            Some(&(role, _)) => (Some(role), (window_bytes / self.senders.len() as u64).max(1)),
+            None => (None, MIN_SHARE_BYTES),
+        };
+        let grant_bytes = share_bytes.saturating_sub(self.queues[class as usize].get_flow_bytes(sender) as u64);
+        match role {
+            Some(SenderRole::Own) => grant_bytes,
+            _ => grant_bytes.min(self.compute_free_bytes(sender, class, now_us)),
+        }
     }
 
-    /// Returns false if `sender` is far beyond any grant. A limit may be exceeded by one batch.
-    pub fn has_capacity(
-        &self,
-        sender: BankId,
-        role: SenderRole,
-        class: SizeClass,
-        window_bytes: u64,
-        now_us: u64,
-    ) -> bool {
-        let (queue, share_bytes) =
-            (&self.queues[class as usize], self.compute_share_bytes(sender, window_bytes, now_us));
-        share_bytes > 0
-            && (queue.get_flow_bytes(sender) as u64)
-                < MIN_TOLERATED_BYTES.max(TOLERATED_SHARE_COUNT * share_bytes)
-            && (role != SenderRole::Observer
-                || class == SizeClass::Small
-                || queue.get_byte_count() < MAX_OBSERVER_BYTES)
+    /// A sender that keeps to its grants always has capacity. The allowance may be exceeded by one batch.
+    pub fn has_capacity(&self, sender: BankId, class: SizeClass, now_us: u64) -> bool {
+        // A handoff may outlast its record in the queue.
+        self.compute_free_bytes(sender, class, now_us) > 0
+            && self.queues[class as usize].get_flow_bytes(sender) < MAX_ALLOWANCE_BYTES as usize
     }
 
     /// The limit of an epoch without lanes, where senders have no grants.
@@ -159,16 +199,17 @@ impl Carrier {
             }
         };
         let (class, byte_count) = (SizeClass::from_batch(&batch), batch.get_encoded_length());
-        let (hash, carried) =
-            (batch.get_content_hash(), Carried { sender, byte_count: byte_count as u64, is_skipped: false });
-        // A commit shows only one of several copies.
-        if role != SenderRole::Own {
-            match self.carried.insert(hash, carried) {
-                Some(earlier) => self.charge_junk(earlier, now_us),
-                None => self.arrivals.push_back((now_us, hash)),
-            }
-        }
         self.queues[class as usize].push_back(sender, batch, byte_count, cost_per_byte);
+    }
+
+    /// Queues a batch for the own lane, unless that already has a copy which may commit.
+    pub fn accept_handoff(&mut self, sender: BankId, role: SenderRole, batch: SignedBatch, now_us: u64) {
+        let (hash, class) = (batch.get_content_hash(), SizeClass::from_batch(&batch));
+        if self.find_state(hash).is_none_or(|state| state == State::Parked) {
+        self.set_state(hash, None, -1, now_us);
+        let byte_count = batch.get_encoded_length() as u64;
+        self.insert_carried(hash, Carried { sender, class, byte_count, state: State::Open, expiry_us: 0 }, now_us);
+        self.push_batch(sender, role, batch, now_us);}
     }
 
     pub fn pop_batch(&mut self, class: SizeClass) -> Option<SignedBatch> {

@@ -71,7 +71,7 @@ impl<S: Store> Replica<S> {
                     if watched_debtors.contains(&batch.debtor) {
                         self.inline_work.remove_key(&compute_debtor_key(batch.debtor));
                     }
-                    self.carrier.record_commit(batch.get_content_hash());
+                    self.carrier.record_commit(batch.get_content_hash(), self.now.monotonic_us);
                     self.peers.committed_bytes += batch.get_encoded_length() as u64;
                     batch.get_content_hash()
                 }

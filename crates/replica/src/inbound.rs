@@ -17,6 +17,8 @@ use crate::{
 /// Twice the cost of what a voter sends for each block: votes, statuses, acknowledgments and headers.
 const ROUTINE_BYTES_PER_BLOCK: u64 = 6_000;
 const MAX_ACKNOWLEDGMENTS_BYTES: usize = 1_000;
+/// Less than any batch. Only the edge of a send window gives a shorter message.
+const MIN_ROUTINE_DATA_BYTES: usize = 100;
 const MIN_THROTTLE_US: u64 = 100_000;
 const RECEIVING_TIMEOUT_US: u64 = 1_000_000;
 
@@ -51,7 +53,7 @@ impl<S: Store> Replica<S> {
             _ if self.epoch.membership.find_index(sender).is_none() => 0,
             Message::Vote(_) | Message::Status(_) => cost_bytes,
             Message::Acknowledgments(_) => cost_bytes.min(MESSAGE_COSTS[0] + MAX_ACKNOWLEDGMENTS_BYTES),
-            Message::LaneData(data) => cost_bytes - data.bytes.len(),
+            Message::LaneData(data) if data.bytes.len() >= MIN_ROUTINE_DATA_BYTES => cost_bytes - data.bytes.len(),
             Message::Handoff { .. } => MESSAGE_COSTS[message.get_channel() as usize],
             _ => 0,
         };

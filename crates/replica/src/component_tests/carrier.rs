@@ -38,8 +38,8 @@ fn a_grant_is_the_share_of_an_active_sender_without_its_queue() {
     // The batches that senders 0 and 1 have queued at time 0, the time, and the expected grant of sender 0.
     for (counts, now_us, expected) in [
         ([0, 0], 0, MIN_SHARE_BYTES),
-        ([1, 0], 0, 10_000 - batch_bytes),
-        ([1, 9], 0, 5_000 - batch_bytes),
+        ([1, 0], 0, 6_000 - batch_bytes),
+        ([1, 9], 0, 3_000 - batch_bytes),
         ([100, 0], 0, 0),
         ([1, 1], 1_000_000, MIN_SHARE_BYTES - batch_bytes),
     ] {
@@ -49,7 +49,7 @@ fn a_grant_is_the_share_of_an_active_sender_without_its_queue() {
         }
         carrier.drop_expired_records(now_us);
         assert_eq!(
-            carrier.compute_grant_bytes(get_bank(0), SizeClass::Small, 10_000, now_us),
+            carrier.compute_grant_bytes(get_bank(0), SizeClass::Small, 6_000, now_us),
             expected,
             "{counts:?}"
         );
@@ -60,9 +60,9 @@ fn a_grant_is_the_share_of_an_active_sender_without_its_queue() {
 fn fill_carrier(senders: std::ops::Range<usize>, role: SenderRole) -> Carrier {
     let (mut carrier, mut batch_ids) = (Carrier::default(), 0..);
     for sender in senders.map(get_bank) {
-        while carrier.has_capacity(sender, role, SizeClass::Large, WINDOW_BYTES, 0) {
+        while carrier.has_capacity(sender, SizeClass::Large, 0) {
             let batch = build_batch(0, &batch_ids.next().unwrap().to_string(), 10 * LARGE_TRANSFER_COUNT);
-            carrier.push_batch(sender, role, batch, 0);
+            carrier.accept_handoff(sender, role, batch, 0);
             assert!(carrier.get_byte_count() < 64 << 20, "the queue has no limit");
         }
     }
@@ -77,16 +77,16 @@ fn skipped_batches_cost_their_sender_its_grant_unless_they_commit_after_all() {
     {
         let mut carrier = Carrier::default();
         for batch in (0..40).map(|index| build_batch(0, &index.to_string(), 200)) {
-            carrier.push_batch(get_bank(0), Voter, batch.clone(), 0);
+            carrier.accept_handoff(get_bank(0), Voter, batch.clone(), 0);
             carrier.pop_batch(SizeClass::Small).unwrap();
             carrier.record_skip(batch.get_content_hash(), is_parked, 0);
             if is_committed {
-                carrier.record_commit(batch.get_content_hash());
+                carrier.record_commit(batch.get_content_hash(), 0);
             }
         }
-        carrier.drop_expired_records(2_000_000);
+        carrier.drop_expired_records(3_000_000);
         let has_grant = |index| {
-            carrier.compute_grant_bytes(get_bank(index), SizeClass::Small, WINDOW_BYTES, 2_000_000) > 0
+            carrier.compute_grant_bytes(get_bank(index), SizeClass::Small, WINDOW_BYTES, 3_000_000) > 0
         };
         assert_eq!([0, 1].map(has_grant), [expected, true], "{is_parked} {is_committed}");
     }
@@ -94,14 +94,36 @@ fn skipped_batches_cost_their_sender_its_grant_unless_they_commit_after_all() {
 
 #[test]
 fn full_senders_leave_capacity_for_every_other() {
-    for (flooding_role, role) in [(Voter, Voter), (Observer, Voter), (Voter, Observer), (Observer, Observer)]
-    {
+    for flooding_role in [Voter, Observer] {
         let carrier = fill_carrier(1..11, flooding_role);
-        assert!(
-            carrier.has_capacity(get_bank(0), role, SizeClass::Large, WINDOW_BYTES, 0),
-            "{flooding_role:?} {role:?}"
-        );
-        assert!(carrier.has_capacity(get_bank(1), flooding_role, SizeClass::Small, WINDOW_BYTES, 0));
+        assert!(carrier.has_capacity(get_bank(0), SizeClass::Large, 0), "{flooding_role:?}");
+        assert!(carrier.has_capacity(get_bank(1), SizeClass::Small, 0));
         assert_eq!(SizeClass::ALL.map(|class| carrier.has_batches(class)), [false, true]);
+    }
+}
+
+#[test]
+fn an_allowance_grows_with_commits_and_falls_with_copies() {
+    // Whether a block also skips each committed batch, and the batches that the carrier takes in three rounds.
+    let batch_bytes = build_batch(0, "00-000", 10).get_encoded_length();
+    let first_count = (6_usize << 10).div_ceil(batch_bytes);
+    for (is_copy, expected) in [(false, [first_count, 2 * first_count, 4 * first_count]), (true, [first_count, 0, 0])] {
+        let mut carrier = Carrier::default();
+        let counts = [0, 1, 2].map(|round| {
+            let mut hashes = Vec::new();
+            while carrier.has_capacity(get_bank(0), SizeClass::Small, 0) {
+                let batch = build_batch(0, &format!("{round:02}-{:03}", hashes.len()), 10);
+                hashes.push(batch.get_content_hash());
+                carrier.accept_handoff(get_bank(0), Voter, batch, 0);
+            }
+            for &hash in &hashes {
+                carrier.record_commit(hash, 0);
+                if is_copy {
+                    carrier.record_skip(hash, false, 0);
+                }
+            }
+            hashes.len()
+        });
+        assert_eq!(counts, expected, "{is_copy}");
     }
 }

@@ -8,6 +8,8 @@ use crate::{LaneStatus, SizeClass, carrier::MIN_SHARE_BYTES, peers::Backoff};
 
 /// An older grant gives way to the least one, because an idle carrier sends no status.
 const MAX_GRANT_AGE_US: u64 = 200_000;
+/// A handoff that no status has covered in this time is taken for lost.
+const MAX_FLIGHT_US: u64 = 1_000_000;
 const MIN_AVOIDANCE_US: u64 = 1_000_000;
 const MAX_AVOIDANCE_US: u64 = 64_000_000;
 /// How much shorter than the own lane a near one, and a far one, must be to get a batch.
@@ -65,7 +67,7 @@ impl Carriers {
             state.large_growth_bytes = 0;
         }
         state.open_bytes[class as usize] += byte_count;
-        state.drop_handoffs_before(now_us.saturating_sub(MAX_GRANT_AGE_US));
+        state.drop_handoffs_before(now_us.saturating_sub(MAX_FLIGHT_US));
         if class == SizeClass::Small {
             state.in_flight.push_back((now_us, byte_count));
             state.in_flight_bytes += byte_count;
@@ -86,6 +88,12 @@ impl Carriers {
 
     pub fn get_open_bytes(&self, bank: BankId, class: SizeClass) -> u64 {
         self.0.get(&bank).map_or(0, |state| state.open_bytes[class as usize])
+    }
+
+    /// Returns true if most carriers report a queue.
+    pub fn is_congested(&self, class: SizeClass) -> bool {
+        let statuses = self.0.values().filter_map(|state| state.status).map(|(lanes, _)| lanes[class as usize]);
+        2 * statuses.clone().filter(|status| status.is_saturated).count() > statuses.count()
     }
 
     pub fn is_avoided(&self, bank: BankId, now_us: u64) -> bool {
@@ -120,12 +128,12 @@ impl Carriers {
         now_us: u64,
     ) -> Route {
         let state = self.0.entry(bank).or_default();
-        state.drop_handoffs_before(now_us.saturating_sub(MAX_GRANT_AGE_US));
+        state.drop_handoffs_before(now_us.saturating_sub(MAX_FLIGHT_US));
         let status = state.status.filter(|(_, time_us)| now_us < time_us + MAX_GRANT_AGE_US);
-        let idle = LaneStatus { handoff_bytes: MIN_SHARE_BYTES, ..LaneStatus::default() };
+        let open_bytes = state.open_bytes[class as usize];
+        let idle = LaneStatus { handoff_bytes: MIN_SHARE_BYTES.saturating_sub(open_bytes), ..LaneStatus::default() };
         let LaneStatus { handoff_bytes, is_saturated, .. } =
             status.map_or(idle, |(lanes, _)| lanes[class as usize]);
-        let open_bytes = state.open_bytes[class as usize];
         let (grant_bytes, pending_bytes) = match class {
             SizeClass::Small => (handoff_bytes.saturating_sub(state.in_flight_bytes), state.in_flight_bytes),
             SizeClass::Large => (handoff_bytes.min(MAX_OPEN_LARGE_BYTES.saturating_sub(open_bytes)), 0),

@@ -339,7 +339,7 @@ impl Outbox {
             }
             let ClassState { placements, resolved_placement_us, smoothed_latency_us, .. } =
                 &self.classes[class as usize];
-            let has_queue = self.classes[class as usize].backlog.list_keys().into_iter().any(|debtor| {
+            let has_queue = self.carriers.is_congested(class) || self.classes[class as usize].backlog.list_keys().into_iter().any(|debtor| {
                 self.find_queue_wait_us(class, debtor)
                     .is_some_and(|(wait_us, _)| wait_us >= MAX_HEDGED_BACKLOG_US)
             });
@@ -364,7 +364,7 @@ impl Outbox {
                     + (byte_count / BYTES_PER_TIMEOUT)
                         .min(grown_bytes / MIN_GROWTH_BYTES + byte_count / HANDOFF_BYTES_PER_TIMEOUT);
                 let wait_us = min_wait_us.max(TIMEOUT_COUNT * timeout_us * size_factor)
-                    << (entry.attempt_count - 1).min(MAX_DOUBLING_COUNT);
+                    << ((entry.attempt_count - 1) / 2).min(MAX_DOUBLING_COUNT);
                 late.extend((is_overtaken || now_us >= since_us + wait_us).then_some((placement.1, carrier)));
             }
         }
