@@ -247,10 +247,12 @@ async fn admit_payment(
     payment.origin = Some(Origin { token: token.name.clone(), accepted_at_ms, is_charged });
     let capacity = check_fence(submitter.is_fenced())
         .and_then(|()| check_capacity(gateway, payment.window.get_earliest_ms() > accepted_at_ms));
+    let held_capacity = check_capacity(gateway, true);
     let terms = AdmissionTerms {
         ledger_time_ms: submitter.estimate_ledger_time_ms(),
         expires_at_ms: submitter.estimate_expiry_ms(&payment),
         allows_new: capacity.is_ok(),
+        allows_held: held_capacity.is_ok(),
         limits: Arc::clone(&token.limits),
     };
     let (payment, journal) = (Arc::new(payment), &gateway.driver.journal);
@@ -268,7 +270,9 @@ async fn admit_payment(
             Admission::Refused(refusal) => {
                 watch::channel(Progress::Finished(PaymentResult::Refused(refusal))).1
             }
-            Admission::Declined => return Err(capacity.expect_err("allows_new was false")),
+            Admission::Declined => {
+                return Err(capacity.and(held_capacity).expect_err("the terms forbade it"));
+            }
             Admission::OverLimit(cause) => {
                 return Ok(Err(format!("the token {:?} may not send this payment: {cause}", token.name)));
             }

@@ -52,6 +52,8 @@ pub(crate) struct AdmissionTerms {
     /// Applies after a restart.
     pub expires_at_ms: Option<u64>,
     pub allows_new: bool,
+    /// Whether a new payment may wait behind another message.
+    pub allows_held: bool,
     pub limits: Arc<TokenLimits>,
 }
 
@@ -242,7 +244,7 @@ impl StoredPayment {
 }
 
 fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTerms) -> Result<Admission> {
-    let AdmissionTerms { ledger_time_ms, expires_at_ms, allows_new, limits } = terms;
+    let AdmissionTerms { ledger_time_ms, expires_at_ms, allows_new, allows_held, limits } = terms;
     let identity = payment.compute_identity();
     let mut others = list_payments(records, &identity.batch_id)?;
     // A refused payment leaves its id free, and is checked again if it is sent again.
@@ -286,6 +288,7 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
         Classification::Duplicates(duplicates) => {
             return Ok(Admission::Refused(Refusal::from_duplicates(duplicates)));
         }
+        Classification::Behind(..) if !allows_held => return Ok(Admission::Declined),
         _ if !allows_new => return Ok(Admission::Declined),
         // The first copy came through another client, so this one moves no money and is not charged.
         Classification::Retry(KnownBatch { status: Status::Ordered { .. }, .. }) => {

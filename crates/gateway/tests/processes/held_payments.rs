@@ -108,8 +108,9 @@ pub fn held_payments_are_answered_at_once_and_lock_out_no_due_payment() {
     for (message_id, number, day_count) in [("a", 1, 30), ("copy", 1, 0), ("b", 2, 30)] {
         assert_eq!(post(message_id, number, day_count).status, 202);
     }
-    let answer = post("c", 3, 30);
-    assert!(answer.status == 429 && answer.text.contains("max_held_payments"), "{answer:?}");
+    for answer in [post("c", 3, 30), post("second-copy", 1, 0)] {
+        assert!(answer.status == 429 && answer.text.contains("max_held_payments"), "{answer:?}");
+    }
     assert_eq!([post("a", 1, 30).status, post("due", 4, 0).status], [202, 200]);
     let backlog = gateway.get_path("/v1/backlog").to_json();
     assert_eq!([&backlog["pending_payments"], &backlog["held_payments"]], [3, 3]);

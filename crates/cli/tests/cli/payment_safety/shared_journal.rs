@@ -72,3 +72,26 @@ fn library_gets_the_receipt_of_a_payment_with_a_derived_uetr() {
         assert!(matches!(send(Sender::RustLibrary, &message)[..], [Answer::NotSettledAt { .. }]));
     }
 }
+
+#[test]
+fn backup_of_a_running_gateway_has_the_transaction_ids_of_submit() {
+    let bank = Bank::create(Path::new(PROGRAM), START_MS);
+    let gateway = bank.start_gateway(0).unwrap();
+    let send = |url: &str, sender, batch_id, payment| {
+        let message = Message::new(batch_id, bank.get_date(), Format::Csv, vec![payment]);
+        bank.send_message(sender, url, &message, SendOptions::default()).remove(0)
+    };
+    // The history does not show a transaction id beside a UETR.
+    let payment = Payment { transaction_id: Some("1".into()), ..Payment::new(0) };
+    assert!(matches!(send(&gateway.url, SUBMIT, "first", payment.clone()), Answer::Settled { .. }));
+    assert_eq!(bank.run_json("gateway --config gateway.toml backup saved")["pending_payments"], 0);
+    drop(gateway);
+
+    std::fs::remove_dir_all(bank.get_state_directory(Host::First)).unwrap();
+    std::fs::rename(bank.get_path("saved"), bank.get_state_directory(Host::First)).unwrap();
+    let gateway = bank.start_gateway(0).unwrap();
+    assert_eq!(
+        send(&gateway.url, Sender::Gateway, "copy", Payment { uetr: None, ..payment }),
+        Answer::Duplicate
+    );
+}
