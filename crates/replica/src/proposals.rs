@@ -314,8 +314,13 @@ impl<S: Store> Replica<S> {
             self.record_ordered_block(key);
         }
         self.due.deferred_retry = true;
-        // Votes may have overtaken the block, and other voters may still need this node's.
-        self.cast_prepare_votes()?;
+        if self.has_lanes() {
+            // Votes may have overtaken the block, and other voters may still need this node's.
+            self.cast_prepare_votes()?;
+        } else {
+            // The vote must wait until its return path has been recorded.
+            self.due.prepare_votes = true;
+        }
         self.certify_block(key, StatementKind::Prepare)?;
         self.certify_block(key, StatementKind::Commit)
     }

@@ -22,6 +22,10 @@ const READ_TIME_FACTOR: u64 = 5;
 /// A longer read is a stall of the process.
 const MAX_READ_TIME_US: u64 = 200_000;
 const RETRY_INTERVAL_US: u64 = 10_000;
+/// A link that is fair to each connection shows no queue to the voters, however many others are busy. So the
+/// responses to one member without a vote get the time to leave at this rate before another's follow.
+const OBSERVER_BYTES_PER_US: u64 = 2;
+const MAX_OBSERVER_DRAIN_US: u64 = 2_000_000;
 const MAX_HELD_BLOCK_COUNT: usize = 1024;
 const MAX_REPAIR_BYTES: u32 = 64 << 10;
 
@@ -46,6 +50,7 @@ pub(crate) struct Serving {
     start_tag: u64,
     /// The last member without a vote that got a response.
     served_observer: Option<BankId>,
+    observer_drained_us: u64,
 }
 
 impl Serving {
@@ -88,11 +93,17 @@ impl<S: Store> Replica<S> {
     /// one waits for the link, so a repeated request repeats no bytes.
     fn select_request(&self) -> Option<(usize, Flow)> {
         let is_queued = |bank| self.bulk.has_queued(bank);
-        let is_observer_served = self.serving.served_observer.is_some_and(is_queued);
+        let Serving { served_observer, observer_drained_us, .. } = self.serving;
+        let next_observer =
+            self.serving.requests.iter().map(|(bank, _)| *bank).find(|bank| self.find_voter(*bank).is_none());
+        let due_observer = next_observer.filter(|bank| {
+            !served_observer.is_some_and(is_queued)
+                && (served_observer == Some(*bank) || self.now.monotonic_us >= observer_drained_us)
+        });
         let requests = self.serving.requests.iter().enumerate().filter(|(_, (bank, _))| !is_queued(*bank));
         requests
-            .map(|(index, (bank, _))| (index, self.epoch.membership.find_index(*bank).map(|_| *bank)))
-            .filter(|(_, flow)| flow.is_some() || !is_observer_served)
+            .filter(|(_, (bank, _))| self.find_voter(*bank).is_some() || due_observer == Some(*bank))
+            .map(|(index, (bank, _))| (index, self.find_voter(*bank).map(|_| *bank)))
             .min_by_key(|(_, flow)| self.serving.get_start_tag(*flow))
     }
 
@@ -117,13 +128,17 @@ impl<S: Store> Replica<S> {
                 Message::RepairResponse { range, bytes: self.store.read_stored_bytes(range)?.into() }
             }
         };
-        let pause_us = PAUSE_PER_RESPONSE_US + message.compute_encoded_length() as u64 / BYTES_PER_US;
+        let byte_count = message.compute_encoded_length() as u64;
+        let pause_us = PAUSE_PER_RESPONSE_US + byte_count / BYTES_PER_US;
         self.serving.start_tag = self.serving.get_start_tag(flow);
         let read_us = MAX_READ_TIME_US.min(self.store.get_read_time_us() - earlier_read_us);
         let cost_us = pause_us.max(READ_TIME_FACTOR * read_us);
         self.serving.finish_tags.insert(flow, self.serving.start_tag + cost_us);
         self.serving.next_response_us = now_us + cost_us;
         if flow.is_none() {
+            let drained_us =
+                self.serving.observer_drained_us.max(now_us) + byte_count / OBSERVER_BYTES_PER_US;
+            self.serving.observer_drained_us = drained_us.min(now_us + MAX_OBSERVER_DRAIN_US);
             self.serving.served_observer = Some(bank);
         }
         self.bulk.enqueue_message(bank, message);
