@@ -151,7 +151,11 @@ impl<S: Store> Replica<S> {
                 !is_muted(bank)
                     && match self.has_lanes() {
                         true => self.carrier.has_capacity(bank, class, now_us),
-false => self.carrier.has_leader_capacity(bank, class, self.epoch.members.len()),
+                        // The view may have ended since the handoff arrived.
+                        false => {
+                            self.is_leader()
+                                && self.carrier.has_leader_capacity(bank, class, self.epoch.members.len())
+                        }
                     }
             }
             (Origin::Handoff(_), _) => false,

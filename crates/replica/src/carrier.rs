@@ -101,9 +101,15 @@ impl Carrier {
 
     pub fn drop_expired_records(&mut self, now_us: u64) {
         self.senders.retain(|_, (_, time_us)| now_us < *time_us + ACTIVE_US);
-        while let Some((expiry_us, hash)) = self.expiries.pop_front_if(|(expiry_us, _)| now_us >= *expiry_us) {
+        while let Some((expiry_us, hash)) = self.expiries.pop_front_if(|(expiry_us, _)| now_us >= *expiry_us)
+        {
             if let Some(carried) = self.carried.get(&hash).filter(|carried| carried.expiry_us == expiry_us) {
-                self.set_state(hash, None, if carried.state == State::Parked { -JUNK_COST } else { 0 }, now_us);
+                self.set_state(
+                    hash,
+                    None,
+                    if carried.state == State::Parked { -JUNK_COST } else { 0 },
+                    now_us,
+                );
             }
         }
     }
@@ -112,7 +118,8 @@ impl Carrier {
     fn set_state(&mut self, content_hash: Hash, state: Option<State>, gain_per_byte: i64, now_us: u64) {
         let Some(carried) = self.carried.remove(&content_hash) else { return };
         let account = self.accounts.entry(carried.sender).or_default();
-        let allowance_bytes = account.compute_allowance_bytes(now_us) + gain_per_byte * carried.byte_count as i64;
+        let allowance_bytes =
+            account.compute_allowance_bytes(now_us) + gain_per_byte * carried.byte_count as i64;
         account.allowance_bytes = allowance_bytes.clamp(MIN_ALLOWANCE_BYTES, MAX_ALLOWANCE_BYTES);
         account.updated_us = now_us;
         if carried.state != State::Committed {
@@ -125,7 +132,8 @@ impl Carrier {
 
     fn insert_carried(&mut self, content_hash: Hash, mut carried: Carried, now_us: u64) {
         if carried.state != State::Committed {
-            self.accounts.entry(carried.sender).or_default().open_bytes[carried.class as usize] += carried.byte_count;
+            self.accounts.entry(carried.sender).or_default().open_bytes[carried.class as usize] +=
+                carried.byte_count;
             carried.expiry_us = now_us + MAX_CARRIED_US;
             self.expiries.push_back((carried.expiry_us, content_hash));
         }
@@ -153,7 +161,8 @@ impl Carrier {
 
     fn compute_free_bytes(&self, sender: BankId, class: SizeClass, now_us: u64) -> u64 {
         let account = self.accounts.get(&sender).copied().unwrap_or_default();
-        (account.compute_allowance_bytes(now_us).max(0) as u64).saturating_sub(account.open_bytes[class as usize])
+        (account.compute_allowance_bytes(now_us).max(0) as u64)
+            .saturating_sub(account.open_bytes[class as usize])
     }
 
     /// Returns what `sender` may hand off now, if the lane takes `window_bytes` in a round trip.
@@ -168,7 +177,8 @@ impl Carrier {
             Some(&(role, _)) => (Some(role), (window_bytes / self.senders.len() as u64).max(1)),
             None => (None, MIN_SHARE_BYTES),
         };
-        let grant_bytes = share_bytes.saturating_sub(self.queues[class as usize].get_flow_bytes(sender) as u64);
+        let grant_bytes =
+            share_bytes.saturating_sub(self.queues[class as usize].get_flow_bytes(sender) as u64);
         match role {
             Some(SenderRole::Own) => grant_bytes,
             _ => grant_bytes.min(self.compute_free_bytes(sender, class, now_us)),
@@ -206,10 +216,15 @@ impl Carrier {
     pub fn accept_handoff(&mut self, sender: BankId, role: SenderRole, batch: SignedBatch, now_us: u64) {
         let (hash, class) = (batch.get_content_hash(), SizeClass::from_batch(&batch));
         if self.find_state(hash).is_none_or(|state| state == State::Parked) {
-        self.set_state(hash, None, -1, now_us);
-        let byte_count = batch.get_encoded_length() as u64;
-        self.insert_carried(hash, Carried { sender, class, byte_count, state: State::Open, expiry_us: 0 }, now_us);
-        self.push_batch(sender, role, batch, now_us);}
+            self.set_state(hash, None, -1, now_us);
+            let byte_count = batch.get_encoded_length() as u64;
+            self.insert_carried(
+                hash,
+                Carried { sender, class, byte_count, state: State::Open, expiry_us: 0 },
+                now_us,
+            );
+            self.push_batch(sender, role, batch, now_us);
+        }
     }
 
     pub fn pop_batch(&mut self, class: SizeClass) -> Option<SignedBatch> {

@@ -53,7 +53,9 @@ impl<S: Store> Replica<S> {
             _ if self.epoch.membership.find_index(sender).is_none() => 0,
             Message::Vote(_) | Message::Status(_) => cost_bytes,
             Message::Acknowledgments(_) => cost_bytes.min(MESSAGE_COSTS[0] + MAX_ACKNOWLEDGMENTS_BYTES),
-            Message::LaneData(data) if data.bytes.len() >= MIN_ROUTINE_DATA_BYTES => cost_bytes - data.bytes.len(),
+            Message::LaneData(data) if data.bytes.len() >= MIN_ROUTINE_DATA_BYTES => {
+                cost_bytes - data.bytes.len()
+            }
             Message::Handoff { .. } => MESSAGE_COSTS[message.get_channel() as usize],
             _ => 0,
         };

@@ -1,5 +1,6 @@
 //! Times what waits for the leader, which reveals a slow or a censoring one, and what waits in a lane.
 
+use meridel_ledger::{Unorderable, Wait};
 use meridel_types::Item;
 
 use crate::{
@@ -58,8 +59,24 @@ impl<S: Store> Replica<S> {
         waits_us[0].max(waits_us[1])
     }
 
+    /// A backlog that has expired, or has committed elsewhere, would otherwise cost a timeout for each window of it.
+    fn remove_unorderable_entries(&mut self, timeout_us: u64) -> Fallible {
+        for id in self.outbox.scan_old_entries(timeout_us, self.now.monotonic_us) {
+            let Some(batch) = self.outbox.find_batch(&id).cloned() else { continue };
+            match self.check_item(&Item::Batch(batch))? {
+                Ok(()) | Err(Unorderable::Deferred | Unorderable::Waiting(Wait::Predecessor(_))) => {}
+                Err(reason) => {
+                    self.outbox.remove_entry(id, self.now.monotonic_us);
+                    self.answer_waiters(id.content_hash, reason);
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn review_outbox(&mut self, timeout_us: u64) -> Fallible {
         let now_us = self.now.monotonic_us;
+        self.remove_unorderable_entries(timeout_us)?;
         for id in self.outbox.collect_late_entries(timeout_us, now_us) {
             if self.recheck_entry(id)? {
                 self.count_event("late_placements");

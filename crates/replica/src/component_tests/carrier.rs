@@ -107,7 +107,9 @@ fn an_allowance_grows_with_commits_and_falls_with_copies() {
     // Whether a block also skips each committed batch, and the batches that the carrier takes in three rounds.
     let batch_bytes = build_batch(0, "00-000", 10).get_encoded_length();
     let first_count = (6_usize << 10).div_ceil(batch_bytes);
-    for (is_copy, expected) in [(false, [first_count, 2 * first_count, 4 * first_count]), (true, [first_count, 0, 0])] {
+    for (is_copy, expected) in
+        [(false, [first_count, 2 * first_count, 4 * first_count]), (true, [first_count, 0, 0])]
+    {
         let mut carrier = Carrier::default();
         let counts = [0, 1, 2].map(|round| {
             let mut hashes = Vec::new();

@@ -92,7 +92,8 @@ impl Carriers {
 
     /// Returns true if most carriers report a queue.
     pub fn is_congested(&self, class: SizeClass) -> bool {
-        let statuses = self.0.values().filter_map(|state| state.status).map(|(lanes, _)| lanes[class as usize]);
+        let statuses =
+            self.0.values().filter_map(|state| state.status).map(|(lanes, _)| lanes[class as usize]);
         2 * statuses.clone().filter(|status| status.is_saturated).count() > statuses.count()
     }
 
@@ -131,7 +132,8 @@ impl Carriers {
         state.drop_handoffs_before(now_us.saturating_sub(MAX_FLIGHT_US));
         let status = state.status.filter(|(_, time_us)| now_us < time_us + MAX_GRANT_AGE_US);
         let open_bytes = state.open_bytes[class as usize];
-        let idle = LaneStatus { handoff_bytes: MIN_SHARE_BYTES.saturating_sub(open_bytes), ..LaneStatus::default() };
+        let idle =
+            LaneStatus { handoff_bytes: MIN_SHARE_BYTES.saturating_sub(open_bytes), ..LaneStatus::default() };
         let LaneStatus { handoff_bytes, is_saturated, .. } =
             status.map_or(idle, |(lanes, _)| lanes[class as usize]);
         let (grant_bytes, pending_bytes) = match class {

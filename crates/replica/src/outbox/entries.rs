@@ -56,7 +56,8 @@ pub(super) struct Entry {
     pub state: State,
     /// Increases with each insertion.
     pub sequence: u64,
-    /// How often it has left this node. After the first time it may commit, whatever this node answers.
+    inserted_us: u64,
+    /// How often it has left this node, but for known losses. After the first time it may commit, whatever this node answers.
     pub attempt_count: u32,
 }
 
@@ -78,6 +79,8 @@ pub(super) struct Entries {
     /// The blocked entries by their predecessors.
     blocked: BTreeSet<(BatchKey, EntryId)>,
     next_sequence: u64,
+    /// Where the next scan for old entries starts. `None` is the lowest id.
+    scan_start: Option<EntryId>,
 }
 
 impl Entries {
@@ -96,6 +99,15 @@ impl Entries {
 
     pub fn list_entries(&self) -> impl Iterator<Item = (&EntryId, &Entry)> {
         self.entries.iter()
+    }
+
+    /// Visits the next `count` entries, in rotation, and returns those that were inserted before `time_us`.
+    pub fn scan_old_entries(&mut self, count: usize, time_us: u64) -> Vec<EntryId> {
+        let mut rest = self.entries.range(self.scan_start.unwrap_or(EntryId::build_lowest(Hash::ZERO))..);
+        let old = rest.by_ref().take(count).filter(|(_, entry)| entry.inserted_us < time_us);
+        let ids = old.map(|(id, _)| *id).collect();
+        self.scan_start = rest.next().map(|(id, _)| *id);
+        ids
     }
 
     pub fn get_debtors(&self) -> &BTreeMap<BankId, Debtor> {
@@ -126,6 +138,11 @@ impl Entries {
         self.entries.entry(id).and_modify(|entry| entry.attempt_count += 1);
     }
 
+    /// Keeps only the fact that it has left this node.
+    pub fn reset_attempts(&mut self, id: EntryId) {
+        self.entries.entry(id).and_modify(|entry| entry.attempt_count = entry.attempt_count.min(1));
+    }
+
     /// The new entry is blocked.
     pub fn insert_entry(&mut self, id: EntryId, batch: SignedBatch, now_us: u64) {
         let debtor = self.debtors.entry(batch.debtor).or_default();
@@ -135,7 +152,10 @@ impl Entries {
         self.blocked.extend(batch.get_predecessor_key().map(|key| (key, id)));
         self.next_sequence += 1;
         let state = State::Blocked { since_us: now_us };
-        self.entries.insert(id, Entry { batch, state, sequence: self.next_sequence, attempt_count: 0 });
+        self.entries.insert(
+            id,
+            Entry { batch, state, sequence: self.next_sequence, inserted_us: now_us, attempt_count: 0 },
+        );
     }
 
     /// `None` removes the entry. Returns its batch and its previous state.

@@ -310,6 +310,8 @@ impl Outbox {
         let lost = placements
             .filter(|placement| self.find_placed(placement).is_some_and(|(_, carrier)| is_lost(carrier)));
         for (_, id) in Vec::from_iter(lost.copied()) {
+            // A known loss is no sign of a short timeout, and must not double the next.
+            self.entries.reset_attempts(id);
             self.repeat_entry(id, now_us);
         }
     }
@@ -339,10 +341,11 @@ impl Outbox {
             }
             let ClassState { placements, resolved_placement_us, smoothed_latency_us, .. } =
                 &self.classes[class as usize];
-            let has_queue = self.carriers.is_congested(class) || self.classes[class as usize].backlog.list_keys().into_iter().any(|debtor| {
-                self.find_queue_wait_us(class, debtor)
-                    .is_some_and(|(wait_us, _)| wait_us >= MAX_HEDGED_BACKLOG_US)
-            });
+            let has_queue = self.carriers.is_congested(class)
+                || self.classes[class as usize].backlog.list_keys().into_iter().any(|debtor| {
+                    self.find_queue_wait_us(class, debtor)
+                        .is_some_and(|(wait_us, _)| wait_us >= MAX_HEDGED_BACKLOG_US)
+                });
             let margin_us = smoothed_latency_us + OVERTAKING_MARGIN_US;
             let min_wait_us = (TIMEOUT_COUNT * timeout_us).max(3 * smoothed_latency_us);
             for placement in placements {
@@ -435,6 +438,12 @@ impl Outbox {
             entries.min_by_key(|(_, entry)| entry.sequence).map(|(id, _)| *id)
         };
         own.into_iter().chain(other).filter_map(find_oldest).collect()
+    }
+
+    /// Returns a few of the entries that are older than `timeout_us`, and others in the next call.
+    pub fn scan_old_entries(&mut self, timeout_us: u64, now_us: u64) -> Vec<EntryId> {
+        const SCANNED_COUNT: usize = 32;
+        self.entries.scan_old_entries(SCANNED_COUNT, now_us.saturating_sub(timeout_us))
     }
 
     /// Runs before an entry leaves this node other than by a placement.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meridel_ledger::{BatchRecords, Execution, Ledger};
-use meridel_replica::Message;
+use meridel_replica::{Message, VoteRouting};
 use meridel_sim::{Cluster, MILLISECOND_US, MessageKind, RuleAction, SECOND_US};
 use meridel_types::{Batch, DAY_MS, Date, ErrorCode, HistoryCheck};
 
@@ -99,5 +99,27 @@ fn an_origin_answers_a_skipped_batch_only_when_the_skip_has_committed() -> TestR
     cluster.run_for(5 * MILLISECOND_US)?;
     assert_eq!(cluster.find_error_code(operation), Some(ErrorCode::StaleHistoryCheck));
     assert_eq!((cluster.get_ledger_size(), cluster.get_status(origin).mempool_count), (0, 0));
+    Ok(())
+}
+
+#[test]
+fn a_backlog_that_can_no_longer_be_ordered_is_answered_at_once() -> TestResult {
+    for routing in [VoteRouting::All, VoteRouting::Relays] {
+        let mut config = build_config(4, 1);
+        config.max_latency_us = 20 * MILLISECOND_US;
+        let settings = &mut config.settings;
+        (settings.vote_routing, settings.window, settings.target_block_bytes) = (Some(routing), Some(1), 1);
+        let mut cluster = start_default_cluster(config, &[])?;
+        let origin = cluster.list_followers()[0];
+        let operations = Vec::from_iter((0..200).map(|index| {
+            cluster.submit_once(origin, build_padding_batch(&cluster, origin, &format!("b{index}"), 50))
+        }));
+        cluster.run_for(10 * MILLISECOND_US)?;
+        cluster.skip_time(10 * DAY_MS);
+        cluster.run_for(2 * SECOND_US)?;
+        let is_answered = |operation: &_| cluster.find_response(*operation).is_some();
+        assert!(operations.iter().all(is_answered), "{routing:?}: {}", cluster.describe_status(origin));
+        assert_eq!(cluster.find_error_code(operations[199]), Some(ErrorCode::OutsideDateWindow));
+    }
     Ok(())
 }

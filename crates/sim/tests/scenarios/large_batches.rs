@@ -129,6 +129,24 @@ fn carriers_that_drop_handoffs_cannot_hold_up_the_large_batch_of_an_observer() -
 }
 
 #[test]
+fn closed_connections_do_not_lengthen_the_wait_for_a_dropped_handoff() -> TestResult {
+    const ORIGIN: NodeIndex = 12;
+    let mut cluster = start_wide_cluster(&[], &[ORIGIN])?;
+    let is_handoff = |envelope: &meridel_sim::Envelope| matches!(envelope.message, Message::Handoff { .. });
+    let dropped_count = cluster.count_messages(is_handoff);
+    let rule = cluster.add_rule(RuleAction::Drop, is_handoff);
+    let operation = cluster.submit_once(ORIGIN, build_padding_batch(&cluster, ORIGIN, "large", 100));
+    while dropped_count.get() < 10 {
+        for is_cut in [true, false] {
+            cluster.set_partition(&[ORIGIN], is_cut);
+            cluster.run_for(100 * MILLISECOND_US)?;
+        }
+    }
+    cluster.remove_rule(rule);
+    cluster.wait_for_receipts(&[operation], cluster.get_wait_us(operation) + 2 * SECOND_US)
+}
+
+#[test]
 fn no_member_can_hold_up_a_large_batch_with_handoffs_and_parts_of_its_own() -> TestResult {
     const ATTACKER: NodeIndex = 12;
     const ORIGIN: NodeIndex = 0;
