@@ -288,7 +288,7 @@ impl<S: Store> Replica<S> {
         if !self.chain.ledger.is_halted() && self.lanes.is_report_due(self.now.monotonic_us) {
             self.schedule_acknowledgments();
         }
-        let has_started = self.takes_lane_data() > self.has_taken_lane_data;
+        let has_started = self.takes_lane_data() && !self.has_taken_lane_data;
         self.has_taken_lane_data = self.takes_lane_data();
         if has_started
             || (!self.chain.ledger.is_halted() && self.lanes.is_reminder_due(self.now.monotonic_us))

@@ -31,6 +31,9 @@ const COPY_COUNT: u64 = 4;
 const BURST_BYTES: u64 = 256 << 10;
 const SERVED_BYTES_PER_MS: u64 = 32;
 
+/// A cut with the batches of each of its ranges.
+type CompleteCut = (BlockKey, Arc<Cut>, Option<Basis>, Vec<RangeContent>);
+
 #[derive(Debug, Default)]
 struct MissingBlock {
     cut: Option<(Arc<Cut>, Option<Basis>)>,
@@ -153,7 +156,7 @@ impl Pulls {
         &self,
         lanes: &Lanes,
         can_attach: impl Fn(&Proposal) -> bool,
-    ) -> Option<(BlockKey, Arc<Cut>, Option<Basis>, Vec<RangeContent>)> {
+    ) -> Option<CompleteCut> {
         self.missing.iter().filter(|(_, block)| !block.needs_whole).find_map(|(key, block)| {
             let (cut, basis) = block.cut.as_ref().filter(|(cut, _)| can_attach(&cut.proposal))?;
             if block.list_absent_ranges(lanes).next().is_some() {
