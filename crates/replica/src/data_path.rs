@@ -80,7 +80,7 @@ impl<S: Store> Replica<S> {
         } else if !self.has_lanes() {
             self.carrier = Carrier::default();
             self.packets.drop_handoffs();
-            self.outbox.repeat_placements(|_| true, now_us);
+            self.outbox.change_leader(self.compute_base_timeout_us(), now_us);
         }
     }
 

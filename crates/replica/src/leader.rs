@@ -13,6 +13,9 @@ use crate::{
     proposals::MAX_BLOCK_BYTES,
 };
 
+/// Without lanes, full blocks overlap, so that the leader's link is busy while the relays send and the voters vote.
+const FULL_BLOCK_DEPTH: u64 = 4;
+
 /// What a block is assembled from.
 #[derive(Debug, Default)]
 struct Selection {
@@ -68,8 +71,16 @@ impl<S: Store> Replica<S> {
             unprepared.filter(|block| block.basis.is_none() || !block.proposal.payload.is_empty()).count();
         (self.inline_work.get_count() > 0 || (has_batch && !ledger.is_halted()))
             && !ledger.is_closing()
-            && (depth as u64) < self.pacing.choose_depth(&self.config.settings, &self.get_timing())
+            && (depth as u64) < self.choose_depth()
             && self.has_capacity_for_work(key)
+    }
+
+    fn choose_depth(&self) -> u64 {
+        let depth = self.pacing.choose_depth(&self.config.settings, &self.get_timing());
+        let has_full_block = !self.has_lanes()
+            && self.config.settings.window.is_none()
+            && self.carrier.get_byte_count() as u64 >= self.view.block_budget.get_byte_count();
+        if has_full_block { depth.max(FULL_BLOCK_DEPTH) } else { depth }
     }
 
     /// The leader stays well below the limits of voters, whose commits may lag behind its own.
@@ -98,8 +109,9 @@ impl<S: Store> Replica<S> {
         if is_halted {
             return selection;
         } else if !self.has_lanes() {
-            let credit_bytes = self.pacing.get_credit_bytes() / self.pacemaker.commit_backoff.get_factor();
-            self.select_carried_batches(block_bytes.min(credit_bytes as usize), &mut selection.inline.items);
+            let budget_bytes =
+                self.view.block_budget.get_byte_count() / self.pacemaker.commit_backoff.get_factor();
+            self.select_carried_batches(block_bytes.min(budget_bytes as usize), &mut selection.inline.items);
             return selection;
         }
         let limits = CutLimits {

@@ -27,6 +27,7 @@ mod interface;
 mod lanes;
 mod lateness;
 mod leader;
+mod leader_budgets;
 mod log;
 mod message;
 mod monitor;

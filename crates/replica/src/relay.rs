@@ -165,7 +165,10 @@ impl<S: Store> Replica<S> {
             let certified_us =
                 if self.is_new_certificate(kind, rank) { self.view.relaying.certified_us } else { 0 };
             // Both attempts of both phases should fit into one view timeout.
-            let wait_us = (self.compute_view_timeout_us() / 5).max(self.pacing.get_prepare_us() * 3 / 2);
+            let timeout_us = self.compute_view_timeout_us();
+            // A block may be twice as large as the last, and a needless repair doubles the load on a full link.
+            let growing_us = (2 * self.view.block_budget.get_last_wait_us()).min(timeout_us / 2);
+            let wait_us = (timeout_us / 5).max(growing_us).max(self.pacing.get_prepare_us() * 3 / 2);
             let deadline_us = (delivery.sent_us + wait_us).max(certified_us + wait_us * 2 / 3);
             if self.now.monotonic_us >= deadline_us {
                 self.repair_delivery(delivery, rank, kind);

@@ -12,7 +12,8 @@ use meridel_types::{
 };
 
 use crate::{
-    Vote, aggregation::Aggregation, chain::BlockKey, handover::Grant, publishing::Publishing, relay::Relaying,
+    Vote, aggregation::Aggregation, chain::BlockKey, handover::Grant, leader_budgets::BlockBudget,
+    publishing::Publishing, relay::Relaying,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -104,6 +105,7 @@ pub(crate) struct ViewState {
     pub last_proposal: Option<(BlockKey, u64)>,
     /// The last prepare vote that only the leader has seen.
     pub unpublished_vote: Option<Vote>,
+    pub block_budget: BlockBudget,
     /// Prepare certificates whose commit vote waits for a sync.
     pub commit_queue: VecDeque<Verified<Certificate>>,
     pub publishing: Publishing,
@@ -132,6 +134,7 @@ impl ViewState {
             has_work_timer_expired: false,
             last_proposal: None,
             unpublished_vote: None,
+            block_budget: BlockBudget::default(),
             commit_queue: VecDeque::new(),
             publishing: Publishing::default(),
             relaying: Relaying::default(),

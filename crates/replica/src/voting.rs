@@ -236,7 +236,9 @@ impl<S: Store> Replica<S> {
         if let Some(block) = self.chain.find_block(compute_block_key(&certificate.header)) {
             let wait_us = self.now.monotonic_us - block.received_us;
             self.pacing.record_prepared_block(wait_us, block.byte_count);
-            self.pacing.adjust_credit(0, &self.get_timing());
+            let timing = self.get_timing();
+            self.pacing.adjust_credit(0, &timing);
+            self.view.block_budget.record_prepared_block(block.byte_count as u64, wait_us, timing.timeout_us);
             self.add_to_counter("prepare_wait_us", wait_us);
             self.count_event("prepare_certificates");
         }

@@ -16,7 +16,7 @@ use entries::{Debtor, Entries, Entry, State};
 use meridel_ledger::Wait;
 use meridel_types::{BankId, Error, ErrorCode, Hash, SignedBatch};
 
-use crate::{LaneStatus, SizeClass, fair_queue::FairQueue, timing::Timing, window::Window};
+use crate::{LaneStatus, SizeClass, fair_queue::FairQueue, leader_budgets::HandoffWindow, timing::Timing};
 
 /// By class: what the own bank may have open, and what any other may.
 const MAX_OWN_BYTES: [usize; 2] = [16 << 20, 6 << 20];
@@ -37,8 +37,6 @@ const BYTES_PER_TIMEOUT: u64 = 64 << 10;
 const HANDOFF_BYTES_PER_TIMEOUT: u64 = 1 << 20;
 const MIN_GROWTH_BYTES: u64 = 16 << 10;
 const MAX_DOUBLING_COUNT: u32 = 4;
-/// Without lanes: the least, the first and the most bytes that the leader holds of this node.
-const LEADER_WINDOW_BYTES: (u64, u64, u64) = (2 << 10, 64 << 10, 1 << 20);
 
 /// The state of one size class.
 #[derive(Debug, Default)]
@@ -57,7 +55,9 @@ pub(crate) struct Outbox {
     entries: Entries,
     classes: [ClassState; 2],
     carriers: Carriers,
-    leader_window: Window,
+    leader_window: HandoffWindow,
+    /// The view timeout when the leader's route was last built.
+    leader_timeout_us: Option<u64>,
     /// Advances only while batches commit.
     clock_us: u64,
     last_commit_us: u64,
@@ -71,14 +71,13 @@ pub(crate) fn build_overload_error() -> Error {
 impl Outbox {
     pub fn new(own_bank: BankId) -> Self {
         let (entries, classes, carriers) = Default::default();
-        let (min_bytes, initial_bytes, max_bytes) = LEADER_WINDOW_BYTES;
-        let leader_window = Window::new(min_bytes, initial_bytes, max_bytes);
         Self {
             own_bank,
             entries,
             classes,
             carriers,
-            leader_window,
+            leader_window: HandoffWindow::default(),
+            leader_timeout_us: None,
             clock_us: 0,
             last_commit_us: 0,
             timers_started_us: 0,
@@ -195,11 +194,18 @@ impl Outbox {
 
     /// Notes that a placement of `id` has been through a committed block. Returns false if it has none.
     pub fn record_resolution(&mut self, id: EntryId, now_us: u64) -> bool {
-        let Some(Entry { batch, state: State::Placed { placed_us, .. }, attempt_count, .. }) =
+        let Some(Entry { batch, state: State::Placed { carrier, placed_us }, attempt_count, .. }) =
             self.entries.find_entry(&id)
         else {
             return false;
         };
+        if let Some(timeout_us) =
+            self.leader_timeout_us.filter(|_| SizeClass::from_batch(batch) == SizeClass::Small)
+        {
+            let open_bytes = self.carriers.get_open_bytes(*carrier, SizeClass::Small);
+            let batch_bytes = batch.get_encoded_length() as u64;
+            self.leader_window.record_commit(batch_bytes, open_bytes, now_us - placed_us, timeout_us);
+        }
         // After a repetition, nothing says which placement it was.
         if *attempt_count == 1 {
             let class = &mut self.classes[SizeClass::from_batch(batch) as usize];
@@ -255,16 +261,18 @@ impl Outbox {
 
     /// Returns the only route of an epoch without lanes.
     pub fn build_leader_route(&mut self, leader: BankId, class: SizeClass, timing: &Timing) -> Route {
-        let grant_bytes =
-            self.leader_window.get_size().saturating_sub(self.carriers.get_open_bytes(leader, class));
-        if class == SizeClass::Small {
-            if 2 * grant_bytes < self.leader_window.get_size() {
-                self.leader_window.mark_limiting();
-            }
-            let latency_us = self.classes[class as usize].smoothed_latency_us;
-            self.leader_window.adjust(timing.now_us, latency_us, latency_us, timing.timeout_us);
-        }
+        self.leader_timeout_us = Some(timing.timeout_us);
+        let open_bytes = self.carriers.get_open_bytes(leader, class);
+        let grant_bytes = self.leader_window.get_byte_count().saturating_sub(open_bytes);
         Route { carrier: leader, cost_bytes: 0, grant_bytes }
+    }
+
+    /// Repeats all placements for the next leader of an epoch without lanes.
+    pub fn change_leader(&mut self, timeout_us: u64, now_us: u64) {
+        if self.find_unserved_since_us().is_some_and(|since_us| now_us >= since_us + timeout_us) {
+            self.leader_window.record_stall();
+        }
+        self.repeat_placements(|_| true, now_us);
     }
 
     /// Gives each batch of the backlog the cheapest of `routes`, while they have grants.

@@ -1,0 +1,125 @@
+//! What limits the load on the leader in an epoch without lanes. Both budgets react within one round trip,
+//! because a block or a backlog that outlasts the view timeout is sent again in the next view.
+
+const MIN_BLOCK_BYTES: u64 = 8 << 10;
+/// The next leader knows nothing about its link, so each view starts here.
+const INITIAL_BLOCK_BYTES: u64 = 32 << 10;
+const MAX_BLOCK_BYTES: u64 = 4 << 20;
+/// One batch may exceed a window, so each origin can always have one at the leader.
+const MIN_WINDOW_BYTES: u64 = 512;
+const INITIAL_WINDOW_BYTES: u64 = 64 << 10;
+const MAX_WINDOW_BYTES: u64 = 2 << 20;
+
+/// The size of the leader's blocks in one view. It follows the time that they take to be prepared.
+#[derive(Debug)]
+pub(crate) struct BlockBudget {
+    byte_count: u64,
+    /// The part of a wait that no smaller block removes.
+    min_wait_us: u64,
+    last_wait_us: u64,
+}
+
+impl Default for BlockBudget {
+    fn default() -> Self {
+        Self { byte_count: INITIAL_BLOCK_BYTES, min_wait_us: u64::MAX, last_wait_us: 0 }
+    }
+}
+
+impl BlockBudget {
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    pub fn get_last_wait_us(&self) -> u64 {
+        self.last_wait_us
+    }
+
+    pub fn record_prepared_block(&mut self, block_bytes: u64, wait_us: u64, timeout_us: u64) {
+        let wait_us = wait_us.max(1);
+        (self.min_wait_us, self.last_wait_us) = (self.min_wait_us.min(wait_us), wait_us);
+        // A batch takes three block times, which must be within the target of `HandoffWindow`.
+        let target_us = (timeout_us * 2 / 5).max(self.min_wait_us * 5 / 4);
+        let fitting_bytes = (block_bytes * target_us / wait_us).min(2 * block_bytes);
+        let byte_count = match wait_us <= target_us {
+            true => self.byte_count.max(fitting_bytes),
+            false => fitting_bytes.clamp(self.byte_count / 2, self.byte_count),
+        };
+        self.byte_count = byte_count.clamp(MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
+    }
+}
+
+/// The bytes that an origin may have at the leader. The leader serves origins in turn, so a long wait
+/// shows that this one exceeds its share.
+#[derive(Debug)]
+pub(crate) struct HandoffWindow {
+    byte_count: u64,
+}
+
+impl Default for HandoffWindow {
+    fn default() -> Self {
+        Self { byte_count: INITIAL_WINDOW_BYTES }
+    }
+}
+
+impl HandoffWindow {
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    /// `open_bytes` include the `batch_bytes` that have committed after `latency_us`.
+    pub fn record_commit(&mut self, batch_bytes: u64, open_bytes: u64, latency_us: u64, timeout_us: u64) {
+        // An origin complains after two timeouts.
+        let target_us = (timeout_us * 4 / 3).max(1);
+        let change_bytes = batch_bytes * target_us.abs_diff(latency_us).min(target_us) / target_us;
+        if latency_us > target_us {
+            self.byte_count = self.byte_count.min(2 * open_bytes).saturating_sub(change_bytes);
+        } else if 2 * open_bytes >= self.byte_count || self.byte_count < INITIAL_WINDOW_BYTES {
+            self.byte_count += change_bytes;
+        }
+        self.byte_count = self.byte_count.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    }
+
+    /// Runs when a view has ended without serving this origin, because all origins now send at once.
+    pub fn record_stall(&mut self) {
+        self.byte_count = MIN_WINDOW_BYTES.max(self.byte_count.min(INITIAL_WINDOW_BYTES) / 4);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_budget_follows_the_prepare_time() {
+        // The size and the wait of a block after an empty one that took 40 ms, and the expected budget.
+        for (block_bytes, wait_us, expected) in [
+            (1_000, 40_000, INITIAL_BLOCK_BYTES),
+            (32_000, 40_000, 64_000),
+            (32_000, 80_000, 40_000),
+            (32_000, 160_000, 20_000),
+            (1_000, 900_000, INITIAL_BLOCK_BYTES / 2),
+        ] {
+            let mut budget = BlockBudget::default();
+            budget.record_prepared_block(0, 40_000, 250_000);
+            budget.record_prepared_block(block_bytes, wait_us, 250_000);
+            assert_eq!(budget.get_byte_count(), expected, "{block_bytes} {wait_us}");
+        }
+    }
+
+    #[test]
+    fn a_handoff_window_follows_the_latency_and_shrinks_after_a_stall() {
+        // The open bytes and the latency of a batch of 1,000 bytes, and the expected window.
+        for (open_bytes, latency_us, expected) in [
+            (1_000, 100_000, INITIAL_WINDOW_BYTES),
+            (60_000, 100_000, INITIAL_WINDOW_BYTES + 750),
+            (60_000, 600_000, INITIAL_WINDOW_BYTES - 500),
+            (5_000, 9_000_000, 9_000),
+        ] {
+            let mut window = HandoffWindow::default();
+            window.record_commit(1_000, open_bytes, latency_us, 300_000);
+            assert_eq!(window.get_byte_count(), expected, "{open_bytes} {latency_us}");
+            (0..4).for_each(|_| window.record_stall());
+            assert_eq!(window.get_byte_count(), MIN_WINDOW_BYTES);
+        }
+    }
+}
