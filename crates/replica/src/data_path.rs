@@ -22,9 +22,13 @@ const MAX_INLINE_JOB_BYTES: usize = 6 << 10;
 const SPACING_PERCENT: u64 = 150;
 /// The copy for a distant leader is on the critical path. The others have the cut's hop to spare.
 const LEADER_SPACING_US: u64 = 2_000;
+/// On a local network every delay is on the critical path. Only the leader gets lane data before the cut.
+const LOCAL_LEADER_PACKETS_PER_BLOCK: u64 = 4;
 const NEAR_HANDOFF_SPACING_US: u64 = 4_000;
 /// Without lanes, a node hands off to the leader at most twice for each block.
 const HANDOFF_SPACING_PER_VOTER_US: u64 = 75;
+/// On a local network a handoff costs a hop and a verification, and gains nothing until the own lane is saturated.
+const LOCAL_HANDICAP_BYTES: u64 = 512 << 10;
 const MAX_HANDOFF_BYTES: usize = 256 << 10;
 /// What an invalid batch costs its owner beyond its bytes, for the signature checks that find it.
 const REJECTION_COST_BYTES: u64 = 16 << 10;
@@ -146,7 +150,8 @@ impl<S: Store> Replica<S> {
     pub(crate) fn verify_lane_data(&mut self) {
         let mut jobs = self.lanes.take_jobs(&self.chain.ledger);
         jobs.iter_mut().for_each(|job| job.key_hasher = self.store.get_key_hasher());
-        let is_inline = jobs.iter().map(|job| job.count_bytes()).sum::<usize>() <= MAX_INLINE_JOB_BYTES;
+        let is_inline = jobs.iter().map(|job| job.count_bytes()).sum::<usize>()
+            <= crate::knob!("IJ", MAX_INLINE_JOB_BYTES as u64) as usize;
         for job in jobs {
             if is_inline {
                 self.finish_verification(job.run())
@@ -211,10 +216,13 @@ impl<S: Store> Replica<S> {
                 if is_saturated { grant_bytes } else { grant_bytes.max(self.lanes.get_window_bytes(class)) };
             routes.push(self.outbox.build_own_route(class, grant_bytes, is_saturated));
         }
+        let handicap_bytes =
+            if self.peers.is_wide_area() { 0 } else { crate::knob!("LH", LOCAL_HANDICAP_BYTES) };
         for voter in 0..self.epoch.membership.get_voter_count() {
             let bank = self.epoch.get_bank(voter as _);
             if self.peers.is_connected(bank) {
-                let lane_bytes = self.lanes.count_unresolved_bytes(LaneId::new(voter, class));
+                let lane_bytes =
+                    self.lanes.count_unresolved_bytes(LaneId::new(voter, class)) + handicap_bytes;
                 routes.push(self.outbox.build_route(
                     bank,
                     class,
@@ -278,12 +286,18 @@ impl<S: Store> Replica<S> {
 
     fn schedule_lane_packets(&mut self) {
         let (spacing_us, leader) = (self.compute_spacing_us(), self.view.leader);
-        for bank in self.lanes.list_waiting_voters().map(|voter| self.epoch.get_bank(voter as _)) {
-            let is_urgent = bank == leader && !self.peers.is_near(leader);
-            self.packets.schedule_spaced_packet(
-                bank,
-                if is_urgent { crate::knob!("LS", LEADER_SPACING_US) } else { spacing_us },
-            );
+        let is_local = !self.peers.is_wide_area();
+        let local_spacing_us = self.choose_block_interval_us() / LOCAL_LEADER_PACKETS_PER_BLOCK;
+        for voter in self.lanes.list_waiting_voters() {
+            let bank = self.epoch.get_bank(voter as _);
+            let spacing_us = match bank == leader {
+                true if is_local => local_spacing_us,
+                true if !self.peers.is_near(leader) => crate::knob!("LS", LEADER_SPACING_US),
+                // The owner's vote would carry them, but may itself wait for another owner's bytes.
+                false if is_local && self.lanes.has_unsent_named_bytes(voter) => 0,
+                _ => spacing_us,
+            };
+            self.packets.schedule_spaced_packet(bank, spacing_us);
         }
         if !self.chain.ledger.is_halted() && self.lanes.is_report_due(self.now.monotonic_us) {
             self.schedule_acknowledgments();

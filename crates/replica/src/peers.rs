@@ -97,7 +97,7 @@ impl Peers {
         !self.is_wide_area() || round_trip_us.is_some_and(|us| 2 * us < self.distance_us)
     }
 
-    fn is_wide_area(&self) -> bool {
+    pub fn is_wide_area(&self) -> bool {
         self.distance_us >= WIDE_AREA_ROUND_TRIP_US
     }
 

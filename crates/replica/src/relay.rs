@@ -167,7 +167,8 @@ impl<S: Store> Replica<S> {
             // Both attempts of both phases should fit into one view timeout.
             let timeout_us = self.compute_view_timeout_us();
             // A block may be twice as large as the last, and a needless repair doubles the load on a full link.
-            let growing_us = (2 * self.view.block_budget.get_last_wait_us()).min(timeout_us / 2);
+            let growing_us = (2 * self.view.block_budget.get_last_wait_us()).min(timeout_us / 3)
+                * u64::from(kind == StatementKind::Prepare && delivery.attempt_count == 1);
             let wait_us = (timeout_us / 5).max(growing_us).max(self.pacing.get_prepare_us() * 3 / 2);
             let deadline_us = (delivery.sent_us + wait_us).max(certified_us + wait_us * 2 / 3);
             if self.now.monotonic_us >= deadline_us {

@@ -91,7 +91,7 @@ impl<S: Store> Replica<S> {
                 |item: &Item| if let Item::Batch(batch) = item { Some(batch.debtor) } else { None };
             let debtors: Option<foldhash::HashSet<_>> = payload.items.iter().map(get_debtor).collect();
             let debtors = debtors.filter(|debtors| !debtors.is_empty() && payload.read_markers.is_empty());
-            let spacing_us = self.compute_spacing_us();
+            let spacing_us = self.compute_spacing_us().max(crate::knob!("CH", 0));
             for bank in &voters {
                 let is_awaited = debtors.as_ref().is_none_or(|debtors| debtors.contains(bank));
                 self.packets.schedule_spaced_packet(

@@ -136,7 +136,9 @@ impl Cutter {
             state.prompt_from_us = state.prompt_from_us.max(timing.now_us + LATE_PENALTY_US);
         }
         match LaneId::from_index(index).class {
-            SizeClass::Small if timing.now_us >= state.prompt_from_us => quorum_end + OPTIMISTIC_BYTES,
+            SizeClass::Small if timing.now_us >= state.prompt_from_us => {
+                quorum_end + crate::knob!("OB", OPTIMISTIC_BYTES)
+            }
             SizeClass::Large if timing.now_us < state.resume_us => 0,
             _ => quorum_end,
         }

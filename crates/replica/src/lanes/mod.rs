@@ -322,6 +322,11 @@ impl Lanes {
         })
     }
 
+    /// Returns true if a cut names bytes of an own lane that `voter` has not been sent.
+    pub fn has_unsent_named_bytes(&self, voter: usize) -> bool {
+        self.senders.iter().any(|sender| sender.has_unsent_named_bytes(voter))
+    }
+
     /// Returns true at intervals while an own lane is uncommitted. Replies then reveal losses and missed commits.
     pub fn is_reminder_due(&mut self, now_us: u64) -> bool {
         let is_due = now_us >= self.next_reminder_us;

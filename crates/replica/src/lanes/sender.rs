@@ -106,6 +106,10 @@ impl Sender {
         }
     }
 
+    pub fn has_unsent_named_bytes(&self, voter: usize) -> bool {
+        self.cursors[voter].sent_end.unwrap_or(0) < self.named_end
+    }
+
     pub fn reset_cursor(&mut self, voter: usize) {
         self.cursors[voter] = Cursor::default();
     }
