@@ -84,7 +84,7 @@ fn a_control_message_waits_for_one_packet_of_the_payload_channel() {
 fn a_recipient_that_does_not_read_fills_the_send_queue() {
     let mut cluster = build_cluster([(1_000, 1_000); 4]);
     for _ in 0..10 {
-        send_bytes(&mut cluster, 0, 1, Channel::Control, 256 << 10);
+        send_bytes(&mut cluster, 0, 1, Channel::Control, 1 << 20);
         cluster.run_for(SECOND_US).unwrap();
     }
     assert_eq!(cluster.get_usage(0).dropped_count, 5);
