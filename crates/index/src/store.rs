@@ -153,7 +153,8 @@ impl Store {
             .parts
             .split(|part| part.get_segment().is_some())
             .try_for_each(|parts| self.write_parts(parts, Ok))?;
-        self.reload_segments()
+        // Another process may have written the same entries, and no merge may follow that would delete the copy.
+        self.remove_obsolete_files()
     }
 
     /// Deletes the segments that another one contains, and the temporary files of killed processes.
