@@ -4,7 +4,8 @@ use std::{cell::Cell, rc::Rc};
 
 use meridel_replica::Message;
 use meridel_sim::{
-    Cluster, MILLISECOND_US, MessageKind, NodeIndex, OperationId, RuleAction, SECOND_US, get_bank,
+    Cluster, ClusterConfig, MILLISECOND_US, MessageKind, NodeIndex, OperationId, RuleAction, SECOND_US,
+    get_bank,
 };
 use meridel_types::{MotionAction, encode};
 
@@ -100,9 +101,7 @@ fn a_restarted_voter_acknowledges_lanes_that_began_before_its_start() -> TestRes
     Ok(())
 }
 
-#[test]
-fn a_receipt_outlives_the_lanes_of_every_node() -> TestResult {
-    let mut cluster = start_cluster(4, 1)?;
+fn check_power_loss_at_receipt(mut cluster: Cluster) -> TestResult {
     let origin = cluster.list_followers()[0];
     let operations = submit_both_classes(&mut cluster, origin);
     while operations.iter().any(|&operation| cluster.find_response(operation).is_none()) {
@@ -113,6 +112,19 @@ fn a_receipt_outlives_the_lanes_of_every_node() -> TestResult {
     (0..4).filter(|node| *node != origin).try_for_each(|node| cluster.start_node(node))?;
     cluster.settle()?;
     assert!(cluster.list_correct_statuses().iter().map(|status| status.ledger_size).eq([2; 3]));
+    Ok(())
+}
+
+#[test]
+fn a_receipt_outlives_the_lanes_of_every_node() -> TestResult {
+    check_power_loss_at_receipt(start_cluster(4, 1)?)?;
+    // These syncs take longer than the votes.
+    for seed in 0..4 {
+        let config = ClusterConfig { max_sync_latency_us: 50 * MILLISECOND_US, ..build_config(4, 1) };
+        let mut cluster = Cluster::new(config, seed);
+        cluster.start_and_settle()?;
+        check_power_loss_at_receipt(cluster)?;
+    }
     Ok(())
 }
 
