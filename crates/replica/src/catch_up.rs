@@ -74,7 +74,13 @@ impl<S: Store> Replica<S> {
             (self.now.monotonic_us, self.get_progress(), self.compute_base_timeout_us());
         // What a peer has is usually on its way to this node as well.
         let is_urgent = std::mem::take(&mut self.catch_up.is_active) || self.is_recovering();
-        let delay_us = if is_urgent { 0 } else { timeout_us / 4 };
+        // A page would skip the blocks that are being pulled, and can leave this node detached.
+        let is_pulling = self.pulls.is_pulling(own.highest_rank.height + 1);
+        let delay_us = match (is_pulling, is_urgent) {
+            (true, _) => timeout_us,
+            (false, true) => 0,
+            (false, false) => timeout_us / 4,
+        };
         let (mut is_behind, mut candidates) = (false, Vec::new());
         for (&bank, peer) in self.peers.by_bank.iter().filter(|(_, peer)| peer.is_connected) {
             let claim_us =

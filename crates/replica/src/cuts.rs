@@ -50,6 +50,9 @@ impl<S: Store> Replica<S> {
         }
         self.record_leader_statement(proposal);
         self.lanes.record_cut(&cut.ranges);
+        if basis.is_some() {
+            self.record_first_cut(header.view);
+        }
         self.pulls.insert_cut(key, Arc::clone(cut), basis, self.now.monotonic_us);
         if header.view == self.view.number {
             self.pacing.record_grant(cut.credit_bytes);
@@ -85,6 +88,10 @@ impl<S: Store> Replica<S> {
         if payload.compute_hash() != header.payload_hash {
             self.count_event("mismatched_cuts");
             self.pulls.require_whole_block(key);
+            // A pulled range may be its source's lie, but a held one has matched the leader's checksum.
+            if header.view == self.view.number && contents.iter().all(|content| content.is_held) {
+                self.pulls.distrust_cuts();
+            }
         } else if assembly.executed.ledger.compute_commitment() != header.ledger {
             self.reject_block(self.epoch.find_leader(header.view), header);
         } else {

@@ -83,6 +83,14 @@ fn compute_key(work: &Work) -> Hash {
     }
 }
 
+fn compute_delay_us(work: &Work, voter_count: usize) -> u64 {
+    match work {
+        Work::Item(Item::Batch(_)) => MAX_BATCH_DELAY_US
+            .min(DELAY_US_PER_SENT_BYTE * (work.compute_encoded_length() * voter_count) as u64),
+        _ => 0,
+    }
+}
+
 impl Element {
     fn is_batch(&self) -> bool {
         matches!(self.work, Work::Item(Item::Batch(_)))
@@ -169,7 +177,8 @@ impl InlineWork {
             return false;
         }
         self.remove_key(&key);
-        let (byte_count, mut due_us) = (work.compute_encoded_length(), now_us);
+        let (byte_count, due_us) =
+            (work.compute_encoded_length(), now_us + compute_delay_us(&work, self.voter_count));
         let ((interval_us, burst, _), state) =
             (self.get_marker_limits(duty), self.sources.entry(source).or_default());
         match &work {
@@ -177,10 +186,7 @@ impl InlineWork {
                 state.marker_count += 1;
                 state.marker_rates[duty as usize].pay(now_us, interval_us, burst * interval_us);
             }
-            Work::Item(Item::Batch(_)) => {
-                due_us +=
-                    MAX_BATCH_DELAY_US.min(DELAY_US_PER_SENT_BYTE * (byte_count * self.voter_count) as u64);
-            }
+            Work::Item(Item::Batch(_)) => {}
             Work::Item(item) => {
                 state.governance_bytes += byte_count;
                 self.proof_count += usize::from(matches!(item, Item::Proof(_)));
@@ -249,6 +255,10 @@ impl InlineWork {
             self.remove_key(&key);
         }
         self.elements.values_mut().for_each(|element| (element.sent_us, element.is_ordered) = (None, false));
+        // After a pause every debtor has a watched batch. The lanes order those without a copy in the first cut.
+        for element in self.elements.values_mut().filter(|element| element.is_batch()) {
+            element.due_us = now_us + compute_delay_us(&element.work, self.voter_count);
+        }
         self.timers_started_us = now_us;
     }
 

@@ -12,9 +12,11 @@ const RECOVERY_STEP_US: u64 = 500_000;
 pub(crate) struct Lateness {
     /// It outlasts a view, so that the next of several faulty leaders has little tolerance left.
     late_us: u64,
-    /// The time for which work has been overdue without a pause, or on time.
-    overdue_us: u64,
+    is_overdue: bool,
+    /// The time for which work has been on time without a pause.
     on_time_us: u64,
+    /// The time for which work has been overdue in this view. It only fades, so a leader gains nothing by a pause.
+    overdue_us: u64,
     reviewed_us: u64,
     was_late: bool,
 }
@@ -30,6 +32,10 @@ pub(crate) struct Review {
 }
 
 impl Lateness {
+    pub fn is_overdue(&self) -> bool {
+        self.is_overdue
+    }
+
     pub fn get_overdue_us(&self) -> u64 {
         self.overdue_us
     }
@@ -53,7 +59,11 @@ impl Lateness {
             true => tolerance_us.min(self.late_us + step_us),
             false => self.late_us.saturating_sub(elapsed_us / FADE_DIVISOR),
         };
-        self.overdue_us = if is_late && self.late_us == tolerance_us { self.overdue_us + step_us } else { 0 };
+        self.is_overdue = is_late && self.late_us == tolerance_us;
+        self.overdue_us = match self.is_overdue {
+            false => self.overdue_us.saturating_sub(elapsed_us / FADE_DIVISOR),
+            true => self.overdue_us + step_us,
+        };
         self.was_late = wait_us >= limit_us;
         let recovered_count = self.on_time_us / RECOVERY_STEP_US;
         self.on_time_us = if self.was_late { 0 } else { self.on_time_us + step_us };
@@ -72,7 +82,7 @@ mod tests {
             let wait_us = if (time_ms - 1) % 100 < late_ms { 200_000 } else { 0 };
             let review = Review { wait_us, limit_us: 100_000, tolerance_us: 160_000, backoff_factor };
             lateness.record_review(review, start_us + 1000 * time_ms);
-            lateness.get_overdue_us() > 0
+            lateness.is_overdue()
         };
         (1..5_000).find(is_overdue).unwrap_or(5_000)
     }
@@ -88,6 +98,19 @@ mod tests {
                 "{late_ms} ms"
             );
         }
+    }
+
+    #[test]
+    fn overdue_time_outlasts_a_pause_but_not_a_view() {
+        let mut lateness = Lateness::default();
+        for time_ms in 1..=1_000 {
+            let wait_us = if time_ms % 100 < 50 { 200_000 } else { 0 };
+            let review = Review { wait_us, limit_us: 100_000, tolerance_us: 160_000, backoff_factor: 1 };
+            lateness.record_review(review, 1000 * time_ms);
+        }
+        assert!((250_000..350_000).contains(&lateness.get_overdue_us()), "{lateness:?}");
+        lateness.enter_view();
+        assert_eq!(lateness.get_overdue_us(), 0);
     }
 
     #[test]

@@ -130,15 +130,27 @@ impl<S: Store> Replica<S> {
             let (inline_wait_us, own_inline_wait_us) = self.inline_work.measure_waits_us(is_halted, now_us);
             (wait_us, own_wait_us) = (inline_wait_us, own_wait_us.max(own_inline_wait_us));
         }
-        let review = Review { wait_us: wait_us.max(own_wait_us), limit_us, tolerance_us, backoff_factor };
+        let mut review = Review { wait_us: wait_us.max(own_wait_us), limit_us, tolerance_us, backoff_factor };
+        if is_following && let Some(reduced_us) = self.find_reduced_limit_us() {
+            review.limit_us = limit_us.min(reduced_us);
+            // Every voter expects the first block, whether or not it has work.
+            if !self.has_block_of_view() {
+                review.wait_us = now_us - self.view.started_us;
+            }
+        }
         let has_committed = self.chain.root.get_rank().view == self.view.number;
         if self.pacemaker.lateness.record_review(review, now_us) && has_committed {
             self.pacemaker.work_backoff.reduce();
         }
         // Too few other voters share this node's complaint.
         self.view.needs_handover =
-            own_wait_us >= limit_us && self.pacemaker.lateness.get_overdue_us() >= timeout_us;
+            own_wait_us >= limit_us && self.pacemaker.lateness.get_overdue_us() >= timeout_us / 2;
         Ok(())
+    }
+
+    fn has_block_of_view(&self) -> bool {
+        self.chain.root.get_rank().view == self.view.number
+            || self.chain.get_blocks().any(|block| block.proposal.header.view == self.view.number)
     }
 
     fn review_inline_work(&mut self, limit_us: u64, timeout_us: u64) -> Fallible {

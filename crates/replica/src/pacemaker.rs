@@ -33,6 +33,11 @@ pub(crate) struct Pacemaker {
     pub commit_backoff: ViewBackoff,
     pub work_backoff: ViewBackoff,
     pub lateness: Lateness,
+    /// The length of the current run of short views, which a failed view begins.
+    failed_view_count: u64,
+    /// How long recent views have waited for their first cut. Its certificates take long on a slow link.
+    first_cut_us: u64,
+    previous_view_started_us: u64,
     /// When a timer of the current view expired.
     expiry_us: u64,
     /// Each block with entries moves this time ahead by `BUSY_INTERVAL_US`.
@@ -64,6 +69,34 @@ impl<S: Store> Replica<S> {
         self.compute_base_timeout_us() * self.pacemaker.commit_backoff.get_factor()
     }
 
+    /// Returns the time that the leader may take to propose, early in a view that follows a failed one.
+    /// There is none on slow links, or after f failures: of f + 1 leaders one is correct.
+    pub(crate) fn find_reduced_limit_us(&self) -> Option<u64> {
+        let Pacemaker { failed_view_count, first_cut_us, work_backoff, .. } = &self.pacemaker;
+        let timeout_us = self.compute_base_timeout_us();
+        let is_reduced = (1..=self.epoch.membership.get_fault_bound().into()).contains(failed_view_count)
+            && self.has_lanes()
+            && self.is_view_recent()
+            && work_backoff.get_factor() == 1
+            && *first_cut_us < timeout_us / 6;
+        is_reduced.then(|| timeout_us / 8 + self.choose_block_interval_us() + 2 * first_cut_us)
+    }
+
+    /// Runs for the first cut of `view`, even if this node has just left that view.
+    pub(crate) fn record_first_cut(&mut self, view: u64) {
+        let started_us = if view == self.view.number {
+            self.view.started_us
+        } else {
+            self.pacemaker.previous_view_started_us
+        };
+        let wait_us = (self.now.monotonic_us - started_us).min(self.compute_base_timeout_us());
+        self.pacemaker.first_cut_us = wait_us.max(self.pacemaker.first_cut_us / 2);
+    }
+
+    fn is_view_recent(&self) -> bool {
+        self.now.monotonic_us < self.view.started_us + 2 * self.compute_base_timeout_us()
+    }
+
     /// Returns the interval at which a message to all voters is repeated.
     pub(crate) fn compute_resend_interval_us(&self) -> u64 {
         1000 * self.epoch.membership.get_voter_count().max(100) as u64
@@ -78,10 +111,12 @@ impl<S: Store> Replica<S> {
         if is_established && self.view.waiting_since_us.is_some_and(is_within_half_timeout) {
             self.pacemaker.commit_backoff = ViewBackoff::default();
         }
-        let has_uncommitted =
-            self.chain.get_blocks().any(|block| block.proposal.header.view == self.view.number)
-                || self.pulls.find_oldest_cut_us(self.view.number).is_some();
-        self.view.waiting_since_us = has_uncommitted.then_some(now_us);
+        let oldest = self.chain.get_blocks().find(|block| block.proposal.header.view == self.view.number);
+        let oldest_us =
+            oldest.map(|block| block.received_us).or(self.pulls.find_oldest_cut_us(self.view.number));
+        // Otherwise a leader could keep many blocks waiting, and commit one in each timeout.
+        let grace_us = if self.has_lanes() { self.compute_view_timeout_us() / 4 } else { u64::MAX };
+        self.view.waiting_since_us = oldest_us.map(|since_us| now_us.min(since_us.saturating_add(grace_us)));
     }
 
     pub(crate) fn handle_complaint(&mut self, sender: BankId, through_view: u64) {
@@ -264,7 +299,7 @@ impl<S: Store> Replica<S> {
             return None;
         }
         let timeout_us = self.compute_view_timeout_us();
-        let has_overdue_work = self.pacemaker.lateness.get_overdue_us() > 0;
+        let has_overdue_work = self.pacemaker.lateness.is_overdue();
         let has_expired = self.view.waiting_since_us.is_some_and(|since_us| now_us >= since_us + timeout_us);
         let had_expired = self.view.has_commit_timer_expired || self.view.has_work_timer_expired;
         self.view.has_commit_timer_expired |= has_expired;
@@ -303,6 +338,16 @@ impl<S: Store> Replica<S> {
         let has_expired = view.has_commit_timer_expired || view.has_work_timer_expired;
         let was_slow = has_expired
             && self.now.monotonic_us - self.pacemaker.expiry_us >= self.compute_base_timeout_us() / 2;
+        let was_late = self.pacemaker.lateness.was_late();
+        let has_failed = has_expired || was_late || view.has_invalid_proposal;
+        // A missed reduced limit says nothing about the regular one.
+        let needs_backoff = was_slow || self.find_reduced_limit_us().is_none();
+        let earlier_count = if self.is_view_recent() { self.pacemaker.failed_view_count } else { 0 };
+        self.pacemaker.failed_view_count =
+            if has_failed || earlier_count > 0 { earlier_count + 1 } else { 0 };
+        if !needs_backoff {
+            return;
+        }
         let fault_bound = self.epoch.membership.get_fault_bound().into();
         // The first f + 1 complaints end a view, so the voters that were about to complain back off too.
         for (backoff, was_late, fault_bound) in [
@@ -311,7 +356,7 @@ impl<S: Store> Replica<S> {
                 view.has_commit_timer_expired,
                 if was_slow { 0 } else { fault_bound },
             ),
-            (&mut self.pacemaker.work_backoff, self.pacemaker.lateness.was_late(), fault_bound),
+            (&mut self.pacemaker.work_backoff, was_late, fault_bound),
         ] {
             if was_late {
                 backoff.extend(fault_bound);
@@ -328,6 +373,7 @@ impl<S: Store> Replica<S> {
             return;
         }
         self.adjust_backoffs();
+        self.pacemaker.previous_view_started_us = self.view.started_us;
         self.pacemaker.handovers.end_view(&self.summarize_view(), self.now.monotonic_us);
         self.count_event(if opener.is_some() { "view_changes" } else { "views_entered_by_certificate" });
         self.epoch.opener = opener.cloned();

@@ -22,7 +22,8 @@ const PULL_DELAY_US: u64 = 20_000;
 const RESPONSE_MARGIN_US: u64 = 20_000;
 const RESPONSE_BYTES_PER_US: u64 = 12;
 const MAX_DOUBLING_COUNT: u32 = 5;
-const MAX_PULLED_BLOCK_COUNT: usize = 8;
+/// The blocks of several round trips, so that one slow source does not hold up the requests for later ones.
+const MAX_PULLED_BLOCK_COUNT: usize = 32;
 /// A source may have committed a block by the time that the request arrives.
 const KEPT_BLOCK_COUNT: usize = 64;
 const KEPT_BYTES: usize = 16 << 20;
@@ -84,7 +85,14 @@ struct PeerState {
     /// The requests of this node that it has not answered.
     open_count: usize,
     asked_us: u64,
-    has_failed: bool,
+    /// The sources with the fewest recent failures are asked first.
+    failure_count: u32,
+}
+
+impl PeerState {
+    fn record_failure(&mut self) {
+        self.failure_count = self.failure_count.saturating_add(1);
+    }
 }
 
 #[derive(Debug)]
@@ -96,12 +104,14 @@ pub(crate) struct Pulls {
     /// What the ledger's traffic has allowed each requester.
     earned_bytes: u64,
     peers: BTreeMap<BankId, PeerState>,
+    /// The leader has sent this node a false cut, so its blocks are pulled whole and in parallel.
+    are_cuts_false: bool,
 }
 
 impl Pulls {
     pub fn new(quorums: Quorums) -> Self {
         let (missing, kept, peers) = Default::default();
-        Self { quorums, missing, kept, kept_bytes: 0, earned_bytes: 0, peers }
+        Self { quorums, missing, kept, kept_bytes: 0, earned_bytes: 0, peers, are_cuts_false: false }
     }
 
     pub fn has_cut(&self, key: BlockKey) -> bool {
@@ -111,7 +121,7 @@ impl Pulls {
     /// `cut` must have the leader's signature.
     pub fn insert_cut(&mut self, key: BlockKey, cut: Arc<Cut>, basis: Option<Basis>, now_us: u64) {
         let block = self.missing.entry(key).or_default();
-        (block.cut, block.needs_whole) = (Some((cut, basis)), false);
+        (block.cut, block.needs_whole) = (Some((cut, basis)), self.are_cuts_false);
         block.known_us.get_or_insert(now_us);
     }
 
@@ -139,6 +149,7 @@ impl Pulls {
 
     /// Keeps only cuts of the previous view, on which the new one may build.
     pub fn enter_view(&mut self, view: u64) {
+        self.are_cuts_false = false;
         self.missing.retain(|_, block| {
             block.cut.as_ref().is_some_and(|(cut, _)| cut.proposal.header.view + 1 >= view)
         });
@@ -187,15 +198,27 @@ impl Pulls {
             block.needs_whole = true;
             block.pulled.clear();
             if let Some((source, _)) = block.request.take() {
-                self.peers.entry(source).or_default().has_failed = true;
+                self.peers.entry(source).or_default().record_failure();
             }
         }
+    }
+
+    /// Runs if a cut of the current leader has given another block from ranges that were all held.
+    pub fn distrust_cuts(&mut self) {
+        self.are_cuts_false = true;
+        self.missing.values_mut().for_each(|block| block.needs_whole = true);
+    }
+
+    /// Returns true if a block at `height` has been requested.
+    pub fn is_pulling(&self, height: u64) -> bool {
+        self.missing.iter().any(|(key, block)| key.0 == height && block.request.is_some())
     }
 
     /// Returns true if `sender` owed a response.
     pub fn record_response(&mut self, sender: BankId) -> bool {
         let peer = self.peers.get_mut(&sender).filter(|peer| peer.open_count > 0);
-        peer.map(|peer| peer.open_count -= 1).is_some()
+        peer.map(|peer| (peer.open_count, peer.failure_count) = (peer.open_count - 1, peer.failure_count / 2))
+            .is_some()
     }
 
     /// Returns the ranges of `response` that its block still lacks.
@@ -229,7 +252,9 @@ impl Pulls {
         {
             *deadline_us = 0;
         }
-        self.peers.entry(sender).or_default().has_failed = ranges.is_empty();
+        if ranges.is_empty() {
+            self.peers.entry(sender).or_default().record_failure();
+        }
         block.pulled.extend(ranges);
     }
 
@@ -248,8 +273,9 @@ impl Pulls {
                 && block.cut.as_ref().is_none_or(|(cut, _)| cut.proposal.header.view == view)
         });
         for (&(height, hash), block) in known_blocks.take(MAX_PULLED_BLOCK_COUNT) {
+            let has_voter = block.sources.iter().any(|bank| *bank != leader);
             let first_us = block.known_us.unwrap_or(0) + PULL_DELAY_US + 2 * timing.inbound_queue_us;
-            let first_us = if block.needs_whole && block.cut.is_some() { 0 } else { first_us };
+            let first_us = if block.needs_whole && block.cut.is_some() && has_voter { 0 } else { first_us };
             let due_us = block.request.map_or(first_us, |(_, deadline_us)| deadline_us);
             if now_us < due_us {
                 deadline_us = deadline_us.min(due_us);
@@ -263,21 +289,22 @@ impl Pulls {
                 continue;
             }
             if let Some((source, _)) = block.request {
-                self.peers.entry(source).or_default().has_failed = true;
+                self.peers.entry(source).or_default().record_failure();
             }
             // Sources take turns, because each serves only a part of the ledger's traffic.
             let rate_source = |bank: &BankId| {
                 let peer = self.peers.get(bank).copied().unwrap_or_default();
                 (
-                    peer.has_failed,
+                    peer.failure_count,
                     now_us < peer.asked_us + timing.timeout_us / 2,
                     !is_near(*bank),
                     peer.asked_us,
                 )
             };
             let voter = block.sources.iter().copied().filter(|bank| *bank != leader).min_by_key(rate_source);
-            let source =
-                voter.filter(|bank| !rate_source(bank).0 || block.attempt_count % 2 == 1).unwrap_or(leader);
+            let source = voter
+                .filter(|bank| rate_source(bank).0 <= rate_source(&leader).0 || block.attempt_count % 2 == 1)
+                .unwrap_or(leader);
             block.sources.retain(|bank| *bank != source && *bank != leader);
             if !block.asked.contains(&source) {
                 block.asked.push(source);

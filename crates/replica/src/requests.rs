@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use meridel_types::{
     BankId, BatchKey, BatchResult, Certificate, Entry, EntryBody, EpochLink, Error, ErrorCode, Hash,
-    HistoryPage, Receipt,
+    HistoryPage, Item, Receipt,
     api::{Request, Response},
 };
 
@@ -13,6 +13,8 @@ use crate::{Fallible, Output, Replica, RequestId, Store, StoreError, store::igno
 
 /// A page is read on the thread that votes, so it must take only a few milliseconds.
 pub(crate) const PAGE_BYTES: usize = 256 << 10;
+/// A detached node admits batches while its ledger is at most this old.
+const MAX_DETACHED_AGE_MS: u64 = 2_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Requests {
@@ -85,6 +87,14 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
+    /// Its ledger is then as current as that of a node behind a queue, and the batches wait in the outbox.
+    fn is_briefly_detached(&self) -> bool {
+        self.chain.is_detached()
+            && !self.chain.is_restoring
+            && !self.is_recovering()
+            && self.now.unix_ms.abs_diff(self.chain.ledger.get_time_ms()) <= MAX_DETACHED_AGE_MS
+    }
+
     fn answer_request(&mut self, id: RequestId, request: Request) -> Fallible {
         let size = self.chain.ledger.get_size();
         let response =
@@ -99,6 +109,10 @@ impl<S: Store> Replica<S> {
                 Request::ApplyRecoveryOrder(order) => self
                     .apply_recovery_order(&order)?
                     .map(|()| Response::NodeStatus(Box::new(self.get_status(self.now)))),
+                Request::Submit(item @ Item::Batch(_)) if self.is_briefly_detached() => {
+                    self.submit_item(id, item);
+                    return Ok(());
+                }
                 _ if self.is_recovering() || self.chain.is_detached() => Err(ErrorCode::Unavailable
                     .with("the node is starting or catching up; another node can answer")),
                 Request::Submit(item) => {

@@ -156,6 +156,35 @@ fn a_padding_leader_is_replaced_under_load() {
     assert!(10 * report.total.receipt_count >= 9 * report.total.submitted_count, "{report}");
 }
 
+/// Three of the 13 voters are faulty.
+fn build_wide_area_options(link_mbit_s: u64, batches_per_s: u64) -> LoadOptions {
+    let link_mbit_s = Some(link_mbit_s);
+    LoadOptions { voter_count: 13, link_mbit_s, batches_per_s, duration_s: 2, ..build_options() }
+}
+
+#[test]
+fn only_faulty_leaders_are_replaced_and_all_but_the_first_quickly() {
+    for (link_mbit_s, max_wait_us) in [(100, 720_000), (5, 1_000_000)] {
+        let (report, _) = run_kept_strategy("silent-leaders", 4, &build_wide_area_options(link_mbit_s, 300));
+        assert_eq!(report.view_change_count, 3, "{report}");
+        assert!(report.total.latencies.max_us < max_wait_us, "{report}");
+    }
+}
+
+#[test]
+fn voters_that_get_false_cuts_keep_up() {
+    let (report, _) = run_kept_strategy("truncated-cuts", 4, &build_wide_area_options(100, 500));
+    assert!(report.counters["block_pulls"] > 100 && report.total.latencies.max_us < 250_000, "{report}");
+}
+
+#[test]
+fn a_leader_cannot_let_commits_fall_ever_further_behind() {
+    let options =
+        LoadOptions { link_mbit_s: Some(30), batches_per_s: 200, duration_s: 4, seed: 5, ..build_options() };
+    let (report, _) = run_kept_strategy("throttled-commit-votes", u16::MAX, &options);
+    assert!(report.view_change_count == 1 && report.total.latencies.max_us < 700_000, "{report}");
+}
+
 #[test]
 fn a_forking_leader_builds_its_own_certificate_from_votes() {
     let mut cluster = build_options().build_cluster();
