@@ -68,12 +68,21 @@ pub(crate) struct Chain {
     pub root: BlockRef,
     /// The certificate on `root`.
     pub commit: Option<Verified<Certificate>>,
+    /// Set when a move of the root drops blocks of another branch.
+    pub has_dropped_blocks: bool,
     blocks: BTreeMap<BlockKey, Block>,
 }
 
 impl Chain {
     pub fn new(ledger: Ledger, genesis: BlockRef) -> Self {
-        Self { ledger, is_restoring: false, root: genesis, commit: None, blocks: BTreeMap::new() }
+        Self {
+            ledger,
+            is_restoring: false,
+            root: genesis,
+            commit: None,
+            has_dropped_blocks: false,
+            blocks: BTreeMap::new(),
+        }
     }
 
     /// Returns true while committed entries, or their records, are missing. No block executes then.
@@ -170,6 +179,8 @@ impl Chain {
             let parent_key = get_parent_key(&block.proposal.header);
             if parent_key == root_key || self.blocks.contains_key(&parent_key) {
                 self.blocks.insert(key, block);
+            } else {
+                self.has_dropped_blocks = true;
             }
         }
         branch.reverse();

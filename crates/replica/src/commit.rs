@@ -118,6 +118,7 @@ impl<S: Store> Replica<S> {
         self.epoch.tally.prune_below(self.compute_tally_floor());
         self.pulls.prune_through(certificate.header.height);
         self.report_to_feeders();
+        self.forget_dropped_blocks();
         if certificate.header.view == self.view.number {
             self.restart_view_timer();
         }

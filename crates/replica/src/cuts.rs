@@ -182,6 +182,19 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// Runs after a commit. A leader could otherwise stop the timers of any work with a block that never commits.
+    pub(crate) fn forget_dropped_blocks(&mut self) {
+        if std::mem::take(&mut self.chain.has_dropped_blocks) && !self.is_leader() {
+            self.inline_work.mark_unordered();
+            self.lanes.rewind_ordered_ends();
+            let headers = self.chain.get_blocks().map(|block| &block.proposal.header);
+            let keys = Vec::from_iter(
+                headers.filter(|header| header.view == self.view.number).map(compute_block_key),
+            );
+            keys.into_iter().for_each(|key| self.record_ordered_block(key));
+        }
+    }
+
     /// Sends the requests that are due, and returns when the next one is.
     pub(crate) fn pull_missing_blocks(&mut self) -> Option<u64> {
         if self.chain.is_detached() || self.is_recovering() {

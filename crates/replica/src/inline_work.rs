@@ -247,6 +247,11 @@ impl InlineWork {
         }
     }
 
+    /// Lets the timers of all work run again, from their old start.
+    pub fn mark_unordered(&mut self) {
+        self.elements.values_mut().for_each(|element| element.is_ordered = false);
+    }
+
     /// Marks all work as unsent. A node that does not lead drops forwarded work.
     pub fn enter_view(&mut self, is_leading: bool, now_us: u64) {
         let forwarded =

@@ -1,8 +1,10 @@
 //! Progress rests on the work inside proposals, and on complaints. Lanes only make it fast.
 
-use meridel_replica::{Message, Work};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+
+use meridel_replica::{Cut, Message, Proposal, Work};
 use meridel_sim::{Cluster, Envelope, MILLISECOND_US, MessageKind, Retry, RuleAction, SECOND_US, get_bank};
-use meridel_types::MotionAction;
+use meridel_types::{MotionAction, Payload};
 
 use crate::{forgery::*, support::*};
 
@@ -79,6 +81,41 @@ fn a_leader_that_ignores_a_motion_in_a_halt_is_replaced() -> TestResult {
     cluster.wait_for_receipts(&[operation], SECOND_US)?;
     assert_ne!(cluster.get_leader(), leader);
     Ok(())
+}
+
+#[test]
+fn a_block_that_never_commits_does_not_stop_the_timer_of_its_motion() -> TestResult {
+    let mut cluster = start_cluster(7, 2)?;
+    let cuts = Rc::new(RefCell::new(BTreeMap::new()));
+    let sent_cuts = Rc::clone(&cuts);
+    cluster.count_messages(move |envelope| {
+        let Message::Cut(cut) = &envelope.message else { return false };
+        sent_cuts.borrow_mut().insert(cut.proposal.header.get_rank(), Cut::clone(cut)).is_none()
+    });
+    // Every exclusion is refused, so no further proof ends the view of a leader that equivocates.
+    (0..7).for_each(|node| _ = cluster.submit_proof(0, node));
+    cluster.settle()?;
+    let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
+    cluster.declare_faulty(leader);
+    cluster.add_rule(RuleAction::Drop, move |envelope| match envelope.message {
+        Message::Ping { .. } | Message::Pong { .. } | Message::Forward { .. } => false,
+        _ => [envelope.sender, envelope.recipient].contains(&leader),
+    });
+    let (_, parent) = cuts.borrow_mut().pop_last().expect("the proofs have committed");
+    let action = MotionAction::WithdrawExclusion { bank: get_bank(followers[0]) };
+    let operation = cluster.submit_motion(followers[0], action);
+    cluster.run_for(10 * MILLISECOND_US)?;
+    let (_, cut) = cuts.borrow_mut().pop_last().expect("the leader has proposed");
+    assert_eq!(cut.proposal.header.parent_hash, parent.proposal.header.compute_hash());
+
+    // Only the origin gets the motion's block, and an empty one commits in its place.
+    let mut empty = Proposal { payload: Payload::default(), ..cut.proposal.clone() };
+    (empty.header.ledger, empty.header.payload_hash) =
+        (parent.proposal.header.ledger, empty.payload.compute_hash());
+    sign_proposal(&mut empty, leader, cluster.chain_id);
+    cluster.inject_copies(leader, &followers[..1], &Message::Cut(cut.into()));
+    cluster.inject_copies(leader, &followers[1..], &Message::Proposal(empty.into()));
+    cluster.wait_for_receipts(&[operation], 2 * SECOND_US)
 }
 
 #[test]
