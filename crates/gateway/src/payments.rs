@@ -80,10 +80,22 @@ pub(crate) async fn submit_payment(
             let mut payment = payment.with_similar_allowed(query.allow_similar);
             payment.priority = query.priority.unwrap_or(payment.priority);
             let payment = gateway.driver.journal.assign_batch_id(payment).await?;
-            let mut tracked = match admit_payment(&gateway, token, payment, body).await? {
-                Ok(tracked) => tracked,
-                Err(cause) => return Ok(build_refusal(StatusCode::FORBIDDEN, "limit_exceeded", &cause)),
+            let (payment, mut is_history_read) = (Arc::new(add_origin(&gateway, &token, payment)), false);
+            let mut tracked = loop {
+                match admit_payment(&gateway, &token, &payment, body.clone(), is_history_read).await? {
+                    AdmissionStep::Tracked(tracked) => break tracked,
+                    AdmissionStep::OverLimit(cause) => {
+                        let message =
+                            format!("the token {:?} may not send this payment: {cause}", token.name);
+                        return Ok(build_refusal(StatusCode::FORBIDDEN, "limit_exceeded", &message));
+                    }
+                    AdmissionStep::NeedsHistory => {
+                        gateway.driver.try_scan_history().await;
+                        is_history_read = true;
+                    }
+                }
             };
+            drop(body);
             tracked.wait_unless_held(&gateway, wait).await;
             let mut report = tracked.build_report(&gateway).await?;
             report.ignored_columns = ignored_columns;
@@ -234,32 +246,47 @@ fn check_capacity(gateway: &Gateway, is_held: bool) -> Result<(), Error> {
     })
 }
 
-/// Returns the cause if the payment exceeds a limit of `token`. `body` holds the memory reservation of
-/// the request until the journal has the payment.
+fn add_origin(gateway: &Gateway, token: &Token, payment: Payment) -> Payment {
+    let (accepted_at_ms, is_charged) =
+        (gateway.submitter.estimate_time_ms(), token.limits.has_daily_amount());
+    Payment { origin: Some(Origin { token: token.name.clone(), accepted_at_ms, is_charged }), ..payment }
+}
+
+enum AdmissionStep {
+    Tracked(TrackedPayment),
+    OverLimit(String),
+    /// The journal refuses it, but it may be a retry of a batch that another client has just paid.
+    NeedsHistory,
+}
+
+/// `body` holds the memory reservation of the request until the journal has the payment.
 async fn admit_payment(
     gateway: &Gateway,
-    token: Arc<Token>,
-    mut payment: Payment,
+    token: &Token,
+    payment: &Arc<Payment>,
     body: Bytes,
-) -> Result<Result<TrackedPayment, String>, Error> {
+    is_history_read: bool,
+) -> Result<AdmissionStep, Error> {
     let (submitter, monitor) = (Arc::clone(&gateway.submitter), Arc::clone(&gateway.monitor));
-    let (accepted_at_ms, is_charged) = (submitter.estimate_time_ms(), token.limits.has_daily_amount());
-    payment.origin = Some(Origin { token: token.name.clone(), accepted_at_ms, is_charged });
-    let capacity = check_fence(submitter.is_fenced())
-        .and_then(|()| check_capacity(gateway, payment.window.get_earliest_ms() > accepted_at_ms));
+    let capacity = check_fence(submitter.is_fenced()).and_then(|()| {
+        check_capacity(gateway, payment.window.get_earliest_ms() > submitter.estimate_time_ms())
+    });
     let held_capacity = check_capacity(gateway, true);
     let terms = AdmissionTerms {
         ledger_time_ms: submitter.estimate_ledger_time_ms(),
-        expires_at_ms: submitter.estimate_expiry_ms(&payment),
+        expires_at_ms: submitter.estimate_expiry_ms(payment),
         allows_new: capacity.is_ok(),
         allows_held: held_capacity.is_ok(),
         limits: Arc::clone(&token.limits),
     };
-    let (payment, journal) = (Arc::new(payment), &gateway.driver.journal);
+    let (payment, journal) = (Arc::clone(payment), &gateway.driver.journal);
     let new_payment = Arc::clone(&payment);
     // The callback also runs if the caller disconnects, so no journaled payment waits for a restart.
     let track = move |admission| {
         drop(body);
+        if !is_history_read && matches!(admission, Admission::Refused(_)) {
+            return Ok(AdmissionStep::NeedsHistory);
+        }
         monitor.record_admission(&payment, &admission);
         let progress = match admission {
             Admission::Accepted(stored) => submitter.track_payment(stored),
@@ -273,11 +300,9 @@ async fn admit_payment(
             Admission::Declined => {
                 return Err(capacity.and(held_capacity).expect_err("the terms forbade it"));
             }
-            Admission::OverLimit(cause) => {
-                return Ok(Err(format!("the token {:?} may not send this payment: {cause}", token.name)));
-            }
+            Admission::OverLimit(cause) => return Ok(AdmissionStep::OverLimit(cause)),
         };
-        Ok(Ok(TrackedPayment { payment, progress }))
+        Ok(AdmissionStep::Tracked(TrackedPayment { payment, progress }))
     };
     journal.admit_payment(new_payment, terms, track).await?
 }

@@ -133,3 +133,17 @@ pub fn copies_from_an_outage_reach_no_node() {
     gateway.wait_for_empty_backlog();
     assert_eq!(gateway.post_json("", &build_json("next", &[(0, 1)])).to_json()["position"], 1);
 }
+
+pub fn retry_of_another_client_is_not_refused_for_a_held_payment() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    let held = add_elements(&build_pacs("pacs.009", "held", &[(1, 7)]), &format_value_date(1));
+    assert_eq!(gateway.post_xml("", &held).status, 202);
+    let transfers = [(1, 5), (0, 6)];
+    cluster.submit_batch(cluster.build_batch("paid", &transfers));
+    assert_eq!(
+        gateway.post_json("format=pacs002", &build_json("paid", &transfers)).list_codes(),
+        ["ACSC"; 2]
+    );
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 11);
+}

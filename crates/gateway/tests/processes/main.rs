@@ -89,6 +89,7 @@ fn list_tests() -> Vec<Trial> {
         similar_payments::largest_file_may_repeat_one_transaction_id,
         duplicates::placeholder_message_id_locks_out_no_payment,
         held_payments::held_payments_are_answered_at_once_and_lock_out_no_due_payment,
+        held_payments::retry_of_another_client_is_not_refused_for_a_held_payment,
         held_payments::copies_from_an_outage_reach_no_node,
         failover::second_site_takes_over_while_the_first_still_runs,
         failover::backup_under_load_is_whole_and_damage_fails_it,
