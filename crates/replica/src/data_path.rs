@@ -78,7 +78,7 @@ impl<S: Store> Replica<S> {
         self.inline_work.enter_view(self.is_leader(), now_us);
         self.follow_branch(crate::chain::get_block_key(self.epoch.signer.get_highest()));
         self.lanes.restart_timers();
-        self.outbox.restart_timers(now_us);
+        self.outbox.enter_view(now_us);
         if self.lanes.is_active() && !self.is_leader() {
             self.packets.schedule_packet(self.view.leader, now_us);
         } else if !self.has_lanes() {

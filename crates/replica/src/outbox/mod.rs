@@ -329,6 +329,13 @@ impl Outbox {
         self.timers_started_us = now_us;
     }
 
+    /// A view that has committed until its end explains no wait. Short terms would otherwise stop the timers for ever.
+    pub fn enter_view(&mut self, now_us: u64) {
+        if now_us >= self.last_commit_us + MAX_COMMIT_GAP_US {
+            self.restart_timers(now_us);
+        }
+    }
+
     /// Returns the age of the oldest small placement.
     pub fn measure_wait_us(&self, now_us: u64) -> Option<u64> {
         let (placed_us, _) =

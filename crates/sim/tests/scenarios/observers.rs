@@ -109,3 +109,22 @@ fn all_observers_together_get_one_share_of_a_lane() -> TestResult {
     assert!((40..=60).contains(&voter_percent), "the voter has {voter_count} of {} batches", batch_ids.len());
     Ok(())
 }
+
+#[test]
+fn short_terms_do_not_stop_the_timer_of_a_dropped_handoff() -> TestResult {
+    let mut config = build_config(5, 1);
+    config.settings.leader_term_ms = 100;
+    let mut cluster = start_default_cluster(config, &[])?;
+    cluster.exclude_members(&[OBSERVER])?;
+    let rule =
+        cluster.add_rule(RuleAction::Drop, |envelope| matches!(envelope.message, Message::Handoff { .. }));
+    let operation = cluster.submit_once(OBSERVER, build_padding_batch(&cluster, OBSERVER, "large", 100));
+    cluster.run_for(20 * MILLISECOND_US)?;
+    cluster.remove_rule(rule);
+    for index in 0..100 {
+        cluster.submit_batch(0, &format!("b{index}"));
+        cluster.run_for(20 * MILLISECOND_US)?;
+    }
+    assert!(cluster.get_status(0).view > 5);
+    cluster.wait_for_receipts(&[operation], SECOND_US)
+}
