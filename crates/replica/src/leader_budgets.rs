@@ -38,7 +38,7 @@ impl BlockBudget {
         let wait_us = wait_us.max(1);
         (self.min_wait_us, self.last_wait_us) = (self.min_wait_us.min(wait_us), wait_us);
         // A batch takes three block times, which must be within the target of `HandoffWindow`.
-        let target_us = (timeout_us * 2 / 5).max(self.min_wait_us * 5 / 4);
+        let target_us = (timeout_us * 3 / 5).max(self.min_wait_us * 5 / 4);
         let fitting_bytes = (block_bytes * target_us / wait_us).min(2 * block_bytes);
         let byte_count = match wait_us <= target_us {
             true => self.byte_count.max(fitting_bytes),
@@ -68,18 +68,19 @@ impl HandoffWindow {
 
     /// `open_bytes` include the `batch_bytes` that have committed after `latency_us`.
     pub fn record_commit(&mut self, batch_bytes: u64, open_bytes: u64, latency_us: u64, timeout_us: u64) {
-        // An origin complains after two timeouts.
-        let target_us = (timeout_us * 4 / 3).max(1);
+        // An origin complains after three timeouts.
+        let target_us = (2 * timeout_us).max(1);
         let change_bytes = batch_bytes * target_us.abs_diff(latency_us).min(target_us) / target_us;
         if latency_us > target_us {
             self.byte_count = self.byte_count.min(2 * open_bytes).saturating_sub(change_bytes);
         } else if 2 * open_bytes >= self.byte_count || self.byte_count < INITIAL_WINDOW_BYTES {
-            self.byte_count += change_bytes;
+            // The latency shows a queue one round trip late, so doubling would overshoot into a complaint.
+            self.byte_count += change_bytes / 2;
         }
         self.byte_count = self.byte_count.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     }
 
-    /// Runs when a view has ended without serving this origin, because all origins now send at once.
+    /// Runs when a view has ended with old work of this origin, because all origins now send at once.
     pub fn record_stall(&mut self) {
         self.byte_count = MIN_WINDOW_BYTES.max(self.byte_count.min(INITIAL_WINDOW_BYTES) / 4);
     }
@@ -100,8 +101,8 @@ mod tests {
             (1_000, 900_000, INITIAL_BLOCK_BYTES / 2),
         ] {
             let mut budget = BlockBudget::default();
-            budget.record_prepared_block(0, 40_000, 250_000);
-            budget.record_prepared_block(block_bytes, wait_us, 250_000);
+            budget.record_prepared_block(0, 40_000, 166_667);
+            budget.record_prepared_block(block_bytes, wait_us, 166_667);
             assert_eq!(budget.get_byte_count(), expected, "{block_bytes} {wait_us}");
         }
     }
@@ -111,12 +112,12 @@ mod tests {
         // The open bytes and the latency of a batch of 1,000 bytes, and the expected window.
         for (open_bytes, latency_us, expected) in [
             (1_000, 100_000, INITIAL_WINDOW_BYTES),
-            (60_000, 100_000, INITIAL_WINDOW_BYTES + 750),
+            (60_000, 100_000, INITIAL_WINDOW_BYTES + 375),
             (60_000, 600_000, INITIAL_WINDOW_BYTES - 500),
             (5_000, 9_000_000, 9_000),
         ] {
             let mut window = HandoffWindow::default();
-            window.record_commit(1_000, open_bytes, latency_us, 300_000);
+            window.record_commit(1_000, open_bytes, latency_us, 200_000);
             assert_eq!(window.get_byte_count(), expected, "{open_bytes} {latency_us}");
             (0..4).for_each(|_| window.record_stall());
             assert_eq!(window.get_byte_count(), MIN_WINDOW_BYTES);

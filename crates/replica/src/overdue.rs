@@ -41,7 +41,12 @@ impl<S: Store> Replica<S> {
     fn measure_batch_wait_us(&mut self, restart_us: u64) -> u64 {
         let now_us = self.now.monotonic_us;
         if !self.has_lanes() {
-            return self.outbox.measure_wait_us(now_us).unwrap_or(0);
+            // That wait ends with the commit, which the view timer covers once the batch has been proposed.
+            return self
+                .outbox
+                .measure_wait_us(now_us)
+                .unwrap_or(0)
+                .saturating_sub(self.compute_base_timeout_us());
         }
         let metering_us =
             compute_metering_us(2 << 20, self.pacing.get_credit_bytes(), self.pacing.get_prepare_us());
