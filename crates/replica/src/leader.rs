@@ -13,9 +13,6 @@ use crate::{
     proposals::MAX_BLOCK_BYTES,
 };
 
-/// Without lanes, full blocks overlap, so that the leader's link is busy while the relays send and the voters vote.
-const FULL_BLOCK_DEPTH: u64 = 4;
-
 /// What a block is assembled from.
 #[derive(Debug, Default)]
 struct Selection {
@@ -80,7 +77,7 @@ impl<S: Store> Replica<S> {
         let has_full_block = !self.has_lanes()
             && self.config.settings.window.is_none()
             && self.carrier.get_byte_count() as u64 >= self.view.block_budget.get_byte_count();
-        if has_full_block { depth.max(FULL_BLOCK_DEPTH) } else { depth }
+        if has_full_block { depth.max(self.view.block_budget.get_depth()) } else { depth }
     }
 
     /// The leader stays well below the limits of voters, whose commits may lag behind its own.

@@ -3,8 +3,10 @@
 
 const MIN_BLOCK_BYTES: u64 = 8 << 10;
 /// The next leader knows nothing about its link, so each view starts here.
-const INITIAL_BLOCK_BYTES: u64 = 32 << 10;
+const INITIAL_BLOCK_BYTES: u64 = 16 << 10;
 const MAX_BLOCK_BYTES: u64 = 4 << 20;
+/// Full blocks overlap, so that the leader's link is busy while the relays send and the voters vote.
+const MAX_DEPTH: u64 = 4;
 /// One batch may exceed a window, so each origin can always have one at the leader.
 const MIN_WINDOW_BYTES: u64 = 512;
 const INITIAL_WINDOW_BYTES: u64 = 64 << 10;
@@ -17,11 +19,20 @@ pub(crate) struct BlockBudget {
     /// The part of a wait that no smaller block removes.
     min_wait_us: u64,
     last_wait_us: u64,
+    last_block_bytes: u64,
+    /// How many full blocks may lack their certificate.
+    depth: u64,
 }
 
 impl Default for BlockBudget {
     fn default() -> Self {
-        Self { byte_count: INITIAL_BLOCK_BYTES, min_wait_us: u64::MAX, last_wait_us: 0 }
+        Self {
+            byte_count: INITIAL_BLOCK_BYTES,
+            min_wait_us: u64::MAX,
+            last_wait_us: 0,
+            last_block_bytes: 0,
+            depth: 1,
+        }
     }
 }
 
@@ -30,8 +41,13 @@ impl BlockBudget {
         self.byte_count
     }
 
-    pub fn get_last_wait_us(&self) -> u64 {
-        self.last_wait_us
+    pub fn get_depth(&self) -> u64 {
+        self.depth
+    }
+
+    /// Returns the time that a block of `block_bytes` takes to be prepared if bytes are the bottleneck.
+    pub fn estimate_wait_us(&self, block_bytes: u64) -> u64 {
+        self.last_wait_us * (block_bytes + MIN_BLOCK_BYTES) / (self.last_block_bytes + MIN_BLOCK_BYTES)
     }
 
     pub fn record_prepared_block(&mut self, block_bytes: u64, wait_us: u64, timeout_us: u64) {
@@ -39,6 +55,10 @@ impl BlockBudget {
         (self.min_wait_us, self.last_wait_us) = (self.min_wait_us.min(wait_us), wait_us);
         // A batch takes three block times, which must be within the target of `HandoffWindow`.
         let target_us = (timeout_us * 3 / 5).max(self.min_wait_us * 5 / 4);
+        self.last_block_bytes = block_bytes;
+        if 2 * block_bytes >= self.byte_count && wait_us <= target_us {
+            self.depth = MAX_DEPTH.min(self.depth + 1);
+        }
         let fitting_bytes = (block_bytes * target_us / wait_us).min(2 * block_bytes);
         let byte_count = match wait_us <= target_us {
             true => self.byte_count.max(fitting_bytes),
@@ -95,9 +115,9 @@ mod tests {
         // The size and the wait of a block after an empty one that took 40 ms, and the expected budget.
         for (block_bytes, wait_us, expected) in [
             (1_000, 40_000, INITIAL_BLOCK_BYTES),
-            (32_000, 40_000, 64_000),
-            (32_000, 80_000, 40_000),
-            (32_000, 160_000, 20_000),
+            (16_000, 40_000, 32_000),
+            (16_000, 80_000, 20_000),
+            (16_000, 160_000, 10_000),
             (1_000, 900_000, INITIAL_BLOCK_BYTES / 2),
         ] {
             let mut budget = BlockBudget::default();

@@ -22,10 +22,6 @@ const LARGE_BLOCK_BYTES: usize = 96 << 10;
 const LARGE_BLOCK_DEPTH: u64 = 3;
 /// With more voters, a relay needs most of a block's time, so consecutive blocks overlap on different relays.
 const VOTERS_PER_OVERLAPPING_BLOCK: u64 = 400;
-/// Without lanes, the credit is that of a whole block.
-const MIN_BLOCK_BYTES: u64 = 16 << 10;
-const INITIAL_BLOCK_BYTES: u64 = 128 << 10;
-const MAX_BLOCK_BYTES: u64 = 4 << 20;
 
 #[derive(Debug)]
 pub(crate) struct Pacing {
@@ -42,10 +38,7 @@ pub(crate) struct Pacing {
 impl Pacing {
     pub fn new(quorums: Quorums, has_lanes: bool) -> Self {
         let max_bytes = quorums.compute_max_credit_bytes();
-        let credit = match has_lanes {
-            true => Window::new(MIN_CREDIT_BYTES, max_bytes / 4, max_bytes),
-            false => Window::new(MIN_BLOCK_BYTES, INITIAL_BLOCK_BYTES, MAX_BLOCK_BYTES),
-        };
+        let credit = Window::new(MIN_CREDIT_BYTES, max_bytes / 4, max_bytes);
         Self {
             voter_count: quorums.voter_count as u64,
             has_lanes,
@@ -93,11 +86,6 @@ impl Pacing {
             self.credit.mark_limiting();
             let queue_us = wait_us.saturating_sub(timing.round_trip_us);
             self.credit.adjust(timing.now_us, timing.round_trip_us, queue_us, TARGET_QUEUE_US);
-        } else {
-            if 2 * self.last_block_bytes as u64 >= self.credit.get_size() {
-                self.credit.mark_limiting();
-            }
-            self.credit.adjust(timing.now_us, wait_us, wait_us, timing.timeout_us / 2);
         }
     }
 

@@ -23,6 +23,8 @@ const ROTATION_LENGTH: usize = 4;
 const BLOCKS_PER_RELAY_TURN: u64 = 16;
 /// After this many attempts through relays, the leader sends directly.
 const MAX_RELAYED_ATTEMPTS: u32 = 2;
+/// A smaller block takes no longer than a certificate.
+const MIN_SLOW_PAYLOAD_BYTES: u64 = 4 << 10;
 const MAX_TRACKED_DELIVERIES: usize = 64;
 /// For each vote that a relay has evidently lost. Other votes that a late certificate lacks count as 1.
 const FAILED_RELAY_PENALTY: usize = 16;
@@ -32,6 +34,7 @@ const SLOW_RELAY_PENALTY: usize = 4 * FAILED_RELAY_PENALTY;
 #[derive(Debug)]
 struct Delivery {
     message: Relayed,
+    payload_bytes: u64,
     /// Each relay, with its recipients.
     groups: Vec<(BankId, Vec<BankId>)>,
     attempt_count: u32,
@@ -126,7 +129,11 @@ impl<S: Store> Replica<S> {
             && deliveries.len() < MAX_TRACKED_DELIVERIES
         {
             let (attempt_count, sent_us) = (attempt_count + 1, self.now.monotonic_us);
-            deliveries.push_back(Delivery { message, groups: routes, attempt_count, sent_us });
+            let payload_bytes = match &message {
+                Relayed::Proposal(proposal) => proposal.payload.compute_encoded_length() as u64,
+                Relayed::Certificate(_) => 0,
+            };
+            deliveries.push_back(Delivery { message, payload_bytes, groups: routes, attempt_count, sent_us });
         }
     }
 
@@ -166,10 +173,14 @@ impl<S: Store> Replica<S> {
                 if self.is_new_certificate(kind, rank) { self.view.relaying.certified_us } else { 0 };
             // Both attempts of both phases should fit into one view timeout.
             let timeout_us = self.compute_view_timeout_us();
-            // A block may be twice as large as the last, and a needless repair doubles the load on a full link.
-            let growing_us = (2 * self.view.block_budget.get_last_wait_us()).min(timeout_us / 3)
-                * u64::from(kind == StatementKind::Prepare && delivery.attempt_count == 1);
-            let wait_us = (timeout_us / 5).max(growing_us).max(self.pacing.get_prepare_us() * 3 / 2);
+            // A needless repair of a block doubles the load on a full link.
+            let estimated_us = self.view.block_budget.estimate_wait_us(delivery.payload_bytes) * 3 / 2;
+            let transfer_us = if delivery.payload_bytes >= MIN_SLOW_PAYLOAD_BYTES {
+                estimated_us.min(timeout_us * 3 / 4)
+            } else {
+                0
+            };
+            let wait_us = (timeout_us / 5).max(transfer_us).max(self.pacing.get_prepare_us() * 3 / 2);
             let deadline_us = (delivery.sent_us + wait_us).max(certified_us + wait_us * 2 / 3);
             if self.now.monotonic_us >= deadline_us {
                 self.repair_delivery(delivery, rank, kind);

@@ -21,9 +21,7 @@ fn the_credit_follows_the_prepare_time_within_its_limits() {
         (true, 30_000, 0, QUORUMS.compute_max_credit_bytes()),
         (true, 70_000, 0, initial_bytes[1]),
         (true, 150_000, 0, MIN_CREDIT_BYTES),
-        (false, 30_000, 4 << 20, 4 << 20),
-        (false, 30_000, 1_000, initial_bytes[0]),
-        (false, 200_000, 4 << 20, 16 << 10),
+        (false, 150_000, 0, initial_bytes[0]),
     ] {
         let mut pacing = Pacing::new(QUORUMS, has_lanes);
         adjust_repeatedly(&mut pacing, prepare_us, block_bytes);

@@ -54,6 +54,17 @@ fn load_beyond_the_processors_is_refused() -> TestResult {
 }
 
 #[test]
+fn overload_without_lanes_is_refused_and_drained() -> TestResult {
+    for (link_mbit_s, processor_cost_percent) in [(Some(50), 100), (None, 2_500)] {
+        let options = LoadOptions { voter_count: 65, link_mbit_s, processor_cost_percent, ..build_options() };
+        let report = run_load(&options)?;
+        assert_overload_is_refused_and_drained(&report);
+        assert!(report.total.receipt_count > report.total.submitted_count / 5, "{report}");
+    }
+    Ok(())
+}
+
+#[test]
 fn small_clusters_keep_the_required_share_of_their_links() -> TestResult {
     for (voter_count, site_count) in [(4, 1), (7, 5), (13, 5)] {
         let options = LoadOptions { voter_count, site_count, link_mbit_s: Some(10), ..build_options() };
