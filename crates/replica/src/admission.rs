@@ -317,11 +317,13 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// Decides about a batch of the outbox that a block has skipped, or that is late. Returns true if it can be ordered.
-    pub(crate) fn recheck_entry(&mut self, id: EntryId) -> Fallible<bool> {
+    /// Decides about a batch of the outbox that a block has skipped, or that is late. Returns true if it must be sent again.
+    /// A lost link of a chain is sent without waiting for its predecessor, or each would take a commit of its own.
+    pub(crate) fn recheck_entry(&mut self, id: EntryId, is_lost: bool) -> Fallible<bool> {
         let Some(batch) = self.outbox.find_batch(&id) else { return Ok(false) };
         match self.check_item(&Item::Batch(batch.clone()))? {
             Ok(()) | Err(Unorderable::Deferred) => return Ok(true),
+            Err(Unorderable::Waiting(Wait::Predecessor(_))) if is_lost => return Ok(true),
             Err(Unorderable::Waiting(Wait::Predecessor(_))) => {
                 self.outbox.block_entry(id, self.now.monotonic_us)
             }

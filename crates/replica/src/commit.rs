@@ -45,7 +45,7 @@ impl<S: Store> Replica<S> {
         for (batch, ..) in blocks.iter().flat_map(|block| &block.lanes).flat_map(|lanes| &lanes.skipped) {
             self.count_event("skipped_batches");
             let id = EntryId::from_batch(batch);
-            if self.outbox.record_resolution(id, self.now.monotonic_us) && self.recheck_entry(id)? {
+            if self.outbox.record_resolution(id, self.now.monotonic_us) && self.recheck_entry(id, false)? {
                 self.outbox.repeat_entry(id, self.now.monotonic_us);
             }
         }

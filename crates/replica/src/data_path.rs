@@ -203,9 +203,7 @@ impl<S: Store> Replica<S> {
         let (own_bank, leader) = (self.config.bank, self.view.leader);
         if !self.has_lanes() {
             let is_reachable = self.is_leader() || self.peers.is_connected(leader);
-            return Vec::from_iter(
-                is_reachable.then(|| self.outbox.build_leader_route(leader, class, timing)),
-            );
+            return Vec::from_iter(is_reachable.then(|| self.outbox.build_leader_route(leader, class)));
         }
         let mut routes = Vec::with_capacity(self.epoch.membership.get_voter_count());
         if self.lanes.is_active() {
@@ -263,7 +261,9 @@ impl<S: Store> Replica<S> {
         let (now_us, own_bank) = (self.now.monotonic_us, self.config.bank);
         self.packets.update_medians(now_us);
         let timing = self.get_timing();
-        self.lanes.update_window(&timing);
+        self.lanes.update_window(self.choose_block_interval_us(), &timing);
+        self.pacing.set_congested(self.outbox.is_congested(now_us));
+        self.outbox.set_conditions(self.has_lanes(), timing.timeout_us);
         self.carrier.drop_expired_records(now_us);
         if self.chain.ledger.is_halted() || self.chain.is_detached() {
             return;
@@ -347,11 +347,11 @@ impl<S: Store> Replica<S> {
         self.schedule_lane_packets();
         let (packets, held_messages) = self.packets.take_due_packets(now_us);
         let (leader, mut voters) = (self.get_acknowledged_leader(), Vec::new());
+        let mut statuses = Vec::new();
         for Packet { recipient, status, handoffs } in packets {
             // Without lanes, a status is only a sample of the queues.
             if self.has_lanes() || handoffs.is_empty() {
-                let status = Status { epoch, lanes: self.build_lane_statuses(recipient), ..status };
-                self.send_to(recipient, Message::Status(Box::new(status)));
+                statuses.push((recipient, status));
             }
             self.send_handoffs(recipient, handoffs);
             let voter = self.find_voter(recipient).filter(|_| self.lanes.is_active());
@@ -367,6 +367,11 @@ impl<S: Store> Replica<S> {
         for (voters, data) in self.lanes.take_data(&voters, now_us) {
             let recipients = voters.into_iter().map(|voter| self.epoch.get_bank(voter as _)).collect();
             self.send_message(recipients, Message::LaneData(data));
+        }
+        // A status ends its packet, so that its delay includes the packet's own bytes and its echo covers them.
+        for (recipient, status) in statuses {
+            let status = Status { epoch, lanes: self.build_lane_statuses(recipient), ..status };
+            self.send_to(recipient, Message::Status(Box::new(status)));
         }
         self.packets.find_deadline_us()
     }

@@ -22,6 +22,9 @@ const WATCHED_MARKER_INTERVAL_US: u64 = 500_000;
 /// 2 Mbit/s of the leader's link this way.
 const DELAY_US_PER_SENT_BYTE: u64 = 4;
 const MAX_BATCH_DELAY_US: u64 = 1_000_000;
+/// A voter forwards a watched batch only this long after it was due. The origin has sent the leader a copy, and
+/// those of all voters at once would fill a slow link.
+const WATCH_DELAY_US: u64 = 150_000;
 const MAX_BLOCK_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,6 +97,10 @@ fn compute_delay_us(work: &Work, voter_count: usize) -> u64 {
 impl Element {
     fn is_batch(&self) -> bool {
         matches!(self.work, Work::Item(Item::Batch(_)))
+    }
+
+    fn is_watched_batch(&self) -> bool {
+        self.duty == Duty::Watched && self.is_batch()
     }
 
     fn is_timed(&self, is_halted: bool) -> bool {
@@ -275,7 +282,10 @@ impl InlineWork {
     /// Returns what a follower must send to the leader: new work, and that which is `interval_us` old.
     pub fn take_forwards(&mut self, interval_us: u64, now_us: u64) -> Vec<Work> {
         let is_due = |element: &&mut Element| {
-            !element.is_ordered && element.sent_us.is_none_or(|sent_us| now_us >= sent_us + interval_us)
+            let first_us = if element.is_watched_batch() { element.due_us + WATCH_DELAY_US } else { 0 };
+            let delay_us = compute_delay_us(&element.work, self.voter_count);
+            !element.is_ordered
+                && now_us >= element.sent_us.map_or(first_us, |sent_us| sent_us + delay_us + interval_us)
         };
         let mut byte_count = 0;
         let take_work = |element: &mut Element| {
@@ -305,8 +315,12 @@ impl InlineWork {
     fn list_waits_us(&self, is_halted: bool, now_us: u64) -> impl Iterator<Item = (&Element, u64)> {
         let unordered =
             self.elements.values().filter(move |element| element.is_timed(is_halted) && !element.is_ordered);
-        unordered
-            .map(move |element| (element, now_us.saturating_sub(element.due_us.max(self.timers_started_us))))
+        unordered.map(move |element| {
+            // The leader delays this node's copy too.
+            let forward_us = u64::from(element.is_watched_batch())
+                * (WATCH_DELAY_US + compute_delay_us(&element.work, self.voter_count));
+            (element, now_us.saturating_sub(element.due_us.max(self.timers_started_us) + forward_us))
+        })
     }
 
     /// Returns the longest wait for a proposal in this view, of any work and of this node's own.

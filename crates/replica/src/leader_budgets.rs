@@ -68,8 +68,8 @@ impl BlockBudget {
     }
 }
 
-/// The bytes that an origin may have at the leader. The leader serves origins in turn, so a long wait
-/// shows that this one exceeds its share.
+/// The bytes that an origin may have at the leader, or at all carriers together. They serve origins in turn,
+/// so a long wait shows that this one exceeds its share.
 #[derive(Debug)]
 pub(crate) struct HandoffWindow {
     byte_count: u64,

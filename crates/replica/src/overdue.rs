@@ -83,7 +83,7 @@ impl<S: Store> Replica<S> {
         let now_us = self.now.monotonic_us;
         self.remove_unorderable_entries(timeout_us)?;
         for id in self.outbox.collect_late_entries(timeout_us, now_us) {
-            if self.recheck_entry(id)? {
+            if self.recheck_entry(id, true)? {
                 self.count_event("late_placements");
                 self.outbox.repeat_entry(id, now_us);
             }
@@ -96,9 +96,12 @@ impl<S: Store> Replica<S> {
             self.answer_waiters(id.content_hash, error.into());
         }
         if now_us >= self.view.next_starvation_check_us {
-            for id in self.outbox.find_starved_entries(timeout_us, now_us) {
+            // A copy for every voter helps against neither a silent leader nor full links.
+            let starved_us = timeout_us.max(self.compute_base_timeout_us() * 3 / 2)
+                * if self.outbox.is_congested(now_us) { 3 } else { 1 };
+            for id in self.outbox.find_starved_entries(starved_us, now_us) {
                 self.view.next_starvation_check_us = now_us + timeout_us / 4;
-                if self.recheck_entry(id)?
+                if self.recheck_entry(id, false)?
                     && let Some(batch) = self.outbox.find_batch(&id).cloned()
                 {
                     self.outbox.record_sharing(id);

@@ -16,6 +16,12 @@ pub(crate) const WIDE_AREA_ROUND_TRIP_US: u64 = 8_000;
 pub(crate) const INTERVAL_PER_VOTER_US: u64 = 150;
 /// A commit vote then shares the packet of a later prepare vote.
 const BLOCKS_PER_PREPARE_TIME: u64 = 3;
+/// While most links have this queue, blocks get rarer until each voter's votes and status are a small part of one.
+const TARGET_LINK_QUEUE_US: u64 = 6_000;
+const EFFICIENT_BYTES_PER_VOTER: u64 = 1_800;
+/// In blocks for each 100 s.
+const MIN_BLOCK_RATE: u64 = 1_600;
+const MAX_BLOCK_RATE: u64 = 20_000;
 const WIDE_AREA_DEPTH: u64 = 12;
 /// Overlapping small blocks on a local network costs more than it gains. Large ones overlap sending and executing.
 const LARGE_BLOCK_BYTES: usize = 96 << 10;
@@ -28,11 +34,15 @@ pub(crate) struct Pacing {
     voter_count: u64,
     has_lanes: bool,
     credit: Window,
+    block_rate: Window,
+    /// Most lanes have a queue.
+    is_congested: bool,
     /// The credit in the leader's newest cut.
     granted_bytes: u64,
     last_prepare_us: u64,
     smoothed_prepare_us: u64,
     last_block_bytes: usize,
+    smoothed_block_bytes: u64,
 }
 
 impl Pacing {
@@ -44,6 +54,9 @@ impl Pacing {
             has_lanes,
             granted_bytes: credit.get_size(),
             credit,
+            block_rate: Window::new(MIN_BLOCK_RATE, MAX_BLOCK_RATE, MAX_BLOCK_RATE),
+            smoothed_block_bytes: 0,
+            is_congested: false,
             last_prepare_us: 0,
             smoothed_prepare_us: 0,
             last_block_bytes: 0,
@@ -66,6 +79,10 @@ impl Pacing {
         self.granted_bytes
     }
 
+    pub fn set_congested(&mut self, is_congested: bool) {
+        self.is_congested = is_congested;
+    }
+
     pub fn record_grant(&mut self, credit_bytes: u32) {
         self.granted_bytes = credit_bytes.into();
     }
@@ -76,6 +93,7 @@ impl Pacing {
 
     pub fn record_prepared_block(&mut self, wait_us: u64, byte_count: usize) {
         (self.last_prepare_us, self.last_block_bytes) = (wait_us, byte_count);
+        self.smoothed_block_bytes = (3 * self.smoothed_block_bytes + byte_count as u64) / 4;
         self.smoothed_prepare_us = (7 * self.smoothed_prepare_us + wait_us) / 8;
     }
 
@@ -86,6 +104,20 @@ impl Pacing {
             self.credit.mark_limiting();
             let queue_us = wait_us.saturating_sub(timing.round_trip_us);
             self.credit.adjust(timing.now_us, timing.round_trip_us, queue_us, TARGET_QUEUE_US);
+            let is_efficient =
+                self.smoothed_block_bytes >= crate::knob!("EB", EFFICIENT_BYTES_PER_VOTER) * self.voter_count;
+            let link_queue_us = match (is_efficient, self.is_congested) {
+                (true, _) => 0,
+                (false, true) => timing.inbound_queue_us.max(timing.outbound_queue_us),
+                (false, false) => timing.inbound_queue_us,
+            };
+            self.block_rate.mark_limiting();
+            self.block_rate.adjust(
+                timing.now_us,
+                timing.round_trip_us,
+                link_queue_us,
+                crate::knob!("LQ", TARGET_LINK_QUEUE_US),
+            );
         }
     }
 
@@ -98,7 +130,9 @@ impl Pacing {
             let prepare_us = self.smoothed_prepare_us.max(timing.round_trip_us);
             interval_us = interval_us.max(max_us.min(prepare_us / BLOCKS_PER_PREPARE_TIME));
         }
-        settings.block_interval_us.unwrap_or(interval_us)
+        let is_stretched = self.block_rate.get_size() < MAX_BLOCK_RATE;
+        let stretched_us = u64::from(is_stretched) * 100_000_000 / self.block_rate.get_size();
+        settings.block_interval_us.unwrap_or(interval_us.max(stretched_us))
     }
 
     /// Returns how many blocks may lack their prepare certificate.

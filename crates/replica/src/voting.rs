@@ -92,12 +92,14 @@ impl<S: Store> Replica<S> {
             let debtors: Option<foldhash::HashSet<_>> = payload.items.iter().map(get_debtor).collect();
             let debtors = debtors.filter(|debtors| !debtors.is_empty() && payload.read_markers.is_empty());
             let spacing_us = self.compute_spacing_us().max(crate::knob!("CH", 0));
+            // Between sites the next prepare vote is about to leave, and a packet costs more than that wait.
+            let is_wide_area = self.peers.quorum_distance_us >= crate::pacing::WIDE_AREA_ROUND_TRIP_US;
+            let awaited_spacing_us =
+                if is_wide_area { spacing_us * crate::knob!("CS", 100) / 100 } else { 0 };
             for bank in &voters {
                 let is_awaited = debtors.as_ref().is_none_or(|debtors| debtors.contains(bank));
-                self.packets.schedule_spaced_packet(
-                    *bank,
-                    if is_awaited { spacing_us * crate::knob!("CS", 0) / 100 } else { spacing_us },
-                );
+                self.packets
+                    .schedule_spaced_packet(*bank, if is_awaited { awaited_spacing_us } else { spacing_us });
             }
             self.packets.hold_message(voters, message);
         }

@@ -18,14 +18,15 @@ pub(crate) struct Window {
     initial: u64,
     max: u64,
     next_step_us: u64,
-    is_limiting: bool,
+    /// The most that the next step may add.
+    max_growth: u64,
     is_starting: bool,
 }
 
 impl Window {
     pub fn new(min: u64, initial: u64, max: u64) -> Self {
         assert!(min <= initial && initial <= max, "the sizes {min}, {initial} and {max} do not ascend");
-        Self { size: initial, min, initial, max, next_step_us: 0, is_limiting: false, is_starting: true }
+        Self { size: initial, min, initial, max, next_step_us: 0, max_growth: 0, is_starting: true }
     }
 
     pub fn get_size(&self) -> u64 {
@@ -34,7 +35,12 @@ impl Window {
 
     /// Allows the next step to grow the window.
     pub fn mark_limiting(&mut self) {
-        self.is_limiting = true;
+        self.allow_growth(self.max);
+    }
+
+    /// Allows the next step to add `size` more.
+    pub fn allow_growth(&mut self, size: u64) {
+        self.max_growth = self.max.min(self.max_growth + size);
     }
 
     pub fn adjust(&mut self, now_us: u64, round_trip_us: u64, delay_us: u64, target_us: u64) {
@@ -44,10 +50,12 @@ impl Window {
         self.next_step_us = now_us + MIN_STEP_US.max(round_trip_us / STEPS_PER_ROUND_TRIP);
         let error_permille = 1000 - (1000 * delay_us.min(2 * target_us) / target_us.max(1)) as i64;
         self.is_starting &= error_permille > 500;
-        if std::mem::take(&mut self.is_limiting) || error_permille < 0 {
+        let max_growth = std::mem::take(&mut self.max_growth);
+        if max_growth > 0 || error_permille < 0 {
             let gain_permille = GAIN_PERMILLE * if self.is_starting { START_FACTOR } else { 1 };
             let change = self.size as i64 * gain_permille * error_permille / 1_000_000;
-            self.size = self.size.saturating_add_signed(change).clamp(self.min, self.max);
+            self.size =
+                self.size.saturating_add_signed(change.min(max_growth as i64)).clamp(self.min, self.max);
         } else if self.size > self.initial {
             self.size -= self.size / DECAY_DIVISOR;
         }

@@ -278,7 +278,7 @@ impl Lanes {
     }
 
     /// Runs once in each poll, before the own lanes are filled.
-    pub fn update_window(&mut self, timing: &Timing) {
+    pub fn update_window(&mut self, interval_us: u64, timing: &Timing) {
         let (quorums, are_new) = (self.quorums, std::mem::take(&mut self.are_acknowledgments_new));
         for (sender, lane) in
             self.list_own_lanes_mut().filter(|(_, lane)| lane.get_resolved_end() < lane.get_received_end())
@@ -286,7 +286,7 @@ impl Lanes {
             if are_new {
                 lane.raise_resolved_end(sender.count_acknowledgments(quorums));
             }
-            sender.adjust_window(lane, timing);
+            sender.adjust_window(lane, interval_us, timing);
         }
         self.parking.drop_expired_records(timing.now_us);
         self.replaced.retain(|_, (_, time_us)| timing.now_us < *time_us + RETENTION_US);

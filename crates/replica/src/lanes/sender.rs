@@ -10,10 +10,11 @@ use crate::{
 };
 
 /// By class, the median queueing delay to the voters at which the window stops growing. Large batches yield.
-const TARGET_QUEUE_US: [u64; 2] = [12_000, 10_000];
+const TARGET_QUEUE_US: [u64; 2] = [14_000, 10_000];
+const USUAL_INTERVAL_US: u64 = 20_000;
 const MIN_WINDOW_BYTES: u64 = 1 << 10;
 /// By class, the first windows of all lanes together, so that a link gets the same burst however many voters there are.
-const INITIAL_TOTAL_BYTES: [u64; 2] = [384 << 10, 96 << 10];
+const INITIAL_TOTAL_BYTES: [u64; 2] = [128 << 10, 32 << 10];
 /// Beyond its window, a slow peer gets what blocks have named, up to this many windows.
 const MAX_WINDOWS_IN_FLIGHT: u64 = 4;
 const MIN_IN_FLIGHT_BYTES: u64 = 64 << 10;
@@ -47,6 +48,8 @@ pub(super) struct Sender {
     window: Window,
     /// A quorum has received the lane up to here.
     quorum_end: u64,
+    /// Its value when the window was last adjusted.
+    counted_end: u64,
     /// The end of what cuts have named, which every voter needs now.
     named_end: u64,
     /// A position that the leader must order next, and since when.
@@ -55,9 +58,8 @@ pub(super) struct Sender {
 
 impl Sender {
     pub fn new(class: SizeClass, start: u64, own_index: usize, quorums: Quorums) -> Self {
-        let initial_bytes = MIN_WINDOW_BYTES.max(
-            crate::knob!("IW", 100) * INITIAL_TOTAL_BYTES[class as usize] / 100 / quorums.voter_count as u64,
-        );
+        let initial_bytes = MIN_WINDOW_BYTES
+            .max(crate::knob!("IW", 1) * INITIAL_TOTAL_BYTES[class as usize] / quorums.voter_count as u64);
         Self {
             class,
             bytes: Vec::new(),
@@ -66,6 +68,7 @@ impl Sender {
             own_index,
             window: Window::new(MIN_WINDOW_BYTES, initial_bytes, quorums.compute_max_credit_bytes()),
             quorum_end: start,
+            counted_end: start,
             named_end: start,
             expectation: None,
         }
@@ -83,11 +86,16 @@ impl Sender {
         self.window.get_size()
     }
 
-    pub fn adjust_window(&mut self, lane: &Lane, timing: &Timing) {
-        if 2 * (self.get_end() - self.get_quorum_end(lane)) >= self.window.get_size() {
-            self.window.mark_limiting();
+    pub fn adjust_window(&mut self, lane: &Lane, interval_us: u64, timing: &Timing) {
+        // Only acknowledged bytes say anything about the delay at this size.
+        let quorum_end = self.get_quorum_end(lane);
+        let acknowledged_bytes = quorum_end - std::mem::replace(&mut self.counted_end, quorum_end);
+        if 2 * (self.get_end() - quorum_end + acknowledged_bytes) >= self.window.get_size() {
+            self.window.allow_growth(acknowledged_bytes);
         }
-        let target_us = crate::knob!("TQ", TARGET_QUEUE_US[self.class as usize]);
+        // A packet leaves once in each block interval, and its own bytes are no standing queue.
+        let target_us =
+            TARGET_QUEUE_US[self.class as usize] * interval_us.max(USUAL_INTERVAL_US) / USUAL_INTERVAL_US;
         self.window.adjust(timing.now_us, timing.round_trip_us, timing.outbound_queue_us, target_us);
     }
 

@@ -287,7 +287,7 @@ fn an_owner_believes_a_commit_only_from_more_than_f_voters() {
         let end = get_lane(&owner, SizeClass::Small).get_received_end();
         owner.take_data(&[1, 2, 3], 0);
         voters.iter().for_each(|&voter| owner.record_status(voter, &build_status(end, end, 0), 1));
-        owner.update_window(&build_timing(1));
+        owner.update_window(0, &build_timing(1));
         assert_eq!(owner.has_own_work(), has_work);
     }
 }
@@ -334,7 +334,7 @@ fn an_owner_times_the_leader_only_for_what_a_quorum_holds() {
         let range = build_range(&owner, 0..2);
         owner.take_data(&[1, 2, 3], 0);
         voters.iter().for_each(|&voter| owner.record_status(voter, &build_status(range.get_end(), 0, 0), 0));
-        owner.update_window(&build_timing(0));
+        owner.update_window(0, &build_timing(0));
         owner.measure_wait_us(SizeClass::Small, 0);
         owner.record_ordered(is_ordered.then_some(range).as_slice());
         assert_eq!(owner.measure_wait_us(SizeClass::Small, 7), expected);
@@ -463,7 +463,7 @@ fn skipped_successors_can_be_named_again_until_they_expire() {
         let skips = assemble_ranges(&[], &[&content.batches]).skips;
         lanes.record_assembly(std::slice::from_ref(&content), &skips, &SALT, 0);
         lanes.record_committed(&[content.range]);
-        lanes.update_window(&build_timing(now_us));
+        lanes.update_window(0, &build_timing(now_us));
         assert_eq!(join_held_ids(&lanes), "");
         let keys = [build_batch(0, predecessor, 1).get_id_key()];
         let successors = lanes.collect_successors(keys.into_iter(), &SALT, 1 << 20);

@@ -10,11 +10,14 @@ use crate::{LaneStatus, SizeClass, carrier::MIN_SHARE_BYTES, peers::Backoff};
 const MAX_GRANT_AGE_US: u64 = 200_000;
 /// A handoff that no status has covered in this time is taken for lost.
 const MAX_FLIGHT_US: u64 = 1_000_000;
+pub(super) const QUEUE_MEMORY_US: u64 = 500_000;
 const MIN_AVOIDANCE_US: u64 = 1_000_000;
 const MAX_AVOIDANCE_US: u64 = 64_000_000;
 /// How much shorter than the own lane a near one, and a far one, must be to get a batch.
 const NEAR_HANDICAP_BYTES: u64 = 10 << 10;
 const FAR_HANDICAP_BYTES: u64 = 25 << 10;
+/// Among equal lanes, one that has never been late is chosen.
+const FAILED_HANDICAP_BYTES: u64 = 1 << 10;
 const SATURATED_HANDICAP_BYTES: u64 = 1 << 20;
 /// Large batches take the other connection, so a status does not show that they have arrived.
 const MAX_OPEN_LARGE_BYTES: u64 = 64 << 10;
@@ -40,6 +43,8 @@ struct CarrierState {
     open_bytes: [u64; 2],
     /// What has arrived of its large lane since it last had no large batch of this node.
     large_growth_bytes: u64,
+    /// By class. Until then, its lane is taken to have a queue.
+    queued_until_us: [u64; 2],
     avoidance: Backoff,
 }
 
@@ -58,6 +63,11 @@ impl Carriers {
     pub fn record_status(&mut self, bank: BankId, lanes: [LaneStatus; 2], echo_us: u64, now_us: u64) {
         let state = self.0.entry(bank).or_default();
         state.status = Some((lanes, now_us));
+        for (queued_until_us, _) in
+            std::iter::zip(&mut state.queued_until_us, lanes).filter(|(_, lane)| lane.is_saturated)
+        {
+            *queued_until_us = now_us + QUEUE_MEMORY_US;
+        }
         state.drop_handoffs_before(echo_us);
     }
 
@@ -90,11 +100,23 @@ impl Carriers {
         self.0.get(&bank).map_or(0, |state| state.open_bytes[class as usize])
     }
 
+    pub fn has_queue(&self, bank: BankId, class: SizeClass, now_us: u64) -> bool {
+        self.0.get(&bank).is_some_and(|state| now_us < state.queued_until_us[class as usize])
+    }
+
     /// Returns true if most carriers report a queue.
-    pub fn is_congested(&self, class: SizeClass) -> bool {
-        let statuses =
-            self.0.values().filter_map(|state| state.status).map(|(lanes, _)| lanes[class as usize]);
-        2 * statuses.clone().filter(|status| status.is_saturated).count() > statuses.count()
+    pub fn is_congested(&self, class: SizeClass, now_us: u64) -> bool {
+        2 * self.0.values().filter(|state| now_us < state.queued_until_us[class as usize]).count()
+            > self.0.len()
+    }
+
+    /// Returns the open bytes at all carriers but `own_bank`.
+    pub fn sum_foreign_bytes(&self, own_bank: BankId, class: SizeClass) -> u64 {
+        self.0
+            .iter()
+            .filter(|(bank, _)| **bank != own_bank)
+            .map(|(_, state)| state.open_bytes[class as usize])
+            .sum()
     }
 
     pub fn is_avoided(&self, bank: BankId, now_us: u64) -> bool {
@@ -140,8 +162,10 @@ impl Carriers {
             SizeClass::Small => (handoff_bytes.saturating_sub(state.in_flight_bytes), state.in_flight_bytes),
             SizeClass::Large => (handoff_bytes.min(MAX_OPEN_LARGE_BYTES.saturating_sub(open_bytes)), 0),
         };
-        let handicap_bytes = if is_near { NEAR_HANDICAP_BYTES } else { FAR_HANDICAP_BYTES }
-            + u64::from(is_saturated) * SATURATED_HANDICAP_BYTES;
+        let handicap_bytes =
+            if is_near { crate::knob!("NH", NEAR_HANDICAP_BYTES) } else { FAR_HANDICAP_BYTES }
+                + u64::from(state.avoidance.until_us > 0) * FAILED_HANDICAP_BYTES
+                + u64::from(is_saturated) * SATURATED_HANDICAP_BYTES;
         // A carrier that drops its handoffs has a short lane, but they stay open.
         Route {
             carrier: bank,

@@ -9,14 +9,14 @@ mod tests;
 
 use std::collections::VecDeque;
 
-use carriers::Carriers;
 pub(crate) use carriers::Route;
+use carriers::{Carriers, QUEUE_MEMORY_US};
 pub(crate) use entries::EntryId;
 use entries::{Debtor, Entries, Entry, State};
 use meridel_ledger::Wait;
 use meridel_types::{BankId, Error, ErrorCode, Hash, SignedBatch};
 
-use crate::{LaneStatus, SizeClass, fair_queue::FairQueue, leader_budgets::HandoffWindow, timing::Timing};
+use crate::{LaneStatus, SizeClass, fair_queue::FairQueue, leader_budgets::HandoffWindow};
 
 /// By class: what the own bank may have open, and what any other may.
 const MAX_OWN_BYTES: [usize; 2] = [16 << 20, 6 << 20];
@@ -31,8 +31,10 @@ const MAX_COMMIT_GAP_US: u64 = 100_000;
 const OVERTAKING_MARGIN_US: u64 = 40_000;
 /// That is no evidence while a backlog is this old: lanes then have queues, and a copy would lengthen them.
 const MAX_HEDGED_BACKLOG_US: u64 = 50_000;
-/// Without such evidence it gets this many view timeouts, for each started multiple of these bytes.
+/// Without such evidence it gets this many view timeouts, for each started multiple of these bytes,
+/// and at least this long while lanes have queues.
 const TIMEOUT_COUNT: u64 = 2;
+const QUEUED_TIMEOUT_US: u64 = 2_500_000;
 const BYTES_PER_TIMEOUT: u64 = 64 << 10;
 const HANDOFF_BYTES_PER_TIMEOUT: u64 = 1 << 20;
 const MIN_GROWTH_BYTES: u64 = 16 << 10;
@@ -47,6 +49,8 @@ struct ClassState {
     /// The time of the newest placement that has been through a commit.
     resolved_placement_us: u64,
     smoothed_latency_us: u64,
+    /// Until then, lanes are taken to have queues.
+    queued_until_us: u64,
 }
 
 #[derive(Debug)]
@@ -55,9 +59,10 @@ pub(crate) struct Outbox {
     entries: Entries,
     classes: [ClassState; 2],
     carriers: Carriers,
-    leader_window: HandoffWindow,
-    /// The view timeout when the leader's route was last built.
-    leader_timeout_us: Option<u64>,
+    handoff_window: HandoffWindow,
+    has_lanes: bool,
+    /// The target of `handoff_window` follows it.
+    view_timeout_us: Option<u64>,
     /// Advances only while batches commit.
     clock_us: u64,
     last_commit_us: u64,
@@ -76,8 +81,9 @@ impl Outbox {
             entries,
             classes,
             carriers,
-            leader_window: HandoffWindow::default(),
-            leader_timeout_us: None,
+            handoff_window: HandoffWindow::default(),
+            view_timeout_us: None,
+            has_lanes: true,
             clock_us: 0,
             last_commit_us: 0,
             timers_started_us: 0,
@@ -199,12 +205,16 @@ impl Outbox {
         else {
             return false;
         };
-        if let Some(timeout_us) =
-            self.leader_timeout_us.filter(|_| SizeClass::from_batch(batch) == SizeClass::Small)
-        {
-            let open_bytes = self.carriers.get_open_bytes(*carrier, SizeClass::Small);
+        if let Some(timeout_us) = self.view_timeout_us.filter(|_| {
+            SizeClass::from_batch(batch) == SizeClass::Small && (*carrier != self.own_bank || !self.has_lanes)
+        }) {
+            let open_bytes = if self.has_lanes {
+                self.carriers.sum_foreign_bytes(self.own_bank, SizeClass::Small)
+            } else {
+                self.carriers.get_open_bytes(*carrier, SizeClass::Small)
+            };
             let batch_bytes = batch.get_encoded_length() as u64;
-            self.leader_window.record_commit(batch_bytes, open_bytes, now_us - placed_us, timeout_us);
+            self.handoff_window.record_commit(batch_bytes, open_bytes, now_us - placed_us, timeout_us);
         }
         // After a repetition, nothing says which placement it was.
         if *attempt_count == 1 {
@@ -242,6 +252,15 @@ impl Outbox {
         self.carriers.record_large_growth(carrier, byte_count);
     }
 
+    /// Returns true if most lanes have a queue, which no f voters can feign.
+    pub fn is_congested(&self, now_us: u64) -> bool {
+        self.carriers.is_congested(SizeClass::Small, now_us)
+    }
+
+    pub fn set_conditions(&mut self, has_lanes: bool, view_timeout_us: u64) {
+        (self.has_lanes, self.view_timeout_us) = (has_lanes, Some(view_timeout_us));
+    }
+
     /// Returns the route through the own lane.
     pub fn build_own_route(&self, class: SizeClass, grant_bytes: u64, is_saturated: bool) -> Route {
         self.carriers.build_own_route(self.own_bank, class, grant_bytes, is_saturated)
@@ -260,10 +279,9 @@ impl Outbox {
     }
 
     /// Returns the only route of an epoch without lanes.
-    pub fn build_leader_route(&mut self, leader: BankId, class: SizeClass, timing: &Timing) -> Route {
-        self.leader_timeout_us = Some(timing.timeout_us);
+    pub fn build_leader_route(&mut self, leader: BankId, class: SizeClass) -> Route {
         let open_bytes = self.carriers.get_open_bytes(leader, class);
-        let grant_bytes = self.leader_window.get_byte_count().saturating_sub(open_bytes);
+        let grant_bytes = self.handoff_window.get_byte_count().saturating_sub(open_bytes);
         Route { carrier: leader, cost_bytes: 0, grant_bytes }
     }
 
@@ -274,7 +292,7 @@ impl Outbox {
         let since_us =
             oldest.map(|(placed_us, _)| *placed_us).into_iter().chain(self.find_unserved_since_us()).min();
         if since_us.is_some_and(|since_us| now_us >= since_us + timeout_us) {
-            self.leader_window.record_stall();
+            self.handoff_window.record_stall();
         }
         self.repeat_placements(|_| true, now_us);
     }
@@ -289,9 +307,19 @@ impl Outbox {
         if routes.iter().any(|route| !self.carriers.is_avoided(route.carrier, now_us)) {
             routes.retain(|route| !self.carriers.is_avoided(route.carrier, now_us));
         }
+        // A handoff cannot be refused any more, so all carriers together get only what commits in time.
+        let mut free_bytes = match class {
+            SizeClass::Small => self
+                .handoff_window
+                .get_byte_count()
+                .saturating_sub(self.carriers.sum_foreign_bytes(self.own_bank, class)),
+            SizeClass::Large => u64::MAX,
+        };
         let mut placed = Vec::new();
-        while let Some(route) =
-            routes.iter_mut().filter(|route| route.grant_bytes > 0).min_by_key(|route| route.cost_bytes)
+        while let Some(route) = routes
+            .iter_mut()
+            .filter(|route| route.grant_bytes > 0 && (free_bytes > 0 || route.carrier == self.own_bank))
+            .min_by_key(|route| route.cost_bytes)
             && let Some(id) = self.classes[class as usize].backlog.pop_next()
         {
             if self.entries.find_entry(&id).is_some_and(|entry| matches!(entry.state, State::Queued { .. }))
@@ -303,6 +331,9 @@ impl Outbox {
             {
                 route.cost_bytes += batch.get_encoded_length() as u64;
                 route.grant_bytes = route.grant_bytes.saturating_sub(batch.get_encoded_length() as u64);
+                if route.carrier != self.own_bank {
+                    free_bytes = free_bytes.saturating_sub(batch.get_encoded_length() as u64);
+                }
                 placed.push((route.carrier, batch));
             }
         }
@@ -358,23 +389,31 @@ impl Outbox {
             {
                 self.classes[class as usize].placements.pop_front();
             }
+            let is_old = |debtor| {
+                self.find_queue_wait_us(class, debtor)
+                    .is_some_and(|(wait_us, _)| wait_us >= MAX_HEDGED_BACKLOG_US)
+            };
+            if self.carriers.is_congested(class, now_us)
+                || self.classes[class as usize].backlog.list_keys().into_iter().any(is_old)
+            {
+                self.classes[class as usize].queued_until_us = now_us + QUEUE_MEMORY_US;
+            }
             let ClassState { placements, resolved_placement_us, smoothed_latency_us, .. } =
                 &self.classes[class as usize];
-            let has_queue = self.carriers.is_congested(class)
-                || self.classes[class as usize].backlog.list_keys().into_iter().any(|debtor| {
-                    self.find_queue_wait_us(class, debtor)
-                        .is_some_and(|(wait_us, _)| wait_us >= MAX_HEDGED_BACKLOG_US)
-                });
+            let has_queue = now_us < self.classes[class as usize].queued_until_us;
             let margin_us = smoothed_latency_us + OVERTAKING_MARGIN_US;
-            let min_wait_us = (TIMEOUT_COUNT * timeout_us).max(3 * smoothed_latency_us);
             for placement in placements {
                 let since_us = placement.0.max(self.timers_started_us);
-                let is_overtaken =
-                    class == SizeClass::Small && !has_queue && *resolved_placement_us > since_us + margin_us;
-                if !is_overtaken && now_us < since_us + min_wait_us {
+                let is_overtaken = class == SizeClass::Small && *resolved_placement_us > since_us + margin_us;
+                if !is_overtaken && now_us < since_us + TIMEOUT_COUNT * timeout_us {
                     break;
                 }
                 let Some((entry, carrier)) = self.find_placed(placement) else { continue };
+                // A carrier cannot excuse itself while the others have no queue.
+                let is_queued = has_queue
+                    && (carrier == self.own_bank || self.carriers.has_queue(carrier, class, now_us));
+                let (is_overtaken, min_wait_us) =
+                    if is_queued { (false, QUEUED_TIMEOUT_US) } else { (is_overtaken, 0) };
                 // A large batch gets more time only while its carrier's lane grows.
                 let byte_count = entry.batch.get_encoded_length() as u64;
                 let grown_bytes = if carrier == self.own_bank {

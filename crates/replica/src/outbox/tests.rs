@@ -66,7 +66,7 @@ fn a_grant_is_reduced_by_the_handoffs_that_its_status_does_not_cover() {
     for (echo_us, now_us, expected) in [
         (1_000, 2_000, 9_000 - size),
         (1_001, 2_000, 9_000),
-        (1_001, 900_000, crate::carrier::MIN_SHARE_BYTES),
+        (1_001, 900_000, crate::carrier::MIN_SHARE_BYTES - size),
     ] {
         let mut outbox = build_outbox(&batches);
         place_batches(&mut outbox, 1, 1, 1_000);
