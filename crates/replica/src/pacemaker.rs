@@ -3,6 +3,8 @@
 //! A voter first complains, which binds nobody and expires. It signs a timeout, and so stops voting
 //! in the view, only when f + 1 voters or the leader itself want to leave.
 
+use std::collections::BTreeMap;
+
 use meridel_consensus::{Fence, compute_leader};
 use meridel_types::{BankId, SignerSet, TimeoutCertificate, Verified};
 
@@ -13,6 +15,7 @@ use crate::{
     lateness::Lateness,
     log::Record,
     state::{Complaint, ViewState},
+    timing::select_reached_value,
 };
 
 const MAX_MEASURED_ALLOWANCE_US: u64 = 2_000_000;
@@ -35,7 +38,9 @@ pub(crate) struct Pacemaker {
     pub lateness: Lateness,
     /// The length of the current run of short views, which a failed view begins.
     failed_view_count: u64,
-    /// How long recent views have waited for their first cut. Its certificates take long on a slow link.
+    /// How long each leader's last view has waited for its first cut, whose certificates take long on a slow link.
+    first_cut_waits_us: BTreeMap<BankId, u64>,
+    /// Their median, so that one leader's late cut buys the next ones no time.
     first_cut_us: u64,
     previous_view_started_us: u64,
     /// When a timer of the current view expired.
@@ -89,8 +94,10 @@ impl<S: Store> Replica<S> {
         } else {
             self.pacemaker.previous_view_started_us
         };
-        let wait_us = (self.now.monotonic_us - started_us).min(self.compute_base_timeout_us());
-        self.pacemaker.first_cut_us = wait_us.max(self.pacemaker.first_cut_us / 2);
+        let waits_us = &mut self.pacemaker.first_cut_waits_us;
+        waits_us.insert(self.epoch.find_leader(view), self.now.monotonic_us - started_us);
+        self.pacemaker.first_cut_us =
+            select_reached_value(waits_us.values().copied(), waits_us.len() / 2 + 1);
     }
 
     fn is_view_recent(&self) -> bool {

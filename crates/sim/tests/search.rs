@@ -178,6 +178,16 @@ fn voters_that_get_false_cuts_keep_up() {
 }
 
 #[test]
+fn voters_that_owners_omit_keep_up() {
+    let (report, _) = run_kept_strategy("withheld-ranges", 30, &build_wide_area_options(100, 500));
+    assert!(
+        report.counters["range_pulls"] > 100 && !report.counters.contains_key("synced_pages"),
+        "{report}"
+    );
+    assert_eq!((report.total.receipt_count, report.view_change_count), (report.total.submitted_count, 0));
+}
+
+#[test]
 fn a_leader_cannot_let_commits_fall_ever_further_behind() {
     let options =
         LoadOptions { link_mbit_s: Some(30), batches_per_s: 200, duration_s: 4, seed: 5, ..build_options() };

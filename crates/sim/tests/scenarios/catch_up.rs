@@ -10,10 +10,11 @@ use std::{
 
 use meridel_replica::{EntryRequest, Interceptor, Message, Now, Progress, Routed, Settings, SyncRequest};
 use meridel_sim::{
-    Capacity, Cluster, ClusterConfig, DiskFault, MILLISECOND_US, NodeIndex, SECOND_US, Violation, get_bank,
+    Capacity, Cluster, ClusterConfig, DiskFault, MILLISECOND_US, NodeIndex, RuleAction, SECOND_US, Violation,
+    get_bank,
 };
 use meridel_types::{
-    MAX_REFERENCE_BYTES, Transfer,
+    ErrorCode, MAX_REFERENCE_BYTES, Transfer,
     api::{NodePhase, NodeStatus},
     encode,
 };
@@ -272,4 +273,33 @@ fn catch_up_is_as_fast_if_the_peers_use_smaller_blocks() -> TestResult {
     cluster.break_disk(NODE, DiskFault::Empty);
     cluster.set_settings(NODE, own_settings);
     measure_catch_up(&mut cluster, equal_us + 10 * MILLISECOND_US).map(drop)
+}
+
+#[test]
+fn a_detached_node_admits_batches_only_while_its_ledger_is_recent() -> TestResult {
+    let settings = Settings { target_block_bytes: 1, ..Settings::default() };
+    let mut cluster = Cluster::new(ClusterConfig { settings, ..ClusterConfig::new(4, 1) }, 1);
+    cluster.start_and_settle()?;
+    cluster.commit_batch(NODE, "first")?;
+    let partition = cluster.isolate_nodes(&[NODE]);
+    for index in 0..8 {
+        cluster.commit_batch(1, &format!("missed-{index}"))?;
+    }
+    let rule =
+        cluster.add_rule(RuleAction::Hold, |envelope| matches!(envelope.message, Message::EntryRequest(_)));
+    cluster.remove_rule(partition);
+    cluster.wait_until("the node is detached", |cluster| {
+        cluster.get_status(NODE).phase == NodePhase::CatchingUp
+    })?;
+
+    let early = cluster.submit_once(NODE, cluster.sign_batch(cluster.build_batch(NODE, "early", 1)));
+    cluster.run_for(2 * SECOND_US)?;
+    let late = cluster.submit_once(NODE, cluster.sign_batch(cluster.build_batch(NODE, "late", 1)));
+    cluster.run_for(10 * MILLISECOND_US)?;
+    assert_eq!(
+        [early, late].map(|operation| cluster.find_error_code(operation)),
+        [None, Some(ErrorCode::Unavailable)]
+    );
+    cluster.remove_rule(rule);
+    cluster.wait_for_receipts(&[early], 2 * SECOND_US)
 }
