@@ -151,6 +151,7 @@ impl Pulls {
     pub fn enter_view(&mut self, view: u64) {
         self.are_cuts_false = false;
         self.missing.retain(|_, block| {
+            block.request = None;
             block.cut.as_ref().is_some_and(|(cut, _)| cut.proposal.header.view + 1 >= view)
         });
     }

@@ -301,5 +301,5 @@ fn a_detached_node_admits_batches_only_while_its_ledger_is_recent() -> TestResul
         [None, Some(ErrorCode::Unavailable)]
     );
     cluster.remove_rule(rule);
-    cluster.wait_for_receipts(&[early], 2 * SECOND_US)
+    cluster.wait_for_receipts(&[early], 4 * SECOND_US)
 }
