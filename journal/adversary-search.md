@@ -164,3 +164,47 @@ handoff floods, which a correct carrier multiplies by n - 1, and from a leader w
 | `--voters 5 --rate 200 --mbit 30 --without handoff-`, seed 5 | 2,036 | `throttled-commit-votes`: one leader keeps its view while p99 is 2.9 s. It does nothing at 31 voters |
 
 Neither search violated a check.
+
+## Faulty leaders and withheld ranges
+
+`--duration 6 --drain 2`, 31 voters, 100 Mbit/s, peak load, seed 0, one run each. A cell has the committed share and p99 in ms.
+The second column also has the other changes of the same hour, chiefly to handoffs.
+
+| Strategy | 12756b8 | With the rules below | View changes |
+|---|---|---|---|
+| `truncated-cuts` | 100%, 747 | 100%, 107 | 0 |
+| `withheld-ranges` | 99%, 252; 75 refused; worst bank 1,031 | 99%, 227; worst bank 685 | 0 |
+| `padding-leader` | 100%, 423 | 100%, 430 | 7 |
+| `abandoned-large-blocks` | 100%, 624 | 100%, 527 | 7 |
+| `distorted-statuses` | 100%, 982 | 100%, 829 | 7 |
+| `silent-leaders` | 100%, 1,866 | 100%, 1,174 | 7 |
+| `padded-blocks` | 100%, 1,945 | 100%, 1,257 | 7 |
+| `small-batch-flood` | 100%, 1,944 | 100%, 1,345 | 7 |
+| `false-cut-ranges` | 99%, 2,677 | 100%, 1,345 | 7 |
+| `forged-batch-flood` | 99%, 1,466 | 100%, **1,845** | 12, before 7 |
+
+| Rule | Gain | What a member gains by it |
+|---|---|---|
+| After a false cut whose ranges were all held, the view's blocks are pulled whole and in parallel | `truncated-cuts`, above. One pull in each round trip could not follow three blocks. | Only the leader can trigger it, and it could send no cut instead. |
+| Sources rank by recent failures, 32 blocks are pulled at once, and catch-up waits for an open pull. Measured together. | `withheld-ranges`, 3 s: no page and no refusal. A page of 256 KiB had left the voter detached. | A leader delays one catch-up request by a timeout. |
+| A node that is detached with a ledger under 2 s old admits batches | Not measured alone; a scenario shows it | Nothing: the outbox's limits apply. |
+| A commit extends the timer only to 1.25 timeouts from the oldest block | `throttled-commit-votes`, 5 voters: waits of 3.2 s became a p99 of 397 ms | A leader can still stay just within that. |
+| Overdue time fades instead of restarting, and half a timeout of it requests a handover | `padding-leader`, 13 voters, six seeds: the sixth second's p99 was up to 656 ms, and is up to 106 | Handovers keep their budget. Three voters on 5 Mbit/s, below the ledger's rate, caused one in 8 s instead of none. |
+| After a failed view, f leaders get a reduced limit and add no backoff, and every voter expects their first block | About 140 ms for each silent leader instead of 250 | A leader that sends a first block, and lets it fail, still costs the commit timeout. |
+| The delay of watched batches restarts in each view | After a pause the first cut carried a batch of each debtor, and took 250 ms on 20 Mbit/s. Three silent leaders of 31 on 10 Mbit/s: 10 view changes and 3.4 s became 3 and 1.0 s. | One more delay for each view, 68 ms for a usual batch. |
+
+**Seven adjacent silent leaders do not cost under 500 ms.** The first takes 300 ms and the last commit 90, and each view between needs its limit and two message delays.
+`forged-batch-flood` became worse on all of three seeds, the last two in runs of 4 s: 1,466, 952 and 1,412 ms became 1,845, 1,524 and 1,452. By a trace of complaints, its leaders' links are full only
+part of the time, so a leader that is kept for longer commits something, and the first correct leader is replaced too.
+
+| Design that failed | Result |
+|---|---|
+| A fixed reduced limit of an eighth of the timeout and a block interval | 1,052 ms for `silent-leaders`, but two correct leaders were replaced on 10 Mbit/s, and `abandoned-large-blocks` rose to 1,108. |
+| Adding the time from the own timeout to the next view | It is 19 ms on 100 Mbit/s and 22 to 30 on slow links, so it does not show what a first cut takes. The limit now uses the leaders' median wait for a first cut, and is off if that is long. |
+| Skipping five views after the second failure | 600 ms with the fixed limit. It helps only against adjacent leaders, lengthens every other run, and lets faulty pairs pass over correct leaders. Not kept. |
+| A complaint about a false cut | f complaints change nothing, and a block that voters can fetch whole should commit. |
+| A turn of 500 ms instead of 1 s before a handover | No change by itself: the owners' requests came late. |
+| Catch-up without delay while the new leader's cut is deferred | No gain for `forged-batch-flood`. |
+| A reduced commit timeout too | No gain for `forged-batch-flood`, and a correct leader was replaced under overload on 10 Mbit/s. |
+
+With 31 voters on 20 Mbit/s, three silent leaders still cost a fourth view, with or without the reduced limit.
