@@ -1,4 +1,4 @@
-//! The controller behind every budget: a size that grows while a queueing delay is under its target,
+//! The controller behind most budgets: a size that grows while a queueing delay is under its target,
 //! and shrinks otherwise. It never estimates a rate.
 
 /// The largest change in one step, in thousandths.
