@@ -150,8 +150,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn verify_lane_data(&mut self) {
         let mut jobs = self.lanes.take_jobs(&self.chain.ledger);
         jobs.iter_mut().for_each(|job| job.key_hasher = self.store.get_key_hasher());
-        let is_inline = jobs.iter().map(|job| job.count_bytes()).sum::<usize>()
-            <= crate::knob!("IJ", MAX_INLINE_JOB_BYTES as u64) as usize;
+        let is_inline = jobs.iter().map(|job| job.count_bytes()).sum::<usize>() <= MAX_INLINE_JOB_BYTES;
         for job in jobs {
             if is_inline {
                 self.finish_verification(job.run())
@@ -214,8 +213,7 @@ impl<S: Store> Replica<S> {
                 if is_saturated { grant_bytes } else { grant_bytes.max(self.lanes.get_window_bytes(class)) };
             routes.push(self.outbox.build_own_route(class, grant_bytes, is_saturated));
         }
-        let handicap_bytes =
-            if self.peers.is_wide_area() { 0 } else { crate::knob!("LH", LOCAL_HANDICAP_BYTES) };
+        let handicap_bytes = if self.peers.is_wide_area() { 0 } else { LOCAL_HANDICAP_BYTES };
         for voter in 0..self.epoch.membership.get_voter_count() {
             let bank = self.epoch.get_bank(voter as _);
             if self.peers.is_connected(bank) {

@@ -91,7 +91,7 @@ impl<S: Store> Replica<S> {
                 |item: &Item| if let Item::Batch(batch) = item { Some(batch.debtor) } else { None };
             let debtors: Option<foldhash::HashSet<_>> = payload.items.iter().map(get_debtor).collect();
             let debtors = debtors.filter(|debtors| !debtors.is_empty() && payload.read_markers.is_empty());
-            let spacing_us = self.compute_spacing_us().max(crate::knob!("CH", 0));
+            let spacing_us = self.compute_spacing_us();
             // Between sites the next prepare vote is about to leave, and a packet costs more than that wait.
             let is_wide_area = self.peers.quorum_distance_us >= crate::pacing::WIDE_AREA_ROUND_TRIP_US;
             let awaited_spacing_us =

@@ -138,9 +138,7 @@ impl Cutter {
         match LaneId::from_index(index).class {
             SizeClass::Small if timing.now_us >= state.prompt_from_us => {
                 // A credit at its least shows full links, on which a pull only adds a copy.
-                quorum_end
-                    + crate::knob!("OB", OPTIMISTIC_BYTES)
-                        .min(limits.credit_bytes.saturating_sub(super::MIN_CREDIT_BYTES))
+                quorum_end + OPTIMISTIC_BYTES.min(limits.credit_bytes.saturating_sub(super::MIN_CREDIT_BYTES))
             }
             SizeClass::Large if timing.now_us < state.resume_us => 0,
             _ => quorum_end,
