@@ -38,7 +38,9 @@ Real runs of the last design, alternating, as p50 / p99 in ms and the cores that
 | 151 voters, 500 batches/s | 200 / 348, 23 cores | 7,418 / 9,740, 8 cores |
 | 71 voters, peak | 264 / 496, 10 cores; 61 / 157, 15 cores | 843 / 1,458, 8 cores; 1,773 / 3,473, 8 cores |
 
-With 21 cores, 5b3c9e1 had 330 / 468 at 151 voters and peak load. So these runs do not show that the new code is within 1.3 times of it.
+With 21 to 23 cores each, two more pairs at 151 voters and peak load had a p99 of 2,183 against 505, and 592 against 886. With `window=1` one run had 470,
+and another collapsed in its fourth second, with 1,621 unanswered; 5b3c9e1 then had 3,932. So blocks now overlap on a local network only behind
+a backlog of 192 KiB, as in 5b3c9e1. That rule has not been measured, and no run shows that the new code is within 1.3 times of 5b3c9e1.
 
 ## Spacing on a local network
 

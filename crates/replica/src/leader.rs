@@ -13,6 +13,9 @@ use crate::{
     proposals::MAX_BLOCK_BYTES,
 };
 
+/// On a local network without lanes, overlapping blocks cost more processor time than a smaller backlog justifies.
+const LOCAL_BACKLOG_BYTES: usize = 192 << 10;
+
 /// What a block is assembled from.
 #[derive(Debug, Default)]
 struct Selection {
@@ -76,7 +79,8 @@ impl<S: Store> Replica<S> {
         let depth = self.pacing.choose_depth(&self.config.settings, &self.get_timing());
         let has_full_block = !self.has_lanes()
             && self.config.settings.window.is_none()
-            && self.carrier.get_byte_count() as u64 >= self.view.block_budget.get_byte_count();
+            && self.carrier.get_byte_count() as u64 >= self.view.block_budget.get_byte_count()
+            && (self.peers.is_wide_area() || self.carrier.get_byte_count() >= LOCAL_BACKLOG_BYTES);
         if has_full_block { depth.max(self.view.block_budget.get_depth()) } else { depth }
     }
 

@@ -139,7 +139,7 @@ impl Pacing {
     pub fn choose_depth(&self, settings: &Settings, timing: &Timing) -> u64 {
         let depth = match self.has_lanes {
             true if timing.round_trip_us >= WIDE_AREA_ROUND_TRIP_US => WIDE_AREA_DEPTH,
-            _ if self.last_block_bytes >= LARGE_BLOCK_BYTES => LARGE_BLOCK_DEPTH,
+            true if self.last_block_bytes >= LARGE_BLOCK_BYTES => LARGE_BLOCK_DEPTH,
             _ => 1 + self.voter_count / VOTERS_PER_OVERLAPPING_BLOCK,
         };
         settings.window.unwrap_or(depth).max(1)
