@@ -109,7 +109,7 @@ impl Pacing {
             let link_queue_us = match (is_efficient, self.is_congested) {
                 (true, _) => 0,
                 (false, true) => timing.inbound_queue_us.max(timing.outbound_queue_us),
-                (false, false) => timing.inbound_queue_us,
+                (false, false) => timing.inbound_queue_us / crate::knob!("ID", 2),
             };
             self.block_rate.mark_limiting();
             self.block_rate.adjust(

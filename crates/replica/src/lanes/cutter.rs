@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// What is proposed of a prompt lane before a quorum holds it. It saves one message delay.
-const OPTIMISTIC_BYTES: u64 = 8 << 10;
+const OPTIMISTIC_BYTES: u64 = 16 << 10;
 /// A lane is not prompt once its acknowledgments take this much longer than a round trip.
 const PROMPT_MARGIN_US: u64 = 40_000;
 const LATE_PENALTY_US: u64 = 250_000;
