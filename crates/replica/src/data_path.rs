@@ -30,8 +30,8 @@ const HANDOFF_SPACING_PER_VOTER_US: u64 = 75;
 /// On a local network a handoff costs a hop and a verification, and gains nothing until the own lane is saturated.
 const LOCAL_HANDICAP_BYTES: u64 = 512 << 10;
 /// A queue on the own uplink makes other lanes the quicker way before the own one is saturated.
-const HANDICAP_BYTES_PER_QUEUE_MS: u64 = 2_500;
-const MAX_HANDICAP_QUEUE_US: u64 = 6_000;
+const HANDICAP_BYTES_PER_QUEUE_MS: u64 = 3_400;
+const MAX_HANDICAP_QUEUE_US: u64 = 3_000;
 const MAX_HANDOFF_BYTES: usize = 256 << 10;
 /// What an invalid batch costs its owner beyond its bytes, for the signature checks that find it.
 const REJECTION_COST_BYTES: u64 = 16 << 10;
@@ -109,7 +109,7 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn compute_spacing_us(&self) -> u64 {
-        self.choose_block_interval_us().max(1_000) * crate::knob!("SP", SPACING_PERCENT) / 100
+        self.choose_block_interval_us().max(1_000) * SPACING_PERCENT / 100
     }
 
     /// Schedules a packet that waits for the next prepare vote, if one is to be expected.
@@ -215,8 +215,9 @@ impl<S: Store> Replica<S> {
             let grant_bytes =
                 if is_saturated { grant_bytes } else { grant_bytes.max(self.lanes.get_window_bytes(class)) };
             let route = self.outbox.build_own_route(class, grant_bytes, is_saturated);
-let queue_bytes = crate::knob!("QB", HANDICAP_BYTES_PER_QUEUE_MS) * timing.outbound_queue_us.min(MAX_HANDICAP_QUEUE_US) / 1000;
-routes.push(Route { cost_bytes: route.cost_bytes + queue_bytes, ..route });
+            let queue_bytes =
+                HANDICAP_BYTES_PER_QUEUE_MS * timing.outbound_queue_us.min(MAX_HANDICAP_QUEUE_US) / 1000;
+            routes.push(Route { cost_bytes: route.cost_bytes + queue_bytes, ..route });
         }
         let handicap_bytes = if self.peers.is_wide_area() { 0 } else { LOCAL_HANDICAP_BYTES };
         for voter in 0..self.epoch.membership.get_voter_count() {
@@ -244,7 +245,7 @@ routes.push(Route { cost_bytes: route.cost_bytes + queue_bytes, ..route });
         }
         let spacing_us = match self.has_lanes() {
             false => HANDOFF_SPACING_PER_VOTER_US * self.epoch.membership.get_voter_count() as u64,
-            true if self.peers.is_near(carrier) => crate::knob!("HS", NEAR_HANDOFF_SPACING_US),
+            true if self.peers.is_near(carrier) => NEAR_HANDOFF_SPACING_US,
             true => self.compute_spacing_us(),
         };
         self.packets.hold_handoff(carrier, batch);
@@ -295,7 +296,7 @@ routes.push(Route { cost_bytes: route.cost_bytes + queue_bytes, ..route });
             let bank = self.epoch.get_bank(voter as _);
             let spacing_us = match bank == leader {
                 true if is_local => local_spacing_us,
-                true if !self.peers.is_near(leader) => crate::knob!("LS", LEADER_SPACING_US),
+                true if !self.peers.is_near(leader) => LEADER_SPACING_US,
                 // The owner's vote would carry them, but may itself wait for another owner's bytes.
                 false if is_local && self.lanes.has_unsent_named_bytes(voter) => 0,
                 _ => spacing_us,

@@ -69,12 +69,3 @@ pub use replica::Replica;
 pub use store::*;
 
 type Fallible<T = ()> = Result<T, FatalError>;
-
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::LazyLock<Option<u64>> =
-            std::sync::LazyLock::new(|| std::env::var($name).ok()?.parse().ok());
-        V.unwrap_or($default)
-    }};
-}
-pub(crate) use knob;

@@ -104,20 +104,15 @@ impl Pacing {
             self.credit.mark_limiting();
             let queue_us = wait_us.saturating_sub(timing.round_trip_us);
             self.credit.adjust(timing.now_us, timing.round_trip_us, queue_us, TARGET_QUEUE_US);
-            let is_efficient =
-                self.smoothed_block_bytes >= crate::knob!("EB", EFFICIENT_BYTES_PER_VOTER) * self.voter_count;
+            let is_efficient = self.smoothed_block_bytes >= EFFICIENT_BYTES_PER_VOTER * self.voter_count;
             let link_queue_us = match (is_efficient, self.is_congested) {
                 (true, _) => 0,
                 (false, true) => timing.inbound_queue_us.max(timing.outbound_queue_us),
-                (false, false) => timing.inbound_queue_us / crate::knob!("ID", 2),
+                // Busy processors delay packets too.
+                (false, false) => timing.inbound_queue_us / 2,
             };
             self.block_rate.mark_limiting();
-            self.block_rate.adjust(
-                timing.now_us,
-                timing.round_trip_us,
-                link_queue_us,
-                crate::knob!("LQ", TARGET_LINK_QUEUE_US),
-            );
+            self.block_rate.adjust(timing.now_us, timing.round_trip_us, link_queue_us, TARGET_LINK_QUEUE_US);
         }
     }
 

@@ -19,6 +19,8 @@ const MAX_CLOCK_SKEW_MS: u64 = 30_000;
 /// Statements on this many committed blocks are kept, so that the monitor sees late double votes.
 const MONITORED_DEPTH: u64 = 16;
 
+const MAX_COMMIT_VOTE_WAIT_US: u64 = 11_500;
+
 impl<S: Store> Replica<S> {
     pub(crate) fn cast_prepare_votes(&mut self) -> Fallible {
         let mut key = (0, Hash::ZERO);
@@ -92,10 +94,10 @@ impl<S: Store> Replica<S> {
             let debtors: Option<foldhash::HashSet<_>> = payload.items.iter().map(get_debtor).collect();
             let debtors = debtors.filter(|debtors| !debtors.is_empty() && payload.read_markers.is_empty());
             let spacing_us = self.compute_spacing_us();
-            // Between sites the next prepare vote is about to leave, and a packet costs more than that wait.
-            let is_wide_area = self.peers.quorum_distance_us >= crate::pacing::WIDE_AREA_ROUND_TRIP_US;
-            let awaited_spacing_us =
-                if is_wide_area { spacing_us * crate::knob!("CS", 100) / 100 } else { 0 };
+            // Between sites a packet costs more than a short wait for the next prepare vote.
+            let is_vote_near =
+                self.peers.is_wide_area() && self.choose_block_interval_us() <= MAX_COMMIT_VOTE_WAIT_US;
+            let awaited_spacing_us = if is_vote_near { spacing_us } else { 0 };
             for bank in &voters {
                 let is_awaited = debtors.as_ref().is_none_or(|debtors| debtors.contains(bank));
                 self.packets

@@ -128,7 +128,7 @@ impl Cutter {
     ) -> u64 {
         let (lane, state) = (&lanes.lanes[index], &mut self.states[index]);
         let quorum_end = state.compute_quorum_end(lane, lanes.own_index, self.quorums.quorum, timing.now_us);
-        let late_us = timing.round_trip_us + crate::knob!("PM", PROMPT_MARGIN_US);
+        let late_us = timing.round_trip_us + PROMPT_MARGIN_US;
         let unacknowledged = lane.list_records(quorum_end).next();
         if unacknowledged
             .is_some_and(|record| timing.now_us > record.verified_us.max(limits.view_started_us) + late_us)

@@ -58,8 +58,8 @@ pub(super) struct Sender {
 
 impl Sender {
     pub fn new(class: SizeClass, start: u64, own_index: usize, quorums: Quorums) -> Self {
-        let initial_bytes = MIN_WINDOW_BYTES
-            .max(crate::knob!("IW", 1) * INITIAL_TOTAL_BYTES[class as usize] / quorums.voter_count as u64);
+        let initial_bytes =
+            MIN_WINDOW_BYTES.max(INITIAL_TOTAL_BYTES[class as usize] / quorums.voter_count as u64);
         Self {
             class,
             bytes: Vec::new(),

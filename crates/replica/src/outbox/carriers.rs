@@ -15,7 +15,7 @@ const MIN_AVOIDANCE_US: u64 = 1_000_000;
 const MAX_AVOIDANCE_US: u64 = 64_000_000;
 /// How much shorter than the own lane a near one, and a far one, must be to get a batch.
 const NEAR_HANDICAP_BYTES: u64 = 20 << 10;
-const FAR_HANDICAP_BYTES: u64 = 30 << 10;
+const FAR_HANDICAP_BYTES: u64 = 35 << 10;
 /// Among equal lanes, one that has never been late is chosen.
 const FAILED_HANDICAP_BYTES: u64 = 1 << 10;
 const SATURATED_HANDICAP_BYTES: u64 = 1 << 20;
@@ -162,10 +162,9 @@ impl Carriers {
             SizeClass::Small => (handoff_bytes.saturating_sub(state.in_flight_bytes), state.in_flight_bytes),
             SizeClass::Large => (handoff_bytes.min(MAX_OPEN_LARGE_BYTES.saturating_sub(open_bytes)), 0),
         };
-        let handicap_bytes =
-            if is_near { crate::knob!("NH", NEAR_HANDICAP_BYTES) } else { FAR_HANDICAP_BYTES }
-                + u64::from(state.avoidance.until_us > 0) * FAILED_HANDICAP_BYTES
-                + u64::from(is_saturated) * SATURATED_HANDICAP_BYTES;
+        let handicap_bytes = if is_near { NEAR_HANDICAP_BYTES } else { FAR_HANDICAP_BYTES }
+            + u64::from(state.avoidance.until_us > 0) * FAILED_HANDICAP_BYTES
+            + u64::from(is_saturated) * SATURATED_HANDICAP_BYTES;
         // A carrier that drops its handoffs has a short lane, but they stay open.
         Route {
             carrier: bank,

@@ -441,18 +441,21 @@ impl Outbox {
             let max_wait_us = MAX_WAIT_FACTOR * MAX_ADMISSION_WAIT_US[class as usize];
             for debtor in self.classes[class as usize].backlog.list_keys() {
                 let mut kept = Vec::new();
-while self.find_queue_wait_us(class, debtor).is_none_or(|(wait_us, _)| wait_us >= max_wait_us) {
-let first = self.find_queue_wait_us(class, debtor).map(|(_, entry)| (entry.attempt_count, entry.batch.get_encoded_length()));
-let Some(id) = self.classes[class as usize].backlog.discard_first(debtor) else { break };
-match first {
-Some((0, _)) => refusals.push((id, build_overload_error())),
-Some((_, byte_count)) => kept.push((id, byte_count)),
-None => {}
-}
-}
-for (id, byte_count) in kept.into_iter().rev() {
-self.classes[class as usize].backlog.push_front(debtor, id, byte_count);
-}
+                while self.find_queue_wait_us(class, debtor).is_none_or(|(wait_us, _)| wait_us >= max_wait_us)
+                {
+                    let first = self
+                        .find_queue_wait_us(class, debtor)
+                        .map(|(_, entry)| (entry.attempt_count, entry.batch.get_encoded_length()));
+                    let Some(id) = self.classes[class as usize].backlog.discard_first(debtor) else { break };
+                    match first {
+                        Some((0, _)) => refusals.push((id, build_overload_error())),
+                        Some((_, byte_count)) => kept.push((id, byte_count)),
+                        None => {}
+                    }
+                }
+                for (id, byte_count) in kept.into_iter().rev() {
+                    self.classes[class as usize].backlog.push_front(debtor, id, byte_count);
+                }
             }
         }
         for &(key, id) in self.entries.get_blocked() {
