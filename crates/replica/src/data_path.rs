@@ -29,9 +29,6 @@ const NEAR_HANDOFF_SPACING_US: u64 = 4_000;
 const HANDOFF_SPACING_PER_VOTER_US: u64 = 75;
 /// On a local network a handoff costs a hop and a verification, and gains nothing until the own lane is saturated.
 const LOCAL_HANDICAP_BYTES: u64 = 512 << 10;
-/// A queue on the own uplink makes other lanes the quicker way before the own one is saturated.
-const HANDICAP_BYTES_PER_QUEUE_MS: u64 = 3_400;
-const MAX_HANDICAP_QUEUE_US: u64 = 3_000;
 const MAX_HANDOFF_BYTES: usize = 256 << 10;
 /// What an invalid batch costs its owner beyond its bytes, for the signature checks that find it.
 const REJECTION_COST_BYTES: u64 = 16 << 10;
@@ -214,10 +211,7 @@ impl<S: Store> Replica<S> {
             // A lane with capacity takes a batch before the next is placed.
             let grant_bytes =
                 if is_saturated { grant_bytes } else { grant_bytes.max(self.lanes.get_window_bytes(class)) };
-            let route = self.outbox.build_own_route(class, grant_bytes, is_saturated);
-            let queue_bytes =
-                HANDICAP_BYTES_PER_QUEUE_MS * timing.outbound_queue_us.min(MAX_HANDICAP_QUEUE_US) / 1000;
-            routes.push(Route { cost_bytes: route.cost_bytes + queue_bytes, ..route });
+            routes.push(self.outbox.build_own_route(class, grant_bytes, is_saturated));
         }
         let handicap_bytes = if self.peers.is_wide_area() { 0 } else { LOCAL_HANDICAP_BYTES };
         for voter in 0..self.epoch.membership.get_voter_count() {

@@ -14,7 +14,7 @@ const TARGET_QUEUE_US: [u64; 2] = [14_000, 10_000];
 const USUAL_INTERVAL_US: u64 = 20_000;
 const MIN_WINDOW_BYTES: u64 = 1 << 10;
 /// By class, the first windows of all lanes together, so that a link gets the same burst however many voters there are.
-const INITIAL_TOTAL_BYTES: [u64; 2] = [256 << 10, 32 << 10];
+const INITIAL_TOTAL_BYTES: [u64; 2] = [128 << 10, 32 << 10];
 /// Beyond its window, a slow peer gets what blocks have named, up to this many windows.
 const MAX_WINDOWS_IN_FLIGHT: u64 = 4;
 const MIN_IN_FLIGHT_BYTES: u64 = 64 << 10;

@@ -369,10 +369,10 @@ fn build_leader(ids: &str, transfer_count: usize, acknowledged: [&str; 2]) -> (L
 
 #[test]
 fn a_cut_names_what_a_quorum_holds_and_a_little_more_of_a_prompt_small_lane() {
-    // Two batches of 150 transfers are within the optimistic bytes. The expected batches are last.
+    // Four batches of 150 transfers are within the optimistic bytes. The expected batches are last.
     for (transfer_count, acknowledged, now_us, expected) in [
-        (150, ["", ""], 0, "ab"),
-        (150, ["abc", "ab"], 0, "abcd"),
+        (150, ["", ""], 0, "abcd"),
+        (150, ["abc", "ab"], 0, "abcdef"),
         (150, ["", ""], 100_000, ""),
         (150, ["abc", "ab"], 100_000, "ab"),
         (150, ["abc", "xbc"], 100_000, ""),
@@ -380,7 +380,7 @@ fn a_cut_names_what_a_quorum_holds_and_a_little_more_of_a_prompt_small_lane() {
         (LARGE_TRANSFER_COUNT, ["a", "ab"], 0, "a"),
         (LARGE_TRANSFER_COUNT, ["a", "ab"], RETENTION_US, ""),
     ] {
-        let (lanes, mut cutter) = build_leader("abcde", transfer_count, acknowledged);
+        let (lanes, mut cutter) = build_leader("abcdefg", transfer_count, acknowledged);
         let contents = cutter.select_ranges(&lanes, [].iter(), &SALT, &LIMITS, &build_timing(now_us));
         assert_eq!(join_cut_ids(&contents), expected, "{transfer_count} {acknowledged:?} {now_us}");
         assert!(contents.iter().all(|content| lanes.has_range(&content.range, &SALT)));
