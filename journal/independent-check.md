@@ -9,6 +9,7 @@ a model-made review, and no audit. Its only change to the code was `bench --hist
 | [Second](#second-check), by another model | 72d8152 | No wrong answer and no loss. One of 95 heals took over 3 s, while eight voters were faulty. |
 | [Third](#third-check), by a third model | 3784909 | No wrong answer, no loss and no UETR paid twice by journals. Every heal took under 3 s. Its review found two ways to depose honest leaders, both fixed before the run. |
 | [Fourth](#fourth-check), by a fourth model | 089f1fa | No wrong answer and no loss. 13,990 batches were unanswered when the load ended, and three heals with f voters cut off took over 3 s. |
+| [Fifth](#fifth-check), by a fifth model | 960d4ee | No wrong answer and no loss with lanes, on one machine and without liars. Its review found one weakened workload, which was restored. |
 
 ## Setup
 
@@ -402,3 +403,58 @@ The causes were not isolated.
 The author of the flow control ran that check's scripts again, with a shorter list of faults, so this run is not independent. In 130 s on the same kind of machines it had
 a partition without a quorum, a pause of one site, an old and an empty disk, and a power loss of all nodes. All 259,819 batches and 25,876 reads were answered, the lab's
 checker found no violation, `meridel audit` passed, and nobody was excluded. The separate script was not run.
+
+## Fifth check
+
+This model-made check covers 960d4ee, the first with lanes. Its model wrote none of the code. Its Python recorder and checker follow
+[formats.md](../docs/formats.md) and share no code with the project. They verify every signature and Merkle path, and execute the history again.
+
+Node processes with Ed25519 votes ran on one busy machine, over loopback. Clients sent plain, atomic, chained, large, conflicting and repeated
+batches, and reads. Every few seconds one node got a burst of batches that were never repeated. Two gateways and `meridel submit` got payments with
+retries, copies under new ids, reused UETRs and withdrawals. Each run was made once.
+
+| Run | Voters, f | Load under faults | Also |
+|---|---|---|---|
+| 1 | 13, 3 | 110 s | Two exclusions |
+| 2 | 10, 2 | 90 s | Two exclusions, a voting key in SoftHSM, and a gateway's failover from a backup to a payment key in SoftHSM |
+| 3 | 7, 2 | 90 s | |
+| 4, 5 | 7, 2 | 20 s each | Data directories and journals of 5b3c9e1 and of d4baccf, left by SIGKILL. Every old batch and payment was sent again. |
+
+| Fault | Count |
+|---|---|
+| SIGKILL of the leader; one node; f nodes; f + 1 nodes; all nodes | 17; 9; 7; 10; 8 |
+| SIGSTOP of the leader; f nodes; f + 1 nodes | 9; 8; 10 |
+| Emptied disks; restores from an incremental backup | 9; 10 |
+| SIGKILL of a gateway | 95 |
+
+### Verdicts at 960d4ee
+
+| | Promise | Verdict | Evidence |
+|---|---|---|---|
+| 1, 2 | No loss, reordering or fork | held | 171,477 receipts verify, keep real-time order and match 156,619 entries. Every node served the same history. 32,372 chained batches follow their predecessors. |
+| 3 | Fresh reads | held | 12,527 reads verify. None is stale, and each balance equals the replay. |
+| 4, 5 | At most once; conservation | held | 27,984 batches went to several nodes, and none has two entries. The outcomes of 3.1 million transfers agree with the replay, the final balances add up to genesis, and `audit` passed five times. |
+| 6 | Offline receipts | held | `verify` accepted 10 receipt files of each earlier release. |
+| 7, 9 | Exclusions | held, for motions | Each certificate has a quorum of its epoch's voters, and no proof was ordered. |
+| 11, 12 | Progress; repair | held; not timed | Every repeated batch got its receipt, and every node ended as a full copy. |
+| 14 | Refusals | held | None of the 15,242 batches whose only answer was `overloaded` committed. No process exited by itself. |
+| 15, 16, 18 | Feed, gateway, repeated payments | held | 764,366 movements equal the history. All 14,510 accepted messages ended with a report that agrees with it, as do the results of 767 `submit` commands. 6,194 sequential payments kept their order. None paid twice, or after a withdrawal. |
+
+The checker reported each of ten planted faults: a deleted entry, a repeated payment, a swapped chain, a changed amount, a stale read, a forged vote,
+a committed refusal, a false rejection, an omitted movement and a short history. Rehearsals on earlier builds corrected two errors of its own: it refused
+the 422 of a withdrawn payment, and did not expect a new payment key to close the epoch.
+
+**Not exercised:** promises 8, 10, 13 and 17; liars, partitions, slow links, power loss and wrong clocks; BLS votes and the path without lanes; pacs messages,
+transaction ids without UETRs, lookups and statements; a failing HSM; a node's failover.
+
+### Review of the fault tests since d4baccf
+
+| Change | Strict enough | Reason |
+|---|---|---|
+| `large-batch-flood` ignored messages only from 200 ms into a view (06be426) | **no**; restored by 8e1b1b3 | Without that window, a build from before 960d4ee missed the limit of `no_kept_strategy_does_lasting_damage`: 373 ms against 3 x 91 ms. After 960d4ee, seeds 0 to 7 give 92 to 233 ms. |
+| The scenario that required an unusable log now forbids it | yes, but | It demands more of the node, on the same seeds. It no longer reaches `has_unusable_records`, which remains for logs of 0.2.0. |
+| The crash test of a time reset restores three times | yes | It adds crash points, and keeps its minimum of 20. The newer merge policy needs three restores to reach a merge. |
+| `the_search_finds_damage` no longer names `route` | yes | That filter no longer exists. The seed, the generations and the ratio of 1.2 are unchanged. |
+| Other strategies ported with smaller messages, and two replaced | yes, but | The old files still meet the test's limits, in a simulator from before 960d4ee. `silent-relays` at peak load has no successor without lanes. |
+| `Split::heal` counts batches instead of entries | yes | It now also allows a proof against the twins. |
+| With lanes, `Progress` and `Throughput` allow one copy of a small batch on each link | yes | That raises the required rate. |
