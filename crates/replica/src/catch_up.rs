@@ -24,6 +24,7 @@ pub(crate) struct CatchUp {
     next_observer_us: u64,
     /// Set while responses bring progress, so that the next request need not wait.
     is_active: bool,
+    pub lag: crate::lag::Lag,
 }
 
 impl<S: Store> Replica<S> {

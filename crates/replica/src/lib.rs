@@ -24,6 +24,7 @@ mod hedge_delay;
 mod inbound;
 mod inline_work;
 mod interface;
+mod lag;
 mod lanes;
 mod lateness;
 mod leader;

@@ -1,11 +1,11 @@
 //! Times what waits for the leader, which reveals a slow or a censoring one, and what waits in a lane.
 
 use meridel_ledger::{Unorderable, Wait};
-use meridel_types::Item;
+use meridel_types::{ErrorCode, Item};
 
 use crate::{
     Fallible, Message, Replica, SizeClass, Store, Work, inline_work::Duty, lanes::compute_metering_us,
-    lateness::Review,
+    lateness::Review, timing::select_reached_value,
 };
 
 /// An own lane that has stalled for this many timeouts of waiting work starts again.
@@ -89,10 +89,7 @@ impl<S: Store> Replica<S> {
             }
         }
         for (id, error) in self.outbox.take_refusals(PREDECESSOR_TIMEOUT_COUNT * timeout_us, now_us) {
-            self.add_to_counter(
-                "overload_refusals",
-                (error.code == meridel_types::ErrorCode::Overloaded).into(),
-            );
+            self.add_to_counter("overload_refusals", (error.code == ErrorCode::Overloaded).into());
             self.answer_waiters(id.content_hash, error.into());
         }
         if now_us >= self.view.next_starvation_check_us {
@@ -117,11 +114,28 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
+    /// Sends the clients of a node that lags to another one. Their batches may still commit.
+    fn release_batches_if_lagging(&mut self) {
+        let now_us = self.now.monotonic_us;
+        let voters = self.epoch.other_voters.iter().filter_map(|bank| self.peers.by_bank.get(bank));
+        let sizes = voters.filter(|peer| peer.is_connected).map(|peer| peer.progress.ledger_size);
+        let claimed_size =
+            select_reached_value(sizes, usize::from(self.epoch.membership.get_fault_bound()) + 1);
+        if self.catch_up.lag.record_sizes(self.chain.ledger.get_size(), claimed_size, now_us) {
+            for id in self.outbox.list_entries() {
+                let error = ErrorCode::Unavailable.with("the node is over a second behind the ledger, and the batch may still commit; repeat it through another node");
+                self.outbox.remove_entry(id, now_us);
+                self.answer_waiters(id.content_hash, error.into());
+            }
+        }
+    }
+
     /// Only work that can be ordered now is late, and its timer restarts in each view.
     pub(crate) fn review_waiting_work(&mut self) -> Fallible {
         let (now_us, is_halted) = (self.now.monotonic_us, self.chain.ledger.is_halted());
         let (limit_us, backoff_factor) =
             (self.compute_proposal_limit_us(), self.pacemaker.work_backoff.get_factor());
+        self.release_batches_if_lagging();
         let tolerance_us = self.compute_base_timeout_us() / 2;
         let timeout_us = (limit_us + tolerance_us) * backoff_factor;
         let is_following = !self.is_recovering() && !self.chain.is_detached();

@@ -519,6 +519,10 @@ impl Outbox {
         }
     }
 
+    pub fn list_entries(&self) -> Vec<EntryId> {
+        self.entries.list_entries().map(|(id, _)| *id).collect()
+    }
+
     pub fn list_debtor_entries(&self, debtor: BankId) -> Vec<EntryId> {
         self.entries
             .list_entries()
