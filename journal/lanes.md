@@ -54,8 +54,9 @@ The last rule costs 7 / 11 ms on simulated 100 Mbit/s links, where packets are c
 
 ## Unsolved
 
-- Lanes advance at the pace of a quorum and fill the links. A node that falls behind under overload seems to have no bandwidth left to catch up,
-  and its clients wait until the load ends. The campaign's `Throughput` failures that were looked at have one such bank.
+- Under overload a member without a vote cannot keep up: its source's link is full, and it gets one connection's share. A feed window of 128 blocks did not help.
+  A node that is a second behind now answers `unavailable`, so that its clients use another. That took the `Throughput` failures of 2,000 schedules from 10 to 0,
+  by an earlier answer and not by more receipts.
 - With 31 nodes on one machine, lanes are slower than relays: 49 / 97 against 18 / 30 at 15,000 batches/s, with 21 cores against 15. Every pair of nodes
   exchanges packets for each block. Overlapping blocks gave 45 / 80. All nodes must agree on the routing, so a measured distance cannot select it.
 - At 20,000 batches/s the slowest 2-core machines saturate. Their banks wait seconds, while the median is 155 ms.
