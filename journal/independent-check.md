@@ -458,3 +458,11 @@ transaction ids without UETRs, lookups and statements; a failing HSM; a node's f
 | Other strategies ported with smaller messages, and two replaced | yes, but | The old files still meet the test's limits, in a simulator from before 960d4ee. `silent-relays` at peak load has no successor without lanes. |
 | `Split::heal` counts batches instead of entries | yes | It now also allows a proof against the twins. |
 | With lanes, `Progress` and `Throughput` allow one copy of a small batch on each link | yes | That raises the required rate. |
+
+### Repetition at ee5f3cf
+
+The model-made check was repeated once after "Send the clients of a lagging node to another one", with 75 s of faults at 7 and at 10 voters, both
+upgrade runs, and 55 s in which SIGSTOP throttled two of 7 voters. The checker found no violation in 106,524 receipts, 99,392 entries, 7,234 reads and
+10,486 gateway messages; lagging nodes gave the new `unavailable` 1,485 times (1,450 in the throttled run), and every repeated batch got its receipt.
+A review of the code found no wrong result and no way for f voters' claims alone to trigger it, but a node forgets that a dropped batch has left it,
+so a repeated copy can get `overloaded` and still settle, which [guarantees.md](../docs/guarantees.md) allows and no run produced.
