@@ -1,5 +1,7 @@
 //! Submissions and receipt lookups.
 
+use std::time::Duration;
+
 use meridel_types::{
     BankId, Batch, BatchResult, EntryBody, EquivocationProof, ErrorCode, Item, Receipt, SignedBatch,
     SignedMotion, Transfer,
@@ -7,6 +9,9 @@ use meridel_types::{
 };
 
 use crate::{Client, ClientError, NodeFailure, hedging::CallKind};
+
+const LAGGING_RETRY_COUNT: usize = 25;
+const LAGGING_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 fn is_copy_with_derived_uetrs(receipt: &Receipt, batch: &Batch) -> bool {
     let EntryBody::Batch { batch: first, .. } = &receipt.entry.body else { return false };
@@ -69,6 +74,20 @@ impl Client {
 
     pub async fn get_receipt(&self, position: u64) -> Result<Receipt, ClientError> {
         self.fetch_receipt(Request::GetReceipt { position }, |receipt| receipt.position == position).await
+    }
+
+    /// For a position that the caller has seen commit. Nodes that lack it are behind, as just after a
+    /// recovery, so they are asked again for a few seconds.
+    pub async fn get_committed_receipt(&self, position: u64) -> Result<Receipt, ClientError> {
+        for _ in 0..LAGGING_RETRY_COUNT {
+            match self.get_receipt(position).await {
+                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
+                    tokio::time::sleep(LAGGING_RETRY_DELAY).await
+                }
+                result => return result,
+            }
+        }
+        self.get_receipt(position).await
     }
 
     /// Returns the receipt of a batch that took this id. An id can be used again after its date

@@ -103,7 +103,9 @@ impl Driver {
                 }
                 PaymentResult::Ordered(receipt)
             }
-            Verdict::Retry { position } => PaymentResult::Ordered(self.client.get_receipt(position).await?),
+            Verdict::Retry { position } => {
+                PaymentResult::Ordered(self.client.get_committed_receipt(position).await?)
+            }
             Verdict::Refuse(refusal) => PaymentResult::Refused(refusal),
             Verdict::Wait(Delay::Early(rejection)) => {
                 let message =
@@ -127,7 +129,7 @@ impl Driver {
     ) -> Result<PaymentResult> {
         // No later entry can change this report, so it needs no quorum.
         if let Some(position) = self.journal.find_settled_copy(payment.compute_identity()).await? {
-            return Ok(PaymentResult::Ordered(self.client.get_receipt(position).await?));
+            return Ok(PaymentResult::Ordered(self.client.get_committed_receipt(position).await?));
         }
         let mut stale_check_count = 0;
         loop {
