@@ -115,6 +115,7 @@ impl<S: Store> Replica<S> {
             progress: self.get_progress(),
             commit_witness: witnesses.commit,
             timeout_witness: witnesses.timeouts,
+            is_loss_accepted: self.recovery.is_loss_accepted,
         };
         self.send_to(sender, Message::RecoveryAnswer(Box::new(answer)));
     }

@@ -18,7 +18,7 @@ pub use lanes::*;
 use crate::{EncodedEntries, StoredRange};
 
 /// The version of this encoding. Peers exchange it when they connect.
-pub const PEER_PROTOCOL_VERSION: u8 = 3;
+pub const PEER_PROTOCOL_VERSION: u8 = 4;
 
 /// Messages of different channels travel on different connections, so votes and lanes never wait for bulk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -249,6 +249,8 @@ pub struct RecoveryAnswer {
     /// The newest certificates that the requester signed, which reveal an old disk to it.
     pub commit_witness: Option<Arc<Certificate>>,
     pub timeout_witness: Option<Arc<TimeoutCertificate>>,
+    /// The sender lost data, and answers only because a recovery order cleared its mark.
+    pub is_loss_accepted: bool,
 }
 
 /// Clones are cheap, except for `Forward` and `Handoff`.
