@@ -229,6 +229,14 @@ components:
         predecessor: { type: string }
         not_before_ms: { type: integer, minimum: 0 }
         history_check: { $ref: "#/components/schemas/HistoryCheck" }
+        transaction_ids: { $ref: "#/components/schemas/TransactionIds" }
+    TransactionIds:
+      type: object
+      additionalProperties: false
+      required: [value_date, digests]
+      properties:
+        value_date: { $ref: "#/components/schemas/Date" }
+        digests: { type: array, items: { type: [string, "null"], pattern: "^[0-9a-f]{32}$" } }
     HistoryCheck:
       type: object
       additionalProperties: false
@@ -800,6 +808,18 @@ components:
               properties:
                 from_ms: { type: integer, minimum: 0 }
                 to_ms: { type: integer, minimum: 0 }
+        - type: object
+          required: [replace_voting_key_in_epoch]
+          maxProperties: 1
+          properties:
+            replace_voting_key_in_epoch:
+              type: object
+              additionalProperties: false
+              required: [bank, voting_key, epoch]
+              properties:
+                bank: { $ref: "#/components/schemas/BankId" }
+                voting_key: { $ref: "#/components/schemas/ProvenVotingKey" }
+                epoch: { type: integer, minimum: 0 }
     Motion:
       type: object
       additionalProperties: false

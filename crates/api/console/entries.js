@@ -31,6 +31,7 @@ const ACTION_FORMATTERS = {
   admit: ({ member }) => `admit ${member.bank} as a voter`,
   readmit: ({ bank }) => `readmit ${bank} with a new voting key`,
   replace_voting_key: ({ bank }) => `replace the voting key of ${bank}`,
+  replace_voting_key_in_epoch: ({ bank }) => `replace the voting key of ${bank}`,
   replace_key: ({ bank, role }) => `replace the ${role} key of ${bank}`,
   change_addresses: ({ bank, addresses: { peer, stream, http } }) =>
     `change the addresses of ${bank} to peer ${peer}, stream ${stream}, http ${http}`,

@@ -78,7 +78,8 @@ pub fn describe_action(genesis: &Genesis, action: &MotionAction) -> String {
         MotionAction::Readmit { bank, voting_key } => {
             format!("readmit {bank} with voting key {}", hex::encode(voting_key.key.as_bytes()))
         }
-        MotionAction::ReplaceVotingKey { bank, voting_key } => {
+        MotionAction::ReplaceVotingKey { bank, voting_key }
+        | MotionAction::ReplaceVotingKeyInEpoch { bank, voting_key, .. } => {
             format!("replace the voting key of {bank} with {}", hex::encode(voting_key.key.as_bytes()))
         }
         MotionAction::ReplaceKey { bank, role, key } => {

@@ -164,6 +164,7 @@ impl Client {
             predecessor: None,
             not_before_ms: None,
             history_check: None,
+            transaction_ids: None,
         }
     }
 

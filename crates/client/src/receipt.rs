@@ -67,7 +67,7 @@ impl Client {
     pub async fn submit_motion(&self, signed: &SignedMotion) -> Result<Receipt, ClientError> {
         self.check_chain_id(signed.motion.chain_id)?;
         self.fetch_receipt(Request::Submit(Item::Motion(Box::new(signed.clone()))), |receipt| {
-            matches!(&receipt.entry.body, EntryBody::Motion { motion, .. } if motion.motion == signed.motion)
+            matches!(&receipt.entry.body, EntryBody::Motion { motion, .. } if motion.motion.compute_digest() == signed.motion.compute_digest())
         })
         .await
     }

@@ -47,7 +47,7 @@ impl PaymentStatus {
                 (Reason::AmountTooLarge, "the balance of the creditor would overflow")
             }
             Outcome::AtomicBatchRejected => {
-                (Reason::Other, "another transfer of the atomic batch was rejected")
+                (Reason::Other, "another transfer was rejected, and the whole batch with it")
             }
             // The ledger compares only the UETR, so it cannot tell that this is the same payment.
             Outcome::DuplicateUetr => (Reason::RepeatedIdentifier, "a transfer with this UETR has settled"),

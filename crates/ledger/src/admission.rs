@@ -77,9 +77,9 @@ pub fn validate_motion(motion: &Motion, scheme: SignatureScheme) -> Result<(), E
             })
         }
         MotionAction::Register { member } | MotionAction::Admit { member } => member.verify(scheme),
-        MotionAction::Readmit { bank, voting_key } | MotionAction::ReplaceVotingKey { bank, voting_key } => {
-            voting_key.verify(*bank, scheme)
-        }
+        MotionAction::Readmit { bank, voting_key }
+        | MotionAction::ReplaceVotingKey { bank, voting_key }
+        | MotionAction::ReplaceVotingKeyInEpoch { bank, voting_key, .. } => voting_key.verify(*bank, scheme),
         MotionAction::ReplaceKey { role: KeyRole::Voting, .. } => {
             Err(ErrorCode::InvalidMotion.with("a voting key is replaced by replace_voting_key"))
         }
@@ -277,6 +277,13 @@ impl Ledger {
         require(expires_at_ms - time_ms <= MAX_MOTION_VALIDITY_MS, ErrorCode::InvalidMotion, || {
             format!("expires_at_ms is more than {MAX_MOTION_VALIDITY_MS} ms after ledger time")
         })?;
+        if let MotionAction::ReplaceVotingKeyInEpoch { epoch, .. } = motion.action {
+            require(
+                epoch == self.membership.get_epoch() && !self.is_closing(),
+                ErrorCode::InvalidMotion,
+                || format!("the motion is limited to epoch {epoch}, which is not open"),
+            )?;
+        }
         self.verify_approvals(&digest, &signed.approvals)?;
         Ok(validate_motion(motion, self.genesis.signature_scheme)?)
     }

@@ -26,7 +26,7 @@ impl Ledger {
         };
         match Arc::make_mut(&mut self.rules) {
             Rules::Version1(journals) => journals.record_batch(batch, self.frontier.get_size()),
-            Rules::Version2(state) => state.record_batch(debtor, batch, &result, self.time_ms),
+            Rules::Versioned { state, .. } => state.record_batch(debtor, batch, &result, self.time_ms),
         }
         Ok(result)
     }
@@ -40,9 +40,11 @@ impl Ledger {
     ) -> Result<Vec<Outcome>, I::Error> {
         // Rules version 1 checks no UETR, but those that it settles are taken under later rules.
         let is_checked = self.rules.get_state().is_some();
-        // Only in an atomic batch does it matter whether a record in `records` is the batch's own.
+        // The sender of a history check pays no transfer of a message that repeats a settled one.
+        let rejects_copy = self.get_rules_version() >= 3 && batch.history_check.is_some();
+        // Only in these batches does it matter whether a record in `records` is the batch's own.
         let mut were_settled = Vec::new();
-        if is_checked && (index.is_some() || batch.atomic) {
+        if is_checked && (index.is_some() || batch.atomic || rejects_copy) {
             let uetrs = Vec::from_iter(batch.transfers.iter().filter_map(|transfer| transfer.uetr));
             were_settled = match index.filter(|_| !uetrs.is_empty()) {
                 Some(index) => index.find_settled_uetrs(batch.debtor, &uetrs, self.time_ms)?,
@@ -50,6 +52,7 @@ impl Ledger {
             };
             records.mark_settled_uetrs(batch.debtor, &uetrs, self.time_ms, &mut were_settled);
         }
+        let is_atomic = batch.atomic || (rejects_copy && were_settled.contains(&true));
         let mut were_settled = were_settled.into_iter();
         let (accounts, end_day) = (Arc::make_mut(&mut self.accounts), compute_uetr_end_day(self.time_ms));
         let (mut outcomes, mut replaced) = (Vec::with_capacity(batch.transfers.len()), Vec::new());
@@ -58,7 +61,11 @@ impl Ledger {
             let outcome = match (key, self.registry.find_member_index(transfer.creditor)) {
                 (Some(_), _) if were_settled.next() == Some(true) => Outcome::DuplicateUetr,
                 (Some(key), _) if is_checked && records.has_settled_uetr(key, self.time_ms) => {
-                    if batch.atomic { Outcome::RepeatedUetr } else { Outcome::DuplicateUetr }
+                    if is_atomic {
+                        Outcome::RepeatedUetr
+                    } else {
+                        Outcome::DuplicateUetr
+                    }
                 }
                 (_, None) => Outcome::UnknownCreditor,
                 (_, Some(creditor)) => {
@@ -74,11 +81,11 @@ impl Ledger {
             };
             if let (Some(key), Outcome::Settled) = (key, outcome) {
                 let previous = records.replace_uetr(key, end_day);
-                replaced.extend(batch.atomic.then_some((key, previous)));
+                replaced.extend(is_atomic.then_some((key, previous)));
             }
             outcomes.push(outcome);
         }
-        if batch.atomic && outcomes.iter().any(|outcome| *outcome != Outcome::Settled) {
+        if is_atomic && outcomes.iter().any(|outcome| *outcome != Outcome::Settled) {
             self.revert_transfers(debtor, &batch.transfers, &mut outcomes);
             for (key, previous) in replaced.into_iter().rev() {
                 records.replace_uetr(key, previous);

@@ -116,7 +116,7 @@ impl Execution {
         let verdict = match item {
             Item::Batch(_) => Ok(()),
             Item::Proof(proof) => ledger.check_proof(proof),
-            Item::Motion(_) if ledger.build_due_upgrade().as_ref() == Some(item) => Ok(()),
+            Item::Motion(_) if ledger.list_due_upgrades().next().as_ref() == Some(item) => Ok(()),
             Item::Motion(signed) => ledger.check_motion(signed, ledger.time_ms),
         };
         if verdict.is_ok() { self.execute_item(item, index, displaced_retries) } else { Ok(verdict) }
@@ -188,11 +188,11 @@ impl Execution {
 impl Ledger {
     fn execute_motion(&mut self, motion: &Motion) -> Decision {
         if let MotionAction::UpgradeRules { version } = motion.action {
-            self.rules = Arc::new(Rules::new(version, self.time_ms));
+            self.rules = Arc::new(self.rules.upgrade(version, self.time_ms));
             return Decision::Applied { excluded: Vec::new() };
         }
         let (genesis, position, time_ms) = (Arc::clone(&self.genesis), self.get_size(), self.time_ms);
-        let epoch = self.membership.get_epoch();
+        let (epoch, rules_version) = (self.membership.get_epoch(), self.get_rules_version());
         // Rules version 1 has no policy, so what a motion writes to it is discarded.
         let mut policy = self.get_policy().cloned().unwrap_or_default();
         let is_version_1 = self.get_policy().is_none();
@@ -205,11 +205,19 @@ impl Ledger {
             let executed = ExecutedMotion { position, expires_at_ms: motion.expires_at_ms };
             governance.executed_motions.insert(motion.compute_digest(), executed);
             let policy = &mut policy;
-            let executor =
-                MotionExecutor { genesis: &genesis, governance, policy, accounts, position, epoch, time_ms };
+            let executor = MotionExecutor {
+                genesis: &genesis,
+                governance,
+                policy,
+                accounts,
+                position,
+                epoch,
+                time_ms,
+                rules_version,
+            };
             executor.apply_action(&motion.action).unwrap_or_else(Decision::Rejected)
         });
-        if let Rules::Version2(state) = Arc::make_mut(&mut self.rules) {
+        if let Rules::Versioned { state, .. } = Arc::make_mut(&mut self.rules) {
             state.set_policy(policy);
         }
         decision

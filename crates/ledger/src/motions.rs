@@ -25,6 +25,7 @@ pub(crate) struct MotionExecutor<'a> {
     pub position: u64,
     pub epoch: u64,
     pub time_ms: u64,
+    pub rules_version: u8,
 }
 
 impl MotionExecutor<'_> {
@@ -43,12 +44,9 @@ impl MotionExecutor<'_> {
             MotionAction::Register { member } => _ = self.register_member(member)?,
             MotionAction::Admit { member } => self.admit_member(member)?,
             MotionAction::Readmit { bank, voting_key } => self.readmit_member(*bank, voting_key)?,
-            MotionAction::ReplaceVotingKey { bank, voting_key } => {
-                let index = self.require_unrefused_voter(*bank)?;
-                let key = self.governance.members[index].member.voting_key.key;
-                self.assign_voting_key(index, voting_key)?;
-                let retired = RetiredKey { key, last_epoch: self.epoch };
-                self.policy.retired_keys.entry(*bank).or_default().push(retired);
+            MotionAction::ReplaceVotingKey { bank, voting_key }
+            | MotionAction::ReplaceVotingKeyInEpoch { bank, voting_key, .. } => {
+                self.replace_voting_key(*bank, voting_key)?
             }
             MotionAction::DeclareKeyStolen { bank, key, replacement } => {
                 self.declare_key_stolen(*bank, key, replacement.as_deref())?;
@@ -106,6 +104,20 @@ impl MotionExecutor<'_> {
         Ok(index)
     }
 
+    /// Returns the index of a member whose voting key can be replaced.
+    fn find_voting_key_owner(&self, bank: BankId) -> Result<usize, MotionRejection> {
+        let index = self.find_member(bank)?;
+        if self.rules_version >= 3 && self.is_observer(index) {
+            Ok(index)
+        } else {
+            self.require_unrefused_voter(bank)
+        }
+    }
+
+    fn is_observer(&self, index: usize) -> bool {
+        self.governance.members[index].status == MemberStatus::Observer
+    }
+
     /// Every change of a member closes the epoch, so keys and addresses are constant within one.
     fn edit_member(&mut self, index: usize) -> &mut Member {
         self.governance.is_closing = true;
@@ -127,7 +139,28 @@ impl MotionExecutor<'_> {
     ) -> Result<(), MotionRejection> {
         self.reserve_keys([voting_key.key.as_bytes()])?;
         self.edit_member(index).voting_key = voting_key.clone();
-        self.governance.append_voter(index);
+        if !self.is_observer(index) {
+            self.governance.append_voter(index);
+        }
+        Ok(())
+    }
+
+    fn replace_voting_key(
+        &mut self,
+        bank: BankId,
+        voting_key: &ProvenVotingKey,
+    ) -> Result<(), MotionRejection> {
+        let index = self.find_voting_key_owner(bank)?;
+        let key = self.governance.members[index].member.voting_key.key;
+        self.assign_voting_key(index, voting_key)?;
+        // An observer's key has never voted, so no proof under it may count after an admission.
+        if !self.is_observer(index) {
+            self.policy
+                .retired_keys
+                .entry(bank)
+                .or_default()
+                .push(RetiredKey { key, last_epoch: self.epoch });
+        }
         Ok(())
     }
 
@@ -146,8 +179,18 @@ impl MotionExecutor<'_> {
     }
 
     fn admit_member(&mut self, member: &Member) -> Result<(), MotionRejection> {
-        let is_this_observer =
-            |record: &MemberRecord| record.status == MemberStatus::Observer && record.member == *member;
+        // Motions may have replaced keys or addresses since the registration. The record in force stays.
+        let has_registered_keys =
+            member.get_key_bytes().all(|key| self.governance.used_keys.contains(&hash_key(key)));
+        let is_earlier_record = |current: &Member| {
+            self.rules_version >= 3
+                && has_registered_keys
+                && (current.bank, &current.aliases) == (member.bank, &member.aliases)
+        };
+        let is_this_observer = |record: &MemberRecord| {
+            record.status == MemberStatus::Observer
+                && (record.member == *member || is_earlier_record(&record.member))
+        };
         let index = match self.governance.members.iter().position(is_this_observer) {
             Some(index) => index,
             None => self.register_member(member)?,
@@ -179,7 +222,7 @@ impl MotionExecutor<'_> {
         replacement: Option<&ProvenVotingKey>,
     ) -> Result<(), MotionRejection> {
         if let Some(replacement) = replacement {
-            let index = self.require_unrefused_voter(bank)?;
+            let index = self.find_voting_key_owner(bank)?;
             require(
                 self.governance.members[index].member.voting_key.key == *key,
                 MotionRejection::NoSuchKey,

@@ -17,10 +17,14 @@ const VERSION_MARKER: u32 = u32::MAX;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Rules {
     Version1(Journals),
-    Version2(State),
+    /// Versions 2 and 3 have the same state.
+    Versioned {
+        version: u8,
+        state: State,
+    },
 }
 
-/// The state of rules version 2.
+/// The state from rules version 2 on.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(init = update_policy_hash)]
 pub(crate) struct State {
@@ -84,20 +88,29 @@ impl State {
 impl Rules {
     /// Returns the state of `version`, which is at most `RULES_VERSION`, when it starts at `time_ms`.
     pub fn new(version: u8, time_ms: u64) -> Self {
-        if version == 1 { Self::Version1(Journals::default()) } else { Self::Version2(State::new(time_ms)) }
+        if version == 1 {
+            Self::Version1(Journals::default())
+        } else {
+            Self::Versioned { version, state: State::new(time_ms) }
+        }
+    }
+
+    /// Starts the next `version` at `time_ms`. Retired keys, allowances and resets of time stay in force.
+    pub fn upgrade(&self, version: u8, time_ms: u64) -> Self {
+        Self::Versioned { version, state: self.get_state().cloned().unwrap_or_else(|| State::new(time_ms)) }
     }
 
     pub fn get_version(&self) -> u8 {
         match self {
             Self::Version1(_) => 1,
-            Self::Version2(_) => 2,
+            Self::Versioned { version, .. } => *version,
         }
     }
 
     pub fn get_state(&self) -> Option<&State> {
         match self {
             Self::Version1(_) => None,
-            Self::Version2(state) => Some(state),
+            Self::Versioned { state, .. } => Some(state),
         }
     }
 
@@ -108,8 +121,8 @@ impl Rules {
     pub fn compute_hash(&self) -> Hash {
         match self {
             Self::Version1(journals) => journals.compute_hash(),
-            Self::Version2(state) => Hash::digest_value(
-                "meridel/rules/2",
+            Self::Versioned { version, state } => Hash::digest_value(
+                &format!("meridel/rules/{version}"),
                 &(state.policy_hash, &state.usages, state.last_batch_ms),
             ),
         }
@@ -117,29 +130,37 @@ impl Rules {
 
     /// Applies the restrictions of an outdated version.
     pub fn check_item(&self, item: &Item) -> Result<(), Error> {
-        let Self::Version1(journals) = self else { return Ok(()) };
-        let needs_upgrade = match item {
-            Item::Batch(batch) => {
-                batch.uetr_check.map_or(Ok(()), |check| journals.validate_check(batch.debtor, check))?;
-                batch.predecessor.is_some() || batch.not_before_ms.is_some() || batch.history_check.is_some()
-            }
-            Item::Proof(_) => false,
-            Item::Motion(signed) => {
-                signed.motion.version > 1
-                    || matches!(
-                        signed.motion.action,
-                        MotionAction::ChangeAllowance { .. }
-                            | MotionAction::DeclareKeyStolen { .. }
-                            | MotionAction::ResetTime { .. }
-                    )
-            }
-        };
-        if needs_upgrade {
-            return Err(
-                ErrorCode::UnsupportedVersion.with("the item needs rules version 2, and 1 is in force")
-            );
+        if let (Self::Version1(journals), Item::Batch(batch)) = (self, item) {
+            batch.uetr_check.map_or(Ok(()), |check| journals.validate_check(batch.debtor, check))?;
+        }
+        let (required, version) = (get_required_version(item), self.get_version());
+        if required > version {
+            return Err(ErrorCode::UnsupportedVersion
+                .with(format!("the item needs rules version {required}, and {version} is in force")));
         }
         Ok(())
+    }
+}
+
+fn get_required_version(item: &Item) -> u8 {
+    match item {
+        Item::Batch(batch) if batch.transaction_ids.is_some() => 3,
+        Item::Batch(batch)
+            if batch.predecessor.is_some()
+                || batch.not_before_ms.is_some()
+                || batch.history_check.is_some() =>
+        {
+            2
+        }
+        Item::Batch(_) | Item::Proof(_) => 1,
+        Item::Motion(signed) => match signed.motion.action {
+            MotionAction::ReplaceVotingKeyInEpoch { .. } => 3,
+            MotionAction::ChangeAllowance { .. }
+            | MotionAction::DeclareKeyStolen { .. }
+            | MotionAction::ResetTime { .. } => 2,
+            _ if signed.motion.version > 1 => 2,
+            _ => 1,
+        },
     }
 }
 
@@ -147,7 +168,7 @@ impl BorshSerialize for Rules {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match self {
             Self::Version1(journals) => journals.serialize(writer),
-            Self::Version2(state) => (VERSION_MARKER, self.get_version(), state).serialize(writer),
+            Self::Versioned { version, state } => (VERSION_MARKER, version, state).serialize(writer),
         }
     }
 }
@@ -159,7 +180,9 @@ impl BorshDeserialize for Rules {
             return Journals::read_after_count(marker, reader).map(Self::Version1);
         }
         match u8::deserialize_reader(reader)? {
-            2 => State::deserialize_reader(reader).map(Self::Version2),
+            version @ 2..=RULES_VERSION => {
+                State::deserialize_reader(reader).map(|state| Self::Versioned { version, state })
+            }
             version => Err(io::Error::new(
                 io::ErrorKind::InvalidData,
                 format!("the rules version is {version}, expected at most {RULES_VERSION}; upgrade meridel"),
@@ -173,11 +196,11 @@ impl Ledger {
         self.rules.get_version()
     }
 
-    /// Returns the item that starts the next version of the rules, if this program has one.
-    pub fn build_due_upgrade(&self) -> Option<Item> {
-        let version = self.get_rules_version();
-        let build_upgrade = || SignedMotion::build_upgrade(self.membership.get_chain_id(), version + 1);
-        (version < RULES_VERSION).then(|| Item::Motion(Box::new(build_upgrade())))
+    /// Returns the items that start each later version of the rules that this program has, in order.
+    pub fn list_due_upgrades(&self) -> impl Iterator<Item = Item> + use<> {
+        let chain_id = self.membership.get_chain_id();
+        (self.get_rules_version() + 1..=RULES_VERSION)
+            .map(move |version| Item::Motion(Box::new(SignedMotion::build_upgrade(chain_id, version))))
     }
 
     /// Returns true if no item of a child block with `items` executes under outdated rules. A voter

@@ -300,7 +300,7 @@ impl Ledger {
         governance.is_closing = false;
         let registry = Arc::new(Registry::new(governance, &membership, Some(&self.registry)));
         let mut next = Self { membership, registry, ..self.clone() };
-        if let Rules::Version2(state) = Arc::make_mut(&mut next.rules) {
+        if let Rules::Versioned { state, .. } = Arc::make_mut(&mut next.rules) {
             next.time_ms = state.open_next_epoch(self.get_size(), self.time_ms);
         }
         Some((next, delta))

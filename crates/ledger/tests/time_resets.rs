@@ -75,7 +75,9 @@ fn no_motion_that_rules_version_1_forgot_executes_again() {
     fixture.time_ms = AHEAD_MS;
     fixture.apply_motion(build_funding()).unwrap();
     let pending = fixture.build_motion(build_funding());
-    fixture.apply_item(fixture.ledger.build_due_upgrade().unwrap()).unwrap();
+    for upgrade in fixture.ledger.list_due_upgrades() {
+        fixture.apply_item(upgrade).unwrap();
+    }
     fixture.decide_item(pending).unwrap();
     reset_time(&mut fixture);
     assert_eq!(get_error_code(fixture.decide_item(forgotten)), ErrorCode::MotionExpired);

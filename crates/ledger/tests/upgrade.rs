@@ -1,4 +1,4 @@
-//! Rules version 1, which only replays old entries, and the entry that ends it.
+//! Rules version 1, which only replays old entries, and the entries that start later versions.
 
 mod support;
 
@@ -10,8 +10,10 @@ use meridel_types::{
 use support::{Fixture, get_bank, get_error_code};
 
 fn upgrade_rules(fixture: &mut Fixture) {
-    fixture.apply_item(fixture.ledger.build_due_upgrade().unwrap()).unwrap();
-    assert_eq!((fixture.ledger.get_rules_version(), fixture.ledger.build_due_upgrade()), (2, None));
+    for upgrade in fixture.ledger.list_due_upgrades() {
+        fixture.apply_item(upgrade).unwrap();
+    }
+    assert_eq!((fixture.ledger.get_rules_version(), fixture.ledger.list_due_upgrades().count()), (3, 0));
 }
 
 fn submit_checked(
@@ -73,10 +75,11 @@ fn new_conditions_and_motions_cannot_precede_the_upgrade() {
     let checked = Item::Batch(checked.sign(&fixture.consortium.secrets[0].payment_key));
     let funding = MotionAction::Fund { bank: get_bank(0), currency: get_euro(), amount: 1 };
     let funding = fixture.build_versioned_motion(funding, 2);
-    let upgrade = fixture.ledger.build_due_upgrade().unwrap();
+    let [first, second] = Vec::from_iter(fixture.ledger.list_due_upgrades()).try_into().unwrap();
     assert!(fixture.ledger.is_under_current_rules(&[]));
-    assert!(fixture.ledger.is_under_current_rules(&[upgrade.clone(), batch.clone()]));
-    assert!(!fixture.ledger.is_under_current_rules(&[batch.clone(), upgrade]));
+    assert!(fixture.ledger.is_under_current_rules(&[first.clone(), second.clone(), batch.clone()]));
+    assert!(!fixture.ledger.is_under_current_rules(&[first.clone(), batch.clone(), second]));
+    assert!(!fixture.ledger.is_under_current_rules(&[batch.clone(), first]));
     for item in [&batch, &motion, &checked, &funding] {
         assert_eq!(get_error_code(fixture.apply_item(item.clone())), ErrorCode::UnsupportedVersion);
     }
@@ -91,14 +94,14 @@ fn only_the_due_upgrade_is_valid_and_only_once() {
     let mut fixture = Fixture::with_rules(4, 1, 1);
     let chain_id = fixture.consortium.chain_id;
     let build_upgrade = |version| Item::Motion(Box::new(SignedMotion::build_upgrade(chain_id, version)));
-    for expected_version in [1, 2] {
-        for version in (0..=3).filter(|version| (expected_version, *version) != (1, 2)) {
+    for expected_version in [1, 2, 3] {
+        for version in (0..=4).filter(|&version| version != expected_version + 1 || version > 3) {
             fixture.apply_item(build_upgrade(version)).unwrap_err();
             let approved = fixture.apply_motion(MotionAction::UpgradeRules { version });
             assert_eq!(get_error_code(approved), ErrorCode::InvalidMotion);
         }
         assert_eq!(fixture.ledger.get_rules_version(), expected_version);
-        assert_eq!(fixture.apply_item(build_upgrade(2)).is_ok(), expected_version == 1);
+        assert_eq!(fixture.apply_item(build_upgrade(expected_version + 1)).is_ok(), expected_version < 3);
     }
 }
 

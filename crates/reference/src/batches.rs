@@ -26,6 +26,7 @@ impl Reference {
         let (position, debtor, day) = (self.size, batch.debtor, get_day(time_ms));
         let is_well_formed = batch.chain_id == self.chain_id
             && batch.validate().is_ok()
+            && (self.rules_version >= 3 || batch.transaction_ids.is_none())
             && (self.rules_version >= 2
                 || (batch.predecessor.is_none()
                     && batch.not_before_ms.is_none()

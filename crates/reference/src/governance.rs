@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use meridel_types::{
     BankId, Decision, EquivocationProof, ExclusionCause, KeyRole, Member, Motion, MotionAction, Nonce,
-    ProvenVotingKey, Refusal, SignedMotion, SignedStatement, Statement, VotingKey,
+    ProvenVotingKey, RULES_VERSION, Refusal, SignedMotion, SignedStatement, Statement, VotingKey,
 };
 
 use crate::{Event, Findings, Key, KeyUse, Reference, keys::UseKind, require};
@@ -57,10 +57,10 @@ impl Reference {
                 nonce: Nonce([0; 16]),
                 expires_at_ms: 0,
                 note: String::new(),
-                action: MotionAction::UpgradeRules { version: 2 },
+                action: MotionAction::UpgradeRules { version: self.rules_version.saturating_add(1) },
             };
-            let is_valid =
-                self.rules_version == 1 && *signed == SignedMotion { motion, approvals: Vec::new() };
+            let is_valid = self.rules_version < RULES_VERSION
+                && *signed == SignedMotion { motion, approvals: Vec::new() };
             return require!(
                 findings,
                 is_valid,
@@ -81,6 +81,14 @@ impl Reference {
             Admission,
             "the motion at position {position} needs rules 2"
         );
+        if let MotionAction::ReplaceVotingKeyInEpoch { epoch, .. } = signed.motion.action {
+            require!(
+                findings,
+                self.rules_version >= 3 && epoch == self.epoch && !self.is_closing(),
+                Admission,
+                "the motion at position {position} needs rules 3 and an open epoch {epoch}"
+            );
+        }
         let valid_approvals = signed.approvals.iter().filter(|approval| {
             self.voters_in_force.contains_key(&approval.bank)
                 && self.members[&approval.bank].governance_key.key.verify(&digest, &approval.signature)
@@ -237,7 +245,7 @@ impl Reference {
     ) -> Option<VotingKey> {
         require!(
             findings,
-            self.is_unrefused_voter(bank),
+            self.is_unrefused_voter(bank) || (self.rules_version >= 3 && self.observers.contains(&bank)),
             Exclusion,
             "position {} replaces the voting key of {bank}, which is refused or no voter",
             self.size
@@ -252,11 +260,18 @@ impl Reference {
         match action.clone() {
             MotionAction::Exclude { .. } => unreachable!("apply_motion handles exclusions"),
             MotionAction::WithdrawExclusion { bank } => self.state.refused.retain(|refused| *refused != bank),
-            MotionAction::Register { member } => self.add_member(*member),
+            MotionAction::Register { member } => {
+                self.observers.insert(member.bank);
+                self.add_member(*member);
+            }
             MotionAction::Admit { member } => {
                 findings.events.push(Event::VoterAdmitted);
                 self.next_voters.insert(member.bank);
-                self.add_member(*member);
+                if self.observers.remove(&member.bank) {
+                    self.mark_closing()
+                } else {
+                    self.add_member(*member)
+                }
             }
             MotionAction::Readmit { bank, voting_key } => {
                 findings.events.push(Event::VoterReadmitted);
@@ -272,10 +287,13 @@ impl Reference {
                 self.state.refused.retain(|refused| *refused != bank);
                 self.next_voters.extend(is_member.then_some(bank));
             }
-            MotionAction::ReplaceVotingKey { bank, voting_key } => {
+            MotionAction::ReplaceVotingKey { bank, voting_key }
+            | MotionAction::ReplaceVotingKeyInEpoch { bank, voting_key, .. } => {
                 findings.events.push(Event::VotingKeyReplaced);
                 let old_key = self.replace_voting_key(bank, voting_key, findings);
-                if let Some(key) = old_key.filter(|_| self.rules_version >= 2) {
+                if let Some(key) =
+                    old_key.filter(|_| self.rules_version >= 2 && !self.observers.contains(&bank))
+                {
                     self.retired_keys.push((bank, key, self.epoch));
                 }
             }
@@ -299,7 +317,9 @@ impl Reference {
             }
             MotionAction::UpgradeRules { version } => {
                 findings.events.push(Event::RulesUpgraded);
-                (self.rules_version, self.upgrade_time_ms) = (version, self.time_ms);
+                if std::mem::replace(&mut self.rules_version, version) == 1 {
+                    self.upgrade_time_ms = self.time_ms;
+                }
             }
             MotionAction::ChangeAllowance { bank, daily_bytes } => {
                 self.allowances.set_daily_bytes(bank, daily_bytes)

@@ -52,6 +52,8 @@ pub struct Reference {
     pub voters_in_force: BTreeMap<BankId, VotingKey>,
     /// The voters of the next epoch. They are those in force until an entry changes them.
     pub next_voters: BTreeSet<BankId>,
+    /// The members that have never had a vote.
+    observers: BTreeSet<BankId>,
     /// The ledger time of the closing block, once an entry has changed a member or ended a halt.
     closing_time_ms: Option<u64>,
     /// The number of exclusions in this epoch.
@@ -60,7 +62,7 @@ pub struct Reference {
     reset_time_ms: Option<u64>,
     /// The size at the last boundary that turned ledger time back.
     reset_size: u64,
-    /// The ledger time of the upgrade entry.
+    /// The ledger time at which rules 1 ended.
     upgrade_time_ms: u64,
     /// The times from which motions have turned ledger time back.
     reset_origins: BTreeSet<u64>,
@@ -85,6 +87,7 @@ impl Reference {
             members: members.clone().map(|member| (member.bank, member.clone())).collect(),
             voters_in_force: members.clone().map(|member| (member.bank, member.voting_key.key)).collect(),
             next_voters: members.map(|member| member.bank).collect(),
+            observers: BTreeSet::new(),
             closing_time_ms: None,
             exclusion_count: 0,
             reset_time_ms: None,

@@ -33,7 +33,10 @@ impl Reference {
         }
         let has_rejection = outcomes.iter().any(|outcome| *outcome != Outcome::Settled);
         findings.events.push(if has_rejection { Event::TransferRejected } else { Event::TransferSettled });
-        let (is_reverted, day) = (batch.atomic && has_rejection, get_day(self.time_ms));
+        let is_checked_copy = self.rules_version >= 3
+            && batch.history_check.is_some()
+            && outcomes.contains(&Outcome::DuplicateUetr);
+        let (is_reverted, day) = (is_checked_copy || (batch.atomic && has_rejection), get_day(self.time_ms));
         for (transfer, outcome) in std::iter::zip(&batch.transfers, &mut outcomes) {
             if is_reverted && *outcome == Outcome::Settled {
                 accounts.move_amount(transfer.creditor, batch.debtor, transfer);

@@ -1,4 +1,4 @@
-//! Each test builds short histories under rules 2, and expects exactly the planted violations.
+//! Each test builds short histories under rules 2 or 3, and expects exactly the planted violations.
 //! `crates/lab/src/check/tests.rs` does so for the other rules.
 
 use std::collections::HashMap;
@@ -21,9 +21,7 @@ struct History {
 
 impl History {
     fn new(rules_version: u8) -> Self {
-        let mut consortium = TestConsortium::new(5, 1);
-        std::sync::Arc::make_mut(&mut consortium.genesis).version = rules_version;
-        consortium.chain_id = consortium.genesis.compute_chain_id();
+        let consortium = TestConsortium::new(5, 1).with_rules_version(rules_version);
         let reference = Reference::new(&consortium.genesis);
         Self { consortium, reference, key_states: HashMap::new(), time_ms: TEST_TIME_MS }
     }
@@ -245,4 +243,32 @@ fn a_motion_of_version_1_does_not_expire_before_the_upgrade() {
         history.pass(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 }),
         [Rule::LedgerTime]
     );
+}
+
+#[test]
+fn a_checked_copy_pays_its_other_transfers_only_before_rules_3() {
+    for (rules_version, right, wrong) in
+        [(2, Settled, AtomicBatchRejected), (3, AtomicBatchRejected, Settled)]
+    {
+        for (outcome, expected) in [(right, &[][..]), (wrong, &[Rule::Outcome])] {
+            let mut history = History::new(rules_version);
+            assert_eq!(history.pay(Settled), []);
+            let violations = history.pay_with(0, &[(1, outcome), (1, DuplicateUetr)], |batch| {
+                batch.transfers[0].uetr = None;
+                batch.history_check = Some(HistoryCheck { ledger_size: 0, date: batch.date });
+            });
+            assert_eq!(violations, expected, "{outcome:?} under rules {rules_version}");
+        }
+    }
+}
+
+#[test]
+fn a_motion_that_is_limited_to_an_epoch_needs_rules_3_and_that_epoch() {
+    for (rules_version, epoch, expected) in
+        [(3, 0, &[][..]), (3, 1, &[Rule::Admission]), (2, 0, &[Rule::Admission])]
+    {
+        let voting_key = build_test_member(&derive_secrets(4, 1, SignatureScheme::Ed25519)).voting_key;
+        let action = MotionAction::ReplaceVotingKeyInEpoch { bank: get_bank(4), voting_key, epoch };
+        assert_eq!(History::new(rules_version).pass(action), expected);
+    }
 }

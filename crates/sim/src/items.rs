@@ -52,6 +52,7 @@ impl Cluster {
             predecessor: None,
             not_before_ms: None,
             history_check: None,
+            transaction_ids: None,
         }
     }
 

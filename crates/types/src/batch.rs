@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BankId, BatchKey, Currency, DAY_MS, Date, Error, Hash, KeyHandle, SecretKey, Signature, TableKey,
-    TableKeyHasher, Uetr, decode, encode,
+    TableKeyHasher, TransactionDigest, Uetr, decode, encode,
 };
 
 pub const BATCH_VERSION: u8 = 1;
@@ -53,6 +53,13 @@ define_formats! {
         pub date: Date,
     }
 
+    /// What the debtor's journals need to recognize a later copy of a transfer. It affects no outcome.
+    pub struct TransactionIds {
+        pub value_date: Date,
+        /// By transfer index. `None` for a transfer without a transaction id.
+        pub digests: Vec<Option<TransactionDigest>>,
+    }
+
     struct BatchWithSignature {
         batch: Batch,
         signature: Signature,
@@ -85,6 +92,8 @@ pub struct Batch {
     /// The batch can be ordered only on the day of this check, and before any later reset of ledger time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub history_check: Option<HistoryCheck>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transaction_ids: Option<TransactionIds>,
 }
 
 // One byte has a bit for each optional condition, so that a new one changes no existing encoding.
@@ -92,6 +101,9 @@ const UETR_CHECK_FLAG: u8 = 1;
 const PREDECESSOR_FLAG: u8 = 2;
 const NOT_BEFORE_FLAG: u8 = 4;
 const HISTORY_CHECK_FLAG: u8 = 8;
+const TRANSACTION_IDS_FLAG: u8 = 16;
+const ALL_FLAGS: u8 =
+    UETR_CHECK_FLAG | PREDECESSOR_FLAG | NOT_BEFORE_FLAG | HISTORY_CHECK_FLAG | TRANSACTION_IDS_FLAG;
 
 struct Conditions<'a>(&'a Batch);
 
@@ -100,16 +112,26 @@ impl BorshSerialize for Conditions<'_> {
         fn write_present(value: &Option<impl BorshSerialize>, writer: &mut impl io::Write) -> io::Result<()> {
             value.iter().try_for_each(|value| value.serialize(writer))
         }
-        let Batch { expires_at_ms, uetr_check, predecessor, not_before_ms, history_check, .. } = self.0;
+        let Batch {
+            expires_at_ms,
+            uetr_check,
+            predecessor,
+            not_before_ms,
+            history_check,
+            transaction_ids,
+            ..
+        } = self.0;
         let flags = uetr_check.map_or(0, |_| UETR_CHECK_FLAG)
             | predecessor.as_ref().map_or(0, |_| PREDECESSOR_FLAG)
             | not_before_ms.map_or(0, |_| NOT_BEFORE_FLAG)
-            | history_check.map_or(0, |_| HISTORY_CHECK_FLAG);
+            | history_check.map_or(0, |_| HISTORY_CHECK_FLAG)
+            | transaction_ids.as_ref().map_or(0, |_| TRANSACTION_IDS_FLAG);
         BorshSerialize::serialize(&(expires_at_ms, flags), writer)?;
         write_present(uetr_check, writer)?;
         write_present(predecessor, writer)?;
         write_present(not_before_ms, writer)?;
-        write_present(history_check, writer)
+        write_present(history_check, writer)?;
+        write_present(transaction_ids, writer)
     }
 }
 
@@ -127,7 +149,7 @@ impl BorshDeserialize for Batch {
         }
         let (version, chain_id, debtor, batch_id, date, atomic, transfers, expires_at_ms, flags) =
             <(_, _, _, _, _, _, _, _, u8)>::deserialize_reader(reader)?;
-        if flags & !(UETR_CHECK_FLAG | PREDECESSOR_FLAG | NOT_BEFORE_FLAG | HISTORY_CHECK_FLAG) != 0 {
+        if flags & !ALL_FLAGS != 0 {
             let message = format!("the condition flags {flags:#04x} name an unknown condition");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
@@ -144,6 +166,7 @@ impl BorshDeserialize for Batch {
             predecessor: read_if(flags & PREDECESSOR_FLAG, reader)?,
             not_before_ms: read_if(flags & NOT_BEFORE_FLAG, reader)?,
             history_check: read_if(flags & HISTORY_CHECK_FLAG, reader)?,
+            transaction_ids: read_if(flags & TRANSACTION_IDS_FLAG, reader)?,
         })
     }
 }
@@ -177,6 +200,13 @@ impl Batch {
             transfers.len() <= MAX_TRANSFER_COUNT,
             TooManyTransfers,
             "the batch has {} transfers; the limit is {MAX_TRANSFER_COUNT}",
+            transfers.len()
+        );
+        let digest_count = self.transaction_ids.as_ref().map_or(transfers.len(), |ids| ids.digests.len());
+        ensure!(
+            digest_count == transfers.len(),
+            Malformed,
+            "transaction_ids has {digest_count} digests, expected one for each of the {} transfers",
             transfers.len()
         );
         for (index, Transfer { amount, reference, .. }) in transfers.iter().enumerate() {

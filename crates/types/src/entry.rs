@@ -19,7 +19,7 @@ define_formats! {
         /// The debtor or the creditor has no account in the currency.
         UnknownAccount,
         BalanceOverflow,
-        /// Another transfer of the atomic batch failed.
+        /// Another transfer of the atomic batch failed, or one of a batch with `history_check` is a duplicate.
         AtomicBatchRejected,
         /// Another transfer of the debtor with this UETR has settled.
         DuplicateUetr,

@@ -7,7 +7,7 @@ use crate::{
 };
 
 /// The newest version of the ledger's rules. See docs/formats.md#rule-versions.
-pub const RULES_VERSION: u8 = 2;
+pub const RULES_VERSION: u8 = 3;
 /// The version of a genesis is that of the rules under which its ledger starts.
 pub const GENESIS_VERSION: u8 = RULES_VERSION;
 const MAX_CURRENCY_COUNT: usize = 256;

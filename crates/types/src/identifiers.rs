@@ -243,6 +243,12 @@ derive_text_form!(Date);
 derive_text_form!(Uetr);
 
 define_bytes!(
+    /// Covers a transfer's transaction id, creditor, currency and amount.
+    TransactionDigest,
+    16
+);
+
+define_bytes!(
     /// 128 random bits that make an answer fresh.
     Nonce,
     16

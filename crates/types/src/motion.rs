@@ -37,6 +37,9 @@ define_formats! {
         DeclareKeyStolen { bank: BankId, key: VotingKey, replacement: Option<Box<ProvenVotingKey>> },
         /// Turns ledger time back from `from_ms`, where wrong clocks have left it, to `to_ms`.
         ResetTime { from_ms: u64, to_ms: u64 },
+        /// `ReplaceVotingKey`, which can be ordered only as the first change of a member in `epoch`. The
+        /// submitter sets `epoch`, and neither the digest nor the approvals cover it.
+        ReplaceVotingKeyInEpoch { bank: BankId, voting_key: ProvenVotingKey, epoch: u64 },
     }
 
     pub struct Motion {
@@ -85,11 +88,23 @@ impl Approval {
 
 impl Motion {
     pub fn compute_digest(&self) -> Hash {
+        if let MotionAction::ReplaceVotingKeyInEpoch { bank, voting_key, .. } = &self.action {
+            let action = MotionAction::ReplaceVotingKey { bank: *bank, voting_key: voting_key.clone() };
+            return Self { action, ..self.clone() }.compute_digest();
+        }
         Hash::digest_value("meridel/motion/1", self)
     }
 }
 
 impl SignedMotion {
+    /// Limits the replacement of a voting key to `epoch`. Any other motion stays as it is.
+    pub fn limit_to_epoch(mut self, epoch: u64) -> Self {
+        if let MotionAction::ReplaceVotingKey { bank, voting_key } = self.motion.action {
+            self.motion.action = MotionAction::ReplaceVotingKeyInEpoch { bank, voting_key, epoch };
+        }
+        self
+    }
+
     /// Builds the only motion that needs no approval: a voter votes for it if its program has these rules.
     pub fn build_upgrade(chain_id: Hash, version: u8) -> Self {
         let motion = Motion {

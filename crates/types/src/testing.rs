@@ -67,6 +67,12 @@ impl TestConsortium {
         Self { chain_id: genesis.compute_chain_id(), genesis: Arc::new(genesis), secrets }
     }
 
+    /// Makes the ledger start under `rules_version`, which changes the chain id.
+    pub fn with_rules_version(mut self, rules_version: u8) -> Self {
+        Arc::make_mut(&mut self.genesis).version = rules_version;
+        Self { chain_id: self.genesis.compute_chain_id(), ..self }
+    }
+
     /// Builds an unsigned batch from pairs of creditor index and amount, dated `TEST_TIME_MS`.
     pub fn build_batch(&self, debtor_index: usize, batch_id: &str, payments: &[(usize, u64)]) -> Batch {
         let build_transfer = |&(creditor_index, amount): &(usize, u64)| Transfer {
@@ -89,6 +95,7 @@ impl TestConsortium {
             predecessor: None,
             not_before_ms: None,
             history_check: None,
+            transaction_ids: None,
         }
     }
 

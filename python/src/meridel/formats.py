@@ -1,6 +1,6 @@
 """The types of docs/formats.md. The order of fields and of variants defines the binary form."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import StrEnum
 
 from .codec import FlaggedOptions, LengthPrefixed, Variant, compute_digest, encode, encode_options
@@ -19,6 +19,7 @@ from .primitives import (
     PublicKey,
     Signature,
     SignerSet,
+    TransactionDigest,
     Uetr,
 )
 
@@ -169,6 +170,14 @@ class HistoryCheck:
 
 
 @dataclass(frozen=True)
+class TransactionIds:
+    """What the debtor's journals need to recognize a later copy of a transfer. It affects no outcome."""
+
+    value_date: Date
+    digests: tuple[TransactionDigest | None, ...]
+
+
+@dataclass(frozen=True)
 class Batch(FlaggedOptions):
     """The fields from `expires_at_ms` on are conditions: signed, but not content."""
 
@@ -184,6 +193,7 @@ class Batch(FlaggedOptions):
     predecessor: str | None = None
     not_before_ms: U64 | None = None
     history_check: HistoryCheck | None = None
+    transaction_ids: TransactionIds | None = None
 
     def _encode_conditions(self) -> bytes:
         return encode(U64, self.expires_at_ms) + encode_options(self)
@@ -381,6 +391,15 @@ class ResetTime(MotionAction, tag="reset_time"):
 
 
 @dataclass(frozen=True)
+class ReplaceVotingKeyInEpoch(MotionAction, tag="replace_voting_key_in_epoch"):
+    """The submitter sets `epoch`, and neither the digest nor the approvals cover it."""
+
+    bank: BankId
+    voting_key: ProvenVotingKey
+    epoch: U64
+
+
+@dataclass(frozen=True)
 class Motion:
     version: U8
     chain_id: Hash
@@ -390,6 +409,8 @@ class Motion:
     action: MotionAction
 
     def compute_digest(self) -> bytes:
+        if isinstance(action := self.action, ReplaceVotingKeyInEpoch):
+            return replace(self, action=ReplaceVotingKey(action.bank, action.voting_key)).compute_digest()
         return compute_digest("meridel/motion/1", encode(Motion, self))
 
 

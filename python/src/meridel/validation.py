@@ -21,7 +21,7 @@ from .formats import (
 from .primitives import MAX_VOTER_COUNT, BankId, add_length
 from .signatures import PaymentKey, is_strong_key, verify_vote
 
-RULES_VERSION = 2
+RULES_VERSION = 3
 MAX_AMOUNT = 10**18 - 1
 MAX_TRANSFER_COUNT = 10_000
 MAX_BATCH_ID_CHARACTERS = 35
@@ -131,6 +131,10 @@ def validate_batch(batch: Batch) -> None:
     require(batch.transfers, "empty_batch", "the batch has no transfer")
     message = f"the batch has {len(batch.transfers)} transfers; the limit is {MAX_TRANSFER_COUNT}"
     require(len(batch.transfers) <= MAX_TRANSFER_COUNT, "too_many_transfers", message)
+    if batch.transaction_ids is not None:
+        digest_count, transfer_count = len(batch.transaction_ids.digests), len(batch.transfers)
+        message = f"transaction_ids has {digest_count} digests, expected {transfer_count}"
+        require(digest_count == transfer_count, "malformed", message)
     for index, transfer in enumerate(batch.transfers):
         message = f"transfers[{index}].amount is {transfer.amount}, expected 1 to {MAX_AMOUNT} minor units"
         require(1 <= transfer.amount <= MAX_AMOUNT, "invalid_amount", message)

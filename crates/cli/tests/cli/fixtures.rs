@@ -144,11 +144,16 @@ fn stored_clusters_start_without_repair_and_settle() {
             u32::MAX
         ));
         let upgrade_position = expected.receipts.len();
-        let upgrade = workspace.run_text(&format!("receipt {} --position {upgrade_position}", get_config(0)));
-        assert!(upgrade.contains("start version 2 of the ledger's rules: applied"), "{upgrade}");
+        for (position, version) in (upgrade_position..).zip([2, 3]) {
+            let upgrade = workspace.run_text(&format!("receipt {} --position {position}", get_config(0)));
+            assert!(
+                upgrade.contains(&format!("start version {version} of the ledger's rules: applied")),
+                "{upgrade}"
+            );
+        }
         assert_eq!(
             (&result["position"], &result["outcomes"]),
-            (&json!(upgrade_position + 1), &json!(["settled"]))
+            (&json!(upgrade_position + 2), &json!(["settled"]))
         );
         workspace.run_json(&format!("audit {}", get_config(0)));
     }

@@ -61,6 +61,7 @@ impl PageBuilder {
             predecessor: None,
             not_before_ms: None,
             history_check: None,
+            transaction_ids: None,
         };
         Item::Batch(SignedBatch::new(batch, UNCHECKED_SIGNATURE))
     }

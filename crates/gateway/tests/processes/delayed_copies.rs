@@ -77,7 +77,7 @@ pub fn rejected_payment_never_settles_after_ledger_time_is_reset() {
 }
 
 /// The gateway learns the result only after the ledger has forgotten the batch.
-pub fn delayed_batch_pays_only_what_another_client_has_not_paid() {
+pub fn delayed_batch_pays_nothing_if_another_client_has_paid_a_transfer() {
     let mut cluster = Cluster::start_at_noon();
     let delayed = capture_signed_batch(&cluster, &build_json("delayed", &[(1, 100), (2, 5)]));
     cluster.start_nodes();
@@ -87,9 +87,9 @@ pub fn delayed_batch_pays_only_what_another_client_has_not_paid() {
     cluster.advance_clock(10 * DAY_S);
     let gateway = cluster.start_gateway(0);
     let answer = gateway.get_path("/v1/payments/delayed?format=pacs002&wait_ms=90000");
-    assert_eq!(answer.list_codes(), ["AM05", "ACSC"]);
+    assert_eq!(answer.list_codes(), ["AM05", "NARR"]);
     assert!(answer.text.contains("settled at position 0"), "{answer:?}");
-    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 105);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
 }
 
 /// The nodes hold the batches through a halt, which ends after midnight.

@@ -65,7 +65,7 @@ fn list_tests() -> Vec<Trial> {
         damage::damaged_index_does_not_hide_a_settled_uetr,
         delayed_copies::batch_id_settles_once_across_the_end_of_its_window,
         delayed_copies::rejected_payment_never_settles_after_ledger_time_is_reset,
-        delayed_copies::delayed_batch_pays_only_what_another_client_has_not_paid,
+        delayed_copies::delayed_batch_pays_nothing_if_another_client_has_paid_a_transfer,
         delayed_copies::payments_in_flight_at_midnight_are_signed_again_in_their_order,
         duplicates::transaction_id_settles_once_under_any_message_id,
         duplicates::transaction_id_settles_once_with_and_without_a_uetr,

@@ -106,7 +106,7 @@ pub fn version_1_journal_keeps_every_result_and_pays_every_pending_payment() {
             ("duplicate", "NARR AM05", ""),
             ("unanswered", "ACSC", "3-0"),
             ("pending", "ACSC", "4-0"),
-            ("signed", "ACSC AM05", "5-0"),
+            ("signed", "NARR AM05", ""),
             ("unsigned", "NARR AM05", ""),
         ] {
             let answer = gateway.get_path(&format!("/v1/payments/{batch_id}?format=pacs002"));

@@ -64,6 +64,7 @@ impl BatchSigner {
             predecessor: None,
             not_before_ms: None,
             history_check: None,
+            transaction_ids: None,
         }
         .sign(&self.payment_keys[&bank])
     }

@@ -171,6 +171,7 @@ fn parse_line(text: &str, bank_count: usize, previous_us: u64) -> Result<TraceLi
             predecessor: None,
             not_before_ms: None,
             history_check: None,
+            transaction_ids: None,
         };
         batch.validate()?;
     }

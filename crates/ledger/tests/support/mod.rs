@@ -3,7 +3,7 @@
 use meridel_ledger::{BatchRecords, Execution, Ledger, Unorderable};
 use meridel_types::{
     Approval, BankId, Batch, BatchResult, DEFAULT_VALIDITY_MS, Date, Decision, EntryBody, ErrorCode, Item,
-    MotionAction, Outcome, RULES_VERSION, SignedBatch, SignedMotion, Uetr,
+    MOTION_VERSION, MotionAction, Outcome, RULES_VERSION, SignedBatch, SignedMotion, Uetr,
     testing::{TEST_TIME_MS, TestConsortium},
 };
 
@@ -33,9 +33,7 @@ impl Fixture {
     }
 
     pub fn with_rules(voter_count: usize, fault_bound: u16, version: u8) -> Self {
-        let mut consortium = TestConsortium::new(voter_count, fault_bound);
-        std::sync::Arc::make_mut(&mut consortium.genesis).version = version;
-        consortium.chain_id = consortium.genesis.compute_chain_id();
+        let consortium = TestConsortium::new(voter_count, fault_bound).with_rules_version(version);
         let ledger = Ledger::new(consortium.genesis.clone()).unwrap();
         Self { consortium, ledger, time_ms: TEST_TIME_MS, records: BatchRecords::default(), motion_count: 0 }
     }
@@ -114,7 +112,7 @@ impl Fixture {
 
     /// Builds an approved motion that expires an hour after the current time.
     pub fn build_motion(&mut self, action: MotionAction) -> Item {
-        self.build_versioned_motion(action, self.ledger.get_rules_version())
+        self.build_versioned_motion(action, self.ledger.get_rules_version().min(MOTION_VERSION))
     }
 
     pub fn build_versioned_motion(&mut self, action: MotionAction, version: u8) -> Item {

@@ -79,7 +79,7 @@ pub(crate) fn assemble_block<I: BatchIndex>(
         // No batch may follow a proof or a motion that halts the ledger or closes the epoch.
         let (batches, others): (Vec<_>, Vec<_>) =
             inline_items.iter().cloned().partition(|item| matches!(item, Item::Batch(_)));
-        for item in parent.build_due_upgrade().into_iter().chain(batches) {
+        for item in parent.list_due_upgrades().chain(batches) {
             assembler.offer_item(item, None)?;
         }
         let mut open_ranges = Vec::from_iter(ranges.iter().enumerate());

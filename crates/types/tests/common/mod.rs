@@ -57,7 +57,8 @@ pub struct TestLedger {
 impl TestLedger {
     /// Five voters lose one by proof, admit another, and replace a key.
     pub fn new(scheme: SignatureScheme) -> Self {
-        let consortium = TestConsortium::with_scheme(5, 1, scheme);
+        // A fixed version keeps the published vectors unchanged by new rules.
+        let consortium = TestConsortium::with_scheme(5, 1, scheme).with_rules_version(2);
         let mut signers = consortium.clone();
         let mut membership = consortium.genesis.build_membership().unwrap();
         let mut ledger =

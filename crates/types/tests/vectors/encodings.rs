@@ -12,7 +12,7 @@ fn build_case<T: Serialize + BorshSerialize>(type_name: &str, value: &T, digests
     json!({"type": type_name, "json": value, "binary": hex::encode(encode(value)), "digests": digests})
 }
 
-fn list_motion_actions(ledger: &TestLedger) -> [MotionAction; 16] {
+fn list_motion_actions(ledger: &TestLedger) -> [MotionAction; 17] {
     let member = Box::new(ledger.consortium.genesis.members[0].clone());
     let (bank, currency) = (member.bank, get_euro());
     [
@@ -36,6 +36,7 @@ fn list_motion_actions(ledger: &TestLedger) -> [MotionAction; 16] {
             replacement: Some(Box::new(member.voting_key.clone())),
         },
         MotionAction::ResetTime { from_ms: u64::MAX, to_ms: 1 },
+        MotionAction::ReplaceVotingKeyInEpoch { bank, voting_key: member.voting_key.clone(), epoch: 7 },
     ]
 }
 
@@ -65,6 +66,13 @@ fn generate_valid_cases() -> Vec<Value> {
         Batch { predecessor: batch.predecessor.clone(), ..plain.clone() },
         Batch { not_before_ms: batch.not_before_ms, ..plain.clone() },
         Batch { history_check: Some(HistoryCheck { ledger_size: 7, date: batch.date }), ..plain.clone() },
+        Batch {
+            transaction_ids: Some(TransactionIds {
+                value_date: batch.date,
+                digests: vec![Some(TransactionDigest([7; 16])), None, None],
+            }),
+            ..plain.clone()
+        },
         plain,
     ] {
         let signed = variant.sign(&consortium.secrets[1].payment_key);
@@ -86,11 +94,12 @@ fn generate_valid_cases() -> Vec<Value> {
 fn generate_vectors() -> Value {
     let encode_text = |text: &str| hex::encode([&[text.len() as u8], text.as_bytes()].concat());
     let transfer = format!("{}455552{}", encode_text("B001ZZT0"), "01".repeat(8));
-    let mut padded_batch = encode(&build_full_batch(&testing::TestConsortium::new(5, 1)))[4..].to_vec();
+    let consortium = &testing::TestConsortium::new(5, 1).with_rules_version(2);
+    let mut padded_batch = encode(&build_full_batch(consortium))[4..].to_vec();
     padded_batch.push(0);
-    let mut flagged_batch = encode(&testing::TestConsortium::new(5, 1).sign_batch(0, "a", &[(1, 1)]));
+    let mut flagged_batch = encode(&consortium.sign_batch(0, "a", &[(1, 1)]));
     let flags_index = flagged_batch.len() - 65;
-    flagged_batch[flags_index] = 16;
+    flagged_batch[flags_index] = 32;
     let invalid_binary = [
         ("BankId", "lower case", encode_text("b001zzt0")),
         ("BankId", "nine characters", encode_text("B001ZZT00")),

@@ -59,7 +59,7 @@ fn damage_genesis(ledger: &TestLedger, mut damages: Damages<'_>) {
     let (first, second) = (&genesis.members[0], &genesis.members[1]);
     let other_scheme = SCHEMES.into_iter().find(|scheme| *scheme != genesis.signature_scheme);
     damages.add("version 0", "/version", 0, UnsupportedVersion);
-    damages.add("version 3", "/version", 3, UnsupportedVersion);
+    damages.add("version 4", "/version", 4, UnsupportedVersion);
     damages.add("fewer than 3f + 1 voters", "/fault_bound", 2, InvalidGenesis);
     damages.add("keys of another scheme", "/signature_scheme", other_scheme, InvalidKey);
     damages.add("repeated member", "/members/1", first, InvalidGenesis);
