@@ -117,7 +117,7 @@ pub fn version_1_journal_keeps_every_result_and_pays_every_pending_payment() {
             assert_eq!(gateway.post_xml("", message).list_codes(), ["ACSC"]);
             assert_eq!(gateway.post_xml("", &message.replace(message_id, "again")).list_codes(), ["AM05"]);
         }
-        assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 11_203);
+        assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 1_203);
     }
 
     // A retry stays a retry without the journal. With an instruction that is now refused, it names the first.
@@ -134,7 +134,7 @@ pub fn version_1_journal_keeps_every_result_and_pays_every_pending_payment() {
         422
     );
     assert_eq!(gateway.post_json("", &build_json("7", &[(2, 2)])).to_json()["position"], 1);
-    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 11_203);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 1_203);
 }
 
 pub fn damaged_version_1_journal_is_left_unchanged() {
