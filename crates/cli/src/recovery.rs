@@ -12,7 +12,8 @@ use clap::{Args, Subcommand};
 use meridel_client::Client;
 use meridel_keystore::read_genesis;
 use meridel_types::{
-    BankId, EpochChain, EpochLink, Genesis, Membership, RecoveryOrder, SignedRecoveryOrder, api::NodeStatus,
+    BankId, EpochChain, EpochLink, Genesis, Membership, Nonce, RecoveryOrder, SignedRecoveryOrder,
+    api::NodeStatus,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -28,6 +29,8 @@ use crate::{
 
 const ORDER_FILE_VERSION: u8 = 1;
 const EPOCH_FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// Names a voter that an earlier order has cleared. It matches no mark, and counts against the bound.
+const CLEARED_MARK: Nonce = Nonce([0; 16]);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -126,18 +129,24 @@ impl CheckedOrder {
     }
 
     fn list_banks(&self) -> Vec<BankId> {
-        self.order.marks.iter().map(|(bank, _)| *bank).collect()
+        self.order.marks.iter().filter(|(_, id)| *id != CLEARED_MARK).map(|(bank, _)| *bank).collect()
+    }
+
+    fn list_cleared_banks(&self) -> Vec<BankId> {
+        self.order.marks.iter().filter(|(_, id)| *id == CLEARED_MARK).map(|(bank, _)| *bank).collect()
     }
 
     fn describe(&self) -> String {
         format!(
             "recovery order for epoch {}: clear the data loss marks of {}\n\
              liars still tolerated without a fork: {} (the fault bound is {})\n\
+             cleared by earlier orders, and counted: {}; any other cleared voter counts as a liar\n\
              approvals needed: {}\ndigest: {}",
             self.order.epoch,
             format_banks(self.list_banks()),
             self.tolerated_liar_count,
             self.membership.get_fault_bound(),
+            format_banks(self.list_cleared_banks()),
             self.membership.get_quorum(),
             self.order.compute_digest()
         )
@@ -157,21 +166,23 @@ async fn find_newest_membership(client: &Client, statuses: &[NodeStatus]) -> Arc
 
 /// Picks the marks that complete a quorum with the running voters that have none.
 fn select_banks(voters: &[NodeStatus], membership: &Membership) -> Result<Vec<BankId>> {
-    let (mut marked, intact): (Vec<_>, Vec<_>) =
+    let (mut marked, unmarked): (Vec<_>, Vec<_>) =
         voters.iter().partition(|status| status.data_loss_id.is_some());
     let (quorum, voter_count) = (membership.get_quorum(), membership.get_voter_count());
-    ensure!(
-        intact.len() < quorum,
-        "{} running voters have no mark, which is a quorum: no order is needed",
-        intact.len()
-    );
     ensure!(
         voters.len() >= quorum,
         "{} of {voter_count} voters answer, and the quorum is {quorum}: start more nodes first",
         voters.len()
     );
+    let intact_count = unmarked.iter().filter(|status| !status.is_loss_accepted()).count();
+    ensure!(
+        intact_count > membership.get_fault_bound().into(),
+        "any order could fork the ledger without any liar: {intact_count} running voters have an intact disk, \
+         expected at least {} (f + 1); bring back more intact disks first",
+        membership.get_fault_bound() + 1
+    );
     marked.sort_by_key(|status| (Reverse(status.ledger_size), status.bank));
-    Ok(marked[..quorum - intact.len()].iter().map(|status| status.bank).collect())
+    Ok(marked[..quorum.saturating_sub(unmarked.len())].iter().map(|status| status.bank).collect())
 }
 
 async fn propose_order(arguments: ProposeArguments, output: &Output) -> Result<()> {
@@ -185,8 +196,10 @@ async fn propose_order(arguments: ProposeArguments, output: &Output) -> Result<(
     }
     let membership = find_newest_membership(&client, &statuses).await;
     statuses.retain(|status| membership.find_index(status.bank).is_some());
-    let mut banks =
-        if arguments.banks.is_empty() { select_banks(&statuses, &membership)? } else { arguments.banks };
+    let fewest_banks = select_banks(&statuses, &membership)?;
+    let required_count = fewest_banks.len();
+    let mut banks = if arguments.banks.is_empty() { fewest_banks } else { arguments.banks };
+    ensure!(!banks.is_empty(), "a quorum of the running voters has no mark: no order is needed");
     banks.sort_unstable();
     banks.dedup();
     let find_mark = |bank: BankId| {
@@ -194,8 +207,16 @@ async fn propose_order(arguments: ProposeArguments, output: &Output) -> Result<(
         Ok((bank, id.with_context(|| format!("{bank} is not a running voter with a data loss mark"))?))
     };
     let (chain_id, epoch) = (membership.get_chain_id(), membership.get_epoch());
-    let order =
-        RecoveryOrder { chain_id, epoch, marks: banks.into_iter().map(find_mark).collect::<Result<_>>()? };
+    let mut marks: Vec<_> = banks.into_iter().map(find_mark).collect::<Result<_>>()?;
+    ensure!(
+        marks.len() >= required_count,
+        "--bank names {} voters, and a quorum needs {required_count}; one order must name them all",
+        marks.len()
+    );
+    let cleared = statuses.iter().filter(|status| status.data_loss_id.is_none() && status.is_loss_accepted());
+    marks.extend(cleared.map(|status| (status.bank, CLEARED_MARK)));
+    marks.sort_unstable_by_key(|(bank, _)| *bank);
+    let order = RecoveryOrder { chain_id, epoch, marks };
     let checked = CheckedOrder::new(order.clone(), membership)?;
     let epoch_links = client.fetch_links_before(epoch).await?;
     create_json(&arguments.output, &OrderFile { version: ORDER_FILE_VERSION, order, epoch_links })?;
@@ -203,6 +224,7 @@ async fn propose_order(arguments: ProposeArguments, output: &Output) -> Result<(
         "digest": checked.order.compute_digest(),
         "epoch": epoch,
         "banks": checked.list_banks(),
+        "cleared_banks": checked.list_cleared_banks(),
         "tolerated_liar_count": checked.tolerated_liar_count,
         "quorum": checked.membership.get_quorum(),
     });

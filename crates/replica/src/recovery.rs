@@ -7,6 +7,7 @@ use meridel_consensus::{DurableState, Fence};
 use meridel_types::{
     BankId, Certificate, EpochLink, Error, ErrorCode, Nonce, SignedRecoveryOrder, TimeoutCertificate,
     Verified, VoterIndex,
+    api::{ACCEPTED_LOSS_COUNTER, REPAIRED_LOSS_COUNTER},
 };
 
 use crate::{
@@ -18,6 +19,12 @@ const WITNESS_INTERVAL_US: u64 = 500_000;
 const FIRST_REPORT_US: u64 = 10_000_000;
 const REPORT_INTERVAL_US: u64 = 60_000_000;
 
+#[derive(Clone, Copy, Debug)]
+struct Claim {
+    progress: Progress,
+    is_loss_accepted: bool,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Recovery {
     pub data_loss_id: Option<Nonce>,
@@ -28,7 +35,7 @@ pub(crate) struct Recovery {
     /// What the disk held at the start.
     disk_state: DurableState,
     /// The lowest answer of each voter in the current epoch.
-    answers: BTreeMap<BankId, Progress>,
+    answers: BTreeMap<BankId, Claim>,
     is_loss_witnessed: bool,
     next_request_us: u64,
     next_report_us: Option<u64>,
@@ -43,6 +50,9 @@ impl<S: Store> Replica<S> {
     pub(crate) fn start_recovery(&mut self, has_lost_data: bool) -> Fallible {
         self.recovery.nonce = Some(self.generate_nonce());
         self.recovery.disk_state = self.epoch.signer.get_state();
+        if self.recovery.is_loss_accepted {
+            self.count_event(ACCEPTED_LOSS_COUNTER);
+        }
         if has_lost_data {
             self.mark_data_loss("the data directory is empty or damaged")?;
             // The store reports the loss until a checkpoint holds the mark.
@@ -64,8 +74,11 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn request_recovery_answers(&mut self, banks: &[BankId]) {
         if let Some(nonce) = self.recovery.nonce.filter(|_| self.is_recovering()) {
+            // A voter that an order has cleared is asked until its repair is complete.
             let is_missing = |bank: &BankId| {
-                self.epoch.membership.find_index(*bank).is_some() && !self.has_counted_answer(*bank)
+                let claim = self.recovery.answers.get(bank);
+                self.epoch.membership.find_index(*bank).is_some()
+                    && claim.is_none_or(|claim| claim.is_loss_accepted || !self.is_counted(claim))
             };
             let (progress, can_detect_loss) = (self.get_progress(), self.find_unverified_index().is_some());
             let (first_time, others) = (banks.iter().copied().filter(is_missing))
@@ -133,9 +146,12 @@ impl<S: Store> Replica<S> {
                 Err(error) => return self.mute_peer(sender, &error.message),
             }
             // The target must not move away under load, but a restart can take back an unsynced claim.
-            let claim = self.recovery.answers.entry(sender).or_insert(answer.progress);
-            if claim.is_ahead_of(&answer.progress) {
-                *claim = answer.progress;
+            let new_claim = Claim { progress: answer.progress, is_loss_accepted: answer.is_loss_accepted };
+            let claim = self.recovery.answers.entry(sender).or_insert(new_claim);
+            if claim.progress.is_ahead_of(&answer.progress)
+                || claim.is_loss_accepted != answer.is_loss_accepted
+            {
+                *claim = new_claim;
             }
             self.due.view_review = true;
         }
@@ -235,8 +251,20 @@ impl<S: Store> Replica<S> {
     }
 
     /// An answer counts once this node holds the certificates for all that it claims.
-    fn has_counted_answer(&self, bank: BankId) -> bool {
-        self.recovery.answers.get(&bank).is_some_and(|claim| !claim.is_ahead_of(&self.get_progress()))
+    fn is_counted(&self, claim: &Claim) -> bool {
+        !claim.progress.is_ahead_of(&self.get_progress())
+    }
+
+    /// At most f voters did not sign a commit certificate, so one of f + 1 intact disks knows its block.
+    /// That holds however many voters recovery orders have cleared.
+    fn has_answers_for_fence(&self) -> bool {
+        let membership = &self.epoch.membership;
+        let is_own_disk_counted = self.epoch.signer.get_required_answer_count() < membership.get_quorum();
+        let claims = self.recovery.answers.values().filter(|claim| self.is_counted(claim));
+        let are_cleared = (claims.map(|claim| claim.is_loss_accepted))
+            .chain(is_own_disk_counted.then_some(self.recovery.is_loss_accepted));
+        are_cleared.clone().count() >= membership.get_quorum()
+            && are_cleared.filter(|is_cleared| !is_cleared).count() > membership.get_fault_bound().into()
     }
 
     pub(crate) fn advance_recovery(&mut self) -> Fallible {
@@ -244,9 +272,7 @@ impl<S: Store> Replica<S> {
         if !self.is_recovering() {
             return Ok(());
         }
-        let answer_count =
-            self.recovery.answers.keys().filter(|bank| self.has_counted_answer(**bank)).count();
-        if answer_count >= self.epoch.signer.get_required_answer_count() && !self.chain.is_detached() {
+        if self.has_answers_for_fence() && !self.chain.is_detached() {
             self.epoch.signer.set_fence();
             tracing::info!(epoch = self.epoch.membership.get_epoch(), fence = ?self.epoch.signer.get_fence(), "recovery is complete");
             self.report_epoch();
@@ -299,7 +325,10 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn set_loss_accepted(&mut self, is_accepted: bool) -> Fallible {
-        self.recovery.is_loss_accepted = is_accepted;
+        if std::mem::replace(&mut self.recovery.is_loss_accepted, is_accepted) != is_accepted {
+            self.count_event(if is_accepted { ACCEPTED_LOSS_COUNTER } else { REPAIRED_LOSS_COUNTER });
+        }
+        self.log.is_sync_needed = true;
         self.append_record(&Record::LossAccepted(is_accepted))
     }
 
@@ -344,6 +373,16 @@ impl<S: Store> Replica<S> {
         SignedRecoveryOrder { order, approvals }: &SignedRecoveryOrder,
     ) -> Result<(), Error> {
         let (membership, bank) = (&self.epoch.membership, self.config.bank);
+        let (fault_bound, answers) = (usize::from(membership.get_fault_bound()), &self.recovery.answers);
+        let intact_count = answers.values().filter(|claim| !claim.is_loss_accepted).count();
+        let unnamed_banks: Vec<_> = (answers.iter())
+            .filter(|(bank, claim)| {
+                claim.is_loss_accepted && order.marks.iter().all(|(named, _)| named != *bank)
+            })
+            .map(|(bank, _)| bank.to_string())
+            .collect();
+        let tolerated_count =
+            order.compute_tolerated_liars(membership.get_voter_count(), membership.get_fault_bound());
         let refusal = if order.chain_id != membership.get_chain_id() {
             ErrorCode::WrongChain.with("the order is for another chain")
         } else if order.epoch != membership.get_epoch() {
@@ -355,11 +394,19 @@ impl<S: Store> Replica<S> {
         } else if !self.recovery.data_loss_id.is_some_and(|id| order.marks.contains(&(bank, id))) {
             ErrorCode::InvalidMotion
                 .with(format!("the order does not name a current data loss mark of {bank}"))
-        } else if order
-            .compute_tolerated_liars(membership.get_voter_count(), membership.get_fault_bound())
-            .is_none()
-        {
+        } else if tolerated_count.is_none() {
             ErrorCode::InvalidMotion.with("the order names more than n - 2f - 1 voters")
+        } else if tolerated_count < Some(unnamed_banks.len()) {
+            ErrorCode::InvalidMotion.with(format!(
+                "another order has cleared {}, and together they clear more than n - 2f - 1 voters",
+                unnamed_banks.join(", ")
+            ))
+        } else if intact_count <= fault_bound {
+            ErrorCode::Unavailable.with(format!(
+                "the order could lose a saved batch: {intact_count} voters with intact disks have answered this node, \
+                 expected at least {} (f + 1)",
+                fault_bound + 1
+            ))
         } else {
             return self.chain.ledger.verify_approvals(&order.compute_digest(), approvals);
         };

@@ -12,6 +12,9 @@ use crate::{
 pub const STREAM_PREAMBLE: [u8; 8] = *b"MERIDEL\x01";
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 pub const MAX_RESPONSE_BYTES: usize = 16 << 20;
+/// The names in [`NodeStatus::counters`] of the losses that a recovery order has accepted, and of those repaired since.
+pub const ACCEPTED_LOSS_COUNTER: &str = "accepted_losses";
+pub const REPAIRED_LOSS_COUNTER: &str = "repaired_accepted_losses";
 
 define_formats! {
     pub enum Request {
@@ -189,6 +192,11 @@ define_formats! {
 }
 
 impl NodeStatus {
+    /// Returns true from a recovery order until the cluster has committed with this node again.
+    pub fn is_loss_accepted(&self) -> bool {
+        self.counters.get(ACCEPTED_LOSS_COUNTER) > self.counters.get(REPAIRED_LOSS_COUNTER)
+    }
+
     /// Fails while stopping the next node, or replacing its disk, would rely on something that this one lacks.
     pub fn check_readiness(&self) -> Result<(), Error> {
         let cause = match self.phase {

@@ -96,6 +96,33 @@ fn recovery_order_for_two_voters_is_applied_one_after_the_other() {
 }
 
 #[test]
+fn second_recovery_order_counts_the_voter_that_the_first_has_cleared() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(5);
+    workspace.settle_payment(0, "before");
+    devnet.kill_all();
+    (2..5).for_each(|index| devnet.get_node(index).wipe_disk().unwrap());
+    devnet.start_all(PROGRAM.as_ref()).unwrap();
+    for node in devnet.get_nodes() {
+        node.wait_for_status(READY_TIMEOUT, |_| true).unwrap();
+    }
+    let propose = format!("recovery propose {} --output", get_config(0));
+    workspace.run_failing(&format!("{propose} first.json --bank B003ZZT0"), "a quorum needs 2");
+    workspace.run_json(&format!("{propose} first.json --bank B003ZZT0 --bank B004ZZT0"));
+    let files = workspace.approve_file("recovery", "first.json", 0..4);
+    workspace.run_text(&format!("recovery apply {} {files}", get_config(2)));
+
+    workspace
+        .run_failing(&format!("{propose} second.json --bank B004ZZT0 --bank B005ZZT0"), "allow at most 2");
+    let order = workspace.run_json(&format!("{propose} second.json --bank B005ZZT0"));
+    assert_eq!((&order["cleared_banks"], &order["tolerated_liar_count"]), (&json!(["B003ZZT0"]), &json!(0)));
+    let files = workspace.approve_file("recovery", "second.json", 0..4);
+    workspace.run_text(&format!("recovery apply {} {files}", get_config(4)));
+    devnet.wait_until_ready(READY_TIMEOUT).unwrap();
+    assert_eq!(workspace.settle_payment(0, "after")["position"], 1);
+}
+
+#[test]
 fn recovery_order_resumes_a_cluster_in_which_all_but_f_plus_1_disks_come_from_backups() {
     let workspace = Workspace::new();
     let devnet = workspace.start_cluster(5);

@@ -99,7 +99,7 @@ impl Checker {
 
     /// Exempts a voter's next timeouts from covering its earlier commit votes, which holds for an
     /// old disk that goes unnoticed. It must still sign no conflicting statement.
-    pub(crate) fn forget_commit_votes(&mut self, bank_index: usize) {
+    pub fn forget_commit_votes(&mut self, bank_index: usize) {
         let voter = &mut self.voters[bank_index];
         (voter.commit_rank, voter.timeout) = Default::default();
     }

@@ -1,11 +1,12 @@
 //! Restarts from current, old and empty disks.
 
-use meridel_replica::Settings;
+use meridel_replica::{Message, Settings};
 use meridel_sim::{
-    Cluster, DiskFault, MILLISECOND_US, MessageKind, Retry, RuleAction, SECOND_US, Trigger, get_bank,
+    Cluster, DiskFault, MILLISECOND_US, MessageKind, NodeIndex, Retry, RuleAction, SECOND_US, Trigger,
+    Violation, get_bank,
 };
 use meridel_types::{
-    MotionAction, RecoveryOrder, SignedRecoveryOrder,
+    ErrorCode, MotionAction, RecoveryOrder, SignedRecoveryOrder,
     api::{NodePhase, Request},
 };
 
@@ -131,5 +132,73 @@ fn a_recovery_order_resumes_progress_after_more_than_f_disks_are_lost() -> TestR
     }
     cluster.settle()?;
     assert_eq!(cluster.get_receipt(batch).position, 1);
+    Ok(())
+}
+
+/// Applies an order that names only `node`, and returns the code of its refusal.
+fn apply_own_order(cluster: &mut Cluster, node: NodeIndex) -> Result<Option<ErrorCode>, Violation> {
+    let marks = vec![(get_bank(node), cluster.get_status(node).data_loss_id.unwrap())];
+    let order = RecoveryOrder { chain_id: cluster.chain_id, epoch: 0, marks };
+    let signed = SignedRecoveryOrder { approvals: cluster.approve_digest(&order.compute_digest()), order };
+    cluster.checker.forget_commit_votes(node);
+    let operation = cluster.send_request(node, Request::ApplyRecoveryOrder(Box::new(signed)), Retry::Never);
+    cluster.run_for(2 * SECOND_US)?;
+    Ok(cluster.find_error_code(operation))
+}
+
+fn replace_disks(cluster: &mut Cluster, nodes: &[NodeIndex]) -> TestResult {
+    nodes.iter().for_each(|&node| cluster.break_disk(node, DiskFault::Empty));
+    nodes.iter().try_for_each(|&node| cluster.start_node(node))?;
+    cluster.run_for(2 * SECOND_US)
+}
+
+#[test]
+fn no_recovery_order_is_accepted_after_a_quorum_of_disks_is_lost() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    cluster.commit_batch(0, "saved")?;
+    replace_disks(&mut cluster, &[0, 1, 2])?;
+    for node in 0..3 {
+        assert_eq!(apply_own_order(&mut cluster, node)?, Some(ErrorCode::Unavailable));
+    }
+    Ok(())
+}
+
+#[test]
+fn recovery_orders_are_accepted_until_their_sum_exceeds_the_bound() -> TestResult {
+    let mut cluster = start_cluster(5, 1)?;
+    cluster.commit_batch(0, "saved")?;
+    replace_disks(&mut cluster, &[0, 1, 2])?;
+    let rule = cluster.block_kinds(RuleAction::Drop, &[MessageKind::CommitVote], &[0, 1, 2, 3, 4]);
+    for (node, expected) in [(0, None), (1, None), (2, Some(ErrorCode::InvalidMotion))] {
+        assert_eq!(apply_own_order(&mut cluster, node)?, expected, "node {node}");
+    }
+    cluster.take_rule(rule);
+    assert_eq!(cluster.commit_batch(3, "next")?.position, 1);
+    cluster.settle()
+}
+
+/// Two orders are valid when they are applied. Then the last disk that knows the batch is lost.
+#[test]
+fn cleared_voters_set_no_fence_without_f_plus_1_intact_disks() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    cluster.crash_node(3);
+    cluster.commit_batch(0, "saved")?;
+    let rule = cluster.add_rule(RuleAction::Drop, |envelope| match &envelope.message {
+        Message::RecoveryAnswer(answer) => answer.is_loss_accepted,
+        message => !matches!(message, Message::RecoveryRequest { .. }),
+    });
+    replace_disks(&mut cluster, &[0, 1])?;
+    cluster.start_node(3)?;
+    cluster.run_for(2 * SECOND_US)?;
+    for node in 0..2 {
+        assert_eq!(apply_own_order(&mut cluster, node)?, None);
+    }
+    (0..4).for_each(|node| cluster.crash_node(node));
+    replace_disks(&mut cluster, &[2])?;
+    cluster.take_rule(rule);
+    [0, 1, 3].into_iter().try_for_each(|node| cluster.start_node(node))?;
+    cluster.submit_batch(3, "for the same position");
+    cluster.run_for(10 * SECOND_US)?;
+    assert_eq!([0, 1, 2, 3].map(|node| cluster.get_status(node).phase), [NodePhase::Recovering; 4]);
     Ok(())
 }
