@@ -136,11 +136,9 @@ impl<'a> Instructions<'a> {
             };
             match rule {
                 None => reject(Reason::Malformed, "is not a known element, and may be an instruction"),
-                // A misplaced namespace declaration must not hide an instruction.
-                Some(Mapped) if child.has_foreign_namespace(parent) => Ok(()),
                 Some(Descriptive) => Ok(()),
-                Some(_) if child.get_namespace() != parent.get_namespace() => {
-                    reject(Reason::Malformed, "is not in the namespace of its parent")
+                Some(_) if let Err(rejection) = child.check_namespace(parent) => {
+                    Err(child.add_location(rejection))
                 }
                 Some(Mapped) => Ok(()),
                 Some(Time(field)) => {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use jiff::{Span, civil::DateTime, fmt::temporal::Pieces, tz::TimeZone};
-use meridel_types::Date;
+use meridel_types::{DAY_MS, Date};
 
 use crate::{
     BusinessTimeZone, Reason, Rejection, SettlementWindow, pacs_elements::TimeField,
@@ -15,6 +15,7 @@ const DATE_TIME_FORM: &str = "YYYY-MM-DDThh:mm:ss with an optional UTC offset";
 const TIME_FORM: &str = "hh:mm:ss with an optional UTC offset";
 /// UTC offsets span 26 hours, so the dates of one instant differ by at most this many days.
 const MAX_DATE_DIFFERENCE: i64 = 2;
+const LAST_DATE: Date = Date(u16::MAX);
 
 fn reject_value(element: Element, text: &str, form: &str) -> Rejection {
     let cause = format!("{} is {}, expected {form}", element.get_name(), quote_excerpt(text));
@@ -125,10 +126,24 @@ impl WindowBuilder<'_> {
                 source += &format!(" on {date} ({})", self.zone);
                 // The bank's midnight starts the day as an earliest time, and ends it as a latest one.
                 let (day_ms, shift_ms) = (self.zone.get_period_ms(date, date), u64::from(!is_earliest));
-                parse_time(&format!("{date}T{text}"), TIME_FORM)?
-                    .find_in_day(day_ms.start + shift_ms..day_ms.end + shift_ms, self.zone)
+                let time = parse_time(&format!("{date}T{text}"), TIME_FORM)?;
+                let stated_ms = time.get_readings(0).last_ms;
+                if !is_earliest && stated_ms == day_ms.start {
+                    return Ok(());
+                }
+                // Only the bank's zone can tell which of two instants, a day apart, is meant.
+                if !self.zone.is_configured() && !(day_ms.start..day_ms.end + shift_ms).contains(&stated_ms) {
+                    return Err(Reason::InconsistentTimes.with(format!(
+                        "{source} is outside that day; set business_time_zone, or state the time in UTC"
+                    )));
+                }
+                time.find_in_day(day_ms.start + shift_ms..day_ms.end + shift_ms, self.zone)
             }
         };
+        if is_earliest && readings.last_ms >= LAST_DATE.get_start_ms() + DAY_MS {
+            return Err(Reason::InconsistentTimes
+                .with(format!("{source} is after {LAST_DATE}, the ledger's last date")));
+        }
         // Every reading must hold.
         if is_earliest {
             self.window.restrict_earliest(readings.last_ms, source);

@@ -18,7 +18,8 @@ pub struct BusinessTimeZone(pub(crate) TimeZone);
 
 impl Default for BusinessTimeZone {
     fn default() -> Self {
-        Self(TimeZone::UTC)
+        // It behaves like UTC, and differs from a configured UTC.
+        Self(TimeZone::unknown())
     }
 }
 
@@ -73,6 +74,10 @@ impl BusinessTimeZone {
     pub fn get_date(&self, time_ms: u64) -> Date {
         let offset_ms = 1000 * i64::from(self.get_offset(time_ms).seconds());
         Date::from_unix_ms(time_ms.saturating_add_signed(offset_ms))
+    }
+
+    pub(crate) fn is_configured(&self) -> bool {
+        !self.0.is_unknown()
     }
 
     pub(crate) fn get_offset(&self, time_ms: u64) -> Offset {

@@ -3,7 +3,7 @@
 use quick_xml::events::Event;
 use roxmltree::{Document, Node, ParsingOptions};
 
-use crate::{Reason, Rejection, xml_writer::NAMESPACE_PREFIX};
+use crate::{Reason, Rejection};
 
 const MAX_DEPTH: usize = 64;
 const MAX_ELEMENT_COUNT: usize = 2_000_000;
@@ -86,10 +86,12 @@ impl<'a> Element<'a> {
         self.0.tag_name().namespace().unwrap_or_default()
     }
 
-    /// Whether the element belongs to another vocabulary than `parent` and than ISO 20022.
-    pub(crate) fn has_foreign_namespace(self, parent: Self) -> bool {
-        let namespace = self.get_namespace();
-        !["", parent.get_namespace()].contains(&namespace) && !namespace.starts_with(NAMESPACE_PREFIX)
+    /// A misplaced namespace declaration must not hide an instruction.
+    pub(crate) fn check_namespace(self, parent: Self) -> Result<(), Rejection> {
+        if self.get_namespace() == parent.get_namespace() {
+            return Ok(());
+        }
+        Err(Reason::Malformed.with(format!("{} is not in the namespace of its parent", self.format_path())))
     }
 
     /// Returns the names of the parent and the element, shortened for a message.
@@ -110,12 +112,9 @@ impl<'a> Element<'a> {
         self.0.children().filter(Node::is_element).map(Self)
     }
 
-    /// Returns the direct children with this name in the element's own namespace.
+    /// Returns the direct children with this name, in any namespace.
     pub(crate) fn list_children(self, name: &str) -> impl Iterator<Item = Self> {
-        let namespace = self.0.tag_name().namespace();
-        let is_match =
-            move |child: &Node| child.tag_name().name() == name && child.tag_name().namespace() == namespace;
-        self.0.children().filter(is_match).map(Self)
+        self.list_all_children().filter(move |child| child.get_name() == name)
     }
 
     /// Follows a path such as `PmtId/UETR`. A repeated step is ambiguous, and so an error.
@@ -129,6 +128,7 @@ impl<'a> Element<'a> {
                     Reason::Malformed.with(format!("{} has more than one {name}", current.get_name()))
                 );
             }
+            child.check_namespace(current)?;
             current = child;
         }
         Ok(Some(current))

@@ -50,7 +50,6 @@ fn equivalent_xml_gives_the_same_file() {
     let message = replace_first(PACS009, "INV-1", "Gebühr");
     let expected = parse_xml(&message).unwrap();
     let document = get_document(&message);
-    let foreign_agent = format_agent("InstdAgt", "B009ZZT0").replacen('>', " xmlns='urn:other'>", 1);
     let cover = format!(
         "<UndrlygCstmrCdtTrf>{}</UndrlygCstmrCdtTrf></CdtTrfTxInf>",
         format_agent("CdtrAgt", "B009ZZT0")
@@ -58,12 +57,11 @@ fn equivalent_xml_gives_the_same_file() {
     let supplement =
         format!("<SplmtryData><Envlp>{}</Envlp></SplmtryData></FICdtTrf>", get_document(PACS008));
     let utf16 = message.replace("UTF-8", "UTF-16");
-    let variants: [Vec<u8>; 12] = [
+    let variants: [Vec<u8>; 11] = [
         format!("\u{feff}\n {message}").into(),
         format!("<Envelope><AppHdr><MsgDefIdr>pacs.008.001.02</MsgDefIdr></AppHdr><Body>{document}</Body></Envelope>").into(),
         document.replace('<', "<p:").replace("<p:/", "</p:").replace("xmlns", "xmlns:p").into(),
         replace_first(&message, ">1250.00<", ">\n 12<!-- split --><![CDATA[50]]>.&#48;000 <").into(),
-        replace_first(&message, "<Dbtr>", &(foreign_agent + "<Dbtr>")).into(),
         replace_first(&message, "</CdtTrfTxInf>", &cover).into(),
         replace_first(&message, "</FICdtTrf>", &supplement).into(),
         message.replace("BICFI", "BIC").into(),
@@ -75,6 +73,32 @@ fn equivalent_xml_gives_the_same_file() {
     for variant in variants {
         assert_eq!(parse_xml(&variant).as_ref(), Ok(&expected), "{}", String::from_utf8_lossy(&variant));
     }
+}
+
+#[test]
+fn no_element_is_ignored_for_its_namespace() {
+    let message = replace_first(PACS009, "<Dbtr>", &(format_agent("InstdAgt", "B009ZZT0") + "<Dbtr>"));
+    let member = "<ClrSysMmbId><ClrSysId><Cd>USABA</Cd></ClrSysId><MmbId>123</MmbId></ClrSysMmbId>";
+    let with_member =
+        replace_first(&message, "<BICFI>B009ZZT0</BICFI>", &format!("<BICFI>B009ZZT0</BICFI>{member}"));
+    for message in [&message, &with_member, PACS008] {
+        let expected = parse_xml(message).unwrap();
+        for (start, _) in
+            message.match_indices('<').filter(|(start, _)| message.as_bytes()[start + 1].is_ascii_uppercase())
+        {
+            let end = start + message[start..].find([' ', '>', '/']).unwrap();
+            let changed = format!("{} xmlns='urn:other'{}", &message[..end], &message[end..]);
+            assert!(
+                parse_xml(changed).ok().is_none_or(|file| file == expected),
+                "{} is ignored",
+                &message[start..end]
+            );
+        }
+    }
+    let changed = replace_first(&message, "<InstdAgt>", "<InstdAgt xmlns='urn:other'>");
+    assert_rejected(parse_xml(changed), Reason::Malformed, "CdtTrfTxInf/InstdAgt is not in the namespace");
+    let described = replace_first(&message, "</CdtTrfTxInf>", "<RmtInf xmlns='urn:other'/></CdtTrfTxInf>");
+    assert_eq!(parse_xml(described), parse_xml(message));
 }
 
 #[test]

@@ -229,3 +229,44 @@ fn refuses_times_that_are_unreadable_or_that_no_time_satisfies() {
         assert_rejected(parse_xml(text), reason, cause);
     }
 }
+
+#[test]
+fn a_deadline_of_midnight_ends_the_day_in_every_spelling() {
+    for (zone, date, times, latest) in [
+        ("UTC", "01-11", ["00:00:00", "00:00:00Z", "01:00:00+01:00"], "01-11T23:59:59.999"),
+        ("Europe/Berlin", "03-28", ["00:00:00", "00:00:00+01:00", "23:00:00Z"], "03-28T21:59:59.999"),
+    ] {
+        for time in times {
+            let message = build_time_request(&format!("<RjctTm>{time}</RjctTm>")).replace("01-11", date);
+            let window = parse_in_zone(&message, zone).unwrap().window;
+            assert_eq!(window.get_latest_ms(), parse_ms(&format!("2027-{latest}Z")), "{zone} {time}");
+        }
+    }
+}
+
+#[test]
+fn without_a_configured_zone_no_time_moves_to_another_date() {
+    for times in [
+        "<FrTm>23:00:00-05:00</FrTm>",
+        "<FrTm>19:00:00-05:00</FrTm>",
+        "<RjctTm>23:00:00-05:00</RjctTm>",
+        "<RjctTm>08:00:00+09:00</RjctTm>",
+    ] {
+        let message = build_time_request(times);
+        assert_rejected(parse_xml(&message), Reason::InconsistentTimes, "business_time_zone");
+        parse_in_zone(&message, "UTC").unwrap();
+    }
+    let file = parse_xml(build_time_request("<FrTm>09:00:00+09:00</FrTm><RjctTm>18:00:00-05:00</RjctTm>"));
+    assert_window(&file.unwrap(), "2027-01-11T00:00Z", "2027-01-11T23:00Z", "TM01");
+}
+
+#[test]
+fn refuses_an_earliest_time_after_the_last_date_of_the_ledger() {
+    let parse = |time: &str| {
+        parse_xml(crate::build_envelope(&format!("<AppHdr><BizPrcgDt>{time}</BizPrcgDt></AppHdr>"), PACS009))
+    };
+    for time in ["9999-12-31T23:59:59Z", "9999-12-31T00:00:00Z", "2149-06-07T00:00:00Z"] {
+        assert_rejected(parse(time), Reason::InconsistentTimes, "BizPrcgDt");
+    }
+    parse("2149-06-06T00:00:00Z").unwrap();
+}
