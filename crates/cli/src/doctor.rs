@@ -29,6 +29,7 @@ use crate::{
     backup::{check_completeness, check_store},
     connect::ClientArguments,
     describe::{describe_halt, describe_membership, format_banks, format_name, format_time},
+    key_history::UsedKeys,
     output::Output,
 };
 
@@ -113,9 +114,12 @@ pub async fn run_doctor(arguments: DoctorArguments, output: &Output) -> Result<(
     };
     if let Some((client, config)) = checks.add_step("client_config", opened, describe_client) {
         let member = check_cluster(&mut checks, &client, arguments.standby).await;
-        checks.add_check("client_keys", check_client_keys(&config, member.as_ref()));
+        checks.add_check(
+            "client_keys",
+            check_client_keys(&config, &client, member.as_ref(), arguments.standby).await,
+        );
         if let Some(path) = &arguments.node_config {
-            check_node(&mut checks, path, &client, member.as_ref(), &arguments);
+            check_node(&mut checks, path, &client, member.as_ref(), &arguments).await;
         }
     }
     let error_count = checks.0.iter().filter(|check| check.level == Level::Error).count();
@@ -294,17 +298,32 @@ fn check_hsm(key: &StoredKey) -> Result<()> {
     Ok(key.to_hsm_key(CLIENT_HSM_TIMEOUT).map_or(Ok(()), |key| key.check_signing())?)
 }
 
-fn check_client_keys(config: &ClientConfig, member: Option<&Member>) -> Result<Finding> {
+async fn check_client_keys(
+    config: &ClientConfig,
+    client: &Client,
+    member: Option<&Member>,
+    is_standby: bool,
+) -> Result<Finding> {
     let Some(member) = member else { return warn_if(true, NO_RECORD_DETAIL.into()) };
     let keys = [
         (&config.payment_key, KeyRole::Payment, &member.payment_key),
         (&config.access_key, KeyRole::Access, &member.access_key),
     ];
+    let mut detail = "the configured keys are private and match the member record";
     for (path, role, registered) in keys {
         let Some(path) = path else { continue };
         let key = StoredKey::read_with_role(path, role)?;
+        let is_registered = key.format_public_key() == registered.key.to_string();
+        let is_standby_key = is_standby && role == KeyRole::Payment && !is_registered;
+        if is_standby_key {
+            fetch_used_keys(client)
+                .await?
+                .require_unused(&path.display().to_string(), &hex::decode(key.format_public_key())?)?;
+            detail =
+                "the configured keys are private; the payment key is the standby's own, and not in force yet";
+        }
         ensure!(
-            key.format_public_key() == registered.key.to_string(),
+            is_registered || is_standby_key,
             "{} is not the registered {} key {}",
             path.display(),
             get_role_name(role),
@@ -312,10 +331,14 @@ fn check_client_keys(config: &ClientConfig, member: Option<&Member>) -> Result<F
         );
         check_hsm(&key)?;
     }
-    Ok((Level::Ok, "the configured keys are private and match the member record".into()))
+    Ok((Level::Ok, detail.into()))
 }
 
-fn check_node(
+async fn fetch_used_keys(client: &Client) -> Result<UsedKeys> {
+    UsedKeys::fetch(client, &client.read_state(None, false).await?).await
+}
+
+async fn check_node(
     checks: &mut Checks,
     path: &Path,
     client: &Client,
@@ -326,8 +349,12 @@ fn check_node(
     let describe =
         |config: &NodeConfig| check_node_config(config, client, member.filter(|_| !arguments.standby));
     let Some(config) = checks.add_step("node_config", NodeConfig::read(path), describe) else { return };
-    let check_keys = if arguments.standby { check_standby_keys } else { check_node_keys };
-    checks.add_check("node_keys", check_keys(&config, member));
+    let keys = if arguments.standby {
+        check_standby_keys(&config, client, member).await
+    } else {
+        check_node_keys(&config, member)
+    };
+    checks.add_check("node_keys", keys);
     checks.add_check("disk", check_disk(&config.data_directory));
     if arguments.verify_data {
         let describe = |StoreSummary { ledger_size, log_record_count, .. }| {
@@ -376,7 +403,11 @@ fn has_voting_key(keys: &NodeKeys, member: &Member) -> bool {
 }
 
 /// Two nodes with one voting key sign conflicting votes, which is proof for an exclusion.
-fn check_standby_keys(config: &NodeConfig, member: Option<&Member>) -> Result<Finding> {
+async fn check_standby_keys(
+    config: &NodeConfig,
+    client: &Client,
+    member: Option<&Member>,
+) -> Result<Finding> {
     let (keys, directory) =
         (read_node_keys(&config.key_directory, config.bank)?, config.key_directory.display());
     let member = member.context("no current member record is available to compare with")?;
@@ -390,7 +421,19 @@ fn check_standby_keys(config: &NodeConfig, member: Option<&Member>) -> Result<Fi
         "{directory} holds the transport key in force; a standby needs its own"
     );
     keys.hsm_voting_keys.iter().try_for_each(check_hsm)?;
-    Ok((Level::Ok, "the keys are private, and none of them is in force".into()))
+    let used_keys = fetch_used_keys(client).await?;
+    used_keys.require_unused(
+        &format!("the transport key in {directory}"),
+        &keys.transport_key.get_public_key().0,
+    )?;
+    let name = format!("a voting key in {directory}");
+    for key in &keys.voting_keys {
+        used_keys.require_unused(&name, key.get_public_key().as_bytes())?;
+    }
+    for key in &keys.hsm_voting_keys {
+        used_keys.require_unused(&name, &hex::decode(key.format_public_key())?)?;
+    }
+    Ok((Level::Ok, "the keys are private, and none of them was ever registered".into()))
 }
 
 fn check_node_keys(config: &NodeConfig, member: Option<&Member>) -> Result<Finding> {

@@ -5,11 +5,12 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use meridel_client::{Client, VerifiedRead, get_unix_ms};
+use meridel_client::{Client, ClientError, VerifiedRead, get_unix_ms};
 use meridel_keystore::read_genesis;
 use meridel_types::{
     BankId, DAY_MS, Decision, EntryBody, Genesis, Hash, KeyRole, Member, MemberStatus, Motion, MotionAction,
@@ -24,6 +25,7 @@ use crate::{
     describe::{format_name, format_time, summarize_entry},
     doctor::collect_node_statuses,
     files::{create_json, read_json},
+    key_history::{UsedKeys, list_action_keys},
     keys::AddressArguments,
     motion::{MotionArguments, Tally, build_motion, describe_motion, explain_unknown_result, read_motion},
     motion_action::ActionArguments,
@@ -32,6 +34,10 @@ use crate::{
 
 /// In the order of submission. The ledger is most likely to reject the first, which then changes nothing.
 const MOTION_FILE_NAMES: [&str; 3] = ["voting.json", "transport.json", "addresses.json"];
+
+/// How often a check is made if a change of the epoch outdates it.
+const MAX_CHECK_COUNT: usize = 5;
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Subcommand)]
 pub enum FailoverCommand {
@@ -170,7 +176,7 @@ fn list_pending_motions<'a>(
     let record = record.with_context(|| format!("{bank} is no member"))?;
     let is_pending = |signed: &SignedMotion| !is_in_force(&signed.motion.action, &record.member);
     ensure!(
-        record.status == MemberStatus::Voter || !is_pending(&motions[0]),
+        !matches!(record.status, MemberStatus::Excluded { .. }) || !is_pending(&motions[0]),
         "{bank} is no voter; pass transport.json and addresses.json with `meridel motion submit`, and \
          then `readmit` with the standby's voting key"
     );
@@ -189,13 +195,21 @@ fn list_pending_motions<'a>(
 
 /// From the first motion until the standby has caught up, the ledger must commit without `bank`.
 async fn check_other_voters(client: &Client, read: &VerifiedRead, bank: BankId) -> Result<()> {
-    let statuses = collect_node_statuses(client).await;
-    let other_voters =
-        statuses.iter().filter(|(other, _)| *other != bank && read.membership.find_index(*other).is_some());
-    let voting_count = other_voters
-        .filter(|(_, status)| status.as_ref().is_ok_and(|status| status.state == MemberState::Voting))
-        .count();
-    let quorum = read.membership.get_quorum();
+    let (quorum, mut voting_count) = (read.membership.get_quorum(), 0);
+    for _ in 0..MAX_CHECK_COUNT {
+        let statuses = collect_node_statuses(client).await;
+        let other_voters = statuses
+            .iter()
+            .filter(|(other, _)| *other != bank && read.membership.find_index(*other).is_some());
+        let voting =
+            other_voters.flat_map(|(_, status)| status).filter(|status| status.state == MemberState::Voting);
+        // A node in an earlier epoch may not know yet that a failover has taken its vote.
+        voting_count = voting.clone().filter(|status| status.epoch >= read.membership.get_epoch()).count();
+        if voting_count >= quorum || voting.count() < quorum {
+            break;
+        }
+        tokio::time::sleep(CHECK_INTERVAL).await;
+    }
     ensure!(
         voting_count >= quorum,
         "{voting_count} other voters report that they can vote, and the quorum is {quorum}; without {bank}, the \
@@ -204,28 +218,70 @@ async fn check_other_voters(client: &Client, read: &VerifiedRead, bank: BankId) 
     Ok(())
 }
 
+/// Returns the motions to submit. Without `force`, the first is limited to the epoch of the check, so that
+/// no other bank's failover can take a vote between the two.
+async fn check_failover(
+    client: &Client,
+    bank: BankId,
+    motions: &[SignedMotion],
+    force: bool,
+) -> Result<Vec<SignedMotion>> {
+    let read = client.read_state(None, true).await?;
+    let pending = list_pending_motions(&read, bank, motions)?;
+    if pending.is_empty() {
+        return Ok(Vec::new());
+    }
+    let used_keys = UsedKeys::fetch(client, &read).await?;
+    for (name, signed) in MOTION_FILE_NAMES.iter().zip(motions).filter(|(_, signed)| pending.contains(signed))
+    {
+        for key in list_action_keys(&signed.motion.action) {
+            used_keys
+                .require_unused(&format!("the key in {name}"), key)
+                .context("these motions executed earlier, or the standby has a retired key")?;
+        }
+    }
+    if force {
+        return Ok(pending.into_iter().cloned().collect());
+    }
+    check_other_voters(client, &read, bank).await?;
+    Ok(pending.into_iter().map(|signed| signed.clone().limit_to_epoch(read.membership.get_epoch())).collect())
+}
+
 async fn submit_failover(arguments: SubmitArguments, output: &Output) -> Result<()> {
     let client = arguments.client.open_client()?;
     let motions = read_signed_motions(&arguments.directory, &arguments.approvals, client.get_genesis())?;
     let bank = find_bank(&motions.iter().map(|signed| &signed.motion.action).collect::<Vec<_>>())?;
-    let read = client.read_state(None, true).await?;
-    let pending = list_pending_motions(&read, bank, &motions)?;
-    if !pending.is_empty() && !arguments.force {
-        check_other_voters(&client, &read, bank).await?;
-    }
-    if arguments.dry_run {
-        let report = json!({ "bank": bank, "pending_count": pending.len() });
-        return output
-            .print_result(&report, || format!("{} motions are pending, and can pass", pending.len()));
-    }
-    let mut positions = Vec::new();
-    for signed in pending {
-        let receipt = explain_unknown_result(client.submit_motion(signed).await)?;
-        output.print_progress(&summarize_entry(client.get_genesis(), receipt.position, &receipt.entry))?;
-        if let EntryBody::Motion { decision: Decision::Rejected(rejection), .. } = &receipt.entry.body {
-            bail!("the failover stopped, because a motion had no effect: {}", format_name(rejection));
+    let (mut positions, mut check_count) = (Vec::new(), 0);
+    'check: loop {
+        check_count += 1;
+        let pending = check_failover(&client, bank, &motions, arguments.force).await?;
+        if arguments.dry_run {
+            let report = json!({ "bank": bank, "pending_count": pending.len() });
+            return output
+                .print_result(&report, || format!("{} motions are pending, and can pass", pending.len()));
         }
-        positions.push(receipt.position);
+        for signed in pending {
+            let result = client.submit_motion(&signed).await;
+            let is_limited = matches!(signed.motion.action, MotionAction::ReplaceVotingKeyInEpoch { .. });
+            if is_limited
+                && matches!(result, Err(ClientError::Refused { .. }))
+                && check_count < MAX_CHECK_COUNT
+            {
+                tokio::time::sleep(CHECK_INTERVAL).await;
+                continue 'check;
+            }
+            let receipt = explain_unknown_result(result)?;
+            output.print_progress(&summarize_entry(
+                client.get_genesis(),
+                receipt.position,
+                &receipt.entry,
+            ))?;
+            if let EntryBody::Motion { decision: Decision::Rejected(rejection), .. } = &receipt.entry.body {
+                bail!("the failover stopped, because a motion had no effect: {}", format_name(rejection));
+            }
+            positions.push(receipt.position);
+        }
+        break;
     }
     // The motions of an earlier failover return their old receipts, and change nothing.
     let members = client.read_state(None, true).await?.members;

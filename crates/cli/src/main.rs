@@ -17,6 +17,7 @@ mod gateway;
 mod genesis;
 mod history;
 mod index;
+mod key_history;
 mod key_protection;
 mod keys;
 mod motion;

@@ -19,7 +19,7 @@ use serde::Serialize;
 use crate::{
     approval::{ApproveArguments, read_approvals, write_approval},
     connect::{CallArguments, ClientArguments, refresh_members},
-    describe::{describe_action, format_banks, format_name, format_time, summarize_entry},
+    describe::{describe_action, describe_member, format_banks, format_name, format_time, summarize_entry},
     failure::SubmitFailure,
     files::{OutputFile, create_json, read_json},
     motion_action::ActionArguments,
@@ -247,12 +247,24 @@ async fn check_candidate(client: &Client, read: &VerifiedRead, bank: BankId) -> 
         return Some(format!("{bank} is not registered, so its node cannot catch up before it is a voter"));
     }
     match client.with_entry_node(bank).with_timeout(CANDIDATE_TIMEOUT).get_node_status().await {
-        Ok(status) if status.ledger_size >= read.ledger.size => None,
+        Ok(status) if status.ledger_size >= read.ledger.size => {
+            status.check_readiness().err().map(|error| format!("the node of {bank} is not ready: {error}"))
+        }
         Ok(status) => {
             Some(format!("the node of {bank} has {} of {} entries", status.ledger_size, read.ledger.size))
         }
         Err(error) => Some(format!("the node of {bank} gave no status: {error}")),
     }
+}
+
+/// The approvers of an admission see the member file, but a registered bank keeps its record.
+fn compare_with_record(read: &VerifiedRead, action: &MotionAction) -> Option<String> {
+    let MotionAction::Admit { member } = action else { return None };
+    let record = read.members.iter().find(|record| record.member.bank == member.bank)?;
+    (record.member != **member).then(|| format!(
+        "the member file differs from the record in force, which stays: {}; the motion has no effect if the file has a new key or other aliases",
+        describe_member(&record.member)
+    ))
 }
 
 async fn find_warning(client: &Client, read: &VerifiedRead, action: &MotionAction) -> Option<String> {
@@ -290,6 +302,7 @@ async fn inspect_motion(arguments: InspectArguments, output: &Output) -> Result<
     let mut report =
         MotionReport { tally: Some(Tally::new(&read, &motion, &approvals)), ..MotionReport::new(&motion) };
     report.warnings.extend(find_warning(&client, &read, &motion.action).await);
+    report.warnings.extend(compare_with_record(&read, &motion.action));
     report.print(client.get_genesis(), output)
 }
 

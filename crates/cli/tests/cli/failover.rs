@@ -25,31 +25,45 @@ pub const STANDBY_DOCTOR: &str =
 /// Fills `site` with new node keys and a configuration for the ports of `port_owner`, and writes its
 /// motions to `site`/motions. `voting_options` go to `keys rotate` for the voting key.
 pub fn prepare_site(workspace: &Workspace, site: &str, port_owner: &Node, voting_options: &str) {
+    prepare_site_of_bank(workspace, "B001ZZT0", site, port_owner, voting_options);
+}
+
+fn prepare_site_of_bank(
+    workspace: &Workspace,
+    bank: &str,
+    site: &str,
+    port_owner: &Node,
+    voting_options: &str,
+) {
+    let primary = format!("banks/{bank}");
     fs::create_dir_all(workspace.get_path(&format!("{site}/keys"))).unwrap();
     for name in ["client.toml", "keys/payment.key", "keys/access.key"] {
         let [source, copy] =
-            [PRIMARY, site].map(|directory| workspace.get_path(&format!("{directory}/{name}")));
+            [&primary, site].map(|directory| workspace.get_path(&format!("{directory}/{name}")));
         fs::copy(source, copy).unwrap();
     }
     generate_token(&workspace.get_path(&format!("{site}/keys/operator.token"))).unwrap();
     fs::copy(workspace.get_path("genesis.json"), workspace.get_path(&format!("{site}/genesis.json")))
         .unwrap();
     let mut config =
-        NodeConfig::read_unresolved(&workspace.get_path(&format!("{PRIMARY}/node.toml"))).unwrap();
+        NodeConfig::read_unresolved(&workspace.get_path(&format!("{primary}/node.toml"))).unwrap();
     let ports = port_owner.read_config().unwrap();
     (config.network.listen, config.api) = (ports.network.listen, ports.api);
     config.api.operator_token = Some("keys/operator.token".into());
     config.write(&workspace.get_path(&format!("{site}/node.toml"))).unwrap();
     for (role, options) in [("voting", voting_options), ("transport", "")] {
         workspace.run_text(&format!(
-            "keys rotate --bank B001ZZT0 --role {role} --genesis genesis.json \
+            "keys rotate --bank {bank} --role {role} --genesis genesis.json \
              --key-output {site}/keys/{role}.key --public-output {site}/{role}.json {options}"
         ));
     }
+    propose_failover(workspace, site, config.network.listen.port());
+}
+
+fn propose_failover(workspace: &Workspace, site: &str, port: u16) {
     workspace.run_json(&format!(
         "failover propose --genesis genesis.json --output-directory {site}/motions --voting-key {site}/voting.json \
-         --transport-key {site}/transport.json --host 127.0.0.1 --base-port {}",
-        config.network.listen.port()
+         --transport-key {site}/transport.json --host 127.0.0.1 --base-port {port}"
     ));
 }
 
@@ -193,4 +207,93 @@ fn incremental_backup_accepts_only_a_backup_of_the_same_node() {
         workspace.run_failing(&format!("{backup} --previous-directory {previous}"), cause);
         assert!(!workspace.get_path("new").exists());
     }
+}
+
+#[test]
+fn only_one_of_two_simultaneous_failovers_passes_if_the_quorum_allows_one() {
+    let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
+    let (devnet, port_owner) = (workspace.start_cluster(5), port_workspace.create_cluster(4));
+    workspace.pass_motion("exclude B005ZZT0");
+    let commands = [0, 1].map(|index| {
+        let site = format!("banks/standby-{index}");
+        prepare_site_of_bank(
+            &workspace,
+            &format!("B00{}ZZT0", index + 1),
+            &site,
+            port_owner.get_node(index),
+            "",
+        );
+        approve_failover(&workspace, &site)
+    });
+    // Each command waits for the status of this member, so both have the other statuses before either submits.
+    devnet.get_node(4).pause().unwrap();
+    let children = commands.map(|command| {
+        workspace.build_command(&command).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
+    });
+    let outputs = children.map(|child| child.wait_with_output().unwrap());
+    let refusals = Vec::from_iter(outputs.iter().filter(|output| !output.status.success()));
+    assert_eq!(refusals.len(), 1, "{outputs:?}");
+    assert!(String::from_utf8_lossy(&refusals[0].stderr).contains("2 other voters report"), "{outputs:?}");
+    workspace.settle_payment(2, "after");
+}
+
+#[test]
+fn checks_refuse_a_standby_with_a_key_that_was_in_force_earlier() {
+    let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
+    let (_devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
+    for (index, site) in ["banks/first", "banks/second"].into_iter().enumerate() {
+        prepare_site(&workspace, site, port_owner.get_node(index), "");
+        workspace.run_json(&approve_failover(&workspace, site));
+        workspace.settle_payment(1, &format!("after-{index}"));
+    }
+    for (index, (role, origin)) in
+        [("transport", "banks/first"), ("voting", "banks/first"), ("transport", PRIMARY)]
+            .into_iter()
+            .enumerate()
+    {
+        let site = format!("banks/standby-{index}");
+        prepare_site(&workspace, &site, port_owner.get_node(2), "");
+        fs::create_dir(workspace.get_path(&format!("{site}/data"))).unwrap();
+        let doctor = format!("doctor --config {site}/client.toml --node-config {site}/node.toml --standby");
+        workspace.run_json(&doctor);
+        let copy_file = |name: String| {
+            fs::copy(
+                workspace.get_path(&format!("{origin}/{name}")),
+                workspace.get_path(&format!("{site}/{name}")),
+            )
+            .unwrap()
+        };
+        copy_file(format!("keys/{role}.key"));
+        assert!(workspace.run_failing(&doctor, "1 of ").json.to_string().contains("was registered before"));
+        if origin != PRIMARY {
+            copy_file(format!("{role}.json"));
+            fs::remove_dir_all(workspace.get_path(&format!("{site}/motions"))).unwrap();
+            propose_failover(
+                &workspace,
+                &site,
+                port_owner.get_node(2).read_config().unwrap().network.listen.port(),
+            );
+            workspace.run_failing(
+                &format!("{} --dry-run", approve_failover(&workspace, &site)),
+                "was registered before",
+            );
+        }
+    }
+}
+
+#[test]
+fn doctor_accepts_a_standby_with_its_own_payment_key_but_not_with_a_retired_one() {
+    let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
+    let (_devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
+    prepare_site(&workspace, STANDBY, port_owner.get_node(0), "");
+    fs::create_dir(workspace.get_path(&format!("{STANDBY}/data"))).unwrap();
+    let (doctor, key) = (format!("{STANDBY_DOCTOR} --standby"), format!("{STANDBY}/keys/payment.key"));
+    workspace
+        .pass_motion(&format!("replace-key {}", crate::governance::rotate_key(&workspace, 0, "payment")));
+    assert!(workspace.run_failing(&doctor, "1 of ").json.to_string().contains("was registered before"));
+    fs::remove_file(workspace.get_path(&key)).unwrap();
+    workspace.run_text(&format!(
+        "keys rotate --bank B001ZZT0 --role payment --genesis genesis.json --key-output {key} --public-output own.json"
+    ));
+    workspace.run_json(&doctor);
 }

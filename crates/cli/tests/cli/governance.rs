@@ -212,3 +212,26 @@ fn every_key_and_address_can_be_replaced() {
         workspace.run_text(&format!("members {}", get_config(0))).contains(&format!("peer 127.0.0.2:{port}"))
     );
 }
+
+#[test]
+fn inspect_warns_of_a_candidate_that_has_the_ledger_size_and_is_not_ready() {
+    let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
+    let (devnet, port_owner) = (workspace.start_cluster(5), port_workspace.create_cluster(4));
+    workspace.pass_motion("exclude B005ZZT0");
+    let motion = workspace.prepare_motion(&format!("readmit {}", rotate_key(&workspace, 4, "voting")), 0);
+    let list_warnings =
+        || workspace.run_json(&format!("motion inspect {} {motion}", get_config(0)))["warnings"].take();
+    wait_until(|| list_warnings() == json!([]));
+
+    // Without peers, the restarted node stays in recovery.
+    let [listen, unused] =
+        [0, 1].map(|index| port_owner.get_node(index).read_config().unwrap().network.listen);
+    let candidate = devnet.get_node(4);
+    candidate.stop().unwrap();
+    candidate.update_config(|config| config.network.listen = listen).unwrap();
+    candidate.set_peer_addresses((0..4).map(|index| (get_bank(index), unused.to_string()))).unwrap();
+    candidate.start().unwrap();
+    wait_until(|| candidate.fetch_status().is_ok());
+    let warnings = list_warnings().to_string();
+    assert!(warnings.contains("is not ready"), "{warnings}");
+}
