@@ -173,6 +173,12 @@ pub trait Store: ProofSource<Error = StoreError> {
         None
     }
 
+    /// Rebuilds a damaged duplicate table, if a damaged page kept the opening from that. Until this succeeds, it
+    /// and all that needs the table fail with [`StoreError::Missing`]. The result is durable with the next checkpoint.
+    fn complete_table(&mut self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// Follows a reset of ledger time to `time_ms`, which then counts as the time of the newest entry.
     /// Restores the records and UETRs of the entries from `first_position` on, which must be past the gap,
     /// with the live records that they displaced. It blocks while it reads them. The result is durable with

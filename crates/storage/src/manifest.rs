@@ -78,9 +78,15 @@ impl Manifest {
         let Some(bytes) = root.read_file(MANIFEST_NAME)? else { return Ok(None) };
         let path = root.path.join(MANIFEST_NAME);
         let (first, second) = bytes.split_at(bytes.len() / 2);
-        let is_manifest = |copy: &&[u8]| copy.len() >= HEADER_BYTES && copy.starts_with(MAGIC);
-        let Some(copy) = verify_block(0, first).or_else(|| verify_block(0, second)).filter(is_manifest)
-        else {
+        // The file may be truncated or extended, so each copy is delimited by its own header.
+        let find_copy = |start: usize| {
+            let rest = Some(&bytes[start..]).filter(|rest| rest.starts_with(MAGIC))?;
+            let body_bytes = u64::from_le_bytes(get_array(rest.get(..HEADER_BYTES)?, 12)) as usize;
+            let end =
+                (HEADER_BYTES + body_bytes.min(rest.len()) + CHECKSUM_BYTES).next_multiple_of(BLOCK_BYTES);
+            verify_block(0, rest.get(..end)?).filter(|_| start == 0 || start == end)
+        };
+        let Some(copy) = (0..bytes.len()).step_by(BLOCK_BYTES).find_map(find_copy) else {
             let message = format!("both copies in {} have a wrong checksum", path.display());
             return Err(Error::Damaged(Location::Manifest, message));
         };

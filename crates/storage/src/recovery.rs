@@ -1,6 +1,6 @@
 //! Creating a data directory, and bringing one back to its checkpoint.
 //!
-//! Every repair first records, durably, that it is needed, so a crash only repeats it.
+//! Damage is repaired, or stops the opening. A crash during a repair only repeats it.
 
 use std::ops::Range;
 
@@ -14,7 +14,7 @@ use crate::{
     log::{LOG_DIRECTORY, LogScan, Segments, scan_log},
     manifest::{Identity, MANIFEST_NAME, Manifest},
     table::{TABLE_DIRECTORY, Table, TableState, TableWriter, Window},
-    upgrade::upgrade_table,
+    upgrade::upgrade_store,
 };
 
 /// Holds a numbered directory for each repair, and the markers that request one.
@@ -81,51 +81,48 @@ pub struct Recovery {
     pub damage: Damage,
     pub table: Table,
     pub table_writer: TableWriter,
+    /// Set if `table` is empty, because its rebuild waits for the repair of a page in this window.
+    pub unindexed_window: Option<Window>,
     pub log: LogScan,
     pub log_segments: Range<u64>,
 }
 
 /// Opens and, if necessary, repairs the store in `root`, which the caller has locked.
 pub fn recover_store(root: &Directory, identity: Identity, options: &StoreOptions) -> Result<Recovery> {
-    // One pass for the table, one for the rest, and one more for a marker.
-    const MAX_REPAIR_COUNT: usize = 3;
+    recover_files(root, identity, options).map_err(|error| match error {
+        Error::Damaged(_, damage) => Error::Failed(format!(
+            "{damage}, and the node cannot repair that; move the content of {} away, keep it, and follow \
+             \"A disk is lost\" in docs/runbooks.md",
+            root.path.display()
+        )),
+        error => error,
+    })
+}
+
+fn recover_files(root: &Directory, identity: Identity, options: &StoreOptions) -> Result<Recovery> {
     let mut manifest = load_manifest(root, identity)?;
+    let state = upgrade_store(root, &mut manifest, options)?;
     let damage = Damage::load(root, manifest.identity.history_segment_pages)?;
-    let mut location = read_damage_marker(root, &damage)?;
-    for _ in 0..=MAX_REPAIR_COUNT {
-        let result =
-            location.take().map_or(Ok(()), |location| repair(root, &mut manifest, location, options));
-        let result = result.and_then(|()| {
-            root.join(HISTORY_DIRECTORY).create()?;
-            let history = History::recover(root, &manifest, options, &damage)?;
-            let table = match manifest.table.clone() {
-                Some(table) => table,
-                None => upgrade_table(root, &mut manifest, &history, options)?,
-            };
-            Ok((history, TableWriter::recover(root, &table, options)?))
-        });
-        match result {
-            Ok((history, (table, table_writer))) => {
-                let (log, log_segments) = recover_log(root, &mut manifest)?;
-                return Ok(Recovery { manifest, history, damage, table, table_writer, log, log_segments });
+    let is_table_damaged = read_damage_marker(root, &damage)?;
+    root.join(HISTORY_DIRECTORY).create()?;
+    let history = History::recover(root, &manifest, options, &damage)?;
+    let ((table, table_writer), unindexed_window) =
+        match (!is_table_damaged).then(|| TableWriter::recover(root, &state, options)) {
+            Some(Ok(table)) => (table, None),
+            Some(Err(Error::Damaged(..))) | None => {
+                let (state, window) = repair_table(root, &mut manifest, &history, &damage, &state, options)?;
+                (TableWriter::recover(root, &state, options)?, window)
             }
-            Err(Error::Damaged(found, message)) => {
-                tracing::error!(damage = message, "the store is damaged");
-                location = Some(found);
-            }
-            Err(error) => return Err(error),
-        }
-    }
-    Err(Error::Failed(format!(
-        "{} is damaged again after each repair; replace the disk",
-        root.path.display()
-    )))
+            Some(Err(error)) => return Err(error),
+        };
+    let (log, log_segments) = recover_log(root, &mut manifest)?;
+    Ok(Recovery { manifest, history, damage, table, table_writer, unindexed_window, log, log_segments })
 }
 
 fn load_manifest(root: &Directory, identity: Identity) -> Result<Manifest> {
     let path = root.path.display();
-    let cause = match Manifest::read(root) {
-        Ok(Some((manifest, is_intact))) => {
+    match Manifest::read(root)? {
+        Some((manifest, is_intact)) => {
             let Identity { chain_id, bank, .. } = manifest.identity;
             if (chain_id, bank) != (identity.chain_id, identity.bank) {
                 return Err(Error::Failed(format!(
@@ -139,64 +136,64 @@ fn load_manifest(root: &Directory, identity: Identity) -> Result<Manifest> {
             }
             // A killed process may have renamed the manifest without syncing the directory.
             root.sync()?;
-            return Ok(manifest);
+            Ok(manifest)
         }
-        Ok(None) => "the directory has no manifest".into(),
-        Err(Error::Damaged(_, message)) => message,
-        Err(error) => return Err(error),
-    };
-    tracing::warn!(%path, cause, "starting with an empty store; the node recovers from its peers");
-    initialize_store(root, identity, true)
+        // An interrupted initialization has no history.
+        None if root.list()?.iter().any(|name| name == HISTORY_DIRECTORY) => {
+            Err(Error::Damaged(Location::Manifest, format!("{path} has a history, but no manifest")))
+        }
+        None => {
+            tracing::warn!(%path, "starting with an empty store; the node recovers from its peers");
+            initialize_store(root, identity, true)
+        }
+    }
 }
 
-/// Returns the location that the marker names, unless it is a page: [`History::recover`] restores
-/// those of the links, and the others are repaired while the store runs.
-fn read_damage_marker(root: &Directory, damage: &Damage) -> Result<Option<Location>> {
-    let Some(bytes) = root.join(DAMAGED_DIRECTORY).read_file(MARKER_NAME)? else { return Ok(None) };
+/// Returns true if the marker names the table. [`History::recover`] restores a page of the links, and
+/// other pages are repaired while the store runs.
+fn read_damage_marker(root: &Directory, damage: &Damage) -> Result<bool> {
+    let Some(bytes) = root.join(DAMAGED_DIRECTORY).read_file(MARKER_NAME)? else { return Ok(false) };
     match decode(&bytes) {
-        Ok(Location::Table) => return Ok(Some(Location::Table)),
+        Ok(Location::Table) => return Ok(true),
         Ok(location @ Location::Page(kind, _)) if !StreamKind::LINKS.contains(&kind) => {
             damage.schedule_repair(Error::Damaged(location, format!("the marker names {location:?}")))?;
         }
         // If the marker itself is damaged, the next read of the damaged data writes another.
         _ => {}
     }
-    remove_damage_marker(root).map(|()| None)
+    remove_damage_marker(root).map(|()| false)
 }
 
-fn repair(
+/// Returns the new table. If a page of the window is damaged, it is empty, and comes with that window.
+fn repair_table(
     root: &Directory,
     manifest: &mut Manifest,
-    location: Location,
+    history: &History,
+    damage: &Damage,
+    damaged_state: &TableState,
     options: &StoreOptions,
-) -> Result<()> {
-    write_damage_marker(root, location)?;
-    match location {
-        Location::Table => {
-            // Without a table, the upgrade builds it.
-            if let Some(TableState { window, .. }) = manifest.table.clone() {
-                tracing::warn!("rebuilding the duplicate table from the history");
-                move_aside(root, &[TABLE_DIRECTORY])?;
-                rebuild_table(root, manifest, &History::new(root, manifest, options)?, &window, options)?;
-            }
-        }
-        // The checkpoint is opaque, so no shorter history has a state that matches it.
-        Location::Page(..) | Location::Manifest => {
-            tracing::error!("the history is incomplete; the node recovers it from its peers");
-            *manifest = initialize_store(root, manifest.identity, true)?;
-        }
+) -> Result<(TableState, Option<Window>)> {
+    tracing::warn!("the duplicate table is damaged; rebuilding it from the history");
+    // From here on the manifest names missing runs, which requests this repair again.
+    move_aside(root, &[TABLE_DIRECTORY])?;
+    root.join(DAMAGED_DIRECTORY).create()?;
+    remove_damage_marker(root)?;
+    let (empty_state, window) = (damaged_state.generate_successor(), &damaged_state.window);
+    match rebuild_table(root, manifest, history, &empty_state, window, options) {
+        Ok(state) => Ok((state, None)),
+        Err(error) => damage.schedule_repair(error).map(|()| (empty_state, Some(window.clone()))),
     }
-    remove_damage_marker(root)
 }
 
 pub fn rebuild_table(
     root: &Directory,
     manifest: &mut Manifest,
     history: &History,
+    empty_state: &TableState,
     window: &Window,
     options: &StoreOptions,
 ) -> Result<TableState> {
-    let (mut table, mut writer) = TableWriter::recover(root, &TableState::generate(), options)?;
+    let (mut table, mut writer) = TableWriter::recover(root, empty_state, options)?;
     let state = table.rebuild(&mut writer, history, window)?;
     manifest.table = Some(state.clone());
     manifest.write(root)?;

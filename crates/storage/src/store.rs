@@ -34,6 +34,15 @@ const CHUNK_BYTES: usize = if cfg!(test) { 16 << 10 } else { 256 << 10 };
 /// Each append copies this much of the suffix to the prefix, plus twice its own size.
 const ABSORB_BYTES: usize = if cfg!(test) { 1 << 10 } else { 32 << 10 };
 
+/// The rebuild of a damaged duplicate table that waits for the repair of a page.
+#[derive(Clone, Copy)]
+struct PendingRebuild {
+    first_position: u64,
+    day: u32,
+    /// The entries from `first_position` up to this one are known to be intact.
+    readable_end: u64,
+}
+
 /// A store in a directory. Its writes run on three threads of its own. Dropping it waits for them.
 pub struct DiskStore {
     health: Arc<Health>,
@@ -42,6 +51,7 @@ pub struct DiskStore {
     repair: Repair,
     history_read_time: Cell<Duration>,
     table: Table,
+    pending_rebuild: Option<PendingRebuild>,
     checkpoint_interval_bytes: u64,
     /// The growth that makes the next checkpoint due.
     checkpoint_threshold: u64,
@@ -106,8 +116,16 @@ impl DiskStore {
     ) -> Result<(Self, Recovered)> {
         root.create()?;
         let lock = root.lock()?;
-        let Recovery { manifest, history, damage, table, table_writer, log: scan, log_segments } =
-            recover_store(root, identity, options)?;
+        let Recovery {
+            manifest,
+            history,
+            damage,
+            table,
+            table_writer,
+            unindexed_window,
+            log: scan,
+            log_segments,
+        } = recover_store(root, identity, options)?;
         let health = Health::new(root.clone(), on_synced);
         let (log, releaser) = Log::start(
             Segments::new(root, &manifest.identity),
@@ -140,6 +158,10 @@ impl DiskStore {
             fill_token: None,
             fill_observer: Weak::new(),
             chunk_threshold: apply_jitter(CHUNK_BYTES as u64) as usize,
+            pending_rebuild: unindexed_window.map(|window| {
+                let first_position = window.get_rebuild_start(&history);
+                PendingRebuild { first_position, day: window.day, readable_end: first_position }
+            }),
             history,
             damage,
             repair: Repair::default(),
@@ -181,6 +203,25 @@ impl DiskStore {
         let result = self.run_read(|| read(&self.history));
         self.history_read_time.update(|time| time + start_time.elapsed());
         result
+    }
+
+    fn check_table(&self) -> Result<(), StoreError> {
+        let message = "the duplicate table waits for the repair of a damaged page";
+        self.pending_rebuild.map_or(self.health.check(), |_| Err(StoreError::Missing(message.into())))
+    }
+
+    fn index_entries(&mut self, first_position: u64, day: u32) -> Result<(), StoreError> {
+        let result = self.table.restore_records(&self.history, first_position, day, |records| {
+            // Waiting for each flush bounds the memory.
+            let (sender, receiver) = mpsc::channel();
+            let _ = self.jobs.send(Job::Flush(records, sender));
+            let _ = receiver.recv();
+            self.health.check().map_err(|error| Error::Failed(error.to_string()))
+        });
+        result.map_err(|error| match error {
+            Error::Damaged(..) => self.report_read_error(error),
+            error => self.health.fail(error),
+        })
     }
 
     fn ignore_missing_data(&self, result: Result<()>) -> Result<(), StoreError> {
@@ -237,7 +278,7 @@ impl Store for DiskStore {
     }
 
     fn write_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), StoreError> {
-        self.health.check()?;
+        self.check_table()?;
         let (size, link_count) = (self.history.get_size(), self.history.get_link_count());
         if (checkpoint.ledger_size, checkpoint.epoch) != (size, link_count) {
             return Err(StoreError::Failed(format!(
@@ -263,7 +304,7 @@ impl Store for DiskStore {
     }
 
     fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Result<(), StoreError> {
-        self.health.check()?;
+        self.check_table()?;
         self.table.apply(self.history.get_size(), entries);
         entries.iter().for_each(|entry| self.history.append_entry(entry));
         let byte_count: usize = entries.iter().map(|entry| entry.encoded.len()).sum();
@@ -350,6 +391,7 @@ impl Store for DiskStore {
     }
 
     fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError> {
+        self.check_table()?;
         self.run_read(|| self.table.find(key))
     }
 
@@ -359,30 +401,40 @@ impl Store for DiskStore {
         uetrs: &[Uetr],
         time_ms: u64,
     ) -> Result<Vec<bool>, StoreError> {
+        self.check_table()?;
         self.run_read(|| self.table.find_uetrs(debtor, uetrs, time_ms))
     }
 
     fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool> {
-        self.table.screen_batches(batches)
+        if self.pending_rebuild.is_some() {
+            vec![false; batches.len()]
+        } else {
+            self.table.screen_batches(batches)
+        }
     }
 
     fn get_key_hasher(&self) -> Option<TableKeyHasher> {
         Some(self.table.get_hasher())
     }
 
-    fn restore_records(&mut self, first_position: u64, time_ms: u64) -> Result<(), StoreError> {
-        self.health.check()?;
-        let result = self.table.restore_records(&self.history, first_position, get_day(time_ms), |records| {
-            // Waiting for each flush bounds the memory.
-            let (sender, receiver) = mpsc::channel();
-            let _ = self.jobs.send(Job::Flush(records, sender));
-            let _ = receiver.recv();
-            self.health.check().map_err(|error| Error::Failed(error.to_string()))
+    fn complete_table(&mut self) -> Result<(), StoreError> {
+        let Some(mut rebuild) = self.pending_rebuild else { return self.health.check() };
+        let result = self.run_read(|| {
+            self.history.scan_entries(rebuild.readable_end..self.history.get_size(), |position, _| {
+                rebuild.readable_end = position + 1;
+                Ok(())
+            })
         });
-        result.map_err(|error| match error {
-            Error::Damaged(..) => self.report_read_error(error),
-            error => self.health.fail(error),
-        })
+        self.pending_rebuild = Some(rebuild);
+        result?;
+        self.index_entries(rebuild.first_position, rebuild.day)?;
+        self.pending_rebuild = None;
+        Ok(())
+    }
+
+    fn restore_records(&mut self, first_position: u64, time_ms: u64) -> Result<(), StoreError> {
+        self.complete_table()?;
+        self.index_entries(first_position, get_day(time_ms))
     }
 
     fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError> {

@@ -10,23 +10,29 @@ use crate::{
     table::{TableState, find_window},
 };
 
-/// Builds the duplicate table from the entries of the duplicate window.
+/// Completes a manifest that lacks the peaks of the tree or the duplicate table, and returns the table.
 ///
-/// Damage there stops the start before any file changes. The usual repair would empty the store,
-/// which is unsafe while all nodes upgrade at once.
-pub fn upgrade_table(
+/// Damage in the entries that this reads stops the start before any file changes.
+pub fn upgrade_store(
     root: &Directory,
     manifest: &mut Manifest,
-    history: &History,
     options: &StoreOptions,
 ) -> Result<TableState> {
-    tracing::info!("upgrading the data directory: reading the last 168 hours of entries for their UETRs");
-    let result = find_window(history).and_then(|window| {
+    let mut complete_manifest = || {
+        let mut history = History::new(root, manifest, options)?;
+        if manifest.history.frontiers.is_none() {
+            manifest.history.frontiers = Some(history.compute_frontiers()?);
+        }
+        if let Some(table) = &manifest.table {
+            return Ok(table.clone());
+        }
+        tracing::info!("upgrading the data directory: reading the last 168 hours of entries for their UETRs");
+        let window = find_window(&history)?;
         let positions = window.get_first_position().unwrap_or(history.get_size())..history.get_size();
         history.scan_entries(positions, |_, _| Ok(()))?;
-        rebuild_table(root, manifest, history, &window, options)
-    });
-    result.map_err(|error| match error {
+        rebuild_table(root, manifest, &history, &TableState::generate(), &window, options)
+    };
+    complete_manifest().map_err(|error| match error {
         Error::Damaged(_, damage) => Error::Failed(format!(
             "cannot upgrade {}: {damage}; replace that file with the copy of a backup or of another member, \
              or start with an empty data directory once the other nodes run",

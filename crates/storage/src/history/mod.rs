@@ -104,13 +104,16 @@ impl History {
             files.check_segments(state.page_count).or_else(|error| damage.schedule_repair(error))?;
             files.truncate(state.page_count)?;
         }
-        for (index, part) in [&mut history.prefix, &mut history.suffix].into_iter().enumerate() {
-            match &manifest.history.frontiers {
-                Some(frontiers) => part.set_peaks(&frontiers[index]),
-                None => part.load_peaks()?,
-            }
-        }
+        let [prefix, suffix] =
+            manifest.history.frontiers.clone().map_or_else(|| history.compute_frontiers(), Ok)?;
+        history.prefix.set_peaks(&prefix);
+        history.suffix.set_peaks(&suffix);
         Ok(history)
+    }
+
+    /// Returns [`HistoryState::frontiers`] for a manifest that has none.
+    pub fn compute_frontiers(&mut self) -> Result<[Frontier; 2]> {
+        Ok([self.prefix.compute_frontier()?, self.suffix.compute_frontier()?])
     }
 
     /// Returns the streams in the order of [`StreamKind::ALL`].

@@ -12,7 +12,7 @@ use borsh::BorshDeserialize;
 use meridel_replica::{RepairStep, StoredRange};
 use meridel_types::{
     Entry, Hash,
-    merkle::{ProofSource, hash_children, hash_leaf},
+    merkle::{Frontier, ProofSource, hash_children, hash_leaf},
 };
 
 use super::{
@@ -209,11 +209,11 @@ impl Part {
         if kind == self.tree.files.kind { self.derive_tree_page(page) } else { self.derive_offset_page(page) }
     }
 
-    /// Must run before the first append to a history whose manifest holds no frontiers.
-    pub fn load_peaks(&mut self) -> Result<()> {
+    /// Returns the history up to the end of the part, from its files alone.
+    pub fn compute_frontier(&mut self) -> Result<Frontier> {
         let frontier = self.run_with_derived_pages(|part| part.build_frontier(part.get_end()));
         self.clear_derived_pages();
-        frontier.map(|frontier| self.set_peaks(&frontier))
+        frontier
     }
 
     fn clear_derived_pages(&mut self) {

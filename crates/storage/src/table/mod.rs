@@ -81,6 +81,10 @@ impl Window {
     pub fn get_first_position(&self) -> Option<u64> {
         self.starts.first().map(|start| start.0)
     }
+
+    pub fn get_rebuild_start(&self, history: &History) -> u64 {
+        self.get_first_position().unwrap_or(history.get_size()).max(history.get_complete_start())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -95,6 +99,11 @@ pub struct TableState {
 impl TableState {
     pub fn generate() -> Self {
         Self { secret: rand::random(), window: Window::default(), next_run_id: 0, runs: Vec::new() }
+    }
+
+    /// Returns an empty table, none of whose runs can be mistaken for one of `self`.
+    pub fn generate_successor(&self) -> Self {
+        Self { next_run_id: self.next_run_id, ..Self::generate() }
     }
 }
 
@@ -335,16 +344,10 @@ impl Table {
         history: &History,
         window: &Window,
     ) -> Result<TableState> {
-        let first_position = window.get_first_position().unwrap_or(history.get_size());
-        self.restore_records(
-            history,
-            first_position.max(history.get_complete_start()),
-            window.day,
-            |frozen| {
-                writer.flush(&frozen)?;
-                writer.collect_garbage()
-            },
-        )?;
+        self.restore_records(history, window.get_rebuild_start(history), window.day, |frozen| {
+            writer.flush(&frozen)?;
+            writer.collect_garbage()
+        })?;
         writer.flush(&self.freeze())
     }
 }

@@ -2,11 +2,13 @@
 
 use std::path::Path;
 
+use meridel_replica::{RepairStep, Store, StoreError};
+use meridel_types::BatchKey;
 use rand::RngExt;
 
 use super::{
     harness::{Harness, ROOT, Step::*},
-    repair::{repair_until_readable, start_copy},
+    repair::{damage_page, read_bytes, repair_until_readable, start_copy},
     simulated_disk::Fault,
 };
 use crate::{
@@ -15,6 +17,7 @@ use crate::{
 };
 
 const FIRST_SEGMENT: &str = "/data/log/segment-000000000001";
+const MANIFEST: &str = "/data/manifest";
 
 /// Returns a closed store in which every stream has pages, and the log has several segments.
 pub fn build_filled_store() -> Harness {
@@ -83,7 +86,7 @@ fn a_flipped_bit_in_any_file_is_detected_and_repaired() {
 fn a_truncated_or_deleted_file_is_detected() {
     let original = build_filled_store();
     let peer = start_copy(&original);
-    for (path, length) in original.disk.list_files(ROOT) {
+    for (path, length) in original.disk.list_files(ROOT).into_iter().filter(|file| file.0 != MANIFEST) {
         let mut harness = original.fork(0);
         harness.disk.edit_file(&path, |content| content.truncate(length / 3));
         let has_lost_data = restart_until_readable(&mut harness, &peer);
@@ -199,7 +202,6 @@ fn a_crash_at_every_operation_of_a_repair_only_repeats_it() {
         |name: &str| original.disk.list_files(ROOT).into_iter().find(|file| file.0.contains(name)).unwrap().0;
     for (name, expected) in [
         ("segment-", true),
-        ("manifest", true),
         ("entry-offsets-", false),
         ("history/links-", false),
         ("entries-", false),
@@ -259,4 +261,81 @@ fn verification_finds_indexes_that_have_valid_checksums_but_do_not_match() {
     manifest.table.as_mut().unwrap().runs.pop();
     manifest.write(&root).unwrap();
     assert!(harness.verify().unwrap().problems[0].contains("the duplicate table lacks"));
+}
+
+fn read_files(harness: &Harness) -> Vec<(Vec<u8>, String)> {
+    let paths = harness.disk.list_files(ROOT).into_iter().map(|file| file.0);
+    paths.map(|path| (harness.disk.edit_file(&path, |content| content.clone()), path)).collect()
+}
+
+#[test]
+fn damage_without_a_repair_stops_the_opening_and_changes_no_file() {
+    let original = build_filled_store();
+    let damage_links: fn(&Harness) = |harness| {
+        for directory in ["history", "link-copy"] {
+            damage_page(harness, &format!("/data/{directory}/links-000000000000"), 0);
+        }
+    };
+    let cases = [
+        (damage_links, "links-000000000000"),
+        (|harness| harness.disk.edit_file(MANIFEST, |content| content.truncate(content.len() / 3)), MANIFEST),
+        (
+            |harness| {
+                harness.disk.edit_file(MANIFEST, |content| {
+                    content.iter_mut().step_by(300).for_each(|byte| *byte ^= 1)
+                })
+            },
+            MANIFEST,
+        ),
+        (|harness| harness.disk.remove(Path::new(MANIFEST)).unwrap(), "no manifest"),
+    ];
+    for (damage_store, expected) in cases {
+        let mut harness = original.fork(0);
+        damage_store(&harness);
+        let files = read_files(&harness);
+        let error = harness.open().map(drop).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+        assert!(read_files(&harness) == files, "{expected}");
+    }
+}
+
+#[test]
+fn one_intact_copy_restores_a_manifest_of_any_length() {
+    let original = build_filled_store();
+    let length = original.disk.edit_file(MANIFEST, |content| content.len());
+    for new_length in [length / 2, length / 2 + 1, length - 1, length + 1, length + BLOCK_BYTES] {
+        let mut harness = original.fork(0);
+        harness.disk.edit_file(MANIFEST, |content| {
+            content.resize(new_length, 0);
+            content[12] ^= u8::from(new_length > length);
+        });
+        assert_eq!(harness.verify().unwrap().problems.len(), 1);
+        harness.restart_intact();
+        assert_eq!(harness.verify().unwrap().problems, [""; 0]);
+    }
+}
+
+#[test]
+fn a_damaged_table_is_rebuilt_after_the_damaged_pages_of_its_window() {
+    let original = build_filled_store();
+    let peer = start_copy(&original);
+    for name in ["entry-offsets-000000000000", "entries-000000000030"] {
+        let mut harness = original.fork(0);
+        damage_page(&harness, &format!("/data/history/{name}"), 0);
+        damage_page(&harness, &harness.disk.list_files("/data/duplicates")[0].0, 0);
+        for _ in 0..2 {
+            harness.lose_power();
+            assert!(!harness.restart().unwrap(), "{name}");
+        }
+        let store = harness.get_store();
+        while store.complete_table().is_err() {
+            assert!(matches!(store.find_batch_record(&BatchKey([0; 16])), Err(StoreError::Missing(_))));
+            match store.advance_repair().unwrap() {
+                RepairStep::Needs(range) => store.supply_stored_bytes(range, &read_bytes(&peer, range)),
+                step => assert_eq!(step, RepairStep::Working),
+            }
+        }
+        repair_until_readable(&mut harness, &peer).unwrap();
+        assert_usable(&mut harness);
+    }
 }

@@ -10,16 +10,17 @@ use super::{
 };
 use crate::{
     backup::copy_store,
-    checksum::seal_block,
+    checksum::{CHECKSUM_BYTES, seal_block},
     file_system::{BLOCK_BYTES, FileSystem},
     manifest::Manifest,
     table::Version1TableState,
 };
 
 /// Returns a closed store with entries of ten days, whose manifest has version 1 and names no run.
-fn build_version_1_store() -> Harness {
+fn build_version_1_store(extra_count: usize) -> Harness {
     let mut harness = Harness::start(2);
     harness.run(&[AdvanceTime { hours: 48 }, AppendEntries { count: 40 }].repeat(6)).unwrap();
+    harness.run(&[AppendEntries { count: extra_count }]).unwrap();
     harness.run(&[Checkpoint, WaitForCheckpoint, AppendRecord { length: 100 }, WaitForSync]).unwrap();
     harness.close();
     // A rebuild does not see the entries before the window, so a conflict in it has no earlier record.
@@ -45,7 +46,7 @@ fn build_version_1_store() -> Harness {
     ));
     let mut copy = encode(&(*b"MERIDEL\0", 1_u32, body.len() as u64));
     copy.extend(body);
-    copy.resize(copy.len().next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES, 0);
+    copy.resize((copy.len() + CHECKSUM_BYTES).next_multiple_of(BLOCK_BYTES), 0);
     seal_block(0, &mut copy);
     root.replace_file("manifest", |file| file.write(0, &copy.repeat(2))).unwrap();
     harness
@@ -53,7 +54,7 @@ fn build_version_1_store() -> Harness {
 
 #[test]
 fn the_upgrade_fills_the_table_despite_a_crash_at_any_operation() {
-    let original = build_version_1_store();
+    let original = build_version_1_store(0);
     assert_eq!(original.verify().unwrap().problems, [""; 0]);
     for index in 0.. {
         let mut harness = original.fork(index as u64);
@@ -73,7 +74,7 @@ fn the_upgrade_fills_the_table_despite_a_crash_at_any_operation() {
 
 #[test]
 fn a_backup_of_a_version_1_directory_is_upgraded_when_it_opens() {
-    let mut harness = build_version_1_store();
+    let mut harness = build_version_1_store(0);
     let (root, output) = (harness.disk.get_directory(ROOT), harness.disk.get_directory("/backup"));
     copy_store(&root, &output, &harness.options, &mut |_, _| ()).unwrap();
     harness.disk.rename(Path::new("/backup"), Path::new(ROOT)).unwrap();
@@ -84,7 +85,7 @@ fn a_backup_of_a_version_1_directory_is_upgraded_when_it_opens() {
 
 #[test]
 fn damage_in_the_window_stops_the_upgrade_and_changes_no_file() {
-    let mut harness = build_version_1_store();
+    let mut harness = build_version_1_store(0);
     let files = harness.disk.list_files(ROOT);
     let (path, _) = files.iter().filter(|file| file.0.contains("/entries-")).nth_back(2).unwrap();
     harness.disk.edit_file(path, |content| content[100] ^= 1);
@@ -93,4 +94,21 @@ fn damage_in_the_window_stops_the_upgrade_and_changes_no_file() {
     assert_eq!(harness.disk.list_files(ROOT), files);
     harness.disk.edit_file(path, |content| content[100] ^= 1);
     harness.restart_intact();
+}
+
+#[test]
+fn damage_in_the_last_page_stops_the_upgrade_and_changes_no_file() {
+    let mut harness = build_version_1_store(15);
+    let files = harness.disk.list_files(ROOT);
+    let (path, length) = files.iter().rfind(|file| file.0.contains("/entries-")).unwrap();
+    harness.disk.edit_file(path, |content| content[length - 100] ^= 1);
+    let error = harness.open().map(drop).unwrap_err().to_string();
+    assert!(error.contains("cannot upgrade") && error.contains(path), "{error}");
+    assert_eq!(harness.disk.list_files(ROOT), files);
+    harness.disk.edit_file(path, |content| content[length - 100] ^= 1);
+    harness.restart_intact();
+
+    // The converted manifest holds the peaks, so that this page is repaired in place from now on.
+    harness.disk.edit_file(path, |content| content[length - 100] ^= 1);
+    assert!(!harness.restart().unwrap());
 }
