@@ -22,7 +22,8 @@ use crate::{
     Shared,
     access::{Credentials, Role, TokenDigest},
     budget::Meter,
-    command::call_node,
+    command::{build_timeout_error, call_node},
+    conflict::resolve_conflict,
     cost,
     metrics::{self, Interface, RequestKind},
     volumes::find_space_problem,
@@ -143,7 +144,16 @@ impl Caller {
         let mut reservation = self.connection.permit.create_reservation();
         reservation.try_grow(self.shared.response_sizes.estimate_bytes(&request))?;
         let (meter, timeout) = (self.connection.permit.get_meter(), self.shared.limits.get_request_timeout());
-        let response = call_node(&self.shared.commands, request, meter.as_ref(), timeout).await?;
+        let call = |request| call_node(&self.shared.commands, request, meter.as_ref(), timeout);
+        let is_submission = matches!(request, Request::Submit(_));
+        let response = match call(request).await? {
+            Response::Receipt(receipt) if is_submission && receipt.entry.is_ambiguous_conflict() => {
+                let result =
+                    tokio::time::timeout_at(started_at + timeout, resolve_conflict(receipt, call)).await;
+                result.map_err(|_| build_timeout_error(timeout))??
+            }
+            response => response,
+        };
         self.shared.metrics.observe_latency(Interface::Http, kind, started_at.elapsed());
         Ok(match response {
             Response::Error(error) => return Err(error.into()),

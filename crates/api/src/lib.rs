@@ -7,6 +7,7 @@ mod access;
 mod budget;
 mod command;
 mod config;
+mod conflict;
 mod connection_table;
 mod cost;
 mod http;

@@ -1,5 +1,5 @@
 use meridel_types::{
-    ErrorCode, Item, Receipt,
+    BatchResult, EntryBody, ErrorCode, Item, Receipt,
     api::{Request, Response},
 };
 
@@ -16,6 +16,26 @@ async fn submission_returns_its_receipt() {
     let receipt = build_receipt(&batch, 3, &api.build_certificate(1));
     reply.send(Response::Receipt(receipt.clone()));
     assert_eq!(serde_json::from_slice::<Receipt>(&receive_http(&mut socket).await.body).unwrap(), receipt);
+}
+
+#[tokio::test]
+async fn conflict_yields_to_a_first_batch_that_differs_only_by_derived_uetrs() {
+    let mut api = TestApi::start(|_| {}).await;
+    let (batch, certificate) = (api.build_submission(1), api.build_certificate(1));
+    let mut conflict = build_receipt(&batch, 1, &certificate);
+    conflict.entry.body = EntryBody::Batch { batch: batch.clone(), result: BatchResult::Conflict };
+    for (uetr_version, amount, expected_position) in [(8, 1, 0), (4, 1, 1), (8, 2, 1)] {
+        let mut first = api.consortium.build_batch(0, &batch.batch_id, &[(1, amount)]);
+        first.transfers[0].uetr =
+            Some(format!("00000000-0000-{uetr_version}000-8000-000000000000").parse().unwrap());
+        let first = first.sign(&api.consortium.secrets[0].payment_key);
+        let mut socket = api.open_http().await;
+        send_http(&mut socket, "POST /v1/batches", &[], &serde_json::to_vec(&batch).unwrap()).await;
+        api.receive_call().await.2.send(Response::Receipt(conflict.clone()));
+        api.receive_call().await.2.send(Response::Receipt(build_receipt(&first, 0, &certificate)));
+        let receipt: Receipt = serde_json::from_slice(&receive_http(&mut socket).await.body).unwrap();
+        assert_eq!(receipt.position, expected_position);
+    }
 }
 
 #[tokio::test]
