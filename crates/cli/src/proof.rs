@@ -105,7 +105,7 @@ async fn find_proof_position(client: &Client, bank: BankId) -> Result<u64> {
     };
     // A refused exclusion is applied by a later motion, and no batch lies between the two.
     for position in (0..=last_position).rev() {
-        match client.get_receipt(position).await?.entry.body {
+        match client.get_committed_receipt(position).await?.entry.body {
             EntryBody::Proof { proof, .. } if proof.offender == bank => return Ok(position),
             EntryBody::Motion { motion, .. }
                 if motion.motion.action == (meridel_types::MotionAction::Exclude { bank }) =>
@@ -124,11 +124,10 @@ async fn find_proof_position(client: &Client, bank: BankId) -> Result<u64> {
 async fn export_proof(arguments: ExportArguments, output: &Output) -> Result<()> {
     let client = arguments.client.open_client()?;
     let output_file = OutputFile::open(&arguments.output)?;
-    let position = match arguments.bank {
-        Some(bank) => find_proof_position(&client, bank).await?,
-        None => arguments.position.unwrap_or_default(),
+    let meridel_types::Receipt { position, entry, .. } = match arguments.bank {
+        Some(bank) => client.get_committed_receipt(find_proof_position(&client, bank).await?).await?,
+        None => client.get_receipt(arguments.position.unwrap_or_default()).await?,
     };
-    let entry = client.get_receipt(position).await?.entry;
     let EntryBody::Proof { proof, .. } = entry.body else {
         bail!("the entry at position {position} is not a proof")
     };

@@ -1,7 +1,7 @@
 //! The client handle, its options, and the verification that every call shares.
 
 use std::{
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -17,6 +17,7 @@ use meridel_types::{
 
 use crate::{
     ClientConfig, ClientError, NodeEndpoint, NodeFailure, Verifier,
+    chain_table::ChainTable,
     failover_window::FailoverWindow,
     hedging::{CallKind, Hedging},
     node::Node,
@@ -37,6 +38,8 @@ pub struct ClientOptions {
     pub bank: BankId,
     pub payment_key: Option<KeyHandle>,
     pub access_key: Option<SecretKey>,
+    /// The file of `access_key`, which is read again for each new connection.
+    pub access_key_path: Option<PathBuf>,
     /// Each token is sent only to the node of its bank.
     pub operator_tokens: Vec<(BankId, String)>,
     /// In failover order. If empty, the members' addresses, own bank first.
@@ -57,6 +60,7 @@ impl ClientOptions {
             bank,
             payment_key: None,
             access_key: None,
+            access_key_path: None,
             operator_tokens: Vec::new(),
             nodes: Vec::new(),
             protect_loopback: false,
@@ -72,6 +76,11 @@ pub(crate) struct ClientInner {
     /// By `CallKind`.
     pub hedging: [Hedging; 3],
     pub failover_window: FailoverWindow,
+    pub chains: ChainTable,
+    /// Asks the members' own addresses for the member list, if the configured nodes have pinned keys.
+    pub discovery_client: Option<Client>,
+    /// For a search without `discovery_client`, and for one with it.
+    pub is_searching_members: [AtomicBool; 2],
     bank: BankId,
     payment_key: Option<KeyHandle>,
     is_refreshing_members: AtomicBool,
@@ -91,8 +100,15 @@ impl Client {
     pub fn new(options: ClientOptions) -> Result<Self, ClientError> {
         let voter_count = options.verifier.get_newest_membership().get_voter_count();
         let hedging = std::array::from_fn(|_| Hedging::new(options.hedge_delay, voter_count));
+        let nodes = NodeTable::new(&options)?;
+        let discovery_client = (!options.nodes.is_empty() && nodes.depends_on_members()).then(|| {
+            Self::new(ClientOptions { nodes: Vec::new(), operator_tokens: Vec::new(), ..options.clone() })
+        });
         let inner = ClientInner {
-            nodes: NodeTable::new(&options)?,
+            nodes,
+            chains: ChainTable::default(),
+            discovery_client: discovery_client.transpose()?,
+            is_searching_members: Default::default(),
             verifier: options.verifier,
             failover_window: FailoverWindow::new(hedging[CallKind::Batch as usize].compute_delay()),
             hedging,
@@ -269,7 +285,10 @@ impl Client {
 
     /// Calls `refresh_members` in the background, if it is due and not already running.
     fn schedule_member_refresh(&self) {
-        if !self.are_members_stale() || self.inner.is_refreshing_members.swap(true, Ordering::AcqRel) {
+        if !self.are_members_stale()
+            || !self.inner.nodes.depends_on_members()
+            || self.inner.is_refreshing_members.swap(true, Ordering::AcqRel)
+        {
             return;
         }
         let inner = Arc::clone(&self.inner);
@@ -283,7 +302,6 @@ impl Client {
     }
 
     pub(crate) fn are_members_stale(&self) -> bool {
-        let ClientInner { nodes, verifier, .. } = &*self.inner;
-        nodes.get_epoch() < verifier.get_newest_epoch() && nodes.depends_on_members()
+        self.inner.verifier.get_member_list().epoch < self.inner.verifier.get_newest_epoch()
     }
 }

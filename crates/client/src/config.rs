@@ -76,6 +76,7 @@ impl ClientConfig {
                 .map(read_access_key)
                 .transpose()?
                 .map(|key| key.to_secret_key()),
+            access_key_path: self.access_key.clone(),
             operator_tokens: operator_token.map(|token| (self.bank, token)).into_iter().collect(),
             protect_loopback: self.protect_loopback,
             nodes: self.nodes.clone(),

@@ -50,6 +50,8 @@ struct State {
     waiters: HashMap<u64, oneshot::Sender<Response>>,
     next_id: u64,
     close_reason: Option<String>,
+    /// Set once the socket is open, and kept when it closes.
+    has_opened: bool,
     receive_time: Option<Instant>,
     /// Cleared by any received bytes.
     ping_time: Option<Instant>,
@@ -111,7 +113,8 @@ impl Connection {
 
     /// Fails every waiting and every later request.
     pub fn close(&self, reason: String) {
-        *self.lock_state() = State { close_reason: Some(reason), ..State::default() };
+        let mut state = self.lock_state();
+        *state = State { close_reason: Some(reason), has_opened: state.has_opened, ..State::default() };
     }
 
     pub async fn call(&self, request: &Request) -> Result<Response, NodeFailure> {
@@ -119,17 +122,20 @@ impl Connection {
         let guard = CancelGuard { connection: self, id: self.enqueue(request, sender)? };
         let response = receiver.await;
         std::mem::forget(guard);
-        response
-            .map_err(|_| NodeFailure::Connection(self.lock_state().close_reason.clone().unwrap_or_default()))
+        response.map_err(|_| {
+            let state = self.lock_state();
+            let reason = state.close_reason.clone().unwrap_or_default();
+            if state.has_opened { NodeFailure::Connection(reason) } else { NodeFailure::Unreachable(reason) }
+        })
     }
 
     fn enqueue(&self, request: &Request, sender: oneshot::Sender<Response>) -> Result<u64, NodeFailure> {
         let mut state = self.lock_state();
         if let Some(reason) = &state.close_reason {
-            return Err(NodeFailure::Connection(reason.clone()));
+            return Err(NodeFailure::Unreachable(reason.clone()));
         }
         if state.unsent.len() > MAX_UNSENT_BYTES {
-            return Err(NodeFailure::Connection(format!("more than {MAX_UNSENT_BYTES} bytes are unsent")));
+            return Err(NodeFailure::Unreachable(format!("more than {MAX_UNSENT_BYTES} bytes are unsent")));
         }
         let (unsent_bytes, is_first) = (state.unsent.len(), state.waiters.is_empty());
         let id = state.push_request(request.clone());
@@ -188,6 +194,7 @@ impl Connection {
 
     /// Moves frames in both directions, and returns the error that ended the stream.
     pub async fn run(&self, reader: impl AsyncRead + Unpin, writer: impl AsyncWrite + Unpin) -> io::Error {
+        self.lock_state().has_opened = true;
         let Err(error) = tokio::select! {
             result = self.read_frames(reader) => result,
             result = self.write_frames(writer) => result,

@@ -1,20 +1,27 @@
-//! The verified epochs on disk: the newest membership, and one file for each fetched page of links.
+//! The verified epochs on disk: the newest membership, the member list, and one file for each page of links.
 //!
 //! Files are written atomically and under a lock, so several processes can share a directory.
 
 use std::{
     error::Error as StdError,
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     io,
     path::{Path, PathBuf},
+    time::{Duration, Instant},
 };
 
 use borsh::BorshDeserialize;
 use meridel_keystore::{create_private_directory, replace_public_file};
 use meridel_types::{EpochChain, EpochCheckpoint, EpochLink, Hash, Membership, decode, encode};
 
+use crate::MemberList;
+
 const FILE_VERSION: u8 = 1;
 const CHECKPOINT_FILE_NAME: &str = "epoch-checkpoint.bin";
+const MEMBERS_FILE_NAME: &str = "members.bin";
+const PAGE_FILE_PREFIX: &str = "epoch-links-";
+/// A process that holds the lock for longer is taken to be stopped.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The error names the file.
 type StoreResult<T> = Result<T, Box<dyn StdError + Send + Sync>>;
@@ -34,23 +41,63 @@ fn read_file<T: BorshDeserialize>(path: &Path) -> StoreResult<Option<T>> {
     Ok(Some(decode(body).map_err(|error| describe_error(path, error))?))
 }
 
+/// Copies the epochs and the member list of [`crate::Verifier::get_directory`], which a client needs to reach
+/// nodes that have changed since genesis. The directory may be in use.
+pub fn copy_verified_state(directory: &Path, output_directory: &Path) -> io::Result<()> {
+    // A listing can miss a file that is being replaced, so the two that change are named here.
+    let mut names = vec![MEMBERS_FILE_NAME.to_string(), CHECKPOINT_FILE_NAME.to_string()];
+    for entry in fs::read_dir(directory)? {
+        names.extend(entry?.file_name().into_string().ok().filter(|name| name.starts_with(PAGE_FILE_PREFIX)));
+    }
+    for name in names {
+        match fs::read(directory.join(&name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            bytes => replace_public_file(&output_directory.join(name), &bytes?).map_err(io::Error::other)?,
+        }
+    }
+    // A client does not start from a damaged checkpoint.
+    EpochStore { directory: output_directory.into() }.load_checkpoint().map(drop).map_err(io::Error::other)
+}
+
+#[derive(Clone)]
 pub(crate) struct EpochStore {
     pub directory: PathBuf,
 }
 
 impl EpochStore {
     fn get_page_path(&self, first_epoch: u64) -> PathBuf {
-        self.directory.join(format!("epoch-links-{first_epoch:010}.bin"))
+        self.directory.join(format!("{PAGE_FILE_PREFIX}{first_epoch:010}.bin"))
     }
 
     fn read_page(&self, first_epoch: u64) -> StoreResult<Option<Vec<EpochLink>>> {
         Ok(read_file::<Vec<EpochLink>>(&self.get_page_path(first_epoch))?.filter(|links| !links.is_empty()))
     }
 
-    fn lock_directory(&self) -> StoreResult<File> {
+    /// Returns without the lock after `LOCK_TIMEOUT`. Writes are atomic, so the stopped process can at worst
+    /// put back the epoch that it was about to store.
+    pub fn lock_directory(&self) -> StoreResult<File> {
         create_private_directory(&self.directory)?;
-        let lock = File::open(&self.directory).and_then(|file| file.lock().map(|()| file));
-        Ok(lock.map_err(|error| describe_error(&self.directory, error))?)
+        let file = File::open(&self.directory).map_err(|error| describe_error(&self.directory, error))?;
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        loop {
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                    std::thread::sleep(LOCK_TIMEOUT / 200)
+                }
+                Err(TryLockError::Error(error)) => return Err(describe_error(&self.directory, error).into()),
+                _ => return Ok(file),
+            }
+        }
+    }
+
+    pub fn load_members(&self) -> StoreResult<Option<MemberList>> {
+        let list = read_file::<MemberList>(&self.directory.join(MEMBERS_FILE_NAME))?;
+        Ok(list.filter(|list| !list.members.is_empty()))
+    }
+
+    /// The caller holds the lock.
+    pub fn store_members(&self, list: &MemberList) -> StoreResult<()> {
+        Ok(replace_public_file(&self.directory.join(MEMBERS_FILE_NAME), &encode(&(FILE_VERSION, list)))?)
     }
 
     /// Returns a chain that starts at the stored membership. Its hash reveals damage.

@@ -16,7 +16,8 @@ pub enum ClientError {
     Output(String),
     /// More than f voters gave the same refusal, so at least one honest voter did. For a request
     /// to a single node, that node refused. One node's `overloaded` suffices for a batch while the
-    /// client's other batches find the cluster congested. An earlier copy of a batch may have settled.
+    /// client's other batches find the cluster congested, but only if no node can have taken the batch
+    /// in this call. An earlier copy of a batch may have settled.
     #[error("refused by {} ({}): {error}", format_banks(banks), format_code(error.code))]
     Refused { error: Error, banks: Vec<BankId> },
     /// No verified answer arrived. A submitted item may still be ordered.
@@ -30,8 +31,12 @@ pub enum ClientError {
 /// The last result of one node that gave no verified answer.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum NodeFailure {
+    /// The node may have received the request.
     #[error("{0}")]
     Connection(String),
+    /// The request was not sent, because no connection was open.
+    #[error("{0}")]
+    Unreachable(String),
     /// The node's own words, unverified.
     #[error("refused ({}): {}", format_code(.0.code), .0)]
     Refusal(Error),
@@ -49,9 +54,38 @@ impl ClientError {
             _ => None,
         }
     }
+
+    /// Returns true if a node was overloaded, so that a retry should wait. The result may be unknown.
+    pub fn is_overloaded(&self) -> bool {
+        let Self::Unknown { failures } = self else { return self.get_code() == Some(ErrorCode::Overloaded) };
+        failures.iter().any(|(_, failure)| failure.has_code(ErrorCode::Overloaded))
+    }
 }
 
 impl NodeFailure {
+    pub(crate) fn has_code(&self, code: ErrorCode) -> bool {
+        matches!(self, Self::Refusal(error) if error.code == code)
+    }
+
+    /// Returns true if the node may have passed a submitted item on.
+    pub(crate) fn is_ambiguous(&self) -> bool {
+        match self {
+            Self::Unreachable(_) => false,
+            Self::Refusal(error) => matches!(error.code, ErrorCode::Unavailable | ErrorCode::Timeout),
+            Self::Connection(_) | Self::InvalidAnswer(_) | Self::Timeout => true,
+        }
+    }
+
+    /// For a position below a verified ledger size: a node that lacks it is behind, or lies.
+    pub(crate) fn convert_not_found(self) -> Self {
+        match self {
+            Self::Refusal(Error { code: ErrorCode::NotFound, message }) => {
+                Self::Refusal(ErrorCode::Unavailable.with(message))
+            }
+            failure => failure,
+        }
+    }
+
     pub(crate) fn from_invalid_answer(message: impl Into<String>) -> Self {
         Self::InvalidAnswer(ErrorCode::InvalidProof.with(message))
     }

@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Client, ClientError, NodeFailure,
+    chain_table::{ChainLink, Route},
     connection::Liveness,
     failover_window::{Admission, FailoverPermit, FailoverWindow},
     hedging::{CallKind, HedgeTimer},
@@ -25,18 +26,21 @@ const TICKS_PER_DELAY: u32 = 8;
 struct NodeAttempts {
     index: usize,
     is_waiting: bool,
+    attempt_time: Instant,
     failure: NodeFailure,
     failure_time: Instant,
 }
 
 /// The order of attempts within one call.
 struct Schedule<'a> {
-    nodes: &'a [Arc<Node>],
+    nodes: Arc<[Arc<Node>]>,
     /// Members without a vote can all be hostile, so they come last and count toward nothing.
     membership: &'a Membership,
     first_index: usize,
     /// In the order of the first attempts.
     attempts: Vec<NodeAttempts>,
+    /// True once an attempt has ended in a way that lets its node order the item.
+    has_ambiguous_failure: bool,
 }
 
 /// A call's claim on the failover window. Only batches have a window.
@@ -44,6 +48,8 @@ struct Gate<'a> {
     window: Option<&'a FailoverWindow>,
     permit: Option<FailoverPermit<'a>>,
     is_congested: bool,
+    /// The head of a chain always gets a permit, because its successors may hold all the others.
+    is_chain_head: bool,
 }
 
 impl Gate<'_> {
@@ -52,6 +58,7 @@ impl Gate<'_> {
         let Some(window) = self.window.filter(|_| self.permit.is_none()) else { return true };
         match window.request_permit(now) {
             Admission::Granted(permit) => self.permit = Some(permit),
+            _ if self.is_chain_head => self.permit = Some(window.force_permit(now)),
             denial => self.is_congested = matches!(denial, Admission::Congested),
         }
         self.permit.is_some()
@@ -78,7 +85,7 @@ fn is_transient(code: ErrorCode) -> bool {
     matches!(code, ErrorCode::Overloaded | ErrorCode::Unavailable | ErrorCode::Timeout)
 }
 
-impl<'a> Schedule<'a> {
+impl Schedule<'_> {
     fn has_untried_node(&self) -> bool {
         self.attempts.len() < self.nodes.len()
     }
@@ -87,8 +94,46 @@ impl<'a> Schedule<'a> {
         self.attempts.iter().all(|attempts| attempts.index != index)
     }
 
+    fn find_index(&self, bank: BankId) -> Option<usize> {
+        self.nodes.iter().position(|node| node.get_bank() == bank)
+    }
+
     fn find_untried_index(&self, bank: BankId) -> Option<usize> {
-        self.nodes.iter().position(|node| node.get_bank() == bank).filter(|&index| self.is_untried(index))
+        self.find_index(bank).filter(|&index| self.is_untried(index))
+    }
+
+    /// Returns the index of the node of `bank`, unless it is awaited or has been asked since `time`.
+    fn find_idle_index(&self, bank: BankId, time: Instant) -> Option<usize> {
+        let index = self.find_index(bank)?;
+        let attempts = self.attempts.iter().find(|attempts| attempts.index == index);
+        attempts.is_none_or(|attempts| !attempts.is_waiting && attempts.attempt_time < time).then_some(index)
+    }
+
+    /// Makes later attempts use the addresses and keys of `current`, and keeps the indexes.
+    fn update_nodes(&mut self, current: &[Arc<Node>]) {
+        let find_current = |node: &Arc<Node>| {
+            Arc::clone(current.iter().find(|other| other.get_bank() == node.get_bank()).unwrap_or(node))
+        };
+        self.nodes = self.nodes.iter().map(find_current).collect();
+    }
+
+    /// Returns which of `candidates`, the nodes that hold the predecessor, to ask now. A batch that a
+    /// responsive node holds needs a permit, and goes only to the node that has answered a hedge.
+    fn select_predecessor_node(
+        &self,
+        candidates: &[usize],
+        fallback_node: Option<BankId>,
+        gate: &mut Gate<'_>,
+        (now, tick): (Instant, Duration),
+    ) -> Option<usize> {
+        let is_silent = |index: usize| self.nodes[index].check_liveness(now, tick) == Liveness::Silent;
+        let mut candidates = candidates.iter().copied().filter(|&index| !is_silent(index));
+        let fallback_index =
+            candidates.clone().find(|&index| Some(self.nodes[index].get_bank()) == fallback_node);
+        if self.attempts.iter().all(|attempts| !attempts.is_waiting || is_silent(attempts.index)) {
+            return fallback_index.or_else(|| candidates.next());
+        }
+        fallback_index.filter(|_| gate.try_open(now))
     }
 
     fn is_voter(&self, index: usize) -> bool {
@@ -133,31 +178,32 @@ impl<'a> Schedule<'a> {
         (is_silent && liveness == Liveness::Responsive).then_some(index)
     }
 
-    /// Picks `untried_index`, else the next untried node, else the one that failed longest ago.
-    fn start_attempt(
-        &mut self,
-        untried_index: Option<usize>,
-        now: Instant,
-    ) -> Option<(usize, &'a Arc<Node>)> {
-        let slot = if let Some(index) = untried_index.or_else(|| self.list_untried_indexes().next()) {
-            self.attempts.push(NodeAttempts {
-                index,
-                is_waiting: false,
-                failure: NodeFailure::Timeout,
-                failure_time: now,
-            });
-            self.attempts.len() - 1
+    /// Picks `index`, else the next untried node, else the one that failed longest ago.
+    fn start_attempt(&mut self, index: Option<usize>, now: Instant) -> Option<(usize, Arc<Node>)> {
+        let slot = if let Some(index) = index.or_else(|| self.list_untried_indexes().next()) {
+            self.attempts.iter().position(|attempts| attempts.index == index).unwrap_or_else(|| {
+                self.attempts.push(NodeAttempts {
+                    index,
+                    is_waiting: false,
+                    attempt_time: now,
+                    failure: NodeFailure::Timeout,
+                    failure_time: now,
+                });
+                self.attempts.len() - 1
+            })
         } else {
             let idle = self.attempts.iter().enumerate().filter(|(_, attempts)| !attempts.is_waiting);
             idle.min_by_key(|(_, attempts)| attempts.failure_time)?.0
         };
-        self.attempts[slot].is_waiting = true;
-        Some((slot, &self.nodes[self.attempts[slot].index]))
+        let attempts = &mut self.attempts[slot];
+        (attempts.is_waiting, attempts.attempt_time) = (true, now);
+        Some((slot, Arc::clone(&self.nodes[attempts.index])))
     }
 
     fn record_failure(&mut self, slot: usize, failure: NodeFailure, now: Instant) {
-        let index = self.attempts[slot].index;
-        self.attempts[slot] = NodeAttempts { index, is_waiting: false, failure, failure_time: now };
+        self.has_ambiguous_failure |= failure.is_ambiguous();
+        let attempts = &mut self.attempts[slot];
+        (attempts.is_waiting, attempts.failure, attempts.failure_time) = (false, failure, now);
     }
 
     fn list_refusals(&self) -> impl Iterator<Item = (BankId, &Error)> {
@@ -176,6 +222,11 @@ impl<'a> Schedule<'a> {
 
     fn has_every_node_refused(&self) -> bool {
         self.list_refusals().filter(|(_, error)| !is_transient(error.code)).count() == self.nodes.len()
+    }
+
+    /// `overloaded` says that no node has taken the batch, so it needs that to be true of every attempt.
+    fn into_overload_error(self, overload: ClientError) -> ClientError {
+        if self.has_ambiguous_failure { self.into_error() } else { overload }
     }
 
     fn into_error(self) -> ClientError {
@@ -199,15 +250,34 @@ impl Client {
     where
         F: Future<Output = Result<T, NodeFailure>>,
     {
-        let nodes = self.inner.nodes.get_nodes();
+        self.call_in_chain(kind, None, attempt).await
+    }
+
+    /// Like [`Self::call_with_failover`]. While the predecessor of `link` is in flight, the call asks only
+    /// its entry node and nodes that hold the predecessor.
+    pub(crate) async fn call_in_chain<T, F>(
+        &self,
+        kind: CallKind,
+        mut link: Option<ChainLink<'_>>,
+        attempt: impl Fn(Arc<Node>) -> F,
+    ) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, NodeFailure>>,
+    {
+        let mut nodes = self.inner.nodes.get_nodes();
         let first_index = self.find_entry_index(&nodes)?;
         if !self.has_failover {
             let node = &nodes[first_index];
             return call_once(node.get_bank(), self.timeout, attempt(Arc::clone(node))).await;
         }
         let membership = self.inner.verifier.get_newest_membership();
-        let mut schedule =
-            Schedule { nodes: &nodes, membership: &membership, first_index, attempts: Vec::with_capacity(1) };
+        let mut schedule = Schedule {
+            nodes: Arc::clone(&nodes),
+            membership: &membership,
+            first_index,
+            attempts: Vec::with_capacity(1),
+            has_ambiguous_failure: false,
+        };
         let (hedging, attempt) = (&self.inner.hedging[kind as usize], &attempt);
         let mut now = Instant::now();
         let (mut running, mut timer) = (FuturesUnordered::new(), HedgeTimer::new(hedging, now));
@@ -221,15 +291,46 @@ impl Client {
             age.filter(|_| has_untried_voter()).map_or(deadline, |age| start_time + age)
         };
         let window = matches!(kind, CallKind::Batch).then_some(&self.inner.failover_window);
-        let (mut gate, mut last_attempt_time) = (Gate { window, permit: None, is_congested: false }, now);
+        let mut gate = Gate { window, permit: None, is_congested: false, is_chain_head: false };
+        let (mut last_attempt_time, mut was_following) = (now, false);
         loop {
-            let delay = hedging.compute_delay();
+            let delay = hedging.compute_call_delay(self.timeout);
             let tick = delay / TICKS_PER_DELAY;
             let mut started = None;
             let (overload, is_forced) = (schedule.find_overload(), now >= find_forced_time(&schedule));
-            if overload.is_some() && !gate.try_open(now) {
+            let route = link.as_mut().map_or_else(Route::default, ChainLink::read_predecessor_route);
+            let is_following = route.is_in_flight;
+            let has_role_changed = std::mem::replace(&mut was_following, is_following) != is_following;
+            gate.is_chain_head = !is_following && link.as_ref().is_some_and(ChainLink::has_successor);
+            if has_role_changed {
+                // No node could answer before the predecessor had a result.
+                timer = HedgeTimer::new(hedging, now);
+                gate.permit.take_if(|_| is_following);
+                (tick_time, retry_time) = (now + tick, (!is_following && running.is_empty()).then_some(now));
+            }
+            if schedule.attempts.is_empty() {
+                (started, retry_time) = (schedule.start_attempt(None, now), None);
+            } else if is_following {
+                let attempts = route.attempts.iter();
+                let candidates =
+                    Vec::from_iter(attempts.filter_map(|&(bank, time)| schedule.find_idle_index(bank, time)));
+                (tick_time, retry_time) = (deadline, None);
+                if !candidates.is_empty() {
+                    let fallback_node = hedging.get_fallback_node();
+                    let index =
+                        schedule.select_predecessor_node(&candidates, fallback_node, &mut gate, (now, tick));
+                    started = index.and_then(|index| schedule.start_attempt(Some(index), now));
+                    tick_time = now + self.inner.failover_window.interval / TICKS_PER_DELAY;
+                }
+            } else if let Some(bank) = route.answering_node.filter(|_| has_role_changed)
+                && let Some(index) = schedule.find_idle_index(bank, now)
+            {
+                // The call goes ahead even without a permit. With one, its answer grows the window.
+                gate.try_open(now);
+                (started, retry_time) = (schedule.start_attempt(Some(index), now), None);
+            } else if overload.is_some() && !gate.try_open(now) {
                 if let Some(overload) = overload.filter(|_| gate.is_congested && running.is_empty()) {
-                    return Err(overload);
+                    return Err(schedule.into_overload_error(overload));
                 }
                 tick_time = compute_tick_time(now - start_time, self.inner.failover_window.interval, now);
                 retry_time = Some(tick_time);
@@ -248,43 +349,59 @@ impl Client {
                 }
                 tick_time = compute_tick_time(now - start_time, delay, now);
             }
+            let has_started = started.is_some();
             if let Some((slot, node)) = started {
                 timer.record_attempt(now);
                 last_attempt_time = now;
-                tick_time = if node.was_silent() { now } else { now + tick };
-                running.push(async move { (slot, node, now, attempt(Arc::clone(node)).await) });
+                tick_time = if is_following || node.was_silent() { now } else { now + tick };
+                let bank = node.get_bank();
+                link.iter().for_each(|link| link.update_route(|route| route.attempts.push((bank, now))));
+                running.push(async move { (slot, bank, attempt(node).await) });
             }
             // A call that is overdue without a permit asks again at its next tick.
-            let forced_time =
-                Some(find_forced_time(&schedule)).filter(|time| *time > now || started.is_some());
+            let forced_time = Some(find_forced_time(&schedule))
+                .filter(|time| !is_following && (*time > now || has_started));
             let wake_time =
                 [retry_time, forced_time].into_iter().flatten().fold(tick_time.min(deadline), Instant::min);
             tokio::select! {
                 biased;
-                Some((slot, node, attempt_time, result)) = running.next() => match result {
+                Some((slot, bank, result)) = running.next() => match result {
                     Ok(answer) => {
                         gate.record_answer((slot > 0).then(|| schedule.attempts[slot].index), last_attempt_time);
+                        link.iter().for_each(|link| link.update_route(|route| route.answering_node = Some(bank)));
+                        let attempt_time = schedule.attempts[slot].attempt_time;
                         if slot == 0 {
                             hedging.record_entry_answer(attempt_time, Instant::now());
                         } else {
-                            let fallback_node = schedule.attempts[0].is_waiting.then(|| node.get_bank());
-                            hedging.record_other_answer(attempt_time.elapsed(), fallback_node);
+                            let has_overtaken = schedule.attempts[..slot].iter().any(|attempts| attempts.is_waiting);
+                            hedging.record_other_answer(attempt_time.elapsed(), has_overtaken.then_some(bank));
                         }
                         return Ok(answer);
                     }
                     Err(failure) => {
                         now = Instant::now();
+                        if let Some(link) = &link {
+                            link.update_route(|route| route.attempts.retain(|(other, _)| *other != bank));
+                        }
+                        if matches!(failure, NodeFailure::Unreachable(_)) {
+                            self.schedule_member_search(!schedule.has_untried_node());
+                        }
+                        let previous = std::mem::replace(&mut nodes, self.inner.nodes.get_nodes());
+                        if !Arc::ptr_eq(&previous, &nodes) {
+                            schedule.update_nodes(&nodes);
+                        }
                         schedule.record_failure(slot, failure, now);
                         let delay = self.judge_failure(&schedule, slot)?;
                         if let (None, Some(_)) = (delay, window) {
                             gate.permit.iter().for_each(|permit| permit.record_congestion(now));
                             if let Some(overload) = schedule.find_overload().filter(|_| running.is_empty()) {
-                                return Err(overload);
+                                return Err(schedule.into_overload_error(overload));
                             }
                         }
                         retry_time = retry_time.or(delay.map(|delay| now + delay));
                     }
                 },
+                Some(()) = async { link.as_mut()?.wait_for_route_change().await } => now = Instant::now(),
                 () = sleep_until(wake_time) => now = Instant::now(),
             }
             if now >= deadline || schedule.has_every_node_refused() {

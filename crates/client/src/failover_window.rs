@@ -78,8 +78,17 @@ impl FailoverWindow {
             state.is_growing &= !is_inactive;
             return if state.is_growing { Admission::Pending } else { Admission::Congested };
         }
+        Admission::Granted(self.create_permit(&mut state, now))
+    }
+
+    /// Exceeds the window if it is full or closed.
+    pub fn force_permit(&self, now: Instant) -> FailoverPermit<'_> {
+        self.create_permit(&mut self.lock_state(), now)
+    }
+
+    fn create_permit(&self, state: &mut State, now: Instant) -> FailoverPermit<'_> {
         (state.used_count, state.activity_time) = (state.used_count + 1, now);
-        Admission::Granted(FailoverPermit { window: self, start_time: now, node_index: state.node_index })
+        FailoverPermit { window: self, start_time: now, node_index: state.node_index }
     }
 
     pub fn record_direct_answer(&self, now: Instant) {

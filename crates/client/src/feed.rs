@@ -77,7 +77,7 @@ impl Client {
                 let has_uetr = |index: &usize| batch.transfers[*index].uetr == Some(uetr);
                 let indexes: Vec<_> = (0..batch.transfers.len()).filter(has_uetr).collect();
                 if !indexes.is_empty() {
-                    let receipt = self.get_receipt(position).await?;
+                    let receipt = self.get_committed_receipt(position).await?;
                     matches.extend(indexes.into_iter().map(|index| (receipt.clone(), index)));
                 }
             }

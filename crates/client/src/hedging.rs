@@ -83,6 +83,11 @@ impl Hedging {
         delay.clamp(self.min_delay, self.min_delay.saturating_mul(MAX_DELAY_FACTOR))
     }
 
+    /// Leaves a call with a short timeout the time to hedge, however slow its entry node has become.
+    pub fn compute_call_delay(&self, timeout: Duration) -> Duration {
+        self.compute_delay().min(self.min_delay.max(timeout / 4))
+    }
+
     /// Returns the age at which a call that has asked `asked_count` nodes asks another, whatever the delay.
     /// It asks f + 1 in the middle half of its timeout, so f nodes that withhold it cannot use that up.
     pub fn compute_forced_age(
@@ -110,7 +115,7 @@ impl Hedging {
         observations.fallback_node = None;
     }
 
-    /// `latency` leaves out the wait for earlier nodes. `fallback_node` is set if the entry node is still awaited.
+    /// `latency` leaves out the wait for earlier nodes. `fallback_node` is set if one of those is still awaited.
     pub fn record_other_answer(&self, latency: Duration, fallback_node: Option<BankId>) {
         let mut observations = self.lock_observations();
         observations.record_latency(latency);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meridel_types::{
-    HistoryPage, LedgerCommitment,
+    ErrorCode, HistoryPage, LedgerCommitment,
     api::{Request, Response},
     merkle::Frontier,
 };
@@ -18,9 +18,10 @@ type PageResult = Result<(HistoryPage, Frontier), ClientError>;
 impl Client {
     /// Returns 1 to `limit` entries from `position` on. An empty page proves nothing, so it is
     /// never accepted: `position` must be below a ledger size that the caller has verified.
-    async fn fetch_page(&self, position: u64, limit: u32) -> PageResult {
+    pub(crate) async fn fetch_page(&self, position: u64, limit: u32) -> PageResult {
         self.call_with_failover(CallKind::Lookup, |node| async move {
-            let page = self.request_page(&node, position, limit).await?;
+            let page =
+                self.request_page(&node, position, limit).await.map_err(NodeFailure::convert_not_found)?;
             page.ok_or_else(|| NodeFailure::from_invalid_answer(format!("the page at {position} is empty")))
         })
         .await
@@ -29,8 +30,12 @@ impl Client {
     /// Returns verified entries from `position` on, if the first node that answers has any. It needs
     /// no quorum. `None` proves nothing, because that node may lag or lie.
     pub async fn poll_history(&self, position: u64) -> Result<Option<HistoryPage>, ClientError> {
-        let attempt =
-            |node: Arc<Node>| async move { self.request_page(&node, position, PAGE_LIMIT as u32).await };
+        let attempt = |node: Arc<Node>| async move {
+            match self.request_page(&node, position, PAGE_LIMIT as u32).await {
+                Err(failure) if failure.has_code(ErrorCode::NotFound) => Ok(None),
+                result => result,
+            }
+        };
         Ok(self.call_with_failover(CallKind::Lookup, attempt).await?.map(|(page, _)| page))
     }
 
@@ -52,6 +57,7 @@ impl Client {
         }
         page.certificate = self.verify_certificate(node, &page.certificate).await?;
         let frontier = page.verify_inclusion().map_err(NodeFailure::InvalidAnswer)?;
+        self.apply_key_replacements(&page.entries).await;
         Ok(Some((page, frontier)))
     }
 
@@ -74,7 +80,9 @@ impl Client {
         let (mut start, mut end) = (0, ledger_size);
         for link in self.fetch_links_before(self.inner.verifier.get_newest_epoch()).await?.iter().rev() {
             let first_position = link.certificate.header.ledger.size;
-            if first_position < end && self.get_receipt(first_position).await?.entry.time_ms < time_ms {
+            if first_position < end
+                && self.get_committed_receipt(first_position).await?.entry.time_ms < time_ms
+            {
                 start = first_position + 1;
                 break;
             }
@@ -82,7 +90,7 @@ impl Client {
         }
         while start < end {
             let middle = start.midpoint(end);
-            if self.get_receipt(middle).await?.entry.time_ms < time_ms {
+            if self.get_committed_receipt(middle).await?.entry.time_ms < time_ms {
                 start = middle + 1;
             } else {
                 end = middle;

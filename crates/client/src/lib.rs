@@ -11,8 +11,10 @@
 //! ```
 
 mod certificate_cache;
+mod chain_table;
 mod client;
 mod config;
+mod conflict;
 mod connection;
 mod epoch_store;
 mod error;
@@ -21,6 +23,7 @@ mod failover_window;
 mod feed;
 mod hedging;
 mod history;
+mod member_list;
 mod node;
 mod node_table;
 mod operator;
@@ -32,9 +35,11 @@ mod verifier;
 pub use client::{Client, ClientOptions, DEFAULT_HEDGE_DELAY, DEFAULT_TIMEOUT, get_unix_ms};
 pub use config::ClientConfig;
 pub use connection::PING_REQUEST;
+pub use epoch_store::copy_verified_state;
 pub use error::{ClientError, NodeFailure};
 pub use feed::{Feed, FeedPage, list_page_movements};
 pub use history::HistoryReader;
+pub use member_list::MemberList;
 pub use meridel_iso20022::{BusinessTimeZone, Movement, MovementSource, list_movements};
 pub use node_table::NodeEndpoint;
 pub use read::{Balance, LedgerStatus, VerifiedRead};

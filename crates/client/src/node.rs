@@ -3,6 +3,7 @@
 use std::{
     io,
     net::SocketAddr,
+    path::PathBuf,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering},
@@ -11,9 +12,10 @@ use std::{
 };
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
+use meridel_keystore::KeyFile;
 use meridel_network::tls;
 use meridel_types::{
-    BankId, PublicKey, SecretKey,
+    BankId, KeyRole, PublicKey, SecretKey,
     api::{Request, Response},
 };
 use tokio::{
@@ -51,6 +53,27 @@ pub(crate) fn is_loopback_address(address: &str) -> bool {
         || address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
 }
 
+/// The key that a client presents to every node.
+pub(crate) struct AccessKey {
+    pub bank: BankId,
+    pub path: Option<PathBuf>,
+    pub key: Mutex<SecretKey>,
+}
+
+impl AccessKey {
+    /// Reads the file for each connection, so that a rotation needs no restart.
+    fn read_key(&self) -> SecretKey {
+        let file = self.path.as_ref().map(|path| KeyFile::read_with_owner(path, self.bank, KeyRole::Access));
+        let mut key = self.key.lock().expect("no holder panics");
+        match file {
+            Some(Ok(file)) => *key = file.to_secret_key(),
+            Some(Err(error)) => tracing::debug!("keeping the previous access key: {error}"),
+            None => {}
+        }
+        key.clone()
+    }
+}
+
 struct OpenConnection {
     connection: Arc<Connection>,
     task: AbortHandle,
@@ -65,7 +88,7 @@ impl Drop for OpenConnection {
 
 pub(crate) struct Node {
     pub target: Target,
-    access_key: Option<SecretKey>,
+    access_key: Option<Arc<AccessKey>>,
     open: Mutex<Option<OpenConnection>>,
     was_silent: AtomicBool,
     /// Held while epoch links are fetched from this node, so that each page is fetched once.
@@ -73,7 +96,7 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub fn new(target: Target, access_key: Option<SecretKey>) -> Arc<Self> {
+    pub fn new(target: Target, access_key: Option<Arc<AccessKey>>) -> Arc<Self> {
         Arc::new(Self {
             target,
             access_key,
@@ -129,7 +152,7 @@ impl Node {
     }
 }
 
-async fn run_connection(connection: Arc<Connection>, target: Target, access_key: Option<SecretKey>) {
+async fn run_connection(connection: Arc<Connection>, target: Target, access_key: Option<Arc<AccessKey>>) {
     let Err(error) = connect_and_run(&connection, &target, access_key.as_ref()).await;
     connection.close(format!("connection to {} failed: {error}", target.address));
 }
@@ -137,7 +160,7 @@ async fn run_connection(connection: Arc<Connection>, target: Target, access_key:
 async fn connect_and_run(
     connection: &Connection,
     target: &Target,
-    access_key: Option<&SecretKey>,
+    access_key: Option<&Arc<AccessKey>>,
 ) -> io::Result<std::convert::Infallible> {
     let stream = timeout(CONNECT_TIMEOUT, async {
         let addresses = lookup_host(&target.address).await?;
@@ -163,7 +186,7 @@ enum Stream {
 async fn open_stream(
     address: SocketAddr,
     target: &Target,
-    access_key: Option<&SecretKey>,
+    access_key: Option<&Arc<AccessKey>>,
 ) -> io::Result<Stream> {
     let socket = TcpStream::connect(address).await?;
     socket.set_nodelay(true)?;
@@ -173,8 +196,9 @@ async fn open_stream(
     let transport_key = target.transport_key.ok_or_else(|| {
         io::Error::other(format!("no verified member list has the transport key of {}", target.bank))
     })?;
-    let access_key = access_key.ok_or_else(|| io::Error::other("access_key is required for TLS"))?;
-    let config = tls::build_client_config(Some(&tls::Identity::new(access_key)), transport_key);
+    let access_key = access_key.cloned().ok_or_else(|| io::Error::other("access_key is required for TLS"))?;
+    let access_key = tokio::task::spawn_blocking(move || access_key.read_key()).await?;
+    let config = tls::build_client_config(Some(&tls::Identity::new(&access_key)), transport_key);
     let stream = TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), socket).await?;
     Ok(Stream::Tls(Box::new(stream)))
 }

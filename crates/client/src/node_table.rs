@@ -1,19 +1,13 @@
 //! The nodes that a client can ask, from its configuration and the newest verified member list.
 
-use std::{
-    path::PathBuf,
-    sync::{Arc, Mutex, MutexGuard},
-};
+use std::sync::{Arc, Mutex};
 
-use meridel_types::{BankId, Member, MemberRecord, MemberStatus, SecretKey, decode, encode};
+use meridel_types::{BankId, MemberRecord, MemberStatus};
 
 use crate::{
-    ClientError, ClientOptions,
-    node::{Node, Target, is_loopback_address},
+    ClientError, ClientOptions, MemberList, Verifier,
+    node::{AccessKey, Node, Target, is_loopback_address},
 };
-
-const MEMBERS_FILE_NAME: &str = "members.bin";
-const MEMBERS_FILE_VERSION: u8 = 1;
 
 /// A node's stream address, which overrides the one in the member list.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -25,19 +19,18 @@ pub struct NodeEndpoint {
 }
 
 struct Snapshot {
-    /// The epoch of the member list. Every change of a member starts a new one.
-    epoch: u64,
+    list: Arc<MemberList>,
     nodes: Arc<[Arc<Node>]>,
 }
 
 pub(crate) struct NodeTable {
     own_bank: BankId,
     endpoints: Vec<NodeEndpoint>,
-    access_key: Option<SecretKey>,
+    access_key: Option<Arc<AccessKey>>,
     operator_tokens: Vec<(BankId, String)>,
     protect_loopback: bool,
-    members_path: Option<PathBuf>,
-    snapshot: Mutex<Snapshot>,
+    verifier: Arc<Verifier>,
+    snapshot: Mutex<Option<Snapshot>>,
 }
 
 impl NodeTable {
@@ -45,57 +38,43 @@ impl NodeTable {
         let table = Self {
             own_bank: options.bank,
             endpoints: options.nodes.clone(),
-            access_key: options.access_key.clone(),
+            access_key: options.access_key.clone().map(|key| {
+                Arc::new(AccessKey {
+                    bank: options.bank,
+                    path: options.access_key_path.clone(),
+                    key: Mutex::new(key),
+                })
+            }),
             operator_tokens: options.operator_tokens.clone(),
             protect_loopback: options.protect_loopback,
-            members_path: options.verifier.get_directory().map(|directory| directory.join(MEMBERS_FILE_NAME)),
-            snapshot: Mutex::new(Snapshot { epoch: 0, nodes: Arc::new([]) }),
+            verifier: Arc::clone(&options.verifier),
+            snapshot: Mutex::default(),
         };
         for (index, NodeEndpoint { bank, .. }) in table.endpoints.iter().enumerate() {
             if table.endpoints[..index].iter().any(|earlier| earlier.bank == *bank) {
                 return Err(ClientError::Config(format!("nodes lists {bank} twice")));
             }
         }
-        let (epoch, members) = table.load_members().unwrap_or_else(|| {
-            let to_record =
-                |member: &Member| MemberRecord { member: member.clone(), status: MemberStatus::Voter };
-            (0, options.verifier.get_genesis().members.iter().map(to_record).collect())
-        });
-        *table.lock_snapshot() = Snapshot { epoch, nodes: table.build_nodes(&members, &[]) };
         Ok(table)
     }
 
-    fn lock_snapshot(&self) -> MutexGuard<'_, Snapshot> {
-        self.snapshot.lock().expect("no holder panics")
-    }
-
-    /// The list is never empty, and its first node is the default entry node.
+    /// The list is never empty, and its first node is the default entry node. Nodes that a new member
+    /// list leaves unchanged stay connected.
     pub fn get_nodes(&self) -> Arc<[Arc<Node>]> {
-        Arc::clone(&self.lock_snapshot().nodes)
-    }
-
-    pub fn get_epoch(&self) -> u64 {
-        self.lock_snapshot().epoch
+        let mut snapshot = self.snapshot.lock().expect("no holder panics");
+        let list = self.verifier.get_member_list();
+        if let Some(current) = snapshot.as_ref().filter(|current| Arc::ptr_eq(&current.list, &list)) {
+            return Arc::clone(&current.nodes);
+        }
+        let nodes =
+            self.build_nodes(&list.members, snapshot.as_ref().map_or(&[], |previous| &previous.nodes));
+        Arc::clone(&snapshot.insert(Snapshot { list, nodes }).nodes)
     }
 
     /// Returns false if a newer member list cannot change how any node is reached.
     pub fn depends_on_members(&self) -> bool {
         let is_loopback = |endpoint: &NodeEndpoint| is_loopback_address(&endpoint.stream);
         self.endpoints.is_empty() || self.protect_loopback || !self.endpoints.iter().all(is_loopback)
-    }
-
-    /// Adopts a verified member list, unless a newer one is known. Unchanged nodes stay connected.
-    pub fn update_members(&self, epoch: u64, members: &[MemberRecord]) {
-        let mut snapshot = self.lock_snapshot();
-        if epoch <= snapshot.epoch {
-            return;
-        }
-        let nodes = self.build_nodes(members, &snapshot.nodes);
-        *snapshot = Snapshot { epoch, nodes };
-        drop(snapshot);
-        if let Err(cause) = self.store_members(epoch, members) {
-            tracing::warn!("cannot store the verified member list: {cause}");
-        }
     }
 
     fn build_nodes(&self, members: &[MemberRecord], previous: &[Arc<Node>]) -> Arc<[Arc<Node>]> {
@@ -131,22 +110,5 @@ impl NodeTable {
             stream: record.member.addresses.stream.clone(),
         };
         records.into_iter().map(to_endpoint).collect()
-    }
-
-    /// The file only says where to connect, so an unreadable one is replaced by genesis.
-    fn load_members(&self) -> Option<(u64, Vec<MemberRecord>)> {
-        let bytes = std::fs::read(self.members_path.as_ref()?).ok()?;
-        let (version, epoch, members): (u8, u64, Vec<MemberRecord>) = decode(&bytes).ok()?;
-        (version == MEMBERS_FILE_VERSION && !members.is_empty()).then_some((epoch, members))
-    }
-
-    fn store_members(
-        &self,
-        epoch: u64,
-        members: &[MemberRecord],
-    ) -> Result<(), meridel_keystore::KeystoreError> {
-        let Some(path) = &self.members_path else { return Ok(()) };
-        meridel_keystore::create_private_directory(path.parent().expect("the path has a file name"))?;
-        meridel_keystore::replace_public_file(path, &encode(&(MEMBERS_FILE_VERSION, epoch, members)))
     }
 }

@@ -116,7 +116,7 @@ impl Client {
         };
         let read = self.call_with_failover(CallKind::Control, attempt).await?;
         if include_members {
-            self.inner.nodes.update_members(read.membership.get_epoch(), &read.members);
+            self.update_members(read.membership.get_epoch(), read.members.clone()).await;
         }
         Ok(read)
     }
@@ -133,7 +133,10 @@ impl Client {
     /// Reads the members if an epoch has begun since they were last read. A long-lived client does
     /// so in the background; a short-lived one calls this, so that the next run finds the nodes.
     pub async fn refresh_members(&self) -> Result<(), ClientError> {
-        if self.are_members_stale() {
+        // Other clients of the state directory may depend on the list even if this one does not.
+        let is_needed =
+            self.inner.nodes.depends_on_members() || self.inner.verifier.get_directory().is_some();
+        if is_needed && self.are_members_stale() {
             self.get_members().await?;
         }
         Ok(())

@@ -1,26 +1,15 @@
 //! Submissions and receipt lookups.
 
-use std::time::Duration;
-
 use meridel_types::{
-    BankId, Batch, BatchResult, EntryBody, EquivocationProof, ErrorCode, Item, Receipt, SignedBatch,
-    SignedMotion, Transfer,
+    BankId, BatchResult, EntryBody, EquivocationProof, Item, Receipt, SignedBatch, SignedMotion,
     api::{Request, Response},
 };
 
-use crate::{Client, ClientError, NodeFailure, hedging::CallKind};
+use crate::{Client, ClientError, NodeFailure, hedging::CallKind, node::Node};
 
-const LAGGING_RETRY_COUNT: usize = 25;
-const LAGGING_RETRY_DELAY: Duration = Duration::from_millis(200);
-
-fn is_copy_with_derived_uetrs(receipt: &Receipt, batch: &Batch) -> bool {
-    let EntryBody::Batch { batch: first, .. } = &receipt.entry.body else { return false };
-    let is_copy = |(first, transfer): (&Transfer, &Transfer)| {
-        let uetr = transfer.uetr.or(first.uetr.filter(|uetr| uetr.is_derived()));
-        *first == Transfer { uetr, ..transfer.clone() }
-    };
-    (first.date, first.atomic, first.transfers.len()) == (batch.date, batch.atomic, batch.transfers.len())
-        && std::iter::zip(&first.transfers, &batch.transfers).all(is_copy)
+pub(crate) fn has_taken_id(receipt: &Receipt, debtor: BankId, batch_id: &str) -> bool {
+    matches!(&receipt.entry.body, EntryBody::Batch { batch, result }
+        if batch.debtor == debtor && batch.batch_id == batch_id && *result != BatchResult::Conflict)
 }
 
 impl Client {
@@ -36,16 +25,11 @@ impl Client {
                 if ordered.get_content_hash() == batch.get_content_hash())
             })
             .await?;
-        let is_conflict =
-            matches!(receipt.entry.body, EntryBody::Batch { result: BatchResult::Conflict, .. });
-        if !is_conflict || batch.transfers.iter().all(|transfer| transfer.uetr.is_some()) {
+        if !receipt.entry.is_ambiguous_conflict() {
             return Ok(receipt);
         }
-        match self.find_receipt(batch.debtor, &batch.batch_id).await {
-            Ok(first) if is_copy_with_derived_uetrs(&first, batch) => Ok(first),
-            Err(error) if error.get_code() != Some(ErrorCode::NotFound) => Err(error),
-            _ => Ok(receipt),
-        }
+        // Boxed, to keep the future of the usual call small.
+        Ok(Box::pin(self.find_derived_copy(batch)).await?.unwrap_or(receipt))
     }
 
     /// Returns the receipt of this proof, or of another proof that excluded the offender since.
@@ -77,25 +61,21 @@ impl Client {
     }
 
     /// For a position that the caller has seen commit. Nodes that lack it are behind, as just after a
-    /// recovery, so they are asked again for a few seconds.
+    /// recovery, so they are asked again until the timeout.
     pub async fn get_committed_receipt(&self, position: u64) -> Result<Receipt, ClientError> {
-        for _ in 0..LAGGING_RETRY_COUNT {
-            match self.get_receipt(position).await {
-                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
-                    tokio::time::sleep(LAGGING_RETRY_DELAY).await
-                }
-                result => return result,
-            }
-        }
-        self.get_receipt(position).await
+        let request = &Request::GetReceipt { position };
+        self.call_with_failover(CallKind::Lookup, |node| async move {
+            let result = self.request_receipt(&node, request, |receipt| receipt.position == position).await;
+            result.map_err(NodeFailure::convert_not_found)
+        })
+        .await
     }
 
     /// Returns the receipt of a batch that took this id. An id can be used again after its date
     /// window, so check the date. A `NotFound` refusal does not prove that no such batch exists.
     pub async fn find_receipt(&self, debtor: BankId, batch_id: &str) -> Result<Receipt, ClientError> {
         self.fetch_receipt(Request::FindReceipt { debtor, batch_id: batch_id.into() }, |receipt| {
-            matches!(&receipt.entry.body, EntryBody::Batch { batch, result }
-                if batch.debtor == debtor && batch.batch_id == batch_id && *result != BatchResult::Conflict)
+            has_taken_id(receipt, debtor, batch_id)
         })
         .await
     }
@@ -105,23 +85,37 @@ impl Client {
         request: Request,
         is_requested: impl Fn(&Receipt) -> bool,
     ) -> Result<Receipt, ClientError> {
-        let kind = match request {
-            Request::Submit(Item::Batch(_)) => CallKind::Batch,
-            Request::Submit(_) => CallKind::Control,
-            _ => CallKind::Lookup,
+        let (kind, link) = match &request {
+            Request::Submit(Item::Batch(batch)) => {
+                (CallKind::Batch, Some(self.inner.chains.register_batch(batch)))
+            }
+            Request::Submit(_) => (CallKind::Control, None),
+            _ => (CallKind::Lookup, None),
         };
         let (request, is_requested) = (&request, &is_requested);
-        self.call_with_failover(kind, |node| async move {
-            let Response::Receipt(mut receipt) = node.call(request).await? else {
-                return Err(NodeFailure::from_unexpected_response());
-            };
-            receipt.certificate = self.verify_certificate(&node, &receipt.certificate).await?;
-            receipt.verify_inclusion().map_err(NodeFailure::InvalidAnswer)?;
-            if !is_requested(&receipt) {
-                return Err(NodeFailure::from_invalid_answer("the receipt is for another entry"));
-            }
-            Ok(receipt)
+        self.call_in_chain(kind, link, |node| async move {
+            self.request_receipt(&node, request, is_requested).await
         })
         .await
+    }
+
+    pub(crate) async fn request_receipt(
+        &self,
+        node: &Node,
+        request: &Request,
+        is_requested: impl Fn(&Receipt) -> bool,
+    ) -> Result<Receipt, NodeFailure> {
+        let Response::Receipt(mut receipt) = node.call(request).await? else {
+            return Err(NodeFailure::from_unexpected_response());
+        };
+        receipt.certificate = self.verify_certificate(node, &receipt.certificate).await?;
+        receipt.verify_inclusion().map_err(NodeFailure::InvalidAnswer)?;
+        if !is_requested(&receipt) {
+            return Err(NodeFailure::from_invalid_answer("the receipt is for another entry"));
+        }
+        if receipt.entry.as_batch().is_none() {
+            Box::pin(self.apply_key_replacements(std::slice::from_ref(&receipt.entry))).await;
+        }
+        Ok(receipt)
     }
 }

@@ -10,9 +10,12 @@ use meridel_types::{
     RECEIPT_VERSION, Receipt, ReceiptFile,
 };
 
-use crate::{ClientError, certificate_cache::CertificateCache, epoch_store::EpochStore};
+use crate::{
+    ClientError, MemberList, certificate_cache::CertificateCache, epoch_store::EpochStore,
+    member_list::SharedMemberList,
+};
 
-/// Genesis, the verified chain of epochs, and the recently verified certificates.
+/// Genesis, the verified chain of epochs, the member list, and the recently verified certificates.
 ///
 /// With a state directory, the chain starts at the newest epoch of the previous run. The links
 /// before it are verified again, from disk or from the nodes, only when something needs them.
@@ -24,6 +27,7 @@ pub struct Verifier {
     backfill: Mutex<Option<EpochChain>>,
     certificates: CertificateCache,
     store: Option<EpochStore>,
+    pub(crate) members: SharedMemberList,
 }
 
 /// Appends those of `links` that `chain` lacks, and returns their first epoch and the valid ones.
@@ -55,7 +59,13 @@ impl Verifier {
         };
         let (chain, backfill, certificates) =
             (RwLock::new(chain), Mutex::default(), CertificateCache::default());
-        Ok(Arc::new(Self { genesis, chain_id, chain, backfill, certificates, store }))
+        let members = SharedMemberList::new(&genesis, store.clone());
+        Ok(Arc::new(Self { genesis, chain_id, chain, backfill, certificates, store, members }))
+    }
+
+    /// Returns the newest verified member list, which may be out of date.
+    pub fn get_member_list(&self) -> Arc<MemberList> {
+        self.members.get_list()
     }
 
     pub fn get_genesis(&self) -> &Arc<Genesis> {

@@ -117,7 +117,7 @@ impl HistoryIndex {
         let (positions, coverage) = self.retry_after_damage(|| self.find_positions(query, freshness)).await?;
         let page_positions = positions.clone().into_iter().take(MAX_PAGE_ENTRY_COUNT);
         let mut receipts = futures_util::stream::iter(page_positions)
-            .map(|position| self.client.get_receipt(position))
+            .map(|position| self.client.get_committed_receipt(position))
             .buffered(CONCURRENT_RECEIPT_COUNT);
         let (mut transfers, mut entry_count) = (Vec::new(), 0);
         while transfers.len() < MAX_PAGE_TRANSFER_COUNT

@@ -26,7 +26,7 @@ async fn fetch_time_resets(
     for closing in
         links.iter().map(|link| link.certificate.header.ledger).filter(|closing| closing.size < ledger_size)
     {
-        let time_ms = client.get_receipt(closing.size).await?.entry.time_ms;
+        let time_ms = client.get_committed_receipt(closing.size).await?.entry.time_ms;
         resets.extend((time_ms < closing.time_ms).then_some((closing.size, time_ms)));
     }
     Ok(resets)

@@ -162,3 +162,17 @@ async fn exclusion_under_a_former_key_is_no_receipt_for_a_new_proof() {
     cluster.set_behavior(0, move |_, _| Reply::Respond(Response::Receipt(old_receipt.clone())));
     assert_eq!(client.submit_proof(&consortium.build_proof(4)).await.unwrap().position, 2);
 }
+
+#[tokio::test]
+async fn stopped_process_with_the_directory_lock_blocks_no_call() {
+    let cluster = MockCluster::start(6).await;
+    let directory = tempfile::tempdir().unwrap();
+    let client = open_client(&cluster, directory.path()).unwrap();
+    exclude_banks(&cluster, 4..5);
+    client.get_members().await.unwrap();
+    let lock = std::fs::File::open(client.get_verifier().get_directory().unwrap()).unwrap();
+    lock.lock().unwrap();
+    exclude_banks(&cluster, 5..6);
+    assert_eq!(client.get_status().await.unwrap().epoch, 2);
+    assert_eq!(open_client(&cluster, directory.path()).unwrap().get_verifier().get_newest_epoch(), 2);
+}

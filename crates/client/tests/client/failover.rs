@@ -226,3 +226,17 @@ async fn backlog_of_a_censoring_node_is_answered() {
     let batches: Vec<_> = (0..100).map(|index| cluster.sign_batch(&format!("b-{index}"))).collect();
     futures_util::future::try_join_all(batches.iter().map(|batch| client.submit_batch(batch))).await.unwrap();
 }
+
+#[tokio::test]
+async fn nodes_that_lack_a_committed_entry_are_asked_again() {
+    let cluster = MockCluster::start(4).await;
+    let client = cluster.build_client();
+    let receipt = client.submit_batch(&cluster.sign_batch("b")).await.unwrap();
+    assert_eq!(client.get_receipt(1).await.unwrap_err().get_code(), Some(ErrorCode::NotFound));
+    (0..2).for_each(|index| cluster.set_behavior(index, |_, _| refuse_with(ErrorCode::NotFound)));
+    let page = client.read_history(0, receipt.certificate.header.ledger).read_page().await.unwrap();
+    assert_eq!(page.unwrap().entries, [receipt.entry]);
+    assert_eq!(client.find_position_by_time(u64::MAX, 1).await.unwrap(), 1);
+    assert_eq!(client.get_committed_receipt(0).await.unwrap().position, 0);
+    client.poll_history(1).await.unwrap();
+}

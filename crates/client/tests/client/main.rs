@@ -1,8 +1,11 @@
 //! The client against mock nodes that answer from a real ledger, and lie, stall or fail on request.
 
+mod chains;
+mod conflicts;
 mod epochs;
 mod failover;
 mod feed;
+mod key_rotation;
 mod lies;
 mod mock_ledger;
 mod mock_node;

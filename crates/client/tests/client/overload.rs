@@ -74,3 +74,30 @@ async fn dead_node_costs_no_batch_while_one_other_is_overloaded() {
         result.unwrap();
     }
 }
+
+#[tokio::test]
+async fn batch_that_a_node_may_have_taken_is_unknown_instead_of_overloaded() {
+    let replies: [fn() -> Reply; 3] = [
+        || Reply::Respond(Response::Error(ErrorCode::Unavailable.with("the batch may still commit"))),
+        || Reply::Respond(Response::Error(ErrorCode::Timeout.with("the batch may still commit"))),
+        || Reply::Disconnect,
+    ];
+    for build_reply in replies {
+        let cluster = MockCluster::start(4).await;
+        cluster.set_behavior(0, move |_, _| build_reply());
+        (1..4).for_each(|index| cluster.set_behavior(index, |_, _| refuse_as_overloaded()));
+        let error = cluster.build_client().submit_batch(&cluster.sign_batch("b")).await.unwrap_err();
+        assert!(matches!(error, ClientError::Unknown { .. }), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn node_that_was_never_connected_has_taken_no_batch() {
+    let mut cluster = MockCluster::start(4).await;
+    let unused_socket = tokio::net::TcpSocket::new_v4().unwrap();
+    unused_socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    cluster.endpoints[0].stream = unused_socket.local_addr().unwrap().to_string();
+    (1..4).for_each(|index| cluster.set_behavior(index, |_, _| refuse_as_overloaded()));
+    let error = cluster.build_client().submit_batch(&cluster.sign_batch("b")).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Overloaded));
+}
