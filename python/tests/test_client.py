@@ -249,6 +249,49 @@ def test_a_node_that_falsely_says_overloaded_stops_no_batch(start_node):
     assert {answer.position for answer in answers} == {ledger.receipt["position"]}
 
 
+@pytest.mark.parametrize("first_code", ["unavailable", "timeout", None])
+def test_overloaded_means_that_no_node_took_the_batch(ledger, start_node, first_code):
+    nodes = [start_node(refuse_with(code)) for code in (first_code, *["overloaded"] * 3)]
+    with socket.socket() as unused_socket:
+        unused_socket.bind(("127.0.0.1", 0))
+        if first_code is None:
+            nodes[0] = replace(nodes[0], address=f"127.0.0.1:{unused_socket.getsockname()[1]}")
+        with pytest.raises(meridel.UnknownResultError) as raised:
+            ledger.build_client(nodes).submit_batch(ledger.batch)
+    assert raised.value.code == ("unavailable" if first_code else "overloaded")
+
+
+def test_servers_with_other_keys_confirm_no_refusal(ledger, start_node):
+    key = Ed25519PrivateKey.generate()
+    nodes = [replace(start_node(ledger.answer_honestly, key), force_tls=True) for _ in range(3)]
+    assert ledger.build_client([*nodes, start_node(ledger.answer_honestly)]).submit_batch(ledger.batch)
+
+
+def test_nodes_that_lack_a_committed_entry_confirm_no_refusal(ledger, start_node):
+    client = ledger.build_client([start_node(refuse_with("not_found")) for _ in range(4)])
+    with pytest.raises(meridel.NoAnswerError, match="refuse with 'not_found'"):
+        client.get_receipt(0)
+    assert not client.poll_history(0)
+    client.timeout = 1
+    with pytest.raises(meridel.NoAnswerError, match="no verified answer within"):
+        client.fetch_history_page(0)
+
+
+def test_a_padded_answer_is_refused_before_it_is_decoded(ledger, start_node):
+    def get_failure(transfer_count):
+        receipt = json.loads(json.dumps(ledger.receipt))
+        batch = receipt["entry"]["body"]["batch"]["batch"]["batch"]
+        batch["transfers"] = batch["transfers"][:1] * transfer_count
+        node = start_node(ledger.answer_with(receipt))
+        session = transport.Session(node, None, time.monotonic() + 60, threading.Lock())
+        with pytest.raises(meridel.InvalidDataError) as raised:
+            ledger.build_client([node])._fetch_receipt(session, "/v1/receipts/0")
+        return raised.value
+
+    assert get_failure(20_000).code == "invalid_proof"
+    assert get_failure(90_000).code == "too_large"
+
+
 def test_only_loopback_is_plain():
     assert all(map(transport.is_loopback, ["127.0.0.1", "::1", "localhost"]))
     assert not any(

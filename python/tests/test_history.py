@@ -102,3 +102,4 @@ def test_answers_are_equal_with_a_current_a_lagging_a_damaged_and_no_index(tmp_p
         with pytest.raises(meridel.InvalidDataError, match="exactly one"):
             history.find_transfers(reference="a", batch_id="b")
     assert history.read_feed(allow_stale=True) == meridel.FeedPage(feed.movements, 5, complete=False)
+    assert history.read_feed(6, allow_stale=True) == meridel.FeedPage((), 6, complete=False)

@@ -1,8 +1,11 @@
 """One bank's client. It returns nothing that it has not verified."""
 
+import contextlib
 import datetime
 import os
 import secrets
+import ssl
+import threading
 import time
 import tomllib
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -13,8 +16,9 @@ from urllib.parse import urlencode
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from .codec import encode, format_json, parse_json, report_malformed
-from .errors import InvalidDataError, NoAnswerError, UnknownResultError, require
+from .codec import encode, format_json, report_malformed
+from .derived_copy import compute_window_ms, is_copy_with_derived_uetrs, search_derived_copy
+from .errors import InvalidDataError, NoAnswerError, NodeError, UnknownResultError, require
 from .failover import Call
 from .formats import (
     Batch,
@@ -39,19 +43,21 @@ from .formats import (
     VoterStatus,
 )
 from .hedging import FailoverWindow, LatencyEstimate
+from .member_list import MemberFile, MemberList
 from .membership import EpochChain, Membership
 from .primitives import U64, BankId
 from .proofs import check_proof, verify_history_page, verify_read, verify_receipt
 from .signatures import PaymentKey, read_payment_key, read_secret_key
-from .transport import Node, Session, build_pinning_context
+from .transport import Node, Session, build_pinning_context, is_loopback
 from .validation import read_genesis, sign_batch
 
 T = TypeVar("T")
 
-_DERIVED_UETR_VERSION = 8
 DEFAULT_TIMEOUT_SECONDS = 30.0
 DEFAULT_VALIDITY_MS = 3_600_000
 _HISTORY_PAGE_LIMIT = 1000
+_MEMBER_REFRESH_TIMEOUT_SECONDS = 5.0
+_MEMBER_REFRESH_RETRY_SECONDS = 60.0
 
 
 @dataclass(frozen=True)
@@ -103,13 +109,15 @@ def _build_batch_receipt(receipt: Receipt) -> BatchReceipt:
     return BatchReceipt(body.batch.batch, body.result, receipt)
 
 
-def _is_copy_with_derived_uetrs(first: Batch, batch: Batch) -> bool:
-    def is_copy(ordered: Transfer, transfer: Transfer) -> bool:
-        is_derived = ordered.uetr is not None and ordered.uetr.version == _DERIVED_UETR_VERSION
-        return transfer in (ordered, replace(ordered, uetr=None) if is_derived else ordered)
-
-    shapes = {(other.date, other.atomic, len(other.transfers)) for other in (first, batch)}
-    return len(shapes) == 1 and all(map(is_copy, first.transfers, batch.transfers))
+@contextlib.contextmanager
+def _convert_not_found() -> Iterator[None]:
+    """For a position below a verified ledger size: a node that lacks it is behind, or lies."""
+    try:
+        yield
+    except NodeError as error:
+        if error.code == "not_found":
+            error.code = "unavailable"
+        raise
 
 
 class Client:
@@ -118,6 +126,9 @@ class Client:
     `nodes` defaults to the members of `genesis`, from the own bank on. `timeout` limits each call,
     in seconds. A call without a verified answer raises NoAnswerError. `protect_loopback` uses TLS to
     loopback addresses too, for nodes whose API has the same setting.
+
+    The default nodes follow the members' addresses and transport keys. `state_directory` shares those with
+    the bank's other clients, and keeps them across restarts.
     """
 
     def __init__(
@@ -130,6 +141,7 @@ class Client:
         nodes: Sequence[Node] | None = None,
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
         protect_loopback: bool = False,
+        state_directory: str | os.PathLike[str] | None = None,
     ) -> None:
         encode(BankId, bank)
         self.genesis, self.bank, self.timeout = genesis, bank, timeout
@@ -141,7 +153,14 @@ class Client:
         self._payment_key, self._protect_loopback = payment_key, protect_loopback
         self._batch_latency, self._other_latency = (LatencyEstimate(len(genesis.members)) for _ in range(2))
         self._window = FailoverWindow(self._batch_latency.compute_hedge_delay())
-        self._context = build_pinning_context(access_key)
+        self._access_key, self._context = access_key, build_pinning_context(access_key)
+        self._access_key_path: Path | None = None
+        chain_id = self.epoch_chain.get_newest().chain_id
+        self._member_file = None if state_directory is None else MemberFile(Path(state_directory), chain_id)
+        # `nodes` follows the members only while it is this object, and not one of the caller.
+        self._default_nodes = self.nodes if nodes is None else None
+        self._member_lock, self._member_epoch, self._member_refresh_time = threading.Lock(), 0, 0.0
+        self._reload_members()
 
     @classmethod
     def from_config_file(
@@ -159,17 +178,17 @@ class Client:
             payment_key = (
                 read_payment_key(directory / config["payment_key"]) if "payment_key" in config else None
             )
-            access_key = (
-                read_secret_key(directory / config["access_key"], KeyRole.ACCESS)
-                if "access_key" in config
-                else None
+            access_key_path, state_directory = (
+                (directory / config[name]).absolute() if name in config else None
+                for name in ("access_key", "state_directory")
             )
+            access_key = read_secret_key(access_key_path, KeyRole.ACCESS) if access_key_path else None
             protect_loopback = config.get("protect_loopback", False)
             require(
                 isinstance(protect_loopback, bool), "malformed", f"protect_loopback in {path} is no boolean"
             )
         genesis = read_genesis(genesis_path)
-        return cls(
+        client = cls(
             genesis,
             bank,
             payment_key=payment_key,
@@ -177,7 +196,63 @@ class Client:
             nodes=nodes,
             timeout=timeout,
             protect_loopback=protect_loopback,
+            state_directory=state_directory,
         )
+        client._access_key_path = access_key_path
+        return client
+
+    def _reload_access_key(self) -> ssl.SSLContext:
+        """Follows a rotation of the key. An unreadable file leaves the previous key."""
+        if self._access_key_path and self._access_key:
+            with contextlib.suppress(OSError, InvalidDataError):
+                key = read_secret_key(self._access_key_path, KeyRole.ACCESS)
+                if key.public_key() != self._access_key.public_key():
+                    self._context, self._access_key = build_pinning_context(key), key
+        return self._context
+
+    def _set_default_nodes(self, records: Iterable[MemberRecord]) -> None:
+        members = [
+            record.member
+            for record in records
+            if isinstance(record.status, VoterStatus) or record.member.bank == self.bank
+        ]
+        if members and self.nodes is self._default_nodes:
+            self.nodes = self._default_nodes = self._sort_nodes(map(Node.from_member, members))
+
+    def _reload_members(self) -> None:
+        with self._member_lock:
+            stored = self._member_file.read_if_changed() if self._member_file else None
+            # A damaged epoch in an earlier file must not outrank later lists.
+            if stored and stored.epoch >= min(self._member_epoch, self.epoch_chain.get_newest().epoch):
+                self._member_epoch = stored.epoch
+                self._set_default_nodes(stored.members)
+
+    def _update_members(self, member_list: MemberList) -> None:
+        """Adopts and stores the list of a fresh read."""
+        with self._member_lock:
+            if member_list.epoch < self.epoch_chain.get_newest().epoch:
+                return
+            self._member_epoch, self._member_refresh_time = member_list.epoch, 0.0
+            self._set_default_nodes(member_list.members)
+            if self._member_file and member_list.epoch > 0:
+                # The directory may be read-only for this process.
+                with contextlib.suppress(OSError):
+                    self._member_file.write_list(member_list)
+
+    def _refresh_members_if_stale(self) -> None:
+        """Reads the members once in each epoch, if a node's transport key is pinned."""
+        is_stale = self._member_epoch != self.epoch_chain.get_newest().epoch
+        if (
+            not is_stale
+            or self.nodes is not self._default_nodes
+            or time.monotonic() < self._member_refresh_time
+        ):
+            return
+        hosts = (node.address.rpartition(":")[0].strip("[]") for node in self.nodes)
+        if self._protect_loopback or not all(map(is_loopback, hosts)):
+            self._member_refresh_time = time.monotonic() + _MEMBER_REFRESH_RETRY_SECONDS
+            with contextlib.suppress(NoAnswerError):
+                self._read_state(None, True, min(self.timeout, _MEMBER_REFRESH_TIMEOUT_SECONDS))
 
     def _sort_nodes(self, nodes: Iterable[Node]) -> tuple[Node, ...]:
         """Starts at the own bank and wraps around, so that different banks fail over to different nodes."""
@@ -186,16 +261,23 @@ class Client:
         return nodes[index:] + nodes[:index]
 
     def _build_call(
-        self, attempt: Callable[[Session], T], latency: LatencyEstimate, window: FailoverWindow | None = None
+        self,
+        attempt: Callable[[Session], T],
+        timeout: float,
+        latency: LatencyEstimate,
+        window: FailoverWindow | None = None,
     ) -> Call[T]:
+        self._reload_members()
         nodes = (
             [replace(node, force_tls=True) for node in self.nodes] if self._protect_loopback else self.nodes
         )
         membership = self.epoch_chain.get_newest()
-        return Call(attempt, nodes, self._context, membership, self.timeout, latency, window)
+        return Call(attempt, nodes, self._reload_access_key(), membership, timeout, latency, window)
 
     def _call_nodes(self, attempt: Callable[[Session], T]) -> T:
-        return self._build_call(attempt, self._other_latency).run()
+        answer = self._build_call(attempt, self.timeout, self._other_latency).run()
+        self._refresh_members_if_stale()
+        return answer
 
     def _watch_for_halt(self) -> NoAnswerError | None:
         """A halted node keeps a batch without an answer, so only a read reveals the halt."""
@@ -212,14 +294,14 @@ class Client:
     def _fetch_membership(self, session: Session, epoch: int) -> Membership:
         """Gets missing links from the node that named `epoch`, so that its lie delays no other attempt."""
         while (first_epoch := self.epoch_chain.get_newest().epoch) < epoch:
-            body = session.send_request(f"/v1/epoch-links?first_epoch={first_epoch}")
-            self.epoch_chain.add_links(parse_json(tuple[EpochLink, ...], body))
+            path = f"/v1/epoch-links?first_epoch={first_epoch}"
+            self.epoch_chain.add_links(session.fetch_value(tuple[EpochLink, ...], path))
             has_progress = self.epoch_chain.get_newest().epoch > first_epoch
             require(has_progress, "unknown_epoch", f"the node has no link that closes epoch {first_epoch}")
         return self.epoch_chain.get_membership(epoch)
 
     def _fetch_receipt(self, session: Session, path: str, body: str | None = None) -> Receipt:
-        receipt = parse_json(Receipt, session.send_request(path, body))
+        receipt = session.fetch_value(Receipt, path, body)
         verify_receipt(receipt, self._fetch_membership(session, receipt.certificate.header.epoch))
         return receipt
 
@@ -259,57 +341,95 @@ class Client:
         def submit_to_node(session: Session) -> BatchReceipt:
             answer = _build_batch_receipt(self._fetch_receipt(session, "/v1/batches", body))
             check_proof(
-                answer.batch.compute_content_hash() == content_hash, "the receipt is for other content"
+                answer.batch.compute_content_hash() == content_hash
+                or is_copy_with_derived_uetrs(answer.receipt.entry, signed.batch),
+                "the receipt is for other content",
             )
             return answer
 
         try:
-            call = self._build_call(submit_to_node, self._batch_latency, self._window)
-            return self._resolve_conflict(call.run(self._watch_for_halt))
+            call = self._build_call(submit_to_node, self.timeout, self._batch_latency, self._window)
+            answer = self._resolve_conflict(call.run(self._watch_for_halt))
         except NoAnswerError as error:
             message = f"the result of {signed.batch.batch_id!r} is unknown; submit it again: {error}"
             raise UnknownResultError(error.code, message, error.failures) from None
+        self._refresh_members_if_stale()
+        return answer
 
     def _resolve_conflict(self, answer: BatchReceipt) -> BatchReceipt:
-        """Returns the first batch with the id instead, if it differs only by derived UETRs."""
-        batch = answer.batch
-        if not isinstance(answer.result, Conflict) or batch.debtor != self.bank:
+        """Keeps a conflict only if verified answers prove that no copy with derived UETRs took the id."""
+        batch, deadline = answer.batch, time.monotonic() + self.timeout
+        if not isinstance(answer.result, Conflict) or all(transfer.uetr for transfer in batch.transfers):
             return answer
-        if all(transfer.uetr is not None for transfer in batch.transfers):
-            return answer
-        try:
-            first = self.find_receipt(batch.batch_id)
-        except NoAnswerError as error:
-            if error.code != "not_found":
-                raise
-            return answer
-        return first if _is_copy_with_derived_uetrs(first.batch, batch) else answer
+
+        def fetch_conclusive_receipt(session: Session) -> BatchReceipt:
+            first = self._request_batch_receipt(session, batch.debtor, batch.batch_id)
+            session.end_verification()
+            if not self._is_conclusive(first, batch):
+                raise NodeError("not_found", "the receipt is for another use of the id")
+            return first
+
+        def read_page(position: int, limit: int) -> HistoryPage:
+            if time.monotonic() >= deadline:
+                raise NoAnswerError("timeout", "the id is taken, and the search for its entry timed out", {})
+            return self.fetch_history_page(position, limit)
+
+        with contextlib.suppress(NoAnswerError):
+            first = self._call_nodes(fetch_conclusive_receipt)
+            return first if is_copy_with_derived_uetrs(first.receipt.entry, batch) else answer
+        position = search_derived_copy(batch, self.read_state().certificate.header.ledger.size, read_page)
+        return answer if position is None else _build_batch_receipt(self.get_committed_receipt(position))
+
+    def _is_conclusive(self, first: BatchReceipt, batch: Batch) -> bool:
+        """Returns True if `first`, which took the id of `batch`, is its copy or has left no time for one."""
+        first_end_ms, end_ms = compute_window_ms(first.batch).stop, compute_window_ms(batch).stop
+        # An earlier copy would have held the id until `end_ms`.
+        if first.receipt.entry.time_ms >= end_ms:
+            return False
+        # A later copy needs a ledger time from `first_end_ms` to `end_ms`.
+        if first_end_ms >= end_ms:
+            return True
+        newest = self.read_state().certificate
+        links = self.epoch_chain.get_links(newest.header.epoch)[first.receipt.entry.epoch :]
+        certificates = [newest, *(link.certificate for link in links)]
+        return all(certificate.header.ledger.time_ms < first_end_ms for certificate in certificates)
+
+    def _request_receipt(self, session: Session, position: int) -> Receipt:
+        receipt = self._fetch_receipt(session, f"/v1/receipts/{position}")
+        check_proof(receipt.position == position, f"the receipt is not for position {position}")
+        return receipt
 
     def get_receipt(self, position: int) -> Receipt:
         encode(U64, position)
+        return self._call_nodes(lambda session: self._request_receipt(session, position))
+
+    def get_committed_receipt(self, position: int) -> Receipt:
+        """For a position below a verified ledger size. Nodes that lack it are asked again."""
+        encode(U64, position)
 
         def fetch_from_node(session: Session) -> Receipt:
-            receipt = self._fetch_receipt(session, f"/v1/receipts/{position}")
-            check_proof(receipt.position == position, f"the receipt is not for position {position}")
-            return receipt
+            with _convert_not_found():
+                return self._request_receipt(session, position)
 
         return self._call_nodes(fetch_from_node)
+
+    def _request_batch_receipt(self, session: Session, debtor: str, batch_id: str) -> BatchReceipt:
+        path = "/v1/receipts?" + urlencode({"debtor": debtor, "batch_id": batch_id})
+        answer = _build_batch_receipt(self._fetch_receipt(session, path))
+        is_match = (answer.batch.debtor, answer.batch.batch_id) == (debtor, batch_id)
+        # A conflict is never the first batch with its id, and would hide the one that settled.
+        check_proof(
+            is_match and not isinstance(answer.result, Conflict),
+            f"the receipt is not the first for {batch_id!r}",
+        )
+        return answer
 
     def find_receipt(self, batch_id: str) -> BatchReceipt:
-        """Finds a recent batch of this bank. The code `not_found` does not prove that it never settles."""
-        path = "/v1/receipts?" + urlencode({"debtor": self.bank, "batch_id": batch_id})
+        """Finds a recent batch of this bank. The code `not_found` does not prove that it never settles.
 
-        def fetch_from_node(session: Session) -> BatchReceipt:
-            answer = _build_batch_receipt(self._fetch_receipt(session, path))
-            is_match = (answer.batch.debtor, answer.batch.batch_id) == (self.bank, batch_id)
-            # A conflict is never the first batch with its id, and would hide the one that settled.
-            check_proof(
-                is_match and not isinstance(answer.result, Conflict),
-                f"the receipt is not the first for {batch_id!r}",
-            )
-            return answer
-
-        return self._call_nodes(fetch_from_node)
+        An id can be used again after its date window, and a node may return any use, so check the date.
+        """
+        return self._call_nodes(lambda session: self._request_batch_receipt(session, self.bank, batch_id))
 
     def build_receipt_file(self, receipt: Receipt) -> ReceiptFile:
         """Adds the epoch links that offline verification needs. Save the result with format_json."""
@@ -317,13 +437,18 @@ class Client:
 
     def read_state(self, bank: str | None = None, *, include_members: bool = False) -> ReadProof:
         """Returns a state that reflects every batch committed before this call."""
+        proof = self._read_state(bank, include_members, self.timeout)
+        self._refresh_members_if_stale()
+        return proof
+
+    def _read_state(self, bank: str | None, include_members: bool, timeout: float) -> ReadProof:
         oldest_epoch = self.epoch_chain.get_newest().epoch
         encode(BankId | None, bank)
 
         def read_from_node(session: Session) -> ReadProof:
             query = ReadQuery(secrets.token_bytes(16), bank, include_members)
             path = f"/v1/read?nonce={query.nonce.hex()}&include_members={str(include_members).lower()}"
-            proof = parse_json(ReadProof, session.send_request(path + (f"&bank={bank}" if bank else "")))
+            proof = session.fetch_value(ReadProof, path + (f"&bank={bank}" if bank else ""))
             header = proof.certificate.header
             # The keys of a closed epoch may have leaked since.
             check_proof(header.epoch >= oldest_epoch, f"the answer is from the closed epoch {header.epoch}")
@@ -331,7 +456,10 @@ class Client:
             self._fetch_membership(session, _get_current_epoch(proof))
             return proof
 
-        return self._call_nodes(read_from_node)
+        proof = self._build_call(read_from_node, timeout, self._other_latency).run()
+        if include_members and proof.members:
+            self._update_members(MemberList(_get_current_epoch(proof), proof.members))
+        return proof
 
     def get_balance(self, currency: str, bank: str | None = None) -> Balance:
         bank = bank or self.bank
@@ -359,13 +487,14 @@ class Client:
     def refresh_nodes(self) -> None:
         """Replaces `nodes` with the current, verified addresses and transport keys of the voters."""
         voters = [record.member for record in self.get_members() if isinstance(record.status, VoterStatus)]
-        self.nodes = self._sort_nodes(map(Node.from_member, voters))
+        self.nodes = self._default_nodes = self._sort_nodes(map(Node.from_member, voters))
 
     def fetch_history_page(self, position: int, limit: int = _HISTORY_PAGE_LIMIT) -> HistoryPage:
         """Returns a verified page that is not empty. `position` must be below a verified ledger size."""
 
         def fetch_from_node(session: Session) -> HistoryPage:
-            page = _request_page(session, position, limit)
+            with _convert_not_found():
+                page = _request_page(session, position, limit)
             check_proof(
                 page.frontier.size == position and page.entries,
                 f"the page has no entry at position {position}",
@@ -377,7 +506,16 @@ class Client:
 
     def poll_history(self, position: int) -> bool:
         """Returns whether one node claims to have an entry at `position`. That is unverified."""
-        return self._call_nodes(lambda session: bool(_request_page(session, position, 1).entries))
+
+        def poll_node(session: Session) -> bool:
+            try:
+                return bool(_request_page(session, position, 1).entries)
+            except NodeError as error:
+                if error.code != "not_found":
+                    raise
+                return False
+
+        return self._call_nodes(poll_node)
 
     def read_entries(self, start: int, end: int) -> Iterator[tuple[int, Entry]]:
         """Yields each position and entry before `end`, which must be at most a verified ledger size."""
@@ -393,7 +531,7 @@ class Client:
 
 
 def _request_page(session: Session, position: int, limit: int) -> HistoryPage:
-    return parse_json(HistoryPage, session.send_request(f"/v1/history?position={position}&limit={limit}"))
+    return session.fetch_value(HistoryPage, f"/v1/history?position={position}&limit={limit}")
 
 
 def _get_current_epoch(proof: ReadProof) -> int:

@@ -19,10 +19,15 @@ class NodeError(MeridelError):
     """One node refused a request or was unreachable. Nothing about it is verified."""
 
 
+class UnreachableError(NodeError):
+    """No connection to the node opened, so it has neither received nor refused the request."""
+
+
 class NoAnswerError(MeridelError):
     """No node gave a verified answer. `failures` holds each bank's last error.
 
-    `code` is `timeout`, `halted`, or the refusal on which the nodes agree, such as `not_found`.
+    `code` is `timeout`, `halted`, `unavailable`, or the refusal on which the nodes agree, such as
+    `not_found`.
     """
 
     def __init__(self, code: str, message: str, failures: Mapping[str, MeridelError]) -> None:

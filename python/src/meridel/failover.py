@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Generic, TypeVar
 
-from .errors import MeridelError, NoAnswerError, NodeError
+from .errors import MeridelError, NoAnswerError, NodeError, UnreachableError
 from .hedging import MIN_HEDGE_DELAY_SECONDS, FailoverWindow, LatencyEstimate, Permit
 from .membership import Membership
 from .transport import Node, Session
@@ -31,6 +31,7 @@ class Call(Generic[T]):
     `attempt` runs in its own thread for each node, and must verify what it returns. The call ends early when
     more than f voters, or all of `nodes`, refuse with the same code. With a `window`, going on after a delay
     or after `overloaded` needs a permit, and congestion ends a call that no node holds with `overloaded`.
+    The code is `unavailable` instead if a node that has failed may have taken the request.
     """
 
     def __init__(
@@ -57,6 +58,7 @@ class Call(Generic[T]):
         self._results = queue.SimpleQueue()
         self._finished, self._verification_lock = threading.Event(), threading.Lock()
         self._failures: dict[str, MeridelError] = {}
+        self._has_ambiguous_failure = False
 
     def _run_attempt(self, session: Session) -> None:
         result: tuple[T] | Exception
@@ -86,6 +88,8 @@ class Call(Generic[T]):
         threading.Thread(target=self._run_attempt, args=(session,), daemon=True).start()
 
     def _build_error(self, code: str, cause: str) -> NoAnswerError:
+        if code == "overloaded" and self._has_ambiguous_failure:
+            code, cause = "unavailable", f"{cause}, and another node may have taken the batch"
         details = "".join(f"; {bank}: {error}" for bank, error in list(self._failures.items())[:3])
         return NoAnswerError(code, cause + details, self._failures)
 
@@ -94,8 +98,14 @@ class Call(Generic[T]):
         self._failures[session.node.bank] = failure
         self._active.remove(session)
         self._idle.append((time.monotonic() + RETRY_DELAY_SECONDS, session.node))
+        is_refusal = isinstance(failure, NodeError) and failure.code not in ("unavailable", "timeout")
+        self._has_ambiguous_failure |= not is_refusal and not isinstance(failure, UnreachableError)
         banks = self._list_refusing_banks(failure.code)
-        if len(banks & self._voters) <= self._fault_bound and len(banks) < self._bank_count:
+        # A server with another transport key is not the voter, so it confirms nothing.
+        voters = {
+            bank for bank in banks & self._voters if not isinstance(self._failures[bank], UnreachableError)
+        }
+        if len(voters) <= self._fault_bound and len(banks) < self._bank_count:
             return
         if failure.code == "overloaded" and self._window:
             if self._permit:

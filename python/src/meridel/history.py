@@ -110,7 +110,9 @@ class _View:
                 require(is_prefix, "invalid_proof", "the history index contradicts the certified ledger")
 
     def check_cursor(self, cursor: int) -> None:
-        require(0 <= cursor <= self.size, "not_found", f"cursor is {cursor}, expected 0 to {self.size}")
+        """The cursor of a fresh answer can be ahead of the index."""
+        is_valid = cursor >= 0 and (cursor <= self.size or not self.is_fresh)
+        require(is_valid, "not_found", f"cursor is {cursor}, expected 0 to {self.size}")
 
     def read_unindexed_entries(self, position: int) -> Iterator[tuple[int, Entry]]:
         return self.client.read_entries(max(position, self.index.size), self.size)
@@ -208,9 +210,11 @@ class History:
             view.check_cursor(cursor)
             positions = (
                 int.from_bytes(record, "big")
-                for record in view.index.scan_prefix(prefix, encode_position(cursor))
+                for record in view.index.scan_prefix(prefix, encode_position(min(cursor, view.size)))
             )
-            indexed = ((position, self.client.get_receipt(position).entry) for position in positions)
+            indexed = (
+                (position, self.client.get_committed_receipt(position).entry) for position in positions
+            )
             transfers: list[TransferMatch] = []
             entry_count = 0
             for position, entry in itertools.chain(indexed, view.read_unindexed_entries(cursor)):
@@ -232,12 +236,12 @@ class History:
         def read_page(view: _View) -> FeedPage:
             view.check_cursor(cursor)
             movements: list[Movement] = []
-            for movement in view.read_movements(cursor):
+            for movement in view.read_movements(min(cursor, view.size)):
                 if len(movements) >= limit and movement.position > movements[-1].position:
                     return FeedPage(tuple(movements), movement.position, complete=False)
                 if movement.amount > 0 or not credits_only:
                     movements.append(movement)
-            return FeedPage(tuple(movements), view.size, view.is_fresh)
+            return FeedPage(tuple(movements), max(cursor, view.size), view.is_fresh)
 
         return self._run_query(read_page, allow_stale)
 

@@ -13,18 +13,24 @@ import threading
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import TypeVar
 
 from cryptography import x509
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from .codec import report_malformed
-from .errors import NodeError
+from .codec import parse_json, report_malformed
+from .errors import NodeError, UnreachableError
 from .formats import Member
 
-# The JSON form of the largest page is a few times its binary limit of 16 MiB.
-MAX_RESPONSE_BYTES = 64 << 20
+T = TypeVar("T")
+
+# The largest answer is a page of 256 KiB and one entry of 10,000 transfers: as JSON, under 13 MiB and
+# 300,000 values. The limits bound the time and the memory that a lying node can cost.
+MAX_RESPONSE_BYTES = 16 << 20
+MAX_RESPONSE_VALUE_COUNT = 400_000
+_MAX_REFUSAL_BYTES = 64 << 10
 # For TCP and TLS at one address of a name that has further ones.
 ADDRESS_TIMEOUT_SECONDS = 1.0
 
@@ -89,12 +95,14 @@ def build_pinning_context(access_key: Ed25519PrivateKey | None) -> ssl.SSLContex
 def _check_pinned_key(connection: ssl.SSLSocket, node: Node) -> None:
     key = x509.load_der_x509_certificate(connection.getpeercert(binary_form=True) or b"").public_key()
     if not isinstance(key, Ed25519PublicKey) or key.public_bytes_raw() != node.transport_key:
-        raise NodeError("invalid_key", f"{node.address} does not have the transport key of {node.bank}")
+        raise UnreachableError(
+            "invalid_key", f"{node.address} does not have the transport key of {node.bank}"
+        )
 
 
 def _parse_refusal(status: int, body: bytes) -> NodeError:
     with report_malformed(f"the answer with HTTP status {status}"):
-        error = json.loads(body)
+        error = json.loads(body[:_MAX_REFUSAL_BYTES])
         return NodeError(str(error["code"])[:40], repr(str(error["message"])[:300]))
 
 
@@ -153,7 +161,7 @@ class Session:
                 _working_addresses[self.node.address] = address
                 connection.settimeout(self._get_remaining_time())
                 return connection
-        raise NodeError("unavailable", f"{host} has no address")
+        raise UnreachableError("unavailable", f"{host} has no address")
 
     def _get_remaining_time(self) -> float:
         return max(self._deadline - time.monotonic(), 0.001)
@@ -189,10 +197,12 @@ class Session:
         headers = {"Host": self.node.address, "Content-Type": "application/json", "Connection": "close"}
         if self.node.bearer_token is not None:
             headers["Authorization"] = f"Bearer {self.node.bearer_token.strip()}"
+        error_type: type[NodeError] = UnreachableError
         try:
             with contextlib.ExitStack() as stack:
                 connection = http.client.HTTPConnection("")
                 connection.sock = self._connect(stack)
+                error_type = NodeError
                 connection.request("GET" if body is None else "POST", path, body, headers)
                 response = stack.enter_context(connection.getresponse())
                 content = response.read(MAX_RESPONSE_BYTES + 1)
@@ -203,10 +213,14 @@ class Session:
             UnsupportedAlgorithm,
             x509.InvalidVersion,
         ) as error:
-            raise NodeError("unavailable", f"{self.node.address}: {error!r:.200}") from error
+            raise error_type("unavailable", f"{self.node.address}: {error!r:.200}") from error
         if len(content) > MAX_RESPONSE_BYTES:
             raise NodeError("unavailable", f"the answer exceeds {MAX_RESPONSE_BYTES} bytes")
         if response.status != http.HTTPStatus.OK:
             raise _parse_refusal(response.status, content)
         self._begin_verification()
         return content
+
+    def fetch_value(self, annotation: type[T], path: str, body: str | None = None) -> T:
+        """Returns the parsed, unverified answer to `send_request`."""
+        return parse_json(annotation, self.send_request(path, body), max_value_count=MAX_RESPONSE_VALUE_COUNT)

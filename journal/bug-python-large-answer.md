@@ -1,0 +1,12 @@
+# A liar's large answer made every Python call time out
+
+**Found by** a model tester of the clients. Two of seven nodes padded a receipt to 60 MiB; the call ended after 30 s with 930 MiB of memory.
+
+**Cause.** Python asks no other node while it parses and verifies an answer, and it decoded up to 64 MiB before any check.
+
+**Fix.** An answer may have 16 MiB and 400,000 JSON values, which are counted before any is decoded. The largest honest answer is a page of
+256 KiB plus one entry of 10,000 transfers. Only 64 KiB of a refusal are parsed.
+
+**Rejected.** A limit on each list does not bound nested lists. Hedging during verification brings back the slowdown of concurrent BLS checks.
+
+**Test.** `test_a_padded_answer_is_refused_before_it_is_decoded` failed before the fix. It also checks that 20,000 transfers pass the limit.
