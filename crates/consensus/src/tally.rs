@@ -35,10 +35,16 @@ struct Aggregates {
 }
 
 impl Slot {
-    /// Returns the single votes on `block_hash` that no aggregate includes.
+    fn find_aggregates(&self, block_hash: Hash) -> Option<&Aggregates> {
+        self.aggregates.as_ref().filter(|aggregates| aggregates.statement.block_hash == block_hash)
+    }
+
+    /// Returns the single votes on `block_hash` that no aggregate on that block includes.
     fn get_single_votes(&self, block_hash: Hash) -> impl Iterator<Item = (VoterIndex, VoteSignature)> {
+        let aggregates = self.find_aggregates(block_hash);
         let is_single = move |(voter, signed): &(&VoterIndex, &SignedStatement)| {
-            signed.statement.block_hash == block_hash && !self.is_aggregated(**voter)
+            signed.statement.block_hash == block_hash
+                && aggregates.is_none_or(|aggregates| !aggregates.signers.contains(**voter))
         };
         self.statements.iter().filter(is_single).map(|(voter, signed)| (*voter, signed.signature))
     }
@@ -48,11 +54,9 @@ impl Slot {
     }
 
     fn has_quorum(&self, membership: &Membership, block_hash: Hash) -> bool {
-        let vote_count = match &self.aggregates {
-            Some(aggregates) if aggregates.statement.block_hash == block_hash => {
-                aggregates.signers.count() + self.get_single_votes(block_hash).count()
-            }
-            _ => self.counts.get(&block_hash).copied().unwrap_or(0),
+        let vote_count = match self.find_aggregates(block_hash) {
+            Some(aggregates) => aggregates.signers.count() + self.get_single_votes(block_hash).count(),
+            None => self.counts.get(&block_hash).copied().unwrap_or(0),
         };
         !self.is_certified && vote_count >= membership.get_quorum()
     }

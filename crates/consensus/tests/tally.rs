@@ -91,6 +91,18 @@ fn a_voter_counts_once_across_aggregates_and_single_votes() {
 }
 
 #[test]
+fn an_aggregate_on_another_block_removes_no_signer_from_a_certificate() {
+    let (fixture, mut tally) = (Fixture::new(), Tally::default());
+    let [header, other] = [0, 1].map(|payload| build_child(&fixture.genesis, VIEW, payload));
+    let (statement, votes) = build_aggregate(&fixture, &[2, 3], &other);
+    tally.record_aggregate(&fixture.membership, 3, statement, &votes);
+    (0..3).for_each(|voter| _ = record_vote(&fixture, &mut tally, voter, &header));
+    let certificate = tally.build_certificate(&fixture.membership, Prepare, &header).unwrap().unwrap();
+    assert_eq!(Vec::from_iter(certificate.votes.signers.iter()), [0, 1, 2]);
+    assert!(fixture.membership.verify_certificate(&certificate.to_arc()).is_ok());
+}
+
+#[test]
 fn a_forged_aggregate_blames_its_sender_and_hides_no_vote() {
     let (fixture, mut tally) = (Fixture::new(), Tally::default());
     let header = build_child(&fixture.genesis, VIEW, 0);
