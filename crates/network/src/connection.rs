@@ -24,11 +24,20 @@ use crate::{
 const WRITE_QUANTUM_BYTES: usize = 128 << 10;
 /// A connection is dead after this many heartbeat intervals, plus 2 s, without a byte.
 const MISSED_HEARTBEAT_COUNT: u32 = 3;
+/// Discarded bytes are reported from this size on. It exceeds an incomplete TLS record and a small frame.
+const MIN_DISCARDED_BYTES: usize = 40 << 10;
+
+/// Returns an upper bound on the bytes of the TLS records in which a correct peer sends `message_bytes`.
+fn estimate_record_bytes(message_bytes: usize) -> usize {
+    message_bytes + message_bytes / 32 + 64
+}
 
 pub(crate) struct Connection {
     socket: TcpStream,
     tls: rustls::Connection,
     pub decoder: FrameDecoder,
+    /// The bytes read that no delivered message explains, and that have not been reported.
+    undelivered_bytes: usize,
     readiness: Arc<ConnectionWaker>,
     waker: Waker,
     /// A failed write, reported by the next read.
@@ -48,6 +57,7 @@ impl Connection {
             socket: TcpStream::from_std(socket)?,
             tls,
             decoder: FrameDecoder::new(lease.channel),
+            undelivered_bytes: 0,
             waker: Arc::clone(&readiness).into(),
             readiness,
             write_error: None,
@@ -82,6 +92,7 @@ impl Connection {
                 return Err(build_closed_error());
             }
             self.seconds_since_read = 0;
+            self.undelivered_bytes += records.len();
             // Tokio clears the readiness after a short read, so this makes no system call.
             if self.socket.poll_read_ready(&mut context).is_ready() {
                 self.waker.wake_by_ref();
@@ -93,6 +104,16 @@ impl Connection {
             self.decode_plaintext(deliver)?;
         }
         self.write_error.take().map_or(Ok(buffer.filled().len()), Err)
+    }
+
+    /// Returns the bytes of heartbeats and TLS padding and, if `is_closed`, of an incomplete or invalid frame.
+    pub(crate) fn take_discarded_bytes(&mut self, is_closed: bool) -> Option<usize> {
+        let pending_bytes = if is_closed { 0 } else { self.decoder.get_large_frame_bytes() };
+        let byte_count = self.undelivered_bytes.saturating_sub(estimate_record_bytes(pending_bytes));
+        (byte_count >= MIN_DISCARDED_BYTES).then(|| {
+            self.undelivered_bytes -= byte_count;
+            byte_count
+        })
     }
 
     pub(crate) fn request_read(&self) {
@@ -109,7 +130,11 @@ impl Connection {
                 Err(error) => return Err(error),
             };
             let chunk_bytes = chunk.len();
-            self.decoder.decode_bytes(chunk, deliver)?;
+            self.decoder.decode_bytes(chunk, &mut |message, byte_count| {
+                self.undelivered_bytes =
+                    self.undelivered_bytes.saturating_sub(estimate_record_bytes(byte_count));
+                deliver(message);
+            })?;
             reader.consume(chunk_bytes);
         }
     }

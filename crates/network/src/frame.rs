@@ -43,7 +43,12 @@ impl FrameDecoder {
         Self { channel, partial_frame: Vec::new(), large_frame_start: None }
     }
 
-    pub(crate) fn decode_bytes(&mut self, bytes: &[u8], deliver: &mut impl FnMut(Message)) -> io::Result<()> {
+    /// Passes each complete message to `deliver`, with its encoded length.
+    pub(crate) fn decode_bytes(
+        &mut self,
+        bytes: &[u8],
+        deliver: &mut impl FnMut(Message, usize),
+    ) -> io::Result<()> {
         if self.partial_frame.is_empty() {
             let consumed_bytes = decode_frames(self.channel, bytes, deliver)?;
             self.partial_frame.extend_from_slice(&bytes[consumed_bytes..]);
@@ -73,7 +78,11 @@ impl FrameDecoder {
 }
 
 /// Delivers the complete frames at the start of `bytes`, and returns their size.
-fn decode_frames(channel: Channel, bytes: &[u8], deliver: &mut impl FnMut(Message)) -> io::Result<usize> {
+fn decode_frames(
+    channel: Channel,
+    bytes: &[u8],
+    deliver: &mut impl FnMut(Message, usize),
+) -> io::Result<usize> {
     let mut remaining = bytes;
     while let Some((length, rest)) = remaining.split_first_chunk::<LENGTH_BYTES>() {
         let (length, limit) = (u32::from_le_bytes(*length) as usize, channel.get_max_message_bytes());
@@ -82,7 +91,7 @@ fn decode_frames(channel: Channel, bytes: &[u8], deliver: &mut impl FnMut(Messag
         }
         let Some((body, rest)) = rest.split_at_checked(length) else { break };
         if !body.is_empty() {
-            deliver(decode_message(channel, body)?);
+            deliver(decode_message(channel, body)?, body.len());
         }
         remaining = rest;
     }

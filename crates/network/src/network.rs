@@ -50,6 +50,12 @@ pub enum NetworkEvent {
         peer: BankId,
         is_connected: bool,
     },
+    /// Bytes that were read from `peer` and became no message, such as heartbeats and unfinished frames.
+    DiscardedBytes {
+        peer: BankId,
+        channel: Channel,
+        byte_count: usize,
+    },
 }
 
 /// Totals since the start. Bytes are those of TLS records.
@@ -258,6 +264,9 @@ impl Network {
         });
         self.large_frame_bytes += connection.decoder.get_large_frame_bytes();
         self.counters.messages_received += (events.len() - event_count) as u64;
+        if let Some(byte_count) = connection.take_discarded_bytes(false) {
+            events.push(NetworkEvent::DiscardedBytes { peer: bank, channel, byte_count });
+        }
         let has_unsent_bytes = connection.has_unsent_records() || !state.queue.is_empty();
         if has_unsent_bytes && !std::mem::replace(&mut state.is_flush_scheduled, true) {
             self.scheduled_flushes[channel as usize].push(bank);
@@ -319,9 +328,12 @@ impl Network {
         cause: &io::Error,
         events: &mut Vec<NetworkEvent>,
     ) {
-        if let Some(connection) =
+        if let Some(mut connection) =
             self.peers.get_mut(&bank).and_then(|peer| peer.close_channel(channel, cause, events))
         {
+            if let Some(byte_count) = connection.take_discarded_bytes(true) {
+                events.push(NetworkEvent::DiscardedBytes { peer: bank, channel, byte_count });
+            }
             self.large_frame_bytes -= connection.decoder.get_large_frame_bytes();
             self.counters.connections_closed += 1;
         }

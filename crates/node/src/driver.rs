@@ -100,6 +100,9 @@ impl Driver {
                 (NetworkEvent::Connection { peer, is_connected }, _) => {
                     replica.handle_connection(now, peer, is_connected);
                 }
+                (NetworkEvent::DiscardedBytes { peer, channel, byte_count }, _) => {
+                    replica.handle_discarded_bytes(now, peer, channel, byte_count);
+                }
                 (NetworkEvent::Message { sender, message }, None) => {
                     replica.handle_message(now, sender, message)
                 }

@@ -50,9 +50,15 @@ pub(crate) struct BlockLanes {
     pub held_ranges: Vec<LaneRange>,
     /// Each with its lane, and whether it only lacked its predecessor.
     pub skipped: Vec<(SignedBatch, LaneId, bool)>,
+    pub skipped_bytes: usize,
 }
 
 impl Block {
+    /// Returns the size of the payload and of the skipped batches.
+    fn count_held_bytes(&self) -> usize {
+        self.byte_count + self.lanes.as_ref().map_or(0, |lanes| lanes.skipped_bytes)
+    }
+
     pub fn get_held_ranges(&self) -> &[LaneRange] {
         self.lanes.as_ref().map_or(&[], |lanes| &lanes.held_ranges)
     }
@@ -124,12 +130,12 @@ impl Chain {
     /// Returns the number of blocks of `view` in the branch, and the bytes of all its blocks.
     pub fn measure_branch(&self, tip: BlockKey, view: u64) -> (usize, usize) {
         self.get_branch(tip).fold((0, 0), |(depth, byte_count), block| {
-            (depth + usize::from(block.proposal.header.view == view), byte_count + block.byte_count)
+            (depth + usize::from(block.proposal.header.view == view), byte_count + block.count_held_bytes())
         })
     }
 
     pub fn compute_byte_count(&self) -> usize {
-        self.get_blocks().map(|block| block.byte_count).sum()
+        self.get_blocks().map(Block::count_held_bytes).sum()
     }
 
     pub fn build_index<'a, S: Store>(&'a self, tip: BlockKey, store: &'a S) -> BranchIndex<'a, S> {
@@ -140,7 +146,8 @@ impl Chain {
     /// `protected` remain.
     pub fn insert_block(&mut self, block: Block, protected: impl Iterator<Item = BlockKey>) {
         let key = get_block_key(&block.reference);
-        self.blocks.insert(key, block);
+        // A copy would reset `is_logged`, and a checkpoint would then hold a child without its parent.
+        self.blocks.entry(key).or_insert(block);
         if self.blocks.len() > MAX_TREE_BLOCK_COUNT || self.compute_byte_count() > 2 * MAX_BRANCH_BYTES {
             let branches = protected.chain([key]).flat_map(|tip| self.get_branch(tip));
             let kept: Vec<_> = branches.map(|block| get_block_key(&block.reference)).collect();

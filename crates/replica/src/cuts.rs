@@ -25,10 +25,13 @@ impl<S: Store> Replica<S> {
     pub(crate) fn handle_cut(&mut self, sender: BankId, cut: &Arc<Cut>) -> Fallible<Disposition> {
         let (proposal, header) = (&cut.proposal, &cut.proposal.header);
         let (key, root_height) = (compute_block_key(header), self.chain.root.get_rank().height);
+        self.check_leader_routing(sender, proposal);
         // Nothing signs the ranges, so only the leader's own copy counts.
         if sender != self.epoch.find_leader(header.view)
             || self.pulls.has_cut(key)
             || self.is_obsolete(sender, proposal)
+            // The tally, which rejects other repetitions, lacks the blocks that a start has replayed.
+            || self.chain.find_block(key).is_some()
         {
             return Ok(Disposition::Done);
         }
@@ -63,7 +66,10 @@ impl<S: Store> Replica<S> {
 
     /// Returns false if no cut was complete.
     pub(crate) fn rebuild_next_block(&mut self) -> Fallible<bool> {
-        let found = self.pulls.find_complete_cut(&self.lanes, |proposal| self.can_attach_block(proposal));
+        let found = self.pulls.find_complete_cut(&self.lanes, |cut| {
+            let is_empty = cut.ranges.is_empty() && cut.proposal.payload.is_empty();
+            self.can_attach_header(&cut.proposal.header, is_empty)
+        });
         let Some((key, cut, basis, contents)) = found else { return Ok(false) };
         let Proposal { header, payload: inline, .. } = &cut.proposal;
         let parent = self.chain.find_state(get_parent_key(header)).map(|(parent, _)| parent);
@@ -144,11 +150,12 @@ impl<S: Store> Replica<S> {
                     matches!(reason, Unorderable::Waiting(Wait::Predecessor(_))),
                 ))
             }));
+        let skipped_bytes = skipped.iter().map(|(batch, ..)| batch.get_encoded_length()).sum();
         self.store_block(
             proposal,
             basis,
             assembly.executed,
-            Some((BlockLanes { held_ranges, skipped }, contents)),
+            Some((BlockLanes { held_ranges, skipped, skipped_bytes }, contents)),
         )
     }
 

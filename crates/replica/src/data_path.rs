@@ -5,8 +5,8 @@ use std::sync::Arc;
 use meridel_types::{BankId, Hash, SignedBatch};
 
 use crate::{
-    Acknowledgments, Channel, LaneData, LaneId, LaneStatus, Message, Output, Replica, SizeClass, Status,
-    Store, VerificationResult, VoteRouting,
+    Acknowledgments, Channel, LaneData, LaneId, LaneStatus, Message, Output, Proposal, Replica, SizeClass,
+    Status, Store, VerificationResult, VoteRouting,
     carrier::{Carrier, SenderRole},
     lanes::{Cutter, Lanes, Quorums},
     outbox::Route,
@@ -38,6 +38,23 @@ impl<S: Store> Replica<S> {
     pub(crate) fn has_lanes(&self) -> bool {
         self.epoch.membership.get_voter_count() <= MAX_VOTERS_WITH_LANES
             && self.config.settings.vote_routing.is_none_or(|routing| routing == VoteRouting::All)
+    }
+
+    /// Logs, once in each view, that the proposal of its leader, or of the next, belongs to the other data path.
+    pub(crate) fn check_leader_routing(&mut self, sender: BankId, proposal: &Proposal) {
+        let (has_lanes, leader_has_lanes) = (self.has_lanes(), proposal.routing == VoteRouting::All);
+        if [self.view.leader, self.epoch.find_leader(self.view.number + 1)].contains(&sender)
+            && leader_has_lanes != has_lanes
+            && !std::mem::replace(&mut self.view.has_routing_mismatch, true)
+        {
+            self.count_event("vote_routing_mismatches");
+            tracing::error!(
+                leader = %sender,
+                leader_has_lanes,
+                has_lanes,
+                "the leader uses another data path; `vote_routing` must be the same on all nodes"
+            );
+        }
     }
 
     pub(crate) fn get_timing(&self) -> Timing {
@@ -130,14 +147,30 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn handle_lane_data(&mut self, sender: BankId, data: &LaneData) {
         self.schedule_spaced_packet(sender);
-        if let Some(owner) = self.find_voter(sender).filter(|_| self.takes_lane_data()) {
-            let (new_bytes, dropped_bytes) = self.lanes.receive_data(owner, data, self.now.monotonic_us);
-            self.refund_bytes(sender, Channel::Control, new_bytes);
-            if data.class == SizeClass::Large {
-                self.outbox.record_large_lane_growth(sender, new_bytes as u64);
+        let Some(owner) = self.find_voter(sender) else { return };
+        let had_unused_batch = self.lanes.has_unused_batch(LaneId::new(owner, data.class));
+        let (new_bytes, mut dropped_bytes) = match self.takes_lane_data() {
+            true => self.lanes.receive_data(owner, data, self.now.monotonic_us),
+            false => (0, 0),
+        };
+        let mut refunded_bytes = new_bytes;
+        if data.class == SizeClass::Large {
+            self.outbox.record_large_lane_growth(sender, new_bytes as u64);
+            let unused_bytes = data.bytes.len() - new_bytes + dropped_bytes as usize;
+            // A correct owner restarts a lane with a complete batch if an outage keeps that from being ordered.
+            let is_withdrawal = had_unused_batch
+                && dropped_bytes > 0
+                && self
+                    .peers
+                    .by_bank
+                    .get_mut(&sender)
+                    .is_some_and(|peer| !std::mem::take(&mut peer.was_disconnected));
+            if !is_withdrawal && self.exempt_interruption(sender, Channel::Control, unused_bytes) {
+                (refunded_bytes, dropped_bytes) = (data.bytes.len(), 0);
             }
-            self.charge_waste(sender, dropped_bytes);
         }
+        self.refund_bytes(sender, Channel::Control, refunded_bytes);
+        self.charge_waste(sender, dropped_bytes);
     }
 
     pub(crate) fn handle_acknowledgments(&mut self, sender: BankId, acknowledgments: &Acknowledgments) {

@@ -40,6 +40,10 @@ pub(crate) struct Assembler {
 }
 
 impl Assembler {
+    pub fn get_byte_count(&self) -> usize {
+        self.encoded.len()
+    }
+
     /// Returns when the incomplete message last grew.
     pub fn get_last_fragment_us(&self) -> Option<u64> {
         self.last_fragment_us

@@ -21,6 +21,8 @@ const MAX_ACKNOWLEDGMENTS_BYTES: usize = 1_000;
 const MIN_ROUTINE_DATA_BYTES: usize = 100;
 const MIN_THROTTLE_US: u64 = 100_000;
 const RECEIVING_TIMEOUT_US: u64 = 1_000_000;
+/// Of the incomplete messages of all peers together.
+const MAX_INCOMPLETE_BYTES: usize = 128 << 20;
 
 impl<S: Store> Replica<S> {
     pub(crate) fn receive_message(&mut self, sender: BankId, message: Message) -> Fallible {
@@ -106,7 +108,10 @@ impl<S: Store> Replica<S> {
         let now_us = self.now.monotonic_us;
         let Some(peer) = self.peers.by_bank.get_mut(&sender) else { return Ok(()) };
         let wasted_bytes = match peer.assembler.push_fragment(fragment, now_us) {
-            Assembled::Incomplete => return Ok(()),
+            Assembled::Incomplete => {
+                self.limit_incomplete_messages();
+                return Ok(());
+            }
             Assembled::Abandoned(byte_count) => byte_count,
             Assembled::Complete(encoded) => match decode(&encoded) {
                 Ok(Message::Fragment(_)) | Err(_) => encoded.len(),
@@ -115,6 +120,35 @@ impl<S: Store> Replica<S> {
         };
         self.charge_peer(sender, Channel::Payload, wasted_bytes);
         Ok(())
+    }
+
+    /// Beyond `MAX_INCOMPLETE_BYTES`, drops the largest message. Those of members without a vote go first.
+    fn limit_incomplete_messages(&mut self) {
+        let peers = &mut self.peers.by_bank;
+        if peers.values().map(|peer| peer.assembler.get_byte_count()).sum::<usize>() <= MAX_INCOMPLETE_BYTES {
+            return;
+        }
+        let senders = peers.iter_mut().filter(|(_, peer)| peer.assembler.get_byte_count() > 0);
+        let largest = senders.max_by_key(|(bank, peer)| {
+            (self.epoch.membership.find_index(**bank).is_none(), peer.assembler.get_byte_count())
+        });
+        if let Some((&bank, peer)) = largest {
+            let byte_count = std::mem::take(&mut peer.assembler).get_byte_count();
+            self.charge_peer(bank, Channel::Payload, byte_count);
+        }
+    }
+
+    /// Charges received bytes that have not become a message.
+    pub(crate) fn charge_discarded_bytes(&mut self, bank: BankId, channel: Channel, byte_count: usize) {
+        if !self.exempt_interruption(bank, channel, byte_count) {
+            self.charge_peer(bank, channel, byte_count);
+        }
+    }
+
+    /// Returns true if `byte_count` unused bytes of an interrupted transfer are not to be charged.
+    pub(crate) fn exempt_interruption(&mut self, bank: BankId, channel: Channel, byte_count: usize) -> bool {
+        let (now_us, peer) = (self.now.monotonic_us, self.peers.by_bank.get_mut(&bank));
+        peer.is_some_and(|peer| peer.waste[channel as usize].exempt_interruption(byte_count, now_us))
     }
 
     /// Returns true while a large message of `bank` is arriving.

@@ -26,6 +26,9 @@ const MIN_BUSY_TURN_US: u64 = 1_000_000;
 /// A view change takes about four round trips, so a shorter term would leave little time for blocks.
 const MIN_TERM_ROUND_TRIPS: u64 = 16;
 const BUSY_BLOCK_COUNT: u64 = 10;
+/// A view has stalled if a block stays uncommitted for this long beyond two view timeouts. Voters that hold a
+/// slow block thus complain, and back off, first.
+const STALL_MARGIN_US: u64 = 1_500_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pacemaker {
@@ -294,16 +297,27 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// Returns true if a block has neither committed nor ended the view, as when at most f voters hold it.
+    fn is_view_stalled(&self) -> bool {
+        let limit_us = 2 * self.compute_view_timeout_us() + STALL_MARGIN_US;
+        self.view.waiting_since_us.is_some_and(|since_us| self.now.monotonic_us >= since_us + limit_us)
+    }
+
     fn find_cause_to_leave(&mut self) -> Option<&'static str> {
         let now_us = self.now.monotonic_us;
         let term_us =
             (1000 * self.config.settings.leader_term_ms).max(MIN_TERM_ROUND_TRIPS * self.peers.round_trip_us);
         let leading_us = self.view.first_entry_us.map_or(0, |since_us| now_us - since_us);
         if self.is_leader() {
-            return (!self.can_lead() || leading_us > term_us).then_some("this node gives up the lead");
+            return (!self.can_lead() || leading_us > term_us || self.is_view_stalled())
+                .then_some("this node gives up the lead");
         }
         if self.is_recovering() || self.chain.is_detached() {
             return None;
+        }
+        if self.is_view_stalled() {
+            // The work becomes overdue again, so that the voters without the block time it too.
+            self.inline_work.mark_unordered();
         }
         let timeout_us = self.compute_view_timeout_us();
         let has_overdue_work = self.pacemaker.lateness.is_overdue();

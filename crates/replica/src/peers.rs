@@ -15,6 +15,8 @@ const MUTE_US: u64 = 2_000_000;
 #[derive(Debug, Default)]
 pub(crate) struct Peer {
     pub is_connected: bool,
+    /// A connection has closed since the peer last withdrew a complete large batch from its lane.
+    pub was_disconnected: bool,
     pub progress: Progress,
     /// Whether `progress` was behind this node when it arrived.
     pub is_lagging: bool,

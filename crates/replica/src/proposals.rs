@@ -117,11 +117,16 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn can_attach_block(&self, proposal: &Proposal) -> bool {
-        let parent_key = get_parent_key(&proposal.header);
-        let (depth, byte_count) = self.chain.measure_branch(parent_key, proposal.header.view);
+        self.can_attach_header(&proposal.header, proposal.payload.is_empty())
+    }
+
+    /// Returns true if the parent of `header` is held, and its branch has room for the block.
+    pub(crate) fn can_attach_header(&self, header: &Header, is_empty: bool) -> bool {
+        let parent_key = get_parent_key(header);
+        let (depth, byte_count) = self.chain.measure_branch(parent_key, header.view);
         self.chain.find_state(parent_key).is_some()
             && depth < MAX_VIEW_DEPTH
-            && (proposal.payload.is_empty() || byte_count < MAX_BRANCH_BYTES)
+            && (is_empty || byte_count < MAX_BRANCH_BYTES)
     }
 
     /// Verifies the certificates of a view's first block and enters the view. Fails if they do not justify the block.

@@ -164,13 +164,9 @@ impl Pulls {
     }
 
     /// Returns the first cut that `can_attach` and whose batches are all here.
-    pub fn find_complete_cut(
-        &self,
-        lanes: &Lanes,
-        can_attach: impl Fn(&Proposal) -> bool,
-    ) -> Option<CompleteCut> {
+    pub fn find_complete_cut(&self, lanes: &Lanes, can_attach: impl Fn(&Cut) -> bool) -> Option<CompleteCut> {
         self.missing.iter().filter(|(_, block)| !block.needs_whole).find_map(|(key, block)| {
-            let (cut, basis) = block.cut.as_ref().filter(|(cut, _)| can_attach(&cut.proposal))?;
+            let (cut, basis) = block.cut.as_ref().filter(|(cut, _)| can_attach(cut))?;
             if block.list_absent_ranges(lanes).next().is_some() {
                 return None;
             }
@@ -336,6 +332,8 @@ impl Pulls {
         byte_count: usize,
     ) {
         self.earned_bytes += COPY_COUNT * byte_count as u64 / self.quorums.voter_count as u64;
+        // The ranges also hold the batches that the block has skipped.
+        let byte_count = byte_count.max(contents.iter().map(|content| content.range.length as usize).sum());
         self.kept_bytes += byte_count;
         let contents = contents.into_iter().map(|content| (content, 0)).collect();
         self.kept.push_front(KeptBlock { key, proposal, contents, byte_count, served: Vec::new() });

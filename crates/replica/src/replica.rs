@@ -7,8 +7,8 @@ use meridel_ledger::Ledger;
 use meridel_types::{BankId, Hash, Nonce, StatementKind, api::Request};
 
 use crate::{
-    Fallible, FatalError, Message, Now, Output, Progress, Recovered, ReplicaConfig, RequestId, Store, SyncId,
-    VerificationResult,
+    Channel, Fallible, FatalError, Message, Now, Output, Progress, Recovered, ReplicaConfig, RequestId,
+    Store, SyncId, VerificationResult,
     admission::Admission,
     bulk::Bulk,
     carrier::Carrier,
@@ -179,7 +179,8 @@ impl<S: Store> Replica<S> {
         self.run_step(now, |replica| {
             let Some(peer) = replica.peers.by_bank.get_mut(&bank) else { return Ok(()) };
             (peer.is_connected, peer.silent_since_us) = (is_connected, None);
-            peer.assembler = Default::default();
+            peer.was_disconnected |= !is_connected;
+            let discarded_bytes = std::mem::take(&mut peer.assembler).get_byte_count();
             replica.due.view_review = true;
             if is_connected {
                 peer.sync_backoff = Default::default();
@@ -188,7 +189,16 @@ impl<S: Store> Replica<S> {
                 replica.request_recovery_answers(&[bank]);
                 replica.send_health_report(vec![bank]);
             }
+            replica.charge_discarded_bytes(bank, Channel::Payload, discarded_bytes);
             replica.handle_data_path_connection(bank, is_connected);
+            Ok(())
+        });
+    }
+
+    /// Charges `bank` for `byte_count` bytes that the transport has read without delivering a message.
+    pub fn handle_discarded_bytes(&mut self, now: Now, bank: BankId, channel: Channel, byte_count: usize) {
+        self.run_step(now, |replica| {
+            replica.charge_discarded_bytes(bank, channel, byte_count);
             Ok(())
         });
     }
@@ -244,6 +254,7 @@ impl<S: Store> Replica<S> {
         }
         match message {
             Message::Proposal(proposal) => {
+                self.check_leader_routing(sender, proposal);
                 let disposition = self.handle_proposal(sender, proposal)?;
                 self.record_return_path(sender, &proposal.header, StatementKind::Prepare);
                 return Ok(disposition);

@@ -99,6 +99,7 @@ pub(crate) struct ViewState {
     pub next_starvation_check_us: u64,
     pub next_recheck_us: u64,
     pub has_invalid_proposal: bool,
+    pub has_routing_mismatch: bool,
     pub has_commit_timer_expired: bool,
     pub has_work_timer_expired: bool,
     /// The leader's last block, and when it proposed it.
@@ -130,6 +131,7 @@ impl ViewState {
             next_starvation_check_us: 0,
             next_recheck_us: 0,
             has_invalid_proposal: false,
+            has_routing_mismatch: false,
             has_commit_timer_expired: false,
             has_work_timer_expired: false,
             last_proposal: None,

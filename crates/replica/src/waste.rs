@@ -5,12 +5,16 @@
 
 use meridel_types::Rank;
 
-use crate::proposals::MAX_BLOCK_BYTES;
+use crate::{proposals::MAX_BLOCK_BYTES, rate_limit::RateLimit};
 
 /// The cost of a message apart from its bytes, by channel.
 pub(crate) const MESSAGE_COSTS: [usize; 2] = [256, 64];
 pub(crate) const BYTES_PER_MS: u64 = 128;
 const BURST_BYTES: u64 = 1 << 20;
+/// An outage can waste a correct peer's whole transfer, which exceeds `BURST_BYTES`. So interrupted transfers
+/// have an allowance of their own: two of the largest batches, regained within about a minute.
+const INTERRUPTED_BURST_BYTES: u64 = 4 << 20;
+const US_PER_INTERRUPTED_BYTE: u64 = 16;
 
 /// The unrefunded bytes of one peer on one channel.
 #[derive(Clone, Copy, Debug, Default)]
@@ -23,6 +27,7 @@ pub(crate) struct Waste {
     discounted_block: (u64, Rank),
     /// The discounts on the blocks of that view, after it had ended.
     late_discount_bytes: usize,
+    interruptions: RateLimit,
 }
 
 impl Waste {
@@ -56,6 +61,17 @@ impl Waste {
             self.discounted_block = block;
             self.late_discount_bytes = late_bytes + if rank.view < view { byte_count } else { 0 };
         }
+    }
+
+    /// Takes `byte_count` from the allowance for interrupted transfers. Returns false if that is too small.
+    pub fn exempt_interruption(&mut self, byte_count: usize, now_us: u64) -> bool {
+        let [cost_us, burst_us] =
+            [byte_count as u64, INTERRUPTED_BURST_BYTES].map(|bytes| bytes * US_PER_INTERRUPTED_BYTE);
+        let is_exempt = self.interruptions.can_pay(now_us, cost_us, burst_us);
+        if is_exempt {
+            self.interruptions.pay(now_us, cost_us, burst_us);
+        }
+        is_exempt
     }
 
     pub fn refund_bytes(&mut self, byte_count: usize) {

@@ -17,7 +17,7 @@ fn frames_decode_the_same_at_every_split() {
     for chunk_bytes in 1..=bytes.len() {
         let (mut decoder, mut decoded) = (FrameDecoder::new(Channel::Control), Vec::new());
         for chunk in bytes.chunks(chunk_bytes) {
-            decoder.decode_bytes(chunk, &mut |message| decoded.push(message)).unwrap();
+            decoder.decode_bytes(chunk, &mut |message, _| decoded.push(message)).unwrap();
         }
         assert_eq!(decoded, messages);
     }

@@ -72,6 +72,7 @@ pub struct TestNode {
     pub record: MemberRecord,
     pub messages: Vec<(BankId, Message)>,
     pub connection_events: Vec<(BankId, bool)>,
+    pub discarded_bytes: usize,
 }
 
 impl TestNode {
@@ -83,7 +84,7 @@ impl TestNode {
         let config = NetworkConfig { listen: (Ipv4Addr::LOCALHOST, 0).into(), ..config };
         let network = Network::start(config, CHAIN_ID, secrets.bank, &secrets.transport_key).unwrap();
         let record = build_record(secrets, network.get_local_address());
-        Self { network, record, messages: Vec::new(), connection_events: Vec::new() }
+        Self { network, record, messages: Vec::new(), connection_events: Vec::new(), discarded_bytes: 0 }
     }
 
     pub fn set_members(&mut self, members: &[MemberRecord], epoch: u64) {
@@ -105,6 +106,7 @@ impl TestNode {
         for event in events {
             match event {
                 NetworkEvent::Message { sender, message } => self.messages.push((sender, message)),
+                NetworkEvent::DiscardedBytes { byte_count, .. } => self.discarded_bytes += byte_count,
                 NetworkEvent::Connection { peer, is_connected } => {
                     let mut earlier_events = self.connection_events.iter().rev();
                     let was_connected =

@@ -13,7 +13,7 @@ use tokio::{
 use super::harness::*;
 use crate::{
     connector::SPARE_HANDSHAKE_COUNT,
-    frame::encode_frame,
+    frame::{HEARTBEAT_FRAME, encode_frame},
     link::{CONNECTION_BURST_COUNT, CONNECTION_INTERVAL, Link},
     network::RECEIVE_BUDGET_BYTES,
 };
@@ -73,6 +73,23 @@ async fn invalid_frame_closes_only_its_connection() {
     }
     assert_eq!(nodes[0].messages, []);
     assert_real_peer_is_served(&mut nodes).await;
+}
+
+#[tokio::test]
+async fn heartbeats_and_unfinished_frames_are_reported_and_messages_are_not() {
+    let (mut nodes, _closed_port) = start_nodes(1).await;
+    let mut stream = open_channel(&mut nodes, 2, Channel::Payload).await;
+    let [small_frame, large_frame] = [0, 4 << 20].map(|size| encode_frame(&build_payload(1, size)).unwrap());
+    send_bytes(&mut nodes, &mut stream, &[&small_frame.repeat(10_000), &large_frame[..]].concat()).await;
+    run_until(&mut nodes, |nodes| nodes[0].messages.len() == 10_001).await;
+    assert_eq!(nodes[0].discarded_bytes, 0);
+
+    send_bytes(&mut nodes, &mut stream, &HEARTBEAT_FRAME.repeat(1 << 18)).await;
+    run_until(&mut nodes, |nodes| nodes[0].discarded_bytes > 1_000_000).await;
+
+    send_bytes(&mut nodes, &mut stream, &large_frame[..3 << 20]).await;
+    run_during(&mut nodes, stream.shutdown()).await.unwrap();
+    run_until(&mut nodes, |nodes| nodes[0].discarded_bytes > 4_000_000).await;
 }
 
 #[tokio::test]

@@ -189,3 +189,14 @@ fn a_requester_beyond_its_allowance_is_refused_until_time_has_passed() {
     assert_eq!(serve_request(&mut pulls, 3, 9, &ranges, 0).0, "ranges");
     assert_eq!(serve_request(&mut pulls, 1, 9, &ranges, 60_000_000).0, "ranges");
 }
+
+#[test]
+fn skipped_batches_count_against_the_16_mib_of_kept_blocks() {
+    let (mut pulls, mut content) = (Pulls::new(QUORUMS), build_content(2, 1));
+    content.range.length = 2 << 20;
+    for height in 1..=9 {
+        pulls.keep_block((height, Hash::ZERO), Arc::new(build_proposal()), vec![content.clone()], 0);
+    }
+    let kinds = [1, 2].map(|height| serve_request(&mut pulls, 1, height, &[content.range], 0).0);
+    assert_eq!(kinds, ["refusal", "ranges"]);
+}

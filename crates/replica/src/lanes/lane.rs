@@ -119,6 +119,13 @@ impl Lane {
         self.received_end.saturating_sub(self.used_end.max(self.start))
     }
 
+    /// Returns true if a complete batch is held that no block has used.
+    pub fn has_unused_batch(&self, max_batch_bytes: usize) -> bool {
+        self.get_verified_end() > self.used_end.max(self.start)
+            || self.is_verifying
+            || self.measure_unverified(1, max_batch_bytes) > 0
+    }
+
     /// Stores what continues the lane, unless it would hold more than `max_bytes`. Returns the number of new bytes.
     pub fn receive_data(&mut self, data: &LaneData, max_bytes: u64) -> usize {
         let end = data.start + data.bytes.len() as u64;

@@ -166,6 +166,12 @@ impl Lanes {
         self.lanes.get(lane.get_index()).map_or(0, |lane| lane.get_received_end() - lane.get_resolved_end())
     }
 
+    pub fn has_unused_batch(&self, id: LaneId) -> bool {
+        self.lanes
+            .get(id.get_index())
+            .is_some_and(|lane| lane.has_unused_batch(get_max_batch_bytes(id.class)))
+    }
+
     pub fn has_own_work(&self) -> bool {
         self.list_own_lanes().any(|(_, lane)| lane.get_resolved_end() < lane.get_received_end())
     }
@@ -273,7 +279,7 @@ impl Lanes {
     }
 
     pub fn reset_peer(&mut self, voter: usize) {
-        self.senders.iter_mut().for_each(|sender| sender.reset_cursor(voter));
+        self.list_own_lanes_mut().for_each(|(sender, lane)| sender.reset_cursor(voter, lane));
         self.reported.0.take_if(|reported| *reported == voter);
     }
 

@@ -34,6 +34,8 @@ struct Cursor {
     marker: Option<(u64, u64)>,
     next_rewind_us: u64,
     is_paused: bool,
+    /// A connection has closed with data in flight. The peer's next status says where to continue.
+    is_interrupted: bool,
 }
 
 #[derive(Debug)]
@@ -118,8 +120,10 @@ impl Sender {
         self.cursors[voter].sent_end.unwrap_or(0) < self.named_end
     }
 
-    pub fn reset_cursor(&mut self, voter: usize) {
-        self.cursors[voter] = Cursor::default();
+    /// Runs when a connection to `voter` opens or closes.
+    pub fn reset_cursor(&mut self, voter: usize, lane: &Lane) {
+        let sent_end = self.cursors[voter].sent_end.filter(|sent_end| *sent_end > lane.get_start());
+        self.cursors[voter] = Cursor { sent_end, is_interrupted: sent_end.is_some(), ..Cursor::default() };
     }
 
     pub fn set_paused(&mut self, voter: usize, is_paused: bool) {
@@ -134,7 +138,9 @@ impl Sender {
         cursor.received_end = filter_position(status.received_end);
         cursor.resolved_end = filter_position(status.resolved_end);
         let is_lost = |(position, sent_us)| echo_us > sent_us && cursor.received_end < position;
-        if cursor.marker.is_some_and(is_lost) && now_us >= cursor.next_rewind_us {
+        if std::mem::take(&mut cursor.is_interrupted)
+            || (cursor.marker.is_some_and(is_lost) && now_us >= cursor.next_rewind_us)
+        {
             cursor.next_rewind_us = now_us + MIN_REWIND_INTERVAL_US;
             (cursor.sent_end, cursor.marker) = (Some(cursor.received_end), None);
         } else if cursor.marker.is_none_or(|(position, _)| cursor.received_end >= position) {
@@ -155,7 +161,7 @@ impl Sender {
     /// Returns the positions that `voter` may be sent now.
     pub fn find_sendable(&self, voter: usize, lane: &Lane) -> Option<std::ops::Range<u64>> {
         let (cursor, window_bytes) = (&self.cursors[voter], self.window.get_size());
-        if cursor.is_paused || voter == self.own_index {
+        if cursor.is_paused || cursor.is_interrupted || voter == self.own_index {
             return None;
         }
         let (start, base) = match cursor.sent_end {

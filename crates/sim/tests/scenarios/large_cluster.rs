@@ -1,6 +1,6 @@
 //! The data path without lanes, which large clusters take, and which `vote_routing` selects at any size.
 
-use meridel_replica::{Message, VoteRouting};
+use meridel_replica::{Message, Settings, VoteRouting};
 use meridel_sim::{Capacity, Cluster, ClusterConfig, MILLISECOND_US, RuleAction, Violation};
 use meridel_types::SignatureScheme;
 
@@ -65,6 +65,26 @@ fn lanes_carry_batches_only_up_to_64_voters_and_with_votes_to_all() -> TestResul
         cluster.commit_batch(origin, "batch")?;
         let expected = [has_lanes, has_lanes, !has_lanes, false];
         assert_eq!(counts.map(|count| count.get() > 0), expected, "{voter_count} {vote_routing:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_reports_a_leader_with_another_vote_routing() -> TestResult {
+    use VoteRouting::{All, Collector, Relays};
+    for (routing, own_routing, expected) in
+        [(All, Relays, true), (Relays, All, true), (Relays, Collector, false), (All, All, false)]
+    {
+        let mut config = ClusterConfig::new(7, 2);
+        config.settings.vote_routing = Some(routing);
+        let own_settings = Settings { vote_routing: Some(own_routing), ..config.settings.clone() };
+        let mut cluster = Cluster::new(config, 1);
+        cluster.set_settings(6, own_settings);
+        cluster.start_and_warm_up()?;
+        cluster.commit_batch(0, "batch")?;
+        cluster.run_for(100 * MILLISECOND_US)?;
+        let is_reported = cluster.get_counter(6, "vote_routing_mismatches") > 0;
+        assert_eq!(is_reported, expected, "{routing:?} {own_routing:?}");
     }
     Ok(())
 }
