@@ -1,7 +1,7 @@
 //! Verifies work from clients and peers before it waits anywhere, and answers what cannot be ordered.
 
-use meridel_ledger::{Ledger, Unorderable, Wait};
-use meridel_types::{BankId, ErrorCode, Hash, Item, SignedBatch, api::Response};
+use meridel_ledger::{BatchIndex, Ledger, Unorderable, Wait};
+use meridel_types::{BankId, ErrorCode, Item, SignedBatch, api::Response};
 
 use crate::{
     Channel, Fallible, Replica, RequestId, SizeClass, Store, Work,
@@ -23,6 +23,8 @@ const MAX_FORWARD_BYTES: usize = 512 << 10;
 const MAX_EARLY_MS: u64 = 1_000;
 const GOVERNANCE_INTERVAL_US: u64 = 5_000;
 const GOVERNANCE_BURST: u64 = 200;
+
+type Verdict = Result<(), Unorderable>;
 
 #[derive(Clone, Copy, Debug)]
 enum Origin {
@@ -67,7 +69,6 @@ impl<S: Store> Replica<S> {
         };
         match validation {
             Err(error) => self.respond(id, Response::Error(error)),
-            Ok(()) if !self.has_capacity(Origin::Client(id), &item) => self.refuse_overload(id),
             Ok(()) => self.admission.pending.push((Origin::Client(id), item)),
         }
     }
@@ -75,6 +76,28 @@ impl<S: Store> Replica<S> {
     pub(crate) fn refuse_overload(&mut self, id: RequestId) {
         self.count_event("overload_refusals");
         self.respond(id, Response::Error(build_overload_error()));
+    }
+
+    /// Returns false, and answers a client, if there is no room for `item`.
+    fn require_capacity(&mut self, origin: Origin, item: &Item, verdict: &Verdict) -> Fallible<bool> {
+        let has_capacity = match (origin, item) {
+            (Origin::Client(_), Item::Batch(batch)) => {
+                self.outbox.has_capacity(batch, self.lacks_predecessor(batch, verdict)?)
+                    || self.outbox.find_batch(&EntryId::from_batch(batch)).is_some()
+            }
+            _ => self.has_capacity(origin, item),
+        };
+        if has_capacity {
+            return Ok(true);
+        }
+        if let Origin::Client(id) = origin {
+            let build_batch_error =
+                |batch: &SignedBatch| self.outbox.build_capacity_error(batch.get_content_hash());
+            let error = item.as_batch().map_or_else(build_overload_error, build_batch_error);
+            self.add_to_counter("overload_refusals", (error.code == ErrorCode::Overloaded).into());
+            self.respond(id, Response::Error(error));
+        }
+        Ok(false)
     }
 
     /// Without lanes, batches wait unverified until this node leads, in case its view is about to begin.
@@ -128,6 +151,7 @@ impl<S: Store> Replica<S> {
         if self.find_voter(bank).is_some() { SenderRole::Voter } else { SenderRole::Observer }
     }
 
+    /// Covers every item but a client's batch, which the outbox holds.
     fn has_capacity(&self, origin: Origin, item: &Item) -> bool {
         let now_us = self.now.monotonic_us;
         let is_muted = |bank| {
@@ -141,16 +165,13 @@ impl<S: Store> Replica<S> {
             self.inline_work.contains_work(&work) || self.inline_work.has_capacity(&work, bank, duty, now_us)
         };
         match (origin, item) {
-            (Origin::Client(_), Item::Batch(batch)) => {
-                self.outbox.has_capacity(batch)
-                    || self.outbox.find_batch(&EntryId::from_batch(batch)).is_some()
-            }
             (Origin::Client(_), _) => has_inline_capacity(self.config.bank, Duty::Own),
             (Origin::Handoff(bank), Item::Batch(batch)) => {
                 let class = SizeClass::from_batch(batch);
                 !is_muted(bank)
                     && match self.has_lanes() {
-                        true => self.carrier.has_capacity(bank, class, now_us),
+                        // This node may have lost its vote since the handoff arrived.
+                        true => self.lanes.is_active() && self.carrier.has_capacity(bank, class, now_us),
                         // The view may have ended since the handoff arrived.
                         false => {
                             self.is_leader()
@@ -186,10 +207,15 @@ impl<S: Store> Replica<S> {
                 }
                 // The ledger's checks cost less than a batch's signature, which a client's answer needs anyway.
                 match self.check_item(&item)? {
-                    Err(reason) if !is_from_client && !can_wait(origin, &reason, self.now.unix_ms) => {
-                        self.refuse_item(origin, &item, reason)
+                    // A retry needs no room, so a full outbox does not withhold its receipt.
+                    Err(reason) if !can_wait(origin, &reason, self.now.unix_ms) => match is_from_client {
+                        true => chunk.push((origin, item, Err(reason))),
+                        false => self.refuse_item(origin, &item, reason),
+                    },
+                    verdict if self.require_capacity(origin, &item, &verdict)? => {
+                        chunk.push((origin, item, verdict))
                     }
-                    verdict => chunk.push((origin, item, verdict)),
+                    _ => {}
                 }
             }
             let (batch_indexes, batches): (Vec<_>, Vec<_>) = std::iter::zip(0.., &chunk)
@@ -211,7 +237,7 @@ impl<S: Store> Replica<S> {
                     Err(reason) if !can_wait(origin, &reason, self.now.unix_ms) => {
                         self.refuse_item(origin, &item, reason)
                     }
-                    verdict => self.hold_item(origin, item, matches!(verdict, Err(Unorderable::Waiting(_)))),
+                    verdict => self.hold_item(origin, item, &verdict)?,
                 }
             }
         }
@@ -246,18 +272,17 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    fn hold_item(&mut self, origin: Origin, item: Item, lacks_predecessor: bool) {
+    fn hold_item(&mut self, origin: Origin, item: Item, verdict: &Verdict) -> Fallible {
         let now_us = self.now.monotonic_us;
-        match origin {
-            _ if self.has_capacity(origin, &item) => {}
-            Origin::Client(id) => return self.refuse_overload(id),
-            _ => return,
+        if !self.require_capacity(origin, &item, verdict)? {
+            return Ok(());
         }
         if let Origin::Client(id) = origin {
-            self.requests.add_waiter(id, item.compute_key());
+            self.requests.add_waiter(id, &item);
         }
         match (origin, item) {
             (Origin::Client(_), Item::Batch(batch)) => {
+                let lacks_predecessor = self.lacks_predecessor(&batch, verdict)?;
                 self.outbox.insert_batch(EntryId::from_batch(&batch), batch, lacks_predecessor, now_us)
             }
             (Origin::Handoff(bank), Item::Batch(batch)) => {
@@ -275,27 +300,34 @@ impl<S: Store> Replica<S> {
                 _ = self.inline_work.insert_work(Work::Item(item), self.config.bank, Duty::Own, now_us)
             }
         }
+        Ok(())
+    }
+
+    /// The ledger defers a batch in a halt and at a boundary without looking for its predecessor.
+    fn lacks_predecessor(&self, batch: &SignedBatch, verdict: &Verdict) -> Fallible<bool> {
+        if *verdict == Err(Unorderable::Deferred)
+            && let Some(key) = batch.get_predecessor_key()
+        {
+            let record = BranchIndex::from_store(&self.store).find_batch_record(&key)?;
+            return Ok(!record.is_some_and(|record| record.is_live(self.get_next_block_time_ms())));
+        }
+        Ok(matches!(verdict, Err(Unorderable::Waiting(Wait::Predecessor(_)))))
+    }
+
+    fn get_next_block_time_ms(&self) -> u64 {
+        self.now.unix_ms.max(self.chain.ledger.get_time_ms())
     }
 
     /// Checks the item against the committed ledger, at the time that a new block would have.
-    pub(crate) fn check_item(&self, item: &Item) -> Fallible<Result<(), Unorderable>> {
-        let time_ms = self.now.unix_ms.max(self.chain.ledger.get_time_ms());
+    pub(crate) fn check_item(&self, item: &Item) -> Fallible<Verdict> {
+        let time_ms = self.get_next_block_time_ms();
         Ok(self.chain.ledger.check_item(item, time_ms, &BranchIndex::from_store(&self.store))?)
     }
 
-    /// Answers the requests that wait for `key`, unless another copy may yet bring the receipt.
-    pub(crate) fn answer_waiters(&mut self, key: Hash, reason: Unorderable) {
-        let error = match reason {
-            Unorderable::Deferred => return,
-            Unorderable::Duplicate { position } => {
-                return self.requests.complete_waiters(&key, position, None);
-            }
-            _ if self.outbox.contains_content(key) => return,
-            Unorderable::Waiting(wait) => wait.to_error(),
-            Unorderable::Invalid(error) => error,
-        };
-        for request_id in self.requests.take_waiters(&key) {
-            self.respond(request_id, Response::Error(error.clone()));
+    /// Answers the requests that have submitted an entry which the outbox no longer holds.
+    pub(crate) fn answer_waiters(&mut self, id: EntryId, reason: Unorderable) {
+        for (request_id, item) in self.requests.take_entry_waiters(id) {
+            self.refuse_item(Origin::Client(request_id), &item, reason.clone());
         }
     }
 
@@ -308,31 +340,50 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn resolve_inline_item(&mut self, item: &Item, reason: Unorderable) {
-        if reason != Unorderable::Deferred {
-            self.inline_work.remove_item(item);
-            // The outbox answers for a batch.
-            if !matches!(item, Item::Batch(_)) {
-                self.answer_waiters(item.compute_key(), reason);
+        if reason == Unorderable::Deferred {
+            return;
+        }
+        self.inline_work.remove_item(item);
+        // The outbox answers for a batch.
+        if matches!(item, Item::Batch(_)) {
+            return;
+        }
+        for (id, submitted) in self.requests.take_waiters(&item.compute_key()) {
+            if submitted == *item {
+                self.refuse_item(Origin::Client(id), item, reason.clone());
+            } else {
+                // Another proof against the offender, or the motion with other approvals, may be valid.
+                self.admission.pending.push((Origin::Client(id), submitted));
+            }
+        }
+    }
+
+    /// Checks an entry of the outbox against the ledger, and answers it if it can neither be ordered nor wait.
+    /// Otherwise returns whether it lacks its predecessor.
+    pub(crate) fn check_entry(&mut self, id: EntryId) -> Fallible<Option<bool>> {
+        let Some(batch) = self.outbox.find_batch(&id).cloned() else { return Ok(None) };
+        match self.check_item(&Item::Batch(batch.clone()))? {
+            verdict @ (Ok(()) | Err(Unorderable::Deferred | Unorderable::Waiting(Wait::Predecessor(_)))) => {
+                let lacks_predecessor = self.lacks_predecessor(&batch, &verdict)?;
+                self.outbox.update_predecessor(id, lacks_predecessor, self.now.monotonic_us);
+                Ok(Some(lacks_predecessor))
+            }
+            Err(reason) => {
+                self.outbox.remove_entry(id, self.now.monotonic_us);
+                self.answer_waiters(id, reason);
+                Ok(None)
             }
         }
     }
 
     /// Decides about a batch of the outbox that a block has skipped, or that is late. Returns true if it must be sent again.
-    /// A lost link of a chain is sent without waiting for its predecessor, or each would take a commit of its own.
     pub(crate) fn recheck_entry(&mut self, id: EntryId, is_lost: bool) -> Fallible<bool> {
-        let Some(batch) = self.outbox.find_batch(&id) else { return Ok(false) };
-        match self.check_item(&Item::Batch(batch.clone()))? {
-            Ok(()) | Err(Unorderable::Deferred) => return Ok(true),
-            Err(Unorderable::Waiting(Wait::Predecessor(_))) if is_lost => return Ok(true),
-            Err(Unorderable::Waiting(Wait::Predecessor(_))) => {
-                self.outbox.block_entry(id, self.now.monotonic_us)
-            }
-            Err(reason) => {
-                self.outbox.remove_entry(id, self.now.monotonic_us);
-                self.answer_waiters(id.content_hash, reason);
-            }
+        let Some(lacks_predecessor) = self.check_entry(id)? else { return Ok(false) };
+        let is_parked = lacks_predecessor && !is_lost;
+        if is_parked {
+            self.outbox.park_entry(id, self.now.monotonic_us);
         }
-        Ok(false)
+        Ok(!is_parked)
     }
 
     /// Waiting batches count as verified, so they must not outlive a payment key.
@@ -347,7 +398,7 @@ impl<S: Store> Replica<S> {
                 let error = ErrorCode::Unavailable
                     .with("the debtor's payment key has been replaced; submit the batch again");
                 self.outbox.remove_entry(id, self.now.monotonic_us);
-                self.answer_waiters(id.content_hash, error.into());
+                self.answer_waiters(id, error.into());
             }
         }
     }

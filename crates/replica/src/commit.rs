@@ -42,10 +42,15 @@ impl<S: Store> Replica<S> {
             self.add_to_counter("commit_wait_us", self.now.monotonic_us - block.received_us);
             self.count_event("committed_blocks");
         }
-        for (batch, ..) in blocks.iter().flat_map(|block| &block.lanes).flat_map(|lanes| &lanes.skipped) {
+        for (batch, _, is_parked) in
+            blocks.iter().flat_map(|block| &block.lanes).flat_map(|lanes| &lanes.skipped)
+        {
             self.count_event("skipped_batches");
             let id = EntryId::from_batch(batch);
             if self.outbox.record_resolution(id, self.now.monotonic_us) && self.recheck_entry(id, false)? {
+                if *is_parked {
+                    self.outbox.suspend_splitting(batch.debtor, self.now.monotonic_us);
+                }
                 self.outbox.repeat_entry(id, self.now.monotonic_us);
             }
         }
@@ -163,6 +168,7 @@ impl<S: Store> Replica<S> {
         }
         self.outputs.push(Output::Members(Arc::clone(&self.epoch.members)));
         self.restart_data_path();
+        self.outbox.enter_epoch(self.lanes.is_active(), self.epoch.membership.get_fault_bound().into());
         self.pacemaker.handovers.start_epoch();
         self.pacemaker.own_complaint = None;
         self.start_view();

@@ -81,8 +81,17 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
 
     /// Returns the element whose turn it is.
     pub fn pop_next(&mut self) -> Option<T> {
-        let &(tag, key) = self.schedule.first()?;
-        self.current_tag = tag;
+        self.pop_first(self.schedule.first()?.1)
+    }
+
+    /// Returns the key whose turn it is, of those that satisfy `is_eligible`.
+    pub fn find_next_key(&self, is_eligible: impl Fn(&K) -> bool) -> Option<K> {
+        self.schedule.iter().map(|(_, key)| *key).find(is_eligible)
+    }
+
+    /// Removes the first element of a flow, and counts it as service.
+    pub fn pop_first(&mut self, key: K) -> Option<T> {
+        self.current_tag = self.current_tag.max(self.flows.get(&key)?.tag);
         self.remove_first(key, true)
     }
 

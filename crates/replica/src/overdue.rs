@@ -1,6 +1,5 @@
 //! Times what waits for the leader, which reveals a slow or a censoring one, and what waits in a lane.
 
-use meridel_ledger::{Unorderable, Wait};
 use meridel_types::{ErrorCode, Item};
 
 use crate::{
@@ -67,14 +66,7 @@ impl<S: Store> Replica<S> {
     /// A backlog that has expired, or has committed elsewhere, would otherwise cost a timeout for each window of it.
     fn remove_unorderable_entries(&mut self, timeout_us: u64) -> Fallible {
         for id in self.outbox.scan_old_entries(timeout_us, self.now.monotonic_us) {
-            let Some(batch) = self.outbox.find_batch(&id).cloned() else { continue };
-            match self.check_item(&Item::Batch(batch))? {
-                Ok(()) | Err(Unorderable::Deferred | Unorderable::Waiting(Wait::Predecessor(_))) => {}
-                Err(reason) => {
-                    self.outbox.remove_entry(id, self.now.monotonic_us);
-                    self.answer_waiters(id.content_hash, reason);
-                }
-            }
+            self.check_entry(id)?;
         }
         Ok(())
     }
@@ -88,9 +80,13 @@ impl<S: Store> Replica<S> {
                 self.outbox.repeat_entry(id, now_us);
             }
         }
+        // A state sync commits entries that the outbox does not see.
+        for id in self.outbox.list_orphans(PREDECESSOR_TIMEOUT_COUNT * timeout_us, now_us) {
+            self.check_entry(id)?;
+        }
         for (id, error) in self.outbox.take_refusals(PREDECESSOR_TIMEOUT_COUNT * timeout_us, now_us) {
             self.add_to_counter("overload_refusals", (error.code == ErrorCode::Overloaded).into());
-            self.answer_waiters(id.content_hash, error.into());
+            self.answer_waiters(id, error.into());
         }
         if now_us >= self.view.next_starvation_check_us {
             // A copy for every voter helps against neither a silent leader nor full links.
@@ -125,7 +121,7 @@ impl<S: Store> Replica<S> {
             for id in self.outbox.list_entries() {
                 let error = ErrorCode::Unavailable.with("the node is over a second behind the ledger, and the batch may still commit; repeat it through another node");
                 self.outbox.remove_entry(id, now_us);
-                self.answer_waiters(id.content_hash, error.into());
+                self.answer_waiters(id, error.into());
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Answers client requests, and tracks those that wait for a commit.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use foldhash::HashMap;
 use meridel_types::{
@@ -9,32 +9,48 @@ use meridel_types::{
     api::{Request, Response},
 };
 
-use crate::{Fallible, Output, Replica, RequestId, Store, StoreError, store::ignore_missing_data};
+use crate::{
+    Fallible, Output, Replica, RequestId, Store, StoreError, outbox::EntryId, store::ignore_missing_data,
+};
 
 /// A page is read on the thread that votes, so it must take only a few milliseconds.
 pub(crate) const PAGE_BYTES: usize = 256 << 10;
 /// A detached node admits batches while its ledger is at most this old.
 const MAX_DETACHED_AGE_MS: u64 = 2_000;
 
+/// The key of a request's item, its signing digest if it is a batch, and the request.
+type WaiterKey = (Hash, Hash, RequestId);
+
 #[derive(Debug, Default)]
 pub(crate) struct Requests {
-    /// Each open request, with the key of the item that it waits for.
-    open: HashMap<RequestId, Option<Hash>>,
-    waiters: HashMap<Hash, Vec<RequestId>>,
+    open: HashMap<RequestId, Option<WaiterKey>>,
+    /// Items that differ can share a key. One commit answers them all, but a refusal holds for one of them only.
+    waiters: BTreeMap<WaiterKey, Item>,
     /// Requests whose entry is stored, with its position.
     ready: Vec<(RequestId, u64, Option<Entry>)>,
 }
 
 impl Requests {
-    pub fn add_waiter(&mut self, id: RequestId, key: Hash) {
+    pub fn add_waiter(&mut self, id: RequestId, item: &Item) {
         if let Some(awaited) = self.open.get_mut(&id) {
-            *awaited = Some(key);
-            self.waiters.entry(key).or_default().push(id);
+            let digest = item.as_batch().map_or(Hash::ZERO, |batch| batch.compute_signing_digest());
+            self.waiters.insert(*awaited.insert((item.compute_key(), digest, id)), item.clone());
         }
     }
 
-    pub fn take_waiters(&mut self, key: &Hash) -> Vec<RequestId> {
-        self.waiters.remove(key).unwrap_or_default()
+    fn take_waiter_range(&mut self, key: Hash, digests: RangeInclusive<Hash>) -> Vec<(RequestId, Item)> {
+        let range = (key, *digests.start(), RequestId::MIN)..=(key, *digests.end(), RequestId::MAX);
+        self.waiters.extract_if(range, |_, _| true).map(|((.., id), item)| (id, item)).collect()
+    }
+
+    /// Returns the requests that wait for any item with `key`, each with its own item.
+    pub fn take_waiters(&mut self, key: &Hash) -> Vec<(RequestId, Item)> {
+        self.take_waiter_range(*key, Hash::ZERO..=Hash([u8::MAX; 32]))
+    }
+
+    /// Returns the requests that have submitted this very copy of a batch.
+    pub fn take_entry_waiters(&mut self, id: EntryId) -> Vec<(RequestId, Item)> {
+        self.take_waiter_range(id.content_hash, id.signing_digest..=id.signing_digest)
     }
 
     pub fn queue_receipt(&mut self, id: RequestId, position: u64, entry: Option<Entry>) {
@@ -42,7 +58,7 @@ impl Requests {
     }
 
     pub fn complete_waiters(&mut self, key: &Hash, position: u64, entry: Option<&Entry>) {
-        for id in self.take_waiters(key) {
+        for (id, _) in self.take_waiters(key) {
             self.queue_receipt(id, position, entry.cloned());
         }
     }
@@ -54,13 +70,8 @@ impl Requests {
     /// Returns false if the request was not open.
     pub fn close_request(&mut self, id: RequestId) -> bool {
         let Some(awaited) = self.open.remove(&id) else { return false };
-        if let Some(key) = awaited
-            && let Some(ids) = self.waiters.get_mut(&key)
-        {
-            ids.retain(|other| *other != id);
-            if ids.is_empty() {
-                self.waiters.remove(&key);
-            }
+        if let Some(key) = awaited {
+            self.waiters.remove(&key);
         }
         true
     }

@@ -59,15 +59,20 @@ impl Parking {
         let (mut successors, mut visited, mut byte_count) = (Vec::new(), BTreeSet::new(), 0);
         let first_position = (LaneId { owner: 0, class: crate::SizeClass::Small }, 0);
         while let Some(key) = keys.pop() {
+            // Any number of batches can share an id.
+            if !visited.insert(key) {
+                continue;
+            }
             let waiting =
                 self.by_predecessor.range((key, first_position)..).take_while(|(other, _)| *other == key);
             for &(_, position) in waiting {
-                if byte_count < max_bytes && visited.insert(position) {
-                    let record = &self.records[&position].0;
-                    byte_count += record.batch.get_encoded_length();
-                    keys.push(record.batch.get_id_key());
-                    successors.push((position.0, record));
+                if byte_count >= max_bytes {
+                    return successors;
                 }
+                let record = &self.records[&position].0;
+                byte_count += record.batch.get_encoded_length();
+                keys.push(record.batch.get_id_key());
+                successors.push((position.0, record));
             }
         }
         successors

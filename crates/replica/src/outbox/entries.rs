@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use meridel_types::{BankId, BatchKey, Hash, SignedBatch};
 
 use crate::SizeClass;
@@ -15,7 +15,7 @@ const OVERHEAD_BYTES: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct EntryId {
     pub content_hash: Hash,
-    signing_digest: Hash,
+    pub signing_digest: Hash,
 }
 
 impl EntryId {
@@ -30,10 +30,8 @@ impl EntryId {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum State {
-    /// Its predecessor has neither committed nor been queued since then.
-    Blocked {
-        since_us: u64,
-    },
+    /// Its predecessor does not allow it to leave yet. It takes no part of a window, and cannot be late.
+    Blocked,
     /// `clock_us` is on the clock of commits.
     Queued {
         clock_us: u64,
@@ -42,11 +40,13 @@ pub(super) enum State {
         carrier: BankId,
         placed_us: u64,
     },
+    /// A block has skipped it for lack of its predecessor, and the voters cache it.
+    Parked,
 }
 
 impl State {
     pub fn is_active(&self) -> bool {
-        !matches!(self, Self::Blocked { .. })
+        matches!(self, Self::Queued { .. } | Self::Placed { .. })
     }
 }
 
@@ -54,30 +54,51 @@ impl State {
 pub(super) struct Entry {
     pub batch: SignedBatch,
     pub state: State,
+    /// The id key of its predecessor, while the committed ledger lacks that.
+    pub awaited_key: Option<BatchKey>,
     /// Increases with each insertion.
     pub sequence: u64,
     inserted_us: u64,
+    /// The time of the insertion on the clock of commits.
+    pub inserted_clock_us: u64,
     /// How often it has left this node, but for known losses. After the first time it may commit, whatever this node answers.
     pub attempt_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Debtor {
-    /// By class.
+    /// Both by class.
     pub byte_counts: [usize; 2],
-    pub active_count: usize,
+    pub active_counts: [usize; 2],
     /// Since when it has had active entries, and no commit.
     pub unserved_since_us: u64,
+}
+
+/// The entries that share an id key.
+#[derive(Debug, Default)]
+struct IdRecord {
+    entry_count: usize,
+    /// Those without an `awaited_key`.
+    orderable_count: usize,
+    last_placed: Option<EntryId>,
+}
+
+/// An entry's `awaited_key`, its size class if it is blocked, and its id.
+type Dependency = (BatchKey, Option<SizeClass>, EntryId);
+
+impl Entry {
+    fn build_dependency(&self, id: EntryId) -> Option<Dependency> {
+        let class = (self.state == State::Blocked).then(|| SizeClass::from_batch(&self.batch));
+        Some((self.awaited_key?, class, id))
+    }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Entries {
     entries: BTreeMap<EntryId, Entry>,
     debtors: BTreeMap<BankId, Debtor>,
-    /// For each id key, the number of its entries, and of the active ones.
-    id_counts: HashMap<BatchKey, (usize, usize)>,
-    /// The blocked entries by their predecessors.
-    blocked: BTreeSet<(BatchKey, EntryId)>,
+    id_records: HashMap<BatchKey, IdRecord>,
+    dependencies: BTreeSet<Dependency>,
     next_sequence: u64,
     /// Where the next scan for old entries starts. `None` is the lowest id.
     scan_start: Option<EntryId>,
@@ -114,19 +135,58 @@ impl Entries {
         &self.debtors
     }
 
-    /// Returns the number of entries with an id key, and of the active ones.
-    pub fn count_id_entries(&self, key: &BatchKey) -> (usize, usize) {
-        self.id_counts.get(key).copied().unwrap_or_default()
+    pub fn contains_id_key(&self, key: &BatchKey) -> bool {
+        self.id_records.contains_key(key)
     }
 
-    /// Returns the blocked entries, each with the key of its predecessor.
-    pub fn get_blocked(&self) -> &BTreeSet<(BatchKey, EntryId)> {
-        &self.blocked
+    /// Returns the entry with an id key that was placed last, in whichever state it is now.
+    pub fn find_last_placed(&self, key: &BatchKey) -> Option<&Entry> {
+        self.entries.get(self.id_records.get(key)?.last_placed.as_ref()?)
     }
 
+    /// Returns the dependencies on `key`, from those with `first_class` on.
+    fn list_dependencies(
+        &self,
+        key: BatchKey,
+        first_class: Option<SizeClass>,
+    ) -> impl Iterator<Item = &Dependency> {
+        let dependencies = self.dependencies.range((key, first_class, EntryId::build_lowest(Hash::ZERO))..);
+        dependencies.take_while(move |(other, ..)| *other == key)
+    }
+
+    /// Returns the entries that wait for the commit of `key`.
     pub fn list_successors(&self, key: BatchKey) -> impl Iterator<Item = EntryId> {
-        let successors = self.blocked.range((key, EntryId::build_lowest(Hash::ZERO))..);
-        successors.take_while(move |(other, _)| *other == key).map(|(_, id)| *id)
+        self.list_dependencies(key, None).map(|(.., id)| *id)
+    }
+
+    fn collect_successors(&self, key: BatchKey, class: Option<SizeClass>) -> Vec<EntryId> {
+        let dependencies = self.list_dependencies(key, class).take_while(|(_, other, _)| *other == class);
+        dependencies.map(|(.., id)| *id).collect()
+    }
+
+    pub fn list_blocked_successors(&self, key: BatchKey, class: SizeClass) -> Vec<EntryId> {
+        self.collect_successors(key, Some(class))
+    }
+
+    /// Returns the successors of `key` that are not blocked.
+    pub fn list_released_successors(&self, key: BatchKey) -> Vec<EntryId> {
+        self.collect_successors(key, None)
+    }
+
+    /// Returns the entries, inserted by `time_us`, that follow no orderable entry. That includes cycles.
+    pub fn list_orphans(&self, time_us: u64) -> Vec<EntryId> {
+        let is_orderable =
+            |key: &BatchKey| self.id_records.get(key).is_some_and(|record| record.orderable_count > 0);
+        let mut keys = Vec::from_iter(self.dependencies.iter().map(|(key, ..)| *key).filter(is_orderable));
+        let mut reached = HashSet::default();
+        while let Some(key) = keys.pop() {
+            // Any number of entries can share an id.
+            if reached.insert(key) {
+                keys.extend(self.list_successors(key).map(|id| self.entries[&id].batch.get_id_key()));
+            }
+        }
+        let orphans = self.dependencies.iter().filter(|(key, ..)| !reached.contains(key));
+        orphans.map(|(.., id)| *id).filter(|id| self.entries[id].inserted_us <= time_us).collect()
     }
 
     /// Returns false if the debtor has never had an entry.
@@ -143,19 +203,36 @@ impl Entries {
         self.entries.entry(id).and_modify(|entry| entry.attempt_count = entry.attempt_count.min(1));
     }
 
-    /// The new entry is blocked.
-    pub fn insert_entry(&mut self, id: EntryId, batch: SignedBatch, now_us: u64) {
+    /// The new entry is blocked, and has no `awaited_key`.
+    pub fn insert_entry(&mut self, id: EntryId, batch: SignedBatch, clock_us: u64, now_us: u64) {
         let debtor = self.debtors.entry(batch.debtor).or_default();
         debtor.byte_counts[SizeClass::from_batch(&batch) as usize] +=
             batch.get_encoded_length() + OVERHEAD_BYTES;
-        self.id_counts.entry(batch.get_id_key()).or_default().0 += 1;
-        self.blocked.extend(batch.get_predecessor_key().map(|key| (key, id)));
+        let record = self.id_records.entry(batch.get_id_key()).or_default();
+        record.entry_count += 1;
+        record.orderable_count += 1;
         self.next_sequence += 1;
-        let state = State::Blocked { since_us: now_us };
-        self.entries.insert(
-            id,
-            Entry { batch, state, sequence: self.next_sequence, inserted_us: now_us, attempt_count: 0 },
-        );
+        let entry = Entry {
+            batch,
+            state: State::Blocked,
+            awaited_key: None,
+            sequence: self.next_sequence,
+            inserted_us: now_us,
+            inserted_clock_us: clock_us,
+            attempt_count: 0,
+        };
+        self.entries.insert(id, entry);
+    }
+
+    pub fn set_lacks_predecessor(&mut self, id: EntryId, lacks_predecessor: bool) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let record =
+            self.id_records.get_mut(&entry.batch.get_id_key()).expect("each entry's id has a record");
+        entry.build_dependency(id).inspect(|dependency| _ = self.dependencies.remove(dependency));
+        record.orderable_count -= usize::from(entry.awaited_key.is_none());
+        entry.awaited_key = lacks_predecessor.then(|| entry.batch.get_predecessor_key()).flatten();
+        record.orderable_count += usize::from(entry.awaited_key.is_none());
+        self.dependencies.extend(entry.build_dependency(id));
     }
 
     /// `None` removes the entry. Returns its batch and its previous state.
@@ -167,27 +244,28 @@ impl Entries {
     ) -> Option<(SignedBatch, State)> {
         let entry = self.entries.get_mut(&id)?;
         let (batch, previous) = (entry.batch.clone(), entry.state);
-        entry.state = state.unwrap_or(previous);
+        entry.build_dependency(id).inspect(|dependency| _ = self.dependencies.remove(dependency));
+        let (class, key) = (SizeClass::from_batch(&batch) as usize, batch.get_id_key());
         let debtor = self.debtors.get_mut(&batch.debtor).expect("each entry's debtor has a record");
-        let id_counts = self.id_counts.get_mut(&batch.get_id_key()).expect("each entry's id is counted");
+        let record = self.id_records.get_mut(&key).expect("each entry's id has a record");
         let is_active = state.is_some_and(|state| state.is_active());
-        if is_active && debtor.active_count == 0 {
+        if is_active && debtor.active_counts == [0; 2] {
             debtor.unserved_since_us = now_us;
         }
-        for count in [&mut debtor.active_count, &mut id_counts.1] {
-            *count = *count + usize::from(is_active) - usize::from(previous.is_active());
-        }
-        match batch.get_predecessor_key() {
-            Some(key) if state.is_some() && !is_active => _ = self.blocked.insert((key, id)),
-            Some(key) if !previous.is_active() => _ = self.blocked.remove(&(key, id)),
-            _ => {}
-        }
-        if state.is_none() {
-            debtor.byte_counts[SizeClass::from_batch(&batch) as usize] -=
-                batch.get_encoded_length() + OVERHEAD_BYTES;
-            id_counts.0 -= 1;
-            if id_counts.0 == 0 {
-                self.id_counts.remove(&batch.get_id_key());
+        debtor.active_counts[class] += usize::from(is_active);
+        debtor.active_counts[class] -= usize::from(previous.is_active());
+        if let Some(state) = state {
+            entry.state = state;
+            self.dependencies.extend(entry.build_dependency(id));
+            if matches!(state, State::Placed { .. }) {
+                record.last_placed = Some(id);
+            }
+        } else {
+            debtor.byte_counts[class] -= batch.get_encoded_length() + OVERHEAD_BYTES;
+            record.entry_count -= 1;
+            record.orderable_count -= usize::from(entry.awaited_key.is_none());
+            if record.entry_count == 0 {
+                self.id_records.remove(&key);
             }
             self.entries.remove(&id);
         }

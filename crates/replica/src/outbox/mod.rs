@@ -2,21 +2,25 @@
 //!
 //! A backlog waits here, where it can still be refused. A batch that a lane loses or delays is placed again.
 
+mod abandoned;
 mod carriers;
+mod chains;
 mod entries;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
+use abandoned::AbandonedBatches;
 pub(crate) use carriers::Route;
 use carriers::{Carriers, QUEUE_MEMORY_US};
+use chains::AllowedCarriers;
 pub(crate) use entries::EntryId;
 use entries::{Debtor, Entries, Entry, State};
 use meridel_ledger::Wait;
 use meridel_types::{BankId, Error, ErrorCode, Hash, SignedBatch};
 
-use crate::{LaneStatus, SizeClass, fair_queue::FairQueue, leader_budgets::HandoffWindow};
+use crate::{LaneStatus, SizeClass, fair_queue::FairQueue, leader_budgets::HandoffWindow, peers::Backoff};
 
 /// By class: what the own bank may have open, and what any other may.
 const MAX_OWN_BYTES: [usize; 2] = [16 << 20, 6 << 20];
@@ -39,6 +43,10 @@ const BYTES_PER_TIMEOUT: u64 = 64 << 10;
 const HANDOFF_BYTES_PER_TIMEOUT: u64 = 1 << 20;
 const MIN_GROWTH_BYTES: u64 = 16 << 10;
 const MAX_DOUBLING_COUNT: u32 = 4;
+/// A scan visits every entry that lacks its predecessor.
+const ORPHAN_SCANS_PER_TIMEOUT: u64 = 4;
+/// Ranks an avoided route behind all others.
+const AVOIDED_HANDICAP_BYTES: u64 = 1 << 40;
 
 /// The state of one size class.
 #[derive(Debug, Default)]
@@ -60,13 +68,18 @@ pub(crate) struct Outbox {
     classes: [ClassState; 2],
     carriers: Carriers,
     handoff_window: HandoffWindow,
+    split_backoffs: BTreeMap<BankId, Backoff>,
+    abandoned: AbandonedBatches,
     has_lanes: bool,
+    owns_lane: bool,
+    fault_bound: usize,
     /// The target of `handoff_window` follows it.
     view_timeout_us: Option<u64>,
     /// Advances only while batches commit.
     clock_us: u64,
     last_commit_us: u64,
     timers_started_us: u64,
+    next_orphan_scan_us: u64,
 }
 
 pub(crate) fn build_overload_error() -> Error {
@@ -83,10 +96,15 @@ impl Outbox {
             carriers,
             handoff_window: HandoffWindow::default(),
             view_timeout_us: None,
+            split_backoffs: BTreeMap::new(),
+            abandoned: AbandonedBatches::default(),
             has_lanes: true,
+            owns_lane: false,
+            fault_bound: 0,
             clock_us: 0,
             last_commit_us: 0,
             timers_started_us: 0,
+            next_orphan_scan_us: 0,
         }
     }
 
@@ -102,8 +120,14 @@ impl Outbox {
         !self.classes[class as usize].backlog.is_empty()
     }
 
-    pub fn contains_content(&self, content_hash: Hash) -> bool {
-        self.entries.find_content(content_hash).is_some()
+    /// Returns the answer for a batch without room. `overloaded` states that this node has sent no copy of its content.
+    pub fn build_capacity_error(&self, content_hash: Hash) -> Error {
+        if self.entries.find_content(content_hash).is_none() && !self.abandoned.contains_hash(content_hash) {
+            return build_overload_error();
+        }
+        ErrorCode::Unavailable.with(
+            "the queue for this batch is full, and an earlier copy may still commit; repeat it later or through another node",
+        )
     }
 
     pub fn find_batch(&self, id: &EntryId) -> Option<&SignedBatch> {
@@ -113,10 +137,7 @@ impl Outbox {
     /// Returns the time since which the longest-waiting debtor has had small batches, and no commit.
     pub fn find_unserved_since_us(&self) -> Option<u64> {
         let debtors = self.entries.get_debtors().values();
-        debtors
-            .filter(|debtor| debtor.active_count > 0 && debtor.byte_counts[0] > 0)
-            .map(|debtor| debtor.unserved_since_us)
-            .min()
+        debtors.filter(|debtor| debtor.active_counts[0] > 0).map(|debtor| debtor.unserved_since_us).min()
     }
 
     fn find_queue_wait_us(&self, class: SizeClass, debtor: BankId) -> Option<(u64, &Entry)> {
@@ -125,28 +146,39 @@ impl Outbox {
         Some((self.clock_us - clock_us, entry))
     }
 
+    /// A successor is queued only once its predecessor has left, but has been part of the backlog since it arrived.
+    fn measure_backlog_age_us(&self, class: SizeClass, debtor: BankId) -> u64 {
+        self.find_queue_wait_us(class, debtor).map_or(0, |(wait_us, entry)| match entry.batch.predecessor {
+            Some(_) => self.clock_us - entry.inserted_clock_us,
+            None => wait_us,
+        })
+    }
+
     /// A limit may be exceeded by one batch, so that the largest fits.
-    pub fn has_capacity(&self, batch: &SignedBatch) -> bool {
-        let (class, debtor) = (SizeClass::from_batch(batch), batch.debtor);
-        let max_bytes = if debtor == self.own_bank { MAX_OWN_BYTES } else { MAX_OTHER_BYTES }[class as usize];
-        self.entries
-            .get_debtors()
-            .get(&debtor)
-            .is_none_or(|debtor| debtor.byte_counts[class as usize] < max_bytes)
-            && self
-                .find_queue_wait_us(class, debtor)
-                .is_none_or(|(wait_us, _)| wait_us < MAX_ADMISSION_WAIT_US[class as usize])
+    pub fn has_capacity(&self, batch: &SignedBatch, lacks_predecessor: bool) -> bool {
+        let (class, bank) = (SizeClass::from_batch(batch), batch.debtor);
+        let max_bytes = if bank == self.own_bank { MAX_OWN_BYTES } else { MAX_OTHER_BYTES }[class as usize];
+        let Some(debtor) = self.entries.get_debtors().get(&bank) else { return true };
+        // Batches that all wait for this one would never make room for it.
+        if !lacks_predecessor && debtor.active_counts[class as usize] == 0 && self.has_successors(batch) {
+            return true;
+        }
+        // The refusal of one link would end the rest of its chain, and no other node could order it sooner.
+        let is_link = || lacks_predecessor || self.has_successors(batch);
+        debtor.byte_counts[class as usize] < max_bytes
+            && (self.measure_backlog_age_us(class, bank) < MAX_ADMISSION_WAIT_US[class as usize] || is_link())
+    }
+
+    fn has_successors(&self, batch: &SignedBatch) -> bool {
+        self.entries.list_successors(batch.get_id_key()).next().is_some()
     }
 
     /// `batch` must be verified. `lacks_predecessor` is true if the ledger has not committed that.
     pub fn insert_batch(&mut self, id: EntryId, batch: SignedBatch, lacks_predecessor: bool, now_us: u64) {
         if self.entries.find_entry(&id).is_none() {
-            let predecessor = batch.get_predecessor_key().filter(|_| lacks_predecessor);
-            self.entries.insert_entry(id, batch, now_us);
-            // A predecessor that this node has not seen may be in another lane.
-            if predecessor.is_none_or(|key| !matches!(self.entries.count_id_entries(&key), (1.., 0))) {
-                self.queue_chains(vec![id], now_us);
-            }
+            self.entries.insert_entry(id, batch, self.clock_us, now_us);
+            self.entries.set_lacks_predecessor(id, lacks_predecessor);
+            self.schedule_entry(id, now_us);
         }
     }
 
@@ -158,8 +190,10 @@ impl Outbox {
             self.carriers.record_removal(carrier, class, byte_count as u64);
         }
         let ClassState { backlog, placements, .. } = &mut self.classes[class as usize];
+        let find_sequence = |id| self.entries.find_entry(id).map(|entry| entry.sequence);
+        let is_oldest = || find_sequence(&id) < backlog.find_first(batch.debtor).and_then(find_sequence);
         match state {
-            Some(State::Queued { .. }) if previous.is_active() => {
+            Some(State::Queued { .. }) if previous.is_active() || is_oldest() => {
                 backlog.push_front(batch.debtor, id, byte_count)
             }
             Some(State::Queued { .. }) => backlog.push_back(batch.debtor, id, byte_count, 1),
@@ -168,34 +202,26 @@ impl Outbox {
                 placements.push_back((placed_us, id));
                 self.carriers.record_placement(carrier, class, byte_count as u64, placed_us);
             }
-            Some(State::Blocked { .. }) | None => {}
+            Some(State::Blocked | State::Parked) | None => {}
         }
         Some(batch)
     }
 
-    /// Queues blocked entries, and behind each one the chain that waits for it.
-    fn queue_chains(&mut self, mut ids: Vec<EntryId>, now_us: u64) {
-        while let Some(id) = ids.pop() {
-            if let Some(batch) = self.set_state(id, Some(State::Queued { clock_us: self.clock_us }), now_us) {
-                ids.extend(self.entries.list_successors(batch.get_id_key()));
-            }
+    /// Removes an entry without its commit, and blocks the chain behind it.
+    pub fn remove_entry(&mut self, id: EntryId, now_us: u64) {
+        if self.entries.find_entry(&id).is_some_and(|entry| entry.attempt_count > 0) {
+            self.abandoned.insert_hash(id.content_hash);
+        }
+        if let Some(batch) = self.set_state(id, None, now_us) {
+            self.block_successors(batch.get_id_key(), now_us);
         }
     }
 
-    pub fn remove_entry(&mut self, id: EntryId, now_us: u64) {
-        self.set_state(id, None, now_us);
-    }
-
-    /// Puts a placed entry at the front of the backlog.
+    /// Puts a placed entry at the front of the backlog, or behind its predecessor.
     pub fn repeat_entry(&mut self, id: EntryId, now_us: u64) {
         if self.entries.find_entry(&id).is_some_and(|entry| matches!(entry.state, State::Placed { .. })) {
-            self.set_state(id, Some(State::Queued { clock_us: self.clock_us }), now_us);
+            self.schedule_entry(id, now_us);
         }
-    }
-
-    /// Takes back a placed entry until its predecessor commits. Usually it then commits in the same block.
-    pub fn block_entry(&mut self, id: EntryId, now_us: u64) {
-        self.set_state(id, Some(State::Blocked { since_us: now_us }), now_us);
     }
 
     /// Notes that a placement of `id` has been through a committed block. Returns false if it has none.
@@ -228,19 +254,23 @@ impl Outbox {
 
     /// Removes the entries of committed batches, and queues those that waited for them.
     pub fn record_commit<'a>(&mut self, batches: impl Iterator<Item = &'a SignedBatch> + Clone, now_us: u64) {
-        self.clock_us += MAX_COMMIT_GAP_US.min(now_us - std::mem::replace(&mut self.last_commit_us, now_us));
+        let gap_us = now_us - std::mem::replace(&mut self.last_commit_us, now_us);
+        // Proofs and motions commit during a halt too.
+        if batches.clone().next().is_some() {
+            self.clock_us += MAX_COMMIT_GAP_US.min(gap_us);
+        }
         for batch in batches.clone() {
             while self.entries.record_service(batch.debtor, now_us)
                 && let Some(id) = self.entries.find_content(batch.get_content_hash())
             {
                 self.record_resolution(id, now_us);
-                self.remove_entry(id, now_us);
+                self.set_state(id, None, now_us);
             }
         }
-        if !self.entries.get_blocked().is_empty() {
-            let successors =
-                batches.flat_map(|batch| self.entries.list_successors(batch.get_id_key())).collect();
-            self.queue_chains(successors, now_us);
+        for batch in batches {
+            for id in Vec::from_iter(self.entries.list_successors(batch.get_id_key())) {
+                self.update_predecessor(id, false, now_us);
+            }
         }
     }
 
@@ -255,6 +285,10 @@ impl Outbox {
     /// Returns true if most lanes have a queue, which no f voters can feign.
     pub fn is_congested(&self, now_us: u64) -> bool {
         self.carriers.is_congested(SizeClass::Small, now_us)
+    }
+
+    pub fn enter_epoch(&mut self, owns_lane: bool, fault_bound: usize) {
+        (self.owns_lane, self.fault_bound) = (owns_lane, fault_bound);
     }
 
     pub fn set_conditions(&mut self, has_lanes: bool, view_timeout_us: u64) {
@@ -297,16 +331,27 @@ impl Outbox {
         self.repeat_placements(|_| true, now_us);
     }
 
-    /// Gives each batch of the backlog the cheapest of `routes`, while they have grants.
+    /// Drops the routes through late carriers. They stay as a last resort while all others may be those of faulty
+    /// voters, and the own lane also while no other has a grant.
+    fn apply_avoidance(&self, routes: &mut Vec<Route>, now_us: u64) {
+        let is_avoided = |route: &Route| self.carriers.is_avoided(route.carrier, now_us);
+        let mut timely = routes.iter().filter(|route| !is_avoided(route));
+        let has_correct_route = timely.clone().count() > self.fault_bound;
+        let has_grant = timely.any(|route| route.grant_bytes > 0);
+        routes.retain_mut(|route| {
+            route.cost_bytes += u64::from(is_avoided(route)) * AVOIDED_HANDICAP_BYTES;
+            !is_avoided(route) || !has_correct_route || (route.carrier == self.own_bank && !has_grant)
+        });
+    }
+
+    /// Gives each batch of the backlog the cheapest of `routes` that its predecessor allows, while they have grants.
     pub fn place_batches(
         &mut self,
         class: SizeClass,
         mut routes: Vec<Route>,
         now_us: u64,
     ) -> Vec<(BankId, SignedBatch)> {
-        if routes.iter().any(|route| !self.carriers.is_avoided(route.carrier, now_us)) {
-            routes.retain(|route| !self.carriers.is_avoided(route.carrier, now_us));
-        }
+        self.apply_avoidance(&mut routes, now_us);
         // A handoff cannot be refused any more, so all carriers together get only what commits in time.
         let mut free_bytes = match class {
             SizeClass::Small => self
@@ -315,27 +360,45 @@ impl Outbox {
                 .saturating_sub(self.carriers.sum_foreign_bytes(self.own_bank, class)),
             SizeClass::Large => u64::MAX,
         };
-        let mut placed = Vec::new();
-        while let Some(route) = routes
-            .iter_mut()
-            .filter(|route| route.grant_bytes > 0 && (free_bytes > 0 || route.carrier == self.own_bank))
-            .min_by_key(|route| route.cost_bytes)
-            && let Some(id) = self.classes[class as usize].backlog.pop_next()
+        let (mut placed, mut stalled_debtors) = (Vec::new(), Vec::new());
+        while let backlog = &self.classes[class as usize].backlog
+            && let Some(debtor) = backlog.find_next_key(|debtor| !stalled_debtors.contains(debtor))
+            && let Some(&id) = backlog.find_first(debtor)
         {
-            if self.entries.find_entry(&id).is_some_and(|entry| matches!(entry.state, State::Queued { .. }))
-                && let Some(batch) = self.set_state(
-                    id,
-                    Some(State::Placed { carrier: route.carrier, placed_us: now_us }),
-                    now_us,
-                )
-            {
-                route.cost_bytes += batch.get_encoded_length() as u64;
-                route.grant_bytes = route.grant_bytes.saturating_sub(batch.get_encoded_length() as u64);
-                if route.carrier != self.own_bank {
-                    free_bytes = free_bytes.saturating_sub(batch.get_encoded_length() as u64);
-                }
-                placed.push((route.carrier, batch));
+            routes
+                .retain(|route| route.grant_bytes > 0 && (free_bytes > 0 || route.carrier == self.own_bank));
+            if routes.is_empty() {
+                break;
             }
+            let entry =
+                self.entries.find_entry(&id).filter(|entry| matches!(entry.state, State::Queued { .. }));
+            let route = match entry.map(|entry| self.find_allowed_carriers(entry, now_us)) {
+                Some(AllowedCarriers::Any) => routes.iter_mut().min_by_key(|route| route.cost_bytes),
+                Some(AllowedCarriers::Only(bank)) => routes.iter_mut().find(|route| route.carrier == bank),
+                Some(AllowedCarriers::None) => {
+                    self.schedule_entry(id, now_us);
+                    continue;
+                }
+                None => {
+                    self.classes[class as usize].backlog.discard_first(debtor);
+                    continue;
+                }
+            };
+            let Some(route) = route else {
+                stalled_debtors.push(debtor);
+                continue;
+            };
+            self.classes[class as usize].backlog.pop_first(debtor);
+            let state = State::Placed { carrier: route.carrier, placed_us: now_us };
+            let batch = self.set_state(id, Some(state), now_us).expect("the entry is queued");
+            let byte_count = batch.get_encoded_length() as u64;
+            route.cost_bytes += byte_count;
+            route.grant_bytes = route.grant_bytes.saturating_sub(byte_count);
+            if route.carrier != self.own_bank {
+                free_bytes = free_bytes.saturating_sub(byte_count);
+            }
+            self.release_successors(&batch, now_us);
+            placed.push((route.carrier, batch));
         }
         placed
     }
@@ -389,10 +452,7 @@ impl Outbox {
             {
                 self.classes[class as usize].placements.pop_front();
             }
-            let is_old = |debtor| {
-                self.find_queue_wait_us(class, debtor)
-                    .is_some_and(|(wait_us, _)| wait_us >= MAX_HEDGED_BACKLOG_US)
-            };
+            let is_old = |debtor| self.measure_backlog_age_us(class, debtor) >= MAX_HEDGED_BACKLOG_US;
             if self.carriers.is_congested(class, now_us)
                 || self.classes[class as usize].backlog.list_keys().into_iter().any(is_old)
             {
@@ -433,23 +493,24 @@ impl Outbox {
         late.into_iter().rev().map(|(id, _)| id).collect()
     }
 
-    /// Removes what cannot commit soon, each with its answer: batches that no lane has taken in time,
-    /// those whose predecessor is nowhere after `timeout_us`, and the chains that wait for either.
-    pub fn take_refusals(&mut self, timeout_us: u64, now_us: u64) -> Vec<(EntryId, Error)> {
-        let mut refusals = Vec::new();
+    /// Takes the entries that no lane has taken in time from the backlog, except those that have left this node
+    /// before, and those whose refusal would end a chain.
+    fn take_overdue_entries(&mut self) -> Vec<EntryId> {
+        let mut overdue = Vec::new();
         for class in SizeClass::ALL {
             let max_wait_us = MAX_WAIT_FACTOR * MAX_ADMISSION_WAIT_US[class as usize];
             for debtor in self.classes[class as usize].backlog.list_keys() {
                 let mut kept = Vec::new();
                 while self.find_queue_wait_us(class, debtor).is_none_or(|(wait_us, _)| wait_us >= max_wait_us)
                 {
-                    let first = self
-                        .find_queue_wait_us(class, debtor)
-                        .map(|(_, entry)| (entry.attempt_count, entry.batch.get_encoded_length()));
+                    let first = self.find_queue_wait_us(class, debtor).map(|(_, entry)| {
+                        let is_kept = entry.attempt_count > 0 || self.has_successors(&entry.batch);
+                        (is_kept, entry.batch.get_encoded_length())
+                    });
                     let Some(id) = self.classes[class as usize].backlog.discard_first(debtor) else { break };
                     match first {
-                        Some((0, _)) => refusals.push((id, build_overload_error())),
-                        Some((_, byte_count)) => kept.push((id, byte_count)),
+                        Some((false, _)) => overdue.push(id),
+                        Some((true, byte_count)) => kept.push((id, byte_count)),
                         None => {}
                     }
                 }
@@ -458,48 +519,49 @@ impl Outbox {
                 }
             }
         }
-        for &(key, id) in self.entries.get_blocked() {
-            let Some(Entry { batch, state: State::Blocked { since_us }, .. }) = self.entries.find_entry(&id)
+        overdue
+    }
+
+    /// Removes what cannot commit soon, each with its answer: batches that no lane has taken in time, and those of
+    /// [`Self::list_orphans`].
+    pub fn take_refusals(&mut self, timeout_us: u64, now_us: u64) -> Vec<(EntryId, Error)> {
+        let mut refusals = Vec::new();
+        for id in self.list_orphans(timeout_us, now_us) {
+            let Some(Entry { batch, awaited_key: Some(key), attempt_count, .. }) =
+                self.entries.find_entry(&id)
             else {
                 continue;
             };
-            // Entries that only wait for each other are a cycle.
-            let is_orphan = || {
-                self.entries.count_id_entries(&key).0 == 0
-                    || self.entries.get_debtors()[&batch.debtor].active_count == 0
-            };
-            if now_us >= self.timers_started_us.max(*since_us) + timeout_us && is_orphan() {
-                refusals.push((id, Wait::Predecessor(key).to_error()));
+            refusals.push((id, Wait::Predecessor(*key).to_error()));
+            if *attempt_count > 0 {
+                self.suspend_splitting(batch.debtor, now_us);
             }
+            self.remove_entry(id, now_us);
         }
-        let mut index = 0;
-        while let Some(&(id, _)) = refusals.get(index) {
-            if let Some(key) = self.set_state(id, None, now_us).map(|batch| batch.get_id_key()) {
-                refusals.extend(
-                    self.entries.list_successors(key).map(|id| (id, Wait::Predecessor(key).to_error())),
-                );
-            }
-            index += 1;
+        if now_us >= self.next_orphan_scan_us {
+            self.next_orphan_scan_us = now_us + timeout_us / ORPHAN_SCANS_PER_TIMEOUT;
+        }
+        for id in self.take_overdue_entries() {
+            self.remove_entry(id, now_us);
+            refusals.push((id, self.build_capacity_error(id.content_hash)));
         }
         refusals
     }
 
-    /// Returns the oldest small batch of the own bank, and of one other, if the debtor has had no commit for `timeout_us`.
+    /// Returns the oldest orderable small batch of the own bank, and of one other, if the debtor has had no commit for `timeout_us`.
     pub fn find_starved_entries(&self, timeout_us: u64, now_us: u64) -> Vec<EntryId> {
         let is_starved = |debtor: &Debtor| {
-            debtor.active_count > 0
+            debtor.active_counts[0] > 0
                 && now_us >= debtor.unserved_since_us.max(self.timers_started_us) + timeout_us
         };
-        let starved = self
-            .entries
-            .get_debtors()
-            .iter()
-            .filter(|(_, debtor)| is_starved(debtor) && debtor.byte_counts[0] > 0);
+        let starved = self.entries.get_debtors().iter().filter(|(_, debtor)| is_starved(debtor));
         let (own, others): (Vec<_>, Vec<_>) = starved.partition(|(bank, _)| **bank == self.own_bank);
         let other = others.into_iter().min_by_key(|(_, debtor)| debtor.unserved_since_us);
         let find_oldest = |(bank, _): (&BankId, _)| {
-            let entries = self.entries.list_entries().filter(|(_, Entry { batch, state, .. })| {
-                batch.debtor == *bank && SizeClass::from_batch(batch) == SizeClass::Small && state.is_active()
+            let entries = self.entries.list_entries().filter(|(_, Entry { batch, awaited_key, .. })| {
+                batch.debtor == *bank
+                    && SizeClass::from_batch(batch) == SizeClass::Small
+                    && awaited_key.is_none()
             });
             entries.min_by_key(|(_, entry)| entry.sequence).map(|(id, _)| *id)
         };

@@ -10,6 +10,7 @@ fn build_route(carrier: usize, cost_bytes: u64, grant_bytes: u64) -> Route {
 /// Returns an outbox of bank 0 that has got `batches` at time 0, none of whose predecessors has committed.
 fn build_outbox(batches: &[SignedBatch]) -> Outbox {
     let mut outbox = Outbox::new(get_bank(0));
+    outbox.enter_epoch(true, QUORUMS.fault_bound);
     batches.iter().for_each(|batch| outbox.insert_batch(EntryId::from_batch(batch), batch.clone(), true, 0));
     outbox
 }
@@ -27,7 +28,8 @@ fn place_batches(outbox: &mut Outbox, carrier: usize, grant_bytes: u64, now_us: 
 
 /// Commits a block of other banks every 50 ms up to `end_us`.
 fn commit_until(outbox: &mut Outbox, end_us: u64) {
-    (0..=end_us).step_by(50_000).for_each(|now_us| outbox.record_commit([].iter(), now_us));
+    let block = [build_batch(2, "other", 1)];
+    (0..=end_us).step_by(50_000).for_each(|now_us| outbox.record_commit(block.iter(), now_us));
 }
 
 fn take_refusal_codes(outbox: &mut Outbox, now_us: u64) -> Vec<ErrorCode> {
@@ -101,11 +103,14 @@ fn a_successor_waits_only_behind_a_predecessor_that_waits_here() {
     // Its predecessor may be in another lane.
     let mut outbox = build_outbox(std::slice::from_ref(&middle));
     assert_eq!(place_batches(&mut outbox, 1, u64::MAX, 0), "b");
-    outbox.block_entry(EntryId::from_batch(&middle), 0);
-    for (batch, expected) in [(last, ""), (first, "abc")] {
+    outbox.park_entry(EntryId::from_batch(&middle), 0);
+    // The voters have cached "b", so it does not leave again.
+    for (batch, expected) in [(last, ""), (first.clone(), "a")] {
         outbox.insert_batch(EntryId::from_batch(&batch), batch, true, 1);
         assert_eq!(place_batches(&mut outbox, 1, u64::MAX, 1), expected);
     }
+    outbox.record_commit([first].iter(), 2);
+    assert_eq!(place_batches(&mut outbox, 1, u64::MAX, 2), "bc");
 }
 
 #[test]
@@ -114,7 +119,7 @@ fn a_skipped_successor_leaves_again_only_if_its_predecessor_commits_without_it()
     for (committed_count, expected, expected_count) in [(0, "", 2), (1, "b", 1), (2, "", 0)] {
         let mut outbox = build_outbox(&batches);
         place_batches(&mut outbox, 1, u64::MAX, 0);
-        outbox.block_entry(EntryId::from_batch(&batches[1]), 1);
+        outbox.park_entry(EntryId::from_batch(&batches[1]), 1);
         outbox.record_commit(batches[..committed_count].iter(), 2);
         assert_eq!(
             (&*place_batches(&mut outbox, 1, u64::MAX, 3), outbox.get_batch_count()),
@@ -219,7 +224,8 @@ fn a_backlog_closes_admission_only_for_its_debtor_and_class() {
         commit_until(&mut outbox, end_us);
         let offered = [(0, 1), (0, LARGE_TRANSFER_COUNT), (1, 1)]
             .map(|(debtor, count)| build_batch(debtor, "b", count));
-        assert_eq!(offered.map(|batch| outbox.has_capacity(&batch)), expected);
+        assert_eq!(offered.map(|batch| outbox.has_capacity(&batch, false)), expected);
+        assert!(outbox.has_capacity(&build_successor("c", "b"), true));
     }
 }
 
@@ -238,7 +244,7 @@ fn a_successor_is_refused_only_if_its_predecessor_cannot_come_from_here() {
         place_batches(&mut outbox, 1, u64::MAX, 0);
         // A block skips each successor.
         let successors = batches.iter().filter(|batch| batch.predecessor.is_some());
-        successors.for_each(|batch| outbox.block_entry(EntryId::from_batch(batch), 0));
+        successors.for_each(|batch| outbox.park_entry(EntryId::from_batch(batch), 0));
         let codes = take_refusal_codes(&mut outbox, now_us);
         assert!(codes.iter().all(|code| *code == ErrorCode::PredecessorMissing));
         assert_eq!((outbox.get_batch_count(), codes.is_empty()), (2 - expected_count, expected_count == 0));
@@ -255,5 +261,34 @@ fn the_oldest_small_batch_of_a_debtor_without_a_commit_is_starved() {
         outbox.record_commit([build_batch(debtor, "other", 1)].iter(), 1);
         let expected = Vec::from_iter(is_starved.then(|| EntryId::from_batch(&batches[1])));
         assert_eq!(outbox.find_starved_entries(TIMEOUT_US, TIMEOUT_US), expected);
+    }
+}
+
+#[test]
+fn batches_that_share_an_id_and_a_predecessor_are_each_refused_once() {
+    let build_link = |amount: u64| {
+        let [batch_id, predecessor] = if amount.is_multiple_of(2) { ["x", "y"] } else { ["y", "x"] };
+        let batch = CONSORTIUM.build_batch(0, batch_id, &[(1, amount)]);
+        meridel_types::Batch { predecessor: Some(predecessor.into()), ..batch }
+            .sign(&CONSORTIUM.secrets[0].payment_key)
+    };
+    let batches = Vec::from_iter((1..=200).map(build_link));
+    let mut outbox = build_outbox(&batches);
+    place_batches(&mut outbox, 0, u64::MAX, 0);
+    batches.iter().for_each(|batch| outbox.park_entry(EntryId::from_batch(batch), 0));
+    assert_eq!(take_refusal_codes(&mut outbox, TIMEOUT_US).len(), batches.len());
+    assert_eq!(outbox.get_batch_count(), 0);
+}
+
+#[test]
+fn a_carrier_without_a_grant_does_not_replace_the_avoided_ones() {
+    let late_us = 2 * TIMEOUT_US;
+    for late_carrier in [0, 1] {
+        let mut outbox = build_outbox(&build_batches("a"));
+        place_batches(&mut outbox, late_carrier, 1, 0);
+        let late = outbox.collect_late_entries(TIMEOUT_US, late_us);
+        late.into_iter().for_each(|id| outbox.repeat_entry(id, late_us));
+        let routes = vec![build_route(late_carrier, 0, 1), build_route(2, 0, 0)];
+        assert_eq!(outbox.place_batches(SizeClass::Small, routes, late_us).len(), 1, "{late_carrier}");
     }
 }

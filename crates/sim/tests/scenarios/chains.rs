@@ -1,6 +1,6 @@
 //! Batches with a predecessor, which spread over lanes and so reach the leader out of order.
 
-use meridel_replica::Message;
+use meridel_replica::{Message, VoteRouting};
 use meridel_sim::{
     Cluster, ClusterConfig, LoadOptions, MILLISECOND_US, NodeIndex, OperationId, Retry, RuleAction,
     SECOND_US, Violation,
@@ -112,4 +112,126 @@ fn a_chain_that_arrives_in_reverse_through_several_nodes_commits_in_order() -> T
     assert_eq!(Vec::from_iter(positions), Vec::from_iter(0..CHAIN_LENGTH as u64));
     assert_eq!(cluster.get_status(0).view, view);
     Ok(())
+}
+
+const ORIGIN: NodeIndex = 0;
+
+/// The origins that learn of no skipped batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum OriginKind {
+    WithoutLanes,
+    Excluded,
+}
+
+const ORIGIN_KINDS: [OriginKind; 2] = [OriginKind::WithoutLanes, OriginKind::Excluded];
+
+fn start_with_origin(kind: OriginKind) -> Result<Cluster, Violation> {
+    let mut config = build_config(5, 1);
+    if kind == OriginKind::WithoutLanes {
+        config.settings.vote_routing = Some(VoteRouting::Relays);
+    }
+    let mut cluster = start_default_cluster(config, &[])?;
+    if kind == OriginKind::Excluded {
+        cluster.exclude_members(&[ORIGIN])?;
+    }
+    Ok(cluster)
+}
+
+fn build_sized_link(cluster: &Cluster, index: usize, transfer_count: usize) -> Item {
+    let Item::Batch(link) = build_link(cluster, index, true) else { unreachable!() };
+    let transfers = vec![link.transfers[0].clone(); transfer_count];
+    cluster.sign_batch(Batch { transfers, ..(*link).clone() })
+}
+
+#[test]
+fn a_missing_predecessor_and_a_cycle_are_refused_while_their_debtor_pays() -> TestResult {
+    for kind in ORIGIN_KINDS {
+        let mut cluster = start_with_origin(kind)?;
+        let view = cluster.get_status(1).view;
+        let cycle = [("x", "y"), ("y", "x")].map(|(batch_id, predecessor)| {
+            let predecessor = Some(predecessor.into());
+            cluster.sign_batch(Batch { predecessor, ..cluster.build_batch(ORIGIN, batch_id, 1) })
+        });
+        let orphans = [(1, 1), (3, 1_000)].map(|(index, count)| build_sized_link(&cluster, index, count));
+        let operations =
+            Vec::from_iter(cycle.into_iter().chain(orphans).map(|item| cluster.submit_once(ORIGIN, item)));
+        for index in 0..40 {
+            cluster.commit_batch(ORIGIN, &format!("steady-{index}"))?;
+            cluster.run_for(20 * MILLISECOND_US)?;
+        }
+        let codes = Vec::from_iter(operations.iter().map(|id| cluster.find_error_code(*id)));
+        assert_eq!(codes, [Some(ErrorCode::PredecessorMissing); 4], "{kind:?}");
+        assert_eq!((cluster.get_status(1).view, cluster.get_status(ORIGIN).mempool_count), (view, 0));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_reordered_chain_of_both_sizes_is_handed_off_once() -> TestResult {
+    const CHAIN_LENGTH: usize = 600;
+    for kind in ORIGIN_KINDS {
+        let mut cluster = start_with_origin(kind)?;
+        let mut operations = vec![0; CHAIN_LENGTH];
+        // Each eight links arrive in reverse.
+        for index in (0..CHAIN_LENGTH).map(|index| index ^ 7) {
+            let item = build_sized_link(&cluster, index, if index % 100 == 50 { 1_000 } else { 10 });
+            operations[index] = cluster.submit_once(ORIGIN, item);
+            cluster.run_for(MILLISECOND_US)?;
+        }
+        cluster.wait_for_receipts(&operations, SECOND_US)?;
+        assert_order(&cluster, &operations);
+        assert_eq!(cluster.get_counter(ORIGIN, "late_placements"), 0, "{kind:?}");
+        assert_eq!(cluster.get_counter(1, "skipped_batches"), 0, "{kind:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_steady_chain_recovers_from_a_lost_handoff() -> TestResult {
+    for kind in ORIGIN_KINDS {
+        let mut cluster = start_with_origin(kind)?;
+        let origin = if cluster.get_leader() == ORIGIN { 1 } else { ORIGIN };
+        let mut operations = Vec::new();
+        for index in 0..600 {
+            let rule = (index == 20).then(|| {
+                cluster.add_rule(RuleAction::Drop, |sent| matches!(sent.message, Message::Handoff { .. }))
+            });
+            operations.push(cluster.submit_once(origin, build_link(&cluster, index, true)));
+            cluster.run_for(5 * MILLISECOND_US)?;
+            rule.into_iter().for_each(|rule| _ = cluster.take_rule(rule));
+        }
+        cluster.wait_for_receipts(&operations, 2 * SECOND_US)?;
+        cluster.wait_for_receipts(&operations[500..], 100 * MILLISECOND_US)?;
+        assert!(cluster.get_wait_us(operations[20]) > 100 * MILLISECOND_US, "{kind:?}: no handoff was lost");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_chained_backlog_crosses_slow_links_about_once() -> TestResult {
+    const CHAIN_LENGTH: usize = 2_000;
+    let options = LoadOptions { voter_count: 4, link_mbit_s: Some(10), ..LoadOptions::default() };
+    let mut cluster = options.build_cluster();
+    cluster.start_and_warm_up()?;
+    let links = Vec::from_iter((0..CHAIN_LENGTH).map(|index| build_sized_link(&cluster, index, 70)));
+    let operations = Vec::from_iter(links.into_iter().map(|link| cluster.submit_once(ORIGIN, link)));
+    cluster.wait_for_receipts(&operations, 20 * SECOND_US)?;
+    let skipped_count = cluster.get_counter(3, "skipped_batches");
+    assert!(skipped_count < CHAIN_LENGTH as u64, "blocks have skipped {skipped_count} batches");
+    Ok(())
+}
+
+#[test]
+fn successors_that_fill_the_outbox_block_neither_a_retry_nor_their_predecessor() -> TestResult {
+    let mut cluster = start_with_origin(OriginKind::WithoutLanes)?;
+    let settled = cluster.sign_batch(cluster.build_batch(0, "settled", 1));
+    cluster.submit_item(1, settled.clone());
+    cluster.settle()?;
+    let links = Vec::from_iter((0..200).map(|index| build_sized_link(&cluster, index, 300)));
+    let successors = Vec::from_iter(links[1..].iter().map(|link| cluster.submit_once(1, link.clone())));
+    cluster.run_for(MILLISECOND_US)?;
+    assert_eq!(cluster.find_error_code(successors[198]), Some(ErrorCode::Overloaded));
+    let operations = [settled, links[0].clone()].map(|item| cluster.submit_once(1, item));
+    cluster.wait_for_receipts(&operations, SECOND_US)?;
+    cluster.wait_for_receipts(&successors[..100], SECOND_US)
 }

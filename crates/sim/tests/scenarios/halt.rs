@@ -1,7 +1,7 @@
 //! The floor of 3f + 1 voters, and the ways out of a halt.
 
 use meridel_sim::{Cluster, OperationId, Retry, SECOND_US, Violation, get_bank};
-use meridel_types::{Decision, EntryBody, MotionAction, api::Response};
+use meridel_types::{Decision, EntryBody, MotionAction, api::Response, testing::get_euro};
 
 use crate::support::*;
 
@@ -88,5 +88,21 @@ fn a_withdrawal_ends_a_halt_that_a_motion_caused() -> TestResult {
     cluster.settle()?;
     assert!(cluster.is_voter(3));
     assert_eq!(cluster.get_receipt(batch).entry.epoch, 1);
+    Ok(())
+}
+
+#[test]
+fn motions_during_a_halt_do_not_make_a_node_refuse_batches() -> TestResult {
+    let bank = get_bank(3);
+    let (mut cluster, first) =
+        start_halted_cluster(|cluster| cluster.submit_motion(0, MotionAction::Exclude { bank }))?;
+    for _ in 0..10 {
+        cluster.submit_motion(0, MotionAction::Fund { bank, currency: get_euro(), amount: 1 });
+        cluster.run_for(SECOND_US / 5)?;
+    }
+    let second = cluster.submit_once(1, cluster.sign_batch(cluster.build_batch(1, "second", 1)));
+    cluster.submit_motion(0, MotionAction::WithdrawExclusion { bank });
+    cluster.wait_for_receipts(&[first, second], 5 * SECOND_US)?;
+    assert_eq!(cluster.get_counter(1, "overload_refusals"), 0);
     Ok(())
 }

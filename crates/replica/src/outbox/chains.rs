@@ -1,0 +1,119 @@
+//! Keeps each batch behind its predecessor.
+//!
+//! A batch leaves only if its predecessor has committed, or has left before it in the same size class and to the
+//! same carrier. An owner of a lane may also split a chain of small batches over lanes, because only it learns
+//! which batches a block has skipped.
+//!
+//! Rule: docs/protocol.md#chains. Test: crates/sim/tests/scenarios/chains.rs.
+
+use meridel_types::{BankId, BatchKey, SignedBatch};
+
+use super::{Entry, EntryId, Outbox, State};
+use crate::SizeClass;
+
+/// A debtor's chains stay in one lane for this long after a split one has wasted a placement.
+const MIN_SPLIT_BACKOFF_US: u64 = 8_000_000;
+const MAX_SPLIT_BACKOFF_US: u64 = 128_000_000;
+
+/// The carriers that an entry's predecessor allows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum AllowedCarriers {
+    Any,
+    Only(BankId),
+    None,
+}
+
+impl Outbox {
+    fn can_split_chain(&self, batch: &SignedBatch, now_us: u64) -> bool {
+        self.owns_lane
+            && SizeClass::from_batch(batch) == SizeClass::Small
+            && self.split_backoffs.get(&batch.debtor).is_none_or(|backoff| now_us >= backoff.until_us)
+    }
+
+    /// Runs when a batch of `debtor` has left ahead of its predecessor, and has not committed with it.
+    pub fn suspend_splitting(&mut self, debtor: BankId, now_us: u64) {
+        let backoff = self.split_backoffs.entry(debtor).or_default();
+        if now_us >= backoff.until_us {
+            backoff.extend(now_us, MIN_SPLIT_BACKOFF_US, MAX_SPLIT_BACKOFF_US);
+        }
+    }
+
+    pub(super) fn find_allowed_carriers(&self, entry: &Entry, now_us: u64) -> AllowedCarriers {
+        let Some(key) = entry.awaited_key else { return AllowedCarriers::Any };
+        let (can_split, has_left) = (self.can_split_chain(&entry.batch, now_us), entry.attempt_count > 0);
+        let class = SizeClass::from_batch(&entry.batch);
+        let predecessor =
+            self.entries.find_last_placed(&key).filter(|other| SizeClass::from_batch(&other.batch) == class);
+        match predecessor.map(|predecessor| predecessor.state) {
+            Some(State::Placed { .. }) if can_split => AllowedCarriers::Any,
+            Some(State::Placed { carrier, .. }) => AllowedCarriers::Only(carrier),
+            // Each lost link would otherwise take a commit of its own.
+            Some(State::Parked) if can_split && has_left => AllowedCarriers::Any,
+            // A predecessor that this node has not seen may be in another lane.
+            _ if can_split && !has_left && !self.entries.contains_id_key(&key) => AllowedCarriers::Any,
+            _ => AllowedCarriers::None,
+        }
+    }
+
+    /// Queues an entry, or blocks it if its predecessor allows no carrier.
+    pub(super) fn schedule_entry(&mut self, id: EntryId, now_us: u64) {
+        let Some(entry) = self.entries.find_entry(&id) else { return };
+        let state = match self.find_allowed_carriers(entry, now_us) {
+            AllowedCarriers::None => State::Blocked,
+            _ => State::Queued { clock_us: self.clock_us },
+        };
+        // What has followed a lost batch on its route is lost too. The rest of a split chain is parked instead.
+        let is_chain_lost = entry.attempt_count > 0 && !self.can_split_chain(&entry.batch, now_us);
+        if let Some(batch) = self.set_state(id, Some(state), now_us).filter(|_| is_chain_lost) {
+            self.block_successors(batch.get_id_key(), now_us);
+        }
+    }
+
+    /// Runs after `batch` has been placed.
+    pub(super) fn release_successors(&mut self, batch: &SignedBatch, now_us: u64) {
+        for id in self.entries.list_blocked_successors(batch.get_id_key(), SizeClass::from_batch(batch)) {
+            self.set_state(id, Some(State::Queued { clock_us: self.clock_us }), now_us);
+        }
+    }
+
+    /// Blocks the entries that follow `key`, directly or through each other. Each is visited once.
+    pub(super) fn block_successors(&mut self, key: BatchKey, now_us: u64) {
+        let mut keys = vec![key];
+        while let Some(key) = keys.pop() {
+            for id in self.entries.list_released_successors(key) {
+                keys.extend(self.set_state(id, Some(State::Blocked), now_us).map(|batch| batch.get_id_key()));
+            }
+        }
+    }
+
+    /// Records what the committed ledger says about an entry's predecessor.
+    pub fn update_predecessor(&mut self, id: EntryId, lacks_predecessor: bool, now_us: u64) {
+        self.entries.set_lacks_predecessor(id, lacks_predecessor);
+        let Some(entry) = self.entries.find_entry(&id).filter(|_| !lacks_predecessor) else { return };
+        let (state, debtor) = (entry.state, entry.batch.debtor);
+        if state == State::Parked {
+            self.suspend_splitting(debtor, now_us);
+        }
+        if !state.is_active() {
+            self.schedule_entry(id, now_us);
+        }
+    }
+
+    /// Takes back an entry that a block has skipped until its predecessor commits. Usually both commit together.
+    pub fn park_entry(&mut self, id: EntryId, now_us: u64) {
+        let is_waiting =
+            |entry: &Entry| entry.awaited_key.is_some() && matches!(entry.state, State::Placed { .. });
+        if self.entries.find_entry(&id).is_some_and(is_waiting) {
+            self.set_state(id, Some(State::Parked), now_us);
+        }
+    }
+
+    /// Returns the entries, at least `timeout_us` old, whose chain starts at no orderable entry of this outbox.
+    /// Between two scans of [`Self::take_refusals`] it returns none.
+    pub fn list_orphans(&self, timeout_us: u64, now_us: u64) -> Vec<EntryId> {
+        if now_us < self.next_orphan_scan_us.max(self.timers_started_us + timeout_us) {
+            return Vec::new();
+        }
+        self.entries.list_orphans(now_us - timeout_us)
+    }
+}

@@ -1,0 +1,67 @@
+//! A refusal is true of the request that gets it, whatever other copies of its content a node has held.
+
+use meridel_sim::{Cluster, MILLISECOND_US, NodeIndex, RuleAction, SECOND_US};
+use meridel_types::{Batch, DAY_MS, Date, ErrorCode, HistoryCheck};
+
+use crate::support::*;
+
+const DEBTOR: usize = 0;
+const NODE: NodeIndex = 1;
+
+/// Returns a copy of `batch` that can be ordered only today.
+fn add_history_check(cluster: &Cluster, batch: &Batch) -> Batch {
+    let check = HistoryCheck { ledger_size: 0, date: Date::from_unix_ms(cluster.get_unix_ms()) };
+    Batch { history_check: Some(check), ..batch.clone() }
+}
+
+/// Submits more small batches than `NODE` holds for another bank.
+fn fill_outbox(cluster: &mut Cluster) {
+    for index in 0..200 {
+        let mut batch = cluster.build_batch(DEBTOR, &format!("filler-{index}"), 1);
+        batch.transfers = vec![batch.transfers.remove(0); 300];
+        cluster.submit_once(NODE, cluster.sign_batch(batch));
+    }
+}
+
+#[test]
+fn each_copy_of_a_batch_gets_its_own_refusal() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    cluster.isolate_nodes(&[NODE]);
+    let batch = Batch { expires_at_ms: u64::MAX, ..cluster.build_batch(DEBTOR, "copied", 1) };
+    let copies = [add_history_check(&cluster, &batch), Batch { predecessor: Some("absent".into()), ..batch }];
+    let operations = copies.map(|copy| cluster.submit_once(NODE, cluster.sign_batch(copy)));
+    cluster.run_for(MILLISECOND_US)?;
+    cluster.skip_time(DAY_MS);
+    cluster.run_for(5 * SECOND_US)?;
+    assert_eq!(
+        operations.map(|operation| cluster.find_error_code(operation)),
+        [ErrorCode::StaleHistoryCheck, ErrorCode::PredecessorMissing].map(Some)
+    );
+    Ok(())
+}
+
+#[test]
+fn content_that_has_left_a_node_is_not_refused_there_as_overloaded() -> TestResult {
+    for is_first_copy_held in [true, false] {
+        let mut cluster = start_cluster(4, 1)?;
+        cluster.block_kinds(RuleAction::Drop, COMMIT_MESSAGES, &[0, 1, 2, 3]);
+        let batch = cluster.build_batch(DEBTOR, "copied", 1);
+        let first = cluster.submit_once(NODE, cluster.sign_batch(add_history_check(&cluster, &batch)));
+        cluster.run_for(20 * MILLISECOND_US)?;
+        if !is_first_copy_held {
+            // A prepared block has the copy, and can still commit.
+            cluster.skip_time(DAY_MS);
+            cluster.wait_until("the copy is refused", |cluster| cluster.find_error_code(first).is_some())?;
+        }
+        fill_outbox(&mut cluster);
+        let operations = [batch, cluster.build_batch(DEBTOR, "new", 1)]
+            .map(|batch| cluster.submit_once(NODE, cluster.sign_batch(batch)));
+        cluster.run_for(MILLISECOND_US)?;
+        assert_eq!(
+            operations.map(|operation| cluster.find_error_code(operation)),
+            [ErrorCode::Unavailable, ErrorCode::Overloaded].map(Some),
+            "is_first_copy_held is {is_first_copy_held}"
+        );
+    }
+    Ok(())
+}
