@@ -260,7 +260,7 @@ fn check_peers(probes: &[(BankId, Result<i128>)]) -> Result<Finding> {
 }
 
 /// A minority of wrong clocks cannot move the median.
-fn compute_median(offsets_ms: impl Iterator<Item = i128>) -> Option<i128> {
+pub fn compute_median(offsets_ms: impl Iterator<Item = i128>) -> Option<i128> {
     let mut offsets_ms: Vec<_> = offsets_ms.collect();
     offsets_ms.sort_unstable();
     offsets_ms.get(offsets_ms.len() / 2).copied()

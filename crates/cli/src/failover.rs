@@ -3,6 +3,7 @@
 //! No key is ever at both sites, so the old node cannot sign a conflicting statement, even if it keeps running.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
     time::Duration,
@@ -14,7 +15,8 @@ use meridel_client::{Client, ClientError, VerifiedRead, get_unix_ms};
 use meridel_keystore::read_genesis;
 use meridel_types::{
     BankId, DAY_MS, Decision, EntryBody, Genesis, Hash, KeyRole, Member, MemberStatus, Motion, MotionAction,
-    SignedMotion, api::MemberState,
+    SignedMotion,
+    api::{MemberState, NodeStatus},
 };
 use serde::Deserialize;
 use serde_json::json;
@@ -23,7 +25,7 @@ use crate::{
     approval::read_approvals,
     connect::{ClientArguments, refresh_members},
     describe::{format_name, format_time, summarize_entry},
-    doctor::collect_node_statuses,
+    doctor::{collect_node_statuses, compute_median},
     files::{create_json, read_json},
     key_history::{UsedKeys, list_action_keys},
     keys::AddressArguments,
@@ -37,7 +39,9 @@ const MOTION_FILE_NAMES: [&str; 3] = ["voting.json", "transport.json", "addresse
 
 /// How often a check is made if a change of the epoch outdates it.
 const MAX_CHECK_COUNT: usize = 5;
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A voter whose clock is further off counts as faulty. See docs/guarantees.md#assumptions.
+const MAX_CLOCK_OFFSET_MS: u128 = 30_000;
 
 #[derive(Subcommand)]
 pub enum FailoverCommand {
@@ -180,6 +184,12 @@ fn list_pending_motions<'a>(
         "{bank} is no voter; pass transport.json and addresses.json with `meridel motion submit`, and \
          then `readmit` with the standby's voting key"
     );
+    ensure!(
+        read.halt.iter().flat_map(|halt| &halt.refusals).all(|refusal| refusal.bank != bank)
+            || !is_pending(&motions[0]),
+        "the exclusion of {bank} is refused and halts the ledger; withdraw it first, or pass transport.json and \
+         addresses.json with `meridel motion submit`, and then `readmit` with the standby's voting key"
+    );
     for (name, signed) in MOTION_FILE_NAMES.iter().zip(motions).filter(|(_, signed)| is_pending(signed)) {
         let (tally, expiry_ms) =
             (Tally::new(read, &signed.motion, &signed.approvals), signed.motion.expires_at_ms);
@@ -193,27 +203,83 @@ fn list_pending_motions<'a>(
     Ok(motions.iter().filter(|signed| is_pending(signed)).collect())
 }
 
-/// From the first motion until the standby has caught up, the ledger must commit without `bank`.
-async fn check_other_voters(client: &Client, read: &VerifiedRead, bank: BankId) -> Result<()> {
-    let (quorum, mut voting_count) = (read.membership.get_quorum(), 0);
-    for _ in 0..MAX_CHECK_COUNT {
-        let statuses = collect_node_statuses(client).await;
-        let other_voters = statuses
+/// Returns the unverified statuses of the voters that answer.
+async fn collect_voter_statuses(client: &Client, read: &VerifiedRead) -> Vec<NodeStatus> {
+    let statuses = collect_node_statuses(client).await.into_iter().flat_map(|(_, status)| status);
+    statuses.filter(|status| read.membership.find_index(status.bank).is_some()).collect()
+}
+
+/// Counts the voters that can form a quorum without `bank`. A node reports `voting` also while it is
+/// cut off, has a wrong clock, or does not know yet that a failover has taken its vote.
+fn count_other_voters(statuses: &[NodeStatus], read: &VerifiedRead, bank: BankId) -> usize {
+    let median_ms = compute_median(statuses.iter().map(|status| status.clock_ms.into())).unwrap_or_default();
+    let voting = Vec::from_iter(statuses.iter().filter(|status| {
+        status.bank != bank
+            && status.state == MemberState::Voting
+            && status.peers.iter().any(|peer| peer.is_connected)
+            && status.epoch >= read.membership.get_epoch()
+            && median_ms.abs_diff(status.clock_ms.into()) <= MAX_CLOCK_OFFSET_MS
+    }));
+    let is_voting = |bank| voting.iter().any(|status| status.bank == bank);
+    let reaches_others = |status: &&&NodeStatus| {
+        let peer_count = status
+            .peers
             .iter()
-            .filter(|(other, _)| *other != bank && read.membership.find_index(*other).is_some());
-        let voting =
-            other_voters.flat_map(|(_, status)| status).filter(|status| status.state == MemberState::Voting);
-        // A node in an earlier epoch may not know yet that a failover has taken its vote.
-        voting_count = voting.clone().filter(|status| status.epoch >= read.membership.get_epoch()).count();
-        if voting_count >= quorum || voting.count() < quorum {
-            break;
+            .filter(|peer| peer.state == MemberState::Voting && is_voting(peer.bank))
+            .count();
+        peer_count + 1 >= read.membership.get_quorum().min(voting.len())
+    };
+    voting.iter().filter(reaches_others).count()
+}
+
+/// A motion that was rejected is spent too. The statuses only name the positions, whose receipts are verified.
+async fn check_unspent(
+    client: &Client,
+    read: &VerifiedRead,
+    statuses: &[NodeStatus],
+    pending: &[(&str, &SignedMotion)],
+) -> Result<()> {
+    let mut reporters = BTreeMap::<u64, BTreeSet<BankId>>::new();
+    for status in statuses {
+        for &position in &status.decision_positions {
+            reporters.entry(position).or_default().insert(status.bank);
         }
+    }
+    reporters.retain(|_, banks| banks.len() > read.membership.get_fault_bound().into());
+    for position in reporters.into_keys() {
+        if let EntryBody::Motion { motion, decision: Decision::Rejected(rejection) } =
+            client.get_receipt(position).await?.entry.body
+            && let Some((name, _)) = pending
+                .iter()
+                .find(|(_, signed)| signed.motion.compute_digest() == motion.motion.compute_digest())
+        {
+            bail!(
+                "{name} executed at position {position} without effect ({}); propose the failover again",
+                format_name(rejection)
+            );
+        }
+    }
+    Ok(())
+}
+
+/// From the first motion until the standby has caught up, the ledger must commit without `bank`.
+async fn check_other_voters(
+    client: &Client,
+    read: &VerifiedRead,
+    statuses: &[NodeStatus],
+    bank: BankId,
+) -> Result<()> {
+    let (quorum, mut voting_count) = (read.membership.get_quorum(), count_other_voters(statuses, read, bank));
+    // A report can be older than a change of the epoch or a reconnection.
+    if voting_count < quorum {
         tokio::time::sleep(CHECK_INTERVAL).await;
+        voting_count = count_other_voters(&collect_voter_statuses(client, read).await, read, bank);
     }
     ensure!(
         voting_count >= quorum,
         "{voting_count} other voters report that they can vote, and the quorum is {quorum}; without {bank}, the \
-         ledger would stop after the first motion. Restore them, or pass --force if their reports are wrong"
+         ledger would stop after the first motion. A voter that is cut off or has a wrong clock does not count. \
+         Restore them, or pass --force if their reports are wrong"
     );
     Ok(())
 }
@@ -232,18 +298,22 @@ async fn check_failover(
         return Ok(Vec::new());
     }
     let used_keys = UsedKeys::fetch(client, &read).await?;
-    for (name, signed) in MOTION_FILE_NAMES.iter().zip(motions).filter(|(_, signed)| pending.contains(signed))
-    {
+    let named = Vec::from_iter(
+        MOTION_FILE_NAMES.into_iter().zip(motions).filter(|(_, signed)| pending.contains(signed)),
+    );
+    for (name, signed) in &named {
         for key in list_action_keys(&signed.motion.action) {
             used_keys
                 .require_unused(&format!("the key in {name}"), key)
                 .context("these motions executed earlier, or the standby has a retired key")?;
         }
     }
+    let statuses = collect_voter_statuses(client, &read).await;
+    check_unspent(client, &read, &statuses, &named).await?;
     if force {
         return Ok(pending.into_iter().cloned().collect());
     }
-    check_other_voters(client, &read, bank).await?;
+    check_other_voters(client, &read, &statuses, bank).await?;
     Ok(pending.into_iter().map(|signed| signed.clone().limit_to_epoch(read.membership.get_epoch())).collect())
 }
 

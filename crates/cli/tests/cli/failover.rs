@@ -7,13 +7,13 @@ use std::{
     thread,
 };
 
-use meridel_devnet::Node;
+use meridel_devnet::{Node, ShiftedClock};
 use meridel_keystore::generate_token;
 use meridel_node::NodeConfig;
 use serde_json::json;
 
 use crate::{
-    harness::{OPENING_BALANCE, Workspace, get_config, wait_until},
+    harness::{OPENING_BALANCE, Workspace, get_bank, get_config, wait_until},
     lifecycle::ChildGuard,
 };
 
@@ -296,4 +296,48 @@ fn doctor_accepts_a_standby_with_its_own_payment_key_but_not_with_a_retired_one(
         "keys rotate --bank B001ZZT0 --role payment --genesis genesis.json --key-output {key} --public-output own.json"
     ));
     workspace.run_json(&doctor);
+}
+
+#[test]
+fn failover_does_not_count_a_voter_that_is_cut_off_or_has_a_wrong_clock() {
+    let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
+    let (devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
+    prepare_site(&workspace, STANDBY, port_owner.get_node(0), "");
+    let dry_run = format!("{} --dry-run", approve_failover(&workspace, STANDBY));
+    let clock = ShiftedClock::build(&workspace.get_path(".")).unwrap();
+    for (offset_s, can_vote) in [(300, false), (10, true)] {
+        devnet.get_node(3).set_clock(&clock.add_offset(offset_s));
+        crate::governance::restart_node(&workspace, &devnet, 3);
+        if can_vote {
+            wait_until(|| workspace.run_command(&dry_run).status.success());
+        } else {
+            workspace.run_failing(&dry_run, "2 other voters report");
+        }
+    }
+
+    // Two of the three other voters cannot reach each other.
+    let unused = port_owner.get_node(1).read_config().unwrap().network.listen;
+    for (index, other) in [(2, 3), (3, 2)] {
+        devnet.get_node(index).set_peer_addresses([(get_bank(other), unused.to_string())]).unwrap();
+        crate::governance::restart_node(&workspace, &devnet, index);
+    }
+    workspace.run_failing(&dry_run, "other voters report that they can vote");
+}
+
+#[test]
+fn failover_checks_refuse_a_motion_that_the_ledger_rejects_or_has_rejected() {
+    let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
+    let (_devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
+    prepare_site(&workspace, STANDBY, port_owner.get_node(0), "");
+    let submit = approve_failover(&workspace, STANDBY);
+    workspace.pass_motion("exclude B001ZZT0");
+    workspace.run_failing(&submit, "is refused and halts the ledger");
+    workspace.pass_motion("withdraw-exclusion B001ZZT0");
+    workspace.run_json(&format!("{submit} --dry-run"));
+
+    workspace.pass_motion("exclude B001ZZT0");
+    let files = ["", ".1", ".2", ".3"].map(|suffix| format!("{STANDBY}/motions/voting.json{suffix}"));
+    workspace.run_failing(&format!("motion submit {} {}", get_config(1), files.join(" ")), "already_refused");
+    workspace.pass_motion("withdraw-exclusion B001ZZT0");
+    workspace.run_failing(&format!("{submit} --dry-run"), "voting.json executed at position 3");
 }
