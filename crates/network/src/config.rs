@@ -59,6 +59,17 @@ impl NetworkConfig {
         Duration::from_millis(self.link_timeout_ms.get().into()) / 3
     }
 
+    /// Returns the banks whose sections suffice to reach them while the node is in `epoch`.
+    pub(crate) fn list_bootstrap_peers(
+        &self,
+        epoch: u64,
+    ) -> impl Iterator<Item = (BankId, (PublicKey, &str))> {
+        self.peers.iter().filter_map(move |(&bank, peer)| {
+            let bootstrap = peer.bootstrap.filter(|bootstrap| epoch < bootstrap.epoch)?;
+            Some((bank, (bootstrap.transport_key, peer.address.as_deref()?)))
+        })
+    }
+
     /// Returns the transport key and the address to use for `member` while the node is in `epoch`.
     pub(crate) fn resolve_peer<'a>(&'a self, member: &'a Member, epoch: u64) -> (PublicKey, &'a str) {
         let peer = self.peers.get(&member.bank);

@@ -134,13 +134,22 @@ impl Network {
     pub fn set_members(&mut self, members: &[MemberRecord], epoch: u64, events: &mut Vec<NetworkEvent>) {
         let mut new_links = Vec::new();
         let mut retained_peers = HashMap::default();
-        for member in members.iter().map(|record| &record.member).filter(|member| member.bank != self.bank) {
-            let (transport_key, address) = self.config.resolve_peer(member, epoch);
-            if self.peers.get(&member.bank).is_some_and(|peer| peer.link.transport_key == transport_key) {
-                address.clone_into(&mut self.peers[&member.bank].link.address.lock());
-                retained_peers.extend(self.peers.remove_entry(&member.bank));
+        let known_peers = members
+            .iter()
+            .map(|record| (record.member.bank, self.config.resolve_peer(&record.member, epoch)));
+        // Every member of `epoch` may have left, so a node that is behind also needs those that joined later.
+        let later_peers = self
+            .config
+            .list_bootstrap_peers(epoch)
+            .filter(|(bank, _)| members.iter().all(|record| record.member.bank != *bank));
+        for (bank, (transport_key, address)) in
+            known_peers.chain(later_peers).filter(|(bank, _)| *bank != self.bank)
+        {
+            if self.peers.get(&bank).is_some_and(|peer| peer.link.transport_key == transport_key) {
+                address.clone_into(&mut self.peers[&bank].link.address.lock());
+                retained_peers.extend(self.peers.remove_entry(&bank));
             } else {
-                new_links.push(Link::new(self.bank, member.bank, transport_key, address));
+                new_links.push(Link::new(self.bank, bank, transport_key, address));
             }
         }
         let cause = io::Error::other("its transport key is no longer registered");

@@ -174,9 +174,12 @@ impl<S: Store> Replica<S> {
         });
     }
 
-    /// All peers start disconnected.
+    /// All peers start disconnected. The driver may connect a bank that becomes a member in a later epoch.
     pub fn handle_connection(&mut self, now: Now, bank: BankId, is_connected: bool) {
         self.run_step(now, |replica| {
+            if is_connected {
+                replica.peers.by_bank.entry(bank).or_default();
+            }
             let Some(peer) = replica.peers.by_bank.get_mut(&bank) else { return Ok(()) };
             (peer.is_connected, peer.silent_since_us) = (is_connected, None);
             peer.was_disconnected |= !is_connected;

@@ -235,3 +235,32 @@ fn inspect_warns_of_a_candidate_that_has_the_ledger_size_and_is_not_ready() {
     let warnings = list_warnings().to_string();
     assert!(warnings.contains("is not ready"), "{warnings}");
 }
+
+#[test]
+fn a_lost_disk_is_repaired_by_voters_that_genesis_lacks() {
+    let workspace = Workspace::new();
+    let mut devnet = workspace.start_cluster(4);
+    for index in 4..7 {
+        let pass_motion = |action: String| {
+            workspace.run_json(&format!(
+                "motion submit {} {}",
+                get_config(0),
+                workspace.prepare_motion(&action, index + 1)
+            ))
+        };
+        let node = devnet.add_bank(None).unwrap();
+        node.set_program(PROGRAM);
+        node.start().unwrap();
+        pass_motion(format!("admit banks/{}/member.json", get_bank(index)));
+        workspace.run_json(&format!("node-status {} --wait --timeout-s 120", get_config(index)));
+        pass_motion(format!("exclude {}", get_bank(index - 3)));
+        devnet.get_node(index - 3).stop().unwrap();
+    }
+    let sections = workspace.run_text(&format!("members {} --bootstrap", get_config(0)));
+    let (founder, config) = (devnet.get_node(0), "banks/B001ZZT0/node.toml");
+    founder.stop().unwrap();
+    founder.wipe_disk().unwrap();
+    workspace.write_file(config, workspace.read_file(config) + "\n" + &sections);
+    founder.start().unwrap();
+    wait_until_voting(&devnet, 0, 6);
+}
