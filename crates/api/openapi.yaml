@@ -989,12 +989,13 @@ components:
     Overview:
       type: object
       additionalProperties: false
-      required: [name, currencies, halt_reason, next_step, available_voter_count, problems, status]
+      required: [name, currencies, halt_reason, next_step, available_voter_count, waiting_entry_count, problems, status]
       properties:
         name: { type: string }
         currencies: { type: array, items: { $ref: "#/components/schemas/CurrencyDefinition" } }
         halt_reason: { oneOf: [{ type: string }, { type: "null" }] }
         next_step: { oneOf: [{ type: string }, { type: "null" }] }
         available_voter_count: { type: integer, minimum: 0 }
+        waiting_entry_count: { type: integer, minimum: 0, description: The status's mempool_count without the reads. }
         problems: { type: array, items: { $ref: "#/components/schemas/Problem" } }
         status: { $ref: "#/components/schemas/NodeStatus" }

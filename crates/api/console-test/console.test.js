@@ -7,6 +7,7 @@ import { testEntries } from "./entries.js";
 import { runScenario } from "./harness.js";
 import { testLedgerChange } from "./ledger-change.js";
 import { testOperator } from "./operator.js";
+import { testTruthfulness } from "./truthfulness.js";
 
 const CHROMIUM_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--disable-background-networking"];
 /** A headless Firefox otherwise reports no mouse. */
@@ -18,7 +19,7 @@ const LAUNCHERS = {
   // This channel drives an unpatched Firefox through WebDriver BiDi.
   firefox: () => firefox.launch({ executablePath: findProgram("firefox-esr"), channel: "moz-firefox", firefoxUserPrefs: FIREFOX_PREFERENCES }),
 };
-const SCENARIOS = [[7, testAvailability], [5, testEntries], [4, testLedgerChange], [5, testOperator]];
+const SCENARIOS = [[7, testAvailability], [5, testEntries], [4, testLedgerChange], [5, testOperator], [4, testTruthfulness]];
 
 // Each scenario has its own browser, because only one page of a Firefox has the keyboard's focus.
 const runs = Object.entries(LAUNCHERS).flatMap(([browserName, launch]) =>

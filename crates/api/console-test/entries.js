@@ -108,7 +108,7 @@ async function testExclusions(cluster, ui) {
   await ui.waitForFigures({ epoch: 1, "voter-count": 4, "fault-bound": 1, quorum: 3, "exclusions-left": 0 });
   await ui.waitForText("#members li", /B005ZZT0excluded.*by motion\d{4}-\d\d-\d\d \d\d:\d\d UTC/);
   await cluster.passMotion("", "exclude", "B004ZZT0");
-  await ui.waitForText("#halted.danger", /the exclusion of B004ZZT0 was refused.*pass a motion/);
+  await ui.waitForText("#halted.danger", /the exclusion of B004ZZT0 was refused: it would have left 3 of the 4 voters at that time.*pass a motion/);
   assert.match(await ui.page.title(), /^The ledger is halted/);
   for (const bank of ["B004ZZT0", "B005ZZT0"]) cluster.signalNode(bank, "SIGKILL");
   await ui.waitForText("#members li", "B004ZZT0exclusion refused · disconnectedby motion");

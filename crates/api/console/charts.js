@@ -31,7 +31,8 @@ function computeQuantile(quantile, buckets, earlierBuckets) {
 }
 
 function addSample(metrics) {
-  const [{ value: size }] = parseMetric(metrics, "meridel_ledger_entries");
+  // The ledger's size also grows by a download.
+  const size = parseMetric(metrics, "meridel_node_live_entries_total")[0]?.value ?? 0;
   const sample = { timeMs: performance.now(), size, buckets: parseLatencyBuckets(metrics) };
   samples = samples.filter(({ timeMs }) => timeMs > sample.timeMs - CHART_SPAN_MS);
   const previous = samples.at(-1);

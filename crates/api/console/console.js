@@ -5,7 +5,7 @@ import { renderActivity } from "./charts.js";
 import { createElement, createNote, formatDuration, formatName, formatNumber, formatTime, getElement, setChildren, setText } from "./dom.js";
 import { createEntryList, setCurrencies } from "./entries.js";
 import { renderFlags } from "./flags.js";
-import { history, refreshHistory } from "./history.js";
+import { clearHistory, history, refreshHistory } from "./history.js";
 import { showMoreTransfers, showReceipt } from "./lookup.js";
 import { renderMembers } from "./members.js";
 
@@ -20,8 +20,10 @@ let answerTimeMs = 0;
 /** The ledger's size as the list of recent entries shows it. */
 let listedSize = 0;
 let selectedBank = null;
+/** Set if the node may have started from another disk since the history was loaded. */
+let isHistoryOutdated = false;
 
-function renderFigures({ status, available_voter_count }) {
+function renderFigures({ status, available_voter_count, waiting_entry_count }) {
   const margin = available_voter_count - status.quorum;
   setText("epoch", formatNumber(status.epoch));
   setText("view", `view ${formatNumber(status.view)} · ${status.leader} leads`);
@@ -32,11 +34,12 @@ function renderFigures({ status, available_voter_count }) {
   if (margin < 0) setText("quorum-margin", `${-margin} more needed`, "detail danger");
   else if (overview.problems.some(({ name }) => name === "ledger_stalled")) setText("quorum-margin", "nothing commits", "detail danger");
   else if (status.commit_age_ms >= MAX_COMMIT_AGE_MS) setText("quorum-margin", `no commit for ${formatDuration(status.commit_age_ms)}`, "detail warning");
+  else if (!status.counters.live_blocks) setText("quorum-margin", "no commit yet", "detail warning");
   else setText("quorum-margin", `${margin} more may fail`, margin ? "detail" : "detail warning");
   setText("exclusions-left", status.exclusions_left, ["danger", "warning", "warning"][status.exclusions_left] ?? "");
   setText("exclusion-floor", `halts below ${3 * status.fault_bound + 1} voters`);
   setText("ledger-size", formatNumber(status.ledger_size));
-  setText("waiting-count", `${formatNumber(status.mempool_count)} waiting · rules version ${status.rules_version}`);
+  setText("waiting-count", `${formatNumber(waiting_entry_count)} waiting · rules version ${status.rules_version}`);
 }
 
 function createBanner({ name, is_critical, title, reason, next_step }) {
@@ -80,7 +83,9 @@ function renderProblems(error) {
   updateProblemBar();
   document.title = [critical?.title, overview?.status.bank, "Meridel console"].filter(Boolean).join(" · ");
   document.body.classList.toggle("critical", Boolean(critical));
-  document.body.classList.toggle("committing", !critical && overview.status.commit_age_ms < MAX_COMMIT_AGE_MS);
+  // Before the first commit, `commit_age_ms` counts from the node's start.
+  const hasRecentCommit = ({ commit_age_ms, counters }) => counters.live_blocks > 0 && commit_age_ms < MAX_COMMIT_AGE_MS;
+  document.body.classList.toggle("committing", !critical && hasRecentCommit(overview.status));
   getElement("content").classList.toggle("stale", Boolean(error));
   getElement("phase").hidden = Boolean(error);
 }
@@ -113,13 +118,19 @@ async function refreshOverview() {
   try {
     const answer = await fetchJson("v1/overview");
     if (overview && answer.status.chain_id !== overview.status.chain_id) return resetPage();
+    if (answer.status.ledger_size < overview?.status.ledger_size) {
+      [isHistoryOutdated, listedSize] = [true, 0];
+      setChildren("receipt");
+    }
     [overview, answerTimeMs] = [answer, Date.now()];
     renderOverview();
     renderProblems(null);
   } catch (error) {
+    isHistoryOutdated = true;
     if (error.code !== "unauthorized" || !token) return renderProblems(error);
     // The node has reloaded its tokens. A loopback listener still answers without one.
     if (session.token === token) signOut();
+    setChildren("flags");
     renderSession("The token is no longer accepted.", "danger");
   }
 }
@@ -145,7 +156,8 @@ function renderEntries(isHeld) {
   const { ledger_size } = overview.status;
   if (!isHeld) {
     listedSize = (history.recent[0]?.position ?? -1) + 1;
-    const emptyText = ledger_size ? "" : "The ledger is empty.";
+    const isReady = !overview.problems.some(({ name }) => name === "node_not_ready");
+    const emptyText = ledger_size ? "" : isReady ? "The ledger is empty." : "This node has no entry yet, and has not caught up.";
     const note = history.error ? `Some entries are not available: ${history.error.message}.` : emptyText;
     setChildren("recent", createEntryList(history.recent), note && createNote(note));
   }
@@ -155,6 +167,11 @@ function renderEntries(isHeld) {
 }
 
 async function refreshEntries() {
+  // While the node does not answer, the page keeps its last values.
+  if (isHistoryOutdated && !getElement("content").classList.contains("stale")) {
+    isHistoryOutdated = false;
+    clearHistory();
+  }
   await refreshHistory(overview.status);
   renderMembers(overview.status, selectedBank);
   renderEntries(isListHeld());
@@ -184,7 +201,7 @@ getElement("token-form").addEventListener("submit", async (event) => {
 
 getElement("receipt-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  showReceipt(getElement("receipt-key").value.trim(), getElement("receipt-debtor").value.trim(), overview.status);
+  showReceipt(getElement("receipt-key").value, getElement("receipt-debtor").value.trim(), overview.status);
 });
 
 const BUTTON_HANDLERS = {

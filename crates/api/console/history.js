@@ -15,6 +15,12 @@ const pendingEnds = [];
 let nextEpoch = 0;
 let remainingBytes = 0;
 
+/** Drops what is loaded, because the node may now have other entries at these positions. */
+export function clearHistory() {
+  Object.assign(history, { recent: [], decisions: new Map(), isComplete: false });
+  [pendingEnds.length, nextEpoch] = [0, 0];
+}
+
 async function loadSummary(position) {
   const known = history.decisions.get(position) ?? history.recent.find((summary) => summary.position === position);
   if (known) return known;

@@ -33,7 +33,10 @@ async function fetchReceipt(key, debtorText, status) {
 
 export async function showReceipt(key, debtor, status) {
   const lookupNumber = ++lookupCount;
-  const result = await fetchReceipt(key, debtor, status).catch((error) => error);
+  const fetchTrimmed = () => fetchReceipt(key.trim(), debtor, status);
+  // Outer spaces usually come from pasting, but can be part of a batch id.
+  const request = debtor && key !== key.trim() ? fetchReceipt(key, debtor, status).catch(fetchTrimmed) : fetchTrimmed();
+  const result = await request.catch((error) => error);
   // A slow answer must not replace that of a later lookup.
   if (lookupNumber !== lookupCount) return;
   if (result instanceof Error) return setChildren("receipt", createElement("p", "danger", result.message));

@@ -255,6 +255,7 @@ async fn get_overview(caller: Authorized) -> HttpResult<Json<Value>> {
         "halt_reason": status.halt.as_ref().map(Halt::to_string),
         "next_step": status.halt.as_ref().map(|_| Halt::NEXT_STEP),
         "available_voter_count": status.count_available_voters(),
+        "waiting_entry_count": status.mempool_count.saturating_sub(status.local.read_marker_count),
         "problems": problems,
         "status": status,
     })))

@@ -39,20 +39,28 @@ pub(crate) struct Usage {
     unsettled: PeriodCounter<MINUTE_MS>,
 }
 
+fn compute_unsettled_limit(daily_bytes: u64) -> u64 {
+    (daily_bytes / UNSETTLED_DIVISOR).max(1)
+}
+
 impl Usage {
+    pub fn is_minute_used(&self, daily_bytes: u64, time_ms: u64) -> bool {
+        self.unsettled.get_byte_count(time_ms) >= compute_unsettled_limit(daily_bytes)
+    }
+
     pub fn get_used_bytes(&self, time_ms: u64) -> u64 {
         self.total.get_byte_count(time_ms)
     }
 
     /// The batch's own length does not count, so a refusal holds for all of a bank's batches alike.
     pub fn check_allowance(&self, batch: &SignedBatch, daily_bytes: u64, time_ms: u64) -> Result<(), Error> {
-        let (debtor, unsettled_limit) = (batch.debtor, (daily_bytes / UNSETTLED_DIVISOR).max(1));
+        let (debtor, unsettled_limit) = (batch.debtor, compute_unsettled_limit(daily_bytes));
         let message = if self.get_used_bytes(time_ms) >= daily_bytes {
             format!(
                 "{debtor} has used its daily allowance of {daily_bytes} bytes; submit the batch again after \
                  00:00 UTC, or after a change-allowance motion"
             )
-        } else if self.unsettled.get_byte_count(time_ms) >= unsettled_limit {
+        } else if self.is_minute_used(daily_bytes, time_ms) {
             format!(
                 "transfers of {debtor} that did not settle have used their allowance of {unsettled_limit} \
                  bytes for this minute, in which a duplicate UETR counts {DUPLICATE_UETR_BYTES} more; submit the \

@@ -240,6 +240,13 @@ impl Ledger {
         self.get_members().iter().enumerate().map(build_allowance).collect()
     }
 
+    /// Whether transfers of `bank` that did not settle have used their allowance for the minute of `time_ms`.
+    pub fn is_minute_allowance_used(&self, bank: BankId, time_ms: u64) -> bool {
+        self.rules.get_state().zip(self.registry.find_member_index(bank)).is_some_and(|(state, index)| {
+            state.get_usage(index).is_minute_used(state.get_policy().get_daily_bytes(bank), time_ms)
+        })
+    }
+
     pub fn get_halt(&self) -> Option<Halt> {
         self.registry.governance.get_halt()
     }

@@ -41,6 +41,10 @@ impl<S: Store> Replica<S> {
             }
             self.add_to_counter("commit_wait_us", self.now.monotonic_us - block.received_us);
             self.count_event("committed_blocks");
+            if !self.log.is_replaying && !self.is_recovering() {
+                self.count_event("live_blocks");
+                self.add_to_counter("live_entries", block.executed.entries.len() as u64);
+            }
         }
         for (batch, _, is_parked) in
             blocks.iter().flat_map(|block| &block.lanes).flat_map(|lanes| &lanes.skipped)

@@ -117,6 +117,10 @@ impl InlineWork {
         self.elements.len()
     }
 
+    pub fn count_markers(&self) -> usize {
+        self.sources.values().map(|state| state.marker_count).sum()
+    }
+
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }

@@ -2,7 +2,7 @@
 
 use meridel_types::{
     Item, MemberStatus, Rank,
-    api::{NodePhase, NodeStatus, PeerStatus},
+    api::{LocalStatus, NodePhase, NodeStatus, PeerStatus},
 };
 
 use crate::{Now, Replica, Store};
@@ -82,6 +82,11 @@ impl<S: Store> Replica<S> {
             mempool_bytes: (self.outbox.get_byte_count()
                 + self.carrier.get_byte_count()
                 + self.inline_work.get_byte_count()) as u64,
+            local: LocalStatus {
+                read_marker_count: self.inline_work.count_markers() as u64,
+                is_minute_allowance_used: ledger
+                    .is_minute_allowance_used(self.config.bank, now.unix_ms.max(ledger.get_time_ms())),
+            },
             view_timeout_us: self.compute_view_timeout_us(),
             clock_ms: now.unix_ms,
             peers: peers.collect(),

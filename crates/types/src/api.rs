@@ -159,6 +159,17 @@ define_formats! {
         pub peers: Vec<PeerStatus>,
         /// Monotonic counters since the node started, by snake_case name.
         pub counters: BTreeMap<String, u64>,
+        #[borsh(skip)]
+        #[serde(skip)]
+        pub local: LocalStatus,
+    }
+
+    /// What only the node's own console needs. It is in no encoding of the status, which released clients decode.
+    #[derive(Default)]
+    pub struct LocalStatus {
+        /// The part of `mempool_count` that adds no entry.
+        pub read_marker_count: u64,
+        pub is_minute_allowance_used: bool,
     }
 
     #[derive(Copy, std::hash::Hash, PartialOrd, Ord)]

@@ -133,7 +133,7 @@ impl fmt::Display for Halt {
             let Refusal { bank, voter_count, fault_bound, required_count, .. } = refusal;
             write!(
                 formatter,
-                "{}the exclusion of {bank} was refused: it would leave {} of {voter_count} voters, \
+                "{}the exclusion of {bank} was refused: it would have left {} of the {voter_count} voters at that time, \
                  and fault bound {fault_bound} requires {required_count}",
                 if index == 0 { "" } else { "; " },
                 voter_count.saturating_sub(1),

@@ -125,6 +125,13 @@ impl NodeStatus {
             reason: format!("its batches have added {} of {} bytes today", own.used_bytes, own.daily_bytes),
             next_step: "wait until 00:00 UTC, or pass the motion `change-allowance`",
         });
+        let allowance = allowance.or(self.local.is_minute_allowance_used.then(|| Problem {
+            name: "allowance_used",
+            is_critical: true,
+            title: "This bank's allowance is used up",
+            reason: "its transfers that did not settle have used their limit for this minute".into(),
+            next_step: "stop the sender of the failing transfers, and wait for the next minute",
+        }));
         let exclusion = self.excluded.contains(&self.bank).then(|| Problem {
             name: "bank_excluded",
             is_critical: true,
