@@ -130,7 +130,8 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
     let refusal_context = || format!("nothing from {} was submitted", arguments.file.display());
     let message = parse_for_ledger(&client, &bytes, &options).await.with_context(refusal_context)?;
     let (journal_path, _temporary_directory) = locate_journal(&client)?;
-    let (journal, journal_exit) = Journal::open(&client, &journal_path).with_context(refusal_context)?;
+    let (journal, journal_exit) =
+        Journal::open(&client, &journal_path, None).with_context(refusal_context)?;
     let driver = Driver::new(client.clone(), journal);
     let (validity_ms, timeout) =
         (1000 * u64::from(arguments.expires_in_s), Duration::from_secs(arguments.call.timeout_s));

@@ -29,7 +29,7 @@ mod submitter;
 mod token_limits;
 
 use std::{
-    fs::{File, TryLockError},
+    fs::File,
     io::Write,
     os::fd::AsFd,
     path::{Path, PathBuf},
@@ -37,7 +37,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use meridel_api::{
     Limits, LogWriter, listen_for_reloads,
     web::{HttpServer, ServerConfig},
@@ -48,7 +48,7 @@ use meridel_types::DAY_MS;
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::watch,
-    time::{Instant, sleep},
+    time::sleep,
 };
 
 use crate::{
@@ -57,7 +57,7 @@ use crate::{
     credentials::{Credentials, serve_reloads},
     driver::Driver,
     history_service::HistoryService,
-    journal::{BackupSummary, Journal},
+    journal::{BackupSummary, GatewayLock, Journal},
     monitoring::Monitor,
     submitter::{LedgerClock, Submitter},
 };
@@ -70,8 +70,6 @@ const RESERVED_FILE_COUNT: u64 = 256;
 /// A connection to each member's node for payments, the feed and lookups, and an attempt at a second address.
 const FILES_PER_MEMBER: u64 = 4;
 const PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
-/// The time that a killed predecessor gets to release the journal.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Gateway {
     config: GatewayConfig,
@@ -129,10 +127,9 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
     let client_config = ClientConfig { operator_token: None, ..ClientConfig::read(&config.client)? };
     let business_time_zone = config.select_time_zone(&client_config)?;
     let client = Client::new(client_config.load_options(client_config.load_verifier()?)?)?;
-    // The lock comes first, so that the journal is not converted under an older gateway.
     let journal_path = Journal::get_path(&client)?;
-    let _lock = lock_journal(&journal_path).await?;
-    let (journal, journal_exit) = Journal::open(&client, &journal_path)?;
+    let lock = GatewayLock::acquire(&journal_path)?;
+    let (journal, journal_exit) = Journal::open(&client, &journal_path, Some(&lock))?;
     let history = HistoryService::start(&client_config, client.get_verifier())?;
     let server = bind_server(&config, tls, client.get_genesis().members.len())?;
     let reload =
@@ -177,22 +174,6 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
         () = reload => Ok(()),
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
-    }
-}
-
-/// Keeps a second gateway from submitting the same journal. `meridel submit` needs no lock.
-async fn lock_journal(journal_path: &Path) -> Result<File> {
-    let path = journal_path.with_extension("lock");
-    meridel_keystore::create_private_directory(path.parent().unwrap_or(Path::new(".")))?;
-    let file = File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
-    let deadline = Instant::now() + LOCK_TIMEOUT;
-    loop {
-        match file.try_lock() {
-            Ok(()) => return Ok(file),
-            Err(TryLockError::WouldBlock) if Instant::now() < deadline => sleep(LOCK_TIMEOUT / 100).await,
-            Err(TryLockError::WouldBlock) => bail!("another process runs a gateway with {}", path.display()),
-            Err(TryLockError::Error(error)) => bail!("cannot lock {}: {error}", path.display()),
-        }
     }
 }
 

@@ -8,6 +8,11 @@ use std::{fs::File, os::unix::fs::FileExt, path::Path};
 use anyhow::{Context, Result, ensure};
 use meridel_types::{decode, encode};
 
+use super::{
+    database::LOCK_TIMEOUT,
+    locks::{LockTimeout, try_lock_file},
+};
+
 /// The count and its complement. They lie in one sector, so a write is atomic.
 const CONTENT_LENGTH: usize = 16;
 
@@ -27,7 +32,7 @@ impl CommitCounter {
 
     /// Excludes other processes from a commit until its count is written.
     pub fn run_locked<T>(&self, action: impl FnOnce() -> Result<T>) -> Result<T> {
-        self.0.lock()?;
+        ensure!(try_lock_file(&self.0, LOCK_TIMEOUT)?, LockTimeout);
         let result = action();
         self.0.unlock()?;
         result

@@ -13,7 +13,13 @@ use meridel_types::{Error, ErrorCode};
 use rusqlite::{Connection, Transaction, TransactionBehavior};
 use tokio::sync::oneshot;
 
-use super::{commit_counter::CommitCounter, keys::Table, records::Records, rows::RowCache};
+use super::{
+    commit_counter::CommitCounter,
+    keys::Table,
+    locks::{GatewayLock, LockTimeout, try_lock_file},
+    records::Records,
+    rows::RowCache,
+};
 
 /// Earlier versions had plain tables and no commit counter.
 const FIRST_RECORDS_VERSION: u32 = 2;
@@ -33,6 +39,12 @@ const LOG_SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL
 /// Runs in a transaction, and returns what to do once that is durable.
 type Operation = Box<dyn FnOnce(Records) -> Result<Box<dyn FnOnce()>> + Send>;
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it has version {0}, and is not converted while an older gateway uses it; upgrade that gateway first"
+)]
+struct ConversionRefusal(u32);
+
 #[derive(Clone)]
 pub(super) struct Database(mpsc::Sender<Operation>);
 
@@ -46,10 +58,18 @@ impl Database {
     pub fn open(
         path: &Path,
         version: u32,
+        lock: Option<&GatewayLock>,
         initialize: impl FnOnce(Records, u32) -> Result<()>,
     ) -> Result<(Self, DatabaseExit)> {
         let context = format!("cannot use the journal {} ({RECOVERY_STEP})", path.display());
-        let (connection, counter) = open_files(path, version, initialize).context(context.clone())?;
+        let (connection, counter) = open_files(path, version, lock, initialize).map_err(|error| {
+            let is_in_use = error.is::<LockTimeout>() || error.is::<ConversionRefusal>();
+            error.context(if is_in_use {
+                format!("cannot use the journal {}", path.display())
+            } else {
+                context.clone()
+            })
+        })?;
         let (operation_sender, operations) = mpsc::channel();
         let (exit_sender, exit) = oneshot::channel();
         let run = move || {
@@ -93,11 +113,12 @@ impl Database {
 fn open_files(
     path: &Path,
     version: u32,
+    lock: Option<&GatewayLock>,
     initialize: impl FnOnce(Records, u32) -> Result<()>,
 ) -> Result<(Connection, CommitCounter)> {
     // SQLite does not wait for its locks while it switches a new file to WAL mode.
     let directory = File::open(path.parent().context("the path has no directory")?)?;
-    directory.lock()?;
+    ensure!(try_lock_file(&directory, LOCK_TIMEOUT)?, LockTimeout);
     let counter = CommitCounter::open(path)?;
     let connection = Connection::open(path)?;
     connection.busy_timeout(LOCK_TIMEOUT)?;
@@ -105,6 +126,11 @@ fn open_files(
     let transaction = Transaction::new_unchecked(&connection, TransactionBehavior::Immediate)?;
     let stored_version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
     ensure!(stored_version <= version, "its version is {stored_version}, expected at most {version}");
+    let needs_lock = lock.is_none() && (1..version).contains(&stored_version);
+    let _lock = needs_lock
+        .then(|| GatewayLock::acquire(path))
+        .transpose()
+        .context(ConversionRefusal(stored_version))?;
     let cache = RefCell::default();
     if stored_version < FIRST_RECORDS_VERSION {
         counter.initialize_count()?;
@@ -136,7 +162,9 @@ fn commit_transaction<T>(
         let change_count = transaction.total_changes();
         let value = update(records)?;
         records.write_changes()?;
-        if transaction.total_changes() != change_count {
+        // A commit above `expected_count` is from a process that may have died before its sync. Only a
+        // commit that writes syncs the log, and nothing may be answered from it before that.
+        if transaction.total_changes() != change_count || count > expected_count {
             count += 1;
             records.put_value(&key, &count)?;
             records.write_changes()?;
@@ -173,8 +201,10 @@ fn run_groups(
         let receive_next = || (Instant::now() < deadline).then(|| operations.try_recv().ok()).flatten();
         let group = std::iter::once(first).chain(std::iter::from_fn(receive_next));
         let run_group = |records: Records| group.map(|operation| operation(records)).collect();
-        let completions: Vec<_> = commit_transaction(transaction, &cache, counter, run_group)?;
-        completions.into_iter().for_each(|complete| complete());
+        match commit_transaction::<Vec<_>>(transaction, &cache, counter, run_group) {
+            Err(error) if error.is::<LockTimeout>() => operations.try_iter().for_each(drop),
+            completions => completions?.into_iter().for_each(|complete| complete()),
+        }
     }
     Ok(())
 }

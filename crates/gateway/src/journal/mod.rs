@@ -10,6 +10,7 @@ mod history;
 mod keys;
 mod known;
 mod listing;
+mod locks;
 mod migration;
 mod payments;
 mod records;
@@ -27,7 +28,7 @@ use meridel_client::{Client, Verifier};
 use meridel_types::BankId;
 use tokio::sync::Mutex;
 
-pub use self::{backup::BackupSummary, database::DatabaseExit};
+pub use self::{backup::BackupSummary, database::DatabaseExit, locks::GatewayLock};
 pub(crate) use self::{
     backup::find_backup_time_s,
     checks::{Attempt, Delay, Verdict},
@@ -57,7 +58,8 @@ impl Journal {
     }
 
     /// Opens or creates the journal of the client's bank, and refuses one of another ledger or bank.
-    pub fn open(client: &Client, path: &Path) -> Result<(Self, DatabaseExit)> {
+    /// Without `lock`, it converts an older journal only if no gateway runs on it.
+    pub fn open(client: &Client, path: &Path, lock: Option<&GatewayLock>) -> Result<(Self, DatabaseExit)> {
         meridel_keystore::create_private_directory(path.parent().unwrap_or(Path::new(".")))?;
         let expected = (client.get_verifier().get_chain_id().to_string(), client.get_bank().to_string());
         let initialize = |records: Records, stored_version| {
@@ -76,7 +78,7 @@ impl Journal {
             );
             Ok(())
         };
-        let (database, exit) = Database::open(path, JOURNAL_VERSION, initialize)?;
+        let (database, exit) = Database::open(path, JOURNAL_VERSION, lock, initialize)?;
         Ok((Self { database, client: client.clone(), scan_lock: Arc::default() }, exit))
     }
 
