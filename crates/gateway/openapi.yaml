@@ -65,7 +65,7 @@ paths:
       responses: *reports
     delete:
       operationId: withdrawPayment
-      summary: Withdraws a payment that was not signed. Otherwise the answer is 409 with not_withdrawable.
+      summary: Withdraws a payment that was not signed. Otherwise the answer is 409 with not_withdrawable, or 503 if the withdrawal cannot be confirmed yet.
       parameters:
         - $ref: "#/components/parameters/BatchId"
         - $ref: "#/components/parameters/Format"

@@ -12,14 +12,14 @@ use meridel_client::{Client, ClientConfig, ClientError, get_unix_ms};
 use meridel_gateway::{
     driver::Driver,
     journal::Journal,
-    message::{Message, Payment, needs_member_list, parse_file_message},
+    message::{FileParser, Message, Payment},
     result::{PaymentResult, Refusal},
 };
 use meridel_iso20022::{
     Directory, MAX_FILE_BYTES, ParseOptions, Reason, Rejection, StatusReport, TextEncoding, format_amount,
     parse_payment_file,
 };
-use meridel_types::{Batch, BatchResult, Date, EntryBody, ErrorCode, Halt, Outcome, Receipt};
+use meridel_types::{BatchResult, Date, EntryBody, ErrorCode, Halt, Outcome, Receipt, SignedBatch};
 use serde_json::json;
 
 use crate::{
@@ -136,14 +136,22 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
     let (validity_ms, timeout) =
         (1000 * u64::from(arguments.expires_in_s), Duration::from_secs(arguments.call.timeout_s));
     let (original, answer) = match message {
-        Ok(Message { payment, ignored_columns, .. }) => {
-            warn_about_ignored_columns(&ignored_columns);
-            let payment = driver.assign_batch_id(payment.with_similar_allowed(arguments.allow_similar)).await;
-            let payment = Arc::new(payment.with_context(refusal_context)?);
-            (
-                driver.describe_payment(&payment),
-                submit_payment(&client, &driver, &payment, start, validity_ms, timeout).await,
-            )
+        Ok(mut message) => {
+            warn_about_ignored_columns(&message.ignored_columns);
+            message.payment = message.payment.with_similar_allowed(arguments.allow_similar);
+            let original = driver.describe_payment(&message.payment);
+            match driver.scan_and_identify_payment(message).await {
+                Ok((payment, None)) => (
+                    driver.describe_payment(&payment),
+                    submit_payment(&client, &driver, &Arc::new(payment), start, validity_ms, timeout).await,
+                ),
+                Ok((payment, Some(refusal))) => {
+                    let result = PaymentResult::Refused(refusal);
+                    let report = driver.build_report(&payment, &result).await;
+                    (original, report.map(|report| Answer { result, report }).map_err(Into::into))
+                }
+                Err(error) => (original, Err(error)),
+            }
         }
         Err(rejection) => {
             let (original, cause) =
@@ -211,22 +219,18 @@ fn print_dry_run(path: &Path, bytes: &[u8], options: &ParseOptions, output: &Out
     })
 }
 
-/// Asks for the member list only if the file names a bank that genesis does not know.
+/// Asks for the member list only if the file names an alias, or a bank that genesis does not know.
 async fn parse_for_ledger(
     client: &Client,
     bytes: &[u8],
     options: &ParseOptions,
 ) -> Result<Result<Message, Rejection>> {
-    let directory = Directory::from_genesis(client.get_genesis(), client.get_bank());
-    let result = parse_file_message(client, bytes, options, &directory);
-    if !needs_member_list(&result) {
+    let parser = FileParser::new(client.clone());
+    if let Some(result) = parser.parse_without_members(bytes, options) {
         return Ok(result);
     }
-    let cause = result.err().map_or("a creditor is no member".into(), |rejection| rejection.message);
-    let members = client.get_members().await;
-    let members = members
-        .with_context(|| format!("by genesis, {cause}, and the current member list is unavailable"))?;
-    Ok(parse_file_message(client, bytes, options, &directory.with_members(&members)))
+    let cause = "a bank in the file is no member of genesis, and the current member list is unavailable";
+    Ok(parser.parse_with_members(bytes, options, &client.get_members().await.context(cause)?))
 }
 
 /// Without a `state_directory`, each run reads the history into a temporary journal.
@@ -309,8 +313,7 @@ async fn retry_while_overloaded<T>(
     let (deadline, mut delay) = (tokio::time::Instant::now() + timeout, MIN_OVERLOAD_DELAY);
     loop {
         let result = submit().await;
-        let is_overloaded =
-            result.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::Overloaded));
+        let is_overloaded = result.as_ref().is_err_and(ClientError::is_overloaded);
         if !is_overloaded || tokio::time::Instant::now() + delay > deadline {
             return result;
         }
@@ -325,8 +328,7 @@ async fn retry_while_overloaded<T>(
     }
 }
 
-async fn wait_for_receipt(client: &Client, batch: Batch, timeout: Duration) -> Result<Receipt> {
-    let batch = &client.sign_batch(batch)?;
+async fn wait_for_receipt(client: &Client, batch: SignedBatch, timeout: Duration) -> Result<Receipt> {
     let wait_for_halt = async {
         loop {
             tokio::time::sleep(HALT_POLL_INTERVAL).await;
@@ -336,7 +338,7 @@ async fn wait_for_receipt(client: &Client, batch: Batch, timeout: Duration) -> R
         }
     };
     tokio::select! {
-        result = retry_while_overloaded(timeout, async || client.submit_batch(batch).await) => Ok(result?),
+        result = retry_while_overloaded(timeout, async || client.submit_batch(&batch).await) => Ok(result?),
         halt = wait_for_halt => Err(HaltError(halt).into()),
     }
 }

@@ -123,6 +123,11 @@ impl HistoryReader {
         self.position
     }
 
+    /// Returns the root of the history before the next entry, once a page was read.
+    pub fn compute_root(&self) -> Option<meridel_types::Hash> {
+        self.frontier.as_ref().map(Frontier::compute_root)
+    }
+
     fn start_fetch(&self) -> Option<JoinHandle<PageResult>> {
         let (client, position) = (self.client.clone(), self.position);
         let limit = self.end.saturating_sub(position).min(PAGE_LIMIT) as u32;

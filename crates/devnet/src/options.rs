@@ -27,6 +27,8 @@ pub struct DevnetOptions {
     pub currencies: Vec<CurrencyDefinition>,
     /// `None` gives each bank `DEFAULT_BALANCE_MAJOR_UNITS` in each currency, and no credit.
     pub accounts: Option<Vec<GenesisAccount>>,
+    /// The aliases of the first members, by index.
+    pub aliases: Vec<Vec<String>>,
     pub settings: Settings,
     pub store_options: StoreOptions,
     pub log: LogConfig,
@@ -46,6 +48,7 @@ impl Default for DevnetOptions {
             signature_scheme: SignatureScheme::Ed25519,
             currencies: [("EUR", 2), ("USD", 2), ("JPY", 0)].map(define_currency).into(),
             accounts: None,
+            aliases: Vec::new(),
             settings: Settings::default(),
             store_options: StoreOptions::default(),
             log: LogConfig::default(),
@@ -72,7 +75,9 @@ impl DevnetOptions {
         Ok(())
     }
 
-    pub(crate) fn build_genesis(&self, members: Vec<Member>) -> Result<Genesis> {
+    pub(crate) fn build_genesis(&self, mut members: Vec<Member>) -> Result<Genesis> {
+        std::iter::zip(&mut members, &self.aliases)
+            .for_each(|(member, aliases)| member.aliases = aliases.clone());
         let accounts = match &self.accounts {
             Some(accounts) => accounts.clone(),
             None => members

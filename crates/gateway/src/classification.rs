@@ -135,7 +135,9 @@ fn has_same_id(message: &Identity, known: &KnownBatch) -> bool {
 
 fn is_retry(message: &Identity, known: &KnownBatch) -> bool {
     let (Some(new), old) = (&message.content, &known.content) else { return false };
-    if new.transfers_hash != old.transfers_hash {
+    if new.transfers_hash != old.transfers_hash
+        || message.version_8_uetrs.iter().any(|pair| old.derived_uetrs.binary_search(pair).is_err())
+    {
         return false;
     }
     let has_stated_uetr = |key: &TransferKey| key.uetr.is_some_and(|uetr| !uetr.is_derived());
@@ -148,6 +150,8 @@ fn is_retry(message: &Identity, known: &KnownBatch) -> bool {
     let has_same_times = if old.has_time_limit() {
         new.earliest_ms == old.earliest_ms
             && old.latest_ms.is_none_or(|time_ms| new.latest_ms == Some(time_ms))
+    } else if message.has_time_of_day && old.latest_ms.is_some() {
+        false
     } else {
         // Version 0.1.0 and the libraries record no value date, and one that had passed names no new payment.
         new.value_date == old.value_date || (new.date == old.date && new.value_date < old.value_date)

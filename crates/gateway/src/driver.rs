@@ -9,19 +9,19 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use meridel_client::{Client, ClientError};
-use meridel_iso20022::{Directory, OriginalMessage, Rejection, StatusReport};
-use meridel_types::{Batch, EntryBody, Error, ErrorCode, LedgerCommitment, Receipt};
+use meridel_client::{Client, ClientError, VerifiedRead};
+use meridel_iso20022::{Directory, OriginalMessage, Reason, Rejection, StatusReport};
+use meridel_types::{Batch, EntryBody, Error, ErrorCode, LedgerCommitment, Receipt, SignedBatch};
 
 use crate::{
-    identity::Identity,
+    identity::{BatchContent, Identity},
     journal::{Attempt, Delay, Journal, Verdict},
-    message::Payment,
+    message::{Message, Payment},
     result::{PaymentResult, Refusal, is_conflict, list_settled_transfers},
 };
 
-/// The wait for the history before an answer that must also come while no node answers.
-const SHORT_SCAN_TIMEOUT: Duration = Duration::from_secs(2);
+/// The wait for the ledger before the answer to an unreadable message, which must also come in an outage.
+const SHORT_READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// A check is repeated if the day ends before the batch is ordered. The delay outlasts the skew of clocks.
 const STALE_CHECK_DELAY: Duration = Duration::from_secs(1);
 const MAX_STALE_CHECK_COUNT: u32 = 3;
@@ -48,26 +48,61 @@ impl Driver {
         payment.describe_message(None, &self.genesis_directory)
     }
 
-    /// Like [`Journal::assign_batch_id`], for a journal that no gateway keeps up to date.
-    pub async fn assign_batch_id(&self, payment: Payment) -> Result<Payment, Error> {
-        if payment.original.has_generated_id {
-            self.try_scan_history().await;
+    /// Returns the payment under the batch id and the creditors by which the journal knows it, and a refusal
+    /// that only its earlier forms show. For those, the history must be indexed up to `ledger_time_ms`.
+    pub(crate) async fn identify_payment(
+        &self,
+        message: &Message,
+        ledger_time_ms: Option<u64>,
+    ) -> Result<(Payment, Option<Refusal>), Error> {
+        let (payment, mut forms) = (self.journal.assign_batch_id(message.payment.clone()).await?, Vec::new());
+        for Payment { batch, original, .. } in message.earlier_forms.iter().cloned() {
+            forms.push(self.journal.assign_batch_id(Payment { batch, original, ..payment.clone() }).await?);
         }
-        self.journal.assign_batch_id(payment).await
+        match ledger_time_ms.filter(|_| !forms.is_empty()) {
+            Some(time_ms) => self.journal.select_form(payment, forms, time_ms).await,
+            None => Ok((payment, None)),
+        }
+    }
+
+    /// Like [`Self::identify_payment`], for a journal that no gateway keeps up to date.
+    pub async fn scan_and_identify_payment(&self, message: Message) -> Result<(Payment, Option<Refusal>)> {
+        let mut ledger_time_ms = None;
+        if message.payment.original.has_generated_id || !message.earlier_forms.is_empty() {
+            let payment = self.journal.assign_batch_id(message.payment.clone()).await?;
+            if self.find_settled_copy(&payment).await?.is_some() {
+                return Ok((payment, None));
+            }
+            ledger_time_ms = Some(self.scan_history().await?.0.time_ms);
+        }
+        Ok(self.identify_payment(&message, ledger_time_ms).await?)
+    }
+
+    /// Returns the position of a copy in the index of which every transfer settled. No later entry can
+    /// change its report, so that needs no quorum.
+    async fn find_settled_copy(&self, payment: &Payment) -> Result<Option<u64>, Error> {
+        let copy = self.journal.find_ordered_copy(payment.compute_identity()).await?;
+        Ok(copy.and_then(|(position, rejected_count)| (rejected_count == 0).then_some(position)))
+    }
+
+    /// Returns the receipt of a copy in the index of which a transfer settled.
+    pub(crate) async fn find_paid_copy(&self, payment: &Payment) -> Result<Option<Receipt>> {
+        match self.journal.find_ordered_copy(payment.compute_identity()).await? {
+            Some((position, rejected_count)) if rejected_count < payment.batch.transfers.len() => {
+                Ok(Some(self.client.get_committed_receipt(position).await?))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    pub(crate) async fn read_ledger(&self) -> Result<VerifiedRead> {
+        self.client.read_state(None, false).await.context("cannot check the history for an earlier copy")
     }
 
     /// Indexes the bank's entries up to a fresh read. Returns the ledger of that read, and when it arrived.
-    pub(crate) async fn scan_history(&self) -> Result<(LedgerCommitment, Instant)> {
-        let read = self.client.read_state(None, false).await;
-        let (ledger, arrival) =
-            (read.context("cannot check the history for an earlier copy")?.ledger, Instant::now());
+    async fn scan_history(&self) -> Result<(LedgerCommitment, Instant)> {
+        let (ledger, arrival) = (self.read_ledger().await?.ledger, Instant::now());
         self.journal.index_history(ledger).await.map(|()| (ledger, arrival))
-    }
-
-    /// Returns the ledger time, or `None` if the history could not be read in a short time.
-    pub(crate) async fn try_scan_history(&self) -> Option<u64> {
-        let (ledger, _) = tokio::time::timeout(SHORT_SCAN_TIMEOUT, self.scan_history()).await.ok()?.ok()?;
-        Some(ledger.time_ms)
     }
 
     /// Returns the recorded result, or `None` if the payment must be checked again. `send_batch` signs
@@ -78,7 +113,7 @@ impl Driver {
         mut verdict: Verdict,
         send_batch: impl FnOnce(Batch) -> F,
     ) -> Result<Option<PaymentResult>> {
-        let Attempt { payment, sequence, ledger, expires_at_ms, .. } = attempt;
+        let Attempt { payment, sequence, ledger, .. } = attempt;
         if matches!(verdict, Verdict::Refuse(_)) {
             let entries = self.journal.search_date_window(payment, *ledger).await?;
             if !entries.is_empty() {
@@ -88,8 +123,8 @@ impl Driver {
             }
         }
         let result = match verdict {
-            Verdict::Sign => {
-                let receipt = send_batch(payment.build_checked_batch(ledger, *expires_at_ms)).await?;
+            Verdict::Sign { expires_at_ms } => {
+                let receipt = send_batch(payment.build_checked_batch(ledger, expires_at_ms)).await?;
                 let EntryBody::Batch { batch, .. } = &receipt.entry.body else { return Ok(None) };
                 // Another client has used the id since the check. The table tells whether for this payment.
                 let is_foreign =
@@ -113,7 +148,13 @@ impl Driver {
                 PaymentResult::Refused(Refusal::from_rejection(rejection.reason.with(message)))
             }
             Verdict::Wait(Delay::Behind { cause, .. }) => bail!(cause),
-            Verdict::Wait(Delay::Withdrawn | Delay::Suspended) => return Ok(None),
+            Verdict::Wait(Delay::WithdrawalRequested) => {
+                bail!(
+                    "the withdrawal of batch {:?} is requested, and not confirmed yet",
+                    payment.batch.batch_id
+                )
+            }
+            Verdict::Wait(Delay::Withdrawn | Delay::Suspended | Delay::NoKey) => return Ok(None),
         };
         self.journal.record_result(*sequence, Arc::clone(payment), result.clone(), ledger.time_ms).await?;
         Ok(Some(result))
@@ -125,11 +166,17 @@ impl Driver {
         payment: &Arc<Payment>,
         start: Instant,
         validity_ms: u64,
-        send_batch: impl Fn(Batch) -> F,
+        send_batch: impl Fn(SignedBatch) -> F,
     ) -> Result<PaymentResult> {
-        // No later entry can change this report, so it needs no quorum.
-        if let Some(position) = self.journal.find_settled_copy(payment.compute_identity()).await? {
-            return Ok(PaymentResult::Ordered(self.client.get_committed_receipt(position).await?));
+        if let Some(position) = self.find_settled_copy(payment).await? {
+            // On a ledger that was founded again, the position has another entry, and the scan fails.
+            let receipt = self.client.get_committed_receipt(position).await?;
+            let identify = |batch: &Batch| (batch.debtor, BatchContent::from_batch(batch).transfers_hash);
+            if matches!(&receipt.entry.body, EntryBody::Batch { batch, .. } if identify(batch) == identify(&payment.batch))
+                && self.journal.has_entry(position, &receipt.entry).await?
+            {
+                return Ok(PaymentResult::Ordered(receipt));
+            }
         }
         let mut stale_check_count = 0;
         loop {
@@ -142,10 +189,16 @@ impl Driver {
                 sequence: None,
                 ledger,
                 expires_at_ms,
-                is_suspended: false,
+                has_key: false,
             };
-            let verdict = self.journal.check_payment(attempt.clone()).await?;
-            match self.complete_attempt(&attempt, verdict, &send_batch).await {
+            let (mut verdict, mut signed) = (self.journal.check_payment(attempt.clone()).await?, None);
+            // The journal records a signature only once there is one, so a failed HSM blocks no withdrawal.
+            if let Verdict::Wait(Delay::NoKey) = verdict {
+                signed = Some(self.client.sign_batch(payment.build_checked_batch(&ledger, expires_at_ms))?);
+                verdict = self.journal.check_payment(Attempt { has_key: true, ..attempt.clone() }).await?;
+            }
+            let send_signed = |_| send_batch(signed.expect("only the second check can allow a signature"));
+            match self.complete_attempt(&attempt, verdict, send_signed).await {
                 Ok(Some(result)) => return Ok(result),
                 Ok(None) => {}
                 Err(error) if is_stale_check(&error) && stale_check_count < MAX_STALE_CHECK_COUNT => {
@@ -184,14 +237,29 @@ impl Driver {
                 Some(payment) => Identity::from_batch(&payment.original, &payment.batch, None),
                 None => Identity::from_original(&original),
             };
-            let ledger_time_ms = self.try_scan_history().await;
-            let mut verdict =
-                self.journal.find_earlier_use(message.clone(), ledger_time_ms, Vec::new()).await?;
-            // Another version or other options may have accepted these bytes, so the history must be read.
-            if let (None, Some(payment)) = (&verdict, &payment) {
-                let (ledger, _) = self.scan_history().await?;
-                let entries = self.journal.search_date_window(payment, ledger).await?;
-                verdict = self.journal.find_earlier_use(message, Some(ledger.time_ms), entries).await?;
+            let (ledger_time_ms, entries) = match &payment {
+                // Another version or other options may have accepted these bytes, so the history must be read.
+                Some(payment) => {
+                    let (ledger, _) = self.scan_history().await?;
+                    (Some(ledger.time_ms), self.journal.search_date_window(payment, ledger).await?)
+                }
+                None => match tokio::time::timeout(SHORT_READ_TIMEOUT, self.read_ledger()).await {
+                    Ok(Ok(VerifiedRead { ledger, .. })) => {
+                        self.journal.index_history(ledger).await?;
+                        (Some(ledger.time_ms), Vec::new())
+                    }
+                    _ => (None, Vec::new()),
+                },
+            };
+            let verdict = self.journal.find_earlier_use(message, ledger_time_ms, entries).await?;
+            // No version has accepted wrong totals.
+            if let Some(payment) = payment
+                .as_ref()
+                .filter(|_| !matches!(rejection.reason, Reason::WrongCount | Reason::WrongSum))
+                && let Some(receipt) = self.find_paid_copy(payment).await?
+            {
+                let result = PaymentResult::Ordered(receipt);
+                return Ok((result.clone(), self.build_report(payment, &result).await?));
             }
             if let Some(Verdict::Refuse(known)) = verdict {
                 refusal = Some(known.add_cause(&rejection));
@@ -208,7 +276,7 @@ impl Driver {
         &self,
         payment: &Payment,
         refusal: &Refusal,
-        send_batch: impl FnOnce(Batch) -> F,
+        send_batch: impl FnOnce(SignedBatch) -> F,
     ) -> Option<Receipt> {
         let (_, end_ms) =
             refusal.reserved_id.as_ref().filter(|(batch_id, _)| *batch_id == payment.batch.batch_id)?;
@@ -218,7 +286,10 @@ impl Driver {
         // The copy has expired, so it cannot settle.
         let batch =
             (ledger.time_ms < *end_ms && is_orderable).then(|| payment.build_checked_batch(&ledger, 0))?;
-        send_batch(batch).await.ok().filter(|receipt| is_conflict(&receipt.entry))
+        send_batch(self.client.sign_batch(batch).ok()?)
+            .await
+            .ok()
+            .filter(|receipt| is_conflict(&receipt.entry))
     }
 }
 

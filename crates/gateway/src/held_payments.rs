@@ -14,11 +14,13 @@ use serde::Serialize;
 use crate::{
     Gateway,
     credentials::Token,
-    journal::{StoredPayment, Withdrawal},
+    journal::Withdrawal,
+    monitoring::truncate_batch_id,
     payment_list::PaymentSummary,
     payments::{ReportQuery, check_fence, reject_unknown_batch},
     queue::{Candidate, Progress},
     report::Report,
+    result::{PaymentResult, Refusal},
     routes::{HttpResult, build_refusal},
 };
 
@@ -54,40 +56,39 @@ pub(crate) async fn withdraw_payment(
     Path(batch_id): Path<String>,
     Query(query): Query<ReportQuery>,
 ) -> HttpResult<Response> {
-    // Another client may have sent the same batch.
-    let scan_time_ms = gateway.driver.try_scan_history().await;
-    let ledger_time_ms = scan_time_ms.or(gateway.submitter.estimate_ledger_time_ms());
-    // The gateway with the current key may hold the payment too.
-    if scan_time_ms.is_some() {
-        gateway
-            .submitter
-            .update_fence()
-            .await
-            .map_err(|error| ErrorCode::Unavailable.with(format!("{error:#}")))?;
-    }
-    check_fence(gateway.submitter.is_fenced())?;
-    let submitter = Arc::clone(&gateway.submitter);
-    let remove = move |withdrawal| {
-        match &withdrawal {
-            Withdrawal::Withdrawn(StoredPayment { sequence, payment, result: Some(result) }) => {
-                tracing::info!(token = token.name, batch_id = payment.batch.batch_id, "withdrew a payment");
-                submitter.finish_payment(*sequence, payment, result.clone());
-            }
-            // Another client may have sent it, which its report must show.
-            Withdrawal::TooLate(stored) => submitter.update_queue(|queue| queue.end_hold(stored.sequence)),
-            _ => {}
-        }
-        withdrawal
+    let submitter = &gateway.submitter;
+    tracing::info!(token = token.name, batch_id = truncate_batch_id(&batch_id), "received a withdrawal");
+    // The request comes first, so that the payment is not signed while this waits, or after it fails.
+    let requested = match submitter.withdraw_payment(batch_id.clone(), None, None).await? {
+        Withdrawal::Requested { stored, .. } => Some(stored),
+        _ => None,
     };
-    match gateway.driver.journal.withdraw_payment(batch_id.clone(), ledger_time_ms, remove).await? {
-        Withdrawal::Withdrawn(StoredPayment { payment, result: Some(result), .. }) => {
+    // Another client may have sent the same batch, and the gateway with the current key may hold it too.
+    let scan = submitter.scan_history().await;
+    check_fence(submitter.is_fenced())?;
+    let (sequence, view) = (requested.as_ref().map(|stored| stored.sequence), scan.as_ref().ok().copied());
+    match (submitter.withdraw_payment(batch_id.clone(), sequence, view).await?, requested) {
+        // In the second case, a round has ended the payment, and a correction has replaced it.
+        (Withdrawal::Withdrawn(stored), _) | (Withdrawal::NotFound, Some(stored)) => {
+            let (payment, result) = (stored.payment, PaymentResult::Refused(Refusal::from_withdrawal()));
+            tracing::info!(token = token.name, batch_id = payment.batch.batch_id, "withdrew a payment");
             let mut report =
                 Report::from_result(&result, gateway.driver.build_report(&payment, &result).await?);
             report.http_status = StatusCode::OK;
             Ok(report.to_response(query.format))
         }
-        Withdrawal::NotFound => Err(reject_unknown_batch(&batch_id).into()),
-        _ => {
+        (Withdrawal::Requested { .. }, _) => {
+            let cause = scan.err().map_or_else(
+                || "a copy that was signed before the journal was restored can settle until 00:00 UTC".into(),
+                |error| error.message,
+            );
+            let message = format!(
+                "this gateway will not send batch {batch_id:?}, but cannot confirm its withdrawal yet: {cause}"
+            );
+            Err(ErrorCode::Unavailable.with(message).into())
+        }
+        (Withdrawal::NotFound, None) => Err(reject_unknown_batch(&batch_id).into()),
+        (Withdrawal::TooLate(_), _) => {
             let message = format!("batch {batch_id:?} cannot be withdrawn: it was signed, or has a result");
             Ok(build_refusal(StatusCode::CONFLICT, "not_withdrawable", &message))
         }

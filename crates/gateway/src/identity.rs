@@ -1,6 +1,6 @@
 //! The fields of a message and of its transfers that [`crate::classification`] compares.
 //!
-//! Derived UETRs are in the ledger and the other digests in journals, so no computation here may change.
+//! These digests are in the ledger or in journals, so no computation here may change.
 
 use std::collections::HashMap;
 
@@ -66,7 +66,15 @@ impl RowUetrs {
     }
 }
 
-fn get_terms(transfer: &Transfer) -> (BankId, Currency, u64) {
+/// Returns `None` for a transaction without an id.
+pub(crate) fn compute_transaction_digest(
+    transaction: &OriginalTransaction,
+    terms: (BankId, Currency, u64),
+) -> Option<Digest> {
+    Some(compute_digest("meridel/transaction/1", (transaction.get_payment_id()?, terms)))
+}
+
+pub(crate) fn get_terms(transfer: &Transfer) -> (BankId, Currency, u64) {
     (transfer.creditor, transfer.currency, transfer.amount)
 }
 
@@ -85,7 +93,7 @@ pub(crate) struct TransferKey {
 }
 
 impl TransferKey {
-    /// Returns what an entry of the ledger shows, which is neither a transaction id nor a value date.
+    /// Returns what a transfer itself shows, which is neither a transaction id nor a value date.
     pub fn from_transfer(transfer: &Transfer) -> Self {
         Self {
             uetr: transfer.uetr,
@@ -157,6 +165,12 @@ impl BatchContent {
         }
     }
 
+    /// Version 0.1.0 ignored the times of a message, so a record with its `policy` and no limit proves none.
+    pub fn with_policy(self, policy: SimilarPolicy) -> Self {
+        let is_known = policy != SimilarPolicy::RefuseOnSameDate || self.has_time_limit();
+        Self { latest_ms: self.latest_ms.filter(|_| is_known), ..self }
+    }
+
     pub fn has_time_limit(&self) -> bool {
         self.earliest_ms > 0 || self.latest_ms.is_some_and(|time_ms| time_ms < u64::MAX)
     }
@@ -172,6 +186,10 @@ pub(crate) struct Identity {
     pub content: Option<BatchContent>,
     /// Whether the date comes from `CreDtTm`, which changes when a message is sent again.
     pub has_creation_date: bool,
+    /// Whether it limits its settlement by more than a value date.
+    pub has_time_of_day: bool,
+    /// The UETRs that it states and that look like derived ones, by transfer index.
+    pub version_8_uetrs: Vec<(usize, Uetr)>,
     pub transfers: Vec<(TransferKey, Option<DerivedUetrs>)>,
     pub similar_policy: SimilarPolicy,
 }
@@ -179,13 +197,21 @@ pub(crate) struct Identity {
 impl Identity {
     /// For a message of which only the identifiers are readable.
     pub fn from_original(original: &OriginalMessage) -> Self {
-        let build_key = |&OriginalTransaction { uetr, .. }| {
-            (TransferKey { uetr, has_own_uetr: uetr.is_some(), ..TransferKey::default() }, None)
+        let build_key = |original: &OriginalTransaction| {
+            let terms = original.terms.map(|terms| (terms.creditor, terms.currency, terms.amount));
+            let transaction = terms.and_then(|terms| compute_transaction_digest(original, terms));
+            let uetr = original.uetr;
+            (TransferKey { uetr, has_own_uetr: uetr.is_some(), transaction, ..TransferKey::default() }, None)
         };
         Self {
             batch_id: original.message_id.clone(),
             placeholder_id: original.placeholder_id.clone(),
             content: None,
+            has_time_of_day: false,
+            version_8_uetrs: (0..)
+                .zip(&original.transactions)
+                .filter_map(|(index, transaction)| Some((index, transaction.uetr.filter(Uetr::is_derived)?)))
+                .collect(),
             has_creation_date: original.is_iso_message(),
             transfers: original.transactions.iter().map(build_key).collect(),
             similar_policy: SimilarPolicy::Refuse,
@@ -204,9 +230,7 @@ impl Identity {
             let key = TransferKey {
                 uetr: transfer.uetr.or(derived.map(|derived| derived.current)),
                 has_own_uetr: transaction.uetr.is_some() || (transfer.uetr.is_some() && derived.is_none()),
-                transaction: payment_id.map(|payment_id| {
-                    compute_digest("meridel/transaction/1", (payment_id, get_terms(transfer)))
-                }),
+                transaction: compute_transaction_digest(transaction, get_terms(transfer)),
                 value_date,
                 ..TransferKey::from_transfer(transfer)
             };

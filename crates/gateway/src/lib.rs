@@ -47,7 +47,7 @@ use meridel_iso20022::{BusinessTimeZone, MAX_FILE_BYTES};
 use meridel_types::DAY_MS;
 use tokio::{
     signal::unix::{SignalKind, signal},
-    sync::watch,
+    sync::{Semaphore, watch},
     time::sleep,
 };
 
@@ -58,6 +58,7 @@ use crate::{
     driver::Driver,
     history_service::HistoryService,
     journal::{BackupSummary, GatewayLock, Journal},
+    message::FileParser,
     monitoring::Monitor,
     submitter::{LedgerClock, Submitter},
 };
@@ -65,6 +66,8 @@ use crate::{
 const WORKER_THREAD_COUNT: usize = 4;
 /// Parsing takes several times the size of a file in memory.
 const MAX_PARSER_COUNT: usize = 4;
+/// The transfers of waiting retries that differ from their first copy. A further one gets its 202 at once.
+const MAX_WAITING_TRANSFER_COUNT: usize = 200_000;
 /// File descriptors for the journal, the index, the statements and name lookups.
 const RESERVED_FILE_COUNT: u64 = 256;
 /// A connection to each member's node for payments, the feed and lookups, and an attempt at a second address.
@@ -82,6 +85,8 @@ struct Gateway {
     business_time_zone: BusinessTimeZone,
     ignored_columns: Vec<String>,
     parsers: BlockingPool,
+    waiting_transfers: Semaphore,
+    file_parser: Arc<FileParser>,
     history: HistoryService,
 }
 
@@ -157,6 +162,8 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
     std::thread::spawn(move || stdout.write_all(ready_line.as_bytes()));
     let gateway = Gateway {
         parsers: BlockingPool::new(MAX_PARSER_COUNT),
+        file_parser: Arc::new(FileParser::new(client.clone())),
+        waiting_transfers: Semaphore::new(MAX_WAITING_TRANSFER_COUNT),
         business_time_zone,
         ignored_columns: [&config.ignore_columns[..], &client_config.ignore_columns].concat(),
         history,

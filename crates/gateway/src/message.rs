@@ -1,6 +1,6 @@
 //! From the bytes of a request or a file to a payment.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use meridel_api::web::parse_json;
 use meridel_client::Client;
@@ -9,13 +9,13 @@ use meridel_iso20022::{
     parse_payment_file,
 };
 use meridel_types::{
-    BankId, Batch, Currency, Date, EntryBody, ErrorCode, HistoryCheck, LedgerCommitment, Receipt, Transfer,
-    Uetr,
+    BankId, Batch, Currency, Date, EntryBody, ErrorCode, HistoryCheck, LedgerCommitment, Member,
+    MemberRecord, MemberStatus, Receipt, TransactionDigest, TransactionIds, Transfer, Uetr,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use crate::identity::SimilarPolicy;
-use crate::identity::{BatchContent, Identity, RowUetrs, derive_uetr};
+use crate::identity::{BatchContent, Identity, RowUetrs, compute_transaction_digest, derive_uetr, get_terms};
 
 /// One message of the core banking system.
 #[derive(Clone, Debug)]
@@ -62,6 +62,9 @@ pub(crate) fn sum_amounts<'a>(transfers: impl IntoIterator<Item = &'a Transfer>)
 pub struct Message {
     pub payment: Payment,
     pub ignored_columns: Vec<String>,
+    /// The payment as it was read before a new member took over an alias in it. The creditor is part of a
+    /// transfer's identity, so an earlier copy is known only under such a form.
+    pub(crate) earlier_forms: Vec<Payment>,
     has_unknown_bank: bool,
 }
 
@@ -109,12 +112,18 @@ impl Payment {
             latest_ms: Some(self.window.get_latest_ms()),
             ..BatchContent::from_batch(&self.batch)
         }
+        .with_policy(self.similar_policy)
     }
 
     pub(crate) fn compute_identity(&self) -> Identity {
         let content = self.compute_content();
         let identity = Identity::from_batch(&self.original, &self.batch, content.value_date);
-        Identity { content: Some(content), similar_policy: self.similar_policy, ..identity }
+        Identity {
+            content: Some(content),
+            similar_policy: self.similar_policy,
+            has_time_of_day: self.window.has_time_of_day(),
+            ..identity
+        }
     }
 
     pub(crate) fn get_token_name(&self) -> Option<&str> {
@@ -140,13 +149,30 @@ impl Payment {
     /// or a reset of ledger time cannot be ordered, since the check may no longer hold.
     pub fn build_checked_batch(&self, ledger: &LedgerCommitment, expires_at_ms: u64) -> Batch {
         let check = HistoryCheck { ledger_size: ledger.size, date: Date::from_unix_ms(ledger.time_ms) };
-        Batch { expires_at_ms, history_check: Some(check), ..self.batch.clone() }
+        let compute_digest = |(transfer, transaction)| {
+            compute_transaction_digest(transaction, get_terms(transfer)).map(TransactionDigest)
+        };
+        let digests = Vec::from_iter(
+            std::iter::zip(&self.batch.transfers, &self.original.transactions).map(compute_digest),
+        );
+        let value_date = self.window.value_date.unwrap_or(self.batch.date);
+        let transaction_ids =
+            digests.iter().any(Option::is_some).then_some(TransactionIds { value_date, digests });
+        Batch { expires_at_ms, history_check: Some(check), transaction_ids, ..self.batch.clone() }
+    }
+
+    /// Returns the last ledger time at which its stated times and its date allow the payment to settle.
+    pub(crate) fn get_last_ms(&self) -> u64 {
+        self.window.get_latest_ms().min(self.batch.get_window_ms().end - 1)
     }
 
     /// Returns the last ledger time at which the payment may settle, if it has been due for
     /// `validity_ms` by then.
     pub fn compute_expiry_ms(&self, accepted_at_ms: u64, validity_ms: u64) -> u64 {
-        (accepted_at_ms.max(self.window.get_earliest_ms()) + validity_ms).min(self.window.get_latest_ms())
+        accepted_at_ms
+            .max(self.window.get_earliest_ms())
+            .saturating_add(validity_ms)
+            .min(self.window.get_latest_ms())
     }
 }
 
@@ -214,10 +240,10 @@ fn parse_json_text(client: &Client, text: &str) -> Result<Message, Rejection> {
         }
     }
     let payment = Payment::from_message(batch, original, SettlementWindow::default());
-    Ok(Message { payment, ignored_columns: Vec::new(), has_unknown_bank: false })
+    Ok(Message { payment, ignored_columns: Vec::new(), earlier_forms: Vec::new(), has_unknown_bank: false })
 }
 
-pub fn parse_file_message(
+fn parse_file_message(
     client: &Client,
     bytes: &[u8],
     options: &ParseOptions,
@@ -225,15 +251,106 @@ pub fn parse_file_message(
 ) -> Result<Message, Rejection> {
     let file = parse_payment_file(bytes, options, directory)?;
     let (payment, has_unknown_bank) = (Payment::from_file(client, &file)?, !directory.knows_all_banks(&file));
-    Ok(Message { payment, ignored_columns: file.ignored_columns, has_unknown_bank })
+    Ok(Message {
+        payment,
+        ignored_columns: file.ignored_columns,
+        earlier_forms: Vec::new(),
+        has_unknown_bank,
+    })
 }
 
-/// Whether the message must be parsed again with the current members, since genesis lacks a bank in it.
-pub fn needs_member_list(result: &Result<Message, Rejection>) -> bool {
-    match result {
-        Ok(message) => message.has_unknown_bank,
-        Err(rejection) => matches!(rejection.reason, Reason::UnknownCreditor | Reason::UnknownDebtor),
+/// Reads payment files for one bank.
+pub struct FileParser {
+    client: Client,
+    /// The members of genesis without their aliases, which a later member's BIC or alias can override.
+    directory: Directory,
+}
+
+impl FileParser {
+    pub fn new(client: Client) -> Self {
+        let build_record = |member: &Member| MemberRecord {
+            member: Member { aliases: Vec::new(), ..member.clone() },
+            status: MemberStatus::Voter,
+        };
+        let records = Vec::from_iter(client.get_genesis().members.iter().map(build_record));
+        let directory =
+            Directory::from_genesis(client.get_genesis(), client.get_bank()).with_members(&records);
+        Self { client, directory }
     }
+
+    /// Returns `None` unless the file names each bank by the own BIC of a member of genesis.
+    pub fn parse_without_members(
+        &self,
+        bytes: &[u8],
+        options: &ParseOptions,
+    ) -> Option<Result<Message, Rejection>> {
+        Some(parse_file_message(&self.client, bytes, options, &self.directory)).filter(
+            |result| match result {
+                Ok(message) => !message.has_unknown_bank,
+                Err(Rejection { reason, file, original, .. }) => {
+                    !matches!(reason, Reason::UnknownCreditor | Reason::UnknownDebtor)
+                        && match file {
+                            Some(file) => self.directory.knows_all_banks(file),
+                            None => !original.as_ref().is_some_and(|original| self.may_name_alias(original)),
+                        }
+                }
+            },
+        )
+    }
+
+    /// Whether a transaction id in a refused message may be known under a creditor that is not resolved yet.
+    fn may_name_alias(&self, original: &OriginalMessage) -> bool {
+        let members = &self.client.get_genesis().members;
+        let mut transactions =
+            original.transactions.iter().filter(|transaction| transaction.get_payment_id().is_some());
+        transactions.any(|transaction| match transaction.terms {
+            Some(terms) => members.iter().all(|member| member.bank != terms.creditor),
+            None => members.iter().any(|member| !member.aliases.is_empty()),
+        })
+    }
+
+    /// `members` must be from a fresh read.
+    pub fn parse_with_members(
+        &self,
+        bytes: &[u8],
+        options: &ParseOptions,
+        members: &[MemberRecord],
+    ) -> Result<Message, Rejection> {
+        let parse = |members| {
+            parse_file_message(&self.client, bytes, options, &self.directory.clone().with_members(members))
+        };
+        let mut message = parse(members)?;
+        let creditors =
+            HashSet::<_>::from_iter(message.payment.batch.transfers.iter().map(|transfer| transfer.creditor));
+        // The list only grows, so each earlier one is a prefix of it.
+        let genesis_count = self.client.get_genesis().members.len();
+        let mut member_counts = BTreeSet::new();
+        for index in
+            (genesis_count..members.len()).filter(|&index| creditors.contains(&members[index].member.bank))
+        {
+            member_counts.insert(genesis_count);
+            member_counts.extend(overrides_alias(&members[index].member, &members[..index]).then_some(index));
+        }
+        for member_count in member_counts {
+            let form = parse(&members[..member_count]).ok().map(|earlier| earlier.payment);
+            let is_new = |form: &Payment| {
+                message.earlier_forms.iter().chain([&message.payment]).all(|other| other.batch != form.batch)
+            };
+            message.earlier_forms.extend(form.filter(is_new));
+        }
+        Ok(message)
+    }
+}
+
+/// Whether the BIC or an alias of `member` matches a name that is an alias of an `earlier` member.
+fn overrides_alias(member: &Member, earlier: &[MemberRecord]) -> bool {
+    earlier.iter().flat_map(|record| &record.member.aliases).any(|alias| {
+        BankId::normalize(alias).is_ok_and(|bank| bank == member.bank)
+            || member
+                .aliases
+                .iter()
+                .any(|own| own.split_once(':').is_some_and(|(_, identifier)| identifier == alias))
+    })
 }
 
 fn convert_error(error: meridel_types::Error) -> Rejection {

@@ -15,9 +15,9 @@ pub(crate) async fn get_metrics(State(gateway): State<Arc<Gateway>>) -> impl Int
     let (mut registry, mut body) = (Registry::with_prefix("meridel_gateway"), String::new());
     gateway.monitor.register_counters(&mut registry);
     let (config, submitter, path) = (&gateway.config, &gateway.submitter, &gateway.journal_path);
-    let (Backlog { due, held }, longest_wait, suspended_count, is_failing) = {
+    let (Backlog { due, held }, longest_wait, suspended_count) = {
         let queue = submitter.lock_queue();
-        (queue.get_backlog(), queue.find_longest_wait(), queue.count_suspended_payments(), queue.is_failing())
+        (queue.get_backlog(), queue.find_longest_wait(), queue.count_suspended_payments())
     };
     let Credentials { certificate_expiry_s, has_reload_failed, .. } = *gateway.credentials.borrow();
     let read_age = submitter.clock.borrow().map(|clock| clock.instant.elapsed());
@@ -39,7 +39,7 @@ pub(crate) async fn get_metrics(State(gateway): State<Arc<Gateway>>) -> impl Int
             "For how long the oldest due payment has waited",
             Some(longest_wait.as_secs_f64()),
         ),
-        ("failing", "1 while /healthz is 503", Some(is_failing.into())),
+        ("failing", "1 while /healthz is 503", Some(submitter.is_failing().into())),
         (
             "fenced",
             "1 while the gateway lacks the bank's current payment key",

@@ -44,6 +44,11 @@ fn build_token_label(name: &str) -> (&'static str, String) {
     ("token", name.replace(['"', '\\', '\n'], "_"))
 }
 
+/// For the log, since an id that was not validated may have any length.
+pub(crate) fn truncate_batch_id(batch_id: &str) -> String {
+    batch_id.chars().take(meridel_types::MAX_BATCH_ID_CHARACTERS).collect()
+}
+
 impl Monitor {
     pub fn new() -> Self {
         let monitor = Self {
@@ -85,7 +90,7 @@ impl Monitor {
     pub fn record_admission(&self, payment: &Payment, admission: &Admission) {
         let (outcome, code) = match admission {
             Admission::Accepted(_) => ("accepted", None),
-            Admission::Repeated(_) => ("retry", None),
+            Admission::Repeated(_) | Admission::Ordered { .. } => ("retry", None),
             Admission::Refused(refusal) => ("refused", Some(refusal.reason.get_iso_code())),
             Admission::Declined => ("declined", None),
             Admission::OverLimit(_) => ("limit_exceeded", None),
@@ -102,10 +107,7 @@ impl Monitor {
             _ => None,
         };
         self.count_message(token, "invalid");
-        // An invalid message may have an id of any length.
-        let batch_id = String::from_iter(
-            report.original.message_id.chars().take(meridel_types::MAX_BATCH_ID_CHARACTERS),
-        );
+        let batch_id = truncate_batch_id(&report.original.message_id);
         tracing::info!(token, batch_id, outcome = "invalid", code, "received a payment");
     }
 

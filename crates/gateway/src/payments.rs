@@ -10,7 +10,8 @@ use axum::{
 };
 use bytes::Bytes;
 use meridel_api::web::{HttpError, LimitedBody};
-use meridel_iso20022::{Directory, MAX_FILE_BYTES, ParseOptions, Rejection};
+use meridel_client::get_unix_ms;
+use meridel_iso20022::{MAX_FILE_BYTES, ParseOptions, Rejection};
 use meridel_types::{Date, Error, ErrorCode, ReceiptFile};
 use mime::Mime;
 use serde::Deserialize;
@@ -20,9 +21,7 @@ use crate::{
     Gateway,
     credentials::Token,
     journal::{Admission, AdmissionTerms, StoredPayment},
-    message::{
-        Message, Origin, Payment, Priority, needs_member_list, parse_file_message, parse_json_message,
-    },
+    message::{Message, Origin, Payment, Priority, parse_json_message},
     queue::{Backlog, Load, Progress},
     report::{Report, ReportFormat},
     result::PaymentResult,
@@ -76,23 +75,15 @@ pub(crate) async fn submit_payment(
     let wait = convert_wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
     let (body_type, options, default_format) = select_body_type(&gateway, &headers, &query)?;
     let report = match parse_message(&gateway, &body, body_type, options).await? {
-        Ok(Message { payment, ignored_columns, .. }) => {
-            let mut payment = payment.with_similar_allowed(query.allow_similar);
-            payment.priority = query.priority.unwrap_or(payment.priority);
-            let payment = gateway.driver.journal.assign_batch_id(payment).await?;
-            let (payment, mut is_history_read) = (Arc::new(add_origin(&gateway, &token, payment)), false);
-            let mut tracked = loop {
-                match admit_payment(&gateway, &token, &payment, body.clone(), is_history_read).await? {
-                    AdmissionStep::Tracked(tracked) => break tracked,
-                    AdmissionStep::OverLimit(cause) => {
-                        let message =
-                            format!("the token {:?} may not send this payment: {cause}", token.name);
-                        return Ok(build_refusal(StatusCode::FORBIDDEN, "limit_exceeded", &message));
-                    }
-                    AdmissionStep::NeedsHistory => {
-                        gateway.driver.try_scan_history().await;
-                        is_history_read = true;
-                    }
+        Ok(mut message) => {
+            let ignored_columns = std::mem::take(&mut message.ignored_columns);
+            message.payment = message.payment.with_similar_allowed(query.allow_similar);
+            message.payment.priority = query.priority.unwrap_or(message.payment.priority);
+            let mut tracked = match admit_message(&gateway, &token, message, &body).await? {
+                Ok(tracked) => tracked,
+                Err(cause) => {
+                    let message = format!("the token {:?} may not send this payment: {cause}", token.name);
+                    return Ok(build_refusal(StatusCode::FORBIDDEN, "limit_exceeded", &message));
                 }
             };
             drop(body);
@@ -103,8 +94,7 @@ pub(crate) async fn submit_payment(
         }
         Err(rejection) => {
             let answer = gateway.driver.answer_rejection(rejection).await;
-            let (result, report) =
-                answer.map_err(|error| ErrorCode::Unavailable.with(format!("{error:#}")))?;
+            let (result, report) = answer.map_err(convert_driver_error)?;
             gateway.monitor.record_invalid_message(&token.name, &report);
             Report::from_result(&result, report)
         }
@@ -119,7 +109,7 @@ pub(crate) async fn get_payment(
 ) -> HttpResult<Response> {
     let wait = convert_wait(query.wait_ms)?;
     let mut tracked = get_tracked_payment(&gateway, batch_id).await?;
-    tracked.wait_for_progress(wait, Progress::is_finished).await;
+    tracked.wait_for_progress(&gateway, wait, Progress::is_finished).await;
     Ok(tracked.build_report(&gateway).await?.to_response(query.format))
 }
 
@@ -142,9 +132,23 @@ async fn get_tracked_payment(gateway: &Gateway, batch_id: String) -> Result<Trac
     let submitter = Arc::clone(&gateway.submitter);
     let track = move |stored: StoredPayment| TrackedPayment {
         payment: Arc::clone(&stored.payment),
-        progress: submitter.track_payment(stored),
+        sequence: Some(stored.sequence),
+        progress: submitter.track_payment(stored, None),
     };
-    gateway.driver.journal.find_payment(batch_id, track).await?.ok_or(error)
+    let tracked = gateway.driver.journal.find_payment(batch_id, track).await?.ok_or(error)?;
+    // Another client may have paid the batch since its refusal.
+    let is_refused = matches!(*tracked.progress.borrow(), Progress::Finished(PaymentResult::Refused(_)));
+    if is_refused
+        && let Some(receipt) =
+            gateway.driver.find_paid_copy(&tracked.payment).await.map_err(convert_driver_error)?
+    {
+        return Ok(TrackedPayment::from_result(tracked.payment, PaymentResult::Ordered(receipt)));
+    }
+    Ok(tracked)
+}
+
+fn convert_driver_error(error: anyhow::Error) -> Error {
+    ErrorCode::Unavailable.with(format!("{error:#}"))
 }
 
 pub(crate) fn reject_unknown_batch(batch_id: &str) -> Error {
@@ -202,27 +206,30 @@ async fn parse_message(
     body_type: BodyType,
     options: ParseOptions,
 ) -> Result<Result<Message, Rejection>, Error> {
-    let parse = |directory: Arc<Directory>| {
-        let (client, body, options) = (gateway.client.clone(), body.clone(), options.clone());
-        let is_short = body.len() <= MAX_INLINE_BODY_BYTES;
-        let work = move || match body_type {
-            BodyType::Json => parse_json_message(&client, &body, &options),
-            BodyType::File => parse_file_message(&client, &body, &options, &directory),
-        };
-        async move {
-            if is_short {
-                Ok(work())
-            } else {
-                gateway.parsers.run_work(work).await.map_err(convert_join_error)
-            }
-        }
-    };
-    let result = parse(Arc::clone(&gateway.driver.genesis_directory)).await?;
-    if !needs_member_list(&result) {
+    if let BodyType::Json = body_type {
+        let client = gateway.client.clone();
+        return run_parser(gateway, body, move |body| parse_json_message(&client, body, &options)).await;
+    }
+    let (parser, first_options) = (Arc::clone(&gateway.file_parser), options.clone());
+    if let Some(result) =
+        run_parser(gateway, body, move |body| parser.parse_without_members(body, &first_options)).await?
+    {
         return Ok(result);
     }
-    let members = gateway.client.get_members().await.map_err(convert_client_error)?;
-    parse(Arc::new(Directory::clone(&gateway.driver.genesis_directory).with_members(&members))).await
+    let (parser, members) = (Arc::clone(&gateway.file_parser), gateway.submitter.read_members().await?);
+    run_parser(gateway, body, move |body| parser.parse_with_members(body, &options, &members)).await
+}
+
+async fn run_parser<T: Send + 'static>(
+    gateway: &Gateway,
+    body: &Bytes,
+    parse: impl FnOnce(&[u8]) -> T + Send + 'static,
+) -> Result<T, Error> {
+    if body.len() <= MAX_INLINE_BODY_BYTES {
+        return Ok(parse(body));
+    }
+    let body = body.clone();
+    gateway.parsers.run_work(move || parse(&body)).await.map_err(convert_join_error)
 }
 
 pub(crate) fn check_fence(is_fenced: bool) -> Result<(), Error> {
@@ -246,76 +253,178 @@ fn check_capacity(gateway: &Gateway, is_held: bool) -> Result<(), Error> {
     })
 }
 
-fn add_origin(gateway: &Gateway, token: &Token, payment: Payment) -> Payment {
-    let (accepted_at_ms, is_charged) =
-        (gateway.submitter.estimate_time_ms(), token.limits.has_daily_amount());
-    Payment { origin: Some(Origin { token: token.name.clone(), accepted_at_ms, is_charged }), ..payment }
+/// What a request has waited for. Each includes those before it.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Precondition {
+    None,
+    /// The first read after the start, which may have timed out.
+    FirstRead,
+    /// [`crate::submitter::Submitter::scan_history`].
+    History,
 }
 
 enum AdmissionStep {
     Tracked(TrackedPayment),
+    Ordered { payment: Arc<Payment>, position: u64 },
     OverLimit(String),
-    /// The journal refuses it, but it may be a retry of a batch that another client has just paid.
-    NeedsHistory,
+    Needs(Precondition),
+}
+
+/// The inner error names the limit of `token` that the payment exceeds.
+async fn admit_message(
+    gateway: &Gateway,
+    token: &Token,
+    message: Message,
+    body: &Bytes,
+) -> Result<Result<TrackedPayment, String>, Error> {
+    let submitter = &gateway.submitter;
+    let record_admission = |admission: &Admission| {
+        let payment = add_origin(token, message.payment.clone(), submitter.estimate_time_ms());
+        gateway.monitor.record_admission(&payment, admission);
+    };
+    // A generated id depends on the entries that have used the ids before it.
+    let needs_history = !message.earlier_forms.is_empty()
+        || (message.payment.original.has_generated_id && !submitter.has_completed_round());
+    let mut precondition = if needs_history { Precondition::History } else { Precondition::None };
+    loop {
+        let mut ledger_time_ms = None;
+        match precondition {
+            Precondition::None => {}
+            Precondition::FirstRead => submitter.wait_for_first_read().await,
+            Precondition::History => {
+                let scan = submitter.scan_history().await;
+                ledger_time_ms = Some(scan.inspect_err(|_| record_admission(&Admission::Declined))?.time_ms);
+            }
+        }
+        let (payment, refusal) = gateway.driver.identify_payment(&message, ledger_time_ms).await?;
+        if let Some(refusal) = refusal {
+            record_admission(&Admission::Refused(refusal.clone()));
+            return Ok(Ok(TrackedPayment::from_result(Arc::new(payment), PaymentResult::Refused(refusal))));
+        }
+        match admit_payment(gateway, token, payment, body.clone(), precondition).await? {
+            AdmissionStep::Tracked(tracked) => return Ok(Ok(tracked)),
+            AdmissionStep::Ordered { payment, position } => {
+                let receipt =
+                    gateway.client.get_committed_receipt(position).await.map_err(convert_client_error)?;
+                return Ok(Ok(TrackedPayment::from_result(payment, PaymentResult::Ordered(receipt))));
+            }
+            AdmissionStep::OverLimit(cause) => return Ok(Err(cause)),
+            AdmissionStep::Needs(next) => precondition = next,
+        }
+    }
+}
+
+fn add_origin(token: &Token, payment: Payment, accepted_at_ms: u64) -> Payment {
+    let is_charged = token.limits.has_daily_amount();
+    Payment { origin: Some(Origin { token: token.name.clone(), accepted_at_ms, is_charged }), ..payment }
 }
 
 /// `body` holds the memory reservation of the request until the journal has the payment.
 async fn admit_payment(
     gateway: &Gateway,
     token: &Token,
-    payment: &Arc<Payment>,
+    payment: Payment,
     body: Bytes,
-    is_history_read: bool,
+    precondition: Precondition,
 ) -> Result<AdmissionStep, Error> {
     let (submitter, monitor) = (Arc::clone(&gateway.submitter), Arc::clone(&gateway.monitor));
-    let capacity = check_fence(submitter.is_fenced()).and_then(|()| {
-        check_capacity(gateway, payment.window.get_earliest_ms() > submitter.estimate_time_ms())
+    let ledger_time_ms = submitter.estimate_ledger_time_ms();
+    let time_ms = ledger_time_ms.unwrap_or_else(get_unix_ms);
+    let (payment, fence) =
+        (Arc::new(add_origin(token, payment, time_ms)), check_fence(submitter.is_fenced()));
+    let is_premature = ledger_time_ms.is_none() && precondition < Precondition::FirstRead;
+    let allows_resumption = fence.is_ok() && !is_premature;
+    let capacity = fence.and_then(|()| {
+        if ledger_time_ms.is_none() && token.limits.has_daily_amount() {
+            let cause = "daily_amount needs the ledger's date, and the ledger was not read since the start";
+            return Err(ErrorCode::Unavailable.with(cause));
+        }
+        check_capacity(gateway, payment.window.get_earliest_ms() > time_ms)
     });
     let held_capacity = check_capacity(gateway, true);
+    let expires_at_ms = submitter.estimate_expiry_ms(&payment);
     let terms = AdmissionTerms {
-        ledger_time_ms: submitter.estimate_ledger_time_ms(),
-        expires_at_ms: submitter.estimate_expiry_ms(payment),
-        allows_new: capacity.is_ok(),
+        ledger_time_ms,
+        expires_at_ms,
+        allows_new: capacity.is_ok() && !is_premature,
+        allows_resumption,
         allows_held: held_capacity.is_ok(),
         limits: Arc::clone(&token.limits),
     };
-    let (payment, journal) = (Arc::clone(payment), &gateway.driver.journal);
     let new_payment = Arc::clone(&payment);
     // The callback also runs if the caller disconnects, so no journaled payment waits for a restart.
     let track = move |admission| {
         drop(body);
-        if !is_history_read && matches!(admission, Admission::Refused(_)) {
-            return Ok(AdmissionStep::NeedsHistory);
+        match admission {
+            // It may be a retry of a batch whose entry is not indexed yet.
+            Admission::Refused(_) | Admission::OverLimit(_) if precondition < Precondition::History => {
+                return Ok(AdmissionStep::Needs(Precondition::History));
+            }
+            Admission::Declined if is_premature => return Ok(AdmissionStep::Needs(Precondition::FirstRead)),
+            _ => monitor.record_admission(&payment, &admission),
         }
-        monitor.record_admission(&payment, &admission);
-        let progress = match admission {
-            Admission::Accepted(stored) => submitter.track_payment(stored),
+        let (sequence, progress) = match admission {
+            Admission::Accepted(stored) => {
+                (Some(stored.sequence), submitter.track_payment(stored, expires_at_ms))
+            }
             Admission::Repeated(stored) => {
                 submitter.update_queue(|queue| queue.end_suspension(stored.sequence));
-                submitter.track_payment(stored)
+                (Some(stored.sequence), submitter.track_payment(stored, None))
             }
+            Admission::Ordered { position } => return Ok(AdmissionStep::Ordered { payment, position }),
             Admission::Refused(refusal) => {
-                watch::channel(Progress::Finished(PaymentResult::Refused(refusal))).1
+                return Ok(AdmissionStep::Tracked(TrackedPayment::from_result(
+                    payment,
+                    PaymentResult::Refused(refusal),
+                )));
             }
             Admission::Declined => {
                 return Err(capacity.and(held_capacity).expect_err("the terms forbade it"));
             }
             Admission::OverLimit(cause) => return Ok(AdmissionStep::OverLimit(cause)),
         };
-        Ok(AdmissionStep::Tracked(TrackedPayment { payment, progress }))
+        Ok(AdmissionStep::Tracked(TrackedPayment { payment, sequence, progress }))
     };
-    journal.admit_payment(new_payment, terms, track).await?
+    gateway.driver.journal.admit_payment(new_payment, terms, track).await?
 }
 
 /// A payment that has its result or is being submitted.
 struct TrackedPayment {
     payment: Arc<Payment>,
+    /// `None` if the journal does not hold it.
+    sequence: Option<u64>,
     progress: watch::Receiver<Progress>,
 }
 
 impl TrackedPayment {
-    async fn wait_for_progress(&mut self, wait: Duration, is_reached: impl FnMut(&Progress) -> bool) {
-        if !wait.is_zero() {
+    fn from_result(payment: Arc<Payment>, result: PaymentResult) -> Self {
+        Self { payment, sequence: None, progress: watch::channel(Progress::Finished(result)).1 }
+    }
+
+    async fn wait_for_progress(
+        &mut self,
+        gateway: &Gateway,
+        wait: Duration,
+        is_reached: impl FnMut(&Progress) -> bool,
+    ) {
+        if wait.is_zero() || self.progress.borrow().is_finished() {
+            return;
+        }
+        // No limit of the backlog counts a request's own copy of the payment.
+        let is_equal = |queued: &Arc<Payment>| {
+            Arc::ptr_eq(queued, &self.payment)
+                || (&queued.batch, &queued.original, &queued.window)
+                    == (&self.payment.batch, &self.payment.original, &self.payment.window)
+        };
+        let queued = self.sequence.and_then(|sequence| gateway.submitter.lock_queue().find_payment(sequence));
+        let transfer_count = match queued.filter(is_equal) {
+            Some(queued) => {
+                self.payment = queued;
+                0
+            }
+            None => self.payment.batch.transfers.len(),
+        };
+        if let Ok(_permit) = gateway.waiting_transfers.try_acquire_many(transfer_count as u32) {
             let _ = tokio::time::timeout(wait, self.progress.wait_for(is_reached)).await.map(drop);
         }
     }
@@ -327,13 +436,20 @@ impl TrackedPayment {
         let is_early = is_beyond_wait(self.payment.window.get_earliest_ms());
         let is_reached =
             |progress: &Progress| progress.is_finished() || is_beyond_wait(progress.get_earliest_ms());
-        self.wait_for_progress(if is_early { wait.min(HELD_CHECK_TIMEOUT) } else { wait }, is_reached).await;
+        self.wait_for_progress(
+            gateway,
+            if is_early { wait.min(HELD_CHECK_TIMEOUT) } else { wait },
+            is_reached,
+        )
+        .await;
     }
 
     async fn build_report(&self, gateway: &Gateway) -> Result<Report, Error> {
         let (progress, payment) = (self.progress.borrow().clone(), &self.payment);
         Ok(match progress {
             Progress::Finished(result) => {
+                // The first round shows whether the journal belongs to this ledger.
+                gateway.submitter.wait_for_first_round().await;
                 let report = gateway.driver.build_report(payment, &result).await?;
                 Report::from_result(&result, report)
             }

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use meridel_types::Date;
 use tokio::{sync::watch, time::Instant};
 
 use crate::{journal::PendingPayment, message::Payment, result::PaymentResult};
@@ -72,6 +73,8 @@ pub(crate) struct Backlog {
 pub(crate) struct Hold {
     pub until_ms: u64,
     pub blocker: Option<u64>,
+    /// Whether the check has removed the payment's expiry, which counts from the end of the hold.
+    pub restarts_expiry: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,10 +92,22 @@ pub(crate) struct Candidate {
     pub payment: Arc<Payment>,
     /// When it was accepted, or read from the journal.
     pub acceptance: Instant,
-    /// `None` until it is first signed, unless the journal had it.
-    pub expires_at_ms: Option<u64>,
     pub failure_count: u32,
     pub is_suspended: bool,
+}
+
+/// The instant from which an expiry counts, which only a later read converts to ledger time.
+#[derive(Clone, Copy)]
+pub(crate) struct ExpiryStart {
+    pub instant: Instant,
+    /// The estimated expiry in the journal.
+    pub stored_ms: Option<u64>,
+}
+
+impl ExpiryStart {
+    pub fn new(stored_ms: Option<u64>) -> Self {
+        Self { instant: Instant::now(), stored_ms }
+    }
 }
 
 struct Slot {
@@ -122,6 +137,10 @@ pub(crate) struct Queue {
     hold_ends: BTreeSet<(u64, u64)>,
     blockers: BTreeSet<(u64, u64)>,
     backlog: Backlog,
+    /// The payments whose expiry began to count after the last round's read.
+    expiry_starts: BTreeMap<u64, ExpiryStart>,
+    /// The payments whose withdrawal is requested, and a day on which it cannot be confirmed.
+    withdrawal_requests: BTreeMap<u64, Option<Date>>,
     round_failure: Option<String>,
 }
 
@@ -155,6 +174,10 @@ impl Queue {
             .map_or(Duration::ZERO, |start| start.elapsed())
     }
 
+    pub fn find_payment(&self, sequence: u64) -> Option<Arc<Payment>> {
+        Some(Arc::clone(&self.slots.get(&sequence)?.candidate.payment))
+    }
+
     pub fn count_suspended_payments(&self) -> usize {
         self.slots.values().filter(|slot| slot.candidate.is_suspended).count()
     }
@@ -163,26 +186,22 @@ impl Queue {
     pub fn insert_payment(
         &mut self,
         pending: PendingPayment,
+        expiry_start: Option<ExpiryStart>,
         ledger_time_ms: u64,
     ) -> watch::Receiver<Progress> {
-        let PendingPayment { stored, expires_at_ms, is_suspended } = pending;
+        let PendingPayment { stored, is_suspended, has_withdrawal_request, .. } = pending;
         let (sequence, payment, acceptance) = (stored.sequence, stored.payment, Instant::now());
         if !self.slots.contains_key(&sequence) {
             let is_held = is_suspended || payment.window.get_earliest_ms() > ledger_time_ms;
             let reason = self.round_failure.as_deref().unwrap_or("no receipt has arrived yet").into();
             let slot = Slot {
-                candidate: Candidate {
-                    sequence,
-                    payment,
-                    acceptance,
-                    expires_at_ms,
-                    failure_count: 0,
-                    is_suspended,
-                },
+                candidate: Candidate { sequence, payment, acceptance, failure_count: 0, is_suspended },
                 stage: Stage::Ready,
                 due_since: (!is_held).then_some(acceptance),
                 progress: watch::Sender::new(Progress::Pending { reason, earliest_ms: 0 }),
             };
+            self.expiry_starts.extend(expiry_start.map(|start| (sequence, start)));
+            self.withdrawal_requests.extend(has_withdrawal_request.then_some((sequence, None)));
             self.slots.insert(sequence, slot);
             self.index_slot(sequence, true);
         }
@@ -202,7 +221,7 @@ impl Queue {
             Stage::Ready => {
                 _ = update_set(&mut self.lanes[payment.priority as usize].ready, sequence, is_added)
             }
-            Stage::Held(Hold { until_ms, blocker }) => {
+            Stage::Held(Hold { until_ms, blocker, .. }) => {
                 update_set(&mut self.hold_ends, (until_ms, sequence), is_added);
                 blocker.map(|blocker| update_set(&mut self.blockers, (blocker, sequence), is_added));
             }
@@ -244,6 +263,11 @@ impl Queue {
 
     /// Makes the next round check a held payment again.
     pub fn end_hold(&mut self, sequence: u64) {
+        if let Some(Slot { stage: Stage::Held(Hold { restarts_expiry: true, .. }), .. }) =
+            self.slots.get(&sequence)
+        {
+            self.expiry_starts.insert(sequence, ExpiryStart::new(None));
+        }
         self.update_slot(sequence, |slot| {
             if slot.stage != Stage::Running {
                 slot.stage = Stage::Ready;
@@ -255,8 +279,39 @@ impl Queue {
         if self.slots.get_mut(&sequence).is_some_and(|slot| std::mem::take(&mut slot.candidate.is_suspended))
         {
             self.end_hold(sequence);
+            self.expiry_starts.insert(sequence, ExpiryStart::new(None));
             self.set_reason(sequence, "no receipt has arrived yet".into(), 0);
         }
+    }
+
+    pub fn list_expiry_starts(&self) -> Vec<(Candidate, ExpiryStart)> {
+        self.expiry_starts
+            .iter()
+            .map(|(sequence, &start)| (self.slots[sequence].candidate.clone(), start))
+            .collect()
+    }
+
+    pub fn remove_expiry_start(&mut self, sequence: u64) {
+        self.expiry_starts.remove(&sequence);
+    }
+
+    /// Makes the rounds confirm the withdrawal, except on `risk_date`.
+    pub fn insert_withdrawal_request(&mut self, sequence: u64, risk_date: Option<Date>) {
+        if self.slots.contains_key(&sequence)
+            && self.withdrawal_requests.insert(sequence, risk_date).is_none()
+        {
+            self.end_hold(sequence);
+        }
+    }
+
+    pub fn remove_withdrawal_request(&mut self, sequence: u64) {
+        self.withdrawal_requests.remove(&sequence);
+    }
+
+    /// Returns the payments whose withdrawal can be confirmed on `date`.
+    pub fn list_withdrawal_requests(&self, date: Date) -> Vec<Candidate> {
+        let requests = self.withdrawal_requests.iter().filter(|(_, risk_date)| **risk_date != Some(date));
+        requests.map(|(sequence, _)| self.slots[sequence].candidate.clone()).collect()
     }
 
     /// Returns the payments to check at `ledger_time_ms` that were accepted by `deadline`: the urgent ones
@@ -300,15 +355,10 @@ impl Queue {
     }
 
     /// Adds the payment to its chain, and returns the batch id and the progress of its predecessor.
-    pub fn start_submission(
-        &mut self,
-        sequence: u64,
-        expires_at_ms: u64,
-    ) -> Option<(String, watch::Receiver<Progress>)> {
+    pub fn start_submission(&mut self, sequence: u64) -> Option<(String, watch::Receiver<Progress>)> {
         self.start_resolution(sequence);
         self.set_signed(sequence, true);
-        let candidate = &mut self.slots.get_mut(&sequence)?.candidate;
-        candidate.expires_at_ms = Some(expires_at_ms);
+        let candidate = &self.slots.get(&sequence)?.candidate;
         let chain = &self.lanes[candidate.payment.priority as usize].chain;
         let predecessor = &self.slots[chain.range(..sequence).next_back()?];
         Some((predecessor.candidate.payment.batch.batch_id.clone(), predecessor.progress.subscribe()))
@@ -324,6 +374,9 @@ impl Queue {
         let earliest_ms = blocker_ms.max(checked.payment.window.get_earliest_ms());
         self.set_signed(checked.sequence, false);
         if !is_outdated {
+            if hold.restarts_expiry {
+                self.remove_expiry_start(checked.sequence);
+            }
             self.update_slot(checked.sequence, |slot| {
                 (slot.stage, slot.due_since) = (Stage::Held(hold), None)
             });
@@ -364,6 +417,8 @@ impl Queue {
         self.slots.get(&sequence)?;
         self.set_signed(sequence, false);
         self.index_slot(sequence, false);
+        self.remove_expiry_start(sequence);
+        self.remove_withdrawal_request(sequence);
         let slot = self.slots.remove(&sequence)?;
         slot.progress.send_replace(Progress::Finished(result));
         let blocked = Vec::from_iter(self.blockers.range((sequence, 0)..=(sequence, u64::MAX)).copied());

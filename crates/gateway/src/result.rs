@@ -47,6 +47,10 @@ impl Refusal {
         Self { reason, message, duplicates: Vec::new(), reserved_id: None }
     }
 
+    pub(crate) fn from_withdrawal() -> Self {
+        Self::from_rejection(Reason::Withdrawn.with("the payment was withdrawn before it was sent"))
+    }
+
     pub(crate) fn from_duplicates(duplicates: Vec<Duplicate>) -> Self {
         let reason = select_reason(duplicates.iter().map(|duplicate| duplicate.reason));
         let first = duplicates.iter().find(|duplicate| duplicate.reason == reason);

@@ -69,7 +69,8 @@ async fn authorize(
 
 /// Needs no token, so it gives no cause.
 async fn get_health(State(gateway): State<Arc<Gateway>>) -> (StatusCode, Json<Value>) {
-    let (http_status, status) = if gateway.submitter.lock_queue().is_failing() {
+    gateway.submitter.wait_for_first_round().await;
+    let (http_status, status) = if gateway.submitter.is_failing() {
         (StatusCode::SERVICE_UNAVAILABLE, "failing")
     } else {
         (StatusCode::OK, "ok")

@@ -15,18 +15,18 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meridel_client::{Client, ClientConfig, get_unix_ms};
-use meridel_types::{Batch, KeyHandle, PublicKey, SignedBatch};
+use meridel_types::{Batch, Date, Error, ErrorCode, KeyHandle, LedgerCommitment, MemberRecord, SignedBatch};
 use tokio::{
-    sync::{Notify, watch},
-    time::{Instant, sleep, timeout},
+    sync::{Notify, oneshot, watch},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{
     driver::Driver,
-    journal::{Attempt, Delay, PendingPayment, StoredPayment, Verdict},
+    journal::{Attempt, Delay, LedgerView, PendingPayment, StoredPayment, Verdict, Withdrawal},
     message::Payment,
     monitoring::Monitor,
-    queue::{Candidate, Hold, MAX_HOLD_STEP_MS, Progress, Queue},
+    queue::{Candidate, ExpiryStart, Hold, MAX_HOLD_STEP_MS, Progress, Queue},
     result::PaymentResult,
 };
 
@@ -42,8 +42,29 @@ const MIN_HOLD_DELAY: Duration = Duration::from_millis(100);
 const SUBMIT_POLL_INTERVAL_MS: u64 = 2000;
 pub(crate) const FENCE_CAUSE: &str = "this gateway does not have the bank's current payment key; \
     install that key, or use the gateway that has it";
-const SUSPENSION_CAUSE: &str = "it was pending in the backup from which the journal was restored; \
+const SUSPENSION_CAUSE: &str = "it was pending in a restored backup, or without a checksum in 0.1.0; \
     send it again, or withdraw it";
+const WITHDRAWAL_CAUSE: &str = "its withdrawal is requested, and is confirmed once no signed copy can settle";
+/// An estimated expiry within this error is kept, which saves a sync.
+const EXPIRY_TOLERANCE_MS: u64 = 250;
+/// The wait of a request for the ledger and its history.
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// Until this long after the start, `/healthz` waits for the first round instead of failing.
+const FIRST_ROUND_TIMEOUT: Duration = Duration::from_secs(5);
+/// The number of payments that are recorded as signed ahead of an HSM, and so can no longer be withdrawn.
+const HSM_CHECK_COUNT: usize = 8;
+/// The time for which a round signs with an HSM, which bounds the wait of an urgent payment.
+const HSM_ROUND_DURATION: Duration = Duration::from_secs(1);
+
+/// A fresh read of the ledger.
+struct LedgerRead {
+    ledger: LedgerCommitment,
+    clock: LedgerClock,
+    members: Arc<[MemberRecord]>,
+    view: LedgerView,
+    /// `None` if the gateway is fenced.
+    payment_key: Option<Arc<KeyHandle>>,
+}
 
 /// A verified ledger time, and when it arrived.
 #[derive(Clone, Copy)]
@@ -77,9 +98,20 @@ fn find_hold<'a>(attempt: &Attempt, verdict: &'a Verdict) -> Option<(Hold, &'a s
         }
         Verdict::Wait(Delay::Behind { cause, sequence }) => (u64::MAX, *sequence, &**cause),
         Verdict::Wait(Delay::Suspended) => (u64::MAX, None, SUSPENSION_CAUSE),
+        Verdict::Wait(Delay::WithdrawalRequested) => (u64::MAX, None, WITHDRAWAL_CAUSE),
         _ => return None,
     };
-    Some((Hold { until_ms: until_ms.min(time_ms + MAX_HOLD_STEP_MS), blocker }, cause))
+    let late_ms = Some(attempt.payment.get_last_ms() + 1).filter(|&late_ms| late_ms > time_ms);
+    let until_ms = until_ms.min(time_ms + MAX_HOLD_STEP_MS).min(late_ms.unwrap_or(u64::MAX));
+    let restarts_expiry = matches!(verdict, Verdict::Wait(Delay::Behind { .. }));
+    Some((Hold { until_ms, blocker, restarts_expiry }, cause))
+}
+
+/// Bounds a request's wait for `read`.
+async fn limit_read_time<T>(read: impl Future<Output = Result<T>>) -> Result<T, Error> {
+    let cause = || format!("the ledger and its history could not be read within {READ_TIMEOUT:?}");
+    let result = timeout(READ_TIMEOUT, read).await.ok().with_context(cause).flatten();
+    result.map_err(|error| ErrorCode::Unavailable.with(format!("{error:#}")))
 }
 
 pub(crate) struct Submitter {
@@ -90,11 +122,13 @@ pub(crate) struct Submitter {
     queue: Mutex<Queue>,
     queue_change: Notify,
     monitor: Arc<Monitor>,
-    /// The bank's payment key in the ledger, and the epoch in which that was read.
-    ledger_key: Mutex<Option<(u64, PublicKey)>>,
+    /// The members, and the epoch in which they were read.
+    members: Mutex<Option<(u64, Arc<[MemberRecord]>)>>,
     payment_key: watch::Sender<Arc<KeyHandle>>,
     is_fenced: AtomicBool,
-    /// `None` before the first scan.
+    start: Instant,
+    has_completed_round: watch::Sender<bool>,
+    /// `None` before the first read, until which `is_fenced` is unknown.
     pub clock: watch::Sender<Option<LedgerClock>>,
 }
 
@@ -109,7 +143,8 @@ impl Submitter {
     ) -> Result<Arc<Self>> {
         let mut queue = Queue::default();
         for pending in driver.journal.list_pending_payments().await? {
-            queue.insert_payment(pending, get_unix_ms());
+            let expiry_start = (!pending.has_expiry).then(|| ExpiryStart::new(None));
+            queue.insert_payment(pending, expiry_start, get_unix_ms());
         }
         let submitter = Arc::new(Self {
             payment_key: watch::Sender::new(read_payment_key(&client, &client_config_path)?),
@@ -120,7 +155,9 @@ impl Submitter {
             queue: Mutex::new(queue),
             queue_change: Notify::new(),
             monitor,
-            ledger_key: Mutex::default(),
+            members: Mutex::default(),
+            start: Instant::now(),
+            has_completed_round: watch::Sender::new(false),
             is_fenced: AtomicBool::new(false),
             clock: watch::Sender::new(None),
         });
@@ -133,12 +170,33 @@ impl Submitter {
         self.is_fenced.load(Ordering::Relaxed)
     }
 
-    /// Uses the local clock before the first scan, so it must decide no result.
+    pub fn is_failing(&self) -> bool {
+        !self.has_completed_round() || self.is_fenced() || self.lock_queue().is_failing()
+    }
+
+    pub fn has_completed_round(&self) -> bool {
+        *self.has_completed_round.borrow()
+    }
+
+    /// Waits only just after the start.
+    pub async fn wait_for_first_round(&self) {
+        let mut receiver = self.has_completed_round.subscribe();
+        let _ =
+            timeout_at(self.start + FIRST_ROUND_TIMEOUT, receiver.wait_for(|&has_completed| has_completed))
+                .await;
+    }
+
+    /// Waits only just after the start, so that an outage delays no payment.
+    pub async fn wait_for_first_read(&self) {
+        let _ = timeout_at(self.start + READ_TIMEOUT, self.clock.subscribe().wait_for(Option::is_some)).await;
+    }
+
+    /// Uses the local clock before the first read, so it must decide no result.
     pub fn estimate_time_ms(&self) -> u64 {
         self.estimate_ledger_time_ms().unwrap_or_else(get_unix_ms)
     }
 
-    /// Returns `None` before the first scan.
+    /// Returns `None` before the first read.
     pub fn estimate_ledger_time_ms(&self) -> Option<u64> {
         Some(self.clock.borrow().as_ref()?.convert_instant(Instant::now()))
     }
@@ -164,17 +222,89 @@ impl Submitter {
 
     /// Returns the progress of a payment, and queues it if it is new. Call it from a callback of the
     /// journal, which orders it with acceptances and results.
-    pub fn track_payment(&self, stored: StoredPayment) -> watch::Receiver<Progress> {
+    pub fn track_payment(
+        &self,
+        stored: StoredPayment,
+        expires_at_ms: Option<u64>,
+    ) -> watch::Receiver<Progress> {
         if let Some(result) = stored.result {
             return watch::channel(Progress::Finished(result)).1;
         }
-        let pending = PendingPayment { stored, expires_at_ms: None, is_suspended: false };
-        self.update_queue(|queue| queue.insert_payment(pending, self.estimate_time_ms()))
+        let pending = PendingPayment {
+            stored,
+            has_expiry: expires_at_ms.is_some(),
+            is_suspended: false,
+            has_withdrawal_request: false,
+        };
+        let expiry_start = Some(ExpiryStart::new(expires_at_ms));
+        self.update_queue(|queue| queue.insert_payment(pending, expiry_start, self.estimate_time_ms()))
     }
 
-    /// Compares the payment key with that of the last scan's epoch, and returns it.
-    pub async fn update_fence(&self) -> Result<Arc<KeyHandle>> {
-        let ledger_key = self.fetch_ledger_key().await?;
+    /// Applies a withdrawal to the journal and the queue. See [`crate::journal::Journal::withdraw_payment`].
+    pub async fn withdraw_payment(
+        self: &Arc<Self>,
+        batch_id: String,
+        sequence: Option<u64>,
+        view: Option<LedgerView>,
+    ) -> Result<Withdrawal, Error> {
+        let submitter = Arc::clone(self);
+        let update_queue = move |withdrawal| {
+            match &withdrawal {
+                Withdrawal::Withdrawn(StoredPayment { sequence, payment, result: Some(result) }) => {
+                    submitter.finish_payment(*sequence, payment, result.clone());
+                }
+                Withdrawal::Requested { stored, risk_date } => {
+                    submitter
+                        .update_queue(|queue| queue.insert_withdrawal_request(stored.sequence, *risk_date));
+                }
+                // Another client may have sent it, which its report must show.
+                Withdrawal::TooLate(stored) => submitter.update_queue(|queue| {
+                    queue.remove_withdrawal_request(stored.sequence);
+                    queue.end_hold(stored.sequence);
+                }),
+                _ => {}
+            }
+            withdrawal
+        };
+        self.driver.journal.withdraw_payment(batch_id, sequence, view, update_queue).await
+    }
+
+    /// Returns the members of a fresh read.
+    pub async fn read_members(&self) -> Result<Arc<[MemberRecord]>, Error> {
+        Ok(limit_read_time(self.read_ledger()).await?.members)
+    }
+
+    /// Indexes the history up to a fresh read, and fails if the gateway is fenced. Every answer that says
+    /// that a message has not paid and will not pay needs this first.
+    pub async fn scan_history(&self) -> Result<LedgerView, Error> {
+        limit_read_time(async {
+            let read = self.read_ledger().await?;
+            ensure!(read.payment_key.is_some(), FENCE_CAUSE);
+            self.driver.journal.index_history(read.ledger).await.map(|()| read.view)
+        })
+        .await
+    }
+
+    /// Updates the fence and the clock from a fresh read.
+    async fn read_ledger(&self) -> Result<LedgerRead> {
+        let read = self.driver.read_ledger().await?;
+        let (ledger, time_ms) = (read.ledger, read.ledger.time_ms);
+        let clock = LedgerClock { time_ms, instant: Instant::now() };
+        let members = self.fetch_members(read.membership.get_epoch()).await?;
+        let own = members.iter().find(|record| record.member.bank == self.client.get_bank());
+        let view =
+            LedgerView { time_ms, payment_key: own.context("the bank is no member")?.member.payment_key.key };
+        let payment_key = self.update_fence(view);
+        if self.clock.borrow().is_none() {
+            self.driver.journal.record_first_read(view).await?;
+        }
+        self.clock.send_replace(Some(clock));
+        Ok(LedgerRead { ledger, clock, members, view, payment_key })
+    }
+
+    /// Returns the payment key, if it is that of `view`.
+    fn update_fence(&self, view: LedgerView) -> Option<Arc<KeyHandle>> {
+        let ledger_key = view.payment_key;
         if ledger_key != self.payment_key.borrow().get_public_key() {
             // The operator may have installed the new key.
             match read_payment_key(&self.client, &self.client_config_path) {
@@ -185,23 +315,22 @@ impl Submitter {
                 }
             }
         }
-        let payment_key = Arc::clone(&self.payment_key.borrow());
-        self.is_fenced.store(ledger_key != payment_key.get_public_key(), Ordering::Relaxed);
-        Ok(payment_key)
+        let payment_key =
+            Some(Arc::clone(&self.payment_key.borrow())).filter(|key| key.get_public_key() == ledger_key);
+        self.is_fenced.store(payment_key.is_none(), Ordering::Relaxed);
+        payment_key
     }
 
-    /// Reads the bank's payment key once in each epoch, since a replacement starts a new one.
-    async fn fetch_ledger_key(&self) -> Result<PublicKey> {
-        let lock_key = || self.ledger_key.lock().expect("no holder of the lock panics");
-        let epoch = self.client.get_verifier().get_newest_membership().get_epoch();
-        if let Some((_, key)) = lock_key().filter(|&(key_epoch, _)| key_epoch == epoch) {
-            return Ok(key);
+    /// Reads the members once in each epoch, since every change of a member starts a new one.
+    async fn fetch_members(&self, epoch: u64) -> Result<Arc<[MemberRecord]>> {
+        let lock_members = || self.members.lock().expect("no holder of the lock panics");
+        if let Some((_, members)) = lock_members().clone().filter(|&(cached_epoch, _)| cached_epoch >= epoch)
+        {
+            return Ok(members);
         }
-        let members = self.client.get_members().await?;
-        let own = members.iter().find(|record| record.member.bank == self.client.get_bank());
-        let key = own.context("the bank is no member")?.member.payment_key.key;
-        *lock_key() = Some((epoch, key));
-        Ok(key)
+        let members = Arc::from(self.client.get_members().await?);
+        *lock_members() = Some((epoch, Arc::clone(&members)));
+        Ok(members)
     }
 
     async fn run_rounds(self: Arc<Self>) {
@@ -230,48 +359,111 @@ impl Submitter {
         let _ = timeout(hold_delay.unwrap_or(SCAN_INTERVAL).clamp(MIN_HOLD_DELAY, SCAN_INTERVAL), wait).await;
     }
 
+    /// Indexes the history up to `ledger`. That can take long, so it keeps the fence up to date meanwhile.
+    async fn index_history(&self, ledger: LedgerCommitment) -> Result<()> {
+        let repeat_reads = async {
+            loop {
+                sleep(FENCED_RETRY_DELAY).await;
+                let _ = self.read_ledger().await;
+            }
+        };
+        tokio::select! {
+            result = self.driver.journal.index_history(ledger) => result,
+            result = repeat_reads => result,
+        }
+    }
+
+    /// Stores the expiries that the journal lacks or has estimated wrongly, so that a restart changes none.
+    async fn store_expiries(&self, clock: LedgerClock) -> Result<()> {
+        let starts = self.lock_queue().list_expiry_starts();
+        let compute = |(Candidate { sequence, payment, .. }, start): &(Candidate, ExpiryStart)| {
+            let time_ms = payment.compute_expiry_ms(clock.convert_instant(start.instant), self.validity_ms);
+            let is_stored =
+                start.stored_ms.is_some_and(|stored_ms| stored_ms.abs_diff(time_ms) <= EXPIRY_TOLERANCE_MS);
+            (!is_stored).then_some((*sequence, time_ms))
+        };
+        let expiries_ms = Vec::from_iter(starts.iter().filter_map(compute));
+        if !expiries_ms.is_empty() {
+            self.driver.journal.store_expiries(expiries_ms).await?;
+        }
+        starts.iter().for_each(|(candidate, _)| self.lock_queue().remove_expiry_start(candidate.sequence));
+        Ok(())
+    }
+
     /// Returns the ledger time of the round.
     async fn run_round(self: &Arc<Self>) -> Result<u64> {
-        let start = Instant::now();
-        let (ledger, arrival) = self.driver.scan_history().await?;
-        let clock = LedgerClock { time_ms: ledger.time_ms, instant: arrival.into() };
-        self.clock.send_replace(Some(clock));
-        let payment_key = self.update_fence().await?;
-        ensure!(!self.is_fenced(), FENCE_CAUSE);
-        // The read is fresh only for the payments that were accepted before it.
-        let candidates = self.lock_queue().list_candidates(ledger.time_ms, start);
-        let start_check = |candidate: Candidate| {
-            let (payment, accepted_at_ms) =
-                (Arc::clone(&candidate.payment), clock.convert_instant(candidate.acceptance));
-            let expires_at_ms = candidate
-                .expires_at_ms
-                .unwrap_or(payment.compute_expiry_ms(accepted_at_ms, self.validity_ms));
-            let (sequence, is_suspended) = (Some(candidate.sequence), candidate.is_suspended);
-            let attempt = Attempt { payment, sequence, ledger, expires_at_ms, is_suspended };
-            (self.driver.journal.check_payment(attempt.clone()), attempt, candidate)
-        };
-        for (check, attempt, candidate) in Vec::from_iter(candidates.into_iter().map(start_check)) {
-            let verdict = check.await?;
-            let (mut queue, mut predecessor, sequence) = (self.lock_queue(), None, candidate.sequence);
-            match (&verdict, find_hold(&attempt, &verdict)) {
-                (_, Some((hold, cause))) => {
-                    queue.hold_payment(&candidate, hold, cause);
-                    continue;
-                }
-                (Verdict::Sign, _) => predecessor = queue.start_submission(sequence, attempt.expires_at_ms),
-                _ => queue.start_resolution(sequence),
-            }
-            let (submitter, payment_key) = (Arc::clone(self), Arc::clone(&payment_key));
-            tokio::spawn(async move {
-                let counts = (sequence, candidate.failure_count);
-                match submitter.run_attempt(&attempt, verdict, &payment_key, predecessor, counts).await {
-                    Some(result) => submitter.finish_payment(sequence, &attempt.payment, result),
-                    None => submitter.update_queue(|queue| queue.repeat_attempt(sequence)),
-                }
-            });
+        // The read is fresh only for the payments and the withdrawal requests that were accepted before it.
+        let (start, date) = (Instant::now(), Date::from_unix_ms(self.estimate_time_ms()));
+        let requests = self.lock_queue().list_withdrawal_requests(date);
+        let LedgerRead { ledger, clock, view, payment_key, .. } = self.read_ledger().await?;
+        self.store_expiries(clock).await?;
+        self.index_history(ledger).await?;
+        let payment_key = payment_key.filter(|_| !self.is_fenced()).context(FENCE_CAUSE)?;
+        for Candidate { sequence, payment, .. } in requests {
+            self.withdraw_payment(payment.batch.batch_id.clone(), Some(sequence), Some(view)).await?;
         }
+        let candidates = self.lock_queue().list_candidates(ledger.time_ms, start);
+        self.start_attempts(&candidates, ledger, &payment_key).await?;
         self.lock_queue().set_round_failure(None);
+        self.has_completed_round.send_replace(true);
         Ok(ledger.time_ms)
+    }
+
+    /// Checks the candidates and carries out their verdicts. An HSM signs one at a time, in their order,
+    /// and those for which the round has no time wait for the next.
+    async fn start_attempts(
+        self: &Arc<Self>,
+        candidates: &[Candidate],
+        ledger: LedgerCommitment,
+        payment_key: &Arc<KeyHandle>,
+    ) -> Result<()> {
+        let (is_external, start) = (matches!(**payment_key, KeyHandle::External(_)), Instant::now());
+        // The first call connects to an HSM, so that it is ready for the first payment.
+        let (mut has_key, mut needs_key) = (payment_key.is_available(), false);
+        for chunk in candidates.chunks(if is_external { HSM_CHECK_COUNT } else { usize::MAX }) {
+            has_key &= payment_key.is_available();
+            let start_check = |candidate: &Candidate| {
+                let (payment, sequence) = (Arc::clone(&candidate.payment), Some(candidate.sequence));
+                let expires_at_ms = payment.compute_expiry_ms(ledger.time_ms, self.validity_ms);
+                let attempt = Attempt { payment, sequence, ledger, expires_at_ms, has_key };
+                (self.driver.journal.check_payment(attempt.clone()), attempt)
+            };
+            for ((check, attempt), candidate) in
+                std::iter::zip(Vec::from_iter(chunk.iter().map(start_check)), chunk)
+            {
+                let (verdict, mut predecessor, sequence) = (check.await?, None, candidate.sequence);
+                match (&verdict, find_hold(&attempt, &verdict)) {
+                    (_, Some((hold, cause))) => {
+                        self.lock_queue().hold_payment(candidate, hold, cause);
+                        continue;
+                    }
+                    (Verdict::Wait(Delay::NoKey), _) => {
+                        needs_key = true;
+                        continue;
+                    }
+                    (Verdict::Sign { .. }, _) => predecessor = self.lock_queue().start_submission(sequence),
+                    _ => self.lock_queue().start_resolution(sequence),
+                }
+                let (turn_end_sender, turn_end) = oneshot::channel();
+                let turn = SigningTurn { payment_key: Arc::clone(payment_key), _end: turn_end_sender };
+                let is_awaited = is_external && matches!(verdict, Verdict::Sign { .. });
+                let (submitter, counts) = (Arc::clone(self), (sequence, candidate.failure_count));
+                tokio::spawn(async move {
+                    match submitter.run_attempt(&attempt, verdict, turn, predecessor, counts).await {
+                        Some(result) => submitter.finish_payment(sequence, &attempt.payment, result),
+                        None => submitter.update_queue(|queue| queue.repeat_attempt(sequence)),
+                    }
+                });
+                if is_awaited {
+                    let _ = turn_end.await;
+                }
+            }
+            if has_key && start.elapsed() > HSM_ROUND_DURATION {
+                break;
+            }
+        }
+        ensure!(!needs_key, "the payment key cannot sign, because its HSM is unavailable");
+        Ok(())
     }
 
     /// Returns `None` to give the payment to the next round. `predecessor` is a batch id and its progress.
@@ -279,16 +471,13 @@ impl Submitter {
         &self,
         attempt: &Attempt,
         verdict: Verdict,
-        payment_key: &KeyHandle,
+        turn: SigningTurn,
         predecessor: Option<(String, watch::Receiver<Progress>)>,
         (sequence, failure_count): (u64, u32),
     ) -> Option<PaymentResult> {
         let (predecessor, predecessor_progress) = predecessor.unzip();
         let send_batch = |batch| async move {
-            Ok(self
-                .client
-                .submit_batch(&sign_batch(Batch { predecessor, ..batch }, payment_key).await?)
-                .await?)
+            Ok(self.client.submit_batch(&turn.sign_batch(Batch { predecessor, ..batch }).await?).await?)
         };
         let error = match self.driver.complete_attempt(attempt, verdict, send_batch).await {
             Ok(result) => return result,
@@ -311,13 +500,21 @@ impl Submitter {
     }
 }
 
-/// An HSM can block for seconds, which must not stall the runtime's threads.
-async fn sign_batch(batch: Batch, payment_key: &KeyHandle) -> Result<SignedBatch> {
-    Ok(match payment_key {
-        KeyHandle::Memory(key) => batch.sign(key),
-        KeyHandle::External(_) => {
-            let payment_key = payment_key.clone();
-            tokio::task::spawn_blocking(move || batch.try_sign(&payment_key)).await??
-        }
-    })
+/// One use of the payment key. Dropping it tells the round that the key is free.
+struct SigningTurn {
+    payment_key: Arc<KeyHandle>,
+    _end: oneshot::Sender<()>,
+}
+
+impl SigningTurn {
+    /// An HSM can block for seconds, which must not stall the runtime's threads.
+    async fn sign_batch(self, batch: Batch) -> Result<SignedBatch> {
+        Ok(match &*self.payment_key {
+            KeyHandle::Memory(key) => batch.sign(key),
+            KeyHandle::External(_) => {
+                let payment_key = Arc::clone(&self.payment_key);
+                tokio::task::spawn_blocking(move || batch.try_sign(&payment_key)).await??
+            }
+        })
+    }
 }

@@ -13,8 +13,8 @@ use crate::{
     pacs_times::{build_window, read_value_date},
     parse_amount,
     payment_file::{
-        TransferList, check_batch_id, check_transfer_count, generate_batch_id, is_placeholder, merge_value,
-        parse_uetr,
+        TransferList, TransferTerms, check_batch_id, check_transfer_count, generate_batch_id, is_placeholder,
+        merge_value, parse_uetr,
     },
     rejection::quote_excerpt,
     xml_reader::{Element, find_outermost, parse_xml},
@@ -193,25 +193,41 @@ impl<'a> Message<'a> {
         Ok(debtor)
     }
 
-    fn read_transfers(&self) -> Result<Vec<FileTransfer>, Rejection> {
+    fn list_transfers(&self) -> impl Iterator<Item = Result<FileTransfer, Rejection>> {
         let group_bank = self.read_group_bank(&CREDITOR);
-        let mut list = TransferList::default();
-        let mut read_transfer = |transaction: Element| {
+        self.transactions.iter().map(move |&transaction| {
             let identifiers = read_identifiers(transaction)?;
             let amount = transaction.get_element("IntrBkSttlmAmt")?;
             let (currency, exponent) = self.directory.resolve_currency(amount.get_attribute("Ccy")?)?;
-            list.add_transfer(FileTransfer {
+            Ok(FileTransfer {
                 creditor: self.read_bank(transaction, &CREDITOR, &group_bank)?,
                 currency,
                 amount: parse_amount(&amount.read_text()?, exponent)?,
                 reference: identifiers.end_to_end_id,
                 uetr: identifiers.uetr,
             })
-        };
-        for (index, &transaction) in self.transactions.iter().enumerate() {
-            read_transfer(transaction).map_err(add_transaction_number(index))?;
+        })
+    }
+
+    fn read_transfers(&self) -> Result<Vec<FileTransfer>, Rejection> {
+        let mut list = TransferList::default();
+        for (index, transfer) in self.list_transfers().enumerate() {
+            transfer
+                .and_then(|transfer| list.add_transfer(transfer))
+                .map_err(add_transaction_number(index))?;
         }
         Ok(list.transfers)
+    }
+
+    /// A transaction id identifies a payment only together with its terms.
+    fn add_readable_terms(&self, mut original: OriginalMessage) -> OriginalMessage {
+        for (transaction, transfer) in std::iter::zip(&mut original.transactions, self.list_transfers()) {
+            if let Ok(FileTransfer { creditor: BankName::Bic(creditor), currency, amount, .. }) = transfer {
+                let exponent = self.directory.find_exponent(currency);
+                transaction.terms = Some(TransferTerms { creditor, currency, amount, exponent });
+            }
+        }
+        original
     }
 
     fn check_count(&self) -> Result<(), Rejection> {
@@ -359,7 +375,8 @@ pub(crate) fn parse_pacs(
         message_name: message.name.to_owned(),
         transactions,
     };
-    message
-        .build_file(&original, options)
-        .map_err(|rejection| Rejection { original: Some(Box::new(original)), ..rejection })
+    message.build_file(&original, options).map_err(|rejection| Rejection {
+        original: Some(Box::new(message.add_readable_terms(original))),
+        ..rejection
+    })
 }

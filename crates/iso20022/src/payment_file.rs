@@ -61,7 +61,7 @@ pub struct OriginalTransaction {
     pub end_to_end_id: Option<String>,
     pub transaction_id: Option<String>,
     pub uetr: Option<Uetr>,
-    /// Set only for a report, by [`OriginalMessage::add_transfers`].
+    /// Set only for a report, by [`OriginalMessage::add_transfers`], or if it is readable in a refused message.
     #[serde(skip)]
     pub terms: Option<TransferTerms>,
 }

@@ -36,6 +36,12 @@ impl SettlementWindow {
         *self == Self::default()
     }
 
+    /// Whether it is neither unrestricted nor one whole day, whose two limits come from one field.
+    pub fn has_time_of_day(&self) -> bool {
+        let [earliest, latest] = [&self.earliest, &self.latest].map(|limit| Some(&limit.as_ref()?.source));
+        earliest != latest
+    }
+
     /// Returns the `not_before_ms` with which the batch must be signed.
     pub fn get_earliest_ms(&self) -> u64 {
         self.earliest.as_ref().map_or(0, |limit| limit.time_ms)

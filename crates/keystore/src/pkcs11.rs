@@ -185,7 +185,9 @@ impl HsmToken {
                 Err(error) => return Err(error.into()),
             }
         }
-        Err(TokenError::Other("the PIN is incorrect".into()))
+        Err(TokenError::Other(
+            "the PIN is incorrect; correct the PIN before any retry, or the token may lock itself".into(),
+        ))
     }
 }
 

@@ -16,6 +16,7 @@ use super::{
     database::{DAMAGE_SETTINGS, LOCK_TIMEOUT},
     keys::{Table, get_final_number},
     records::Records,
+    restore::{mark_backup, suspend_payment},
 };
 
 /// An empty file beside the journal, whose modification time is that of the last backup.
@@ -61,7 +62,11 @@ fn copy_journal(path: &Path, copy_path: &Path) -> Result<BackupSummary> {
     let source = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
     source.busy_timeout(LOCK_TIMEOUT)?;
     let version: u32 = source.pragma_query_value(None, "user_version", |row| row.get(0))?;
-    ensure!(version == JOURNAL_VERSION, "its version is {version}, expected {JOURNAL_VERSION}");
+    // The copy keeps its version, so the release that wrote the journal can restore it.
+    ensure!(
+        (3..=JOURNAL_VERSION).contains(&version),
+        "its version is {version}, expected 3 to {JOURNAL_VERSION}"
+    );
     // It reads one snapshot, which in WAL mode blocks no writer.
     source.execute("VACUUM INTO ?", [copy_path.to_str().context("the output path is not UTF-8")?])?;
     drop(source);
@@ -76,8 +81,9 @@ fn copy_journal(path: &Path, copy_path: &Path) -> Result<BackupSummary> {
     // Any of them may be withdrawn after the backup, so a restored gateway must not pay them by itself.
     let pending = records.list_prefix::<(String, Option<u64>)>(&Table::Pending.build_key(&[]))?;
     for (key, _) in &pending {
-        records.put_value(&Table::Suspended.build_number_key(get_final_number(key), &[]), &())?;
+        suspend_payment(records, get_final_number(key))?;
     }
+    mark_backup(records)?;
     records.write_changes()?;
     copy.execute_batch("COMMIT")?;
     drop(copy);

@@ -1,7 +1,10 @@
 //! Whether a payment may be signed, and its result if not. Only the verified history and its ledger
 //! time decide that, never a local clock.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+};
 
 use anyhow::Result;
 use meridel_iso20022::{OriginalMessage, OriginalTransaction, Reason, Rejection, generate_batch_id};
@@ -9,16 +12,20 @@ use meridel_types::{DAY_MS, Date, Entry, EntryBody, Error, LedgerCommitment};
 
 use super::{
     Journal,
-    claims::{allocate_sequence, insert_claim, is_pending, record_signature},
-    history::{list_ordered_batches, record_entry},
+    claims::{
+        Claim, allocate_sequence, get_deletion_ms, insert_claim, is_pending, record_signature, update_expiry,
+    },
+    history::{list_ordered_batches, record_entries},
+    keys::{Table, get_final_number},
     known::{IdClaim, KnownReader},
+    payments::read_payment,
     records::Records,
-    retention::RETENTION_MS,
+    restore::is_suspended,
+    retention::{RETENTION_MS, schedule_deletion},
+    withdrawals::{find_withdrawal, has_withdrawal_request},
 };
 use crate::{
-    classification::{
-        Classification, Duplicate, Known, KnownBatch, Status, classify_message, list_duplicates,
-    },
+    classification::{Classification, Duplicate, KnownBatch, Status, classify_message, list_duplicates},
     identity::{Identity, SimilarPolicy, compute_signed_hash, normalize_batch_id},
     message::Payment,
     result::Refusal,
@@ -34,15 +41,18 @@ pub(crate) struct Attempt {
     /// `None` for `meridel submit`.
     pub sequence: Option<u64>,
     pub ledger: LedgerCommitment,
+    /// Applies unless the journal has an expiry for the payment.
     pub expires_at_ms: u64,
-    /// Only an entry of the ledger decides a suspended payment.
-    pub is_suspended: bool,
+    /// Whether the payment key can sign. If not, the check records no signature.
+    pub has_key: bool,
 }
 
 #[derive(Debug)]
 pub(crate) enum Verdict {
     /// No later check refuses the payment while this copy can settle.
-    Sign,
+    Sign {
+        expires_at_ms: u64,
+    },
     Wait(Delay),
     /// The entry at `position` has ordered this payment.
     Retry {
@@ -57,13 +67,15 @@ pub(crate) enum Delay {
     /// Its window has not begun.
     Early(Rejection),
     /// Another message with the same payment has no result. `sequence` is that of the gateway's.
-    Behind {
-        cause: String,
-        sequence: Option<u64>,
-    },
+    Behind { cause: String, sequence: Option<u64> },
+    /// The gateway's payment was withdrawn since the start of the round.
     Withdrawn,
-    /// It comes from a backup, after which it may have been withdrawn.
+    /// Its withdrawal is requested, and not confirmed yet.
+    WithdrawalRequested,
+    /// It comes from a backup, after which it may have been withdrawn, or from a journal without checksums.
     Suspended,
+    /// Nothing but `Attempt::has_key` keeps it from being signed.
+    NoKey,
 }
 
 impl Journal {
@@ -77,7 +89,8 @@ impl Journal {
     }
 
     /// Gives a message without an id of its own the first generated id that cannot lock it out: one that
-    /// is free, or under which these transfers moved money. The table then decides by their identifiers.
+    /// is free, or under which these transfers moved money or were withdrawn. The table then decides by
+    /// their identifiers.
     pub(crate) async fn assign_batch_id(&self, mut payment: Payment) -> Result<Payment, Error> {
         let OriginalMessage { has_generated_id, transactions, .. } = &payment.original;
         let is_identified = |transaction: &OriginalTransaction| {
@@ -91,32 +104,78 @@ impl Journal {
             batch.content.transfers_hash != transfers_hash
                 || matches!(batch.status, Status::Ordered { rejected_count, .. } if rejected_count == transfer_count)
         };
-        let assign = move |records: Records| loop {
-            let batches = list_ordered_batches(records, &payment.batch.batch_id)?;
-            if batches.is_empty() || !batches.iter().all(is_used_up) {
-                return Ok(payment);
+        let assign = move |records: Records| {
+            let mut message = payment.compute_identity();
+            let key = Table::GeneratedIds.build_id_key(&message.batch_id, &transfers_hash.0);
+            message.batch_id = records.find_value(&key)?.unwrap_or(message.batch_id);
+            message.placeholder_id = None;
+            while find_withdrawal(records, &message)?.is_none() {
+                let (batches, next_id) =
+                    (list_ordered_batches(records, &message.batch_id)?, generate_batch_id(&message.batch_id));
+                if !batches.iter().all(is_used_up) {
+                    break;
+                }
+                if batches.is_empty() {
+                    let mut claims = KnownReader::new(records, None).list_id_claims(&message)?;
+                    claims.retain(|claim| claim.status.is_some());
+                    if claims.is_empty()
+                        || claims.iter().any(|claim| claim.content.transfers_hash == transfers_hash)
+                    {
+                        break;
+                    }
+                    // The other message may free the id again, and a retry must not return to it.
+                    records.put_value(&key, &next_id)?;
+                    schedule_deletion(
+                        records,
+                        Table::DelayedDeletions,
+                        get_deletion_ms(&payment),
+                        std::slice::from_ref(&key),
+                    )?;
+                }
+                message.batch_id = next_id;
             }
-            payment.batch.batch_id = generate_batch_id(&payment.batch.batch_id);
-            payment.original.message_id = payment.batch.batch_id.clone();
+            (payment.original.message_id, payment.batch.batch_id) =
+                (message.batch_id.clone(), message.batch_id);
+            Ok(payment)
         };
         self.database.run_operation(assign).await
     }
 
-    /// Returns the position of a copy in the index of which every transfer settled.
-    pub(crate) async fn find_settled_copy(&self, message: Identity) -> Result<Option<u64>, Error> {
-        let find = move |records: Records| {
-            let known = Known {
-                batches: KnownReader::new(records, None).read_batches(&message)?,
-                ..Known::default()
-            };
-            Ok(match classify_message(&message, &known) {
-                Classification::Retry(batch) => match batch.status {
-                    Status::Ordered { position, rejected_count: 0 } => Some(position),
-                    _ => None,
-                },
-                _ => None,
-            })
+    /// Returns the form of a message under which its batch id is known, else `payment`, and a refusal if
+    /// only an earlier form shows that it repeats a transfer. See [`crate::message::Message::earlier_forms`].
+    pub(crate) async fn select_form(
+        &self,
+        payment: Payment,
+        earlier_forms: Vec<Payment>,
+        ledger_time_ms: u64,
+    ) -> Result<(Payment, Option<Refusal>), Error> {
+        let select = move |records: Records| {
+            let (mut duplicates, mut current_count) = (BTreeMap::new(), None);
+            for form in std::iter::once(&payment).chain(&earlier_forms) {
+                let message = form.compute_identity();
+                let known = KnownReader::new(records, Some(ledger_time_ms)).read_known(&message, true)?;
+                let classification = classify_message(&message, &known);
+                if matches!(classification, Classification::Retry(_))
+                    || find_withdrawal(records, &message)?.is_some()
+                {
+                    return Ok((form.clone(), None));
+                }
+                if !matches!(classification, Classification::Conflict(_)) {
+                    for duplicate in list_duplicates(&message, &known) {
+                        duplicates.entry(duplicate.transfer_index).or_insert(duplicate);
+                    }
+                }
+                current_count.get_or_insert(duplicates.len());
+            }
+            let is_refused = Some(duplicates.len()) > current_count;
+            Ok((payment, is_refused.then(|| Refusal::from_duplicates(duplicates.into_values().collect()))))
         };
+        self.database.run_operation(select).await
+    }
+
+    /// Returns the position of a copy in the index, and its number of rejected transfers.
+    pub(crate) async fn find_ordered_copy(&self, message: Identity) -> Result<Option<(u64, usize)>, Error> {
+        let find = move |records: Records| KnownReader::new(records, None).find_ordered_copy(&message);
         self.database.run_operation(find).await
     }
 
@@ -136,7 +195,7 @@ impl Journal {
         entries: Vec<(u64, Entry)>,
     ) -> Result<Option<Verdict>, Error> {
         let find = move |records: Records| {
-            entries.iter().try_for_each(|(position, entry)| record_entry(records, *position, entry))?;
+            record_entries(records, &entries)?;
             let mut reader = KnownReader::new(records, ledger_time_ms);
             reader.own_sequences =
                 reader.list_open_copies(&message)?.iter().map(|copy| copy.sequence).collect();
@@ -172,9 +231,17 @@ impl Journal {
                     .iter()
                     .any(|transfer| transfer.uetr.is_some_and(|uetr| uetrs.contains(&uetr)))
         };
-        let (mut reader, mut related) = (self.client.read_history(start, ledger).with_end(end), Vec::new());
-        while let Some(entries) = self.read_own_entries(&mut reader).await? {
-            related.extend(entries.into_iter().filter(is_related));
+        let mut related = Vec::new();
+        for range in self
+            .list_ranges_before_resets(window_ms, start)
+            .await?
+            .into_iter()
+            .chain(std::iter::once(start..end))
+        {
+            let mut reader = self.client.read_history(range.start, ledger).with_end(range.end);
+            while let Some(entries) = self.read_own_entries(&mut reader).await? {
+                related.extend(entries.into_iter().filter(is_related));
+            }
         }
         Ok(related)
     }
@@ -200,12 +267,39 @@ fn convert_classification(classification: Classification) -> Option<Verdict> {
 }
 
 fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
-    let &Attempt { ref payment, sequence, ledger, expires_at_ms, is_suspended } = attempt;
-    let ledger_time_ms = ledger.time_ms;
+    let &Attempt { ref payment, sequence, ledger, expires_at_ms, has_key } = attempt;
+    let (verdict, unclaimed) = find_verdict(records, attempt)?;
+    match verdict {
+        Verdict::Sign { .. } if !has_key => Ok(Verdict::Wait(Delay::NoKey)),
+        Verdict::Sign { .. } => {
+            let store =
+                |sequence| update_expiry(records, sequence, |stored_ms| stored_ms.or(Some(expires_at_ms)));
+            let expires_at_ms = sequence.map_or(Ok(None), store)?.unwrap_or(expires_at_ms);
+            if let Some(message) = unclaimed {
+                insert_claim(records, payment, &message, allocate_sequence(records)?)?;
+            }
+            // The history check in the batch ends with the day.
+            let day_start_ms = Date::from_unix_ms(ledger.time_ms).get_start_ms();
+            record_signature(records, payment, expires_at_ms.clamp(day_start_ms, day_start_ms + DAY_MS - 1))?;
+            Ok(Verdict::Sign { expires_at_ms })
+        }
+        // The expiry counts from the end of the hold.
+        Verdict::Wait(Delay::Behind { .. }) => {
+            sequence.map(|sequence| update_expiry(records, sequence, |_| None)).transpose()?;
+            Ok(verdict)
+        }
+        _ => Ok(verdict),
+    }
+}
+
+/// Changes no record. Also returns the payment's identity if it has no claim yet.
+fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Option<Identity>)> {
+    let &Attempt { ref payment, sequence, ledger, expires_at_ms, .. } = attempt;
+    let (ledger_time_ms, wait) = (ledger.time_ms, |delay| Ok((Verdict::Wait(delay), None)));
     if let Some(sequence) = sequence
         && !is_pending(records, sequence)?
     {
-        return Ok(Verdict::Wait(Delay::Withdrawn));
+        return wait(Delay::Withdrawn);
     }
     let (mut message, signed_hash) = (payment.compute_identity(), compute_signed_hash(&payment.batch));
     let mut reader = KnownReader::new(records, Some(ledger_time_ms));
@@ -214,7 +308,8 @@ fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
     copies.retain(|copy| copy.claim.batch_id == message.batch_id);
     let accepted =
         copies.iter().find(|copy| matches!(copy.status, Some(Status::Open { sequence: Some(_), .. })));
-    reader.end_sequence = sequence.or(accepted.map(|copy| copy.sequence)).unwrap_or(u64::MAX);
+    let accepted_sequence = sequence.or(accepted.map(|copy| copy.sequence));
+    reader.end_sequence = accepted_sequence.unwrap_or(u64::MAX);
     reader.own_sequences = copies.iter().map(|copy| copy.sequence).chain(sequence).collect();
     let mut may_settle = reader.may_settle(signed_hash)?;
     for IdClaim { claim, .. } in &copies {
@@ -233,41 +328,114 @@ fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
         }
         _ => false,
     };
-    if is_suspended && !is_decided {
-        return Ok(Verdict::Wait(Delay::Suspended));
+    if !is_decided {
+        if accepted_sequence.map_or(Ok(false), |sequence| has_withdrawal_request(records, sequence))? {
+            return wait(Delay::WithdrawalRequested);
+        }
+        if sequence.map_or(Ok(false), |sequence| is_suspended(records, sequence))? {
+            return wait(Delay::Suspended);
+        }
     }
-    let verdict = convert_classification(classification).filter(|_| is_decided || !may_settle);
-    let verdict = verdict.unwrap_or_else(|| check_times(payment, ledger_time_ms, may_settle));
-    match (&verdict, accepted.filter(|_| sequence.is_none()).and_then(|copy| copy.status)) {
-        (Verdict::Sign, _) => {
-            if sequence.is_none() && copies.iter().all(|copy| copy.claim.signed_hash != signed_hash) {
-                insert_claim(records, payment, &message, allocate_sequence(records)?)?;
+    let timing = check_times(payment, ledger_time_ms);
+    let is_behind = matches!(classification, Classification::Behind(..));
+    let is_conflict = matches!(classification, Classification::Conflict(_));
+    let verdict = match (convert_classification(classification).filter(|_| is_decided || !may_settle), timing)
+    {
+        (Some(verdict), _) if is_decided || is_conflict => verdict,
+        _ if find_withdrawal(records, &message)?.is_some() => match may_settle {
+            true => {
+                let cause = format!(
+                    "batch {:?} was withdrawn, and a correction with its transfers is pending",
+                    message.batch_id
+                );
+                Verdict::Wait(Delay::Behind { cause, sequence: None })
             }
-            // The history check in the batch ends with the day.
-            let end_of_day_ms = Date::from_unix_ms(ledger_time_ms).get_start_ms() + DAY_MS - 1;
-            record_signature(records, payment, expires_at_ms.min(end_of_day_ms))?;
+            false => Verdict::Refuse(Refusal::from_withdrawal()),
+        },
+        // It can never be paid, so it must not keep the identifiers of its other transfers.
+        (Some(_), Timing::Late(rejection) | Timing::Unorderable(rejection)) if is_behind => {
+            Verdict::Refuse(Refusal::from_duplicates(list_duplicates(&message, &known)).add_cause(&rejection))
         }
-        (Verdict::Wait(_) | Verdict::Refuse(_), Some(status)) if !is_decided => {
-            return Ok(wait_behind(format!("batch {:?} {status} in the gateway", message.batch_id), status));
+        (Some(verdict), _) => verdict,
+        (None, Timing::Due) => Verdict::Sign { expires_at_ms },
+        (None, Timing::Early(rejection)) => Verdict::Wait(Delay::Early(rejection)),
+        // The copy was signed for another statement of the times. It decides within its own expiry.
+        (None, Timing::Late(_)) if may_settle => Verdict::Sign { expires_at_ms },
+        // Until the day of its signature ends, an expired copy can still be ordered, and then uses up the id.
+        (None, Timing::Late(_))
+            if sequence.is_some()
+                && reader.find_signature_end_ms(signed_hash)?.map(Date::from_unix_ms)
+                    == Some(Date::from_unix_ms(ledger_time_ms)) =>
+        {
+            Verdict::Sign { expires_at_ms }
         }
-        _ => {}
+        (None, Timing::Late(rejection) | Timing::Unorderable(rejection)) => {
+            Verdict::Refuse(Refusal::from_rejection(rejection))
+        }
+    };
+    if let Some(&IdClaim { sequence: accepted_sequence, status: Some(status), .. }) = accepted
+        && sequence.is_none()
+        && !is_decided
+        && (!matches!(verdict, Verdict::Sign { .. })
+            || has_due_predecessor(records, attempt, accepted_sequence)?)
+    {
+        return Ok((
+            wait_behind(format!("batch {:?} {status} in the gateway", message.batch_id), status),
+            None,
+        ));
     }
-    Ok(verdict)
+    let has_claim = sequence.is_some() || copies.iter().any(|copy| copy.claim.signed_hash == signed_hash);
+    Ok((verdict, (!has_claim).then_some(message)))
 }
 
-fn check_times(payment: &Payment, ledger_time_ms: u64, may_settle: bool) -> Verdict {
+/// Whether the gateway must order another payment before its payment `sequence`, of which `attempt` is a
+/// retry. A batch of `meridel submit` names no predecessor, so it would pass that payment.
+fn has_due_predecessor(records: Records, attempt: &Attempt, sequence: u64) -> Result<bool> {
+    let priority = read_payment(records, &attempt.payment.batch.batch_id)?.payment.priority;
+    let [start, end] = [0, sequence].map(|sequence| Table::Pending.build_number_key(sequence, &[]));
+    for (key, (batch_id, _)) in
+        records.list_range::<(String, Option<u64>)>(&start, &end, usize::MAX)?.iter().rev()
+    {
+        let sequence = get_final_number(key);
+        let claim: Option<Claim> = records.find_value(&Table::Claims.build_number_key(sequence, &[]))?;
+        if claim.is_some_and(|claim| claim.earliest_ms > attempt.ledger.time_ms) {
+            continue;
+        }
+        let earlier = Attempt {
+            payment: read_payment(records, batch_id)?.payment,
+            sequence: Some(sequence),
+            ..attempt.clone()
+        };
+        if earlier.payment.priority == priority
+            && matches!(find_verdict(records, &earlier)?, (Verdict::Sign { .. }, _))
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+enum Timing {
+    Due,
+    Early(Rejection),
+    /// Its latest time has passed.
+    Late(Rejection),
+    /// Its date is outside the ledger's window, or its earliest time is too distant.
+    Unorderable(Rejection),
+}
+
+fn check_times(payment: &Payment, ledger_time_ms: u64) -> Timing {
     let Payment { batch, window, .. } = payment;
-    let refuse = |rejection| Verdict::Refuse(Refusal::from_rejection(rejection));
     match window.check_time(ledger_time_ms) {
         Err(rejection) if window.get_earliest_ms() > ledger_time_ms + MAX_HOLD_DAYS * DAY_MS => {
-            refuse(rejection.reason.with(format!("{rejection}, over {MAX_HOLD_DAYS} days earlier")))
+            Timing::Unorderable(
+                rejection.reason.with(format!("{rejection}, over {MAX_HOLD_DAYS} days earlier")),
+            )
         }
-        Err(rejection) if window.get_earliest_ms() > ledger_time_ms => Verdict::Wait(Delay::Early(rejection)),
-        // The copy was signed for another statement of the times. It decides within its own expiry.
-        Err(_) if may_settle => Verdict::Sign,
-        Err(rejection) => refuse(rejection),
-        Ok(()) if batch.get_window_ms().contains(&ledger_time_ms) => Verdict::Sign,
-        Ok(()) => refuse(Reason::Expired.with(format!(
+        Err(rejection) if window.get_earliest_ms() > ledger_time_ms => Timing::Early(rejection),
+        Err(rejection) => Timing::Late(rejection),
+        Ok(()) if batch.get_window_ms().contains(&ledger_time_ms) => Timing::Due,
+        Ok(()) => Timing::Unorderable(Reason::Expired.with(format!(
             "the date is {}, expected a date from five days before to one day after the ledger's date {}",
             batch.date,
             Date::from_unix_ms(ledger_time_ms)

@@ -40,7 +40,7 @@ fn list_keys(identity: &Identity, sequence: u64) -> ([Vec<u8>; 2], Vec<TransferR
     ([Table::Claims.build_number_key(sequence, &[]), id_key], transfer_keys)
 }
 
-fn get_deletion_ms(payment: &Payment) -> u64 {
+pub(super) fn get_deletion_ms(payment: &Payment) -> u64 {
     payment.batch.get_window_ms().end + RETENTION_MS
 }
 
@@ -102,4 +102,21 @@ pub(super) fn is_pending(records: Records, sequence: u64) -> Result<bool> {
     Ok(records
         .find_value::<(String, Option<u64>)>(&Table::Pending.build_number_key(sequence, &[]))?
         .is_some())
+}
+
+/// Applies `update` to the stored expiry of a pending payment, and returns the result.
+pub(super) fn update_expiry(
+    records: Records,
+    sequence: u64,
+    update: impl FnOnce(Option<u64>) -> Option<u64>,
+) -> Result<Option<u64>> {
+    let key = Table::Pending.build_number_key(sequence, &[]);
+    let Some((batch_id, stored_ms)) = records.find_value::<(String, Option<u64>)>(&key)? else {
+        return Ok(None);
+    };
+    let expires_at_ms = update(stored_ms);
+    if expires_at_ms != stored_ms {
+        records.put_value(&key, &(batch_id, expires_at_ms))?;
+    }
+    Ok(expires_at_ms)
 }

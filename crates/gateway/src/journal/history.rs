@@ -1,21 +1,26 @@
 //! The index of the bank's own entries of the last 90 days, by batch id and by UETR. It comes from
 //! the verified history, so it covers every client of the bank, and a new journal rebuilds it.
 
+use std::{collections::BTreeMap, io, ops::Range, sync::atomic::Ordering};
+
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_client::HistoryReader;
-use meridel_types::{Batch, DAY_MS, Date, Entry, EntryBody, Error, Hash, LedgerCommitment, Receipt, Uetr};
+use meridel_types::{
+    Batch, DAY_MS, Date, Entry, EntryBody, Error, Hash, HistoryPage, LedgerCommitment, Receipt,
+    TransactionDigest, TransactionIds, Uetr, encode,
+};
 
 use super::{
     Journal,
-    keys::Table,
+    keys::{Table, get_final_number},
     records::Records,
     retention::{
         PRUNED_PER_OPERATION, RETENTION_MS, delete_delayed_records, delete_records, schedule_deletion,
     },
 };
 use crate::{
-    classification::{KnownBatch, KnownTransfer, Status},
+    classification::{Identifier, KnownBatch, KnownTransfer, Status},
     identity::{BatchContent, TransferKey, compute_signed_hash},
     message::Payment,
     result::{is_conflict, list_settled_transfers},
@@ -51,6 +56,17 @@ impl Settlement {
     }
 }
 
+/// The earlier of an entry's time and its batch's expiry. Journals before version 4 stored no bytes.
+struct EntryTime(Option<u64>);
+
+impl BorshDeserialize for EntryTime {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes)?;
+        (!bytes.is_empty()).then(|| u64::try_from_slice(&bytes)).transpose().map(Self)
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Cursor {
     position: u64,
@@ -61,31 +77,117 @@ impl Journal {
     /// Indexes the bank's entries up to the end of `ledger`, which must be verified.
     pub(crate) async fn index_history(&self, ledger: LedgerCommitment) -> Result<()> {
         let _guard = self.scan_lock.lock().await;
-        let key = Table::Cursor.build_key(&[]);
-        let cursor: Option<Cursor> =
-            self.database.run_operation(move |records| records.find_value(&key)).await?;
+        let progress = self.database.run_operation(read_progress).await?;
+        let cursor = progress.cursor;
+        self.check_ledger_size(&progress, ledger).await?;
         // After a motion has set ledger time back, the index lacks what was pruned too early.
         let start = match cursor.filter(|cursor| cursor.ledger_time_ms < ledger.time_ms + DAY_MS) {
             Some(cursor) => cursor.position,
             None => {
                 let start_ms = ledger.time_ms.saturating_sub(RETENTION_MS);
-                self.client.find_position_by_time(start_ms, ledger.size).await?
+                let start = self.client.find_position_by_time(start_ms, ledger.size).await?;
+                for range in self.list_ranges_before_resets(start_ms..u64::MAX, start).await? {
+                    let mut reader = self.client.read_history(range.start, ledger).with_end(range.end);
+                    while let Some(entries) = self.read_own_entries(&mut reader).await? {
+                        self.database.run_operation(move |records| record_entries(records, &entries)).await?;
+                    }
+                }
+                start
             }
         };
         let entry_count = ledger.size.saturating_sub(start);
         if entry_count > LONG_SCAN_ENTRY_COUNT {
             tracing::warn!(entry_count, "payments wait until the journal has read the history");
         }
+        let mut expected_root =
+            progress.root.filter(|_| cursor.is_some_and(|cursor| cursor.position == start));
+        if start == ledger.size {
+            self.require_same_history(expected_root.is_none_or(|root| root == ledger.history_root)).await?;
+        }
         let mut reader = self.client.read_history(start, ledger);
-        while let Some(entries) = self.read_own_entries(&mut reader).await? {
-            let cursor = Cursor { position: reader.get_position(), ledger_time_ms: ledger.time_ms };
+        while let Some(page) = reader.read_page().await? {
+            let positions = page.frontier.get_size()..reader.get_position();
+            let has_same_root = expected_root.take().is_none_or(|root| root == page.frontier.compute_root());
+            let entries = self.select_own_entries(page);
+            let is_unchanged = |(position, EntryTime(time_ms)): (&u64, &EntryTime)| {
+                let index = entries.binary_search_by_key(position, |&(position, _)| position);
+                index.is_ok_and(|index| {
+                    time_ms.is_none_or(|time_ms| time_ms == compute_entry_time_ms(&entries[index].1))
+                })
+            };
+            let is_same = has_same_root && progress.later_entries.range(positions.clone()).all(is_unchanged);
+            self.require_same_history(is_same).await?;
+            let (cursor, root) =
+                (Cursor { position: positions.end, ledger_time_ms: ledger.time_ms }, reader.compute_root());
             let record = move |records: Records| {
-                entries.iter().try_for_each(|(position, entry)| record_entry(records, *position, entry))?;
+                record_entries(records, &entries)?;
+                root.iter().try_for_each(|root| {
+                    records.put_value(&Table::CursorRoot.build_key(&[]), &(cursor.position, root))
+                })?;
                 records.put_value(&Table::Cursor.build_key(&[]), &cursor)
             };
             self.database.run_operation(record).await?;
         }
+        self.has_scanned.store(true, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// Returns false if the index has an entry with another time at `position`.
+    pub(crate) async fn has_entry(&self, position: u64, entry: &Entry) -> Result<bool, Error> {
+        let (status, expected_ms) =
+            (Status::Ordered { position, rejected_count: 0 }, compute_entry_time_ms(entry));
+        let time_ms = self.database.run_operation(move |records| find_entry_time_ms(records, status)).await?;
+        Ok(time_ms.is_none_or(|time_ms| time_ms == expected_ms))
+    }
+
+    /// Fails the journal if it has indexed an entry that the ledger lacks.
+    async fn check_ledger_size(&self, progress: &IndexProgress, mut ledger: LedgerCommitment) -> Result<()> {
+        // Later receipts arrive during every read, so they would cost each scan a second one.
+        let is_first_scan = !self.has_scanned.load(Ordering::Relaxed);
+        let last_entry = progress.later_entries.last_key_value().filter(|_| is_first_scan);
+        let size =
+            last_entry.map(|(position, _)| position + 1).or(progress.cursor.map(|cursor| cursor.position));
+        if size > Some(ledger.size) {
+            ledger = self.client.read_state(None, false).await?.ledger;
+            self.require_same_history(size <= Some(ledger.size)).await?;
+        }
+        if let Some(sample) = progress.sample.as_ref().filter(|_| is_first_scan) {
+            let body = self.client.get_committed_receipt(sample.position).await?.entry.body;
+            let is_same = matches!(body, EntryBody::Batch { batch, .. } if compute_signed_hash(&batch) == sample.signed_hash);
+            self.require_same_history(is_same).await?;
+        }
+        Ok(())
+    }
+
+    /// A ledger that is founded again has the same chain id, but none of the journal's results.
+    async fn require_same_history(&self, is_same: bool) -> Result<(), Error> {
+        if is_same {
+            return Ok(());
+        }
+        let message =
+            "it has entries that the ledger lacks, so it belongs to an earlier ledger with this genesis";
+        self.database.run_operation(move |_| Err(anyhow::anyhow!(message))).await
+    }
+
+    /// Returns the positions below `end` whose entries have a time in `period_ms`. `end` is the position
+    /// of that period's start, so they are from while ledger time was ahead.
+    pub(super) async fn list_ranges_before_resets(
+        &self,
+        period_ms: Range<u64>,
+        mut end: u64,
+    ) -> Result<Vec<Range<u64>>> {
+        let links = self.client.fetch_links_before(self.client.get_verifier().get_newest_epoch()).await?;
+        let mut ranges = Vec::new();
+        // A reset closes its epoch.
+        for LedgerCommitment { size, time_ms, .. } in
+            links.iter().rev().map(|link| link.certificate.header.ledger)
+        {
+            if size < end && time_ms >= period_ms.start {
+                end = self.client.find_position_by_time(period_ms.start, size).await?;
+                ranges.push(end..self.client.find_position_by_time(period_ms.end, size).await?);
+            }
+        }
+        Ok(ranges)
     }
 
     /// Deletes the records whose retention has ended by `ledger_time_ms`.
@@ -106,9 +208,42 @@ impl Journal {
         &self,
         reader: &mut HistoryReader,
     ) -> Result<Option<Vec<(u64, Entry)>>> {
+        Ok(reader.read_page().await?.map(|page| self.select_own_entries(page)))
+    }
+
+    fn select_own_entries(&self, page: HistoryPage) -> Vec<(u64, Entry)> {
         let is_own = |(_, entry): &(u64, Entry)| matches!(&entry.body, EntryBody::Batch { batch, .. } if batch.debtor == self.client.get_bank());
-        let page = reader.read_page().await?;
-        Ok(page.map(|page| std::iter::zip(page.frontier.get_size().., page.entries).filter(is_own).collect()))
+        std::iter::zip(page.frontier.get_size().., page.entries).filter(is_own).collect()
+    }
+}
+
+/// How far the index reaches, and what ties it to one history.
+struct IndexProgress {
+    cursor: Option<Cursor>,
+    root: Option<Hash>,
+    /// The entries from the cursor on that came with receipts, by position.
+    later_entries: BTreeMap<u64, EntryTime>,
+    /// Stands in for `root`, which journals before version 4 lack.
+    sample: Option<OrderedBatch>,
+}
+
+fn read_progress(records: Records) -> Result<IndexProgress> {
+    let cursor: Option<Cursor> = records.find_value(&Table::Cursor.build_key(&[]))?;
+    let position = cursor.map_or(0, |cursor| cursor.position);
+    let root: Option<(u64, Hash)> = records.find_value(&Table::CursorRoot.build_key(&[]))?;
+    let root = root.and_then(|(size, root)| (size == position).then_some(root));
+    let (start, end) = (Table::Entries.build_number_key(position, &[]), [Table::Entries as u8 + 1]);
+    let entries = records.list_range(&start, &end, usize::MAX)?;
+    let later_entries = entries.into_iter().map(|(key, time)| (get_final_number(&key), time)).collect();
+    let (start, end) = (Table::Batches.build_key(&[]), [Table::Batches as u8 + 1]);
+    let sample = records.list_range(&start, &end, root.is_none().into())?.pop().map(|(_, batch)| batch);
+    Ok(IndexProgress { cursor, root, later_entries, sample })
+}
+
+fn compute_entry_time_ms(entry: &Entry) -> u64 {
+    match &entry.body {
+        EntryBody::Batch { batch, .. } => entry.time_ms.min(batch.expires_at_ms),
+        _ => entry.time_ms,
     }
 }
 
@@ -119,14 +254,18 @@ fn record_pruning(records: Records, ledger_time_ms: u64) -> Result<()> {
     records.put_value(&key, &Cursor { ledger_time_ms: ledger_time_ms.max(cursor.ledger_time_ms), ..cursor })
 }
 
+pub(super) fn record_entries(records: Records, entries: &[(u64, Entry)]) -> Result<()> {
+    entries.iter().try_for_each(|(position, entry)| record_entry(records, *position, entry))
+}
+
 /// Indexes a verified entry of the bank. It is safe to repeat.
 pub(super) fn record_entry(records: Records, position: u64, entry: &Entry) -> Result<()> {
     let EntryBody::Batch { batch, .. } = &entry.body else { return Ok(()) };
     let entry_key = Table::Entries.build_number_key(position, &[]);
-    if records.find_value::<()>(&entry_key)?.is_some() {
+    if records.find_value::<EntryTime>(&entry_key)?.is_some() {
         return Ok(());
     }
-    records.put_value(&entry_key, &())?;
+    records.put_value(&entry_key, &compute_entry_time_ms(entry))?;
     let signed_hash = compute_signed_hash(batch);
     // Any other copy now only gets this entry's receipt.
     records.remove_key(&Table::Signed.build_key(&[&signed_hash.0]))?;
@@ -143,6 +282,27 @@ pub(super) fn record_entry(records: Records, position: u64, entry: &Entry) -> Re
     let transfers = list_settled_transfers(entry).filter(|(_, transfer)| transfer.uetr.is_some());
     let transfer_keys = transfers.map(|(_, transfer)| TransferKey::from_transfer(transfer));
     keys.extend(record_settlements(records, position, batch, transfer_keys)?);
+    if let Some(TransactionIds { value_date, digests }) = &batch.transaction_ids {
+        for (index, transfer) in list_settled_transfers(entry) {
+            let Some(&Some(TransactionDigest(digest))) = digests.get(index) else { continue };
+            let key = TransferKey {
+                transaction: Some(digest),
+                value_date: Some(*value_date),
+                ..TransferKey::from_transfer(transfer)
+            };
+            let identifier = encode(&Identifier::Transaction { digest, has_own_uetr: key.has_own_uetr });
+            let record_key = Table::Transactions.build_key(&[
+                &identifier,
+                &position.to_be_bytes(),
+                &(index as u32).to_be_bytes(),
+            ]);
+            records.put_value(
+                &record_key,
+                &Settlement { position, batch_id: batch.batch_id.clone(), date: batch.date, key },
+            )?;
+            keys.push(record_key);
+        }
+    }
     schedule_deletion(records, Table::Deletions, entry.time_ms + RETENTION_MS, &keys)
 }
 
@@ -185,8 +345,29 @@ pub(super) fn list_ordered_batches(records: Records, batch_id: &str) -> Result<V
     Ok(records.list_prefix(&Table::Batches.build_id_key(batch_id, &[]))?.into_iter().map(convert).collect())
 }
 
+/// Returns the [`EntryTime`] of an ordered batch.
+pub(super) fn find_entry_time_ms(records: Records, status: Status) -> Result<Option<u64>> {
+    let Status::Ordered { position, .. } = status else { return Ok(None) };
+    Ok(records
+        .find_value(&Table::Entries.build_number_key(position, &[]))?
+        .and_then(|EntryTime(time_ms)| time_ms))
+}
+
 pub(super) fn list_settlements(records: Records, uetr: Option<Uetr>) -> Result<Vec<Settlement>> {
     let Some(uetr) = uetr else { return Ok(Vec::new()) };
     let settlements = records.list_prefix(&Table::Settlements.build_key(&[&uetr.0]))?;
     Ok(settlements.into_iter().map(|(_, settlement)| settlement).collect())
+}
+
+/// Returns the settled transfers whose batches carry the transaction id of `identifier`.
+pub(super) fn list_transactions(records: Records, identifier: Identifier) -> Result<Vec<KnownTransfer>> {
+    let convert = |(_, settlement): (_, Settlement)| {
+        let key = settlement.key;
+        settlement.into_known(key)
+    };
+    Ok(records
+        .list_prefix(&Table::Transactions.build_key(&[&encode(&identifier)]))?
+        .into_iter()
+        .map(convert)
+        .collect())
 }

@@ -13,7 +13,7 @@ pub(super) enum Table {
     Cursor = 3,
     /// The sequence number of the next payment.
     NextSequence = 4,
-    /// By sequence number: the batch id of a pending payment, and its expiry if that is known.
+    /// By sequence number: the batch id of a pending payment, and its expiry once that has begun to count.
     Pending = 5,
     /// By the ledger time of its result and its batch id: the batch id of a finished payment.
     Finished = 6,
@@ -32,7 +32,7 @@ pub(super) enum Table {
     Deletions = 15,
     /// The ledger time up to which the next run of `DelayedDeletions` deletes.
     DeletionMark = 16,
-    /// By the position of an indexed entry: nothing.
+    /// By the position of an indexed entry: nothing before version 4, else an `EntryTime`.
     Entries = 17,
     /// By normalized batch id and position: a batch that took the id.
     Batches = 18,
@@ -44,10 +44,26 @@ pub(super) enum Table {
     ClaimedBatches = 21,
     /// By identifier, transfer index and sequence number: a transfer of such a message.
     ClaimedTransfers = 22,
-    /// By token name: the day of its last payment, and its totals on that day.
+    /// From version 3. By token name: the day of its last payment, and its totals on that day.
     TokenUsage = 23,
     /// By sequence number: nothing, for a payment that was pending in a backup and was not sent again.
     Suspended = 24,
+    /// By normalized batch id and sequence number: the batch id and the content of a withdrawn message.
+    Withdrawals = 25,
+    /// By sequence number: nothing, for a pending payment whose withdrawal is not confirmed yet.
+    WithdrawalRequests = 26,
+    /// Only in a journal from a backup: the first read of the ledger after its restore, if there was one.
+    Restore = 27,
+    /// By day and token name: the token's totals.
+    DailyUsage = 28,
+    /// The date of the last run since `DeletionMark` was set, and the number of days with a run.
+    DeletionDays = 29,
+    /// By the identifier of a transaction id, position and transfer index: a settled transfer.
+    Transactions = 30,
+    /// The root of the history at the position of `Cursor`.
+    CursorRoot = 31,
+    /// By a message's first generated id and the hash of its transfers: the id that it got instead.
+    GeneratedIds = 32,
 }
 
 impl Table {

@@ -1,6 +1,6 @@
 //! Collects the input of the table from the claims and from the index of the history.
 
-use std::collections::{HashMap, hash_map::Entry};
+use std::collections::{HashMap, HashSet, hash_map::Entry};
 
 use anyhow::{Context, Result};
 use meridel_types::{DAY_MS, Date, Hash, Uetr, decode, encode};
@@ -24,7 +24,7 @@ const MAX_SIGNATURE_VALIDITY_MS: u64 = 7 * DAY_MS;
 /// Reads what the journal knows about the identifiers of one message.
 pub(super) struct KnownReader<'a> {
     records: Records<'a>,
-    /// `None` before the first read of the ledger, when no signature is known to be valid.
+    /// `None` before the first read of the ledger, when any signature may be valid.
     ledger_time_ms: Option<u64>,
     /// Payments that the gateway accepted from this sequence number on come after the message.
     pub end_sequence: u64,
@@ -53,13 +53,17 @@ impl<'a> KnownReader<'a> {
         }
     }
 
+    /// Returns the last ledger time at which a signed copy without an entry in the index can settle.
+    pub fn find_signature_end_ms(&self, signed_hash: Hash) -> Result<Option<u64>> {
+        self.records.find_value(&Table::Signed.build_key(&[&signed_hash.0]))
+    }
+
     /// Whether a node may hold a signed copy that can still settle.
     pub fn may_settle(&self, signed_hash: Hash) -> Result<bool> {
-        let times_ms = self
-            .ledger_time_ms
-            .zip(self.records.find_value::<u64>(&Table::Signed.build_key(&[&signed_hash.0]))?);
-        Ok(times_ms
-            .is_some_and(|(now_ms, last_ms)| (now_ms..now_ms + MAX_SIGNATURE_VALIDITY_MS).contains(&last_ms)))
+        Ok(self.find_signature_end_ms(signed_hash)?.is_some_and(|last_ms| {
+            self.ledger_time_ms
+                .is_none_or(|now_ms| (now_ms..now_ms + MAX_SIGNATURE_VALIDITY_MS).contains(&last_ms))
+        }))
     }
 
     fn load_claim(&mut self, sequence: u64) -> Result<(Claim, Option<Status>)> {
@@ -81,7 +85,7 @@ impl<'a> KnownReader<'a> {
             && (sequence < self.end_sequence || self.may_settle(signed_hash)?))
     }
 
-    fn list_id_claims(&mut self, message: &Identity) -> Result<Vec<IdClaim>> {
+    pub fn list_id_claims(&mut self, message: &Identity) -> Result<Vec<IdClaim>> {
         let mut claims = Vec::new();
         for batch_id in [&message.batch_id].into_iter().chain(&message.placeholder_id) {
             for (key, content) in
@@ -89,6 +93,7 @@ impl<'a> KnownReader<'a> {
             {
                 let sequence = get_final_number(&key);
                 let (claim, status) = self.load_claim(sequence)?;
+                let content = BatchContent::with_policy(content, claim.similar_policy);
                 claims.push(IdClaim { sequence, claim, content, status });
             }
         }
@@ -109,31 +114,49 @@ impl<'a> KnownReader<'a> {
     /// Whether a copy of the gateway's payment is ordered, or was signed and has no entry in the index yet.
     pub fn was_sent(&mut self, message: &Identity) -> Result<bool> {
         for IdClaim { claim, .. } in self.list_open_copies(message)? {
-            let last_ms: Option<u64> =
-                self.records.find_value(&Table::Signed.build_key(&[&claim.signed_hash.0]))?;
-            if last_ms.is_some() {
+            if self.find_signature_end_ms(claim.signed_hash)?.is_some() {
                 return Ok(true);
             }
         }
-        let mut batches = self.read_batches(message)?;
-        batches.retain(|batch| matches!(batch.status, Status::Ordered { .. }));
-        Ok(is_retry(message, batches))
+        Ok(self.find_ordered_copy(message)?.is_some())
+    }
+
+    /// Returns the position of the entry of which `message` is a retry, and its number of rejected transfers.
+    pub fn find_ordered_copy(&mut self, message: &Identity) -> Result<Option<(u64, usize)>> {
+        let known = Known { batches: self.read_batches(message)?, ..Known::default() };
+        Ok(match classify_message(message, &known) {
+            Classification::Retry(&KnownBatch {
+                status: Status::Ordered { position, rejected_count },
+                ..
+            }) => Some((position, rejected_count)),
+            _ => None,
+        })
     }
 
     pub fn read_batches(&mut self, message: &Identity) -> Result<Vec<KnownBatch>> {
         let (claims, mut batches) = (self.list_id_claims(message)?, Vec::new());
         for batch_id in [&message.batch_id].into_iter().chain(&message.placeholder_id) {
-            for (signed_hash, mut batch) in history::list_ordered_batches(self.records, batch_id)? {
-                // The claim has the value date and the latest time, which the entry lacks.
+            for (signed_hash, batch) in history::list_ordered_batches(self.records, batch_id)? {
+                // A claim has the value date and the latest time, which the entry lacks. Attempts with several
+                // latest times share one entry, which belongs to each that had not passed.
+                let entry_time_ms = history::find_entry_time_ms(self.records, batch.status)?;
                 let is_origin = |other: &&IdClaim| {
-                    other.status.is_none()
-                        && (other.claim.signed_hash, other.claim.earliest_ms)
-                            == (signed_hash, batch.content.earliest_ms)
+                    (other.claim.signed_hash, other.claim.earliest_ms)
+                        == (signed_hash, batch.content.earliest_ms)
+                        && entry_time_ms
+                            .zip(other.content.latest_ms)
+                            .is_none_or(|(time_ms, latest_ms)| time_ms <= latest_ms)
                 };
-                if let Some(origin) = claims.iter().find(is_origin) {
-                    batch.content = origin.content.clone();
+                let mut contents =
+                    Vec::from_iter(claims.iter().filter(is_origin).map(|origin| &origin.content));
+                if contents.is_empty() {
+                    contents.push(&batch.content);
                 }
-                batches.push(batch);
+                batches.extend(
+                    contents
+                        .into_iter()
+                        .map(|content| KnownBatch { content: content.clone(), ..batch.clone() }),
+                );
             }
         }
         for IdClaim { sequence, claim, content, status } in claims {
@@ -169,6 +192,8 @@ impl<'a> KnownReader<'a> {
             (Table::ClaimedTransfers.build_key(&[&encode(&identifier)]), Vec::new());
         // The history itself answers a search for a UETR.
         let includes_settled = includes_settled && matches!(identifier, Identifier::Transaction { .. });
+        // A claim knows more about its transfer than the entry does.
+        let (mut claimed, mut allowed) = (HashSet::new(), HashSet::new());
         for (record_key, key) in self.records.list_prefix::<TransferKey>(&prefix)? {
             let sequence = get_final_number(&record_key);
             if self.own_sequences.contains(&sequence) {
@@ -177,6 +202,7 @@ impl<'a> KnownReader<'a> {
             let (claim, status) = self.load_claim(sequence)?;
             // Its sender has declared that it is another payment than those that were accepted before it.
             if sequence > self.end_sequence && claim.similar_policy == SimilarPolicy::Allow {
+                allowed.insert(key.uetr);
                 continue;
             }
             // Version 0.2.0 derived one UETR for different payments, so a derived one counts only in its batch.
@@ -186,12 +212,19 @@ impl<'a> KnownReader<'a> {
             };
             let settlements = history::list_settlements(self.records, key.uetr.filter(|_| includes_settled))?;
             if let Some(settlement) = settlements.into_iter().find(is_own) {
+                claimed.insert(key.uetr);
                 transfers.push(settlement.into_known(key));
             } else if let Some(status) = status
                 && self.has_precedence(sequence, claim.signed_hash)?
             {
                 transfers.push(KnownTransfer { batch_id: claim.batch_id, key, status });
             }
+        }
+        if includes_settled {
+            let signed = history::list_transactions(self.records, identifier)?;
+            transfers.extend(signed.into_iter().filter(|known| !claimed.contains(&known.key.uetr)));
+            // The history, and the claim of a retry, show such a transfer without its sender's declaration.
+            transfers.retain(|known| !allowed.contains(&known.key.uetr));
         }
         Ok(transfers)
     }
@@ -262,6 +295,6 @@ impl<'a> KnownReader<'a> {
     }
 }
 
-fn is_retry(message: &Identity, batches: Vec<KnownBatch>) -> bool {
+pub(super) fn is_retry(message: &Identity, batches: Vec<KnownBatch>) -> bool {
     matches!(classify_message(message, &Known { batches, ..Known::default() }), Classification::Retry(_))
 }

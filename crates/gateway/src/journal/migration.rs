@@ -1,5 +1,6 @@
 //! Converts a journal of version 1, which had plain tables and no checksums, or of version 2, which had
 //! no claims. The index of the history is read again, since neither held the content of each transfer.
+//! Version 3 kept a withdrawal only as a result, and the usage of a token only for one day.
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
@@ -8,11 +9,14 @@ use meridel_types::{Batch, EntryBody, Receipt, Signature, SignedBatch, Uetr, dec
 use rusqlite::Row;
 
 use super::{
-    claims::{insert_claim, record_signature},
+    claims::{Claim, get_deletion_ms, insert_claim, is_pending, record_signature},
     history::record_transaction_ids,
-    keys::Table,
+    keys::{Table, get_final_number},
     payments::{StoredPayment, insert_payment, load_payment, record_result},
     records::Records,
+    restore::{mark_backup, suspend_payment},
+    token_usage::store_usage,
+    withdrawals::record_withdrawal,
 };
 use crate::{
     classification::Duplicate,
@@ -32,19 +36,52 @@ enum OldResult {
     Duplicates(Vec<(usize, Uetr, String, Option<u64>)>),
 }
 
+pub(super) fn migrate_version_3(records: Records) -> Result<()> {
+    for (key, (day, used)) in records.list_prefix(&Table::TokenUsage.build_key(&[]))? {
+        store_usage(records, &key[1..], day, &used)?;
+        records.remove_key(&key)?;
+    }
+    // Only its suspended payments show that a journal of this version is a backup.
+    for (key, ()) in records.list_prefix(&Table::Suspended.build_key(&[]))? {
+        if is_pending(records, get_final_number(&key))? {
+            mark_backup(records)
+        } else {
+            records.remove_key(&key)
+        }?;
+    }
+    complete_payments(records)
+}
+
 pub(super) fn migrate_version_2(records: Records) -> Result<()> {
+    complete_payments(records)?;
+    records.remove_key(&Table::Cursor.build_key(&[]))
+}
+
+/// Adds the withdrawals and the claims. Version 3 lacks claims, and entries in its index, if `meridel submit`
+/// converted it under a running gateway of version 2.
+fn complete_payments(records: Records) -> Result<()> {
+    let pruned_until_ms = records.find_value(&Table::DeletionMark.build_key(&[]))?.unwrap_or(0);
     let (mut start, end) = (Table::Payments.build_key(&[]), [Table::Payments as u8 + 1]);
     while let Some((key, record)) = records.list_range(&start, &end, 1)?.pop() {
-        let StoredPayment { sequence, payment, result } = load_payment(records, record)?;
-        if result.as_ref().is_none_or(PaymentResult::holds_batch_id) {
-            insert_claim(records, &payment, &payment.compute_identity(), sequence)?;
+        let stored = load_payment(records, record)?;
+        let &StoredPayment { sequence, ref payment, ref result } = &stored;
+        if stored.is_withdrawn() {
+            record_withdrawal(records, payment, sequence)?;
         }
-        if let Some(receipt) = result.as_ref().and_then(PaymentResult::get_receipt) {
-            record_transaction_ids(records, &payment, receipt)?;
+        if result.as_ref().is_none_or(PaymentResult::holds_batch_id)
+            && records.find_value::<Claim>(&Table::Claims.build_number_key(sequence, &[]))?.is_none()
+        {
+            insert_claim(records, payment, &payment.compute_identity(), sequence)?;
+            if let Some(receipt) = result.as_ref().and_then(PaymentResult::get_receipt) {
+                record_transaction_ids(records, payment, receipt)?;
+            }
+            if get_deletion_ms(payment) >= pruned_until_ms {
+                records.remove_key(&Table::Cursor.build_key(&[]))?;
+            }
         }
         start = [&key[..], &[0]].concat();
     }
-    records.remove_key(&Table::Cursor.build_key(&[]))
+    Ok(())
 }
 
 /// Returns the chain id and the bank that own the journal.
@@ -93,10 +130,16 @@ fn migrate_payment(records: Records, row: &Row) -> Result<()> {
                 let time_ms = result.get_receipt().map_or(local_time_ms, |receipt| receipt.entry.time_ms);
                 record_result(records, sequence, &payment, result, time_ms)
             }
-            None if may_be_signed(records, batch)? => {
-                record_signature(records, &payment, batch.expires_at_ms)
+            None => {
+                let is_signed = find_reservation(records, batch)?;
+                // Nothing shows whether its amounts are intact, so only the sender's own copy may release it.
+                if is_signed.is_none() {
+                    suspend_payment(records, sequence)?;
+                }
+                let may_be_signed =
+                    is_signed.unwrap_or(batch.transfers.iter().all(|transfer| transfer.uetr.is_none()));
+                if may_be_signed { record_signature(records, &payment, batch.expires_at_ms) } else { Ok(()) }
             }
-            None => Ok(()),
         }
     };
     migrate().with_context(|| format!("cannot convert the payment {batch_id:?}"))
@@ -106,19 +149,20 @@ fn compute_content_hash(batch: &Batch) -> meridel_types::Hash {
     SignedBatch::new(batch.clone(), Signature([0; 64])).get_content_hash()
 }
 
-/// Only a batch with UETRs had a reservation, whose hash also shows damage to the batch.
-fn may_be_signed(records: Records, batch: &Batch) -> Result<bool> {
+/// Only a batch with UETRs had a reservation, whose hash also shows damage to the batch. Returns whether
+/// the reserved batch was signed.
+fn find_reservation(records: Records, batch: &Batch) -> Result<Option<bool>> {
     let query = "SELECT is_signed FROM holders WHERE content_hash = ?";
     let mut statement = records.0.prepare_cached(query)?;
     if let Some(is_signed) = statement.query_map([compute_content_hash(batch).0], |row| row.get(0))?.next() {
-        return Ok(is_signed?);
+        return Ok(Some(is_signed?));
     }
     let has_uetr = batch.transfers.iter().any(|transfer| transfer.uetr.is_some());
     let query = "SELECT 1 FROM holders WHERE batch_id = ? AND release_at_ms = ? AND position IS NULL";
     let release_at_ms = batch.expires_at_ms.min(batch.get_window_ms().end).cast_signed();
     let is_damaged = has_uetr && records.0.prepare_cached(query)?.exists((&batch.batch_id, release_at_ms))?;
     ensure!(!is_damaged, "its batch is damaged");
-    Ok(!has_uetr)
+    Ok(None)
 }
 
 fn convert_result(batch: &Batch, result: OldResult) -> Result<PaymentResult> {

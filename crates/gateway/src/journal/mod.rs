@@ -14,13 +14,15 @@ mod locks;
 mod migration;
 mod payments;
 mod records;
+mod restore;
 mod retention;
 mod rows;
 mod token_usage;
+mod withdrawals;
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -33,17 +35,20 @@ pub(crate) use self::{
     backup::find_backup_time_s,
     checks::{Attempt, Delay, Verdict},
     listing::{PageCursor, PaymentKind},
-    payments::{Admission, AdmissionTerms, PendingPayment, StoredPayment, Withdrawal},
+    payments::{Admission, AdmissionTerms, PendingPayment, StoredPayment},
+    restore::LedgerView,
+    withdrawals::Withdrawal,
 };
 use self::{database::Database, keys::Table, records::Records};
 
-const JOURNAL_VERSION: u32 = 3;
+const JOURNAL_VERSION: u32 = 4;
 
 #[derive(Clone)]
 pub struct Journal {
     database: Database,
     client: Client,
     scan_lock: Arc<Mutex<()>>,
+    has_scanned: Arc<AtomicBool>,
 }
 
 impl Journal {
@@ -68,6 +73,7 @@ impl Journal {
                 0 => records.put_value(&key, &expected)?,
                 1 => records.put_value(&key, &migration::migrate_version_1(records)?)?,
                 2 => migration::migrate_version_2(records)?,
+                3 => migration::migrate_version_3(records)?,
                 _ => {}
             }
             let owner: (String, String) = records.find_value(&key)?.context("it names no owner")?;
@@ -79,7 +85,10 @@ impl Journal {
             Ok(())
         };
         let (database, exit) = Database::open(path, JOURNAL_VERSION, lock, initialize)?;
-        Ok((Self { database, client: client.clone(), scan_lock: Arc::default() }, exit))
+        Ok((
+            Self { database, client: client.clone(), scan_lock: Arc::default(), has_scanned: Arc::default() },
+            exit,
+        ))
     }
 
     /// Waits until every clone is dropped, and returns the cause if the journal has failed.

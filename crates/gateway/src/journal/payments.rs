@@ -11,13 +11,15 @@ use serde::Deserialize;
 
 use super::{
     Journal,
-    claims::{allocate_sequence, insert_claim, is_pending, remove_claim},
+    claims::{allocate_sequence, insert_claim, is_pending, remove_claim, update_expiry},
     history::{record_entry, record_transaction_ids},
     keys::{Table, get_final_number},
     known::KnownReader,
     records::Records,
+    restore::is_suspended,
     retention::PRUNED_PER_OPERATION,
     token_usage::{charge_token, refund_token},
+    withdrawals::{find_withdrawal, has_withdrawal_request},
 };
 use crate::{
     classification::{Classification, Known, KnownBatch, Status, classify_message},
@@ -39,8 +41,12 @@ pub(crate) enum Admission {
     Accepted(StoredPayment),
     /// The journal holds this payment from an earlier call.
     Repeated(StoredPayment),
+    /// Another client's copy is the entry at `position`, and the journal has another use for the id.
+    Ordered {
+        position: u64,
+    },
     Refused(Refusal),
-    /// The payment is new, and new payments were not allowed.
+    /// The terms do not allow it.
     Declined,
     /// The payment is new, and exceeds a limit of its token for this cause.
     OverLimit(String),
@@ -49,9 +55,10 @@ pub(crate) enum Admission {
 /// The circumstances of an admission.
 pub(crate) struct AdmissionTerms {
     pub ledger_time_ms: Option<u64>,
-    /// Applies after a restart.
     pub expires_at_ms: Option<u64>,
     pub allows_new: bool,
+    /// Whether a retry may end a suspension.
+    pub allows_resumption: bool,
     /// Whether a new payment may wait behind another message.
     pub allows_held: bool,
     pub limits: Arc<TokenLimits>,
@@ -60,16 +67,9 @@ pub(crate) struct AdmissionTerms {
 /// A payment without a result, at the start of the gateway.
 pub(crate) struct PendingPayment {
     pub stored: StoredPayment,
-    pub expires_at_ms: Option<u64>,
+    pub has_expiry: bool,
     pub is_suspended: bool,
-}
-
-pub(crate) enum Withdrawal {
-    /// By this call or an earlier one.
-    Withdrawn(StoredPayment),
-    /// The payment has another result, or a node may hold it.
-    TooLate(StoredPayment),
-    NotFound,
+    pub has_withdrawal_request: bool,
 }
 
 /// Version 2 stored only the first two.
@@ -120,26 +120,28 @@ impl Journal {
         self.database.run_with_callback(find, |stored| stored.map(callback)).await
     }
 
-    /// Ends a pending payment of which no copy was signed. `callback` runs even if the future is dropped.
-    pub(crate) async fn withdraw_payment<T: Send + 'static>(
-        &self,
-        batch_id: String,
-        ledger_time_ms: Option<u64>,
-        callback: impl FnOnce(Withdrawal) -> T + Send + 'static,
-    ) -> Result<T, Error> {
-        let withdraw = move |records: Records| withdraw_payment(records, &batch_id, ledger_time_ms);
-        self.database.run_with_callback(withdraw, callback).await
+    /// Stores each expiry for the payment with that sequence number.
+    pub(crate) async fn store_expiries(&self, expiries_ms: Vec<(u64, u64)>) -> Result<(), Error> {
+        let store = move |records: Records| {
+            expiries_ms.into_iter().try_for_each(|(sequence, time_ms)| {
+                update_expiry(records, sequence, |_| Some(time_ms)).map(drop)
+            })
+        };
+        self.database.run_operation(store).await
     }
 
     /// Returns the payments without a result, in the order of their acceptance.
     pub(crate) async fn list_pending_payments(&self) -> Result<Vec<PendingPayment>, Error> {
         let list = |records: Records| {
-            let load = |(key, (batch_id, expires_at_ms)): (Vec<u8>, (String, _))| {
+            let load = |(key, (batch_id, expires_at_ms)): (Vec<u8>, (String, Option<u64>))| {
                 let stored = read_payment(records, &batch_id)?;
                 anyhow::ensure!(stored.sequence == get_final_number(&key), "a pending payment is replaced");
-                let suspension_key = Table::Suspended.build_number_key(stored.sequence, &[]);
-                let is_suspended = records.find_value::<()>(&suspension_key)?.is_some();
-                Ok(PendingPayment { stored, expires_at_ms, is_suspended })
+                Ok(PendingPayment {
+                    has_expiry: expires_at_ms.is_some(),
+                    is_suspended: is_suspended(records, stored.sequence)?,
+                    has_withdrawal_request: has_withdrawal_request(records, stored.sequence)?,
+                    stored,
+                })
             };
             records.list_prefix(&Table::Pending.build_key(&[]))?.into_iter().map(load).collect()
         };
@@ -217,13 +219,13 @@ fn list_payments(records: Records, batch_id: &str) -> Result<Vec<StoredPayment>>
     payments.into_iter().map(|(_, record)| load_payment(records, record)).collect()
 }
 
-fn find_payment(records: Records, batch_id: &str) -> Result<Option<StoredPayment>> {
+pub(super) fn find_payment(records: Records, batch_id: &str) -> Result<Option<StoredPayment>> {
     let payments = list_payments(records, batch_id)?.into_iter();
     Ok(payments.max_by_key(|stored| stored.payment.batch.batch_id == batch_id))
 }
 
 impl StoredPayment {
-    fn is_withdrawn(&self) -> bool {
+    pub(super) fn is_withdrawn(&self) -> bool {
         matches!(&self.result, Some(PaymentResult::Refused(refusal)) if refusal.reason == Reason::Withdrawn)
     }
 
@@ -244,47 +246,57 @@ impl StoredPayment {
 }
 
 fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTerms) -> Result<Admission> {
-    let AdmissionTerms { ledger_time_ms, expires_at_ms, allows_new, allows_held, limits } = terms;
+    let AdmissionTerms { ledger_time_ms, expires_at_ms, allows_new, allows_resumption, allows_held, limits } =
+        terms;
     let identity = payment.compute_identity();
     let mut others = list_payments(records, &identity.batch_id)?;
     // A refused payment leaves its id free, and is checked again if it is sent again.
     let is_refused =
         |stored: &StoredPayment| stored.result.as_ref().is_some_and(|result| !result.holds_batch_id());
-    let mut refused = Vec::from_iter(others.extract_if(.., |stored| is_refused(stored)));
+    let refused = Vec::from_iter(others.extract_if(.., |stored| is_refused(stored)));
     if let Some(placeholder_id) = &identity.placeholder_id {
         others
             .extend(list_payments(records, placeholder_id)?.into_iter().filter(|stored| !is_refused(stored)));
     }
-    let classify_beside = |payments: &[StoredPayment]| {
-        let batches = payments.iter().map(|stored| stored.to_known(ledger_time_ms)).collect();
-        match classify_message(&identity, &Known { batches, ..Known::default() }) {
-            Classification::Retry(batch) => {
-                Ok(payments.iter().position(|stored| stored.payment.batch.batch_id == batch.batch_id))
-            }
-            Classification::Conflict(batch) => Err(Refusal::from_conflict(batch)),
-            _ => Ok(None),
-        }
+    let known = Known {
+        batches: others.iter().map(|stored| stored.to_known(ledger_time_ms)).collect(),
+        ..Known::default()
     };
-    match classify_beside(&others) {
-        Ok(Some(index)) => {
-            records.remove_key(&Table::Suspended.build_number_key(others[index].sequence, &[]))?;
-            return Ok(Admission::Repeated(others.swap_remove(index)));
+    let mut reader = KnownReader::new(records, ledger_time_ms);
+    let answer = match classify_message(&identity, &known) {
+        Classification::Retry(batch) => {
+            let stored = others.into_iter().find(|stored| stored.payment.batch.batch_id == batch.batch_id);
+            let stored = stored.expect("each known batch is from `others`");
+            if stored.result.is_none() && is_suspended(records, stored.sequence)? {
+                if !allows_resumption {
+                    return Ok(Admission::Declined);
+                }
+                records.remove_key(&Table::Suspended.build_number_key(stored.sequence, &[]))?;
+                update_expiry(records, stored.sequence, |_| expires_at_ms)?;
+            }
+            return Ok(Admission::Repeated(stored));
         }
-        Err(refusal) => return Ok(Admission::Refused(refusal)),
-        Ok(None) => {}
-    }
-    // A sender that retries by itself must not undo a withdrawal.
-    if let Ok(Some(index)) = classify_beside(&refused)
-        && refused[index].is_withdrawn()
-    {
-        return Ok(Admission::Repeated(refused.swap_remove(index)));
-    }
+        Classification::Conflict(batch) => Some(Admission::Refused(Refusal::from_conflict(batch))),
+        // A sender that retries by itself must not undo a withdrawal.
+        _ => find_withdrawal(records, &identity)?.map(|sequence| {
+            let result = Some(PaymentResult::Refused(Refusal::from_withdrawal()));
+            Admission::Repeated(StoredPayment { sequence, payment: Arc::clone(&payment), result })
+        }),
+    };
     // Settled transfers wait for the check, since an entry that is not indexed yet may make this a retry.
-    match classify_message(
-        &identity,
-        &KnownReader::new(records, ledger_time_ms).read_known(&identity, false)?,
-    ) {
-        Classification::Conflict(batch) => return Ok(Admission::Refused(Refusal::from_conflict(batch))),
+    let known = reader.read_known(&identity, false)?;
+    let classification = classify_message(&identity, &known);
+    match (answer, &classification) {
+        (Some(_), &Classification::Retry(&KnownBatch { status: Status::Ordered { position, .. }, .. })) => {
+            return Ok(Admission::Ordered { position });
+        }
+        (None | Some(Admission::Repeated(_)), Classification::Conflict(batch)) => {
+            return Ok(Admission::Refused(Refusal::from_conflict(batch)));
+        }
+        (Some(answer), _) => return Ok(answer),
+        (None, _) => {}
+    }
+    match classification {
         Classification::Duplicates(duplicates) => {
             return Ok(Admission::Refused(Refusal::from_duplicates(duplicates)));
         }
@@ -303,26 +315,6 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
     refused.iter().try_for_each(|stored| delete_finished_payment(records, &stored.payment.batch.batch_id))?;
     let sequence = insert_payment(records, &payment, &identity, expires_at_ms)?;
     Ok(Admission::Accepted(StoredPayment { sequence, payment, result: None }))
-}
-
-fn withdraw_payment(records: Records, batch_id: &str, ledger_time_ms: Option<u64>) -> Result<Withdrawal> {
-    let Some(stored) = find_payment(records, batch_id)? else { return Ok(Withdrawal::NotFound) };
-    if stored.result.is_some() {
-        return Ok(if stored.is_withdrawn() {
-            Withdrawal::Withdrawn(stored)
-        } else {
-            Withdrawal::TooLate(stored)
-        });
-    }
-    if KnownReader::new(records, ledger_time_ms).was_sent(&stored.payment.compute_identity())? {
-        return Ok(Withdrawal::TooLate(stored));
-    }
-    let refusal =
-        Refusal::from_rejection(Reason::Withdrawn.with("the payment was withdrawn before it was sent"));
-    let result = PaymentResult::Refused(refusal);
-    let time_ms = ledger_time_ms.unwrap_or(0).max(stored.payment.batch.get_window_ms().end);
-    record_result(records, stored.sequence, &stored.payment, result.clone(), time_ms)?;
-    Ok(Withdrawal::Withdrawn(StoredPayment { result: Some(result), ..stored }))
 }
 
 /// Returns the sequence number of the new pending payment, which takes its identifiers.
@@ -364,7 +356,9 @@ pub(super) fn record_result(
         PaymentResult::Refused(refusal) => ResultRecord::Refused(serde_json::to_vec(&refusal)?),
     };
     let batch_id = &payment.batch.batch_id;
-    records.remove_key(&Table::Pending.build_number_key(sequence, &[]))?;
+    for table in [Table::Pending, Table::Suspended, Table::WithdrawalRequests] {
+        records.remove_key(&table.build_number_key(sequence, &[]))?;
+    }
     records.put_value(&Table::Finished.build_number_key(ledger_time_ms, batch_id.as_bytes()), batch_id)?;
     records.put_value(&build_key(Table::Results, batch_id), &(ledger_time_ms, record))
 }

@@ -1,7 +1,7 @@
 //! Deletes the index and the claims after their retention, by ledger time.
 
 use anyhow::Result;
-use meridel_types::DAY_MS;
+use meridel_types::{DAY_MS, Date};
 
 use super::{keys::Table, records::Records};
 
@@ -9,24 +9,31 @@ use super::{keys::Table, records::Records};
 pub(super) const RETENTION_MS: u64 = 90 * DAY_MS;
 /// Bounds the time for which pruning delays new payments.
 pub(super) const PRUNED_PER_OPERATION: usize = 16;
-/// A record that the history cannot restore is deleted only this long after a run that found it expired.
-/// So it survives ledger time that jumps ahead and is reset.
-const DELETION_DELAY_MS: u64 = 30 * DAY_MS;
+/// A record that the history cannot restore is deleted only after runs on this many days have found it
+/// expired. A jump of ledger time counts as one day, so the record survives until the reset.
+const DELETION_DELAY_DAYS: u32 = 30;
 
 /// Returns whether more are due.
 pub(super) fn delete_delayed_records(records: Records, ledger_time_ms: u64) -> Result<bool> {
-    let key = Table::DeletionMark.build_key(&[]);
+    let (mark_key, days_key) = (Table::DeletionMark.build_key(&[]), Table::DeletionDays.build_key(&[]));
+    let date = Date::from_unix_ms(ledger_time_ms);
     if let Some(mark_ms) =
-        records.find_value::<u64>(&key)?.filter(|&mark_ms| mark_ms <= ledger_time_ms + DAY_MS)
+        records.find_value::<u64>(&mark_key)?.filter(|&mark_ms| mark_ms <= ledger_time_ms + DAY_MS)
     {
-        if ledger_time_ms < mark_ms + DELETION_DELAY_MS {
+        let (last_date, day_count) =
+            records.find_value(&days_key)?.unwrap_or((Date::from_unix_ms(mark_ms), 0));
+        if day_count < DELETION_DELAY_DAYS {
+            if date != last_date {
+                records.put_value(&days_key, &(date, day_count + u32::from(date > last_date)))?;
+            }
             return Ok(false);
         }
         if delete_records(records, Table::DelayedDeletions, mark_ms)? == PRUNED_PER_OPERATION {
             return Ok(true);
         }
     }
-    records.put_value(&key, &ledger_time_ms).map(|()| false)
+    records.remove_key(&days_key)?;
+    records.put_value(&mark_key, &ledger_time_ms).map(|()| false)
 }
 
 pub(super) fn delete_records(records: Records, table: Table, end_ms: u64) -> Result<usize> {

@@ -31,11 +31,12 @@ pub fn payment_accepted_during_an_outage_survives_a_kill() {
     // AM05 would claim that the first payment has settled, which is not known yet.
     let answer = gateway.post_xml("wait_ms=50", &build_pacs("pacs.009", "second", &[(1, 100)]));
     assert_eq!((answer.status, answer.list_codes()), (202, vec!["PDNG".into()]));
-    let answer = gateway.post_xml("", &build_pacs("pacs.009", "first", &[(1, 100), (2, 5)]));
-    assert_eq!((answer.status, answer.list_codes()), (409, vec!["DU01".into(), "DU01".into()]));
-    assert!(answer.text.contains("is pending"), "{answer:?}");
+    // Nor is it known whether another client has paid this one.
+    let other_content = build_pacs("pacs.009", "first", &[(1, 100), (2, 5)]);
+    assert_eq!(gateway.post_xml("", &other_content).to_error(), (503, "unavailable".into()));
     cluster.start_nodes();
     gateway.wait_for_empty_backlog();
+    gateway.post_xml("", &other_content).assert_names_settled(&["DU01"; 2], 0);
     assert_eq!(gateway.get_path("/v1/payments/second?format=pacs002").list_codes(), ["AM05"]);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 10_000);
     assert_eq!(gateway.get_path("/v1/payments/first").to_json()["status"], "settled");
@@ -143,4 +144,31 @@ pub fn pending_payment_settles_with_a_new_payment_key_without_a_restart() {
     std::fs::rename(path.with_extension("new"), path).unwrap();
     assert_eq!(gateway.get_path("/v1/payments/first?wait_ms=90000").to_json()["status"], "settled");
     assert_eq!(gateway.get_path("/healthz").status, 200);
+}
+
+pub fn gateway_outlasts_a_locked_commit_counter() {
+    let cluster = Cluster::start();
+    let (gateway, payment) = (cluster.start_gateway(0), build_json("during", &[(1, 1)]));
+    let counter = std::fs::File::open(cluster.get_journal_path(0).with_extension("sqlite-commits")).unwrap();
+    counter.lock().unwrap();
+    let (caller, request) = (gateway.clone(), payment.clone());
+    let call = std::thread::spawn(move || caller.post_json("", &request).status);
+    wait_until(|| call.is_finished());
+    assert_eq!(call.join().unwrap(), 503);
+    counter.unlock().unwrap();
+    wait_until(|| gateway.post_json("", &payment).to_json()["status"] == "settled");
+}
+
+/// A process that dies between the write and the sync of a commit leaves the counter one behind the log.
+/// SQLite syncs the log only in a commit that extends it.
+pub fn start_syncs_a_commit_that_its_counter_lacks() {
+    let cluster = Cluster::create();
+    drop(cluster.start_gateway(0));
+    let [log_path, counter_path] = ["sqlite-wal", "sqlite-commits"]
+        .map(|extension| cluster.get_journal_path(0).with_extension(extension));
+    let (count, _): (u64, u64) = meridel_types::decode(&std::fs::read(&counter_path).unwrap()).unwrap();
+    std::fs::write(&counter_path, meridel_types::encode(&(count - 1, !(count - 1)))).unwrap();
+    let log_length = log_path.metadata().unwrap().len();
+    let _gateway = cluster.start_gateway(0);
+    assert!(log_path.metadata().unwrap().len() > log_length, "the start made no commit");
 }

@@ -152,3 +152,45 @@ pub fn damaged_index_does_not_hide_a_settled_uetr() {
     assert_eq!(gateway.post_xml("", &message).list_codes(), ["AM05"]);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 701);
 }
+
+pub fn journal_of_an_earlier_ledger_with_the_same_genesis_stops_the_gateway() {
+    let cluster = Cluster::create();
+    let copy_data = |source: &str, target: &str| {
+        for path in cluster.devnet.get_nodes().iter().map(|node| node.get_data_directory()) {
+            let _ = fs::remove_dir_all(path.with_extension(target));
+            let mut command = std::process::Command::new("cp");
+            assert!(
+                command
+                    .arg("-a")
+                    .args([source, target].map(|name| path.with_extension(name)))
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+        }
+    };
+    copy_data("", "initial");
+    cluster.start_nodes();
+    // The first journal has its entry only from a receipt, and the second from the history too.
+    let restore_journals = ["first", "second"].map(|batch_id| {
+        let gateway = cluster.start_gateway(0);
+        assert_eq!(
+            [(); 2].map(|()| gateway.post_json("", &build_json(batch_id, &[(0, 1)])).status),
+            [200; 2]
+        );
+        drop(gateway);
+        save_journal(&cluster.get_journal_path(0))
+    });
+    cluster.devnet.stop_all().unwrap();
+    copy_data("initial", "");
+    cluster.start_nodes();
+    for batch_id in ["a", "b", "c", "d"] {
+        for restore_journal in &restore_journals {
+            restore_journal();
+            let output =
+                cluster.try_start_gateway(0, CONFIG).map_or_else(|output| output, Gateway::wait_for_failure);
+            assert!(output.contains("belongs to an earlier ledger"), "{output}");
+        }
+        cluster.submit_batch(cluster.build_batch(batch_id, &[(0, 1)]));
+    }
+}

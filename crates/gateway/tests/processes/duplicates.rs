@@ -1,5 +1,6 @@
 //! Payments that come again: under another id, spelling or date, after days, and to a new journal.
 
+use meridel_types::{BankId, MotionAction};
 use std::thread;
 
 use crate::fixture::*;
@@ -24,7 +25,6 @@ pub fn transaction_id_settles_once_under_any_message_id() {
     assert_eq!(gateway.post_xml("", &other_transaction).list_codes(), ["DU01"]);
     drop(gateway);
 
-    // On another day, only the journal that signed the payment knows its transaction id.
     cluster.advance_clock(9 * DAY_S);
     post(&cluster.start_gateway(0), "fourth", &[(1, 10)], 9).assert_names_settled(&["DU03"], 0);
     cluster.delete_journal();
@@ -34,7 +34,8 @@ pub fn transaction_id_settles_once_under_any_message_id() {
         let message = change_creation_date(&build_pacs_without_uetrs(message_id, &[(1, 10)]), 9);
         add_elements(&message, &format!("<IntrBkSttlmDt>{}</IntrBkSttlmDt>", get_later_date(9)))
     };
-    assert_eq!(gateway.post_xml("", &dated("fifth")).list_codes(), ["ACSC"]);
+    gateway.post_xml("", &dated("fifth")).assert_names_settled(&["DU03"], 0);
+    assert_eq!(gateway.post_xml("allow_similar=true", &dated("fifth")).list_codes(), ["ACSC"]);
     assert_eq!(gateway.post_xml("", &dated("sixth")).list_codes(), ["AM05"]);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 5500);
 }
@@ -58,13 +59,18 @@ pub fn transaction_id_settles_once_with_and_without_a_uetr() {
         assert_eq!(gateway.post_xml("", &message).list_codes(), [expected], "{message}");
     }
 
+    let bank = BankId::from_devnet_index(3);
+    cluster.pass_motion(MotionAction::Exclude { bank });
     cluster.devnet.stop_all().unwrap();
     for message in [build_with_uetr("f", 4, 4), build_without("g", 4), build_without("h", 5)] {
         assert_eq!(gateway.post_xml("wait_ms=0", &message).status, 202);
     }
-    let answer = gateway.post_xml("", &build_with_uetr("i", 5, 5));
-    assert!(answer.list_codes() == ["DU03"] && answer.text.contains("is pending"), "{answer:?}");
+    // Another client may have paid this message, so its refusal needs the history.
+    assert_eq!(gateway.post_xml("", &build_with_uetr("i", 5, 5)).status, 503);
     cluster.start_nodes();
+    let answer = gateway.post_until_available(&build_with_uetr("i", 5, 5));
+    assert!(answer.list_codes() == ["DU03"] && answer.text.contains("is pending"), "{answer:?}");
+    cluster.pass_motion(MotionAction::WithdrawExclusion { bank });
     gateway.wait_for_empty_backlog();
     let get_code = |id| gateway.get_path(&format!("/v1/payments/{id}?format=pacs002")).list_codes().concat();
     assert_eq!(["f", "g", "h"].map(get_code), ["ACSC", "AM05", "ACSC"]);
@@ -254,4 +260,51 @@ pub fn placeholder_message_id_locks_out_no_payment() {
         ["AM04", "ACSC"]
     );
     assert_eq!(gateway.get_euro_balance(), 0);
+}
+
+pub fn new_journal_recognizes_every_transaction_id() {
+    let mut cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    let with_uetr =
+        build_pacs("pacs.008", "a", &[(1, 1)]).replace("<UETR>", "<TxId>000000000001</TxId><UETR>");
+    for message in [with_uetr, build_pacs_without_uetrs("b", &[(2, 1)])] {
+        assert_eq!(gateway.post_xml("", &message).list_codes(), ["ACSC"]);
+    }
+    drop(gateway);
+    cluster.delete_journal();
+    let copy = build_pacs_without_uetrs("c", &[(1, 1)]);
+    assert_eq!(cluster.start_gateway(0).post_xml("", &copy).list_codes(), ["AM05"]);
+    cluster.advance_clock(DAY_S);
+    let (gateway, next_day) =
+        (cluster.start_gateway(0), change_creation_date(&build_pacs_without_uetrs("d", &[(2, 1)]), 1));
+    gateway.post_xml("", &next_day).assert_names_settled(&["DU03"], 1);
+    assert_eq!(gateway.post_xml("", &next_day.replace("E&amp;2", "other")).list_codes(), ["ACSC"]);
+}
+
+pub fn held_message_locks_no_generated_id() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    let first = add_elements(&build_pacs_without_uetrs("NONREF", &[(1, 1)]), &format_value_date(1));
+    let messages = [first.replace("B002ZZT0", "B003ZZT0"), first];
+    let post_both = || messages.each_ref().map(|message| gateway.post_xml("format=json", message).to_json());
+    let reports = post_both();
+    assert_eq!(reports.each_ref().map(|report| &report["status"]), ["pending"; 2]);
+    for report in &reports {
+        assert_eq!(gateway.withdraw_payment(report["batch_id"].as_str().unwrap()).status, 200);
+        assert_eq!(
+            post_both().map(|mut report| report["batch_id"].take()),
+            reports.clone().map(|mut report| report["batch_id"].take())
+        );
+    }
+    assert_eq!(post_both().map(|mut report| report["code"].take()), ["withdrawn"; 2]);
+}
+
+pub fn other_uetr_of_version_8_is_other_content() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway(0);
+    let post = |number| {
+        let text = build_json("first", &[(number, 1)]).to_string().replace("-4000-", "-8000-");
+        gateway.post_payment("", "application/json", &text).status
+    };
+    assert_eq!([1, 1, 2].map(post), [200, 200, 409]);
 }

@@ -9,7 +9,7 @@ use std::{
 
 use meridel_gateway::create_backup;
 use meridel_keystore::KeyFile;
-use meridel_types::{KeyRole, MotionAction, ProvenKey, SignatureScheme};
+use meridel_types::{BankId, KeyRole, MotionAction, ProvenKey, SignatureScheme};
 
 use crate::{
     fixture::*,
@@ -132,4 +132,93 @@ pub fn backup_under_load_is_whole_and_damage_fails_it() {
             .is_err_and(|error| format!("{error:#}").contains("damaged"))
     );
     assert!(!damaged_path.exists());
+}
+
+/// Returns the motion that makes the new file `payment-2.key` the bank's payment key.
+fn generate_second_key(cluster: &Cluster) -> MotionAction {
+    let (bank, role) = (cluster.open_client(0).get_bank(), KeyRole::Payment);
+    let key_file = KeyFile::generate(bank, role, SignatureScheme::Ed25519);
+    key_file.write(&get_bank_path(cluster, "payment-2.key")).unwrap();
+    MotionAction::ReplaceKey { bank, role, key: ProvenKey::new(bank, role, &key_file.to_secret_key()) }
+}
+
+pub fn standby_is_fenced_before_it_has_read_the_history() {
+    let cluster = Cluster::start_at_noon();
+    let first = cluster.start_gateway(0);
+    assert_eq!(first.post_xml("", &build_dated("held", 1, 900, 1)).status, 202);
+    create_backup(&first.get_config_path(), &get_bank_path(&cluster, "backup")).unwrap();
+    drop(first);
+    for index in 1..=5 {
+        let transfers = Vec::from_iter((0..10_000).map(|number| (10_000 * index + number, 1)));
+        cluster.submit_batch(cluster.build_batch(&format!("large-{index}"), &transfers));
+    }
+    generate_second_key(&cluster);
+    let second = start_second_site(&cluster, Some("payment-2.key"));
+    let statuses = [
+        second.post_json("wait_ms=0", &build_json("new", &[(0, 1)])).status,
+        second.post_xml("wait_ms=0", &build_dated("held", 1, 900, 1)).status,
+        second.withdraw_payment("held").status,
+        second.get_path("/healthz").status,
+    ];
+    assert_eq!(statuses, [503; 4]);
+}
+
+pub fn restored_gateway_gives_no_final_answer_without_the_history() {
+    let mut cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    for message in [build_dated("rent", 1, 900, 1), build_dated("corrected", 2, 900, 1)] {
+        assert_eq!(gateway.post_xml("", &message).status, 202);
+    }
+    create_backup(&gateway.get_config_path(), &get_bank_path(&cluster, "backup")).unwrap();
+    let correction = build_dated("corrected", 2, 90, 0);
+    assert_eq!(
+        [gateway.withdraw_payment("corrected").status, gateway.post_xml("", &correction).status],
+        [200; 2]
+    );
+    cluster.advance_clock(DAY_S);
+    assert_eq!(wait_for_codes(&gateway, "rent"), "ACSC");
+    drop(gateway);
+
+    cluster.devnet.stop_all().unwrap();
+    let restored = start_second_site(&cluster, None);
+    let call = || [restored.withdraw_payment("rent").status, restored.post_xml("", &correction).status];
+    assert_eq!((restored.get_path("/healthz").status, call()), (503, [503; 2]));
+    cluster.start_nodes();
+    assert_eq!(wait_for_codes(&restored, "rent"), "ACSC");
+    assert_eq!(call(), [409, 200]);
+}
+
+/// Returns a halted cluster whose nodes hold the batch `signed`, and a backup from before its signature.
+fn lose_signature() -> Cluster {
+    let cluster = Cluster::start_at_noon();
+    cluster.pass_motion(MotionAction::Exclude { bank: BankId::from_devnet_index(3) });
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_xml("", &build_dated("held", 1, 900, 1)).status, 202);
+    assert_eq!(gateway.post_xml("", &build_dated("signed", 1, 900, 0)).status, 202);
+    create_backup(&gateway.get_config_path(), &get_bank_path(&cluster, "backup")).unwrap();
+    assert_eq!(gateway.withdraw_payment("held").status, 200);
+    wait_until(|| list_held_ids(&gateway).is_empty());
+    assert_eq!(gateway.withdraw_payment("signed").status, 409);
+    cluster
+}
+
+pub fn restored_gateway_confirms_a_withdrawal_once_a_lost_signature_has_expired() {
+    let mut cluster = lose_signature();
+    let restored = start_second_site(&cluster, None);
+    assert_eq!(["signed", "held"].map(|batch_id| restored.withdraw_payment(batch_id).status), [503, 200]);
+    drop(restored);
+    cluster.advance_clock(DAY_S);
+    assert_eq!(wait_for_codes(&start_second_site(&cluster, None), "signed"), "DS02");
+}
+
+pub fn second_site_confirms_a_withdrawal_once_the_first_key_is_replaced() {
+    let cluster = lose_signature();
+    let replacement = generate_second_key(&cluster);
+    let second = start_second_site(&cluster, Some("payment-2.key"));
+    wait_until(|| second.get_path("/metrics").text.contains("\nmeridel_gateway_ledger_read_age_seconds "));
+    cluster.pass_motion(replacement);
+    assert_eq!(second.withdraw_payment("signed").status, 200);
+    cluster.pass_motion(MotionAction::WithdrawExclusion { bank: BankId::from_devnet_index(3) });
+    assert_eq!(second.post_json("", &build_json("next", &[(0, 1)])).status, 200);
+    assert_eq!(second.get_euro_balance(), OPENING_BALANCE - 1);
 }

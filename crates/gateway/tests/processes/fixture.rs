@@ -37,8 +37,12 @@ pub struct Cluster {
 impl Cluster {
     /// Starts no node.
     pub fn create() -> Self {
+        Self::create_with(&DevnetOptions::with_voter_count(4))
+    }
+
+    pub fn create_with(options: &DevnetOptions) -> Self {
         let directory = TempDir::new().unwrap();
-        let devnet = Devnet::create(directory.path(), &DevnetOptions::with_voter_count(4)).unwrap();
+        let devnet = Devnet::create(directory.path(), options).unwrap();
         for node in devnet.get_nodes() {
             for (name, token) in [("pay.token", PAY_TOKEN), ("read.token", READ_TOKEN)] {
                 meridel_keystore::create_private_file(&node.get_directory().join(name), token.as_bytes())
@@ -108,6 +112,23 @@ impl Cluster {
         let (from_ms, to_ms) = (find_time_ms().unwrap(), self.clock.as_ref().unwrap().get_unix_ms());
         self.pass_motion(MotionAction::ResetTime { from_ms, to_ms });
         wait_until(|| find_time_ms().is_some_and(|time_ms| time_ms < from_ms));
+    }
+
+    /// Lets a gateway prune its journal after each of two jumps of a year, and then resets ledger time.
+    pub fn jump_twice_and_reset(&mut self) -> Gateway {
+        let mut gateway = self.start_gateway(0);
+        for day_count in [0, 365] {
+            let mut payment = build_json(&format!("day-{day_count}"), &[(0, 1)]);
+            payment["date"] = json!(get_later_date(day_count));
+            assert_eq!(gateway.post_json("", &payment).status, 200);
+            drop(gateway);
+            self.advance_clock(365 * DAY_S);
+            gateway = self.start_gateway(0);
+            wait_until(|| gateway.get_path(&format!("/v1/payments/day-{day_count}")).status == 404);
+        }
+        self.advance_clock(-730 * DAY_S);
+        self.reset_time(&gateway);
+        gateway
     }
 
     /// Builds the batch of `build_json`, without an expiry. UETR number 0 stands for no UETR.
@@ -298,6 +319,13 @@ impl Caller {
         self.post_payment(query, "application/xml", text)
     }
 
+    /// For a gateway that is reconnecting after an outage.
+    pub fn post_until_available(&self, text: &str) -> Answer {
+        let mut answer = None;
+        wait_until(|| answer.insert(self.post_xml("", text)).status != 503);
+        answer.unwrap()
+    }
+
     pub fn withdraw_payment(&self, batch_id: &str) -> Answer {
         let request = self.agent.delete(format!("{}/v1/payments/{batch_id}", self.url));
         let mut response = request.header("authorization", format!("Bearer {}", self.token)).call().unwrap();
@@ -390,4 +418,9 @@ pub fn build_pacs_without_uetrs(message_id: &str, transfers: &[(u64, u64)]) -> S
 
 pub fn format_value_date(day_count: i16) -> String {
     format!("<IntrBkSttlmDt>{}</IntrBkSttlmDt>", get_later_date(day_count))
+}
+
+/// Builds a pacs.009 of `build_pacs` with one transfer, whose value date is `day_count` days later.
+pub fn build_dated(message_id: &str, uetr_number: u64, amount: u64, day_count: i16) -> String {
+    add_elements(&build_pacs("pacs.009", message_id, &[(uetr_number, amount)]), &format_value_date(day_count))
 }

@@ -147,3 +147,30 @@ pub fn retry_of_another_client_is_not_refused_for_a_held_payment() {
     );
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 11);
 }
+
+pub fn waiting_requests_share_their_payment() {
+    use std::io::Write;
+    let cluster = Cluster::create();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("wait_ms=0", &build_json("large", &[(0, 1); 10_000])).status, 202);
+    let read_resident_mib = || {
+        let text = std::fs::read_to_string(format!("/proc/{}/status", gateway.get_process_id())).unwrap();
+        text.split_once("VmRSS:").unwrap().1.split_whitespace().next().unwrap().parse::<u64>().unwrap() >> 10
+    };
+    let (initial_mib, address) = (read_resident_mib(), gateway.url.trim_start_matches("http://"));
+    let start_request = |_| {
+        let mut stream = std::net::TcpStream::connect(address).unwrap();
+        let headers = format!("Host: {address}\r\nAuthorization: Bearer {READ_TOKEN}");
+        stream
+            .write_all(
+                format!("GET /v1/payments/large?wait_ms=300000 HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes(),
+            )
+            .unwrap();
+        // The journal works in order, so this waits for the earlier requests.
+        assert_eq!(gateway.get_path("/v1/payments/unknown").status, 404);
+        stream
+    };
+    let _streams = Vec::from_iter((0..300).map(start_request));
+    let growth_mib = read_resident_mib().saturating_sub(initial_mib);
+    assert!(growth_mib < 200, "300 waiting requests hold {growth_mib} MiB");
+}

@@ -1,5 +1,6 @@
 //! Real gateway processes in front of real nodes. This program is also each of them.
 
+mod aliases;
 mod bank_settings;
 mod crashes;
 mod damage;
@@ -18,6 +19,7 @@ mod times;
 mod timing;
 mod tokens;
 mod upgrade;
+mod withdrawals;
 
 use std::{env, process::ExitCode};
 
@@ -110,7 +112,35 @@ fn list_tests() -> Vec<Trial> {
         times::pruning_forgets_only_finished_payments,
         upgrade::version_1_journal_keeps_every_result_and_pays_every_pending_payment,
         upgrade::message_that_had_a_placeholder_as_its_batch_id_is_still_a_retry,
-        upgrade::damaged_version_1_journal_is_left_unchanged
+        upgrade::damaged_version_1_journal_is_left_unchanged,
+        aliases::new_member_is_credited_although_genesis_has_its_bic_as_an_alias,
+        duplicates::held_message_locks_no_generated_id,
+        duplicates::other_uetr_of_version_8_is_other_content,
+        withdrawals::withdrawal_is_listed_at_its_own_time,
+        damage::journal_of_an_earlier_ledger_with_the_same_genesis_stops_the_gateway,
+        held_payments::waiting_requests_share_their_payment,
+        aliases::payment_under_an_overridden_alias_is_recognized_and_new_ones_reach_the_new_member,
+        crashes::gateway_outlasts_a_locked_commit_counter,
+        crashes::start_syncs_a_commit_that_its_counter_lacks,
+        duplicates::new_journal_recognizes_every_transaction_id,
+        failover::standby_is_fenced_before_it_has_read_the_history,
+        failover::restored_gateway_gives_no_final_answer_without_the_history,
+        failover::restored_gateway_confirms_a_withdrawal_once_a_lost_signature_has_expired,
+        failover::second_site_confirms_a_withdrawal_once_the_first_key_is_replaced,
+        times::expiry_of_a_copy_counts_from_the_end_of_its_hold,
+        times::restart_keeps_the_expiry_of_a_payment_from_before_the_first_read,
+        times::late_file_behind_a_held_payment_frees_its_other_rows,
+        times::signed_payment_that_expires_in_a_halt_waits_for_its_entry,
+        times::added_time_of_day_is_no_retry,
+        times::payment_from_while_ledger_time_was_ahead_is_found_after_the_reset,
+        tokens::daily_amount_outlasts_a_wrong_clock_and_a_reset_of_ledger_time,
+        upgrade::version_1_payment_without_a_checksum_is_paid_only_as_it_is_sent_again,
+        upgrade::journal_is_not_converted_under_a_running_gateway,
+        withdrawals::withdrawal_outlasts_corrections_under_its_id,
+        withdrawals::withdrawal_outlasts_a_correction_that_uses_up_its_generated_id,
+        withdrawals::withdrawal_and_transaction_id_outlast_two_jumps_of_ledger_time,
+        withdrawals::withdrawal_in_an_outage_stops_the_payment_and_is_confirmed_afterwards,
+        withdrawals::withdrawn_batch_that_another_client_pays_is_reported_as_settled
     ];
     trials.extend(ignored);
     trials

@@ -2,9 +2,10 @@
 
 use std::{thread, time::Duration};
 
+use meridel_types::{BankId, MotionAction};
 use serde_json::json;
 
-use crate::fixture::*;
+use crate::{fixture::*, held_payments::wait_for_codes};
 
 const HOUR_S: i64 = 3600;
 
@@ -179,4 +180,99 @@ pub fn index_is_rebuilt_after_ledger_time_is_reset() {
     cluster.reset_time(&gateway);
     let message = change_creation_date(&build_pacs("pacs.009", "again", &[(1, 1), (2, 1), (3, 1)]), 9);
     assert_eq!(gateway.post_xml("", &message).list_codes(), ["AM05", "AM05", "NARR"]);
+}
+
+pub fn expiry_of_a_copy_counts_from_the_end_of_its_hold() {
+    let mut cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    for message in [build_dated("held", 1, 900, 3), build_pacs("pacs.009", "copy", &[(1, 900)])] {
+        assert_eq!(gateway.post_xml("", &message).status, 202);
+    }
+    drop(gateway);
+    cluster.advance_clock(2 * DAY_S);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.withdraw_payment("held").status, 200);
+    assert_eq!(wait_for_codes(&gateway, "copy"), "ACSC");
+}
+
+pub fn restart_keeps_the_expiry_of_a_payment_from_before_the_first_read() {
+    let (mut cluster, bank) = (Cluster::start_at_noon(), BankId::from_devnet_index(3));
+    cluster.pass_motion(MotionAction::Exclude { bank });
+    cluster.devnet.stop_all().unwrap();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_xml("wait_ms=0", &build_limited(1, "")).status, 202);
+    cluster.start_nodes();
+    assert_eq!(gateway.post_xml("wait_ms=0", &build_limited(2, &format_value_date(9))).status, 202);
+    wait_until_held(&gateway, 2);
+    drop(gateway);
+    cluster.advance_clock(2 * DAY_S);
+    cluster.pass_motion(MotionAction::WithdrawExclusion { bank });
+    assert_eq!(wait_for_code(&cluster.start_gateway(0), 1), "TM01");
+}
+
+pub fn late_file_behind_a_held_payment_frees_its_other_rows() {
+    let mut cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    let file = add_elements(&build_pacs("pacs.009", "file", &[(1, 1), (2, 900)]), &format_value_date(0));
+    for message in [build_dated("held", 1, 1, 30), file] {
+        assert_eq!(gateway.post_xml("", &message).status, 202);
+    }
+    cluster.advance_clock(DAY_S / 2 + 60);
+    assert_eq!(wait_for_codes(&gateway, "file"), "DU03 NARR");
+    assert_eq!(gateway.post_xml("", &build_dated("row", 2, 900, 1)).list_codes(), ["ACSC"]);
+}
+
+/// The nodes keep the batch through the halt, and then order it as expired, which uses up its id.
+pub fn signed_payment_that_expires_in_a_halt_waits_for_its_entry() {
+    let (mut cluster, bank) = (Cluster::start_at_noon(), BankId::from_devnet_index(3));
+    cluster.pass_motion(MotionAction::Exclude { bank });
+    let wait_for_round = |gateway: &Caller, number| {
+        assert_eq!(
+            gateway.post_xml("", &build_limited(number, &format_value_date(-1))).list_codes(),
+            ["DT05"]
+        );
+    };
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(
+        gateway.post_xml("wait_ms=0", &build_limited(1, &format_time_limit("RjctTm", "12:30:00"))).status,
+        202
+    );
+    wait_for_round(&gateway, 2);
+    drop(gateway);
+    cluster.advance_clock(HOUR_S);
+    let gateway = cluster.start_gateway(0);
+    wait_for_round(&gateway, 3);
+    cluster.pass_motion(MotionAction::WithdrawExclusion { bank });
+    assert_eq!(wait_for_code(&gateway, 1), "TM01");
+    assert_eq!(gateway.get_path("/v1/payments/m1").to_json()["position"], 2);
+}
+
+pub fn added_time_of_day_is_no_retry() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    for (elements, expected) in [
+        (String::new(), "ACSC"),
+        (format_value_date(0), "ACSC"),
+        (format_value_date(0) + &format_time_limit("FrTm", "18:00:00"), "DU01"),
+        (format_time_limit("RjctTm", "09:00:00"), "DU01"),
+    ] {
+        assert_eq!(gateway.post_xml("", &build_limited(1, &elements)).list_codes(), [expected], "{elements}");
+    }
+}
+
+pub fn payment_from_while_ledger_time_was_ahead_is_found_after_the_reset() {
+    let mut cluster = Cluster::start_at_noon();
+    cluster.advance_clock(100 * DAY_S);
+    let (gateway, message) = (cluster.start_gateway(0), change_creation_date(&build_limited(1, ""), 100));
+    assert_eq!(gateway.post_xml("", &message).list_codes(), ["ACSC"]);
+    cluster.advance_clock(-100 * DAY_S);
+    cluster.reset_time(&gateway);
+    assert_eq!(gateway.post_xml("", &build_limited(2, "")).list_codes(), ["ACSC"]);
+    drop(gateway);
+    // The payment is first within the 90 days of a new journal, and then before them.
+    for day_count in [110, 100] {
+        cluster.delete_journal();
+        cluster.advance_clock(day_count * DAY_S);
+        assert_eq!(cluster.start_gateway(0).post_xml("", &message).list_elements("ClrSysRef"), ["0-0"]);
+    }
 }

@@ -97,3 +97,31 @@ pub fn failed_reload_keeps_the_certificate_and_still_revokes() {
     assert!(gateway.reload_credentials().unwrap_err().contains("pay.token"));
     assert_eq!(connect(&second, PAY_TOKEN).get_path("/v1/backlog").status, 401);
 }
+
+pub fn daily_amount_outlasts_a_wrong_clock_and_a_reset_of_ledger_time() {
+    let mut cluster = Cluster::start_at_noon();
+    let config = format!("{CONFIG}limits.'pay.token'.daily_amount.EUR = 1000");
+    let start_gateway = |cluster: &Cluster| cluster.try_start_gateway(0, &config).unwrap();
+    let post = |gateway: &Caller, batch_id, query| {
+        gateway.post_json(query, &build_json(batch_id, &[(0, 1000)])).status
+    };
+    let gateway = start_gateway(&cluster);
+    assert_eq!(post(&gateway, "first", ""), 200);
+    cluster.submit_batch(cluster.build_batch("elsewhere", &[(0, 1000)]));
+    let retry_status = post(&gateway, "elsewhere", "");
+    drop(gateway);
+
+    cluster.devnet.stop_all().unwrap();
+    cluster.shift_gateway_clock(-DAY_S);
+    let wrong_clock_status = post(&start_gateway(&cluster), "wrong-clock", "wait_ms=0");
+    cluster.advance_clock(3 * DAY_S);
+    let gateway = start_gateway(&cluster);
+    assert_eq!(post(&gateway, "ahead", ""), 200);
+    cluster.advance_clock(-2 * DAY_S);
+    cluster.reset_time(&gateway);
+    drop(gateway);
+    assert_eq!(
+        [retry_status, wrong_clock_status, post(&start_gateway(&cluster), "reset", "")],
+        [200, 503, 403]
+    );
+}

@@ -6,7 +6,10 @@ use meridel_iso20022::{Directory, OriginalMessage, ParseOptions, parse_payment_f
 use meridel_types::{Batch, Receipt, Signature, SignedBatch, encode};
 use rusqlite::{Connection, params};
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    held_payments::{list_held_ids, wait_for_codes},
+};
 
 const VERSION_1_SCHEMA: &str = "PRAGMA journal_mode = WAL; PRAGMA user_version = 1;
     CREATE TABLE owner (chain_id TEXT NOT NULL, bank TEXT NOT NULL, nonce BLOB NOT NULL) STRICT;
@@ -97,6 +100,9 @@ pub fn version_1_journal_keeps_every_result_and_pays_every_pending_payment() {
 
     for _ in 0..2 {
         let gateway = cluster.start_gateway(0);
+        // It has no UETR, so it is suspended until it is sent again.
+        wait_for_codes(&gateway, "signed");
+        assert_eq!(gateway.post_xml("", &pending).status, 200);
         gateway.wait_for_empty_backlog();
         for (batch_id, expected_codes, expected_references) in [
             ("007", "ACSC", "0-0"),
@@ -105,7 +111,7 @@ pub fn version_1_journal_keeps_every_result_and_pays_every_pending_payment() {
             ("never-ordered", "TM01", ""),
             ("duplicate", "NARR AM05", ""),
             ("unanswered", "ACSC", "3-0"),
-            ("pending", "ACSC", "4-0"),
+            ("pending", "ACSC", "5-0"),
             ("signed", "NARR AM05", ""),
             ("unsigned", "NARR AM05", ""),
         ] {
@@ -120,13 +126,13 @@ pub fn version_1_journal_keeps_every_result_and_pays_every_pending_payment() {
         assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 1_203);
     }
 
-    // A retry stays a retry without the journal. With an instruction that is now refused, it names the first.
+    // A retry stays a retry without the journal, even with an instruction that is now refused.
     cluster.delete_journal();
     let gateway = cluster.start_gateway(0);
     let method = "<SttlmInf><SttlmMtd>INDA</SttlmMtd><SttlmAcct><Id><Othr><Id>1</Id></Othr></Id></SttlmAcct></SttlmInf>";
     let refused = settled.replace("</NbOfTxs>", &format!("</NbOfTxs>{method}"));
-    let answer = gateway.post_xml("", &refused);
-    assert!(answer.list_codes() == ["DU01"] && answer.text.contains("settled at position 2"), "{answer:?}");
+    assert_eq!(gateway.post_xml("", &refused).list_elements("ClrSysRef"), ["2-0"]);
+    gateway.post_xml("", &refused.replace(">1.00<", ">2.00<")).assert_names_settled(&["DU01"], 2);
     assert_eq!(gateway.post_xml("", &settled).list_elements("ClrSysRef"), ["2-0"]);
     gateway.post_xml("", &refused.replace("settled", "new")).assert_names_settled(&["DU03"], 2);
     assert_eq!(
@@ -179,4 +185,31 @@ pub fn message_that_had_a_placeholder_as_its_batch_id_is_still_a_retry() {
     assert_eq!(gateway.post_xml("", &without_header).list_elements("ClrSysRef"), ["0-0"]);
     assert_eq!(gateway.post_xml("", &build_message("second", 2)).list_codes(), ["ACSC"]);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 300);
+}
+
+pub fn version_1_payment_without_a_checksum_is_paid_only_as_it_is_sent_again() {
+    let cluster = Cluster::start();
+    let journal = OldJournal::create(&cluster);
+    journal.add_payment(&cluster.build_batch("altered", &[(0, 90_001 ^ (1 << 22))]), None);
+    journal.add_payment(&cluster.build_batch("intact", &[(0, 5)]), None);
+    drop(journal);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("", &build_json("altered", &[(0, 90_001)])).status, 409);
+    assert_eq!(gateway.post_json("", &build_json("intact", &[(0, 5)])).status, 200);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 5);
+    assert_eq!(list_held_ids(&gateway), ["altered"]);
+}
+
+pub fn journal_is_not_converted_under_a_running_gateway() {
+    let cluster = Cluster::create();
+    let (journal, path) = (OldJournal::create(&cluster), cluster.get_journal_path(0));
+    let open_as_submit = || meridel_gateway::journal::Journal::open(&cluster.open_client(0), &path, None);
+    let read_version = || journal.0.pragma_query_value(None, "user_version", |row| row.get(0));
+    let lock = fs::File::create(path.with_extension("lock")).unwrap();
+    lock.lock().unwrap();
+    assert!(open_as_submit().is_err_and(|error| format!("{error:#}").contains("upgrade that gateway first")));
+    assert_eq!(read_version(), Ok(1));
+    lock.unlock().unwrap();
+    open_as_submit().unwrap();
+    assert_eq!(read_version(), Ok(4));
 }

@@ -205,6 +205,12 @@ pub struct Gateway {
 }
 
 impl Gateway {
+    /// Returns whether the gateway confirms the withdrawal.
+    pub fn withdraw_payment(&self, batch_id: &str) -> bool {
+        let request = build_agent().delete(format!("{}/{batch_id}", self.url.split_once('?').unwrap().0));
+        request.header("authorization", format!("Bearer {GATEWAY_TOKEN}")).call().is_ok()
+    }
+
     /// Pays 10.00 EUR to bank 1, and returns the payment's status.
     pub fn post_payment(&self, batch_id: &str, wait_ms: u64) -> Value {
         let mut response = build_agent()

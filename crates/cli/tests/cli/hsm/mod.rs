@@ -4,4 +4,5 @@ mod consortium;
 mod failover;
 mod faults;
 mod options;
+mod payments;
 mod rehearsal;

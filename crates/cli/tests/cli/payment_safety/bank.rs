@@ -353,6 +353,14 @@ pub fn call_gateway(url: &str, body: Option<(&str, &[u8])>) -> Result<(u16, Stri
         .map_err(|error| error.to_string())
 }
 
+/// Returns the HTTP status.
+pub fn withdraw_payment(gateway_url: &str, batch_id: &str) -> u16 {
+    let agent =
+        ureq::Agent::from(ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build());
+    let request = agent.delete(format!("{gateway_url}/v1/payments/{batch_id}"));
+    request.header("authorization", format!("Bearer {TOKEN}")).call().unwrap().status().as_u16()
+}
+
 fn read_report(response: Result<(u16, String), String>, message: &Message) -> Result<Vec<Answer>, String> {
     let (status, body) = response?;
     parse_status_report(&body, message.payments.len()).ok_or(format!("HTTP {status}: {body}"))

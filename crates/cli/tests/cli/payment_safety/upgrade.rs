@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::{
-    bank::{Bank, Host, SendOptions, Sender, VOTER_COUNT, call_gateway, get_report},
+    bank::{Bank, Host, SendOptions, Sender, VOTER_COUNT, call_gateway, get_report, withdraw_payment},
     checker::{Attempt, Findings, format_attempts},
     message::{Answer, Format, Message, Payment},
 };
@@ -23,6 +23,7 @@ use crate::{
 };
 
 const FIRST_VERSION: &str = "0.1.0";
+const VERSIONS: [&str; 3] = [FIRST_VERSION, "0.2.0", "0.3.0"];
 /// The value date of the held payments, in days from the start.
 const HOLD_DAY_COUNT: u16 = 9;
 /// 2027-01-08T12:00:00Z. Every process has a shifted clock, so the test does not depend on the date.
@@ -35,6 +36,8 @@ struct Record {
     /// The output of `meridel verify` for `receipt-<position>.json`.
     receipts: Vec<Value>,
     stopped_at_ms: u64,
+    /// A held message whose withdrawal the gateway confirmed.
+    withdrawn: Option<Message>,
 }
 
 struct Session {
@@ -131,6 +134,8 @@ fn run_release(program: &Path, version: &str) -> Workspace {
         gateway_url: gateway.url.clone(),
         attempts: Vec::new(),
     };
+    // Withdrawals and similar payments came with the table of repeated payments.
+    let has_table = !VERSIONS[..2].contains(&version);
     write_finished_payments(&mut session, Sender::Gateway, 100);
     write_finished_payments(&mut session, Sender::Submit(Host::First), 200);
     write_finished_payments(&mut session, Sender::Submit(Host::Second), 300);
@@ -143,9 +148,18 @@ fn run_release(program: &Path, version: &str) -> Workspace {
             ("held-id", Payment { transaction_id: Some("TX-100".into()), ..build_payment_without_uetr(103) }),
         ] {
             let message = session.build_message(batch_id, Format::Pacs009, Payment { value_date, ..payment });
-            session.leave_pending(Sender::Gateway, &message);
+            session.leave_pending(Sender::Gateway, &Message { allows_similar: has_table, ..message });
         }
     }
+
+    let withdrawn = has_table.then(|| {
+        let value_date = Some(Date(session.bank.get_date().0 + HOLD_DAY_COUNT));
+        let message =
+            session.build_message("withdrawn", Format::Csv, Payment { value_date, ..Payment::new(406) });
+        session.bank.send_message(Sender::Gateway, &gateway.url, &message, SendOptions::default());
+        assert_eq!(withdraw_payment(&gateway.url, "withdrawn"), 200);
+        message
+    });
 
     session.bank.devnet.stop_all().unwrap();
     let settled_elsewhere = session.build_message("settled-elsewhere", Format::Pacs009, Payment::new(400));
@@ -175,8 +189,12 @@ fn run_release(program: &Path, version: &str) -> Workspace {
     let in_flight = session.build_message("in-flight", Format::Csv, build_payment_without_uetr(404));
     session.leave_pending(Sender::Submit(Host::Second), &in_flight);
     session.bank.devnet.stop_all().unwrap();
-    let record =
-        Record { attempts: session.attempts, receipts, stopped_at_ms: session.bank.clock.get_unix_ms() };
+    let record = Record {
+        attempts: session.attempts,
+        receipts,
+        withdrawn,
+        stopped_at_ms: session.bank.clock.get_unix_ms(),
+    };
     session.bank.workspace.write_file("record.json", serde_json::to_vec(&record).unwrap());
     session.bank.workspace
 }
@@ -216,6 +234,11 @@ fn check_gateway_reports(session: &mut Session, record: &Record, is_in_window: b
         record.attempts.iter().filter(|attempt| attempt.sender == Sender::Gateway)
     {
         let is_held = message.payments[0].value_date > Some(session.bank.get_date());
+        if session.is_first_version && message.batch_id == "pending-plain" {
+            // That journal had no checksum for a payment without a UETR, so its sender must confirm it.
+            assert_eq!(get_report(&session.gateway_url, message, 0).unwrap(), [Answer::Pending]);
+            session.send_message(Sender::Gateway, message);
+        }
         let report = get_report(&session.gateway_url, message, if is_held { 0 } else { 60 }).unwrap();
         if is_held {
             assert_eq!(report, [Answer::Pending]);
@@ -261,11 +284,7 @@ fn check_retries(session: &mut Session, record: &Record, is_in_window: bool) {
                 (Sender::Submit(_), Format::Json) => message.format = Format::Csv,
                 _ => {}
             }
-            // A file that is now refused cannot be a retry, so its answer only names the first.
-            let is_refused = message.replacement.is_some() && message.format != Format::Json;
-            let expected =
-                if is_refused { vec![Answer::Rejected("DU01".into())] } else { old.answers.clone() };
-            assert_eq!(session.send_message(sender, &message), expected, "{sender:?}, {message:?}");
+            assert_eq!(session.send_message(sender, &message), old.answers, "{sender:?}, {message:?}");
             let payment = &message.payments[0];
             // In the first release, only the gateway stored transaction ids.
             let has_journal = matches!(sender, Sender::Gateway | Sender::Submit(_));
@@ -328,6 +347,17 @@ fn check_upgrade(workspace: Workspace, version: &str, downtime_ms: u64) {
         "{answers:?}"
     );
     check_retries(&mut session, &record, is_in_window);
+    if let Some(message) = &record.withdrawn {
+        let send = |sender, message| {
+            session.bank.send_message(sender, &session.gateway_url, message, SendOptions::default())
+        };
+        let mut correction = message.clone();
+        correction.payments[0].value_date = Some(Date(message.date.0 - 1));
+        assert_eq!(send(Sender::Gateway, &correction), [Answer::Rejected("DT05".into())]);
+        for sender in [Sender::Gateway, Sender::Submit(Host::First)] {
+            assert_eq!(send(sender, message), [Answer::Rejected("DS02".into())]);
+        }
+    }
     // The UETR of a rejected transfer is free.
     session
         .settle_message(Sender::Gateway, &session.build_message("funded", Format::Json, Payment::new(107)));
@@ -354,14 +384,14 @@ fn run_configured_release() -> (Workspace, String) {
 
 #[test]
 fn payments_continue_after_an_upgrade() {
-    for version in [FIRST_VERSION, "0.2.0"] {
+    for version in VERSIONS {
         check_upgrade(unpack_fixture(version), version, 600_000);
     }
 }
 
 #[test]
 fn payments_continue_after_an_upgrade_past_the_duplicate_window() {
-    for version in [FIRST_VERSION, "0.2.0"] {
+    for version in VERSIONS {
         check_upgrade(unpack_fixture(version), version, u64::from(HOLD_DAY_COUNT) * DAY_MS);
     }
 }

@@ -1,0 +1,49 @@
+//! The gateway and `meridel submit` with a payment key in a slow or failed HSM.
+
+use super::consortium::HsmConsortium;
+use crate::harness::{get_config, wait_until};
+
+#[test]
+fn payment_that_the_hsm_has_not_signed_can_be_withdrawn() {
+    let mut consortium = HsmConsortium::create(4);
+    (1..4).for_each(|index| consortium.start_node(index));
+    let workspace = &consortium.workspace;
+    let opening_balance = workspace.get_balance(1);
+    workspace.write_file("fault", "removed");
+    let gateway = consortium.start_gateway();
+    consortium.wait_for_log("gateway.log", "the HSM is unavailable");
+    assert_eq!(gateway.post_payment("stuck", 0), "pending");
+    consortium.wait_for_log("gateway.log", "cannot sign");
+    workspace.write_file("stuck.csv", "creditor,currency,amount\nB002ZZT0,EUR,10.00\n");
+    let retry = format!("submit stuck.csv {} --batch-id stuck --date {}", get_config(0), workspace.date);
+    assert_eq!(workspace.run_failing(&retry, "cannot sign").exit_code, 5);
+    assert!(gateway.withdraw_payment("stuck"));
+    workspace.write_file("fault", "");
+    wait_until(|| gateway.post_payment("next", 5000) == "settled");
+    assert_eq!(workspace.get_balance(1), opening_balance + 1000);
+}
+
+/// Together the signatures take longer than the timeout of one.
+#[test]
+fn backlog_does_not_time_out_a_slow_hsm() {
+    const PAYMENT_COUNT: usize = 24;
+    let mut consortium = HsmConsortium::create(4);
+    consortium.workspace.write_file("fault", "500000");
+    let gateway = consortium.start_gateway();
+    (0..PAYMENT_COUNT).for_each(|index| assert_eq!(gateway.post_payment(&format!("p{index}"), 0), "pending"));
+    (1..4).for_each(|index| consortium.start_node(index));
+    (0..PAYMENT_COUNT)
+        .for_each(|index| wait_until(|| gateway.post_payment(&format!("p{index}"), 5000) == "settled"));
+    let log = consortium.workspace.read_file("gateway.log");
+    assert!(!log.contains("no signature within"), "{log}");
+}
+
+#[test]
+fn submit_with_a_wrong_pin_advises_to_correct_it() {
+    let mut consortium = HsmConsortium::create(4);
+    (1..4).for_each(|index| consortium.start_node(index));
+    let (workspace, key_path) = (&consortium.workspace, "banks/B001ZZT0/keys/payment.key");
+    meridel_keystore::create_private_file(&workspace.get_path("other-pin"), b"incorrect").unwrap();
+    workspace.write_file(key_path, workspace.read_file(key_path).replace("/pin\"", "/other-pin\""));
+    workspace.run_failing(&workspace.build_payment(&get_config(0), "first"), "correct the PIN before");
+}

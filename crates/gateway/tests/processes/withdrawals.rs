@@ -1,0 +1,107 @@
+//! A withdrawn payment stays withdrawn, and a withdrawal is confirmed only if the payment cannot settle.
+
+use meridel_types::Batch;
+
+use crate::{fixture::*, held_payments::wait_for_codes};
+
+pub fn withdrawal_outlasts_corrections_under_its_id() {
+    let cluster = Cluster::start_at_noon();
+    let (gateway, withdrawn) = (cluster.start_gateway(0), build_dated("042", 1, 900, 1));
+    for (message, expected_statuses) in [
+        (withdrawn.clone(), [202, 200]),
+        (build_dated("042", 1, 90, -1), [422, 409]),
+        (build_dated("042", 1, 90, 2), [202, 200]),
+    ] {
+        assert_eq!(
+            [gateway.post_xml("", &message).status, gateway.withdraw_payment("042").status],
+            expected_statuses
+        );
+        for retry in [withdrawn.clone(), change_creation_date(&withdrawn, 1), build_dated("42", 1, 900, 1)] {
+            assert_eq!(gateway.post_xml("", &retry).list_codes(), ["DS02"], "{message}");
+        }
+    }
+    assert_eq!(gateway.post_xml("", &build_dated("042", 1, 9, 0)).list_codes(), ["ACSC"]);
+    gateway.post_xml("", &withdrawn).assert_names_settled(&["DU01"], 0);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 900);
+}
+
+pub fn withdrawal_outlasts_a_correction_that_uses_up_its_generated_id() {
+    let cluster = Cluster::start_at_noon();
+    let (gateway, withdrawn) = (cluster.start_gateway(0), build_dated("NONREF", 1, 900, 1));
+    let report = gateway.post_xml("format=json", &withdrawn).to_json();
+    assert_eq!(gateway.withdraw_payment(report["batch_id"].as_str().unwrap()).status, 200);
+    assert_eq!(
+        gateway.post_xml("", &build_dated("NONREF", 1, OPENING_BALANCE as u64, 0)).list_codes(),
+        ["AM04"]
+    );
+    assert_eq!(gateway.post_xml("", &withdrawn).list_codes(), ["DU01"]);
+    assert_eq!(gateway.post_xml("", &build_dated("NONREF", 1, 9, 0)).list_codes(), ["ACSC"]);
+}
+
+pub fn withdrawal_and_transaction_id_outlast_two_jumps_of_ledger_time() {
+    let mut cluster = Cluster::start_at_noon();
+    let (gateway, withdrawn) = (cluster.start_gateway(0), build_dated("withdrawn", 1, 900, 1));
+    let paid = build_pacs("pacs.008", "paid", &[(2, 1)]).replace("<UETR>", "<TxId>000000000002</TxId><UETR>");
+    assert_eq!([&withdrawn, &paid].map(|message| gateway.post_xml("", message).status), [202, 200]);
+    assert_eq!(gateway.withdraw_payment("withdrawn").status, 200);
+    drop(gateway);
+
+    let gateway = cluster.jump_twice_and_reset();
+    let retries = [withdrawn, build_pacs_without_uetrs("copy", &[(2, 1)])];
+    assert_eq!(retries.map(|message| gateway.post_xml("", &message).list_codes().concat()), ["DS02", "AM05"]);
+}
+
+pub fn withdrawal_in_an_outage_stops_the_payment_and_is_confirmed_afterwards() {
+    let cluster = Cluster::create();
+    let gateway = cluster.start_gateway(0);
+    for (batch_id, amount) in [("stopped", 1), ("paid-elsewhere", 10), ("next", 100)] {
+        assert_eq!(gateway.post_json("wait_ms=0", &build_json(batch_id, &[(0, amount)])).status, 202);
+    }
+    assert_eq!(
+        ["stopped", "paid-elsewhere"].map(|batch_id| gateway.withdraw_payment(batch_id).status),
+        [503; 2]
+    );
+    assert_eq!(gateway.post_json("wait_ms=0", &build_json("stopped", &[(0, 1)])).status, 202);
+    drop(gateway);
+
+    cluster.start_nodes();
+    cluster.submit_batch(cluster.build_batch("paid-elsewhere", &[(0, 10)]));
+    let gateway = cluster.start_gateway(0);
+    let batch_ids = ["stopped", "paid-elsewhere", "next"];
+    assert_eq!(batch_ids.map(|batch_id| wait_for_codes(&gateway, batch_id)), ["DS02", "ACSC", "ACSC"]);
+    assert_eq!(batch_ids.map(|batch_id| gateway.withdraw_payment(batch_id).status), [200, 409, 409]);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 110);
+}
+
+pub fn withdrawn_batch_that_another_client_pays_is_reported_as_settled() {
+    let mut cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    let text = format!("creditor,currency,amount,value_date\nB002ZZT0,EUR,1.00,{}\n", get_later_date(1));
+    let post = || gateway.post_payment(&format!("batch_id=rent&date={}", get_date()), "text/csv", &text);
+    assert_eq!([post().status, gateway.withdraw_payment("rent").status], [202, 200]);
+    cluster.advance_clock(DAY_S);
+    let not_before_ms = Some(get_later_date(1).get_start_ms());
+    cluster.submit_batch(Batch { not_before_ms, ..cluster.build_batch("rent", &[(0, 100)]) });
+    assert_eq!(gateway.post_json("", &build_json("later", &[(0, 1)])).to_json()["status"], "settled");
+    assert_eq!(wait_for_codes(&gateway, "rent"), "ACSC");
+    assert_eq!([post().status, gateway.withdraw_payment("rent").status], [200, 409]);
+}
+
+pub fn withdrawal_is_listed_at_its_own_time() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(
+        [
+            gateway.post_xml("", &build_dated("rent", 1, 900, 1)).status,
+            gateway.withdraw_payment("rent").status
+        ],
+        [202, 200]
+    );
+    let count_since = |day_count| {
+        gateway.get_path(&format!("/v1/payments?since={}", get_later_date(day_count))).to_json()["payments"]
+            .as_array()
+            .unwrap()
+            .len()
+    };
+    assert_eq!([0, 1].map(count_since), [1, 0]);
+}
