@@ -40,7 +40,7 @@ pub enum Output {
     },
     /// The driver runs the job on any thread, and passes its result to `Replica::handle_verified`.
     Verify(VerificationJob),
-    /// The banks to connect to and to accept, at the start and after each epoch boundary.
+    /// The banks to connect to and to accept, at the start, after each epoch boundary, and while one is overdue.
     Members(Arc<Vec<MemberRecord>>),
 }
 

@@ -1,5 +1,7 @@
 //! What this node has observed of the other members: connections, round trips and claims.
 
+pub(crate) mod pending_keys;
+
 use std::collections::BTreeMap;
 
 use meridel_types::{BankId, VoterIndex, api::MemberState};
@@ -126,6 +128,7 @@ impl<S: Store> Replica<S> {
         if self.now.monotonic_us >= self.peers.next_ping_us {
             self.peers.next_ping_us =
                 self.now.monotonic_us + 1000 * self.config.settings.ping_interval_ms.max(1);
+            self.review_pending_keys();
             // Other members are any number, and must not thin out the pings to the voters.
             for is_voter in [true, false] {
                 let next = self.peers.iterate_after(self.peers.last_pinged[usize::from(is_voter)]).find(

@@ -34,6 +34,7 @@ pub(crate) struct EpochState {
     pub membership: Arc<Membership>,
     /// The members as of the start of the epoch.
     pub members: Arc<Vec<MemberRecord>>,
+    pub pending_keys: crate::peers::pending_keys::PendingKeys,
     pub signer: Signer,
     /// The certificate on `signer.get_highest()`. Its block is held or committed.
     pub highest: Option<Verified<Certificate>>,
@@ -61,6 +62,7 @@ impl EpochState {
             witnesses: vec![Witnesses::default(); membership.get_voter_count()],
             membership,
             members: Arc::new(ledger.get_members().to_vec()),
+            pending_keys: Default::default(),
             signer,
             highest: None,
             opener: None,

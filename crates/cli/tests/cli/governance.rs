@@ -264,3 +264,27 @@ fn a_lost_disk_is_repaired_by_voters_that_genesis_lacks() {
     founder.start().unwrap();
     wait_until_voting(&devnet, 0, 6);
 }
+
+/// Returns false if a sync has made the boundary durable on a node before its crash.
+fn crash_after_transport_rotation() -> bool {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    devnet.get_node(3).stop().unwrap();
+    workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, 2, "transport")));
+    (0..3).for_each(|index| devnet.get_node(index).kill());
+    install_key(&workspace, 2, "transport");
+    let restart = |index: usize| {
+        devnet.get_node(index).start().unwrap();
+        devnet.get_node(index).wait_for_status(READY_TIMEOUT, |_| true).unwrap().epoch
+    };
+    let has_lost_boundary = [0, 1].map(restart) == [0, 0];
+    restart(2);
+    (0..3).for_each(|index| wait_until_voting(&devnet, index, 1));
+    workspace.settle_payment(0, "after");
+    has_lost_boundary
+}
+
+#[test]
+fn voters_that_lost_the_commit_of_a_transport_key_reach_its_owner() {
+    assert!((0..20).any(|_| crash_after_transport_rotation()), "no crash has lost the boundary");
+}
