@@ -57,7 +57,7 @@ def collect_answers(history, times_ms):
     )
 
 
-def test_answers_are_equal_with_a_current_a_lagging_a_damaged_and_no_index(tmp_path):
+def test_answers_are_equal_with_a_current_a_lagging_a_damaged_and_no_index(tmp_path, monkeypatch):
     directory = tmp_path / "devnet"
     with run_devnet(directory):
         config, client = get_config_path(directory), open_client(directory)
@@ -103,3 +103,7 @@ def test_answers_are_equal_with_a_current_a_lagging_a_damaged_and_no_index(tmp_p
             history.find_transfers(reference="a", batch_id="b")
     assert history.read_feed(allow_stale=True) == meridel.FeedPage(feed.movements, 5, complete=False)
     assert history.read_feed(6, allow_stale=True) == meridel.FeedPage((), 6, complete=False)
+    assert history.get_statement("EUR", 0, times_ms[1], allow_stale=True).is_final
+    # Every entry is now a day ahead of the clock, as before a reset of ledger time.
+    monkeypatch.setattr("time.time_ns", lambda: (times_ms[1] - 86_400_000) * 1_000_000)
+    assert not history.get_statement("EUR", 0, times_ms[1], allow_stale=True).is_final

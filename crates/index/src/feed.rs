@@ -115,6 +115,16 @@ impl HistoryIndex {
         Ok(())
     }
 
+    /// Returns true if a node proves that the index is a prefix of its history. It needs no quorum.
+    async fn is_confirmed_by_node(&self) -> bool {
+        let snapshot = self.get_snapshot();
+        let Ok(Some(mut page)) = self.client.poll_history(snapshot.get_size().saturating_sub(1)).await else {
+            return false;
+        };
+        page.frontier.push(page.entries[0].compute_leaf_hash());
+        page.frontier == snapshot.state.frontier
+    }
+
     async fn read_fresh_page(&self, query: FeedQuery) -> Result<MovementPage> {
         let (read, snapshot) = self.read_fresh_state().await?;
         if query.cursor > read.ledger.size {
@@ -155,6 +165,10 @@ impl HistoryIndex {
         let deadline = Instant::now() + timeout;
         let follow_index = async {
             let mut query = query;
+            // The stored entries may be of an earlier founding with this genesis, which a fresh read reports.
+            if query.cursor < self.get_size() && !self.is_confirmed_by_node().await {
+                return std::future::pending().await;
+            }
             loop {
                 self.wait_for_growth(query.cursor).await;
                 let page = self.retry_after_damage(|| self.read_indexed_page(query)).await?;

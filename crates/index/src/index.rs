@@ -314,8 +314,11 @@ impl HistoryIndex {
                 sleep(FOLLOW_INTERVAL).await;
             }
         }
-        let index = self.with_client(self.client.with_timeout(POLL_TIMEOUT)).with_max_lag(u64::MAX);
-        ignore_client_error(index.update_index(Freshness::Fresh).await.map(drop))
+        let result = self.with_max_lag(u64::MAX).update_index(Freshness::Fresh).await.map(drop);
+        if let Err(IndexError::Client(error)) = &result {
+            tracing::warn!("the history index may be behind: {error}");
+        }
+        ignore_client_error(result)
     }
 
     /// Returns a fresh read with the bank's accounts, and a snapshot from before that read.

@@ -26,6 +26,8 @@ const MIN_SEGMENT_BYTES: u64 = 64 << 10;
 /// Bounds the free space that a merge needs, and the work that a restart or damage loses.
 const MAX_SEGMENT_BYTES: u64 = 16 << 30;
 const MAX_INPUT_COUNT: usize = 32;
+/// With this many segments, the holder of the lock is taken to be stopped.
+const MAX_UNMERGED_COUNT: usize = 2 * MAX_INPUT_COUNT;
 /// Keeps a full disk from being filled again at once.
 const RETRY_DELAY: Duration = Duration::from_secs(60);
 
@@ -47,7 +49,7 @@ fn select_inputs(byte_counts: &[u64]) -> Option<Range<usize>> {
 /// Dropping it aborts its merges.
 #[derive(Default)]
 pub(crate) struct Merger {
-    /// The first process that writes keeps the lock, so a command never merges while a gateway runs.
+    /// The first process that writes keeps the lock, so a command does not merge while a gateway runs.
     lock: Option<File>,
     /// A long merge must not delay the short ones, so each has a thread.
     merges: Vec<(Range<u64>, JoinHandle<Result<()>>)>,
@@ -64,16 +66,20 @@ impl Merger {
         if self.lock.is_none() {
             self.lock = File::open(&store.directory).ok().filter(|directory| directory.try_lock().is_ok());
         }
-        if self.lock.is_none() || self.retry_time > Some(Instant::now()) {
-            return;
-        }
         let snapshot = store.get_snapshot();
+        let candidates = match (&self.lock, snapshot.parts.len()) {
+            _ if self.retry_time > Some(Instant::now()) => return,
+            (Some(_), _) => &snapshot.parts[..],
+            // Segments may overlap, so a concurrent merge is harmless. The newest are the smallest.
+            (None, count @ MAX_UNMERGED_COUNT..) => &snapshot.parts[count - MAX_INPUT_COUNT..],
+            (None, _) => return,
+        };
         let busy_ranges = Vec::from_iter(self.merges.iter().map(|(positions, _)| positions.clone()));
         let is_unavailable = |part: &Arc<Part>| {
             part.get_segment().is_none()
                 || busy_ranges.iter().any(|positions| positions.contains(&part.start))
         };
-        for parts in snapshot.parts.split(is_unavailable) {
+        for parts in candidates.split(is_unavailable) {
             let segments = parts.iter().filter_map(|part| part.get_segment());
             let Some(inputs) = select_inputs(&Vec::from_iter(segments.map(|segment| segment.byte_count)))
             else {

@@ -2,19 +2,35 @@
 
 use std::{io::Write, sync::Arc};
 
-use meridel_client::{ClientError, Statement, StatementBuilder, StatementQuery};
+use meridel_client::{ClientError, Statement, StatementBuilder, StatementQuery, get_unix_ms};
 use meridel_types::ErrorCode;
 
 use crate::{
     Freshness, HistoryIndex, IndexError,
     error::Result,
     index::{View, run_blocking},
+    snapshot::Snapshot,
 };
+
+/// How far a correct ledger time can be ahead of a correct local clock.
+const MAX_TIME_LEAD_MS: u64 = 120_000;
+
+/// Returns the ledger time for a statement without a fresh read. An entry from the future may precede a
+/// reset of ledger time, so it does not show that the period has ended at `end_ms`.
+fn estimate_ledger_time_ms(snapshot: &Snapshot, end_ms: u64) -> Result<u64> {
+    let (limit_ms, size) = (get_unix_ms() + MAX_TIME_LEAD_MS, snapshot.get_size());
+    if snapshot.state.time_ms < limit_ms {
+        return Ok(snapshot.state.time_ms);
+    }
+    let has_ended =
+        snapshot.find_position_by_time(end_ms, size)? < snapshot.find_position_by_time(limit_ms, size)?;
+    Ok(if has_ended { limit_ms } else { limit_ms.min(end_ms.saturating_sub(1)) })
+}
 
 impl HistoryIndex {
     /// Writes the same bytes as [`meridel_client::Client::write_statement`], which it calls for another
     /// bank and if the index is unusable or too far behind. After an error, `output` is incomplete.
-    /// Without a fresh read, ledger time is that of the last indexed entry.
+    /// Without a fresh read, ledger time is that of the last indexed entry, unless that is in the future.
     pub async fn write_statement(
         &self,
         query: &StatementQuery,
@@ -61,7 +77,12 @@ impl HistoryIndex {
             let message = format!("the index holds the movements of {own_bank}, not of {bank}");
             return Err(ClientError::Invalid(ErrorCode::Malformed.with(message)).into());
         }
-        let view = self.open_view(freshness).await?;
+        let mut view = self.open_view(freshness).await?;
+        if !view.coverage.is_fresh {
+            let snapshot = Arc::clone(&view.snapshot);
+            view.coverage.ledger_time_ms =
+                run_blocking(move || estimate_ledger_time_ms(&snapshot, period_ms.end)).await?;
+        }
         let account = view.read.as_ref().map(|read| read.find_account(bank, currency)).transpose()?;
         if account.is_none() && !view.snapshot.state.balances.contains_key(&currency) {
             let message = format!("the index has no {currency} account of {bank}");

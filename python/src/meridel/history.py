@@ -31,6 +31,8 @@ _MAX_PAGE_ENTRY_COUNT = 100
 _MAX_PAGE_TRANSFER_COUNT = 10_000
 _POLL_INTERVAL_SECONDS = 0.02
 _FRESH_READ_INTERVAL_SECONDS = 1.0
+# How far a correct ledger time can be ahead of a correct local clock.
+_MAX_TIME_LEAD_MS = 120_000
 
 
 @dataclass(frozen=True)
@@ -140,6 +142,14 @@ class _View:
                 return int.from_bytes(record[-POSITION_BYTES:], "big") if record else end
             end = run.start
         return 0
+
+    def estimate_ledger_time_ms(self, end_ms: int) -> int:
+        """A stale entry from the future may precede a time reset, so it does not end a period at `end_ms`."""
+        limit_ms = time.time_ns() // 1_000_000 + _MAX_TIME_LEAD_MS
+        if self.is_fresh or self.time_ms < limit_ms:
+            return self.time_ms
+        has_ended = self.find_indexed_position(min(end_ms, limit_ms)) < self.find_indexed_position(limit_ms)
+        return limit_ms if has_ended else min(limit_ms, end_ms - 1)
 
 
 class History:
@@ -267,12 +277,9 @@ class History:
             require(
                 currency in view.currencies, "not_found", f"{self.client.bank} has no account in {currency!r}"
             )
-            require(
-                start_ms <= view.time_ms,
-                "malformed",
-                f"start_ms is after ledger time, which is {view.time_ms}",
-            )
-            is_final = end_ms <= view.time_ms
+            time_ms = view.estimate_ledger_time_ms(end_ms)
+            require(start_ms <= time_ms, "malformed", f"start_ms is after ledger time, which is {time_ms}")
+            is_final = end_ms <= time_ms
             start = view.find_indexed_position(start_ms)
             end = view.find_indexed_position(end_ms) if is_final else view.size
             unindexed: list[Movement] = []
@@ -294,7 +301,7 @@ class History:
             )
             opening_balance += sum(movement.amount for movement in unindexed if movement.position < start)
             # Only an entry from while ledger time was ahead has a time after its period.
-            last_ms = min(view.time_ms, end_ms - 1)
+            last_ms = min(time_ms, end_ms - 1)
             return AccountStatement(
                 opening_balance,
                 opening_balance + sum(movement.amount for movement in movements),

@@ -1,8 +1,11 @@
 use std::{fs, time::Duration};
 
-use meridel_client::ClientError;
+use meridel_client::{Client, ClientError, ClientOptions, get_unix_ms};
 use meridel_index::{FeedQuery, Freshness, HistoryIndex, IndexError, LookupKey, LookupQuery};
-use meridel_types::api::{Request, Response};
+use meridel_types::{
+    Batch, DAY_MS, Date, Item,
+    api::{Request, Response},
+};
 
 use crate::{
     Fixture, build_statement_query,
@@ -119,6 +122,9 @@ async fn answer_without_a_quorum_is_given_only_on_request_and_is_never_complete(
     let error = short_timeout_index.find_transfers(&query, Freshness::Fresh).await.unwrap_err();
     assert!(matches!(error, IndexError::Client(ClientError::Unknown { .. })), "{error}");
 
+    let page = index.wait_for_movements(FeedQuery::new(get_bank(0), 0), LONG_DURATION).await.unwrap();
+    assert_eq!((page.movements.len(), page.complete), (1, false));
+
     // Movements need no node at all.
     fixture.pay_own_bank("second", &[6]);
     fixture.cluster.lock_state().frozen_indexes = (0..4).collect();
@@ -145,7 +151,8 @@ async fn index_of_another_history_with_the_same_genesis_is_refused() {
         let query = LookupQuery::new(LookupKey::BatchId("new".into()));
         let lookup_error = index.find_transfers(&query, Freshness::Fresh).await.unwrap_err();
         let query = FeedQuery { limit: 1, ..FeedQuery::new(get_bank(0), 0) };
-        for error in [lookup_error, index.read_feed(query, Freshness::Fresh).await.unwrap_err()] {
+        let wait_error = index.wait_for_movements(query, LONG_DURATION).await.unwrap_err();
+        for error in [lookup_error, wait_error, index.read_feed(query, Freshness::Fresh).await.unwrap_err()] {
             assert!(matches!(error, IndexError::Diverged { .. }), "{error}");
         }
     }
@@ -163,6 +170,77 @@ async fn follower_passes_a_node_that_withholds_every_entry() {
     });
     tokio::spawn(fixture.open_index().with_max_lag(1).follow_ledger());
     wait_until(|| fixture.open_index().get_size() == 5).await;
+}
+
+#[tokio::test]
+async fn follower_passes_a_node_that_has_raised_the_hedge_delay() {
+    let mut fixture = Fixture::start(0).await;
+    fixture.add_entries(5);
+    // This node answers its first request only when the second arrives, and then no request for the history.
+    let mut request_count = 0;
+    fixture.cluster.set_behavior(0, move |ledger, request| {
+        request_count += 1;
+        match request {
+            Request::Read(_) => Reply::Respond(ledger.answer_request(request)),
+            _ if request_count == 2 => {
+                let response = Response::Receipt(ledger.build_receipt(0).unwrap());
+                let frame = meridel_types::api::ServerFrame::Response { id: 0, response };
+                Reply::SendBytes(crate::mock_node::encode_frame(&frame))
+            }
+            _ => Reply::Ignore,
+        }
+    });
+    for node_index in 1..4 {
+        fixture.cluster.set_behavior(node_index, |ledger, request| match request {
+            Request::GetReceipt { .. } => Reply::Ignore,
+            _ => Reply::Respond(ledger.answer_request(request)),
+        });
+    }
+    let options =
+        ClientOptions { hedge_delay: meridel_client::DEFAULT_HEDGE_DELAY, ..fixture.build_options() };
+    let client = Client::new(options).unwrap();
+    let index = HistoryIndex::open(client.clone()).unwrap();
+    let start_follower = async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        tokio::spawn(index.clone().follow_ledger());
+    };
+    tokio::join!(client.get_receipt(0), start_follower).0.unwrap();
+    wait_until(|| index.get_size() == 5).await;
+}
+
+#[tokio::test]
+async fn stopped_holder_of_the_merge_lock_leaves_the_segment_count_bounded() {
+    let mut fixture = Fixture::start(0).await;
+    let _stopped = create_segments(&mut fixture).await;
+    let index = fixture.open_index();
+    for number in 0..100 {
+        fixture.pay_own_bank(&format!("b-{number}"), &[1]);
+        index.update_index(Freshness::Fresh).await.unwrap();
+        index.save_records().await.unwrap();
+    }
+    assert!(fixture.list_segments().len() <= 64, "{}", fixture.list_segments().len());
+    fixture.check_answers(&fixture.open_index()).await;
+}
+
+#[tokio::test]
+async fn entry_from_the_future_makes_no_stale_statement_final() {
+    let (fixture, now_ms) = (Fixture::start(0).await, get_unix_ms());
+    let index = fixture.open_index();
+    for time_ms in [now_ms - 1000, now_ms + 2 * DAY_MS] {
+        let consortium = &fixture.cluster.consortium;
+        let batch = consortium.build_batch(1, &time_ms.to_string(), &[(0, 5)]);
+        let batch = Batch { date: Date::from_unix_ms(time_ms), expires_at_ms: u64::MAX, ..batch };
+        let ledger = &mut fixture.cluster.lock_state().ledger;
+        ledger.time_ms = time_ms;
+        ledger.submit_item(&Item::Batch(batch.sign(&consortium.secrets[1].payment_key))).unwrap();
+    }
+    for (end_ms, expected) in
+        [(now_ms - 1000, (true, 0)), (now_ms, (false, 10)), (now_ms + DAY_MS, (false, 10))]
+    {
+        let query = build_statement_query(0..end_ms);
+        let statement = index.write_statement(&query, Freshness::AllowStale, std::io::sink()).await.unwrap();
+        assert_eq!((statement.is_final, statement.summary.credit_sum), expected);
+    }
 }
 
 #[tokio::test]
