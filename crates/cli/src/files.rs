@@ -3,7 +3,7 @@
 use std::{
     fs::{File, Metadata, Permissions},
     io::{Read, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
 };
 
@@ -52,6 +52,21 @@ fn get_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
+/// Only root can keep another user as the owner. If the group cannot be kept either, the new group gets no
+/// more access than everybody had.
+fn copy_permissions(file: &File, existing: &Metadata) -> std::io::Result<()> {
+    let has_group = fchown(file, Some(existing.uid()), Some(existing.gid()))
+        .or_else(|_| fchown(file, None, Some(existing.gid())))
+        .is_ok()
+        || file.metadata()?.gid() == existing.gid();
+    let mask = if has_group { 0o777 } else { 0o707 | (existing.mode() & 0o007) << 3 };
+    // Some network file systems have one fixed mode, and refuse any change.
+    if file.metadata()?.mode() & 0o777 == existing.mode() & mask {
+        return Ok(());
+    }
+    file.set_permissions(Permissions::from_mode(existing.mode() & mask))
+}
+
 /// A file that appears, or replaces its predecessor, only once it is complete.
 /// Opening it before the work reveals an unusable path while nothing has happened yet.
 pub struct OutputFile {
@@ -73,10 +88,12 @@ impl OutputFile {
             path.display()
         );
         // Replacing a file must not make it readable by more users.
-        let permissions = existing.map_or(Permissions::from_mode(0o666), |metadata| metadata.permissions());
         let temporary = tempfile::Builder::new()
-            .permissions(permissions)
+            .permissions(Permissions::from_mode(if existing.is_some() { 0o600 } else { 0o666 }))
             .tempfile_in(get_directory(path))
+            .and_then(|file| {
+                existing.map_or(Ok(()), |existing| copy_permissions(file.as_file(), &existing)).map(|()| file)
+            })
             .with_context(|| format!("cannot write {}", path.display()))?;
         Ok(Self { path: path.into(), temporary })
     }
@@ -102,5 +119,21 @@ impl OutputFile {
 
     pub fn write_json(self, value: &impl Serialize) -> Result<()> {
         self.write_bytes(&format_json(value)?)
+    }
+}
+
+#[test]
+fn output_keeps_the_mode_and_group_of_the_file_that_it_replaces() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("statement.xml");
+    std::fs::write(&path, "old").unwrap();
+    // Only root may give a file a group that it is not in.
+    let _ = std::os::unix::fs::chown(&path, None, Some(1));
+    let expected_group = path.metadata().unwrap().gid();
+    for mode in [0o666, 0o640, 0o400] {
+        std::fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+        OutputFile::open(&path).unwrap().write_bytes(b"new").unwrap();
+        let metadata = path.metadata().unwrap();
+        assert_eq!((metadata.mode() & 0o777, metadata.gid()), (mode, expected_group));
     }
 }
