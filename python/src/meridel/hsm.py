@@ -3,11 +3,23 @@
 import contextlib
 import threading
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 from . import ed25519
 from .errors import InvalidDataError, require
+
+
+@dataclass
+class _Module:
+    """What the keys of one library share. Finalizing it closes the sessions of all of them."""
+
+    lock: threading.Lock = field(default_factory=threading.Lock)
+    finalization_count: int = 0
+
+
+_modules: dict[Path, _Module] = {}
 
 
 class HsmKey:
@@ -16,9 +28,9 @@ class HsmKey:
     def __init__(
         self, module: Path, token_label: str, key_id: bytes, public_key: bytes, read_pin: Callable[[], str]
     ) -> None:
-        self._module, self._token_label, self._key_id = module, token_label, key_id
+        self._module, self._token_label, self._key_id = module.resolve(), token_label, key_id
         self._public_key, self._read_pin = public_key, read_pin
-        self._lock = threading.Lock()
+        self._shared, self._finalization_count = _modules.setdefault(self._module, _Module()), 0
         self._session: Any = None
         self._refused_pin: str | None = None
 
@@ -30,13 +42,15 @@ class HsmKey:
             raise InvalidDataError(
                 "invalid_key", "a key in an HSM needs `pip install meridel[hsm]`"
             ) from error
-        with self._lock:
+        with self._shared.lock:
+            if self._finalization_count != self._shared.finalization_count:
+                self._session, self._finalization_count = None, self._shared.finalization_count
             try:
                 self._session = self._session or self._open_session(pkcs11)
                 key = self._session.get_key(pkcs11.ObjectClass.PRIVATE_KEY, id=self._key_id)
                 signature = bytes(key.sign(digest, mechanism=pkcs11.Mechanism.EDDSA))
             except pkcs11.PKCS11Error as error:
-                self._close_session(pkcs11)
+                self._finalize_module(pkcs11)
                 message = f"the HSM token {self._token_label!r} cannot sign: {error!r}"
                 raise InvalidDataError("unavailable", message) from error
         is_valid = ed25519.verify_signature(self._public_key, digest, signature)
@@ -59,8 +73,8 @@ class HsmKey:
             self._refused_pin = pin
             raise
 
-    def _close_session(self, pkcs11: Any) -> None:
-        session, self._session = self._session, None
-        if session is not None:
-            with contextlib.suppress(pkcs11.PKCS11Error):
-                session.close()
+    def _finalize_module(self, pkcs11: Any) -> None:
+        """A module finds a token that has returned only when `pkcs11.lib` initializes it again."""
+        self._shared.finalization_count += 1
+        with contextlib.suppress(pkcs11.PKCS11Error):
+            pkcs11.lib(str(self._module)).finalize()
