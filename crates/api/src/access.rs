@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow};
+use meridel_keystore::KeystoreError;
 use meridel_types::{BankId, Error, ErrorCode, Hash, PublicKey, api::Request};
 
 use crate::ApiConfig;
@@ -30,6 +31,20 @@ impl TokenDigest {
     ) -> Vec<Self> {
         let results = paths.into_iter().map(|path| Self::read(path).context("a token is not accepted"));
         results.filter_map(|result| result.map_err(|error| failures.push(error)).ok()).collect()
+    }
+
+    /// Returns the first of `failures` that must stop a server's start. Deleting a token's file is a way
+    /// to revoke it, so a missing file is only logged.
+    pub fn check_start_failures(failures: Vec<anyhow::Error>) -> anyhow::Result<()> {
+        for error in failures {
+            match error.downcast_ref() {
+                Some(KeystoreError::Io { cause, .. }) if cause.kind() == std::io::ErrorKind::NotFound => {
+                    tracing::warn!(cause = format!("{error:#}"), "a token file is missing");
+                }
+                _ => return Err(error),
+            }
+        }
+        Ok(())
     }
 }
 
@@ -58,6 +73,8 @@ impl Role {
 #[derive(Clone, Copy)]
 pub(crate) struct Credentials {
     pub(crate) is_tls: bool,
+    /// A proxy has forwarded the request, so it need not come from a local process.
+    pub(crate) is_forwarded: bool,
     /// The key whose possession the client proved in the TLS handshake.
     pub(crate) key: Option<PublicKey>,
     pub(crate) token: Option<TokenDigest>,
@@ -108,7 +125,9 @@ impl AccessPolicy {
             Some(token) if self.operator_token == Some(token) => (Role::Operator, None),
             Some(token) if self.client_tokens.contains(&token) => (Role::Client, None),
             Some(_) => return Err(ErrorCode::Unauthorized.with("the token is not one of this node's tokens")),
-            None if !credentials.is_tls || member.is_some() => (Role::Client, member),
+            None if !(credentials.is_tls || credentials.is_forwarded) || member.is_some() => {
+                (Role::Client, member)
+            }
             None => (Role::Anonymous, None),
         };
         Ok(Grant { role, other_member: member.copied().filter(|bank| *bank != self.own_bank) })

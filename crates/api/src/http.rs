@@ -27,7 +27,7 @@ use crate::{
     cost,
     metrics::{self, Interface, RequestKind},
     volumes::find_space_problem,
-    web::{ConnectionInfo, HttpError, LimitedBody, find_bearer_token, parse_json},
+    web::{ConnectionInfo, HttpError, LimitedBody, find_bearer_token, parse_json, refuse_query},
 };
 
 /// JSON is up to four times as large as the binary form.
@@ -35,6 +35,9 @@ const MAX_BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 const DEFAULT_HISTORY_LIMIT: u32 = 100;
 const MAX_IDLE_MS: u64 = 5000;
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A request with one of these comes from another host, even at a loopback listener.
+const PROXY_HEADERS: [&str; 4] = ["forwarded", "via", "x-forwarded-for", "x-real-ip"];
 
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 /// The path, content type and text of each file that holds no ledger data.
@@ -82,18 +85,19 @@ pub(crate) fn build_router(shared: Arc<Shared>) -> Router {
             "/v1/motions",
             post(|caller, body| post_json(caller, body, |motion| Request::Submit(Item::Motion(motion)))),
         )
-        .route("/v1/receipts", get(find_receipt))
         .route("/v1/receipts/{position}", get(get_receipt))
-        .route("/v1/read", get(read_state))
-        .route("/v1/history", get(get_history))
-        .route("/v1/epoch-links", get(get_epoch_links))
-        .route("/v1/consistency-proof", get(get_consistency_proof))
         .route("/v1/genesis", get(async |caller: Authorized| Json(Arc::clone(&caller.shared.genesis))))
         .route(
             "/v1/node-status",
             get(async |caller: Authorized| caller.forward(Request::GetNodeStatus).await),
         )
         .route("/v1/overview", get(get_overview))
+        .route_layer(middleware::map_request(refuse_query))
+        .route("/v1/receipts", get(find_receipt))
+        .route("/v1/read", get(read_state))
+        .route("/v1/history", get(get_history))
+        .route("/v1/epoch-links", get(get_epoch_links))
+        .route("/v1/consistency-proof", get(get_consistency_proof))
         .route("/metrics", get(get_metrics))
         .route_layer(require_role(Role::Client));
     let operator_routes = Router::new()
@@ -103,6 +107,7 @@ pub(crate) fn build_router(shared: Arc<Shared>) -> Router {
             "/v1/recovery-orders",
             post(|caller, body| post_json(caller, body, Request::ApplyRecoveryOrder)),
         )
+        .route_layer(middleware::map_request(refuse_query))
         .route_layer(require_role(Role::Operator));
     let mut public_routes =
         Router::new().route("/healthz", get(check_health)).route("/readyz", get(check_readiness));
@@ -125,7 +130,9 @@ async fn authorize(
     next: Next,
 ) -> HttpResult {
     let token = find_bearer_token(request.headers()).map(TokenDigest::new);
-    let credentials = Credentials { is_tls: connection.is_tls, key: connection.client_key, token };
+    let is_forwarded = PROXY_HEADERS.iter().any(|name| request.headers().contains_key(*name));
+    let credentials =
+        Credentials { is_tls: connection.is_tls, is_forwarded, key: connection.client_key, token };
     shared.authorize_connection(&connection.permit, &credentials, required_role)?;
     request.extensions_mut().insert(Caller { shared, connection });
     Ok(next.run(request).await)

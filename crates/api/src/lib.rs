@@ -179,7 +179,7 @@ pub async fn start_api(config: ApiConfig, context: ApiContext) -> anyhow::Result
     let budgets = Budgets::new(&limits, genesis.fault_bound);
     let mut failures = Vec::new();
     let policy = AccessPolicy::load(&config, bank, &mut failures);
-    failures.into_iter().try_for_each(Err)?;
+    access::TokenDigest::check_start_failures(failures)?;
     let shared = Arc::new(Shared {
         response_sizes: ResponseSizes::new(&genesis),
         genesis,

@@ -80,7 +80,7 @@ async fn run_handshake(
     let handshake_timeout = shared.limits.get_handshake_timeout();
     let (deadline, is_tls) = (Instant::now() + handshake_timeout, acceptor.is_some());
     let (mut transport, key) = open_transport(socket, acceptor, handshake_timeout).await?;
-    let mut credentials = Credentials { is_tls, key, token: None };
+    let mut credentials = Credentials { is_tls, is_forwarded: false, key, token: None };
     transport.write_all(&STREAM_PREAMBLE).await.ok()?;
     transport.flush().await.ok()?;
     let result =

@@ -56,6 +56,17 @@ impl IntoResponse for HttpError {
     }
 }
 
+/// The layer of an endpoint without parameters.
+pub async fn refuse_query(request: Request) -> Result<Request, HttpError> {
+    match request.uri().query() {
+        None | Some("") => Ok(request),
+        Some(query) => {
+            let path = request.uri().path();
+            Err(ErrorCode::Malformed.with(format!("{path} takes no parameter, but got {query:?}")).into())
+        }
+    }
+}
+
 /// Gives the router's own refusals, which are plain text or empty, the form of every other error.
 pub(super) async fn convert_errors_to_json(request: Request, next: Next) -> Response {
     let (method, uri) = (request.method().clone(), request.uri().clone());

@@ -166,6 +166,20 @@ async fn one_address_cannot_take_every_connection() {
 }
 
 #[tokio::test]
+async fn token_file_that_was_deleted_to_revoke_it_prevents_no_start() {
+    let api = TestApi::start(|config| {
+        config.operator_token = Some("deleted-operator.token".into());
+        config.client_tokens.push("deleted-client.token".into());
+    })
+    .await;
+    for (token, expected) in [(&api.client_token, 200), (&api.operator_token, 401)] {
+        let headers = [&format!("authorization: Bearer {token}"), "via: 1.1 proxy"];
+        let response = exchange_http(&mut api.open_http().await, "GET /v1/genesis", &headers, b"").await;
+        assert_eq!(response.status, expected);
+    }
+}
+
+#[tokio::test]
 async fn start_is_refused_with_an_unsafe_configuration() {
     let cases: [(fn(&mut ApiConfig), _); 4] = [
         (
@@ -176,7 +190,7 @@ async fn start_is_refused_with_an_unsafe_configuration() {
             "needs client credentials",
         ),
         (|config| config.client_tokens = vec!["operator.token".into()], "contains the operator token"),
-        (|config| config.operator_token = Some("missing.token".into()), "missing.token"),
+        (|config| config.operator_token = Some("client.token/invalid".into()), "client.token/invalid"),
         (|config| config.limits.max_connections = 0, "max_connections is 0"),
     ];
     for (configure, expected) in cases {

@@ -42,7 +42,7 @@ async fn conflict_yields_to_a_first_batch_that_differs_only_by_derived_uetrs() {
 async fn every_error_is_json_with_a_stable_code() {
     let api = TestApi::start(|_| {}).await;
     let oversized = vec![b' '; (16 << 20) + 1];
-    let cases: [(&str, &[u8], _); 10] = [
+    let cases: [(&str, &[u8], _); 14] = [
         ("GET /v2/nothing", b"", (404, ErrorCode::NotFound)),
         ("DELETE /v1/batches", b"", (405, ErrorCode::Malformed)),
         ("POST /v1/batches", b"{", (400, ErrorCode::Malformed)),
@@ -52,6 +52,10 @@ async fn every_error_is_json_with_a_stable_code() {
         ("GET /v1/receipts/-1", b"", (400, ErrorCode::Malformed)),
         ("GET /v1/receipts?debtor=B001ZZT0", b"", (400, ErrorCode::Malformed)),
         ("GET /v1/read?nonce=00", b"", (400, ErrorCode::Malformed)),
+        ("GET /v1/receipts/0?x=1", b"", (400, ErrorCode::Malformed)),
+        ("GET /v1/genesis?x=1", b"", (400, ErrorCode::Malformed)),
+        ("GET /v1/node-status?x=1", b"", (400, ErrorCode::Malformed)),
+        ("GET /v1/overview?x=1", b"", (400, ErrorCode::Malformed)),
         ("GET /v1/history?cursor=5", b"", (400, ErrorCode::Malformed)),
     ];
     for (line, body, expected) in cases {
@@ -105,11 +109,14 @@ async fn connections_and_bodies_past_a_limit_are_overloaded() {
 #[tokio::test]
 async fn foreign_hosts_and_origins_are_refused_on_loopback() {
     let api = TestApi::start(|_| {}).await;
-    let cases: [(&str, &[&str], _); 11] = [
+    let cases: [(&str, &[&str], _); 14] = [
         ("GET /v1/genesis", &["host: 127.0.0.1:7402"], 200),
         ("GET /v1/genesis", &["host: [::1]:7402"], 200),
         ("GET /v1/genesis", &["origin: http://localhost", "sec-fetch-site: same-origin"], 200),
         ("GET /", &["sec-fetch-site: cross-site"], 200),
+        ("GET /", &["x-forwarded-for: 192.0.2.1"], 200),
+        ("GET /v1/genesis", &["x-forwarded-for: 192.0.2.1"], 401),
+        ("GET /v1/genesis", &["forwarded: for=192.0.2.1"], 401),
         ("GET /", &["host: rebound.example"], 403),
         ("GET /v1/genesis", &["host: localhost.example"], 403),
         ("GET /v1/genesis", &["host: 127.0.0.1.example"], 403),
