@@ -114,6 +114,17 @@ tests:
               summary: "The node has neither voted nor observed for 5 minutes."
   - interval: 1m
     input_series:
+      - { series: 'meridel_voting_key_missing', values: 0x4 1x4 }
+    alert_rule_test:
+      - { alertname: MeridelVotingKeyMissing, eval_time: 4m }
+      - alertname: MeridelVotingKeyMissing
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: "The node is a voter, but has not loaded its voting key."
+  - interval: 1m
+    input_series:
       - { series: 'meridel_full_copies', values: 8x9 7x9 }
       - { series: 'meridel_fault_bound', values: 7x19 }
     alert_rule_test:

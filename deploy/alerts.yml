@@ -54,6 +54,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The node has neither voted nor observed for 5 minutes."
+      - alert: MeridelVotingKeyMissing
+        expr: meridel_voting_key_missing == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The node is a voter, but has not loaded its voting key."
       - alert: MeridelDataLoss
         expr: meridel_data_loss == 1
         for: 5m

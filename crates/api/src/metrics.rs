@@ -210,6 +210,11 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
             "1 while the HSM that holds the voting key does not sign",
             (status.state == MemberState::HsmUnavailable).into(),
         ),
+        (
+            "voting_key_missing",
+            "1 while this node is a voter and has not loaded the voting key in force",
+            (status.is_voter && status.phase == NodePhase::Observing).into(),
+        ),
         ("ledger_entries", "Committed entries", status.ledger_size),
         ("rules_version", "The version of the ledger's rules in force", status.rules_version.into()),
         ("committed_height", "The height of the newest committed block", status.committed_rank.height),

@@ -1,6 +1,10 @@
 //! `meridel backup` and `meridel restore`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -8,10 +12,15 @@ use indicatif::{HumanBytes, ProgressBar};
 use meridel_keystore::read_genesis;
 use meridel_node::NodeConfig;
 use meridel_storage::{
-    PreviousBackup, StoreOptions, StoreSummary, Verification, create_incremental_backup, verify_store,
+    BackupSummary, StoreOptions, StoreSummary, Verification, create_incremental_backup, read_store_summary,
+    verify_store,
 };
 
 use crate::output::{Output, create_progress_bar};
+
+/// A node is ready a moment before its log says so.
+const LOG_SYNC_TIMEOUT: Duration = Duration::from_secs(2);
+const LOG_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
 pub struct BackupArguments {
@@ -21,11 +30,11 @@ pub struct BackupArguments {
     /// A missing or empty directory. The backup holds no key
     #[arg(long, value_name = "DIRECTORY")]
     output_directory: PathBuf,
-    /// An earlier backup on the same file system. Its unchanged files become hard links, and are not copied
+    /// An earlier backup on the same file system. Its unchanged, intact files become hard links, and are not copied
     #[arg(long, value_name = "DIRECTORY")]
     previous_directory: Option<PathBuf>,
-    /// Read all of the earlier backup's history, and copy each damaged file from the node again
-    #[arg(long, requires = "previous_directory")]
+    /// Has no effect: every file of the earlier backup is verified before it is linked
+    #[arg(long, hide = true, requires = "previous_directory")]
     verify_previous: bool,
 }
 
@@ -51,6 +60,7 @@ fn show_byte_progress<T>(work: impl FnOnce(&mut dyn FnMut(u64, u64)) -> T) -> T 
 
 /// Fails unless every checksum and index of the store in `directory` is intact.
 pub fn check_store(directory: &Path, options: &StoreOptions) -> Result<StoreSummary> {
+    wait_for_log_sync(directory, options);
     let Verification { summary, problems } =
         show_byte_progress(|report| verify_store(directory, options, report))?;
     if !problems.is_empty() {
@@ -61,35 +71,37 @@ pub fn check_store(directory: &Path, options: &StoreOptions) -> Result<StoreSumm
 
 /// A restore accepts a store with a gap, but nothing may report it as a full copy.
 pub fn check_completeness(directory: &Path, summary: &StoreSummary) -> Result<()> {
-    ensure!(
-        summary.missing_entry_count == 0,
-        "{} is no full copy: {} older entries are missing, which the node fetches after a state sync; \
-         repeat this after `meridel node-status --wait`",
-        directory.display(),
-        summary.missing_entry_count
-    );
-    Ok(())
+    let Some(defect) = summary.recovered.find_copy_defect(summary.missing_entry_count)? else {
+        return Ok(());
+    };
+    bail!("{} is no full copy: {defect}; repeat this after `meridel node-status --wait`", directory.display())
 }
 
-fn copy_store(
-    source: &Path,
+/// Returns once the files of the node are a full copy, or after a timeout. A later check reports why they are not.
+fn wait_for_log_sync(directory: &Path, options: &StoreOptions) {
+    let deadline = Instant::now() + LOG_SYNC_TIMEOUT;
+    while let Ok(summary) = read_store_summary(directory, options)
+        && check_completeness(directory, &summary).is_err()
+        && Instant::now() < deadline
+    {
+        thread::sleep(LOG_POLL_INTERVAL);
+    }
+}
+
+fn print_summary(
+    summary: &BackupSummary,
     destination: &Path,
-    previous: Option<PreviousBackup>,
-    options: &StoreOptions,
+    previous: Option<&Path>,
     output: &Output,
-) -> Result<StoreSummary> {
-    let summary = show_byte_progress(|report| {
-        create_incremental_backup(source, destination, previous, options, report)
-    })
-    .with_context(|| format!("cannot copy {} to {}", source.display(), destination.display()))?;
-    output.print_result(&summary, || {
+) -> Result<()> {
+    output.print_result(summary, || {
         let StoreSummary { bank, ledger_size, log_record_count, .. } = &summary.store;
         let reused_text = previous.map(|previous| {
             format!(
                 "\n{} of {} are shared with {}",
                 HumanBytes(summary.reused_byte_count),
                 HumanBytes(summary.store.byte_count),
-                previous.directory.display()
+                previous.display()
             )
         });
         format!(
@@ -98,17 +110,20 @@ fn copy_store(
             destination.display(),
             reused_text.unwrap_or_default()
         )
-    })?;
-    Ok(summary.store)
+    })
 }
 
 pub fn create_backup(arguments: BackupArguments, output: &Output) -> Result<()> {
     let config = NodeConfig::read(&arguments.node_config)?;
-    let previous = (arguments.previous_directory.as_deref())
-        .map(|directory| PreviousBackup { directory, verifies_segments: arguments.verify_previous });
-    let summary =
-        copy_store(&config.data_directory, &arguments.output_directory, previous, &config.storage, output)?;
-    check_completeness(&arguments.output_directory, &summary)
+    let (source, destination) = (&config.data_directory, &arguments.output_directory);
+    let previous = arguments.previous_directory.as_deref();
+    wait_for_log_sync(source, &config.storage);
+    let summary = show_byte_progress(|report| {
+        create_incremental_backup(source, destination, previous, &config.storage, report)
+    })
+    .with_context(|| format!("cannot copy {} to {}", source.display(), destination.display()))?;
+    print_summary(&summary, destination, previous, output)?;
+    check_completeness(destination, &summary.store)
 }
 
 pub fn restore_backup(arguments: RestoreArguments, output: &Output) -> Result<()> {
@@ -122,8 +137,7 @@ pub fn restore_backup(arguments: RestoreArguments, output: &Output) -> Result<()
         config.data_directory.display()
     );
     // A backup includes the archived segments, so it is read without `archive_directory`.
-    let options = StoreOptions::default();
-    let StoreSummary { bank, chain_id, .. } = check_store(backup, &options)?;
+    let StoreSummary { bank, chain_id, .. } = check_store(backup, &StoreOptions::default())?;
     let expected_chain_id = read_genesis(&config.genesis)?.compute_chain_id();
     ensure!(
         (bank, chain_id) == (config.bank, expected_chain_id),
@@ -131,5 +145,9 @@ pub fn restore_backup(arguments: RestoreArguments, output: &Output) -> Result<()
         backup.display(),
         config.bank
     );
-    copy_store(backup, &config.data_directory, None, &options, output).map(drop)
+    let summary = show_byte_progress(|report| {
+        meridel_storage::restore_backup(backup, &config.data_directory, &config.storage, report)
+    })
+    .with_context(|| format!("cannot copy {} to {}", backup.display(), config.data_directory.display()))?;
+    print_summary(&summary, &config.data_directory, None, output)
 }

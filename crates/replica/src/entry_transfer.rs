@@ -90,9 +90,7 @@ impl<S: Store> Replica<S> {
         }
         self.fetcher.expire_requests(self.is_response_arriving(), now_us, self.compute_base_timeout_us());
         let window = if is_urgent { self.fetcher.get_window() } else { MAX_OPEN_GAP_REQUEST_COUNT };
-        while let Some(range) = self.fetcher.find_next_range(&missing, self.get_response_limit())
-            && let Some((bank, standing)) = self.select_entry_source(missing.end, window)
-        {
+        while let Some((bank, standing, range)) = self.select_entry_source(&missing, window) {
             let request = EntryRequest { start: range.start, end: range.end, size: missing.end };
             self.fetcher.record_request(bank, standing, range, now_us);
             self.send_to(bank, Message::EntryRequest(request));
@@ -100,13 +98,17 @@ impl<S: Store> Replica<S> {
         Ok(Some(now_us + RETRY_INTERVAL_US))
     }
 
-    /// Draws a peer that claims at least `size` entries. Every block waits for the leader, so it is
+    /// Draws a peer that claims all of `missing`, and its range. Every block waits for the leader, so it is
     /// not asked while another peer is expected to respond.
-    fn select_entry_source(&mut self, size: u64, window: usize) -> Option<(BankId, Standing)> {
+    fn select_entry_source(
+        &mut self,
+        missing: &Range<u64>,
+        window: usize,
+    ) -> Option<(BankId, Standing, Range<u64>)> {
         let (now_us, open_count) = (self.now.monotonic_us, self.fetcher.count_requests(Standing::Reliable));
         let peers = self.peers.by_bank.iter().filter(|&(&bank, peer)| {
             peer.is_connected
-                && peer.progress.ledger_size >= size
+                && peer.progress.ledger_size >= missing.end
                 && now_us >= peer.muted_until_us
                 && !self.is_receiving_from(bank)
                 && !(open_count > 0 && bank == self.epoch.find_leader(peer.progress.view))
@@ -117,7 +119,8 @@ impl<S: Store> Replica<S> {
         let standings = [Standing::Reliable, Standing::Unreliable, Standing::Observer];
         standings.into_iter().skip(usize::from(open_count >= window)).find_map(|standing| {
             let banks = candidates.iter().filter(|candidate| candidate.1 == standing).map(|(bank, _)| *bank);
-            Some((self.draw_bank(&Vec::from_iter(banks))?, standing))
+            let range = self.fetcher.find_next_range(missing, self.get_response_limit(), standing)?;
+            Some((self.draw_bank(&Vec::from_iter(banks))?, standing, range))
         })
     }
 

@@ -132,9 +132,19 @@ impl Fetcher {
     }
 
     /// Returns the first positions of `missing` that are neither buffered nor requested from a voter.
-    /// They are expected to fill 7/8 of `response_bytes`.
-    pub fn find_next_range(&self, missing: &Range<u64>, response_bytes: usize) -> Option<Range<u64>> {
-        let requests = self.list_open_requests().filter(|request| request.standing != Standing::Observer);
+    /// They are expected to fill 7/8 of `response_bytes`. An observer may be the only holder of what an unreliable
+    /// voter is asked for, so that `standing` gets it too.
+    pub fn find_next_range(
+        &self,
+        missing: &Range<u64>,
+        response_bytes: usize,
+        standing: Standing,
+    ) -> Option<Range<u64>> {
+        let requests = self.list_open_requests().filter(|request| match request.standing {
+            Standing::Reliable => true,
+            Standing::Unreliable => standing != Standing::Observer,
+            Standing::Observer => false,
+        });
         let mut covered: Vec<_> = requests.map(|request| request.range.clone()).collect();
         covered.extend(self.buffered.iter().map(|(start, entries)| *start..start + entries.len() as u64));
         covered.sort_unstable_by_key(|range| range.start);

@@ -3,7 +3,7 @@
 
 use meridel_types::{
     BankId, Rank,
-    api::{MemberState, NodePhase},
+    api::{MemberState, NodePhase, find_copy_defect},
 };
 
 use crate::{Message, Progress, Replica, Store, peers::Peer};
@@ -39,6 +39,7 @@ pub(crate) struct Health {
     /// The `state` and `is_full` that this node last sent.
     report: Option<(MemberState, bool)>,
     next_report_us: u64,
+    was_detached: bool,
 }
 
 impl Health {
@@ -115,11 +116,15 @@ impl<S: Store> Replica<S> {
     }
 
     fn has_full_history(&self) -> bool {
-        !self.is_recovering() && self.count_history_defects() == 0
+        let has_lost_data = self.recovery.data_loss_id.is_some() || self.recovery.is_loss_accepted;
+        !self.is_recovering() && find_copy_defect(has_lost_data, self.count_history_defects()).is_none()
     }
 
     pub(crate) fn count_history_defects(&self) -> u64 {
-        self.store.count_gap_entries() + self.store.count_damaged_pages()
+        self.store.count_gap_entries()
+            + self.store.count_damaged_pages()
+            + u64::from(self.store.has_unreadable_pages())
+            + self.chain.root.get_ledger().size.saturating_sub(self.log.stored_size)
     }
 
     pub(crate) fn count_full_copies(&self) -> u16 {
@@ -146,6 +151,9 @@ impl<S: Store> Replica<S> {
             self.health.baselines = [self.health.baselines[1], baseline];
             self.health.next_baseline_us = now_us + BASELINE_INTERVAL_US;
         }
+        // A backup sees only synced records, and an idle observer would never sync those that end its catch-up.
+        let was_detached = std::mem::replace(&mut self.health.was_detached, self.chain.is_detached());
+        self.log.is_sync_needed |= was_detached && !self.health.was_detached;
         let report = (self.get_own_state(), self.has_full_history());
         if self.health.report.replace(report) != Some(report) || now_us >= self.health.next_report_us {
             self.health.next_report_us = now_us + REPORT_INTERVAL_US;

@@ -7,6 +7,7 @@ use meridel_consensus::{BlockRef, DurableState, Signer};
 use meridel_ledger::{Ledger, LedgerSnapshot};
 use meridel_types::{
     Certificate, EpochLink, Header, HistoryPage, LedgerCommitment, Nonce, TimeoutCertificate, Verified,
+    api::{CopyDefect, find_copy_defect},
     decode, encode,
 };
 
@@ -78,6 +79,42 @@ fn decode_versioned<T: BorshDeserialize>(bytes: &[u8]) -> Fallible<T> {
             "the log format version is {:?}, expected {FORMAT_VERSION}",
             bytes.first()
         ))),
+    }
+}
+
+impl Recovered {
+    /// Returns why a start from these files would give no full copy. The checkpoint's history has a gap of
+    /// `gap_entry_count`. A restored backup counts as what it was when it was taken.
+    pub fn find_copy_defect(&self, mut gap_entry_count: u64) -> Result<Option<CopyDefect>, FatalError> {
+        let (mut stored_size, mut committed_size, mut checkpoint_records) = (0, 0, Vec::new());
+        if let Some(checkpoint) = &self.checkpoint {
+            let Snapshot { commit, records, .. } = decode_versioned(&checkpoint.state)?;
+            committed_size = commit.map_or(0, |commit| commit.header.ledger.size);
+            (stored_size, checkpoint_records) = (checkpoint.ledger_size, records);
+        }
+        let mut has_mark = self.has_lost_data && self.checkpoint.is_none() && self.records.is_empty();
+        let mut is_loss_accepted = false;
+        let log_records = self.records.iter().map(|record| decode_versioned(record));
+        for record in checkpoint_records.into_iter().map(Ok).chain(log_records) {
+            match record? {
+                Record::Commit(certificate) => stored_size = certificate.header.ledger.size,
+                Record::Page(page) => {
+                    committed_size = committed_size.max(page.certificate.header.ledger.size);
+                    stored_size = stored_size.max(page.frontier.get_size() + page.entries.len() as u64);
+                }
+                Record::Snapshot(snapshot) => {
+                    committed_size = snapshot.certificate.header.ledger.size;
+                    let gap_end = snapshot.gap_end.map_or(stored_size, |frontier| frontier.get_size());
+                    gap_entry_count += gap_end.saturating_sub(std::mem::replace(&mut stored_size, gap_end));
+                }
+                Record::Entries(entries) => stored_size += entries.len() as u64,
+                Record::DataLoss(id) => has_mark = id.is_some(),
+                Record::LossAccepted(is_accepted) => is_loss_accepted = is_accepted,
+                _ => {}
+            }
+        }
+        let missing_count = gap_entry_count + committed_size.saturating_sub(stored_size);
+        Ok(find_copy_defect(has_mark || is_loss_accepted, missing_count))
     }
 }
 

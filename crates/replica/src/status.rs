@@ -64,8 +64,7 @@ impl<S: Store> Replica<S> {
             excluded: excluded.map(|record| record.member.bank).collect(),
             decision_positions: ledger.list_decision_positions(MAX_LISTED_MOTION_COUNT),
             ledger_size: ledger.get_size(),
-            missing_entry_count: self.count_history_defects()
-                + self.chain.root.get_ledger().size.saturating_sub(self.log.stored_size),
+            missing_entry_count: self.count_history_defects(),
             full_copy_count: self.count_full_copies(),
             ledger_time_ms: ledger.get_time_ms(),
             rules_version: ledger.get_rules_version(),

@@ -14,7 +14,7 @@ pub enum StoreError {
     /// A failed or damaged disk. It stops the node.
     #[error("{0}")]
     Failed(String),
-    /// A read needs entries of the gap, or a damaged page whose repair is scheduled. The store stays usable.
+    /// A read needs entries of the gap, a damaged page whose repair is scheduled, or a slow archive. The store stays usable.
     #[error("{0}")]
     Missing(String),
 }
@@ -65,7 +65,7 @@ pub struct Checkpoint {
 
 /// What a store found on disk. Its history, epoch links and duplicate table are then exactly as
 /// they were at the checkpoint (empty without one); the replica replays `records` to append the rest.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Recovered {
     pub checkpoint: Option<Checkpoint>,
     /// A prefix of the records appended after the checkpoint that includes every synced one.
@@ -124,6 +124,11 @@ pub trait Store: ProofSource<Error = StoreError> {
 
     /// Returns the number of pages that are known to be damaged.
     fn count_damaged_pages(&self) -> u64;
+
+    /// Returns true while a part of the history can be neither read nor repaired.
+    fn has_unreadable_pages(&self) -> bool {
+        false
+    }
 
     /// Works on the repair of damaged pages for a few milliseconds.
     fn advance_repair(&mut self) -> Result<RepairStep, StoreError>;

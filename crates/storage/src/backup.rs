@@ -8,11 +8,11 @@ use crate::{
     StoreOptions, StoreSummary,
     error::{Error, Result},
     file_system::{BLOCK_BYTES, Directory, Lock},
-    history::{HISTORY_DIRECTORY, StreamFiles, StreamKind},
+    history::{HISTORY_DIRECTORY, StreamFiles, StreamKind, count_due_segments},
     log::{GroupWriter, LogStart, Segments},
-    manifest::{Identity, Manifest},
+    manifest::{Identity, MANIFEST_NAME, Manifest},
     snapshot::Snapshot,
-    table::{Run, RunBuilder, RunInfo, TABLE_DIRECTORY},
+    table::{Run, RunBuilder, RunInfo, TABLE_DIRECTORY, Version1Run},
 };
 
 /// The root of a new ext4 volume holds this directory, and counts as empty.
@@ -37,14 +37,6 @@ pub fn create_backup(
     Ok(copy_store(&root, &output, options, &mut on_progress)?)
 }
 
-/// An earlier backup on the file system of the output directory.
-#[derive(Clone, Copy, Debug)]
-pub struct PreviousBackup<'a> {
-    pub directory: &'a Path,
-    /// Whether to check every page of a segment before it is reused, and not only the last.
-    pub verifies_segments: bool,
-}
-
 #[derive(Clone, Debug, serde::Serialize)]
 pub struct BackupSummary {
     #[serde(flatten)]
@@ -53,31 +45,58 @@ pub struct BackupSummary {
     pub reused_byte_count: u64,
 }
 
-/// Like [`create_backup`], but files that `previous` already holds become hard links. Both
-/// backups are complete, and either can be deleted.
+/// Like [`create_backup`], but intact files of the earlier backup in `previous_directory` become hard links.
+/// Both backups are complete, and either can be deleted.
 pub fn create_incremental_backup(
     directory: &Path,
     output_directory: &Path,
-    previous: Option<PreviousBackup>,
+    previous_directory: Option<&Path>,
     options: &StoreOptions,
     mut on_progress: impl FnMut(u64, u64),
 ) -> Result<BackupSummary, StoreError> {
     let (root, output) = (Directory::from_os_path(directory)?, Directory::from_os_path(output_directory)?);
-    Ok(copy_changes(&root, &output, previous, options, &mut on_progress)?)
+    Ok(copy_changes(&root, &output, CopyKind::Backup { previous_directory }, options, &mut on_progress)?)
+}
+
+/// Copies a backup to the missing or empty `data_directory` of a node with `options`, and to its archive.
+pub fn restore_backup(
+    backup_directory: &Path,
+    data_directory: &Path,
+    options: &StoreOptions,
+    mut on_progress: impl FnMut(u64, u64),
+) -> Result<BackupSummary, StoreError> {
+    let (root, output) =
+        (Directory::from_os_path(backup_directory)?, Directory::from_os_path(data_directory)?);
+    Ok(copy_changes(&root, &output, CopyKind::Restore, options, &mut on_progress)?)
+}
+
+/// Tells whether the node's options apply to the source or to the output. A backup has no archive.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CopyKind<'a> {
+    Backup { previous_directory: Option<&'a Path> },
+    Restore,
+}
+
+/// Returns true if `copy` has an intact file for the sealed `segment` of `files`.
+fn has_intact_segment(copy: &StreamFiles, files: &StreamFiles, segment: u64) -> bool {
+    let end = (segment + 1) * files.segment_pages;
+    let read_last_page =
+        |files: &StreamFiles| files.read_pages(&files.open_segment(segment, end)?, end - 1..end);
+    matches!((read_last_page(files), read_last_page(copy)), (Ok(new), Ok(old)) if new == old)
+        && copy.scan_segment(segment, end, |_, _| Ok(())).is_ok()
 }
 
 /// The files of a previous backup that the new one can share.
 struct Base {
     snapshot: Snapshot,
     directory: Directory,
-    verifies_segments: bool,
     reused_byte_count: Cell<u64>,
     _lock: Lock,
 }
 
 impl Base {
-    fn open(previous: PreviousBackup, root: &Directory, identity: &Identity) -> Result<Self> {
-        let directory = Directory::from_os_path(previous.directory)?;
+    fn open(path: &Path, root: &Directory, identity: &Identity) -> Result<Self> {
+        let directory = Directory::from_os_path(path)?;
         let snapshot = Snapshot::take(&directory, &StoreOptions::default())?;
         let (path, found) = (directory.path.display(), snapshot.manifest.identity);
         // A link into a node's own files would be no copy of them.
@@ -91,21 +110,17 @@ impl Base {
                 found.bank, found.chain_id, identity.bank, identity.chain_id
             )));
         }
-        let (_lock, verifies_segments) = (directory.lock()?, previous.verifies_segments);
-        Ok(Self { snapshot, directory, verifies_segments, reused_byte_count: Cell::new(0), _lock })
+        let _lock = directory.lock()?;
+        Ok(Self { snapshot, directory, reused_byte_count: Cell::new(0), _lock })
     }
 
     /// Returns whether this backup holds `segment` of `files`, which has `page_count` pages in all.
     fn has_segment(&self, files: &StreamFiles, segment: u64, page_count: u64) -> bool {
         let own_files = &self.snapshot.history.get_streams()[files.kind as usize].files;
         let own_page_count = self.snapshot.manifest.history.streams[files.kind as usize].page_count;
-        let end = (segment + 1) * files.segment_pages;
-        let read_last_page =
-            |files: &StreamFiles| files.read_pages(&files.open_segment(segment, end)?, end - 1..end);
         IMMUTABLE_STREAMS.contains(&files.kind)
-            && end <= page_count.min(own_page_count)
-            && matches!((read_last_page(files), read_last_page(own_files)), (Ok(new), Ok(old)) if new == old)
-            && (!self.verifies_segments || own_files.scan_segment(segment, end, |_, _| Ok(())).is_ok())
+            && (segment + 1) * files.segment_pages <= page_count.min(own_page_count)
+            && has_intact_segment(own_files, files, segment)
     }
 
     /// Compares the records, because a restored or crashed store can give an id to another run.
@@ -146,17 +161,22 @@ pub fn copy_store(
     options: &StoreOptions,
     on_progress: &mut dyn FnMut(u64, u64),
 ) -> Result<StoreSummary> {
-    Ok(copy_changes(root, output, None, options, on_progress)?.store)
+    Ok(copy_changes(root, output, CopyKind::Backup { previous_directory: None }, options, on_progress)?.store)
 }
 
 pub fn copy_changes(
     root: &Directory,
     output: &Directory,
-    previous: Option<PreviousBackup>,
+    kind: CopyKind,
     options: &StoreOptions,
     on_progress: &mut dyn FnMut(u64, u64),
 ) -> Result<BackupSummary> {
-    let snapshot = Snapshot::take(root, options)?;
+    let backup_options = StoreOptions::default();
+    let (previous, source_options, output_options) = match kind {
+        CopyKind::Backup { previous_directory } => (previous_directory, options, &backup_options),
+        CopyKind::Restore => (None, &backup_options, options),
+    };
+    let snapshot = Snapshot::take(root, source_options)?;
     if let Some(damage) = &snapshot.log.damage {
         return Err(Error::Failed(format!("cannot back up {}: {damage}", root.path.display())));
     }
@@ -173,13 +193,37 @@ pub fn copy_changes(
         copied_bytes = summary.byte_count.min(copied_bytes + byte_count);
         on_progress(copied_bytes, summary.byte_count);
     };
-    copy_history(&snapshot, base.as_ref(), &output.join(HISTORY_DIRECTORY), &mut add_progress)?;
+    let result = copy_history(&snapshot, base.as_ref(), output, output_options, &mut add_progress)
+        .and_then(|()| complete_copy(&snapshot, base.as_ref(), output, kind, &mut add_progress));
+    if let Err(error) = result {
+        // A partial copy could fill the volume, and would prevent the next attempt.
+        let _ = output.remove(MANIFEST_NAME);
+        for name in output.list().unwrap_or_default().iter().filter(|name| *name != LOST_AND_FOUND) {
+            let _ = output.remove(name).or_else(|_| output.join(name).remove_tree());
+        }
+        return Err(error);
+    }
+    add_progress(summary.byte_count);
+    Ok(BackupSummary {
+        store: summary,
+        reused_byte_count: base.map_or(0, |base| base.reused_byte_count.get()),
+    })
+}
+
+/// Writes the duplicate table, the log and the manifest.
+fn complete_copy(
+    snapshot: &Snapshot,
+    base: Option<&Base>,
+    output: &Directory,
+    kind: CopyKind,
+    add_progress: &mut impl FnMut(u64),
+) -> Result<()> {
     let table_directory = output.join(TABLE_DIRECTORY);
     table_directory.create()?;
     let mut table = snapshot.manifest.table.clone();
     for (run, info) in snapshot.runs.iter().zip(table.iter_mut().flat_map(|table| &mut table.runs)) {
         let run = run.as_ref().map_err(Error::clone)?;
-        *info = match base.as_ref().and_then(|base| Some((base, base.find_equal_run(run)?))) {
+        *info = match base.and_then(|base| Some((base, base.find_equal_run(run)?))) {
             Some((base, info)) => {
                 base.link_file(
                     TABLE_DIRECTORY,
@@ -193,35 +237,48 @@ pub fn copy_changes(
         };
         add_progress(info.get_file_length());
     }
+    let copy_run = |run: &Result<Version1Run>| run.as_ref().map_err(Error::clone)?.copy_to(&table_directory);
+    let version_1_table = match snapshot.version_1_runs.iter().try_for_each(copy_run) {
+        // The upgrade builds its own table.
+        Err(Error::Damaged(..)) if kind == CopyKind::Restore => None,
+        result => result.map(|()| snapshot.manifest.version_1_table.clone())?,
+    };
     table_directory.sync()?;
-    let log_start = write_log(&snapshot, output)?;
+    let log_start = write_log(snapshot, output)?;
     // The manifest comes last, so an interrupted backup holds no store.
-    Manifest { has_lost_data: true, log_start, table, ..snapshot.manifest }.write(output)?;
-    add_progress(summary.byte_count);
-    Ok(BackupSummary {
-        store: summary,
-        reused_byte_count: base.map_or(0, |base| base.reused_byte_count.get()),
-    })
+    Manifest { has_lost_data: true, log_start, table, version_1_table, ..snapshot.manifest.clone() }
+        .write(output)
 }
 
 fn copy_history(
     snapshot: &Snapshot,
     base: Option<&Base>,
-    output: &Directory,
+    output_root: &Directory,
+    output_options: &StoreOptions,
     add_progress: &mut impl FnMut(u64),
 ) -> Result<()> {
+    let output = &output_root.join(HISTORY_DIRECTORY);
     output.create()?;
     for (stream, state) in snapshot.history.get_streams().iter().zip(&snapshot.manifest.history.streams) {
         let files = &stream.files;
+        let output_files =
+            StreamFiles::new(files.kind, output_root, &snapshot.manifest.identity, output_options)?;
+        let archived_count = count_due_segments(files, state.page_count, output_options.local_segment_count);
+        let byte_count = files.segment_pages * BLOCK_BYTES as u64;
         for segment in 0..state.page_count.div_ceil(files.segment_pages) {
             let name = files.format_name(segment);
             if let Some(base) = base.filter(|base| base.has_segment(files, segment, state.page_count)) {
-                let byte_count = files.segment_pages * BLOCK_BYTES as u64;
                 base.link_file(HISTORY_DIRECTORY, &name, output, byte_count)?;
                 add_progress(byte_count);
                 continue;
             }
-            output.replace_file(&name, |copy| {
+            let archive = output_files.archive.as_ref().filter(|_| segment < archived_count);
+            if archive.is_some() && has_intact_segment(&output_files, files, segment) {
+                add_progress(byte_count);
+                continue;
+            }
+            archive.map_or(Ok(()), Directory::create)?;
+            archive.unwrap_or(output).replace_file(&name, |copy| {
                 files.scan_segment(segment, state.page_count, |offset, pages| {
                     add_progress(pages.len() as u64);
                     copy.write_through(offset, pages)

@@ -17,10 +17,13 @@ pub enum Location {
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
-    /// A failed system call or a refused request. It never triggers a repair.
+    /// A refused request, or data that does not fit together. It never triggers a repair.
     #[error("{0}")]
     Failed(String),
-    /// The read needs entries of the gap.
+    /// A failed system call, or an archive that is not mounted. It says nothing about the data.
+    #[error("{0}")]
+    Io(String),
+    /// The read needs entries of the gap, or an archive that has not answered in time.
     #[error("{0}")]
     Missing(String),
     #[error("damaged data: {1}")]

@@ -34,6 +34,8 @@ pub trait FileSystem: Send + Sync {
     fn sync_directory(&self, path: &Path) -> io::Result<()>;
     fn rename(&self, source: &Path, destination: &Path) -> io::Result<()>;
     fn remove(&self, path: &Path) -> io::Result<()>;
+    fn remove_tree(&self, directory: &Path) -> io::Result<()>;
+    fn get_free_bytes(&self, directory: &Path) -> io::Result<u64>;
     /// Fails with `WouldBlock` while the result of an earlier call is alive.
     fn lock_directory(&self, path: &Path) -> io::Result<Lock>;
 }
@@ -102,6 +104,15 @@ impl FileSystem for OsFileSystem {
         fs::remove_file(path)
     }
 
+    fn remove_tree(&self, directory: &Path) -> io::Result<()> {
+        fs::remove_dir_all(directory)
+    }
+
+    fn get_free_bytes(&self, directory: &Path) -> io::Result<u64> {
+        let statistics = rustix::fs::statvfs(directory)?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
     fn lock_directory(&self, path: &Path) -> io::Result<Lock> {
         let directory = fs::File::open(path)?;
         directory.try_lock()?;
@@ -141,7 +152,7 @@ impl RawFile for fs::File {
 }
 
 fn add_context<T>(result: io::Result<T>, action: &str, path: &Path) -> Result<T> {
-    result.map_err(|error| Error::Failed(format!("cannot {action} {}: {error}", path.display())))
+    result.map_err(|error| Error::Io(format!("cannot {action} {}: {error}", path.display())))
 }
 
 fn allow_error<T>(result: io::Result<T>, kind: io::ErrorKind) -> io::Result<Option<T>> {
@@ -152,8 +163,9 @@ fn allow_error<T>(result: io::Result<T>, kind: io::ErrorKind) -> io::Result<Opti
 }
 
 /// An open file whose errors name its path.
+#[derive(Clone)]
 pub struct File {
-    raw: Box<dyn RawFile>,
+    raw: Arc<dyn RawFile>,
     pub path: PathBuf,
 }
 
@@ -166,6 +178,11 @@ impl File {
 
     pub fn prefetch(&self, offset: u64, length: u64) {
         self.raw.prefetch(offset, length);
+    }
+
+    /// A hint that the next read of these synced bytes should come from the device.
+    pub fn evict_range(&self, offset: u64, length: u64) {
+        self.raw.start_writeback(offset, length);
     }
 
     pub fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
@@ -255,6 +272,21 @@ impl Directory {
         add_context(self.file_system.sync_directory(&self.path), "sync", &self.path)
     }
 
+    pub fn exists(&self) -> Result<bool> {
+        let names = allow_error(self.file_system.list(&self.path), io::ErrorKind::NotFound);
+        Ok(add_context(names, "list", &self.path)?.is_some())
+    }
+
+    pub fn get_free_bytes(&self) -> Result<u64> {
+        add_context(self.file_system.get_free_bytes(&self.path), "get the free space of", &self.path)
+    }
+
+    /// Removes the directory with its content, if it exists.
+    pub fn remove_tree(&self) -> Result<()> {
+        let result = allow_error(self.file_system.remove_tree(&self.path), io::ErrorKind::NotFound);
+        add_context(result, "remove", &self.path).map(drop)
+    }
+
     /// Returns the names in the directory, or none if it is missing.
     pub fn list(&self) -> Result<Vec<String>> {
         let names = allow_error(self.file_system.list(&self.path), io::ErrorKind::NotFound);
@@ -274,14 +306,14 @@ impl Directory {
 
     pub fn open(&self, name: &str, mode: Mode) -> Result<File> {
         let path = self.path.join(name);
-        Ok(File { raw: add_context(self.file_system.open(&path, mode), "open", &path)?, path })
+        Ok(File { raw: add_context(self.file_system.open(&path, mode), "open", &path)?.into(), path })
     }
 
     /// Returns `None` if the file is missing.
     pub fn try_open(&self, name: &str, mode: Mode) -> Result<Option<File>> {
         let path = self.path.join(name);
         let raw = allow_error(self.file_system.open(&path, mode), io::ErrorKind::NotFound);
-        Ok(add_context(raw, "open", &path)?.map(|raw| File { raw, path }))
+        Ok(add_context(raw, "open", &path)?.map(|raw| File { raw: raw.into(), path }))
     }
 
     pub fn create_file(&self, name: &str) -> Result<File> {

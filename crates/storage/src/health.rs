@@ -51,7 +51,7 @@ impl Health {
         let failure = self.failure.get_or_init(|| {
             is_first = true;
             StoreError::Failed(match &error {
-                Error::Failed(message) | Error::Missing(message) => message.clone(),
+                Error::Failed(message) | Error::Io(message) | Error::Missing(message) => message.clone(),
                 Error::Damaged(location, _) => match write_damage_marker(&self.root, *location) {
                     Ok(()) => format!("{error}; the next start repairs it"),
                     Err(marker_error) => format!("{error}; no repair is scheduled: {marker_error}"),

@@ -22,10 +22,10 @@ mod table;
 mod upgrade;
 mod verify;
 
-pub use backup::{BackupSummary, LOST_AND_FOUND, PreviousBackup, create_backup, create_incremental_backup};
+pub use backup::{BackupSummary, LOST_AND_FOUND, create_backup, create_incremental_backup, restore_backup};
 pub use clone::clone_store;
 pub use options::StoreOptions;
-pub use snapshot::StoreSummary;
+pub use snapshot::{StoreSummary, read_store_summary};
 pub use store::DiskStore;
 pub use verify::{Verification, verify_store};
 

@@ -11,7 +11,9 @@ use crate::{
     error::{Error, Result},
     file_system::{Directory, File},
     health::Health,
-    history::{Archiver, Chunk, HistoryState, STREAM_COUNT, StreamKind, StreamWriter, reconcile_copies},
+    history::{
+        Archiver, Chunk, HistoryState, STREAM_COUNT, Scrubber, StreamKind, StreamWriter, reconcile_copies,
+    },
     log::{LogStart, Releaser},
     manifest::{Identity, Manifest},
     table::{Frozen, TableWriter},
@@ -48,6 +50,7 @@ pub struct Maintenance {
     pub table: TableWriter,
     pub releaser: Releaser,
     pub archiver: Archiver,
+    pub scrubber: Arc<Scrubber>,
     /// The pages of each of [`StreamKind::LINKS`] that have a second copy.
     pub copied_page_counts: [u64; 2],
 }
@@ -85,6 +88,7 @@ impl Maintenance {
         let manifest = Manifest {
             identity: self.identity,
             has_lost_data: false,
+            version_1_table: None,
             table: Some(self.table.flush(&job.records)?),
             log_start: job
                 .log_start
@@ -97,13 +101,14 @@ impl Maintenance {
         self.releaser.release_before(manifest.log_start);
         self.table.mark_durable();
         self.table.collect_garbage()?;
-        if job.is_suffix_obsolete {
-            StreamKind::SUFFIX.iter().try_for_each(|kind| self.streams[*kind as usize].files.truncate(0))?;
-        }
         for (kind, copied_count) in std::iter::zip(StreamKind::LINKS, &mut self.copied_page_counts) {
             let page_count = manifest.history.streams[kind as usize].page_count;
             let pages = std::mem::replace(copied_count, page_count)..page_count;
             reconcile_copies(&self.root, &self.streams[kind as usize].files, pages)?;
+        }
+        self.scrubber.set_durable_state(&manifest.history);
+        if job.is_suffix_obsolete {
+            StreamKind::SUFFIX.iter().try_for_each(|kind| self.streams[*kind as usize].files.truncate(0))?;
         }
         self.archiver.start(manifest.history.streams[StreamKind::Entries as usize].page_count)
     }

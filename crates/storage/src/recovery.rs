@@ -10,7 +10,7 @@ use crate::{
     StoreOptions,
     error::{Error, Location, Result},
     file_system::{Directory, format_numbered_name},
-    history::{Damage, HISTORY_DIRECTORY, History, LINK_COPY_DIRECTORY, StreamKind},
+    history::{Damage, HISTORY_DIRECTORY, History, LINK_COPY_DIRECTORY, StreamKind, archive_for_free_space},
     log::{LOG_DIRECTORY, LogScan, Segments, scan_log},
     manifest::{Identity, MANIFEST_NAME, Manifest},
     table::{TABLE_DIRECTORY, Table, TableState, TableWriter, Window},
@@ -101,6 +101,9 @@ pub fn recover_store(root: &Directory, identity: Identity, options: &StoreOption
 
 fn recover_files(root: &Directory, identity: Identity, options: &StoreOptions) -> Result<Recovery> {
     let mut manifest = load_manifest(root, identity)?;
+    if let Err(error) = archive_for_free_space(root, &manifest, options) {
+        tracing::warn!(%error, "the data directory is low on space, and archiving failed");
+    }
     let state = upgrade_store(root, &mut manifest, options)?;
     let damage = Damage::load(root, manifest.identity.history_segment_pages)?;
     let is_table_damaged = read_damage_marker(root, &damage)?;

@@ -1,17 +1,18 @@
 //! A consistent read-only view of a data directory that a node may be writing.
 
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
+use meridel_replica::{Recovered, StoreError};
 use meridel_types::{BankId, Hash, merkle::ProofSource};
 
 use crate::{
     StoreOptions,
     error::{Error, Result},
     file_system::Directory,
-    history::History,
+    history::{History, StreamKind},
     log::{LogScan, Segments, scan_log},
     manifest::Manifest,
-    table::{Run, TABLE_DIRECTORY},
+    table::{Run, TABLE_DIRECTORY, Version1Run},
 };
 
 const MAX_ATTEMPT_COUNT: usize = 1000;
@@ -31,14 +32,23 @@ pub struct StoreSummary {
     /// The size of the history and of the duplicate table.
     pub byte_count: u64,
     pub has_lost_data: bool,
+    /// What the replica would start from. Only it can tell whether that is a full copy.
+    #[serde(skip)]
+    pub recovered: Recovered,
 }
 
-/// The history before a checkpoint never changes, and an open run survives its deletion.
+/// Reads the manifest and the log of `directory`, whether or not a node is using it.
+pub fn read_store_summary(directory: &Path, options: &StoreOptions) -> Result<StoreSummary, StoreError> {
+    Ok(Snapshot::take(&Directory::from_os_path(directory)?, options)?.build_summary())
+}
+
+/// The history before a checkpoint never changes, and an open run or segment of the suffix survives its deletion.
 pub struct Snapshot {
     pub manifest: Manifest,
     pub is_manifest_intact: bool,
     pub history: History,
     pub runs: Vec<Result<Arc<Run>>>,
+    pub version_1_runs: Vec<Result<Version1Run>>,
     pub log: LogScan,
 }
 
@@ -55,6 +65,20 @@ impl Snapshot {
             let directory = root.join(TABLE_DIRECTORY);
             let runs =
                 manifest.get_runs().iter().map(|info| Run::open(&directory, *info).map(Arc::new)).collect();
+            let version_1_runs = (manifest.version_1_table.iter().flat_map(|(.., runs)| runs))
+                .map(|&(id, _, bucket_count, _)| Version1Run::open(&directory, id, bucket_count))
+                .collect();
+            let mut history = History::new(root, &manifest, options)?;
+            for stream in history
+                .get_streams_mut()
+                .into_iter()
+                .filter(|stream| StreamKind::SUFFIX.contains(&stream.files.kind))
+            {
+                let (page_count, files) = (stream.get_page_count(), &mut stream.files);
+                let open_segment = |segment| Some((segment, files.open_segment(segment, page_count).ok()?));
+                files.pinned_segments =
+                    (0..page_count.div_ceil(files.segment_pages)).filter_map(open_segment).collect();
+            }
             let log = scan_log(&Segments::new(root, &manifest.identity), manifest.log_start)?;
             if read_manifest(root)?.0 != manifest {
                 continue;
@@ -62,8 +86,7 @@ impl Snapshot {
             // A concurrent write can look like damage, but not twice at the same position.
             let damage = log.damage.as_ref().map(|_| log.last_group.end);
             if damage.is_none() || damage == previous_damage {
-                let history = History::new(root, &manifest, options)?;
-                return Ok(Self { manifest, is_manifest_intact, history, runs, log });
+                return Ok(Self { manifest, is_manifest_intact, history, runs, version_1_runs, log });
             }
             previous_damage = damage;
         }
@@ -90,6 +113,11 @@ impl Snapshot {
             log_record_count: self.log.records.len() as u64,
             byte_count: self.history.get_byte_count() + table_bytes,
             has_lost_data: self.manifest.has_lost_data,
+            recovered: Recovered {
+                checkpoint: self.manifest.checkpoint.clone(),
+                records: self.log.records.clone(),
+                has_lost_data: self.manifest.has_lost_data,
+            },
         }
     }
 }

@@ -21,7 +21,9 @@ use crate::{
     error::{Error, Result},
     file_system::{Directory, Lock},
     health::{Health, SyncCallback, Worker},
-    history::{Archiver, Damage, History, Repair, StreamKind, StreamWriter, decode_entry},
+    history::{
+        ArchiveReader, Archiver, Damage, History, Repair, Scrubber, StreamKind, StreamWriter, decode_entry,
+    },
     log::{Log, Segments},
     maintenance::{CheckpointJob, Job, Maintenance},
     manifest::{Identity, MANIFEST_NAME},
@@ -33,6 +35,9 @@ use crate::{
 const CHUNK_BYTES: usize = if cfg!(test) { 16 << 10 } else { 256 << 10 };
 /// Each append copies this much of the suffix to the prefix, plus twice its own size.
 const ABSORB_BYTES: usize = if cfg!(test) { 1 << 10 } else { 32 << 10 };
+
+const SCRUB_PAUSE: Duration = Duration::from_secs(10);
+const ARCHIVE_READ_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// The rebuild of a damaged duplicate table that waits for the repair of a page.
 #[derive(Clone, Copy)]
@@ -49,6 +54,7 @@ pub struct DiskStore {
     history: History,
     damage: Damage,
     repair: Repair,
+    scrubber: Arc<Scrubber>,
     history_read_time: Cell<Duration>,
     table: Table,
     pending_rebuild: Option<PendingRebuild>,
@@ -105,7 +111,36 @@ impl DiskStore {
     ) -> Result<(Self, Recovered), StoreError> {
         options.validate()?;
         let root = Directory::from_os_path(directory.as_ref())?;
-        Ok(Self::open_in(&root, Identity::new(chain_id, bank), &options, Box::new(on_synced))?)
+        let (mut store, recovered) =
+            Self::open_in(&root, Identity::new(chain_id, bank), &options, Box::new(on_synced))?;
+        store.start_scrubber(&root, SCRUB_PAUSE)?;
+        store.set_archive_timeout(ARCHIVE_READ_TIMEOUT);
+        Ok((store, recovered))
+    }
+
+    pub(crate) fn start_scrubber(&self, root: &Directory, pause: Duration) -> Result<()> {
+        self.scrubber.start(root, &self.history, &self.damage, pause)
+    }
+
+    pub(crate) fn set_archive_timeout(&mut self, timeout: Duration) {
+        let has_archive = self.history.get_streams()[StreamKind::Entries as usize].files.archive.is_some();
+        self.replace_archive_reader(has_archive.then(|| ArchiveReader::new(timeout)));
+    }
+
+    fn replace_archive_reader(&mut self, reader: Option<ArchiveReader>) -> Option<ArchiveReader> {
+        let [entries, ..] = self.history.get_streams_mut();
+        if reader.is_some() {
+            entries.close_files();
+        }
+        std::mem::replace(&mut entries.archive_reader, reader)
+    }
+
+    /// Runs work that no retry would resume, and that must see the files themselves.
+    fn run_without_archive_timeout<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let reader = self.replace_archive_reader(None);
+        let result = work(self);
+        self.replace_archive_reader(reader);
+        result
     }
 
     pub(crate) fn open_in(
@@ -136,6 +171,16 @@ impl DiskStore {
         )?;
         let (jobs, job_receiver) = mpsc::channel();
         let entry_files = history.get_streams()[StreamKind::Entries as usize].files.clone();
+        let mut archiver = Archiver::new(
+            root.clone(),
+            entry_files,
+            options.local_segment_count,
+            health.clone(),
+            damage.clone(),
+        );
+        archiver.start(manifest.history.streams[StreamKind::Entries as usize].page_count)?;
+        let scrubber = Arc::<Scrubber>::default();
+        scrubber.set_durable_state(&manifest.history);
         let mut maintenance = Maintenance {
             root: root.clone(),
             identity: manifest.identity,
@@ -144,7 +189,8 @@ impl DiskStore {
             streams: history.get_streams().map(|stream| StreamWriter::new(stream.files.clone())),
             table: table_writer,
             releaser,
-            archiver: Archiver::new(entry_files, options.local_segment_count, health.clone(), damage.clone()),
+            archiver,
+            scrubber: scrubber.clone(),
             copied_page_counts: StreamKind::LINKS
                 .map(|kind| manifest.history.streams[kind as usize].page_count),
         };
@@ -165,6 +211,7 @@ impl DiskStore {
             history,
             damage,
             repair: Repair::default(),
+            scrubber,
             history_read_time: Cell::default(),
             table,
             jobs,
@@ -211,12 +258,14 @@ impl DiskStore {
     }
 
     fn index_entries(&mut self, first_position: u64, day: u32) -> Result<(), StoreError> {
-        let result = self.table.restore_records(&self.history, first_position, day, |records| {
-            // Waiting for each flush bounds the memory.
-            let (sender, receiver) = mpsc::channel();
-            let _ = self.jobs.send(Job::Flush(records, sender));
-            let _ = receiver.recv();
-            self.health.check().map_err(|error| Error::Failed(error.to_string()))
+        let result = self.run_without_archive_timeout(|store| {
+            store.table.restore_records(&store.history, first_position, day, |records| {
+                // Waiting for each flush bounds the memory.
+                let (sender, receiver) = mpsc::channel();
+                let _ = store.jobs.send(Job::Flush(records, sender));
+                let _ = receiver.recv();
+                store.health.check().map_err(|error| Error::Failed(error.to_string()))
+            })
         });
         result.map_err(|error| match error {
             Error::Damaged(..) => self.report_read_error(error),
@@ -296,7 +345,7 @@ impl Store for DiskStore {
             history,
             records: self.table.freeze(),
             log_start: self.log.cut()?,
-            _closed_files: self.history.get_streams_mut()[StreamKind::Entries as usize].close_files(),
+            _closed_files: self.history.get_streams()[StreamKind::Entries as usize].close_files(),
             _token: self.checkpoint_token.clone(),
             _fill_token: self.fill_token.take(),
         };
@@ -347,9 +396,14 @@ impl Store for DiskStore {
         self.damage.count_pages()
     }
 
+    fn has_unreadable_pages(&self) -> bool {
+        self.scrubber.has_read_failure()
+    }
+
     fn advance_repair(&mut self) -> Result<RepairStep, StoreError> {
         self.health.check()?;
-        self.repair.advance(&mut self.history, &self.damage).map_err(|error| self.health.fail(error))
+        self.run_without_archive_timeout(|store| store.repair.advance(&mut store.history, &store.damage))
+            .map_err(|error| self.health.fail(error))
     }
 
     fn supply_stored_bytes(&mut self, range: StoredRange, bytes: &[u8]) {

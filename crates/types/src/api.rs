@@ -202,6 +202,22 @@ define_formats! {
     }
 }
 
+/// Why a node, its data directory or a backup is no full copy of the history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CopyDefect {
+    #[error("the node has lost data and has not recovered yet")]
+    LostData,
+    #[error("missing_entry_count is {0}")]
+    MissingEntries(u64),
+}
+
+/// `has_lost_data` includes a loss that a recovery order has accepted.
+pub fn find_copy_defect(has_lost_data: bool, missing_entry_count: u64) -> Option<CopyDefect> {
+    let missing_entries =
+        (missing_entry_count > 0).then_some(CopyDefect::MissingEntries(missing_entry_count));
+    has_lost_data.then_some(CopyDefect::LostData).or(missing_entries)
+}
+
 impl NodeStatus {
     /// Returns true from a recovery order until the cluster has committed with this node again.
     pub fn is_loss_accepted(&self) -> bool {
@@ -214,17 +230,18 @@ impl NodeStatus {
             NodePhase::Recovering => "the node's phase is recovering".into(),
             NodePhase::CatchingUp => "the node's phase is catching_up".into(),
             NodePhase::Fenced => "the node's phase is fenced".into(),
-            _ if self.data_loss_id.is_some() => "the node has lost data and has not recovered yet".into(),
+            NodePhase::Observing if self.is_voter => {
+                "the node cannot vote, because it has not loaded the voting key in force; put that key into its \
+                 key_directory as voting*.key, and restart it".into()
+            }
             _ if self.state == MemberState::HsmUnavailable => {
                 "the node cannot vote, because its HSM is unavailable; its log has the reason".into()
             }
-            _ if self.missing_entry_count > 0 => {
-                format!(
-                    "the node is no full copy of the history: missing_entry_count is {}",
-                    self.missing_entry_count
-                )
+            NodePhase::Voting | NodePhase::Observing => {
+                let has_lost_data = self.data_loss_id.is_some() || self.is_loss_accepted();
+                let Some(defect) = find_copy_defect(has_lost_data, self.missing_entry_count) else { return Ok(()) };
+                format!("the node is no full copy of the history: {defect}")
             }
-            NodePhase::Voting | NodePhase::Observing => return Ok(()),
         };
         Err(crate::ErrorCode::Unavailable.with(cause))
     }

@@ -101,6 +101,28 @@ fn stored_receipts_verify() {
 }
 
 #[test]
+fn backup_of_a_stored_directory_keeps_its_format_version_and_its_duplicate_table() {
+    for fixture in list_fixtures() {
+        let workspace = Workspace::new();
+        let archive = XzReader::new(BufReader::new(File::open(fixture.join(ARCHIVE_NAME)).unwrap()), false);
+        tar::Archive::new(archive).unpack(workspace.get_path(".")).unwrap();
+        workspace.run_json("backup --node-config banks/B001ZZT0/node.toml --output-directory backup");
+        let read_files = |name: &Path| {
+            ["banks/B001ZZT0/data", "backup"]
+                .map(|root| std::fs::read(workspace.get_path(root).join(name)).unwrap())
+        };
+        let [original, copy] = read_files(Path::new("manifest"));
+        assert_eq!(copy[8..12], original[8..12]);
+        let runs = Vec::from_iter(workspace.get_path("backup/duplicates").read_dir().unwrap());
+        assert!(!runs.is_empty());
+        for run in runs {
+            let [original, copy] = read_files(&Path::new("duplicates").join(run.unwrap().file_name()));
+            assert!(copy == original);
+        }
+    }
+}
+
+#[test]
 fn stored_clusters_start_without_repair_and_settle() {
     for fixture in list_fixtures() {
         let (mut workspace, port_workspace) = (Workspace::new(), Workspace::new());

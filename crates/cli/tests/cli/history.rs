@@ -124,3 +124,28 @@ fn nodes_that_are_all_damaged_in_the_same_entries_repair_each_other_while_they_v
     }
     workspace.settle_payment(3, "after");
 }
+
+#[test]
+fn backup_fails_on_an_emptied_node_and_on_a_gap_that_only_the_log_holds() {
+    let workspace = Workspace::new();
+    let devnet = create_old_cluster(&workspace);
+    let (node, backup) =
+        (devnet.get_node(3), "backup --node-config banks/B004ZZT0/node.toml --output-directory");
+    (0..3).for_each(|index| flip_bit(devnet.get_node(index), 1));
+    node.update_config(|config| config.storage = Default::default()).unwrap();
+    node.wipe_disk().unwrap();
+    node.start().unwrap();
+    node.wait_for_status(READY_TIMEOUT, |_| true).unwrap();
+    workspace.run_failing(&format!("{backup} empty"), "has lost data");
+
+    devnet.start_all(PROGRAM.as_ref()).unwrap();
+    node.wait_for_status(READY_TIMEOUT, |status| {
+        (status.phase, status.data_loss_id) == (NodePhase::Voting, None)
+    })
+    .unwrap();
+    workspace.run_failing(&format!("{backup} gap"), "no full copy");
+
+    flip_bit(devnet.get_node(0), 1);
+    workspace.run_text(&format!("node-status {} --wait --timeout-s 120", get_config(3)));
+    workspace.run_json(&format!("{backup} full"));
+}

@@ -174,3 +174,12 @@ fn empty_disk_rejoins_by_the_advice_of_doctor_after_all_peers_changed_their_tran
     restart_node(&workspace, &devnet, 0);
     assert_eq!(node.fetch_status().unwrap().epoch, 3);
 }
+
+#[test]
+fn voter_without_its_voting_key_is_not_ready() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, 3, "voting")));
+    devnet.get_node(3).wait_for_status(READY_TIMEOUT, |status| status.epoch == 1).unwrap();
+    workspace.run_failing(&format!("node-status {} --wait --timeout-s 1", get_config(3)), "voting key");
+}

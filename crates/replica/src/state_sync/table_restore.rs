@@ -71,7 +71,9 @@ impl<S: Store> Replica<S> {
     /// Runs when a reset takes effect, when a state sync has stored its entries, and when the history has
     /// gained entries that a restore may lack. The store must have the last entry of the ledger.
     pub(crate) fn restore_duplicate_table(&mut self) -> Fallible {
-        let state = ignore_missing_data(self.restore_window_records())?.unwrap_or(TableRestore::Blocked);
+        let state = ignore_missing_data(self.restore_window_records())?.unwrap_or_else(|| {
+            if self.is_history_intact() { TableRestore::Due } else { TableRestore::Blocked }
+        });
         if state == TableRestore::Blocked {
             tracing::warn!("ledger time has been reset; this node votes again once its history is complete");
         }

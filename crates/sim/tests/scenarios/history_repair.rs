@@ -151,3 +151,38 @@ fn the_only_node_that_closed_an_epoch_serves_its_certificate_despite_a_damaged_e
     cluster.commit_batch(1, "after")?;
     cluster.settle()
 }
+
+/// A round over the voters outlasts their backoff, so one of them is always due to be asked again.
+#[test]
+fn a_gap_is_filled_from_an_observer_while_the_voters_supply_nothing() -> TestResult {
+    let mut config = build_config(11, 3);
+    config.settings.snapshot_distance = 1;
+    let (mut cluster, observer) = (Cluster::new(config, 1), 10);
+    cluster.start_and_settle()?;
+    (0..4).try_for_each(|index| cluster.commit_batch(0, &format!("old-{index}")).map(drop))?;
+    cluster.skip_time(8 * DAY_MS);
+    cluster.exclude_members(&[observer])?;
+    cluster.commit_batch(0, "recent")?;
+    cluster.add_rule(RuleAction::Drop, move |envelope| {
+        envelope.sender != observer
+            && matches!(&envelope.message, Message::EntryResponse(range) if range.size == 3)
+    });
+    cluster.break_disk(0, DiskFault::Empty);
+    cluster.start_node(0)?;
+    cluster.wait_until("the gap is filled", |cluster| cluster.get_counter(0, "filled_gaps") == 1)
+}
+
+#[test]
+fn a_voter_with_a_data_loss_mark_counts_as_no_full_copy() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    cluster.commit_batch(0, "saved")?;
+    cluster.settle()?;
+    let rule = cluster.block_kinds(RuleAction::Drop, &[MessageKind::CommitVote], &[0, 1, 2, 3]);
+    cluster.break_disk(3, DiskFault::Empty);
+    cluster.start_node(3)?;
+    cluster.run_for(2 * SECOND_US)?;
+    assert_eq!(count_full_copies(&cluster, 0), 3);
+    cluster.take_rule(rule);
+    cluster.commit_batch(0, "next")?;
+    cluster.wait_until("all four count", |cluster| count_full_copies(cluster, 0) == 4)
+}

@@ -5,14 +5,22 @@ use std::sync::{
     atomic::{AtomicBool, Ordering},
 };
 
-use super::{Damage, StreamFiles};
+use super::{Damage, StreamFiles, StreamKind};
 use crate::{
+    StoreOptions,
     error::{Error, Result},
     file_system::Directory,
     health::{Health, Worker},
+    manifest::Manifest,
 };
 
+/// Holds the path of the archive, once that has existed.
+const PATH_FILE_NAME: &str = "archive-path";
+/// Room for a merge of the duplicate table.
+const MIN_FREE_BYTES: u64 = 2 << 30;
+
 pub struct Archiver {
+    root: Directory,
     files: StreamFiles,
     local_segment_count: u64,
     health: Arc<Health>,
@@ -20,19 +28,26 @@ pub struct Archiver {
     is_stopping: Arc<AtomicBool>,
     /// Yields the segment below which all are archived.
     worker: Option<Worker<Option<u64>>>,
-    archived_end: u64,
+    archived_end: Option<u64>,
 }
 
 impl Archiver {
-    pub fn new(files: StreamFiles, local_segment_count: u64, health: Arc<Health>, damage: Damage) -> Self {
+    pub fn new(
+        root: Directory,
+        files: StreamFiles,
+        local_segment_count: u64,
+        health: Arc<Health>,
+        damage: Damage,
+    ) -> Self {
         Self {
+            root,
             files,
             local_segment_count,
             health,
             damage,
             is_stopping: Arc::default(),
             worker: None,
-            archived_end: 0,
+            archived_end: None,
         }
     }
 
@@ -41,17 +56,18 @@ impl Archiver {
     pub fn start(&mut self, page_count: u64) -> Result<()> {
         let Some(archive) = self.files.archive.clone() else { return Ok(()) };
         if let Some(worker) = self.worker.take_if(|worker| worker.is_finished()) {
-            self.archived_end = worker.join()?.unwrap_or(self.archived_end);
+            self.archived_end = worker.join()?.or(self.archived_end);
         }
-        let end = (page_count / self.files.segment_pages).saturating_sub(self.local_segment_count);
+        let end = count_due_segments(&self.files, page_count, self.local_segment_count);
         // A repair may be rewriting the segments.
-        if self.worker.is_some() || end <= self.archived_end || self.damage.count_pages() > 0 {
+        if self.worker.is_some() || Some(end) <= self.archived_end || self.damage.count_pages() > 0 {
             return Ok(());
         }
         let (files, health, damage, is_stopping) =
             (self.files.clone(), self.health.clone(), self.damage.clone(), self.is_stopping.clone());
+        let root = self.root.clone();
         self.worker = Some(Worker::spawn_background("store-archive", move || {
-            match move_segments(&files, &archive, end, &is_stopping) {
+            match move_segments(&root, &files, &archive, end, &is_stopping) {
                 Ok(()) => return Some(end),
                 Err(error @ Error::Damaged(..)) => {
                     _ = damage.schedule_repair(error).map_err(|error| health.fail(error))
@@ -71,11 +87,58 @@ impl Drop for Archiver {
     }
 }
 
-fn move_segments(files: &StreamFiles, archive: &Directory, end: u64, is_stopping: &AtomicBool) -> Result<()> {
+/// Returns how many segments of a stream with `page_count` pages belong in the archive.
+pub fn count_due_segments(files: &StreamFiles, page_count: u64, local_segment_count: u64) -> u64 {
+    (page_count / files.segment_pages).saturating_sub(local_segment_count)
+}
+
+/// Moves due segments before the opening writes anything, until the replay and its checkpoint have room.
+pub fn archive_for_free_space(root: &Directory, manifest: &Manifest, options: &StoreOptions) -> Result<()> {
+    let files = StreamFiles::new(StreamKind::Entries, root, &manifest.identity, options)?;
+    let Some(archive) = &files.archive else { return Ok(()) };
+    let page_count = manifest.history.streams[StreamKind::Entries as usize].page_count;
+    let end = count_due_segments(&files, page_count, options.local_segment_count);
+    for segment in files.list_local_segments()?.into_iter().take_while(|&segment| segment < end) {
+        if root.get_free_bytes()? >= MIN_FREE_BYTES + 4 * options.checkpoint_interval_bytes {
+            break;
+        }
+        move_segments(root, &files, archive, segment + 1, &AtomicBool::new(false))?;
+    }
+    Ok(())
+}
+
+/// Creates the archive at its first use, and never again: without its volume, the path leads to an empty mount point.
+fn prepare_archive(root: &Directory, files: &StreamFiles, archive: &Directory, end: u64) -> Result<()> {
+    let (local, archived) = (files.list_local_segments()?, archive.list_numbers(files.kind.get_prefix())?);
+    let (path, path_bytes) = (archive.path.display(), archive.path.as_os_str().as_encoded_bytes());
+    let is_missing =
+        |segment: &u64| local.binary_search(segment).is_err() && archived.binary_search(segment).is_err();
+    if let Some(segment) = (0..end).find(is_missing) {
+        return Err(Error::Io(format!(
+            "{} is missing from {path}; mount its volume",
+            files.format_name(segment)
+        )));
+    }
+    if root.read_file(PATH_FILE_NAME)?.as_deref() != Some(path_bytes) {
+        archive.create()?;
+        // A full data directory must not prevent the move. The next call tries again.
+        let _ = root.create_file(PATH_FILE_NAME).and_then(|file| file.write(0, path_bytes));
+    } else if !archive.exists()? {
+        return Err(Error::Io(format!("{path} is missing; mount its volume, or create it on a new one")));
+    }
+    archive.sync_ancestors()
+}
+
+fn move_segments(
+    root: &Directory,
+    files: &StreamFiles,
+    archive: &Directory,
+    end: u64,
+    is_stopping: &AtomicBool,
+) -> Result<()> {
+    prepare_archive(root, files, archive, end)?;
     for segment in files.list_local_segments()?.into_iter().take_while(|&segment| segment < end) {
         let name = files.format_name(segment);
-        archive.create()?;
-        archive.sync_ancestors()?;
         archive.replace_file(&name, |copy| {
             files.scan_segment(segment, end * files.segment_pages, |offset, pages| {
                 if is_stopping.load(Ordering::Relaxed) {

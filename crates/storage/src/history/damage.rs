@@ -102,6 +102,7 @@ impl Damage {
         let State { pages, segments } = &mut *self.lock_state();
         if let Some(((kind, _), unread)) = segments.iter_mut().find(|(_, unread)| !unread.is_empty()) {
             let stream = history.get_streams()[*kind as usize];
+            stream.close_files();
             unread.end = unread.end.min(stream.get_page_count());
             for page in unread.take(SCAN_STEP_PAGES as usize) {
                 match stream.read_page(page) {

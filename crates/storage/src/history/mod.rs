@@ -5,17 +5,20 @@
 //! files end up the same as on any other node.
 
 mod archive;
+mod archive_reader;
 mod damage;
 mod link_copy;
 mod part;
 mod records;
 mod repair;
+mod scrubber;
 mod stream;
 mod tree;
 
 use std::ops::Range;
 
-pub use archive::Archiver;
+pub use archive::{Archiver, archive_for_free_space, count_due_segments};
+pub use archive_reader::ArchiveReader;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use damage::Damage;
 pub use link_copy::{LINK_COPY_DIRECTORY, reconcile_copies};
@@ -27,6 +30,7 @@ use meridel_types::{
 pub use part::Part;
 use records::Records;
 pub use repair::Repair;
+pub use scrubber::Scrubber;
 pub use stream::{Chunk, Stream, StreamFiles, StreamKind, StreamState, StreamWriter};
 pub use tree::RecentNodes;
 

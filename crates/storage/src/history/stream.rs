@@ -12,12 +12,12 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::HISTORY_DIRECTORY;
+use super::{ArchiveReader, HISTORY_DIRECTORY};
 use crate::{
     StoreOptions,
     checksum::{CHECKSUM_BYTES, seal_block, verify_block},
     error::{Error, Location, Result},
-    file_system::{BLOCK_BYTES, Directory, File, Mode, format_numbered_name},
+    file_system::{AlignedBuffer, BLOCK_BYTES, Directory, File, Mode, format_numbered_name},
     manifest::Identity,
 };
 
@@ -80,6 +80,8 @@ pub struct StreamFiles {
     /// Where sealed segments are if they are not in `directory`.
     pub archive: Option<Directory>,
     pub segment_pages: u64,
+    /// Segments that were opened in advance, because the node may delete them.
+    pub pinned_segments: BTreeMap<u64, File>,
 }
 
 impl StreamFiles {
@@ -97,6 +99,7 @@ impl StreamFiles {
             directory: root.join(HISTORY_DIRECTORY),
             archive: archive.map(|path| root.with_path(&path.join(name))).transpose()?,
             segment_pages: identity.history_segment_pages,
+            pinned_segments: BTreeMap::new(),
         })
     }
 
@@ -128,15 +131,20 @@ impl StreamFiles {
         if self.kind != StreamKind::Entries || segment >= page_count / self.segment_pages {
             return self.build_damage(segment * self.segment_pages, message);
         }
-        Error::Failed(match &self.archive {
+        Error::Io(match &self.archive {
             Some(archive) => format!("{message} and from {}; restore the file", archive.path.display()),
             None => format!("{message}; restore the file, or set archive_directory if it was archived"),
         })
     }
 
     pub fn open_segment(&self, segment: u64, page_count: u64) -> Result<File> {
+        let pinned = self.pinned_segments.get(&segment).cloned();
+        pinned.map_or_else(|| self.open_with_mode(segment, page_count, Mode::Read), Ok)
+    }
+
+    fn open_with_mode(&self, segment: u64, page_count: u64, mode: Mode) -> Result<File> {
         for directory in std::iter::once(&self.directory).chain(&self.archive) {
-            if let Some(file) = directory.try_open(&self.format_name(segment), Mode::Read)? {
+            if let Some(file) = directory.try_open(&self.format_name(segment), mode)? {
                 return Ok(file);
             }
         }
@@ -146,7 +154,25 @@ impl StreamFiles {
     /// Returns verified pages of one segment, with their checksums.
     pub fn read_pages(&self, file: &File, pages: Range<u64>) -> Result<Vec<u8>> {
         let mut bytes = vec![0; (pages.end - pages.start) as usize * BLOCK_BYTES];
-        if !file.try_read(self.get_offset(pages.start), &mut bytes)? {
+        self.read_into_buffer(file, pages, &mut bytes).map(|()| bytes)
+    }
+
+    /// Checks synced pages of one segment as the device holds them, which the page cache could hide.
+    pub fn check_device_pages(
+        &self,
+        pages: Range<u64>,
+        page_count: u64,
+        buffer: &mut AlignedBuffer,
+    ) -> Result<()> {
+        let file = self.open_with_mode(pages.start / self.segment_pages, page_count, Mode::DirectRead)?;
+        let (offset, length) =
+            (self.get_offset(pages.start), (pages.end - pages.start) as usize * BLOCK_BYTES);
+        let result = self.read_into_buffer(&file, pages, buffer.get_slice(length));
+        result.inspect_err(|_| file.evict_range(0, offset + length as u64))
+    }
+
+    fn read_into_buffer(&self, file: &File, pages: Range<u64>, bytes: &mut [u8]) -> Result<()> {
+        if !file.try_read(self.get_offset(pages.start), bytes)? {
             let first_missing =
                 pages.start - pages.start % self.segment_pages + file.get_length()? / BLOCK_BYTES as u64;
             return Err(self.build_damage(
@@ -163,7 +189,7 @@ impl StreamFiles {
                 ));
             }
         }
-        Ok(bytes)
+        Ok(())
     }
 
     /// Passes the verified pages of `segment` to `visit`, in parts, with their offsets in the file.
@@ -251,13 +277,15 @@ pub struct Stream {
     queued_chunks: VecDeque<Weak<Chunk>>,
     /// The most recently used comes first.
     open_files: Mutex<VecDeque<(u64, File)>>,
+    /// If set, it reads the segments that are not local.
+    pub archive_reader: Option<ArchiveReader>,
 }
 
 impl Stream {
     pub fn new(files: StreamFiles, state: &StreamState) -> Self {
         let StreamState { page_count, tail } = state.clone();
         let (overlay, queued_chunks, open_files) = Default::default();
-        Self { files, overlay, page_count, tail, queued_chunks, open_files }
+        Self { files, overlay, page_count, tail, queued_chunks, open_files, archive_reader: None }
     }
 
     /// Valid after `take_chunk(0)`.
@@ -294,9 +322,9 @@ impl Stream {
         Some(chunk)
     }
 
-    /// Closes the segments, so that the space of an archived one is freed.
-    pub fn close_files(&mut self) -> VecDeque<(u64, File)> {
-        mem::take(self.open_files.get_mut().unwrap_or_else(PoisonError::into_inner))
+    /// Closes the segments, so that the space of an archived one is freed, and a replaced one is read by its name.
+    pub fn close_files(&self) -> VecDeque<(u64, File)> {
+        mem::take(&mut self.open_files.lock().unwrap_or_else(PoisonError::into_inner))
     }
 
     pub fn read_page(&self, page: u64) -> Result<Vec<u8>> {
@@ -345,16 +373,24 @@ impl Stream {
         let segment = pages.start / self.files.segment_pages;
         let mut open_files = self.open_files.lock().unwrap_or_else(PoisonError::into_inner);
         let index = open_files.iter().position(|(open, _)| *open == segment);
-        let entry = match index.and_then(|index| open_files.remove(index)) {
-            Some(entry) => entry,
-            None => match self.files.open_segment(segment, self.page_count) {
+        let file = match (index.and_then(|index| open_files.remove(index)), &self.archive_reader) {
+            (Some((_, file)), _) => file,
+            (None, Some(reader)) if segment < self.page_count / self.files.segment_pages => {
+                match self.files.directory.try_open(&self.files.format_name(segment), Mode::Read)? {
+                    Some(file) => file,
+                    None => return reader.read_pages(&self.files, pages),
+                }
+            }
+            (None, _) => match self.files.open_segment(segment, self.page_count) {
                 Err(Error::Damaged(_, message)) => return Err(self.files.build_damage(pages.start, message)),
-                file => (segment, file?),
+                file => file?,
             },
         };
+        // A damaged file is not kept open, because its repair may create another under its name.
+        let bytes = self.files.read_pages(&file, pages)?;
         open_files.truncate(MAX_OPEN_FILES - 1);
-        open_files.push_front(entry);
-        self.files.read_pages(&open_files[0].1, pages)
+        open_files.push_front((segment, file));
+        Ok(bytes)
     }
 }
 

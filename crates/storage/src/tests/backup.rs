@@ -4,8 +4,8 @@ use std::{fs, path::Path};
 
 use super::harness::{Harness, ROOT, Step::*, draw_steps};
 use crate::{
-    BackupSummary, PreviousBackup, StoreOptions,
-    backup::{copy_changes, copy_store},
+    BackupSummary, StoreOptions,
+    backup::{CopyKind, copy_changes, copy_store},
     error::Result,
     file_system::{Directory, FileSystem},
     verify_store,
@@ -54,11 +54,13 @@ fn a_backup_of_damaged_data_fails_and_leaves_no_store() {
 }
 
 /// Hard links need a real file system, so only the source is simulated.
-fn write_backup(harness: &Harness, output: &Path, previous: Option<(&Path, bool)>) -> Result<BackupSummary> {
-    let previous =
-        previous.map(|(directory, verifies_segments)| PreviousBackup { directory, verifies_segments });
+fn write_backup(
+    harness: &Harness,
+    output: &Path,
+    previous_directory: Option<&Path>,
+) -> Result<BackupSummary> {
     let (root, output) = (harness.disk.get_directory(ROOT), Directory::from_os_path(output)?);
-    copy_changes(&root, &output, previous, &harness.options, &mut |_, _| ())
+    copy_changes(&root, &output, CopyKind::Backup { previous_directory }, &harness.options, &mut |_, _| ())
 }
 
 fn list_problems(backup: &Path) -> Vec<String> {
@@ -97,7 +99,7 @@ fn the_last_of_several_incremental_backups_restores_after_the_others_are_deleted
             harness.run(&draw_steps(4 * seed + generation, 20)).unwrap();
             harness.run(&[WaitForCheckpoint, WaitForSync]).unwrap();
             let previous = get_path(generation - 1);
-            let summary = write_backup(&harness, &get_path(generation), Some((&previous, false))).unwrap();
+            let summary = write_backup(&harness, &get_path(generation), Some(&previous)).unwrap();
             assert!(summary.reused_byte_count > 0);
             assert_eq!(list_problems(&previous), Vec::<String>::new());
             fs::remove_dir_all(previous).unwrap();
@@ -117,20 +119,18 @@ fn an_incremental_backup_replaces_damaged_files_of_the_previous_one() {
         fs::write(path, content).unwrap();
     };
     let cases = [
-        ("history/entries-000000000000", flip_bit, true),
-        ("history/entries-000000000000", |path| fs::write(path, "short").unwrap(), false),
-        ("history/entries-000000000000", |path| fs::remove_file(path).unwrap(), false),
-        ("duplicates/run-000000000000", flip_bit, false),
+        ("history/entries-000000000000", flip_bit),
+        ("history/entries-000000000000", |path| fs::write(path, "short").unwrap()),
+        ("history/entries-000000000000", |path| fs::remove_file(path).unwrap()),
+        ("duplicates/run-000000000000", flip_bit),
     ];
-    for (index, (name, damage_file, verifies_segments)) in cases.into_iter().enumerate() {
+    for (index, (name, damage_file)) in cases.into_iter().enumerate() {
         let [full, intact, repaired] =
             ["full", "intact", "repaired"].map(|name| directory.path().join(format!("{name}-{index}")));
         write_backup(&harness, &full, None).unwrap();
-        let intact_bytes =
-            write_backup(&harness, &intact, Some((&full, verifies_segments))).unwrap().reused_byte_count;
+        let intact_bytes = write_backup(&harness, &intact, Some(&full)).unwrap().reused_byte_count;
         damage_file(&full.join(name));
-        let reused_bytes =
-            write_backup(&harness, &repaired, Some((&full, verifies_segments))).unwrap().reused_byte_count;
+        let reused_bytes = write_backup(&harness, &repaired, Some(&full)).unwrap().reused_byte_count;
         assert!((1..intact_bytes).contains(&reused_bytes), "{name}");
         assert_eq!(list_problems(&repaired), Vec::<String>::new());
     }
@@ -148,6 +148,6 @@ fn an_incremental_backup_reuses_nothing_of_another_history() {
     }
     let [first, second] = ["first", "second"].map(|name| directory.path().join(name));
     write_backup(&forks[0], &first, None).unwrap();
-    assert_eq!(write_backup(&forks[1], &second, Some((&first, false))).unwrap().reused_byte_count, 0);
+    assert_eq!(write_backup(&forks[1], &second, Some(&first)).unwrap().reused_byte_count, 0);
     check_restore(&mut forks[1], &second);
 }

@@ -113,8 +113,9 @@ fn full_disk_and_failed_sync_stop_the_store_and_lose_nothing_confirmed() {
 
 #[test]
 fn an_archive_directory_that_a_killed_process_created_is_made_durable() {
-    let mut harness = Harness::start(0);
+    let mut harness = Harness::create(0);
     harness.disk.create_directory(Path::new("/archive")).unwrap();
+    harness.restart_intact();
     harness.run(&[AppendEntries { count: 200 }, Checkpoint, WaitForCheckpoint]).unwrap();
     wait_until(|| harness.disk.list_files("/archive").len() > 3);
     harness.run(&[Checkpoint, WaitForCheckpoint]).unwrap();

@@ -7,10 +7,10 @@ use meridel_types::{
 };
 
 use super::{
-    harness::{Harness, Step, compare_uetrs, wait_until},
+    harness::{Harness, ROOT, Step, compare_uetrs, wait_until},
     simulated_disk::Fault,
 };
-use crate::DiskStore;
+use crate::{DiskStore, verify::verify_directory};
 
 /// Returns a closed store with a complete history, of which the first `old_count` entries are
 /// before the duplicate window.
@@ -168,4 +168,19 @@ fn damaged_duplicate_table_is_rebuilt_from_the_entries_after_the_gap() {
         Some(record.position)
     );
     compare_uetrs(harness.get_store(), entries).unwrap();
+}
+
+#[test]
+fn a_verification_survives_the_deletion_of_the_suffix() {
+    let source = build_source(64, 200);
+    let (entries, mut harness) = (&source.reference.entries, Harness::start(3));
+    let (root, options) = (harness.disk.get_directory(ROOT), harness.options.clone());
+    let (store, Ok(frontier)) = (harness.get_store(), build_tree(entries).build_frontier(64));
+    store.skip_history(&frontier).unwrap();
+    store.append_entries(&entries[64..]).unwrap();
+    write_checkpoint(store, entries.len()).unwrap();
+    let mut absorb_suffix =
+        |_, _| complete_history(store, entries, &(0..64), entries.len(), |_, _| ()).unwrap();
+    assert_eq!(verify_directory(&root, &options, &mut absorb_suffix).unwrap().problems, [""; 0]);
+    assert!(harness.disk.list_files(ROOT).iter().all(|(path, _)| !path.contains("suffix")));
 }

@@ -1,5 +1,6 @@
 //! Tests on a simulated file system. `tests/` has those that need a real one.
 
+mod archive;
 mod backup;
 mod crashes;
 mod damage;
@@ -7,6 +8,7 @@ mod gaps;
 mod harness;
 mod model;
 mod repair;
+mod scrubber;
 mod simulated_disk;
 mod time_reset;
 mod upgrade;

@@ -1,5 +1,7 @@
 //! Damaged pages of the history are repaired in place, from stores that are damaged themselves.
 
+use std::path::Path;
+
 use meridel_replica::{RepairStep, Store, StoreError, StoredRange};
 use meridel_types::merkle::{ProofSource, Tree};
 use rand::RngExt;
@@ -8,8 +10,9 @@ use super::{
     damage::{assert_usable, build_filled_store},
     gaps::read_history_files,
     harness::{Harness, ROOT, Step::*, wait_until},
+    simulated_disk::ReadFault,
 };
-use crate::file_system::BLOCK_BYTES;
+use crate::file_system::{BLOCK_BYTES, FileSystem};
 
 pub fn start_copy(original: &Harness) -> Harness {
     let mut harness = original.fork(0);
@@ -229,4 +232,28 @@ fn an_archived_segment_is_repaired_in_the_archive_while_the_store_grows() {
     assert_eq!((find_segment(&harness, ROOT), harness.disk.list_files("/data/damaged")), (None, Vec::new()));
     harness.restart_intact();
     assert_usable(&mut harness);
+}
+
+#[test]
+fn a_file_of_offsets_that_is_deleted_while_it_is_open_is_derived_again() {
+    let mut harness = Harness::start(2);
+    harness.run(&[AppendEntries { count: 600 }, Checkpoint, WaitForCheckpoint]).unwrap();
+    harness.compare_reads().unwrap();
+    harness.disk.remove(Path::new("/data/history/entry-offsets-000000000000")).unwrap();
+    harness.run(&[AppendEntries { count: 600 }, Checkpoint, WaitForCheckpoint]).unwrap();
+    harness.compare_reads().unwrap_err();
+    assert_eq!(advance_repair(&mut harness).unwrap(), RepairStep::Complete);
+    assert_usable(&mut harness);
+}
+
+#[test]
+fn a_read_error_during_a_repair_stops_the_store_and_blames_no_peer() {
+    let original = build_large_store();
+    let (mut harness, peer) = (start_copy(&original), start_copy(&original));
+    damage_page(&harness, "/data/history/entries-000000000004", 1);
+    harness.compare_reads().unwrap_err();
+    let RepairStep::Needs(range) = advance_repair(&mut harness).unwrap() else { panic!("no request") };
+    harness.get_store().supply_stored_bytes(range, &read_bytes(&peer, range));
+    harness.disk.set_read_fault("/data/history/tree-000000000000", Some(ReadFault::Error));
+    assert!(advance_repair(&mut harness).unwrap_err().to_string().contains("injected EIO"));
 }

@@ -25,6 +25,12 @@ pub enum Fault {
     FailedSync,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadFault {
+    Error,
+    Hang,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Operation {
     Write,
@@ -81,6 +87,9 @@ struct State {
     fault: Option<(Fault, usize)>,
     has_fault_fired: bool,
     is_stalled: bool,
+    is_low_on_space: bool,
+    /// By inode.
+    read_faults: BTreeMap<usize, ReadFault>,
 }
 
 impl State {
@@ -158,6 +167,18 @@ impl SimulatedDisk {
     /// Makes every write and sync wait, or ends that.
     pub fn set_stalled(&self, is_stalled: bool) {
         self.lock().is_stalled = is_stalled;
+        self.0.1.notify_all();
+    }
+
+    pub fn set_low_on_space(&self) {
+        self.lock().is_low_on_space = true;
+    }
+
+    pub fn set_read_fault(&self, path: &str, fault: Option<ReadFault>) {
+        let mut state = self.lock();
+        let inode = state.resolve(Path::new(path)).unwrap();
+        state.read_faults.remove(&inode);
+        state.read_faults.extend(fault.map(|fault| (inode, fault)));
         self.0.1.notify_all();
     }
 
@@ -275,6 +296,14 @@ impl FileSystem for SimulatedDisk {
         Ok(())
     }
 
+    fn remove_tree(&self, directory: &Path) -> io::Result<()> {
+        self.remove(directory)
+    }
+
+    fn get_free_bytes(&self, _directory: &Path) -> io::Result<u64> {
+        Ok(if self.lock().is_low_on_space { 0 } else { u64::MAX })
+    }
+
     fn lock_directory(&self, _path: &Path) -> io::Result<Lock> {
         Ok(Box::new(()))
     }
@@ -297,7 +326,11 @@ impl SimulatedFile {
 impl RawFile for SimulatedFile {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.check_alignment(offset, buffer);
-        let state = self.disk.lock();
+        let is_hung = |state: &mut State| state.read_faults.get(&self.inode) == Some(&ReadFault::Hang);
+        let state = self.disk.0.1.wait_while(self.disk.lock(), is_hung).unwrap();
+        if state.read_faults.contains_key(&self.inode) {
+            return Err(io::Error::other("injected EIO"));
+        }
         let bytes = state.inodes[&self.inode].content.get(offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())

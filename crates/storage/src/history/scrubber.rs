@@ -1,0 +1,121 @@
+//! Reads the whole history in a cycle, so that damage is found and repaired while other nodes hold the page.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+    thread,
+    time::Duration,
+};
+
+use super::{Damage, History, HistoryState, STREAM_COUNT, StreamFiles, StreamKind, reconcile_copies};
+use crate::{
+    error::{Error, Result},
+    file_system::{AlignedBuffer, Directory},
+};
+
+const STEP_PAGES: u64 = 256;
+const MIN_PAGES_PER_SECOND: u64 = 512;
+const MAX_CYCLE_SECONDS: u64 = 7 * 24 * 3600;
+
+/// What the store shares with the thread. The thread is not joined, because a hung archive can block it;
+/// it ends once this is dropped.
+#[derive(Default)]
+pub struct Scrubber {
+    /// The pages of each stream that the durable checkpoint covers.
+    page_counts: [AtomicU64; STREAM_COUNT],
+    has_read_failure: AtomicBool,
+}
+
+impl Scrubber {
+    pub fn set_durable_state(&self, state: &HistoryState) {
+        for (count, stream) in std::iter::zip(&self.page_counts, &state.streams) {
+            count.store(stream.page_count, Ordering::SeqCst);
+        }
+    }
+
+    fn get_page_count(&self, kind: StreamKind) -> u64 {
+        self.page_counts[kind as usize].load(Ordering::SeqCst)
+    }
+
+    /// Returns true while a page can be neither read nor repaired.
+    pub fn has_read_failure(&self) -> bool {
+        self.has_read_failure.load(Ordering::SeqCst)
+    }
+
+    /// `pause` precedes each cycle, and each retry of a failed read.
+    pub fn start(
+        self: &Arc<Self>,
+        root: &Directory,
+        history: &History,
+        damage: &Damage,
+        pause: Duration,
+    ) -> Result<()> {
+        let streams = history.get_streams().map(|stream| stream.files.clone());
+        let (shared, root, damage) = (Arc::downgrade(self), root.clone(), damage.clone());
+        let mut scan = Scan { shared, root, damage, pause, buffer: AlignedBuffer::default() };
+        // A random start covers every segment even if the node restarts within each cycle.
+        let start_fraction = rand::random();
+        (thread::Builder::new().name("store-scrub".into()))
+            .spawn(move || while scan.run_cycle(&streams, start_fraction).is_some() {})
+            .map(drop)
+            .map_err(|error| Error::Io(format!("cannot start thread store-scrub: {error}")))
+    }
+}
+
+/// Its methods return `None` once the store is closed.
+struct Scan {
+    shared: Weak<Scrubber>,
+    root: Directory,
+    damage: Damage,
+    pause: Duration,
+    buffer: AlignedBuffer,
+}
+
+impl Scan {
+    fn run_cycle(&mut self, streams: &[StreamFiles], start_fraction: f64) -> Option<()> {
+        thread::sleep(self.pause);
+        let page_counts =
+            self.shared.upgrade().map(|shared| StreamKind::ALL.map(|kind| shared.get_page_count(kind)))?;
+        let pages_per_second = MIN_PAGES_PER_SECOND.max(page_counts.iter().sum::<u64>() / MAX_CYCLE_SECONDS);
+        let mut segments = Vec::new();
+        for (files, page_count) in std::iter::zip(streams, page_counts) {
+            let starts = (0..page_count).step_by(files.segment_pages as usize);
+            segments.extend(starts.map(|start| (files, start..page_count.min(start + files.segment_pages))));
+        }
+        let start_index = (start_fraction * segments.len() as f64) as usize;
+        segments.rotate_left(start_index);
+        for (files, pages) in segments {
+            for start in pages.clone().step_by(STEP_PAGES as usize) {
+                let end = pages.end.min(start + STEP_PAGES);
+                while !self.check_pages(files, start..end)? {
+                    thread::sleep(self.pause);
+                }
+                thread::sleep(Duration::from_micros((end - start) * 1_000_000 / pages_per_second));
+            }
+        }
+        Some(())
+    }
+
+    /// Returns true if the pages are intact, or their repair is scheduled.
+    fn check_pages(&mut self, files: &StreamFiles, pages: Range<u64>) -> Option<bool> {
+        let page_count = self.shared.upgrade()?.get_page_count(files.kind);
+        let result = if StreamKind::LINKS.contains(&files.kind) {
+            reconcile_copies(&self.root, files, pages.clone())
+        } else {
+            files.check_device_pages(pages.clone(), page_count, &mut self.buffer)
+        };
+        let shared = self.shared.upgrade()?;
+        // The suffix is deleted once the prefix has absorbed it.
+        let error = result.err().filter(|_| pages.end <= shared.get_page_count(files.kind));
+        let error = error.and_then(|error| self.damage.schedule_repair(error).err());
+        if !shared.has_read_failure.swap(error.is_some(), Ordering::SeqCst)
+            && let Some(error) = &error
+        {
+            tracing::error!(%error, "this node is no full copy of the history until this read succeeds");
+        }
+        Some(error.is_none())
+    }
+}
