@@ -52,10 +52,13 @@ impl<S: Store> Replica<S> {
         Ok(range.unwrap_or(EntryRange { size, ..EntryRange::default() }))
     }
 
+    fn needs_newer_entries(&self) -> bool {
+        self.chain.is_detached() && !self.is_awaiting_table() && !self.is_replay_suspended()
+    }
+
     /// Returns the positions to download now, and points the fetcher at a root that covers them.
     fn select_missing_range(&mut self) -> Fallible<Option<Range<u64>>> {
-        let (root, is_detached) =
-            (*self.chain.root.get_ledger(), self.chain.is_detached() && !self.is_awaiting_table());
+        let (root, is_detached) = (*self.chain.root.get_ledger(), self.needs_newer_entries());
         let missing =
             if is_detached { Some(self.log.stored_size..root.size) } else { self.store.get_history_gap() };
         let Some(missing) = missing else {
@@ -163,7 +166,7 @@ impl<S: Store> Replica<S> {
     }
 
     fn store_fetched_entries(&mut self, entries: EncodedEntries) -> Fallible {
-        if self.chain.is_detached() && !self.is_awaiting_table() {
+        if self.needs_newer_entries() {
             self.add_to_counter("fetched_entries", entries.len() as u64);
             let record = Record::Entries(entries);
             self.append_record(&record)?;
@@ -176,6 +179,10 @@ impl<S: Store> Replica<S> {
         }
         tracing::info!("the history is complete");
         self.count_event("filled_gaps");
+        if self.is_replay_suspended() {
+            self.retry_blocked_restore();
+            return Ok(());
+        }
         if self.is_awaiting_table() {
             self.restore_duplicate_table()?;
         }

@@ -12,14 +12,16 @@ use meridel_types::{
 };
 
 use crate::{
-    Checkpoint, EncodedEntries, Fallible, FatalError, Proposal, Recovered, Replica, Store, SyncId,
+    Checkpoint, EncodedEntries, Fallible, FatalError, Message, Proposal, Recovered, Replica, Store, SyncId,
     chain::{Chain, compute_block_key},
     state::{EpochState, ViewState},
     state_sync::SnapshotRecord,
+    store::ignore_missing_data,
 };
 
 /// The first byte of every record and of a checkpoint's state.
 const FORMAT_VERSION: u8 = 1;
+const REPLAY_RETRY_INTERVAL_US: u64 = 100_000;
 
 /// Only verified data is logged, so a replay checks no signature.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -45,6 +47,25 @@ pub(crate) enum Record {
     TableRestored,
 }
 
+impl Record {
+    /// Returns the epoch of a block or of its certificate.
+    fn find_epoch(&self) -> Option<u64> {
+        match self {
+            Self::Block(proposal) => Some(proposal.header.epoch),
+            Self::Highest(certificate) | Self::Commit(certificate) => Some(certificate.header.epoch),
+            Self::Page(page) => Some(page.certificate.header.epoch),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Replay {
+    records: VecDeque<Vec<u8>>,
+    has_lost_data: bool,
+    next_attempt_us: u64,
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Snapshot {
     ledger: LedgerSnapshot,
@@ -56,6 +77,7 @@ struct Snapshot {
 #[derive(Debug, Default)]
 pub(crate) struct LogState {
     pub is_replaying: bool,
+    suspended_replay: Option<Replay>,
     pub is_sync_needed: bool,
     /// A moving average.
     sync_time_us: u64,
@@ -178,39 +200,109 @@ impl<S: Store> Replica<S> {
         })?)
     }
 
+    /// Starts the node from its disk, unless the replay must wait for a repair.
     pub(crate) fn replay_log(&mut self, recovered: Recovered) -> Fallible {
         self.log.is_replaying = true;
+        let mut records = VecDeque::new();
         if let Some(checkpoint) = recovered.checkpoint {
             self.log.stored_size = checkpoint.ledger_size;
-            self.restore_snapshot(decode_versioned(&checkpoint.state)?)?;
+            let snapshot: Snapshot = decode_versioned(&checkpoint.state)?;
+            records.extend(snapshot.records.iter().map(|record| encode(&(FORMAT_VERSION, record))));
+            self.restore_snapshot(snapshot)?;
         }
-        let mut has_unusable_records = false;
-        for record in recovered.records {
-            let record = decode_versioned(&record)?;
-            // Release 0.2.0 logged these before the restore of its duplicate table was durable.
-            has_unusable_records = self.is_awaiting_table()
-                && matches!(
-                    record,
-                    Record::Block(_) | Record::Page(_) | Record::Snapshot(_) | Record::Entries(_)
-                );
-            if has_unusable_records {
-                break;
-            }
-            self.replay_record(record)?;
-        }
-        self.log.is_replaying = false;
-        if has_unusable_records {
+        records.extend(recovered.records);
+        self.counters.clear();
+        self.continue_replay(Replay { records, has_lost_data: recovered.has_lost_data, next_attempt_us: 0 })?;
+        if self.is_replay_suspended() {
             tracing::warn!(
-                "the log cannot be replayed past a reset of ledger time; repairing it from the peers"
+                "the replay of the log waits for damaged or missing entries; fetching them from the peers"
             );
-            let id = self.generate_nonce();
-            self.set_data_loss(Some(id))?;
-            self.write_checkpoint()?;
+            self.announce_epoch();
+        }
+        Ok(())
+    }
+
+    fn continue_replay(&mut self, mut replay: Replay) -> Fallible {
+        let counters = self.counters.clone();
+        self.log.is_replaying = true;
+        let is_complete = self.replay_records(&mut replay.records)?;
+        (self.log.is_replaying, self.counters) = (false, counters);
+        if !is_complete {
+            replay.next_attempt_us = self.now.monotonic_us + REPLAY_RETRY_INTERVAL_US;
+            self.log.suspended_replay = Some(replay);
+            return Ok(());
         }
         // What was read may be in the page cache only.
         self.log.is_sync_needed = true;
-        self.counters.clear();
-        Ok(())
+        self.announce_epoch();
+        self.start_recovery(replay.has_lost_data)
+    }
+
+    /// Returns false if the remaining `records` need a duplicate table that the history cannot supply yet.
+    fn replay_records(&mut self, records: &mut VecDeque<Vec<u8>>) -> Fallible<bool> {
+        if ignore_missing_data(self.store.complete_table().map_err(Into::into))?.is_none() {
+            return Ok(false);
+        }
+        while let Some(bytes) = records.front() {
+            let record: Record = decode_versioned(bytes)?;
+            // The commit of a checkpoint can close the epoch that its other records belong to.
+            if record.find_epoch().is_none_or(|epoch| epoch >= self.epoch.membership.get_epoch()) {
+                // Release 0.2.0 logged these before the restore of its duplicate table was durable.
+                let needs_table = matches!(
+                    record,
+                    Record::Block(_) | Record::Page(_) | Record::Snapshot(_) | Record::Entries(_)
+                );
+                if needs_table && !self.prepare_table_for_replay()? {
+                    return Ok(false);
+                }
+                self.replay_record(record)?;
+            }
+            records.pop_front();
+        }
+        Ok(true)
+    }
+
+    /// Meanwhile the node only exchanges history with its peers. It must not log, sign or answer a nonce,
+    /// because it does not know what the rest of its log holds.
+    pub(crate) fn is_replay_suspended(&self) -> bool {
+        self.log.suspended_replay.is_some()
+    }
+
+    pub(crate) fn is_ignored_until_replay(&self, message: &Message) -> bool {
+        self.is_replay_suspended()
+            && !matches!(
+                message,
+                Message::Ping { .. }
+                    | Message::Pong { .. }
+                    | Message::Site(_)
+                    | Message::HealthReport { .. }
+                    | Message::EntryRequest(_)
+                    | Message::EntryResponse(_)
+                    | Message::RepairRequest(_)
+                    | Message::RepairResponse { .. }
+            )
+    }
+
+    /// Replaces all other work of a poll, and returns the next deadline.
+    pub(crate) fn advance_suspended_replay(&mut self) -> Fallible<u64> {
+        let now_us = self.now.monotonic_us;
+        if let Some(replay) = self.log.suspended_replay.take_if(|replay| now_us >= replay.next_attempt_us) {
+            self.continue_replay(replay)?;
+        }
+        let Some(Replay { next_attempt_us, .. }) = self.log.suspended_replay else {
+            // Neither a rebuilt table nor a filled gap is in the log.
+            return self.write_checkpoint().map(|()| now_us);
+        };
+        self.review_health();
+        let deadlines = [
+            Some(self.ping_next_peer()),
+            self.request_missing_entries()?,
+            self.repair_damaged_pages()?,
+            self.serve_next_sync_request()?,
+            self.send_bulk(),
+            self.send_packets(),
+        ];
+        Ok(deadlines.into_iter().flatten().fold(next_attempt_us, u64::min))
     }
 
     fn restore_snapshot(&mut self, snapshot: Snapshot) -> Fallible {
@@ -226,8 +318,7 @@ impl<S: Store> Replica<S> {
             self.chain.move_root(certificate.clone());
             self.finish_commit(&certificate)?;
         }
-        self.check_attached_state()?;
-        snapshot.records.into_iter().try_for_each(|record| self.replay_record(record))
+        self.check_attached_state()
     }
 
     pub(crate) fn replay_record(&mut self, record: Record) -> Fallible {

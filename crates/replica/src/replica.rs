@@ -144,10 +144,7 @@ impl<S: Store> Replica<S> {
             nonce_count: 0,
             fatal_error: None,
         };
-        let has_lost_data = recovered.has_lost_data;
         replica.replay_log(recovered)?;
-        replica.announce_epoch();
-        replica.start_recovery(has_lost_data)?;
         Ok(replica)
     }
 
@@ -249,6 +246,9 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn dispatch_message(&mut self, sender: BankId, message: &Message) -> Fallible<Disposition> {
+        if self.is_ignored_until_replay(message) {
+            return Ok(Disposition::Done);
+        }
         // A consensus message counts only in the epoch that it names.
         match message.get_epoch().map(|epoch| epoch.cmp(&self.epoch.membership.get_epoch())) {
             Some(std::cmp::Ordering::Less) => return Ok(Disposition::Done),
@@ -317,6 +317,9 @@ impl<S: Store> Replica<S> {
     }
 
     fn run_due_work(&mut self) -> Fallible<u64> {
+        if self.is_replay_suspended() {
+            return self.advance_suspended_replay();
+        }
         self.admit_submissions()?;
         self.submit_read_marker();
         self.verify_lane_data();

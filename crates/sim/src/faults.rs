@@ -122,6 +122,21 @@ impl Cluster {
         self.nodes[node].store.0.borrow_mut().disk.damage_entry(position);
     }
 
+    /// Damages the duplicate table of a stopped node.
+    pub fn damage_table(&mut self, node: NodeIndex) {
+        self.nodes[node].store.0.borrow_mut().disk.is_table_damaged = true;
+    }
+
+    /// Meanwhile, blocks follow a reset of ledger time in the log without a checkpoint, as in release 0.2.0.
+    pub fn set_checkpoints_ignored(&mut self, node: NodeIndex, is_ignored: bool) {
+        self.nodes[node].store.0.borrow_mut().is_ignoring_checkpoints = is_ignored;
+    }
+
+    /// Passes the log's records since the checkpoint to `edit`.
+    pub fn edit_log<T>(&mut self, node: NodeIndex, edit: impl FnOnce(&mut Vec<Vec<u8>>) -> T) -> T {
+        edit(&mut self.nodes[node].store.0.borrow_mut().disk.records)
+    }
+
     /// The settings apply from the node's next start.
     pub fn set_settings(&mut self, node: NodeIndex, settings: meridel_replica::Settings) {
         self.nodes[node].settings = settings;

@@ -49,7 +49,7 @@ pub struct Disk {
     /// A checkpoint that is not yet durable, with the number of records before it.
     pending_checkpoint: Option<(Checkpoint, Gap, usize)>,
     /// The records after `checkpoint`.
-    records: Vec<Vec<u8>>,
+    pub(crate) records: Vec<Vec<u8>>,
     /// The number of records before `checkpoint`. Other counts include them.
     discarded_count: usize,
     synced_count: usize,
@@ -63,6 +63,8 @@ pub struct Disk {
     /// The supplied bytes of that entry that are not verified yet.
     unverified_bytes: Vec<u8>,
     is_repair_rejected: bool,
+    /// Its rebuild waits until no entry is damaged.
+    pub(crate) is_table_damaged: bool,
 }
 
 impl Disk {
@@ -199,6 +201,7 @@ pub(crate) struct StoreState {
     /// The number of writes that succeed before all others fail.
     pub write_budget: Option<u32>,
     pub has_failed: bool,
+    pub is_ignoring_checkpoints: bool,
     pub checkpoint_record_count: usize,
     pub is_deleting_expired_records: bool,
     pub last_sync_id: SyncId,
@@ -218,6 +221,7 @@ fn check_contract(condition: bool, build_message: impl FnOnce() -> String) -> Re
 impl MemoryStore {
     fn begin_write(&self) -> Result<std::cell::RefMut<'_, StoreState>, StoreError> {
         let mut state = self.0.borrow_mut();
+        check_contract(!state.disk.is_table_damaged, || "a write precedes the rebuild of the table".into())?;
         if state.write_budget == Some(0) {
             state.has_failed = true;
             return Err(StoreError::Failed(INJECTED_FAILURE.into()));
@@ -263,7 +267,11 @@ impl Store for MemoryStore {
     }
 
     fn write_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), StoreError> {
-        let StoreState { disk, pending_writes, .. } = &mut *self.begin_write()?;
+        let StoreState { disk, pending_writes, is_ignoring_checkpoints: false, .. } =
+            &mut *self.begin_write()?
+        else {
+            return Ok(());
+        };
         let expected = (disk.entries.len() as u64, disk.links.len() as u64);
         check_contract((checkpoint.ledger_size, checkpoint.epoch) == expected, || {
             format!(
@@ -437,6 +445,12 @@ impl Store for MemoryStore {
                 && !uetrs.any(|uetr| table.uetr_end_days.contains_key(&(batch.debtor, uetr)))
         };
         batches.iter().map(is_absent).collect()
+    }
+
+    fn complete_table(&mut self) -> Result<(), StoreError> {
+        let disk = &mut self.0.borrow_mut().disk;
+        disk.is_table_damaged &= !disk.damaged.is_empty();
+        if disk.is_table_damaged { Err(StoreError::Missing("an entry is damaged".into())) } else { Ok(()) }
     }
 
     fn restore_records(&mut self, first_position: u64, time_ms: u64) -> Result<(), StoreError> {

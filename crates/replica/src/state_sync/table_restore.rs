@@ -94,6 +94,14 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// Returns false while a replay can execute nothing.
+    pub(crate) fn prepare_table_for_replay(&mut self) -> Fallible<bool> {
+        if self.is_awaiting_table() && self.state_sync.table_restore == TableRestore::Due {
+            self.restore_duplicate_table()?;
+        }
+        Ok(!self.is_awaiting_table())
+    }
+
     pub(crate) fn retry_blocked_restore(&mut self) {
         if self.state_sync.table_restore == TableRestore::Blocked {
             self.state_sync.table_restore = TableRestore::Due;
