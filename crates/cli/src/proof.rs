@@ -7,7 +7,8 @@ use clap::{Args, Subcommand};
 use meridel_client::Client;
 use meridel_keystore::read_genesis;
 use meridel_types::{
-    BankId, DismissalReason, EntryBody, EpochChain, EpochLink, EquivocationProof, MemberStatus, Statement,
+    BankId, Decision, DismissalReason, EntryBody, EpochChain, EpochLink, EquivocationProof, MemberStatus,
+    Statement,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -107,7 +108,7 @@ async fn find_proof_position(client: &Client, bank: BankId) -> Result<u64> {
     for position in (0..=last_position).rev() {
         match client.get_committed_receipt(position).await?.entry.body {
             EntryBody::Proof { proof, .. } if proof.offender == bank => return Ok(position),
-            EntryBody::Motion { motion, .. }
+            EntryBody::Motion { motion, decision: Decision::Applied { .. } | Decision::Refused(_) }
                 if motion.motion.action == (meridel_types::MotionAction::Exclude { bank }) =>
             {
                 break;

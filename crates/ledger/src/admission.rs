@@ -1,9 +1,10 @@
 //! Which items can be ordered. A block that holds any other item is invalid.
 
 use meridel_types::{
-    Approval, BatchKey, BatchRecord, Date, DismissalReason, EquivocationProof, Error, ErrorCode, Hash,
-    HistoryCheck, Item, KeyRole, MAX_AMOUNT, MAX_MEMBER_COUNT, MAX_MOTION_NOTE_BYTES, MAX_MOTION_VALIDITY_MS,
-    MOTION_VERSION, MemberStatus, Motion, MotionAction, SignatureScheme, SignedBatch, SignedMotion,
+    Approval, BatchKey, BatchRecord, Date, DismissalReason, EquivocationProof, Error, ErrorCode,
+    ExclusionCause, Hash, HistoryCheck, Item, KeyRole, MAX_AMOUNT, MAX_MEMBER_COUNT, MAX_MOTION_NOTE_BYTES,
+    MAX_MOTION_VALIDITY_MS, MOTION_VERSION, MemberStatus, Motion, MotionAction, SignatureScheme, SignedBatch,
+    SignedMotion, VotingKey,
 };
 
 use crate::{BatchIndex, Ledger};
@@ -231,7 +232,10 @@ impl Ledger {
         if let Some(MemberStatus::Excluded { position }) = record.map(|record| record.status) {
             return Err(Unorderable::Duplicate { position });
         }
-        if let Some(refusal) = self.registry.governance.find_refusal(proof.offender) {
+        // A motion's refusal can be withdrawn, so the proof must take its place.
+        if let Some(refusal) = self.registry.governance.find_refusal(proof.offender)
+            && refusal.cause == ExclusionCause::Proof
+        {
             return Err(Unorderable::Duplicate { position: refusal.position });
         }
         Ok(self.verify_proof(proof).map_err(convert_reason)?)
@@ -242,6 +246,11 @@ impl Ledger {
     ///
     /// Rule: docs/membership.md#flags-and-proofs. Test: tests/retired_keys.rs.
     pub fn verify_proof(&self, proof: &EquivocationProof) -> Result<(), DismissalReason> {
+        self.find_convicted_key(proof).map(drop)
+    }
+
+    /// Like [`Self::verify_proof`], and returns the key that signed both statements.
+    pub fn find_convicted_key(&self, proof: &EquivocationProof) -> Result<VotingKey, DismissalReason> {
         proof.check_conflict(self.membership.get_chain_id())?;
         let voter =
             self.membership.find_index(proof.offender).and_then(|index| self.membership.get_voter(index));
@@ -249,11 +258,11 @@ impl Ledger {
             voter.zip(self.find_member(proof.offender)).ok_or(DismissalReason::NotAVoter)?;
         // An earlier motion of the closing block may have replaced the key that is in force.
         if voter.key == record.member.voting_key.key && proof.verify(&self.membership).is_ok() {
-            return Ok(());
+            return Ok(voter.key);
         }
         let epoch = proof.first.statement.epoch;
         let retired_key = self.get_policy().and_then(|policy| policy.find_retired_key(proof.offender, epoch));
-        retired_key.filter(|key| proof.is_signed_with(key)).map(drop).ok_or(DismissalReason::InvalidSignature)
+        retired_key.filter(|key| proof.is_signed_with(key)).ok_or(DismissalReason::InvalidSignature)
     }
 
     pub(crate) fn check_motion(&self, signed: &SignedMotion, time_ms: u64) -> Result<(), Unorderable> {

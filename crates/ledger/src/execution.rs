@@ -87,13 +87,17 @@ impl Execution {
     }
 
     /// Like [`Self::apply_item`], for an item that a leader of any release has already ordered. It
-    /// may set [`ExecutedBlock::has_displaced_retry`].
+    /// may set [`ExecutedBlock::has_displaced_retry`] under rules before version 3.
     pub fn apply_ordered_item<I: BatchIndex>(
         &mut self,
         item: &Item,
         index: &I,
     ) -> Result<Result<(), Unorderable>, I::Error> {
-        self.apply_unchecked_item(item, index, DisplacedRetries::RecordAsConflict)
+        let displaced_retries = match self.block.ledger.get_rules_version() {
+            ..3 => DisplacedRetries::RecordAsConflict,
+            3.. => DisplacedRetries::Refuse,
+        };
+        self.apply_unchecked_item(item, index, displaced_retries)
     }
 
     /// Like [`Self::apply_ordered_item`], but does not check a proof or a motion. The caller must have
@@ -152,6 +156,11 @@ impl Execution {
                 (EntryBody::Batch { batch: batch.clone(), result }, previous)
             }
             Item::Proof(proof) => {
+                if let Some(refusal) = ledger.registry.governance.find_refusal(proof.offender)
+                    && ledger.get_rules_version() < 3
+                {
+                    return Ok(Err(Unorderable::Duplicate { position: refusal.position }));
+                }
                 let position = ledger.get_size();
                 let decision = ledger.update_governance(|governance, _| {
                     governance.exclude_voter(proof.offender, ExclusionCause::Proof, position)

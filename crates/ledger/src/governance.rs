@@ -77,9 +77,11 @@ impl Governance {
     }
 
     /// Excludes the voter `bank` at the next boundary, or halts if fewer than 3f + 1 would remain.
+    /// Either replaces an earlier refusal of `bank`.
     ///
     /// Rule: docs/membership.md#the-halt. Test: `the_fault_bound_never_shrinks` in tests/governance.rs.
     pub fn exclude_voter(&mut self, bank: BankId, cause: ExclusionCause, position: u64) -> Decision {
+        self.refusals.retain(|refusal| refusal.bank != bank);
         if self.has_capacity_for_exclusions(1) {
             self.remove_voter(bank, position);
             return Decision::Applied { excluded: vec![bank] };

@@ -120,6 +120,32 @@ fn only_an_exclusion_by_motion_can_be_withdrawn() {
 }
 
 #[test]
+fn a_proof_replaces_the_refusal_of_a_motion_once_and_only_under_rules_version_3() {
+    for version in [2, 3] {
+        let mut fixture = Fixture::with_rules(4, 1, version);
+        fixture.apply_motion(MotionAction::Exclude { bank: get_bank(0) }).unwrap();
+        assert_eq!(matches!(fixture.apply_proof(0), Ok(Decision::Refused(_))), version == 3);
+        assert_eq!(fixture.apply_proof(0), Err(Unorderable::Duplicate { position: (version == 3).into() }));
+        assert_eq!(fixture.ledger.get_halt().unwrap().refusals.len(), 1);
+        fixture.apply_motion(MotionAction::WithdrawExclusion { bank: get_bank(0) }).unwrap();
+        assert_eq!(fixture.ledger.is_halted(), version == 3);
+    }
+}
+
+#[test]
+fn a_proof_excludes_a_refused_member_if_there_is_room_for_one_exclusion() {
+    let mut fixture = Fixture::new(4, 1);
+    for index in [0, 1] {
+        fixture.apply_motion(MotionAction::Exclude { bank: get_bank(index) }).unwrap();
+    }
+    assert_eq!(admit_bank(&mut fixture, 4), build_applied(&[]));
+    fixture.cross_boundary();
+    assert_eq!(fixture.apply_proof(0), build_applied(&[0]));
+    fixture.cross_boundary();
+    assert_eq!(admit_bank(&mut fixture, 5), build_applied(&[1]));
+}
+
+#[test]
 fn a_replayed_or_forged_vote_is_no_proof() {
     let mut fixture = Fixture::new(5, 1);
     let (mut replayed, mut forged) = (fixture.consortium.build_proof(0), fixture.consortium.build_proof(1));

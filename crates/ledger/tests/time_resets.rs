@@ -168,7 +168,7 @@ fn every_batch_of_a_reused_id_is_a_retry_after_resets() {
 
 #[test]
 fn a_retry_that_release_0_2_0_ordered_replays_as_a_conflict_and_keeps_its_first_receipt() {
-    let mut fixture = Fixture::new(4, 1);
+    let mut fixture = Fixture::with_rules(4, 1, 2);
     let retry = settle_weekly_batches(&mut fixture, 2).remove(0);
     turn_time_back(&mut fixture, TEST_TIME_MS);
     let other = fixture.build_batch(0, "payroll", &[(1, 9, 0)]);
@@ -188,4 +188,29 @@ fn a_retry_that_release_0_2_0_ordered_replays_as_a_conflict_and_keeps_its_first_
         fixture.records.extend(block.records);
     }
     assert_eq!(fixture.submit_batch(retry), Err(Unorderable::Duplicate { position: 0 }));
+}
+
+#[test]
+fn rules_version_3_executes_no_retry_as_a_conflict() {
+    let mut fixture = Fixture::new(4, 1);
+    let retry = settle_weekly_batches(&mut fixture, 2).remove(0);
+    turn_time_back(&mut fixture, TEST_TIME_MS);
+    let other = fixture.build_batch(0, "payroll", &[(1, 9, 0)]);
+    for (batch, expected) in [(other, Ok(())), (retry, Err(Unorderable::Duplicate { position: 0 }))] {
+        let item = Item::Batch(batch.sign(&fixture.consortium.secrets[0].payment_key));
+        assert_eq!(Execution::new(&fixture.ledger).apply_ordered_item(&item, &fixture.records), Ok(expected));
+    }
+}
+
+/// See journal/bug-late-batch-after-reset.md.
+#[test]
+#[should_panic(expected = "the refused batch has settled after the reset")]
+fn known_issue_a_batch_without_a_history_check_stays_late_after_a_reset() {
+    let mut fixture = Fixture::new(4, 1);
+    let batch = fixture.build_batch(0, "late", &[(1, 1, 0)]);
+    fixture.time_ms = TEST_TIME_MS + 10 * DAY_MS;
+    assert_eq!(get_error_code(fixture.submit_batch(batch.clone())), ErrorCode::OutsideDateWindow);
+    turn_time_back(&mut fixture, TEST_TIME_MS);
+    let has_settled = fixture.submit_batch(batch) == Ok(BatchResult::Executed(vec![Outcome::Settled]));
+    assert!(!has_settled, "the refused batch has settled after the reset");
 }

@@ -169,6 +169,10 @@ impl Reference {
         self.next_voters.contains(&bank) && !self.state.refused.contains(&bank)
     }
 
+    fn is_refused_by_motion(&self, bank: BankId) -> bool {
+        self.state.refused.contains(&bank) && self.refusal_causes.get(&bank) == Some(&ExclusionCause::Motion)
+    }
+
     fn mark_closing(&mut self) {
         self.closing_time_ms = Some(self.time_ms);
     }
@@ -181,6 +185,11 @@ impl Reference {
         findings: &mut Findings,
     ) {
         let position = self.size;
+        let replaces_motion =
+            self.rules_version >= 3 && cause == ExclusionCause::Proof && self.is_refused_by_motion(bank);
+        if replaces_motion {
+            self.state.refused.retain(|refused| *refused != bank);
+        }
         require!(
             findings,
             self.is_unrefused_voter(bank),
@@ -221,7 +230,10 @@ impl Reference {
                     self.mark_closing();
                 }
             }
-            Decision::Refused(refusal) => self.state.refused.push(refusal.bank),
+            Decision::Refused(refusal) => {
+                self.state.refused.push(refusal.bank);
+                self.refusal_causes.insert(refusal.bank, refusal.cause);
+            }
             Decision::Rejected(_) => {}
         }
     }
@@ -259,7 +271,15 @@ impl Reference {
         let position = self.size;
         match action.clone() {
             MotionAction::Exclude { .. } => unreachable!("apply_motion handles exclusions"),
-            MotionAction::WithdrawExclusion { bank } => self.state.refused.retain(|refused| *refused != bank),
+            MotionAction::WithdrawExclusion { bank } => {
+                require!(
+                    findings,
+                    self.is_refused_by_motion(bank),
+                    Exclusion,
+                    "position {position} withdraws an exclusion of {bank} that no motion asked for"
+                );
+                self.state.refused.retain(|refused| *refused != bank);
+            }
             MotionAction::Register { member } => {
                 self.observers.insert(member.bank);
                 self.add_member(*member);

@@ -14,7 +14,7 @@ mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridel_types::{BankId, Entry, EntryBody, Genesis, Hash, Item, Member, VotingKey};
+use meridel_types::{BankId, Entry, EntryBody, ExclusionCause, Genesis, Hash, Item, Member, VotingKey};
 
 pub use accounts::Accounts;
 use allowances::Allowances;
@@ -68,6 +68,8 @@ pub struct Reference {
     reset_origins: BTreeSet<u64>,
     /// The replaced keys that can still convict their bank, the oldest first, each with its last epoch.
     pub retired_keys: Vec<(BankId, VotingKey, u64)>,
+    /// The cause of each bank's newest refusal, which may have ended.
+    refusal_causes: BTreeMap<BankId, ExclusionCause>,
     allowances: Allowances,
     /// The position of each journal's newest batch, under rules 1.
     journal_positions: BTreeMap<(BankId, u32), u64>,
@@ -95,6 +97,7 @@ impl Reference {
             upgrade_time_ms: 0,
             reset_origins: BTreeSet::new(),
             retired_keys: Vec::new(),
+            refusal_causes: BTreeMap::new(),
             allowances: Allowances::default(),
             journal_positions: BTreeMap::new(),
         }

@@ -12,6 +12,7 @@ use crate::{
     outbox::{EntryId, build_overload_error},
     rate_limit::RateLimit,
     replica::Disposition,
+    requests::EntrySource,
 };
 
 /// Signatures are verified together, in chunks that bound the work that a forgery wastes.
@@ -192,10 +193,8 @@ impl<S: Store> Replica<S> {
         if std::mem::take(&mut self.admission.is_governance_check_due) {
             for item in Vec::from_iter(self.inline_work.list_items().cloned()) {
                 self.recheck_inline_item(&item)?;
-                if let Item::Proof(proof) = &item {
-                    self.restore_hidden_proof(proof.offender)?;
-                }
             }
+            self.restore_hidden_proofs()?;
         }
         let mut pending = std::mem::take(&mut self.admission.pending).into_iter();
         while pending.len() > 0 {
@@ -249,7 +248,11 @@ impl<S: Store> Replica<S> {
             (Unorderable::Invalid(error), _) => error,
             (Unorderable::Waiting(wait), _) => wait.to_error(),
             (Unorderable::Duplicate { position }, Origin::Client(id)) => {
-                return self.requests.queue_receipt(id, position, None);
+                let source = match item {
+                    Item::Proof(proof) => EntrySource::ProofAgainst(proof.offender),
+                    _ => EntrySource::Store,
+                };
+                return self.requests.queue_receipt(id, position, source);
             }
             (Unorderable::Duplicate { .. } | Unorderable::Deferred, _) => return,
         };
@@ -334,12 +337,22 @@ impl<S: Store> Replica<S> {
     /// Removes an inline item unless it can be ordered now, or after a halt or a boundary.
     pub(crate) fn recheck_inline_item(&mut self, item: &Item) -> Fallible {
         if let Err(reason) = self.check_item(item)? {
-            self.resolve_inline_item(item, reason);
+            self.remove_inline_item(item, reason);
+            if matches!(item, Item::Proof(_)) {
+                self.restore_hidden_proofs()?;
+            }
         }
         Ok(())
     }
 
+    /// Runs for an item that the leader's branch refuses. That may never commit, so a proof stays until it has.
     pub(crate) fn resolve_inline_item(&mut self, item: &Item, reason: Unorderable) {
+        if !matches!(item, Item::Proof(_)) {
+            self.remove_inline_item(item, reason);
+        }
+    }
+
+    fn remove_inline_item(&mut self, item: &Item, reason: Unorderable) {
         if reason == Unorderable::Deferred {
             return;
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use meridel_types::{
     Accusation, BankId, DismissalReason, EquivocationProof, Flag, Item, Signature, SignatureScheme,
-    SignedStatement, VoterIndex,
+    SignedStatement, VoterIndex, VotingKey,
     api::{FlagList, FlagRecord, FlagSource, Response, Verdict},
 };
 
@@ -23,6 +23,13 @@ struct PendingFlag {
     request_id: Option<RequestId>,
 }
 
+#[derive(Clone, Debug)]
+struct UndecidedProof {
+    key: VotingKey,
+    source: FlagSource,
+    proof: EquivocationProof,
+}
+
 #[derive(Debug, Default)]
 struct SourceQueue {
     flags: VecDeque<PendingFlag>,
@@ -35,6 +42,8 @@ pub(crate) struct Monitor {
     /// The sources with waiting flags. They take turns, so a flood delays a true flag by one round.
     schedule: VecDeque<FlagSource>,
     next_check_us: u64,
+    /// One for each convicted key, because a motion voids the proofs under one key only.
+    undecided: Vec<UndecidedProof>,
     proven: VecDeque<FlagRecord>,
     dismissed: VecDeque<FlagRecord>,
     proven_count: u64,
@@ -144,9 +153,9 @@ impl<S: Store> Replica<S> {
             self.monitor.next_check_us = self.now.monotonic_us + if is_fast { 2_000 } else { 20_000 };
             let accusation = Accusation::from(&flag.proof);
             let outcome = self.verify_flag(source, &accusation, &flag);
-            self.record_verdict(source, accusation, outcome, flag.request_id);
-            if outcome.is_ok() {
-                self.submit_proof(source, flag.proof)?;
+            self.record_verdict(source, accusation, outcome.map(drop), flag.request_id);
+            if let Ok(key) = outcome {
+                self.submit_proof(UndecidedProof { key, source, proof: flag.proof })?;
             }
         }
         Ok((!self.monitor.schedule.is_empty()).then_some(self.monitor.next_check_us))
@@ -157,7 +166,7 @@ impl<S: Store> Replica<S> {
         source: FlagSource,
         accusation: &Accusation,
         flag: &PendingFlag,
-    ) -> Result<(), DismissalReason> {
+    ) -> Result<VotingKey, DismissalReason> {
         if let (FlagSource::Peer(accuser), Some(signature)) = (source, &flag.signature) {
             let digest = accusation.compute_digest(self.epoch.membership.get_chain_id(), accuser);
             let record = self.chain.ledger.find_member(accuser);
@@ -165,16 +174,20 @@ impl<S: Store> Replica<S> {
                 return Err(DismissalReason::InvalidAccuser);
             }
         }
-        self.chain.ledger.verify_proof(&flag.proof)
+        self.chain.ledger.find_convicted_key(&flag.proof)
     }
 
     /// Every voter that holds the proof watches it, so no leader can leave it out for long.
-    fn submit_proof(&mut self, source: FlagSource, proof: EquivocationProof) -> Fallible {
+    fn submit_proof(&mut self, undecided: UndecidedProof) -> Fallible {
+        let UndecidedProof { key, source, proof } = undecided.clone();
         let accusation = Accusation::from(&proof);
         let is_known = self.inline_work.has_proof(proof.offender);
         let item = Item::Proof(Box::new(proof));
         if !is_known && self.check_item(&item)?.is_err() {
             return Ok(());
+        }
+        if self.monitor.undecided.iter().all(|other| other.key != key) {
+            self.monitor.undecided.push(undecided);
         }
         self.inline_work.insert_work(Work::Item(item), self.config.bank, Duty::Own, self.now.monotonic_us);
         self.due.view_review = true;
@@ -191,16 +204,10 @@ impl<S: Store> Replica<S> {
 
     /// One proof waits for each offender. If a motion has voided that one, a proven flag
     /// under another key takes its place.
-    pub(crate) fn restore_hidden_proof(&mut self, offender: BankId) -> Fallible {
-        let records = self.monitor.proven.iter().filter(|record| record.accusation.accused == offender);
-        let proofs = records.filter_map(|record| Some((record.source, record.accusation.to_proof().ok()?)));
-        for (source, proof) in proofs.collect::<Vec<_>>() {
-            if self.inline_work.has_proof(offender) {
-                break;
-            }
-            self.submit_proof(source, proof)?;
-        }
-        Ok(())
+    pub(crate) fn restore_hidden_proofs(&mut self) -> Fallible {
+        std::mem::take(&mut self.monitor.undecided)
+            .into_iter()
+            .try_for_each(|undecided| self.submit_proof(undecided))
     }
 
     fn record_verdict(

@@ -73,7 +73,7 @@ impl<S: Store> Replica<S> {
 
     fn review_outbox(&mut self, timeout_us: u64) -> Fallible {
         let now_us = self.now.monotonic_us;
-        self.remove_unorderable_entries(timeout_us)?;
+        self.remove_unorderable_entries(self.compute_proposal_limit_us())?;
         for id in self.outbox.collect_late_entries(timeout_us, now_us) {
             if self.recheck_entry(id, true)? {
                 self.count_event("late_placements");

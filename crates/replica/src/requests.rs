@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use foldhash::HashMap;
 use meridel_types::{
-    BankId, BatchKey, BatchResult, Certificate, Entry, EntryBody, EpochLink, Error, ErrorCode, Hash,
-    HistoryPage, Item, Receipt,
+    BankId, BatchKey, BatchResult, Certificate, Decision, Entry, EntryBody, EpochLink, Error, ErrorCode,
+    Hash, HistoryPage, Item, MotionAction, Receipt,
     api::{Request, Response},
 };
 
@@ -21,13 +21,22 @@ const MAX_DETACHED_AGE_MS: u64 = 2_000;
 /// The key of a request's item, its signing digest if it is a batch, and the request.
 type WaiterKey = (Hash, Hash, RequestId);
 
+/// Where the entry of a receipt comes from.
+#[derive(Debug)]
+pub(crate) enum EntrySource {
+    Memory(Entry),
+    Store,
+    /// The entry at the position has excluded or refused this bank, and the proof is that or an earlier one.
+    ProofAgainst(BankId),
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Requests {
     open: HashMap<RequestId, Option<WaiterKey>>,
     /// Items that differ can share a key. One commit answers them all, but a refusal holds for one of them only.
     waiters: BTreeMap<WaiterKey, Item>,
     /// Requests whose entry is stored, with its position.
-    ready: Vec<(RequestId, u64, Option<Entry>)>,
+    ready: Vec<(RequestId, u64, EntrySource)>,
 }
 
 impl Requests {
@@ -53,13 +62,13 @@ impl Requests {
         self.take_waiter_range(id.content_hash, id.signing_digest..=id.signing_digest)
     }
 
-    pub fn queue_receipt(&mut self, id: RequestId, position: u64, entry: Option<Entry>) {
-        self.ready.push((id, position, entry));
+    pub fn queue_receipt(&mut self, id: RequestId, position: u64, source: EntrySource) {
+        self.ready.push((id, position, source));
     }
 
     pub fn complete_waiters(&mut self, key: &Hash, position: u64, entry: Option<&Entry>) {
         for (id, _) in self.take_waiters(key) {
-            self.queue_receipt(id, position, entry.cloned());
+            self.queue_receipt(id, position, entry.cloned().map_or(EntrySource::Store, EntrySource::Memory));
         }
     }
 
@@ -108,67 +117,77 @@ impl<S: Store> Replica<S> {
 
     fn answer_request(&mut self, id: RequestId, request: Request) -> Fallible {
         let size = self.chain.ledger.get_size();
-        let response =
-            match request {
-                Request::GetNodeStatus => Ok(Response::NodeStatus(Box::new(self.get_status(self.now)))),
-                Request::GetRetiredNodeStatus => Err(ErrorCode::UnsupportedVersion
-                    .with("the encoding of a node's status has changed since 0.1.0; upgrade the client")),
-                Request::ListFlags => Ok(Response::Flags(self.monitor.build_list())),
-                Request::GetEpochLinks { first_epoch } => {
-                    Ok(Response::EpochLinks(self.read_epoch_links(first_epoch, PAGE_BYTES)?))
-                }
-                Request::ApplyRecoveryOrder(order) => self
-                    .apply_recovery_order(&order)?
-                    .map(|()| Response::NodeStatus(Box::new(self.get_status(self.now)))),
-                Request::Submit(item @ Item::Batch(_)) if self.is_briefly_detached() => {
-                    self.submit_item(id, item);
-                    return Ok(());
-                }
-                _ if self.is_recovering() || self.chain.is_detached() => Err(ErrorCode::Unavailable
-                    .with("the node is starting or catching up; another node can answer")),
-                Request::Submit(item) => {
-                    self.submit_item(id, item);
-                    return Ok(());
-                }
-                Request::Read(query) => {
-                    self.start_read(id, query);
-                    return Ok(());
-                }
-                Request::RaiseFlag(accusation) => {
-                    self.raise_operator_flag(id, *accusation);
-                    return Ok(());
-                }
-                Request::GetReceipt { position } if position < size => self.build_receipt(position, None)?,
-                Request::FindReceipt { debtor, batch_id } => self.find_receipt(debtor, &batch_id)?,
-                Request::GetHistory { position, limit } if position <= size => {
-                    self.read_history(position, limit)?
-                }
-                Request::GetConsistencyProof { old_size, new_size }
-                    if old_size <= new_size && new_size <= size =>
-                {
-                    Ok(Response::ConsistencyProof(self.store.build_consistency_proof(old_size, new_size)?))
-                }
-                Request::GetReceipt { .. }
-                | Request::GetHistory { .. }
-                | Request::GetConsistencyProof { .. } => Err(ErrorCode::NotFound
-                    .with(format!("the request is outside this node's history of {size} entries"))),
-            };
+        // These answers carry their own proof. Any other could be outdated at a node that has restarted.
+        let is_certified = match request {
+            Request::GetReceipt { position } | Request::GetHistory { position, .. } => position < size,
+            Request::GetConsistencyProof { old_size, new_size } => old_size <= new_size && new_size <= size,
+            _ => false,
+        };
+        let response = match request {
+            Request::GetNodeStatus => Ok(Response::NodeStatus(Box::new(self.get_status(self.now)))),
+            Request::GetRetiredNodeStatus => Err(ErrorCode::UnsupportedVersion
+                .with("the encoding of a node's status has changed since 0.1.0; upgrade the client")),
+            Request::ListFlags => Ok(Response::Flags(self.monitor.build_list())),
+            Request::GetEpochLinks { first_epoch } => {
+                Ok(Response::EpochLinks(self.read_epoch_links(first_epoch, PAGE_BYTES)?))
+            }
+            Request::ApplyRecoveryOrder(order) => self
+                .apply_recovery_order(&order)?
+                .map(|()| Response::NodeStatus(Box::new(self.get_status(self.now)))),
+            Request::Submit(item @ Item::Batch(_)) if self.is_briefly_detached() => {
+                self.submit_item(id, item);
+                return Ok(());
+            }
+            _ if (self.is_recovering() && !is_certified) || self.chain.is_detached() => {
+                Err(ErrorCode::Unavailable
+                    .with("the node is starting or catching up; another node can answer"))
+            }
+            Request::Submit(item) => {
+                self.submit_item(id, item);
+                return Ok(());
+            }
+            Request::Read(query) => {
+                self.start_read(id, query);
+                return Ok(());
+            }
+            Request::RaiseFlag(accusation) => {
+                self.raise_operator_flag(id, *accusation);
+                return Ok(());
+            }
+            Request::GetReceipt { position } if position < size => self.build_receipt(position, None)?,
+            Request::FindReceipt { debtor, batch_id } => self.find_receipt(debtor, &batch_id)?,
+            Request::GetHistory { position, limit } if position <= size => {
+                self.read_history(position, limit)?
+            }
+            Request::GetConsistencyProof { old_size, new_size }
+                if old_size <= new_size && new_size <= size =>
+            {
+                Ok(Response::ConsistencyProof(self.store.build_consistency_proof(old_size, new_size)?))
+            }
+            Request::GetReceipt { .. } | Request::GetHistory { .. } | Request::GetConsistencyProof { .. } => {
+                Err(ErrorCode::NotFound
+                    .with(format!("the request is outside this node's history of {size} entries")))
+            }
+        };
         self.respond(id, response.unwrap_or_else(Response::Error));
         Ok(())
     }
 
     /// A receipt needs the whole tree that its certificate covers, so a detached node waits.
     pub(crate) fn send_ready_receipts(&mut self) -> Fallible {
-        for (id, position, entry) in std::mem::take(&mut self.requests.ready) {
+        for (id, position, source) in std::mem::take(&mut self.requests.ready) {
             if !self.requests.is_open(id) {
                 continue;
             }
             if self.chain.is_detached() {
-                self.requests.queue_receipt(id, position, entry);
+                self.requests.queue_receipt(id, position, source);
             } else {
-                let result = self
-                    .build_receipt(position, entry)
-                    .map(|receipt| self.respond(id, receipt.unwrap_or_else(Response::Error)));
+                let receipt = match source {
+                    EntrySource::Memory(entry) => self.build_receipt(position, Some(entry)),
+                    EntrySource::Store => self.build_receipt(position, None),
+                    EntrySource::ProofAgainst(offender) => self.find_proof_receipt(offender, position),
+                };
+                let result = receipt.map(|receipt| self.respond(id, receipt.unwrap_or_else(Response::Error)));
                 self.refuse_if_data_is_missing(id, result)?;
             }
         }
@@ -195,6 +214,28 @@ impl<S: Store> Replica<S> {
             certificate.ok_or_else(|| StoreError::Failed(format!("entry {position} has no certificate")))?;
         let path = self.store.build_inclusion_path(position, certificate.header.ledger.size)?;
         Ok(Ok(Response::Receipt(Receipt { position, entry, path, certificate })))
+    }
+
+    /// A later motion applies a refused exclusion. No batch lies between the two, so the search is short.
+    fn find_proof_receipt(&self, offender: BankId, last_position: u64) -> Fallible<Result<Response, Error>> {
+        for position in (0..=last_position).rev() {
+            let entry = self.read_entry(position)?;
+            match &entry.body {
+                EntryBody::Proof { proof, .. } if proof.offender == offender => {
+                    return self.build_receipt(position, Some(entry));
+                }
+                EntryBody::Motion { motion, decision: Decision::Applied { .. } | Decision::Refused(_) }
+                    if motion.motion.action == (MotionAction::Exclude { bank: offender }) =>
+                {
+                    break;
+                }
+                EntryBody::Batch { .. } => break,
+                _ => {}
+            }
+        }
+        Ok(Err(ErrorCode::InvalidEvidence.with(format!(
+            "{offender} is no voter: a motion has excluded it at position {last_position}, so the proof is not ordered"
+        ))))
     }
 
     fn find_receipt(&self, debtor: BankId, batch_id: &str) -> Fallible<Result<Response, Error>> {

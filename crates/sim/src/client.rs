@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use meridel_replica::RequestId;
 use meridel_types::{
-    Decision, Entry, EntryBody, ErrorCode, Item, MotionAction, Nonce, ReadQuery,
+    ErrorCode, Item, Nonce, ReadQuery,
     api::{Request, Response, Verdict},
 };
 use rand::RngExt;
@@ -39,8 +39,6 @@ struct Operation {
     retry: Retry,
     /// The ledger size and the epoch when the operation began.
     size_floor: u64,
-    /// The ledger size of `node` when the attempt began.
-    node_size: usize,
     epoch: u64,
     attempt: u32,
     node: NodeIndex,
@@ -75,7 +73,6 @@ impl Cluster {
             request,
             retry,
             size_floor: self.checker.get_entries().len() as u64,
-            node_size: 0,
             epoch: self.checker.get_membership().get_epoch(),
             attempt: 0,
             node,
@@ -146,11 +143,7 @@ impl Cluster {
     /// A correct node that has proven a flag must get it decided, for as long as it runs.
     fn is_exclusion_due(&self, operation: &Operation) -> bool {
         let Some(Response::Flag(record)) = &operation.response else { return false };
-        // A proof does nothing while a refusal stands, and the refusal of a motion can be withdrawn.
-        let withdrawal = MotionAction::WithdrawExclusion { bank: record.accusation.accused };
-        let is_withdrawal = |entry: &Entry| matches!(&entry.body, EntryBody::Motion { motion, decision: Decision::Applied { .. } } if motion.motion.action == withdrawal);
         record.verdict == Verdict::Proven
-            && !self.checker.get_entries().iter().skip(operation.node_size).any(is_withdrawal)
             && !self.is_faulty(operation.node)
             && operation.pending.is_some_and(|(_, run)| run == self.nodes[operation.node].run)
             && !self.checker.model.state.refused.contains(&record.accusation.accused)
@@ -163,7 +156,6 @@ impl Cluster {
         let (request_id, is_running) = (self.clients.request_count, self.is_running(node));
         let operation = &mut self.clients.operations[id];
         operation.node = node;
-        operation.node_size = self.nodes[node].get_ledger_size();
         operation.attempt += 1;
         operation.pending = is_running.then_some((request_id, self.nodes[node].run));
         let request = operation.request.clone();

@@ -38,8 +38,8 @@ struct LaneState {
     generation: u32,
     holders: Vec<Holder>,
     prompt_from_us: u64,
-    /// A large batch uses up the lane's credit for some time.
-    resume_us: u64,
+    /// When its last range was proposed, and that range's length. A large batch uses up the credit for some time.
+    last_range: (u64, u64),
 }
 
 /// The limits of one block.
@@ -118,6 +118,14 @@ impl Cutter {
         }
     }
 
+    /// The pause follows the current `limits`, which an outage distorts until further blocks correct them. It ends
+    /// once no lane has had a range for a view timeout, since it then protects none.
+    fn is_lane_paused(&self, index: usize, limits: &CutLimits, timing: &Timing) -> bool {
+        let (proposed_us, byte_count) = self.states[index].last_range;
+        timing.now_us < proposed_us + compute_metering_us(byte_count, limits.credit_bytes, limits.prepare_us)
+            && self.states.iter().any(|state| timing.now_us < state.last_range.0 + timing.timeout_us)
+    }
+
     /// Returns the end up to which a lane's batches may be proposed.
     fn compute_proposable_end(
         &mut self,
@@ -140,7 +148,7 @@ impl Cutter {
                 // A credit at its least shows full links, on which a pull only adds a copy.
                 quorum_end + OPTIMISTIC_BYTES.min(limits.credit_bytes.saturating_sub(super::MIN_CREDIT_BYTES))
             }
-            SizeClass::Large if timing.now_us < state.resume_us => 0,
+            SizeClass::Large if self.is_lane_paused(index, limits, timing) => 0,
             _ => quorum_end,
         }
     }
@@ -193,8 +201,7 @@ impl Cutter {
                 checksum: compute_checksum(&last.hash, &salt.0),
             };
             free_bytes = free_bytes.saturating_sub(range.length);
-            self.states[index].resume_us =
-                timing.now_us + compute_metering_us(range.length, limits.credit_bytes, limits.prepare_us);
+            self.states[index].last_range = (timing.now_us, range.length);
             let batches = records.into_iter().map(|record| record.batch.clone()).collect();
             contents.push(RangeContent { range, batches, is_held: true });
         }

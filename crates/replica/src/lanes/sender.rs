@@ -19,6 +19,8 @@ const INITIAL_TOTAL_BYTES: [u64; 2] = [128 << 10, 32 << 10];
 const MAX_WINDOWS_IN_FLIGHT: u64 = 4;
 const MIN_IN_FLIGHT_BYTES: u64 = 64 << 10;
 const MAX_MESSAGE_BYTES: u64 = 512 << 10;
+/// A whole window for every voter at once drains before the next is sent, so most samples would miss its queue.
+const LARGE_PACKETS_PER_WINDOW: u64 = 4;
 /// Bounds what a peer gains by claiming losses.
 const MIN_REWIND_INTERVAL_US: u64 = 100_000;
 
@@ -172,7 +174,11 @@ impl Sender {
             Some(sent_end) if cursor.received_end < sent_end => return None,
             _ => (lane.get_start(), lane.get_start()),
         };
-        let window_end = base.min(self.get_quorum_end(lane)) + window_bytes;
+        let mut window_end = base.min(self.get_quorum_end(lane)) + window_bytes;
+        if self.class == SizeClass::Large {
+            window_end =
+                window_end.min(start + MIN_WINDOW_BYTES.max(window_bytes / LARGE_PACKETS_PER_WINDOW));
+        }
         let max_end = base + MIN_IN_FLIGHT_BYTES.max(MAX_WINDOWS_IN_FLIGHT * window_bytes);
         let end =
             window_end.max(self.named_end).min(max_end).min(self.get_end()).min(start + MAX_MESSAGE_BYTES);

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use meridel_types::{
-    Certificate, Decision, EntryBody, EpochLink, Error, ErrorCode, HistoryPage, Item, ReadProof, ReadQuery,
-    Receipt, StatementKind,
+    Certificate, EntryBody, EpochLink, Error, ErrorCode, HistoryPage, Item, ReadProof, ReadQuery, Receipt,
+    StatementKind,
     api::{NodeStatus, Request, Response, Verdict},
     merkle,
 };
@@ -18,15 +18,7 @@ fn expect(condition: bool, message: &str) -> Result<(), Error> {
 
 /// Returns true if the entry of `receipt` is the final answer to the submission of `item`.
 fn is_receipt_for(receipt: &Receipt, item: &Item) -> bool {
-    let is_same_item = receipt.entry.to_item().compute_key() == item.compute_key();
-    match (item, &receipt.entry.body) {
-        (Item::Proof(proof), EntryBody::Motion { decision, .. }) => match decision {
-            Decision::Applied { excluded } => excluded.contains(&proof.offender),
-            Decision::Refused(refusal) => refusal.bank == proof.offender,
-            Decision::Rejected(_) => false,
-        },
-        _ => is_same_item,
-    }
+    receipt.entry.to_item().compute_key() == item.compute_key()
 }
 
 impl Checker {

@@ -301,5 +301,6 @@ fn a_detached_node_admits_batches_only_while_its_ledger_is_recent() -> TestResul
         [None, Some(ErrorCode::Unavailable)]
     );
     cluster.remove_rule(rule);
-    cluster.wait_for_receipts(&[early], 4 * SECOND_US)
+    // The limit counts from the submission, which is over 2 s ago.
+    cluster.wait_for_receipts(&[early], cluster.get_wait_us(early) + SECOND_US)
 }

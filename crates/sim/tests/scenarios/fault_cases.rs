@@ -536,6 +536,22 @@ fn a_batch_that_becomes_stale_is_refused_before_it_is_overdue() -> TestResult {
 }
 
 #[test]
+fn a_stale_batch_that_never_reaches_the_leader_is_refused_before_it_is_overdue() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    let (leader, follower) = (cluster.get_leader(), cluster.list_followers()[0]);
+    cluster.block_kinds(RuleAction::Drop, &[MessageKind::Forward], &[leader]);
+    let stale = submit_checked_batch(&mut cluster, follower, follower, "stale");
+    cluster.run_for(MILLISECOND_US)?;
+    assert!(cluster.find_response(stale).is_none());
+    cluster.skip_time(DAY_MS);
+    let ordered = submit_checked_batch(&mut cluster, leader, follower, "ordered");
+    cluster.run_for(cluster.config.settings.min_view_timeout_ms * MILLISECOND_US / 2)?;
+    assert_eq!(cluster.get_receipt(ordered).position, 0);
+    assert_eq!(cluster.find_error_code(stale), Some(ErrorCode::StaleHistoryCheck));
+    Ok(())
+}
+
+#[test]
 fn a_copy_that_becomes_stale_at_the_leader_does_not_hide_a_forwarded_one() -> TestResult {
     let mut config = build_config(4, 1);
     config.settings.block_interval_us = Some(20 * MILLISECOND_US);

@@ -1,7 +1,11 @@
 //! The floor of 3f + 1 voters, and the ways out of a halt.
 
 use meridel_sim::{Cluster, OperationId, Retry, SECOND_US, Violation, get_bank};
-use meridel_types::{Decision, EntryBody, MotionAction, api::Response, testing::get_euro};
+use meridel_types::{
+    Accusation, Decision, EntryBody, ErrorCode, Item, MotionAction,
+    api::{Request, Response},
+    testing::get_euro,
+};
 
 use crate::support::*;
 
@@ -72,7 +76,7 @@ fn a_readmission_ends_the_halt_and_retires_the_old_proof() -> TestResult {
     cluster.settle()?;
     assert_eq!(cluster.get_receipt(batch).entry.epoch, 1);
 
-    let replay = cluster.submit_item(0, meridel_types::Item::Proof(Box::new(old_proof)));
+    let replay = cluster.submit_item(0, Item::Proof(Box::new(old_proof)));
     cluster.settle()?;
     assert!(matches!(cluster.find_response(replay), Some(Response::Error(_))));
     assert!(cluster.is_voter(3) && !cluster.checker.model.is_halted());
@@ -104,5 +108,52 @@ fn motions_during_a_halt_do_not_make_a_node_refuse_batches() -> TestResult {
     cluster.submit_motion(0, MotionAction::WithdrawExclusion { bank });
     cluster.wait_for_receipts(&[first, second], 5 * SECOND_US)?;
     assert_eq!(cluster.get_counter(1, "overload_refusals"), 0);
+    Ok(())
+}
+
+#[test]
+fn the_retry_of_a_proof_gets_its_own_receipt_after_an_admission_has_applied_it() -> TestResult {
+    let (mut cluster, _) = start_halted_cluster(|cluster| cluster.submit_proof(0, 3))?;
+    let proof = Item::Proof(Box::new(cluster.build_proof(3)));
+    cluster.start_node(4)?;
+    cluster.submit_motion(0, MotionAction::Exclude { bank: get_bank(3) });
+    cluster.settle()?;
+    cluster.submit_motion(0, MotionAction::Admit { member: cluster.build_member(4) });
+    cluster.settle()?;
+    let retry = cluster.submit_once(0, proof);
+    cluster.wait_for_receipts(&[retry], SECOND_US)?;
+    assert_eq!(cluster.get_receipt(retry).position, 0);
+    Ok(())
+}
+
+#[test]
+fn a_proof_against_a_bank_that_a_motion_has_excluded_is_refused() -> TestResult {
+    let mut cluster = start_cluster(5, 1)?;
+    let proof = Item::Proof(Box::new(cluster.build_proof(3)));
+    cluster.submit_motion(0, MotionAction::Exclude { bank: get_bank(3) });
+    cluster.settle()?;
+    let operation = cluster.submit_once(0, proof);
+    cluster.run_for(SECOND_US)?;
+    assert_eq!(cluster.find_error_code(operation), Some(ErrorCode::InvalidEvidence));
+    Ok(())
+}
+
+#[test]
+fn a_proof_outlasts_the_withdrawal_of_a_motion_against_its_offender() -> TestResult {
+    let bank = get_bank(3);
+    let (mut cluster, _) =
+        start_halted_cluster(|cluster| cluster.submit_motion(0, MotionAction::Exclude { bank }))?;
+    let accusation = Accusation::from(&cluster.build_proof(3));
+    cluster.send_request(1, Request::RaiseFlag(Box::new(accusation)), Retry::Never);
+    cluster.run_for(SECOND_US)?;
+    (0..4).for_each(|node| cluster.crash_node(node));
+    cluster.start()?;
+    cluster.submit_motion(0, MotionAction::WithdrawExclusion { bank });
+    cluster.settle()?;
+    assert!(cluster.checker.model.is_halted(), "the withdrawal has voided the proof");
+    cluster.start_node(4)?;
+    cluster.submit_motion(0, MotionAction::Admit { member: cluster.build_member(4) });
+    cluster.settle()?;
+    assert!(!cluster.is_voter(3) && !cluster.checker.model.is_halted());
     Ok(())
 }

@@ -197,3 +197,30 @@ fn an_owner_that_withdraws_an_acknowledged_large_batch_costs_no_view() -> TestRe
     assert_eq!(cluster.get_status(0).view, view);
     Ok(())
 }
+
+#[test]
+fn an_outage_does_not_delay_later_large_batches() -> TestResult {
+    for load_interval_us in [None, Some(100 * MILLISECOND_US)] {
+        let mut cluster = start_default_cluster(ClusterConfig::new(4, 1), &[])?;
+        // Each outage can change the leader, and only one that ran has timed a block through it.
+        for outage_index in 0..2 {
+            let leader = cluster.get_leader();
+            let paused_nodes = [2, 3].map(|offset| (leader + offset) % 4);
+            paused_nodes.iter().for_each(|&node| cluster.pause_node(node));
+            cluster.submit_batch(leader, &format!("small-{outage_index}"));
+            cluster.run_for(3_500 * MILLISECOND_US)?;
+            paused_nodes.iter().try_for_each(|&node| cluster.resume_node(node))?;
+            cluster.wait_for_responses()?;
+            cluster.set_load(load_interval_us);
+            for index in 0..3 {
+                let item =
+                    build_padding_batch(&cluster, 0, &format!("{outage_index}-{index}"), MAX_TRANSFER_COUNT);
+                let operation = cluster.submit_once(0, item);
+                cluster.wait_for_receipts(&[operation], 2 * SECOND_US)?;
+            }
+            cluster.set_load(None);
+            cluster.run_for(SECOND_US)?;
+        }
+    }
+    Ok(())
+}

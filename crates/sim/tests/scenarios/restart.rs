@@ -202,3 +202,30 @@ fn cleared_voters_set_no_fence_without_f_plus_1_intact_disks() -> TestResult {
     assert_eq!([0, 1, 2, 3].map(|node| cluster.get_status(node).phase), [NodePhase::Recovering; 4]);
     Ok(())
 }
+
+#[test]
+fn a_restarted_node_without_a_quorum_serves_the_entries_that_it_holds_and_denies_none() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    cluster.commit_batch(0, "first")?;
+    // The sync before this block's commit vote covers the first commit.
+    cluster.commit_batch(0, "second")?;
+    cluster.settle()?;
+    (0..4).for_each(|node| cluster.crash_node(node));
+    cluster.start_node(0)?;
+    let debtor = get_bank(0);
+    for (request, is_served) in [
+        (Request::GetReceipt { position: 0 }, true),
+        (Request::GetHistory { position: 0, limit: 10 }, true),
+        (Request::GetConsistencyProof { old_size: 0, new_size: 1 }, true),
+        (Request::GetReceipt { position: 2 }, false),
+        (Request::GetHistory { position: 2, limit: 10 }, false),
+        (Request::GetConsistencyProof { old_size: 1, new_size: 3 }, false),
+        (Request::FindReceipt { debtor, batch_id: "third".into() }, false),
+    ] {
+        let operation = cluster.send_request(0, request.clone(), Retry::Never);
+        cluster.wait_until("the node responds", |cluster| cluster.find_response(operation).is_some())?;
+        let expected = (!is_served).then_some(ErrorCode::Unavailable);
+        assert_eq!(cluster.find_error_code(operation), expected, "{request:?}");
+    }
+    Ok(())
+}

@@ -234,3 +234,46 @@ fn a_proof_under_a_stolen_key_does_not_hide_one_under_the_next_key() -> TestResu
     cluster.remove_rule(rule);
     cluster.wait_until("the offender is excluded", |cluster| !cluster.is_voter(OFFENDER))
 }
+
+#[test]
+fn a_voided_proof_hides_no_valid_one_at_any_node_and_in_any_order() -> TestResult {
+    const OFFENDER: NodeIndex = 4;
+    let mut undecided_cases = Vec::new();
+    // Whether the node leads, whether it gets flags or proofs, and their order. 0 is the one under the stolen key.
+    for case @ (is_leader, is_flag, order) in [
+        (true, true, &[0, 1][..]),
+        (false, true, &[0, 1, 0]),
+        (false, false, &[0, 1]),
+        (true, false, &[0, 1]),
+    ] {
+        let mut config = build_config(5, 1);
+        // The leader holds both proofs before its next block.
+        config.settings.block_interval_us = Some(30 * MILLISECOND_US);
+        let mut cluster = Cluster::new(config, 1);
+        cluster.start_and_settle()?;
+        let (bank, old_proof) = (get_bank(OFFENDER), cluster.build_proof(OFFENDER));
+        let key = cluster.checker.model.members[&bank].voting_key.key;
+        let voting_key = cluster.find_next_voting_key(OFFENDER).expect("the bank has another key");
+        cluster.submit_motion(0, MotionAction::ReplaceVotingKey { bank, voting_key });
+        cluster.settle()?;
+        cluster.run_for(SECOND_US)?;
+        let (leader, proofs) = (cluster.get_leader(), [old_proof, cluster.build_proof(OFFENDER)]);
+        let rule = cluster.block_kinds(RuleAction::Hold, COMMIT_MESSAGES, &[0, 1, 2, 3, 4]);
+        cluster.submit_motion(leader, MotionAction::DeclareKeyStolen { bank, key, replacement: None });
+        cluster.run_for(10 * MILLISECOND_US)?;
+        let node = if is_leader { leader } else { cluster.list_followers()[0] };
+        for &index in order {
+            let request = match is_flag {
+                true => Request::RaiseFlag(Box::new(Accusation::from(&proofs[index]))),
+                false => Request::Submit(Item::Proof(Box::new(proofs[index].clone()))),
+            };
+            cluster.send_request(node, request, Retry::Never);
+        }
+        cluster.run_for(40 * MILLISECOND_US)?;
+        cluster.remove_rule(rule);
+        cluster.run_for(5 * SECOND_US)?;
+        undecided_cases.extend(cluster.is_voter(OFFENDER).then_some(case));
+    }
+    assert_eq!(undecided_cases, []);
+    Ok(())
+}

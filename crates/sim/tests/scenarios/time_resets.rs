@@ -236,7 +236,7 @@ fn voters_refuse_a_leader_that_orders_a_retry_as_a_conflict() -> TestResult {
         let mut execute_item = |item: &Item, time_ms| {
             let mut execution = Execution::new(&ledger);
             execution.advance_time(time_ms);
-            assert_eq!(execution.apply_ordered_item(item, &records), Ok(Ok(())));
+            assert_eq!(execution.apply_certified_item(item, &records), Ok(Ok(())));
             let block = execution.finish();
             records.extend(block.records);
             ledger = block.ledger.open_next_epoch().map_or(block.ledger, |(next, _)| next);
