@@ -50,6 +50,8 @@ struct State {
     availability: Availability,
     /// Set while the device works on a login or a signature.
     deadline: Option<Instant>,
+    /// When a caller last needed the key. A retired or future key is only probed.
+    use_time: Option<Instant>,
     counters: HsmCounters,
 }
 
@@ -126,12 +128,14 @@ impl ExternalKey for HsmKey {
     fn is_available(&self) -> bool {
         self.connect();
         let mut state = lock(&self.shared.state);
+        state.use_time = Some(Instant::now());
         self.shared.check_deadline(&mut state);
         state.availability == Availability::Available
     }
 
     fn try_sign(&self, digest: &Hash) -> Result<Signature, Error> {
         let (shared, worker, start) = (&self.shared, self.get_worker(), Instant::now());
+        lock(&shared.state).use_time = Some(start);
         shared.check_availability(&lock(&shared.state))?;
         let (reply, receiver) = mpsc::sync_channel(1);
         let _ = worker.requests.send(Request { digest: *digest, reply });
@@ -163,13 +167,14 @@ impl Shared {
     /// Only the first opening is retried here, because a command waits for it. Probes repeat the later ones.
     fn open_session(&self) -> Result<KeySession, TokenError> {
         let is_first = lock(&self.state).availability == Availability::Connecting;
+        let use_time = lock(&self.state).use_time;
         for _ in 0..if is_first { FIRST_OPEN_RETRY_COUNT } else { 0 } {
-            if let Ok(session) = KeySession::open(&self.location) {
+            if let Ok(session) = KeySession::open(&self.location, use_time) {
                 return Ok(session);
             }
             thread::sleep(Duration::from_millis(rand::random_range(0..MAX_RETRY_DELAY_MS)));
         }
-        KeySession::open(&self.location)
+        KeySession::open(&self.location, use_time)
     }
 
     fn build_error(&self, reason: &str) -> Error {
@@ -243,6 +248,8 @@ impl Worker {
         if self.sign_in_time(&compute_probe_digest()).is_some() {
             self.shared.record_recovery();
         }
+        let use_time = lock(&self.shared.state).use_time;
+        self.session.take_if(|(session, _)| session.is_blocking_other_key(use_time));
     }
 
     /// Records the reason if it returns `None`.

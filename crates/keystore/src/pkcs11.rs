@@ -3,8 +3,8 @@
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
-    sync::{Mutex, MutexGuard},
-    time::SystemTime,
+    sync::{Arc, Mutex, MutexGuard},
+    time::{Instant, SystemTime},
 };
 
 use cryptoki::{
@@ -25,10 +25,21 @@ use crate::{KeystoreError, Secret};
 /// The DER form of the object identifier 1.3.101.112.
 const ED25519_PARAMETERS: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
 
-/// Each module with its user count. A module is never unloaded, because its threads may outlive its use.
-static MODULES: Mutex<BTreeMap<PathBuf, (Pkcs11, usize)>> = Mutex::new(BTreeMap::new());
+/// A module is never unloaded, because its threads may outlive its use. No device is called under this lock.
+static MODULES: Mutex<BTreeMap<PathBuf, Arc<ModuleState>>> = Mutex::new(BTreeMap::new());
+
 /// A token locks itself after a few wrong PINs, so each is tried once for each version of its file.
-static REFUSED_LOGINS: Mutex<Vec<(String, Secret, Option<SystemTime>)>> = Mutex::new(Vec::new());
+type RefusedLogins = Mutex<Vec<(Secret, Option<SystemTime>)>>;
+
+#[derive(Default)]
+struct ModuleState {
+    /// The library and its user count. It is locked while the module is initialized or finalized.
+    context: Mutex<Option<(Pkcs11, usize)>>,
+    /// By token label. Each is locked during a login.
+    refused_logins: Mutex<BTreeMap<String, Arc<RefusedLogins>>>,
+    /// The latest use of any key that has failed to open since the module was initialized.
+    failed_key_use_time: Mutex<Option<Instant>>,
+}
 
 /// How to reach a token. It holds no secret when serialized.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,19 +89,25 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 /// An initialized module. The last user finalizes it, so that the next one finds a token that has returned.
 struct Module {
-    path: PathBuf,
+    state: Arc<ModuleState>,
     context: Pkcs11,
+}
+
+fn get_module_state(path: &Path) -> Result<Arc<ModuleState>, TokenError> {
+    // Two links to one library share its state.
+    let path = path.canonicalize().map_err(|cause| KeystoreError::from_io(path, cause))?;
+    Ok(Arc::clone(lock(&MODULES).entry(path).or_default()))
 }
 
 impl Module {
     fn open(path: &Path) -> Result<Self, TokenError> {
-        // Two links to one library share its state.
-        let path = path.canonicalize().map_err(|cause| KeystoreError::from_io(path, cause))?;
-        let mut modules = lock(&MODULES);
-        if !modules.contains_key(&path) {
-            modules.insert(path.clone(), (Pkcs11::new(&path)?, 0));
-        }
-        let (context, user_count) = modules.get_mut(&path).expect("the module was inserted");
+        let state = get_module_state(path)?;
+        let mut loaded = lock(&state.context);
+        let (context, user_count) = match &mut *loaded {
+            Some(loaded) => loaded,
+            // A path without a directory would be looked up in the system's library path.
+            empty => empty.insert((Pkcs11::new(Path::new(".").join(path))?, 0)),
+        };
         if *user_count == 0 {
             match context.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
                 Ok(()) | Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
@@ -98,16 +115,17 @@ impl Module {
             }
         }
         *user_count += 1;
-        Ok(Self { path, context: context.clone() })
+        Ok(Self { state: Arc::clone(&state), context: context.clone() })
     }
 }
 
 impl Drop for Module {
     fn drop(&mut self) {
-        if let Some((context, user_count)) = lock(&MODULES).get_mut(&self.path) {
+        if let Some((context, user_count)) = &mut *lock(&self.state.context) {
             *user_count -= 1;
             if *user_count == 0 {
                 let _ = context.clone().finalize();
+                *lock(&self.state.failed_key_use_time) = None;
             }
         }
     }
@@ -116,7 +134,7 @@ impl Drop for Module {
 /// A session that is logged in. It closes before its module is finalized.
 struct TokenSession {
     session: Session,
-    _module: Module,
+    module: Module,
 }
 
 impl HsmToken {
@@ -163,21 +181,22 @@ impl HsmToken {
         let [slot] = slots[..] else {
             return Err(TokenError::Other(format!("{} tokens have this label, expected 1", slots.len())));
         };
-        let token = TokenSession { session: open(&module.context, slot)?, _module: module };
-        self.log_in(&token.session)?;
+        let token = TokenSession { session: open(&module.context, slot)?, module };
+        self.log_in(&token)?;
         Ok(token)
     }
 
-    fn log_in(&self, session: &Session) -> Result<(), TokenError> {
+    fn log_in(&self, TokenSession { session, module }: &TokenSession) -> Result<(), TokenError> {
         let (pin, modification_time) = match (&self.pin_file, &self.entered_pin) {
             (Some(path), _) => (Secret::read(path)?, path.metadata().and_then(|file| file.modified()).ok()),
             (None, Some(pin)) => (pin.clone(), None),
             (None, None) => return Err(TokenError::Other("the key file names no pin_file".into())),
         };
-        let (login, mut refused_logins) =
-            ((self.label.clone(), pin, modification_time), lock(&REFUSED_LOGINS));
+        let refused_logins =
+            Arc::clone(lock(&module.state.refused_logins).entry(self.label.clone()).or_default());
+        let (login, mut refused_logins) = ((pin, modification_time), lock(&refused_logins));
         if !refused_logins.contains(&login) {
-            match session.login(UserType::User, Some(&login.1.as_str().into())) {
+            match session.login(UserType::User, Some(&login.0.as_str().into())) {
                 Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => return Ok(()),
                 Err(Error::Pkcs11(RvError::PinIncorrect | RvError::PinInvalid | RvError::PinLenRange, _)) => {
                     refused_logins.push(login);
@@ -225,7 +244,23 @@ pub(crate) struct KeySession {
 }
 
 impl KeySession {
-    pub(crate) fn open(location: &HsmKeyLocation) -> Result<Self, TokenError> {
+    /// `use_time` is when a caller last needed the key.
+    pub(crate) fn open(location: &HsmKeyLocation, use_time: Option<Instant>) -> Result<Self, TokenError> {
+        let state = get_module_state(&location.token.module)?;
+        let (result, mut failed_time) = (Self::find_key(location), lock(&state.failed_key_use_time));
+        if use_time >= *failed_time {
+            *failed_time = use_time.filter(|_| result.is_err());
+        }
+        result
+    }
+
+    /// Returns true if a key that was needed after `use_time` cannot open until the module is initialized
+    /// again, which this session prevents.
+    pub(crate) fn is_blocking_other_key(&self, use_time: Option<Instant>) -> bool {
+        *lock(&self.token.module.state.failed_key_use_time) > use_time
+    }
+
+    fn find_key(location: &HsmKeyLocation) -> Result<Self, TokenError> {
         let token = location.token.open_session(Pkcs11::open_ro_session)?;
         let template = [Attribute::Class(ObjectClass::PRIVATE_KEY), Attribute::Id(location.key_id.clone())];
         match token.session.find_objects(&template)?[..] {

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
-use super::consortium::HsmConsortium;
+use super::consortium::{HsmConsortium, SOFTHSM_MODULE, create_token};
 use crate::harness::{get_config, wait_until};
 
 /// Pays and reads through node 0, whose HSM is the faulty one.
@@ -74,6 +74,46 @@ fn node_follows_the_ledger_through_every_hsm_fault_and_votes_again() {
     consortium.workspace.write_file("fault", "hang");
     consortium.wait_for_state(0, "hsm_unavailable");
     consortium.stop_node(0);
+}
+
+/// Gives node 0 a second voting key, in another token of `faulty.so`, as during a rotation.
+fn add_unused_voting_key(consortium: &HsmConsortium) {
+    create_token(&consortium.workspace, "unused");
+    consortium.workspace.run_json(
+        "keys rotate --bank B001ZZT0 --role voting --genesis genesis.json --public-output voting-2.json \
+         --key-output banks/B001ZZT0/keys/voting-2.key --hsm-module faulty.so --hsm-key voting:unused:pin",
+    );
+}
+
+#[test]
+fn session_of_an_unused_key_hides_no_token_that_returns() {
+    let mut consortium = HsmConsortium::create(4);
+    add_unused_voting_key(&consortium);
+    let hidden_directory = consortium.workspace.get_path("hidden");
+    fs::rename(&consortium.token_directories[0], &hidden_directory).unwrap();
+    consortium.start_all();
+    consortium.wait_for_log("node-0.log", "0 tokens have this label");
+    consortium.wait_for_log("node-0.log", "the HSM is available");
+    fs::rename(&hidden_directory, &consortium.token_directories[0]).unwrap();
+    consortium.wait_for_state(0, "voting");
+}
+
+#[test]
+fn hung_login_blocks_no_key_of_another_module() {
+    let mut consortium = HsmConsortium::create(4);
+    add_unused_voting_key(&consortium);
+    let (workspace, key_path) = (&consortium.workspace, "banks/B001ZZT0/keys/voting.key");
+    fs::copy(SOFTHSM_MODULE, workspace.get_path("healthy.so")).unwrap();
+    // Its PIN file appears only once the other login hangs.
+    let key =
+        workspace.read_file(key_path).replace("faulty.so", "healthy.so").replace("/pin\"", "/late-pin\"");
+    workspace.write_file(key_path, key);
+    workspace.write_file("fault", "login");
+    workspace.write_file("fault.logins", "");
+    consortium.start_all();
+    consortium.wait_for_log("fault.logins", ".");
+    fs::hard_link(consortium.workspace.get_path("pin"), consortium.workspace.get_path("late-pin")).unwrap();
+    consortium.wait_for_state(0, "voting");
 }
 
 #[test]

@@ -3,6 +3,7 @@
  *   hang     C_Sign blocks until the file changes
  *   wrong    C_Sign corrupts every signature except those on the first digest, which is the probe
  *   NUMBER   C_Sign takes that many more microseconds
+ *   login    C_Login blocks until the file changes
  * Each C_Login appends one byte to FAULT_PATH.logins. */
 
 #include <dlfcn.h>
@@ -33,6 +34,8 @@ static ulong log_in(ulong session, ulong user_type, unsigned char *pin, ulong pi
     FILE *file = fopen(FAULT_PATH ".logins", "a");
     fputc('.', file);
     fclose(file);
+    char fault[16];
+    for (read_fault(fault); !strcmp(fault, "login"); read_fault(fault)) usleep(10000);
     return ((Login)real_list->functions[LOGIN_INDEX])(session, user_type, pin, pin_length);
 }
 
