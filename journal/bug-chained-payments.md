@@ -14,6 +14,10 @@ after that each commit sent the whole rest of the chain over all lanes again.
 orderable entries refuses all that it does not reach, which covers cycles while their debtor keeps paying. Admission looks for a receipt before it looks for
 room, and neither the limit on waiting nor a full outbox refuses the batch that a chain needs.
 
+**Failed attempts.** At first only a batch whose predecessor was in the outbox passed the limit on waiting. A gateway's batches arrive slightly out of order, so
+one was refused, and the rest of its chain settled at about 7 a second. And an orphan was queued even behind a backlog, where its id stayed after its refusal;
+`refused_orphans_leave_nothing_behind_a_backlog_without_a_route` in `outbox/tests.rs` showed that growth.
+
 **Not chosen.** Keeping every chain in one lane is simpler, but limits a gateway to its own uplink divided by the voters. A lane's owner still splits chains, and
 stops for a while once a split has wasted a placement.
 

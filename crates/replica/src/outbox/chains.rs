@@ -44,13 +44,20 @@ impl Outbox {
         let class = SizeClass::from_batch(&entry.batch);
         let predecessor =
             self.entries.find_last_placed(&key).filter(|other| SizeClass::from_batch(&other.batch) == class);
+        let is_first = || {
+            let first = self.classes[class as usize].backlog.find_first(entry.batch.debtor);
+            first.is_none_or(|id| *id == EntryId::from_batch(&entry.batch))
+        };
         match predecessor.map(|predecessor| predecessor.state) {
             Some(State::Placed { .. }) if can_split => AllowedCarriers::Any,
             Some(State::Placed { carrier, .. }) => AllowedCarriers::Only(carrier),
             // Each lost link would otherwise take a commit of its own.
             Some(State::Parked) if can_split && has_left => AllowedCarriers::Any,
-            // A predecessor that this node has not seen may be in another lane.
-            _ if can_split && !has_left && !self.entries.contains_id_key(&key) => AllowedCarriers::Any,
+            // A predecessor that this node has not seen may be in another lane. Behind a backlog, the ids of
+            // refused orphans would accumulate.
+            _ if can_split && !has_left && !self.entries.contains_id_key(&key) && is_first() => {
+                AllowedCarriers::Any
+            }
             _ => AllowedCarriers::None,
         }
     }

@@ -292,3 +292,14 @@ fn a_carrier_without_a_grant_does_not_replace_the_avoided_ones() {
         assert_eq!(outbox.place_batches(SizeClass::Small, routes, late_us).len(), 1, "{late_carrier}");
     }
 }
+
+#[test]
+fn refused_orphans_leave_nothing_behind_a_backlog_without_a_route() {
+    let mut outbox = build_outbox(&build_batches("a"));
+    for round in 1..=50 {
+        let orphan = build_successor(&format!("orphan-{round}"), "absent");
+        outbox.insert_batch(EntryId::from_batch(&orphan), orphan, true, (round - 1) * TIMEOUT_US);
+        assert_eq!(take_refusal_codes(&mut outbox, round * TIMEOUT_US), [ErrorCode::PredecessorMissing]);
+    }
+    assert_eq!(outbox.classes[SizeClass::Small as usize].backlog.get_element_count(), 1);
+}
