@@ -268,7 +268,9 @@ fn the_send_window_follows_a_quorum_unless_a_cut_names_the_data() {
         let mut owner = build_owner(&build_batches("a", 10_000));
         let (start, window_bytes) =
             (get_lane(&owner, SizeClass::Large).get_start(), owner.get_window_bytes(SizeClass::Large));
-        assert_eq!([1, 2, 3].map(|voter| count_sent_bytes(&mut owner, voter, 0)), [window_bytes; 3]);
+        for _ in 0..4 {
+            assert_eq!([1, 2, 3].map(|voter| count_sent_bytes(&mut owner, voter, 0)), [window_bytes / 4; 3]);
+        }
         voters
             .iter()
             .for_each(|&voter| owner.record_status(voter, &build_status(start + window_bytes, 0, 0), 1));
