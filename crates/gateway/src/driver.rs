@@ -154,7 +154,9 @@ impl Driver {
                     payment.batch.batch_id
                 )
             }
-            Verdict::Wait(Delay::Withdrawn | Delay::Suspended | Delay::NoKey) => return Ok(None),
+            Verdict::Wait(
+                Delay::Withdrawn | Delay::Suspended | Delay::NoKey | Delay::BehindResumed { .. },
+            ) => return Ok(None),
         };
         self.journal.record_result(*sequence, Arc::clone(payment), result.clone(), ledger.time_ms).await?;
         Ok(Some(result))

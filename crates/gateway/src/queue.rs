@@ -94,6 +94,8 @@ pub(crate) struct Candidate {
     pub acceptance: Instant,
     pub failure_count: u32,
     pub is_suspended: bool,
+    /// Whether this process has signed it, or an earlier one may have.
+    pub may_be_signed: bool,
 }
 
 /// The instant from which an expiry counts, which only a later read converts to ledger time.
@@ -189,13 +191,20 @@ impl Queue {
         expiry_start: Option<ExpiryStart>,
         ledger_time_ms: u64,
     ) -> watch::Receiver<Progress> {
-        let PendingPayment { stored, is_suspended, has_withdrawal_request, .. } = pending;
+        let PendingPayment { stored, is_suspended, has_withdrawal_request, may_be_signed, .. } = pending;
         let (sequence, payment, acceptance) = (stored.sequence, stored.payment, Instant::now());
         if !self.slots.contains_key(&sequence) {
             let is_held = is_suspended || payment.window.get_earliest_ms() > ledger_time_ms;
             let reason = self.round_failure.as_deref().unwrap_or("no receipt has arrived yet").into();
             let slot = Slot {
-                candidate: Candidate { sequence, payment, acceptance, failure_count: 0, is_suspended },
+                candidate: Candidate {
+                    sequence,
+                    payment,
+                    acceptance,
+                    failure_count: 0,
+                    is_suspended,
+                    may_be_signed,
+                },
                 stage: Stage::Ready,
                 due_since: (!is_held).then_some(acceptance),
                 progress: watch::Sender::new(Progress::Pending { reason, earliest_ms: 0 }),
@@ -358,7 +367,8 @@ impl Queue {
     pub fn start_submission(&mut self, sequence: u64) -> Option<(String, watch::Receiver<Progress>)> {
         self.start_resolution(sequence);
         self.set_signed(sequence, true);
-        let candidate = &self.slots.get(&sequence)?.candidate;
+        let candidate = &mut self.slots.get_mut(&sequence)?.candidate;
+        candidate.may_be_signed = true;
         let chain = &self.lanes[candidate.payment.priority as usize].chain;
         let predecessor = &self.slots[chain.range(..sequence).next_back()?];
         Some((predecessor.candidate.payment.batch.batch_id.clone(), predecessor.progress.subscribe()))

@@ -42,7 +42,7 @@ const MIN_HOLD_DELAY: Duration = Duration::from_millis(100);
 const SUBMIT_POLL_INTERVAL_MS: u64 = 2000;
 pub(crate) const FENCE_CAUSE: &str = "this gateway does not have the bank's current payment key; \
     install that key, or use the gateway that has it";
-const SUSPENSION_CAUSE: &str = "it was pending in a restored backup, or without a checksum in 0.1.0; \
+const SUSPENSION_CAUSE: &str = "it was pending in a restored backup, or in a journal of 0.1.0; \
     send it again, or withdraw it";
 const WITHDRAWAL_CAUSE: &str = "its withdrawal is requested, and is confirmed once no signed copy can settle";
 /// An estimated expiry within this error is kept, which saves a sync.
@@ -235,6 +235,7 @@ impl Submitter {
             has_expiry: expires_at_ms.is_some(),
             is_suspended: false,
             has_withdrawal_request: false,
+            may_be_signed: false,
         };
         let expiry_start = Some(ExpiryStart::new(expires_at_ms));
         self.update_queue(|queue| queue.insert_payment(pending, expiry_start, self.estimate_time_ms()))
@@ -428,7 +429,7 @@ impl Submitter {
                 let attempt = Attempt { payment, sequence, ledger, expires_at_ms, has_key };
                 (self.driver.journal.check_payment(attempt.clone()), attempt)
             };
-            for ((check, attempt), candidate) in
+            for ((check, mut attempt), candidate) in
                 std::iter::zip(Vec::from_iter(chunk.iter().map(start_check)), chunk)
             {
                 let (verdict, mut predecessor, sequence) = (check.await?, None, candidate.sequence);
@@ -440,6 +441,19 @@ impl Submitter {
                     (Verdict::Wait(Delay::NoKey), _) => {
                         needs_key = true;
                         continue;
+                    }
+                    (&Verdict::Wait(Delay::BehindResumed { blocker }), _) => {
+                        self.lock_queue().end_suspension(blocker);
+                        continue;
+                    }
+                    // Another client has paid it, so it is a retry, which is free.
+                    (Verdict::Retry { .. }, _)
+                        if !candidate.may_be_signed
+                            && attempt.payment.origin.as_ref().is_some_and(|origin| origin.is_charged) =>
+                    {
+                        attempt.payment =
+                            self.driver.journal.remove_charge(sequence, attempt.payment).await?;
+                        self.lock_queue().start_resolution(sequence);
                     }
                     (Verdict::Sign { .. }, _) => predecessor = self.lock_queue().start_submission(sequence),
                     _ => self.lock_queue().start_resolution(sequence),

@@ -20,7 +20,7 @@ use super::{
     known::{IdClaim, KnownReader},
     payments::read_payment,
     records::Records,
-    restore::is_suspended,
+    restore::{is_suspended, verify_by_copy},
     retention::{RETENTION_MS, schedule_deletion},
     withdrawals::{find_withdrawal, has_withdrawal_request},
 };
@@ -68,6 +68,8 @@ pub(crate) enum Delay {
     Early(Rejection),
     /// Another message with the same payment has no result. `sequence` is that of the gateway's.
     Behind { cause: String, sequence: Option<u64> },
+    /// Like `Behind`, and this check has ended the suspension of the payment `blocker`.
+    BehindResumed { blocker: u64 },
     /// The gateway's payment was withdrawn since the start of the round.
     Withdrawn,
     /// Its withdrawal is requested, and not confirmed yet.
@@ -284,9 +286,14 @@ fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
             Ok(Verdict::Sign { expires_at_ms })
         }
         // The expiry counts from the end of the hold.
-        Verdict::Wait(Delay::Behind { .. }) => {
+        Verdict::Wait(Delay::Behind { sequence: blocker, .. }) => {
             sequence.map(|sequence| update_expiry(records, sequence, |_| None)).transpose()?;
-            Ok(verdict)
+            Ok(match blocker {
+                Some(blocker) if sequence.is_some() && verify_by_copy(records, blocker, payment)? => {
+                    Verdict::Wait(Delay::BehindResumed { blocker })
+                }
+                _ => verdict,
+            })
         }
         _ => Ok(verdict),
     }

@@ -15,6 +15,7 @@ use super::{
     Journal,
     keys::{Table, get_final_number},
     records::Records,
+    restore::detect_earlier_journal,
     retention::{
         PRUNED_PER_OPERATION, RETENTION_MS, delete_delayed_records, delete_records, schedule_deletion,
     },
@@ -77,7 +78,12 @@ impl Journal {
     /// Indexes the bank's entries up to the end of `ledger`, which must be verified.
     pub(crate) async fn index_history(&self, ledger: LedgerCommitment) -> Result<()> {
         let _guard = self.scan_lock.lock().await;
-        let progress = self.database.run_operation(read_progress).await?;
+        let progress = self
+            .database
+            .run_operation(move |records| {
+                detect_earlier_journal(records, ledger.size, &[]).and_then(|()| read_progress(records))
+            })
+            .await?;
         let cursor = progress.cursor;
         self.check_ledger_size(&progress, ledger).await?;
         // After a motion has set ledger time back, the index lacks what was pruned too early.
@@ -121,6 +127,7 @@ impl Journal {
                 (Cursor { position: positions.end, ledger_time_ms: ledger.time_ms }, reader.compute_root());
             let record = move |records: Records| {
                 record_entries(records, &entries)?;
+                detect_earlier_journal(records, ledger.size, &entries)?;
                 root.iter().try_for_each(|root| {
                     records.put_value(&Table::CursorRoot.build_key(&[]), &(cursor.position, root))
                 })?;

@@ -52,7 +52,7 @@ pub(super) enum Table {
     Withdrawals = 25,
     /// By sequence number: nothing, for a pending payment whose withdrawal is not confirmed yet.
     WithdrawalRequests = 26,
-    /// Only in a journal from a backup: the first read of the ledger after its restore, if there was one.
+    /// In a new or restored journal: the first read of the ledger since then, if there was one.
     Restore = 27,
     /// By day and token name: the token's totals.
     DailyUsage = 28,
@@ -64,6 +64,10 @@ pub(super) enum Table {
     CursorRoot = 31,
     /// By a message's first generated id and the hash of its transfers: the id that it got instead.
     GeneratedIds = 32,
+    /// Like `Suspended`, for a payment of version 1 without a checksum, or behind such a one.
+    Unverified = 33,
+    /// Until the history shows that the bank had another journal: the ledger's size at this one's first scan.
+    FirstJournal = 34,
 }
 
 impl Table {

@@ -14,7 +14,7 @@ use super::{
     keys::{Table, get_final_number},
     payments::{StoredPayment, insert_payment, load_payment, record_result},
     records::Records,
-    restore::{mark_backup, suspend_payment},
+    restore::{mark_backup, mark_unverified},
     token_usage::store_usage,
     withdrawals::record_withdrawal,
 };
@@ -133,8 +133,10 @@ fn migrate_payment(records: Records, row: &Row) -> Result<()> {
             None => {
                 let is_signed = find_reservation(records, batch)?;
                 // Nothing shows whether its amounts are intact, so only the sender's own copy may release it.
-                if is_signed.is_none() {
-                    suspend_payment(records, sequence)?;
+                // Later payments keep their order behind it.
+                let (start, end) = (Table::Unverified.build_key(&[]), [Table::Unverified as u8 + 1]);
+                if is_signed.is_none() || !records.list_range::<()>(&start, &end, 1)?.is_empty() {
+                    mark_unverified(records, sequence)?;
                 }
                 let may_be_signed =
                     is_signed.unwrap_or(batch.transfers.iter().all(|transfer| transfer.uetr.is_none()));

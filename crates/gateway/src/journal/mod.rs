@@ -70,7 +70,10 @@ impl Journal {
         let initialize = |records: Records, stored_version| {
             let key = Table::Owner.build_key(&[]);
             match stored_version {
-                0 => records.put_value(&key, &expected)?,
+                0 => {
+                    records.put_value(&key, &expected)?;
+                    restore::mark_new_journal(records)?;
+                }
                 1 => records.put_value(&key, &migration::migrate_version_1(records)?)?,
                 2 => migration::migrate_version_2(records)?,
                 3 => migration::migrate_version_3(records)?,

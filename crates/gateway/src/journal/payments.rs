@@ -16,7 +16,7 @@ use super::{
     keys::{Table, get_final_number},
     known::KnownReader,
     records::Records,
-    restore::is_suspended,
+    restore::{is_suspended, remove_suspension},
     retention::PRUNED_PER_OPERATION,
     token_usage::{charge_token, refund_token},
     withdrawals::{find_withdrawal, has_withdrawal_request},
@@ -68,6 +68,7 @@ pub(crate) struct AdmissionTerms {
 pub(crate) struct PendingPayment {
     pub stored: StoredPayment,
     pub has_expiry: bool,
+    pub may_be_signed: bool,
     pub is_suspended: bool,
     pub has_withdrawal_request: bool,
 }
@@ -130,6 +131,24 @@ impl Journal {
         self.database.run_operation(store).await
     }
 
+    /// Gives a pending payment's amounts back to its token, and returns it as it is stored from now on.
+    pub(crate) async fn remove_charge(
+        &self,
+        sequence: u64,
+        payment: Arc<Payment>,
+    ) -> Result<Arc<Payment>, Error> {
+        let remove = move |records: Records| {
+            if !is_pending(records, sequence)? {
+                return Ok(payment);
+            }
+            let mut payment = read_payment(records, &payment.batch.batch_id)?.payment;
+            refund_token(records, &payment, None)?;
+            Arc::make_mut(&mut payment).origin.iter_mut().for_each(|origin| origin.is_charged = false);
+            store_payment(records, sequence, &payment).map(|()| payment)
+        };
+        self.database.run_operation(remove).await
+    }
+
     /// Returns the payments without a result, in the order of their acceptance.
     pub(crate) async fn list_pending_payments(&self) -> Result<Vec<PendingPayment>, Error> {
         let list = |records: Records| {
@@ -138,6 +157,7 @@ impl Journal {
                 anyhow::ensure!(stored.sequence == get_final_number(&key), "a pending payment is replaced");
                 Ok(PendingPayment {
                     has_expiry: expires_at_ms.is_some(),
+                    may_be_signed: true,
                     is_suspended: is_suspended(records, stored.sequence)?,
                     has_withdrawal_request: has_withdrawal_request(records, stored.sequence)?,
                     stored,
@@ -271,7 +291,7 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
                 if !allows_resumption {
                     return Ok(Admission::Declined);
                 }
-                records.remove_key(&Table::Suspended.build_number_key(stored.sequence, &[]))?;
+                remove_suspension(records, stored.sequence)?;
                 update_expiry(records, stored.sequence, |_| expires_at_ms)?;
             }
             return Ok(Admission::Repeated(stored));
@@ -324,13 +344,17 @@ pub(super) fn insert_payment(
     identity: &Identity,
     expires_at_ms: Option<u64>,
 ) -> Result<u64> {
+    let (sequence, batch_id) = (allocate_sequence(records)?, &payment.batch.batch_id);
+    records.put_value(&Table::Pending.build_number_key(sequence, &[]), &(batch_id, expires_at_ms))?;
+    store_payment(records, sequence, payment)?;
+    insert_claim(records, payment, identity, sequence).map(|()| sequence)
+}
+
+fn store_payment(records: Records, sequence: u64, payment: &Payment) -> Result<()> {
     let Payment { batch, original, window, similar_policy, priority, origin } = payment;
-    let sequence = allocate_sequence(records)?;
-    records.put_value(&Table::Pending.build_number_key(sequence, &[]), &(&batch.batch_id, expires_at_ms))?;
     let description = serde_json::to_vec(&(original, window, similar_policy, priority, origin))?;
     let record = PaymentRecord { sequence, batch: batch.clone(), description };
-    records.put_value(&build_key(Table::Payments, &batch.batch_id), &record)?;
-    insert_claim(records, payment, identity, sequence).map(|()| sequence)
+    records.put_value(&build_key(Table::Payments, &batch.batch_id), &record)
 }
 
 /// Does nothing if the payment was withdrawn meanwhile.
@@ -347,7 +371,9 @@ pub(super) fn record_result(
     if !result.holds_batch_id() {
         remove_claim(records, payment, sequence)?;
     }
-    refund_token(records, payment, &result)?;
+    if result.has_rejected_transfer() {
+        refund_token(records, payment, result.get_receipt())?;
+    }
     let record = match result {
         PaymentResult::Ordered(receipt) => {
             record_transaction_ids(records, payment, &receipt)?;
@@ -356,7 +382,8 @@ pub(super) fn record_result(
         PaymentResult::Refused(refusal) => ResultRecord::Refused(serde_json::to_vec(&refusal)?),
     };
     let batch_id = &payment.batch.batch_id;
-    for table in [Table::Pending, Table::Suspended, Table::WithdrawalRequests] {
+    remove_suspension(records, sequence)?;
+    for table in [Table::Pending, Table::WithdrawalRequests] {
         records.remove_key(&table.build_number_key(sequence, &[]))?;
     }
     records.put_value(&Table::Finished.build_number_key(ledger_time_ms, batch_id.as_bytes()), batch_id)?;

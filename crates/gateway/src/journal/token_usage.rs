@@ -1,12 +1,12 @@
 //! What each token has used of its `daily_amount`. It changes in the transaction of the payment.
 
 use anyhow::Result;
-use meridel_types::{DAY_MS, Date};
+use meridel_types::{DAY_MS, Date, Receipt};
 
 use super::{keys::Table, records::Records, retention::schedule_deletion};
 use crate::{
     message::{Origin, Payment, Totals, sum_amounts},
-    result::{PaymentResult, list_settled_transfers},
+    result::list_settled_transfers,
     token_limits::TokenLimits,
 };
 
@@ -57,14 +57,13 @@ pub(super) fn charge_token(
     Ok(check)
 }
 
-/// Takes the transfers that did not settle out of the usage.
-pub(super) fn refund_token(records: Records, payment: &Payment, result: &PaymentResult) -> Result<()> {
-    let Some((token, day)) = find_account(payment.origin.as_ref()).filter(|_| result.has_rejected_transfer())
-    else {
+/// Takes the transfers that `receipt` does not settle out of the usage.
+pub(super) fn refund_token(records: Records, payment: &Payment, receipt: Option<&Receipt>) -> Result<()> {
+    let Some((token, day)) = find_account(payment.origin.as_ref()) else {
         return Ok(());
     };
     let Some(mut used) = find_usage(records, token, day)? else { return Ok(()) };
-    let entries = result.get_receipt().into_iter().map(|receipt| &receipt.entry);
+    let entries = receipt.into_iter().map(|receipt| &receipt.entry);
     let settled = sum_amounts(entries.flat_map(list_settled_transfers).map(|(_, transfer)| transfer));
     for (currency, amount) in sum_amounts(&payment.batch.transfers) {
         let refund = amount.saturating_sub(settled.get(&currency).copied().unwrap_or(0));

@@ -222,3 +222,25 @@ pub fn second_site_confirms_a_withdrawal_once_the_first_key_is_replaced() {
     assert_eq!(second.post_json("", &build_json("next", &[(0, 1)])).status, 200);
     assert_eq!(second.get_euro_balance(), OPENING_BALANCE - 1);
 }
+
+pub fn new_journal_confirms_no_withdrawal_that_its_predecessor_may_have_signed() {
+    let (cluster, bank) = (Cluster::start_at_noon(), BankId::from_devnet_index(3));
+    assert_eq!(cluster.start_gateway(0).post_json("", &build_json("earlier", &[(0, 1)])).status, 200);
+    cluster.pass_motion(MotionAction::Exclude { bank });
+    let (gateway, message) = (cluster.start_gateway(0), build_dated("signed", 1, 900, 0));
+    // The late message is checked after the first is signed.
+    assert_eq!(
+        [
+            gateway.post_xml("wait_ms=0", &message).status,
+            gateway.post_xml("", &build_dated("late", 2, 1, -1)).status
+        ],
+        [202, 422]
+    );
+    drop(gateway);
+    cluster.delete_journal();
+    let gateway = cluster.start_gateway(0);
+    for message in [build_dated("held", 1, 900, 1), message] {
+        assert_eq!(gateway.post_xml("", &message).status, 202);
+    }
+    assert_eq!(["signed", "held"].map(|batch_id| gateway.withdraw_payment(batch_id).status), [503, 200]);
+}

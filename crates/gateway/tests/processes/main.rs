@@ -113,6 +113,8 @@ fn list_tests() -> Vec<Trial> {
         upgrade::version_1_journal_keeps_every_result_and_pays_every_pending_payment,
         upgrade::message_that_had_a_placeholder_as_its_batch_id_is_still_a_retry,
         upgrade::damaged_version_1_journal_is_left_unchanged,
+        failover::new_journal_confirms_no_withdrawal_that_its_predecessor_may_have_signed,
+        tokens::retry_of_a_batch_that_another_client_has_just_paid_is_free,
         aliases::new_member_is_credited_although_genesis_has_its_bic_as_an_alias,
         duplicates::held_message_locks_no_generated_id,
         duplicates::other_uetr_of_version_8_is_other_content,

@@ -125,3 +125,13 @@ pub fn daily_amount_outlasts_a_wrong_clock_and_a_reset_of_ledger_time() {
         [200, 503, 403]
     );
 }
+
+pub fn retry_of_a_batch_that_another_client_has_just_paid_is_free() {
+    let cluster = Cluster::start_at_noon();
+    let gateway =
+        cluster.try_start_gateway(0, &format!("{CONFIG}limits.'pay.token'.daily_amount.EUR = 1000")).unwrap();
+    let post = |batch_id, amount| gateway.post_json("", &build_json(batch_id, &[(0, amount)])).status;
+    assert_eq!(post("first", 400), 200);
+    cluster.submit_batch(cluster.build_batch("elsewhere", &[(0, 300)]));
+    assert_eq!([post("elsewhere", 300), post("over", 601), post("rest", 600)], [200, 403, 200]);
+}

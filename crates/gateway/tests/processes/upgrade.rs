@@ -6,10 +6,7 @@ use meridel_iso20022::{Directory, OriginalMessage, ParseOptions, parse_payment_f
 use meridel_types::{Batch, Receipt, Signature, SignedBatch, encode};
 use rusqlite::{Connection, params};
 
-use crate::{
-    fixture::*,
-    held_payments::{list_held_ids, wait_for_codes},
-};
+use crate::{fixture::*, held_payments::list_held_ids};
 
 const VERSION_1_SCHEMA: &str = "PRAGMA journal_mode = WAL; PRAGMA user_version = 1;
     CREATE TABLE owner (chain_id TEXT NOT NULL, bank TEXT NOT NULL, nonce BLOB NOT NULL) STRICT;
@@ -100,9 +97,10 @@ pub fn version_1_journal_keeps_every_result_and_pays_every_pending_payment() {
 
     for _ in 0..2 {
         let gateway = cluster.start_gateway(0);
-        // It has no UETR, so it is suspended until it is sent again.
-        wait_for_codes(&gateway, "signed");
-        assert_eq!(gateway.post_xml("", &pending).status, 200);
+        // From the first without a UETR on, pending payments are suspended until they are sent again.
+        assert_eq!(gateway.post_xml("", &pending.replace("pending", "copy")).list_codes(), ["AM05"]);
+        assert_eq!(gateway.post_json("", &build_json("signed", &[(7, 10_000), (1, 1)])).status, 200);
+        assert_eq!(gateway.post_json("", &build_json("unsigned", &[(8, 1), (2, 2)])).status, 409);
         gateway.wait_for_empty_backlog();
         for (batch_id, expected_codes, expected_references) in [
             ("007", "ACSC", "0-0"),
@@ -111,7 +109,7 @@ pub fn version_1_journal_keeps_every_result_and_pays_every_pending_payment() {
             ("never-ordered", "TM01", ""),
             ("duplicate", "NARR AM05", ""),
             ("unanswered", "ACSC", "3-0"),
-            ("pending", "ACSC", "5-0"),
+            ("pending", "ACSC", "4-0"),
             ("signed", "NARR AM05", ""),
             ("unsigned", "NARR AM05", ""),
         ] {
@@ -192,12 +190,13 @@ pub fn version_1_payment_without_a_checksum_is_paid_only_as_it_is_sent_again() {
     let journal = OldJournal::create(&cluster);
     journal.add_payment(&cluster.build_batch("altered", &[(0, 90_001 ^ (1 << 22))]), None);
     journal.add_payment(&cluster.build_batch("intact", &[(0, 5)]), None);
+    journal.add_reserved_payment(&cluster.build_batch("later", &[(1, 70)]), false);
     drop(journal);
     let gateway = cluster.start_gateway(0);
     assert_eq!(gateway.post_json("", &build_json("altered", &[(0, 90_001)])).status, 409);
     assert_eq!(gateway.post_json("", &build_json("intact", &[(0, 5)])).status, 200);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 5);
-    assert_eq!(list_held_ids(&gateway), ["altered"]);
+    assert_eq!(list_held_ids(&gateway), ["altered", "later"]);
 }
 
 pub fn journal_is_not_converted_under_a_running_gateway() {

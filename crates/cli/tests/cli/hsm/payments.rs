@@ -8,9 +8,10 @@ fn payment_that_the_hsm_has_not_signed_can_be_withdrawn() {
     let mut consortium = HsmConsortium::create(4);
     (1..4).for_each(|index| consortium.start_node(index));
     let workspace = &consortium.workspace;
+    let gateway = consortium.start_gateway();
+    wait_until(|| gateway.post_payment("first", 5000) == "settled");
     let opening_balance = workspace.get_balance(1);
     workspace.write_file("fault", "removed");
-    let gateway = consortium.start_gateway();
     consortium.wait_for_log("gateway.log", "the HSM is unavailable");
     assert_eq!(gateway.post_payment("stuck", 0), "pending");
     consortium.wait_for_log("gateway.log", "cannot sign");
