@@ -262,7 +262,7 @@ impl<S: Store> Replica<S> {
         Ok(true)
     }
 
-    /// Meanwhile the node only exchanges history with its peers. It must not log, sign or answer a nonce,
+    /// Meanwhile the node only exchanges history with its peers. It must not log, sign or state its progress,
     /// because it does not know what the rest of its log holds.
     pub(crate) fn is_replay_suspended(&self) -> bool {
         self.log.suspended_replay.is_some()
@@ -273,7 +273,6 @@ impl<S: Store> Replica<S> {
             && !matches!(
                 message,
                 Message::Ping { .. }
-                    | Message::Pong { .. }
                     | Message::Site(_)
                     | Message::HealthReport { .. }
                     | Message::EntryRequest(_)
@@ -295,7 +294,6 @@ impl<S: Store> Replica<S> {
         };
         self.review_health();
         let deadlines = [
-            Some(self.ping_next_peer()),
             self.request_missing_entries()?,
             self.repair_damaged_pages()?,
             self.serve_next_sync_request()?,

@@ -117,7 +117,9 @@ impl Peers {
 impl<S: Store> Replica<S> {
     pub(crate) fn send_ping(&mut self, bank: BankId) {
         let now_us = self.now.monotonic_us;
-        if let Some(peer) = self.peers.by_bank.get_mut(&bank) {
+        if !self.is_replay_suspended()
+            && let Some(peer) = self.peers.by_bank.get_mut(&bank)
+        {
             peer.silent_since_us.get_or_insert(now_us);
             self.send_to(bank, Message::Ping { id: now_us, progress: self.get_progress() });
         }
@@ -170,6 +172,9 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn handle_ping(&mut self, sender: BankId, id: u64) {
+        if self.is_replay_suspended() {
+            return;
+        }
         self.send_to(sender, Message::Pong { id, progress: self.get_progress() });
         if self.peers.is_wide_area() && !self.has_lanes() {
             self.send_to(sender, Message::Site(self.peers.site));

@@ -229,3 +229,20 @@ fn a_restarted_node_without_a_quorum_serves_the_entries_that_it_holds_and_denies
     }
     Ok(())
 }
+
+/// A checkpoint whose commit closes the epoch has its records in this order.
+#[test]
+fn a_replay_skips_the_blocks_and_certificates_of_a_closed_epoch() -> TestResult {
+    let mut cluster = create_cluster(5, 1);
+    cluster.set_checkpoints_ignored(0, true);
+    cluster.start_and_settle()?;
+    cluster.commit_batch(0, "first")?;
+    let old_records = cluster.edit_log(0, |records| records.clone());
+    cluster.exclude_members(&[4])?;
+    cluster.commit_batch(0, "second")?;
+    cluster.crash_node(0);
+    cluster.edit_log(0, |records| records.extend(old_records));
+    cluster.start_node(0)?;
+    cluster.commit_batch(0, "third")?;
+    cluster.settle()
+}

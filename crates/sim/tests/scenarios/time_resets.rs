@@ -356,3 +356,37 @@ fn a_node_with_a_damaged_entry_serves_no_invalid_snapshot() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn a_replay_that_needs_a_damaged_entry_waits_for_its_repair_and_keeps_the_log() -> TestResult {
+    for is_table_damaged in [false, true] {
+        let mut cluster = Cluster::new(ClusterConfig { checkpoint_record_count: 1, ..build_config(4, 1) }, 1);
+        cluster.start_and_settle()?;
+        let batches = settle_weekly_batches(&mut cluster, 4)?;
+        cluster.run_for(SECOND_US)?;
+        (0..4).for_each(|node| cluster.set_checkpoints_ignored(node, !is_table_damaged));
+        reset_time(&mut cluster)?;
+        (0..4).for_each(|node| cluster.set_checkpoints_ignored(node, true));
+        let position = cluster.commit_batch(0, "only in the logs")?.position;
+        let rule = cluster
+            .add_rule(RuleAction::Drop, |envelope| matches!(envelope.message, Message::RepairRequest(_)));
+        for _ in 0..2 {
+            for node in 0..4 {
+                cluster.crash_node(node);
+                cluster.set_checkpoints_ignored(node, false);
+                cluster.damage_entry(node, node as u64);
+                if is_table_damaged {
+                    cluster.damage_table(node);
+                }
+            }
+            (0..4).try_for_each(|node| cluster.start_node(node))?;
+            cluster.run_for(2 * SECOND_US)?;
+            assert!((0..4).all(|node| cluster.get_status(node).data_loss_id.is_none()));
+        }
+        cluster.take_rule(rule);
+        assert_eq!(cluster.commit_batch(0, "next")?.position, position + 1);
+        assert_original_receipts(&mut cluster, &batches)?;
+        cluster.settle()?;
+    }
+    Ok(())
+}
