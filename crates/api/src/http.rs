@@ -171,6 +171,7 @@ impl Caller {
             Response::ConsistencyProof(proof) => Json(proof).into_response(),
             Response::NodeStatus(status) => Json(status).into_response(),
             Response::Flag(record) => Json(record).into_response(),
+            Response::MemberProof(proof) => Json(proof).into_response(),
             Response::Flags(flags) => Json(flags).into_response(),
         })
     }

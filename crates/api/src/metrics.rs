@@ -66,7 +66,7 @@ impl From<&Request> for RequestKind {
             Request::GetHistory { .. } => Self::History,
             // A client's ping, which reads nothing and must not wait behind storage queries.
             Request::GetEpochLinks { first_epoch: u64::MAX } => Self::Status,
-            Request::GetEpochLinks { .. } => Self::EpochLinks,
+            Request::GetEpochLinks { .. } | Request::GetMemberProof => Self::EpochLinks,
             Request::GetConsistencyProof { .. } => Self::ConsistencyProof,
             Request::GetNodeStatus | Request::GetRetiredNodeStatus => Self::Status,
             Request::RaiseFlag(_) | Request::ListFlags | Request::ApplyRecoveryOrder(_) => Self::Operator,

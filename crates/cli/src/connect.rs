@@ -67,7 +67,10 @@ impl ClientArguments {
 /// Asks the other nodes for the member list, in case a node has joined, moved or changed its key.
 /// A failure is left for the request to that node to report.
 pub async fn locate_nodes(client: &Client) {
-    let _ = client.with_default_entry_node().with_timeout(MEMBER_REFRESH_TIMEOUT).get_members().await;
+    let client = client.with_default_entry_node().with_timeout(MEMBER_REFRESH_TIMEOUT);
+    if client.get_members().await.is_err() {
+        client.fetch_certified_members().await;
+    }
 }
 
 /// Stores the current addresses and transport keys for the next command, if they may have changed.

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
-use meridel_client::LedgerStatus;
+use meridel_client::{LedgerStatus, MemberList};
 use meridel_types::{BankId, Currency, Halt, MemberRecord, MemberStatus, api::NodeStatus};
 use serde::Serialize;
 use serde_json::json;
@@ -12,10 +12,11 @@ use serde_json::json;
 use crate::{
     connect::{ClientArguments, locate_nodes, parse_currency, refresh_members},
     describe::{describe_halt, describe_member, describe_status, format_banks, format_money, format_name},
-    output::Output,
+    output::{Output, print_note},
 };
 
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const MEMBER_PROOF_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct BalanceArguments {
@@ -81,18 +82,32 @@ fn format_bootstrap_sections(members: &[MemberRecord], epoch: u64) -> String {
 }
 
 pub async fn show_members(arguments: MembersArguments, output: &Output) -> Result<()> {
-    let read = arguments.client.open_client()?.read_state(None, true).await?;
+    let client = arguments.client.open_client()?;
+    let MemberList { epoch, members } = match client.read_state(None, true).await {
+        Ok(read) => MemberList { epoch: read.membership.get_epoch(), members: read.members },
+        Err(error) if arguments.bootstrap => {
+            let list = client.with_timeout(MEMBER_PROOF_TIMEOUT).fetch_certified_members().await;
+            // Every node knows the members of genesis.
+            ensure!(list.epoch > 0, error);
+            print_note(&format!(
+                "warning: {error}; these are the verified members of epoch {}, which may not be the newest",
+                list.epoch
+            ));
+            MemberList::clone(&list)
+        }
+        Err(error) => return Err(error.into()),
+    };
     let describe_record = |MemberRecord { member, status }: &MemberRecord| match status {
         MemberStatus::Excluded { position } => {
             format!("excluded at position {position}: {}", describe_member(member))
         }
         status => format!("{}: {}", format_name(status), describe_member(member)),
     };
-    output.print_result(&json!({ "epoch": read.membership.get_epoch(), "members": read.members }), || {
+    output.print_result(&json!({ "epoch": epoch, "members": members }), || {
         if arguments.bootstrap {
-            return format_bootstrap_sections(&read.members, read.membership.get_epoch());
+            return format_bootstrap_sections(&members, epoch);
         }
-        read.members.iter().map(describe_record).collect::<Vec<_>>().join("\n")
+        members.iter().map(describe_record).collect::<Vec<_>>().join("\n")
     })
 }
 

@@ -187,6 +187,7 @@ fn select_banks(voters: &[NodeStatus], membership: &Membership) -> Result<Vec<Ba
 
 async fn propose_order(arguments: ProposeArguments, output: &Output) -> Result<()> {
     let client = arguments.client.open_client()?;
+    client.with_timeout(EPOCH_FETCH_TIMEOUT).fetch_certified_members().await;
     let mut statuses = Vec::new();
     for (bank, result) in collect_node_statuses(&client).await {
         match result {
@@ -195,6 +196,15 @@ async fn propose_order(arguments: ProposeArguments, output: &Output) -> Result<(
         }
     }
     let membership = find_newest_membership(&client, &statuses).await;
+    let asked_banks: Vec<_> = client.list_nodes().iter().map(|node| node.bank).collect();
+    let unasked_banks: Vec<_> =
+        membership.get_voters().map(|voter| voter.bank).filter(|bank| !asked_banks.contains(bank)).collect();
+    if !unasked_banks.is_empty() {
+        print_note(&format!(
+            "warning: these voters count as down, because this client has no address for them: {}; list them under [[nodes]]",
+            format_banks(unasked_banks)
+        ));
+    }
     statuses.retain(|status| membership.find_index(status.bank).is_some());
     let fewest_banks = select_banks(&statuses, &membership)?;
     let required_count = fewest_banks.len();

@@ -11,9 +11,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{
     BankId, Decision, Entry, EntryBody, Genesis, KeyRole, Member, MemberRecord, MemberStatus, MotionAction,
     ProvenKey,
+    api::{Request, Response},
 };
 
-use crate::{Client, epoch_store::EpochStore};
+use crate::{Client, NodeFailure, epoch_store::EpochStore, node::Node};
 
 /// The least time between two searches for a newer list while nodes are unreachable.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -117,6 +118,39 @@ impl Client {
     /// Adopts and stores a verified member list, unless a newer one is known.
     pub(crate) async fn update_members(&self, epoch: u64, members: Vec<MemberRecord>) {
         self.run_member_list(move |shared| shared.replace_list(MemberList { epoch, members })).await;
+    }
+
+    /// Asks every known node once for the members of its newest commit, and returns the newest verified list.
+    /// Unlike a read it needs no quorum, and is not fresh.
+    pub async fn fetch_certified_members(&self) -> Arc<MemberList> {
+        loop {
+            let epoch = self.inner.verifier.get_member_list().epoch;
+            let clients = std::iter::once(self).chain(&self.inner.discovery_client);
+            let nodes: Vec<_> = clients.flat_map(|client| client.inner.nodes.get_nodes().to_vec()).collect();
+            let calls =
+                nodes.iter().map(|node| tokio::time::timeout(self.timeout, self.adopt_member_proof(node)));
+            futures_util::future::join_all(calls).await;
+            // A newer list can lead to further nodes.
+            let list = self.inner.verifier.get_member_list();
+            if list.epoch == epoch {
+                return list;
+            }
+        }
+    }
+
+    async fn adopt_member_proof(&self, node: &Node) -> Result<(), NodeFailure> {
+        let Response::MemberProof(proof) = node.call(&Request::GetMemberProof).await? else {
+            return Err(NodeFailure::from_unexpected_response());
+        };
+        let header = proof.certificate.header;
+        let epoch = header.epoch.saturating_add(header.ledger.is_closing().into());
+        if epoch > self.inner.verifier.get_member_list().epoch {
+            proof.verify_members().map_err(NodeFailure::InvalidAnswer)?;
+            self.verify_certificate(node, &proof.certificate).await?;
+            self.fetch_epoch_links(node, epoch).await?;
+            self.update_members(epoch, proof.members).await;
+        }
+        Ok(())
     }
 
     /// Takes new transport keys from verified entries. A node whose key is replaced loses its peers, so

@@ -149,6 +149,7 @@ impl<S: Store> Replica<S> {
         let genesis = BlockRef::from_epoch_start(&membership, ledger.compute_commitment());
         let signer =
             self.epoch.signer.enter_next_epoch(certificate, membership, genesis, &self.config.voting_keys);
+        self.recovery.closing_member_proof = Some(self.build_member_proof(certificate));
         self.store.append_epoch_link(&EpochLink { certificate: certificate.to_arc(), delta })?;
         self.drop_batches_of_replaced_keys(&ledger);
         self.epoch = EpochState::new(&ledger, signer.ok_or_else(build_error)?, self.config.bank);

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_consensus::{DurableState, Fence};
 use meridel_types::{
-    BankId, Certificate, EpochLink, Error, ErrorCode, Nonce, SignedRecoveryOrder, TimeoutCertificate,
-    Verified, VoterIndex,
+    BankId, Certificate, EpochLink, Error, ErrorCode, MemberProof, Nonce, SignedRecoveryOrder,
+    TimeoutCertificate, Verified, VoterIndex,
     api::{ACCEPTED_LOSS_COUNTER, REPAIRED_LOSS_COUNTER},
 };
 
@@ -40,6 +40,8 @@ pub(crate) struct Recovery {
     next_request_us: u64,
     next_report_us: Option<u64>,
     witness_limits: BTreeMap<BankId, RateLimit>,
+    /// Proves the members until the current epoch has a commit of its own.
+    pub closing_member_proof: Option<MemberProof>,
 }
 
 impl<S: Store> Replica<S> {
@@ -288,6 +290,23 @@ impl<S: Store> Replica<S> {
             self.report_isolation();
         }
         Ok(())
+    }
+
+    /// `certificate` must commit the state of `chain.ledger`.
+    pub(crate) fn build_member_proof(&self, certificate: &Verified<Certificate>) -> MemberProof {
+        let ledger = &self.chain.ledger;
+        MemberProof {
+            certificate: certificate.to_arc(),
+            state: ledger.build_summary(),
+            members: ledger.get_members().to_vec(),
+        }
+    }
+
+    pub(crate) fn find_member_proof(&self) -> Result<MemberProof, Error> {
+        let commit = self.chain.commit.as_ref().filter(|_| !self.chain.is_detached());
+        (commit.map(|commit| self.build_member_proof(commit)))
+            .or_else(|| self.recovery.closing_member_proof.clone())
+            .ok_or_else(|| ErrorCode::Unavailable.with("the node holds no certificate of its state yet"))
     }
 
     /// A disk that is empty or old knows only the keys and addresses of its own epoch.

@@ -127,6 +127,7 @@ impl<S: Store> Replica<S> {
             Request::GetNodeStatus => Ok(Response::NodeStatus(Box::new(self.get_status(self.now)))),
             Request::GetRetiredNodeStatus => Err(ErrorCode::UnsupportedVersion
                 .with("the encoding of a node's status has changed since 0.1.0; upgrade the client")),
+            Request::GetMemberProof => self.find_member_proof().map(Box::new).map(Response::MemberProof),
             Request::ListFlags => Ok(Response::Flags(self.monitor.build_list())),
             Request::GetEpochLinks { first_epoch } => {
                 Ok(Response::EpochLinks(self.read_epoch_links(first_epoch, PAGE_BYTES)?))

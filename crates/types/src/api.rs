@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use crate::{
     Accusation, Allowance, BankId, Certificate, DismissalReason, Entry, EpochLink, Error, Halt, Hash,
-    HistoryPage, Item, Nonce, Rank, ReadProof, ReadQuery, Receipt, SignedRecoveryOrder,
+    HistoryPage, Item, MemberProof, Nonce, Rank, ReadProof, ReadQuery, Receipt, SignedRecoveryOrder,
 };
 
 /// Each side of a stream sends these bytes first. The last one is the protocol version.
@@ -39,6 +39,8 @@ define_formats! {
         /// Operators only. Answered with the node's status.
         ApplyRecoveryOrder(Box<SignedRecoveryOrder>),
         GetNodeStatus,
+        /// Unlike a read it needs no quorum, so that a client finds the nodes during a recovery.
+        GetMemberProof,
     }
 
     pub enum Response {
@@ -51,6 +53,7 @@ define_formats! {
         NodeStatus(Box<NodeStatus>),
         Flag(Box<FlagRecord>),
         Flags(FlagList),
+        MemberProof(Box<MemberProof>),
     }
 
     pub enum ClientFrame {

@@ -72,6 +72,26 @@ define_formats! {
         pub accounts: Option<(BankAccounts, LeafPath)>,
         pub members: Option<Vec<MemberRecord>>,
     }
+
+    /// The members in a committed state, which need not be the newest.
+    pub struct MemberProof {
+        pub certificate: Arc<Certificate>,
+        pub state: StateSummary,
+        pub members: Vec<MemberRecord>,
+    }
+}
+
+impl MemberProof {
+    /// Checks everything except the certificate itself.
+    pub fn verify_members(&self) -> Result<(), Error> {
+        ensure!(
+            self.state.compute_root() == self.certificate.header.ledger.state_root
+                && compute_members_hash(&self.members) == self.state.members_hash,
+            InvalidProof,
+            "the members are not the certified ones"
+        );
+        Ok(())
+    }
 }
 
 impl BankAccounts {

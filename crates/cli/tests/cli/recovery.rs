@@ -183,3 +183,27 @@ fn voter_without_its_voting_key_is_not_ready() {
     devnet.get_node(3).wait_for_status(READY_TIMEOUT, |status| status.epoch == 1).unwrap();
     workspace.run_failing(&format!("node-status {} --wait --timeout-s 1", get_config(3)), "voting key");
 }
+
+#[test]
+fn recovery_needs_no_quorum_to_find_the_nodes_after_a_rotation_of_transport_keys() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    for index in 2..4 {
+        workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, index, "transport")));
+        install_key(&workspace, index, "transport");
+        restart_node(&workspace, &devnet, index);
+    }
+    (0..2).for_each(|index| devnet.get_node(index).wipe_disk().unwrap());
+    std::fs::remove_dir_all(workspace.get_path("banks/B001ZZT0/client-state")).unwrap();
+    let sections = workspace.run_text(&format!("members {} --bootstrap --timeout-s 2", get_config(0)));
+    for index in 0..2 {
+        let path = format!("banks/{}/node.toml", get_bank(index));
+        workspace.write_file(&path, workspace.read_file(&path) + "\n" + &sections);
+        devnet.get_node(index).start().unwrap();
+        devnet.get_node(index).wait_for_status(READY_TIMEOUT, |status| status.epoch == 2).unwrap();
+    }
+    workspace.run_json(&format!("recovery propose {} --bank B001ZZT0 --output order.json", get_config(0)));
+    let files = workspace.approve_file("recovery", "order.json", 0..3);
+    workspace.run_text(&format!("recovery apply {} {files}", get_config(0)));
+    assert_eq!(workspace.settle_payment(2, "after")["position"], 2);
+}

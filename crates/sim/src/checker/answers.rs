@@ -59,6 +59,9 @@ impl Checker {
                     page.frontier.get_size() == position && page.entries.len() <= limit as usize;
                 expect(is_requested, "the page is not the requested one")
             }
+            (Request::GetMemberProof, Response::MemberProof(proof)) if proof.verify_members().is_ok() => {
+                Ok(())
+            }
             (&Request::GetEpochLinks { first_epoch }, Response::EpochLinks(links)) => {
                 expect(
                     links.is_empty() || first_epoch as usize + links.len() < self.memberships.len(),

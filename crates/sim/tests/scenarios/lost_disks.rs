@@ -4,10 +4,14 @@ use std::{cell::RefCell, rc::Rc};
 
 use meridel_replica::Message;
 use meridel_sim::{
-    Cluster, DiskFault, Envelope, MILLISECOND_US, MessageKind, NodeIndex, RuleAction, RuleId, SECOND_US,
-    Violation, get_bank,
+    Cluster, DiskFault, Envelope, MILLISECOND_US, MessageKind, NodeIndex, Retry, RuleAction, RuleId,
+    SECOND_US, Violation, get_bank,
 };
-use meridel_types::{MotionAction, api::NodePhase};
+use meridel_types::{
+    MemberStatus, MotionAction,
+    api::{NodePhase, Request, Response},
+    compute_members_hash,
+};
 
 use crate::{forgery::find_proposal, support::*};
 
@@ -278,5 +282,33 @@ fn an_observer_clears_its_data_loss_mark_on_an_idle_ledger() -> TestResult {
     cluster.settle()?;
     let status = cluster.get_status(observer);
     assert_eq!((status.phase, status.data_loss_id), (NodePhase::Observing, None));
+    Ok(())
+}
+
+#[test]
+fn a_node_proves_the_members_without_a_quorum() -> TestResult {
+    for has_later_commit in [false, true] {
+        let mut cluster = start_cluster(5, 1)?;
+        cluster.submit_proof(0, 4);
+        cluster.wait_until("the epoch has changed", |cluster| cluster.get_status(0).epoch == 1)?;
+        if has_later_commit {
+            cluster.commit_batch(0, "later")?;
+        }
+        (1..5).for_each(|node| cluster.crash_node(node));
+        let operation = cluster.send_request(0, Request::GetMemberProof, Retry::Never);
+        cluster.run_for(SECOND_US)?;
+        let Some(Response::MemberProof(mut proof)) = cluster.find_response(operation).cloned() else {
+            panic!("no proof")
+        };
+        assert_eq!(
+            (proof.verify_members(), proof.certificate.header.epoch),
+            (Ok(()), has_later_commit.into())
+        );
+        assert_eq!(proof.members[4].status, MemberStatus::Excluded { position: 0 });
+        proof.members[4].status = MemberStatus::Voter;
+        assert!(proof.verify_members().is_err());
+        proof.state.members_hash = compute_members_hash(&proof.members);
+        assert!(proof.verify_members().is_err());
+    }
     Ok(())
 }
