@@ -1,6 +1,7 @@
 """Lookups, the feed and statements with the index that `meridel index` writes, against real nodes."""
 
 import threading
+import time
 import uuid
 from pathlib import Path
 
@@ -55,6 +56,24 @@ def collect_answers(history, times_ms):
             if start_ms < end_ms
         ],
     )
+
+
+def test_a_scan_leaves_a_node_that_serves_single_entries(tmp_path, monkeypatch):
+    directory, asked_banks = tmp_path / "devnet", []
+    request_page = meridel.client._request_page
+
+    def request_from_liar(session, position, limit):
+        asked_banks.append(session.node.bank)
+        time.sleep(0.2)
+        return request_page(session, position, 1 if session.node.bank == BANKS[0] else limit)
+
+    with run_devnet(directory):
+        client = open_client(directory)
+        for number in range(12):
+            client.submit_batch(client.sign_batch(f"b-{number}", DATE, [Transfer(BANKS[1], "EUR", 1)]))
+        monkeypatch.setattr(meridel.client, "_request_page", request_from_liar)
+        assert len(list(client.read_history())) == 12
+    assert asked_banks.count(BANKS[0]) < 12
 
 
 def test_answers_are_equal_with_a_current_a_lagging_a_damaged_and_no_index(tmp_path, monkeypatch):

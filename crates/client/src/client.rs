@@ -130,6 +130,15 @@ impl Client {
         Self { entry_node: Some(bank), ..self.clone() }
     }
 
+    /// Returns a clone that asks the next voter first, if this client fails over and knows one.
+    pub(crate) fn with_next_entry_node(&self) -> Self {
+        let (nodes, membership) = (self.inner.nodes.get_nodes(), self.inner.verifier.get_newest_membership());
+        let (earlier, later) = nodes.split_at(self.find_entry_index(&nodes).map_or(0, |index| index + 1));
+        let mut banks = later.iter().chain(earlier).map(|node| node.get_bank());
+        let voter = banks.find(|bank| self.has_failover && membership.find_index(*bank).is_some());
+        Self { entry_node: voter.or(self.entry_node), ..self.clone() }
+    }
+
     #[must_use]
     pub fn with_default_entry_node(&self) -> Self {
         Self { entry_node: None, ..self.clone() }

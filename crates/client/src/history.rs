@@ -1,6 +1,9 @@
 //! Verified history, page by page.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use meridel_types::{
     ErrorCode, HistoryPage, LedgerCommitment,
@@ -12,6 +15,10 @@ use tokio::task::JoinHandle;
 use crate::{Client, ClientError, NodeFailure, hedging::CallKind, node::Node};
 
 const PAGE_LIMIT: u64 = 4096;
+/// A correct node ends a page before this size only at the limit, or at the end of an epoch or of its history.
+const MIN_FULL_PAGE_BYTES: usize = 128 << 10;
+/// A reader goes on with the next voter once one page, or the short pages of a node together, took this long.
+const NODE_SWITCH_DELAY: Duration = Duration::from_millis(500);
 
 type PageResult = Result<(HistoryPage, Frontier), ClientError>;
 
@@ -70,6 +77,7 @@ impl Client {
             ledger,
             frontier: None,
             prefetch: None,
+            short_page_duration: Duration::ZERO,
         }
     }
 
@@ -107,7 +115,8 @@ pub struct HistoryReader {
     end: u64,
     ledger: LedgerCommitment,
     frontier: Option<Frontier>,
-    prefetch: Option<JoinHandle<PageResult>>,
+    prefetch: Option<JoinHandle<(PageResult, Duration)>>,
+    short_page_duration: Duration,
 }
 
 impl HistoryReader {
@@ -128,16 +137,36 @@ impl HistoryReader {
         self.frontier.as_ref().map(Frontier::compute_root)
     }
 
-    fn start_fetch(&self) -> Option<JoinHandle<PageResult>> {
+    fn start_fetch(&self) -> Option<JoinHandle<(PageResult, Duration)>> {
         let (client, position) = (self.client.clone(), self.position);
         let limit = self.end.saturating_sub(position).min(PAGE_LIMIT) as u32;
-        (limit > 0).then(|| tokio::spawn(async move { client.fetch_page(position, limit).await }))
+        let start_time = Instant::now();
+        (limit > 0).then(|| {
+            tokio::spawn(async move { (client.fetch_page(position, limit).await, start_time.elapsed()) })
+        })
+    }
+
+    /// Valid pages cause no failover, however small or slow they are.
+    fn switch_node_if_slow(&mut self, page: &HistoryPage, duration: Duration) {
+        let total_duration = self.short_page_duration + duration;
+        if total_duration >= NODE_SWITCH_DELAY {
+            (self.client, self.short_page_duration) = (self.client.with_next_entry_node(), Duration::ZERO);
+            return;
+        }
+        let prefix = page.certificate.header.ledger;
+        let is_end_of_epoch = prefix.is_closing() && prefix.size == self.position;
+        if !is_end_of_epoch
+            && borsh::object_length(&page.entries).is_ok_and(|length| length < MIN_FULL_PAGE_BYTES)
+        {
+            self.short_page_duration = total_duration;
+        }
     }
 
     /// Returns `None` at the end. After an error, the same page can be asked for again.
     pub async fn read_page(&mut self) -> Result<Option<HistoryPage>, ClientError> {
         let Some(fetch) = self.prefetch.take().or_else(|| self.start_fetch()) else { return Ok(None) };
-        let (page, frontier) = fetch.await.expect("the fetch is aborted only on drop")?;
+        let (result, duration) = fetch.await.expect("the fetch is aborted only on drop");
+        let (page, frontier) = result?;
         let is_continuous = self.frontier.as_ref().is_none_or(|previous| *previous == page.frontier);
         let is_last = frontier.get_size() == self.ledger.size;
         if !is_continuous || (is_last && frontier.compute_root() != self.ledger.history_root) {
@@ -148,6 +177,7 @@ impl HistoryReader {
         }
         self.position = frontier.get_size();
         self.frontier = Some(frontier);
+        self.switch_node_if_slow(&page, duration);
         self.prefetch = self.start_fetch();
         Ok(Some(page))
     }

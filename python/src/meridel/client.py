@@ -56,6 +56,8 @@ T = TypeVar("T")
 DEFAULT_TIMEOUT_SECONDS = 30.0
 DEFAULT_VALIDITY_MS = 3_600_000
 _HISTORY_PAGE_LIMIT = 1000
+# A full page of 256 KiB has more transfers than this.
+_MIN_FULL_PAGE_TRANSFER_COUNT = 500
 _MEMBER_REFRESH_TIMEOUT_SECONDS = 5.0
 _MEMBER_REFRESH_RETRY_SECONDS = 60.0
 
@@ -266,16 +268,18 @@ class Client:
         timeout: float,
         latency: LatencyEstimate,
         window: FailoverWindow | None = None,
+        node_offset: int = 0,
     ) -> Call[T]:
         self._reload_members()
         nodes = (
             [replace(node, force_tls=True) for node in self.nodes] if self._protect_loopback else self.nodes
         )
-        membership = self.epoch_chain.get_newest()
+        index, membership = node_offset % len(nodes), self.epoch_chain.get_newest()
+        nodes = [*nodes[index:], *nodes[:index]]
         return Call(attempt, nodes, self._reload_access_key(), membership, timeout, latency, window)
 
-    def _call_nodes(self, attempt: Callable[[Session], T]) -> T:
-        answer = self._build_call(attempt, self.timeout, self._other_latency).run()
+    def _call_nodes(self, attempt: Callable[[Session], T], node_offset: int = 0) -> T:
+        answer = self._build_call(attempt, self.timeout, self._other_latency, node_offset=node_offset).run()
         self._refresh_members_if_stale()
         return answer
 
@@ -491,7 +495,9 @@ class Client:
 
     def fetch_history_page(self, position: int, limit: int = _HISTORY_PAGE_LIMIT) -> HistoryPage:
         """Returns a verified page that is not empty. `position` must be below a verified ledger size."""
+        return self._fetch_page(position, limit, 0)
 
+    def _fetch_page(self, position: int, limit: int, node_offset: int) -> HistoryPage:
         def fetch_from_node(session: Session) -> HistoryPage:
             with _convert_not_found():
                 page = _request_page(session, position, limit)
@@ -502,7 +508,7 @@ class Client:
             verify_history_page(page, self._fetch_membership(session, page.certificate.header.epoch))
             return page
 
-        return self._call_nodes(fetch_from_node)
+        return self._call_nodes(fetch_from_node, node_offset)
 
     def poll_history(self, position: int) -> bool:
         """Returns whether one node claims to have an entry at `position`. That is unverified."""
@@ -519,15 +525,26 @@ class Client:
 
     def read_entries(self, start: int, end: int) -> Iterator[tuple[int, Entry]]:
         """Yields each position and entry before `end`, which must be at most a verified ledger size."""
+        node_offset = 0
         while start < end:
-            entries = self.fetch_history_page(start).entries[: end - start]
-            yield from enumerate(entries, start)
-            start += len(entries)
+            page = self._fetch_page(start, _HISTORY_PAGE_LIMIT, node_offset)
+            yield from enumerate(page.entries[: end - start], start)
+            start += len(page.entries)
+            # A valid page causes no failover, however small it is.
+            node_offset += _is_short_page(page)
 
     def read_history(self, position: int = 0) -> Iterator[tuple[int, Entry]]:
         """Yields each position and entry from `position` up to a fresh ledger size. No node can omit one."""
         encode(U64, position)
         yield from self.read_entries(position, self.read_state().certificate.header.ledger.size)
+
+
+def _is_short_page(page: HistoryPage) -> bool:
+    ledger = page.certificate.header.ledger
+    is_end_of_epoch = ledger.next_membership and page.frontier.size + len(page.entries) == ledger.size
+    bodies = (entry.body for entry in page.entries)
+    count = sum(len(body.batch.batch.transfers) for body in bodies if isinstance(body, BatchEntry))
+    return not is_end_of_epoch and count < _MIN_FULL_PAGE_TRANSFER_COUNT
 
 
 def _request_page(session: Session, position: int, limit: int) -> HistoryPage:

@@ -228,6 +228,25 @@ async fn backlog_of_a_censoring_node_is_answered() {
 }
 
 #[tokio::test]
+async fn history_reader_leaves_a_node_that_serves_single_entries() {
+    let cluster = MockCluster::start(4).await;
+    let client = cluster.build_client();
+    for index in 0..30 {
+        client.submit_batch(&cluster.sign_batch(&format!("b-{index}"))).await.unwrap();
+    }
+    let mut reader = client.read_history(0, client.read_state(None, false).await.unwrap().ledger);
+    cluster.lock_state().frames.clear();
+    cluster.set_lie(0, |ledger, response| {
+        let Response::History(page) = response else { unreachable!() };
+        *page = ledger.build_page(page.frontier.get_size(), 1);
+        std::thread::sleep(Duration::from_millis(100));
+    });
+    while reader.read_page().await.unwrap().is_some() {}
+    let first_count = cluster.list_asked_nodes().into_iter().take_while(|&index| index == 0).count();
+    assert!(first_count <= 5 && reader.get_position() == 30, "{first_count}");
+}
+
+#[tokio::test]
 async fn nodes_that_lack_a_committed_entry_are_asked_again() {
     let cluster = MockCluster::start(4).await;
     let client = cluster.build_client();
