@@ -2,6 +2,7 @@
 
 mod report;
 
+use meridel_replica::{Settings, VoteRouting};
 use meridel_types::{
     Batch, Transfer, Uetr, api::Request, compute_default_fault_bound, select_default_scheme,
     testing::get_euro,
@@ -21,6 +22,7 @@ const INITIAL_BALANCE: i64 = 1_000_000_000_000;
 #[derive(Clone, Debug)]
 pub struct LoadOptions {
     pub voter_count: usize,
+    pub vote_routing: Option<VoteRouting>,
     /// Node `i` is at site `i % site_count`. Sites are 15 ms apart, and their nodes 0.5 ms.
     pub site_count: usize,
     /// Each node's uplink and downlink.
@@ -48,6 +50,7 @@ impl Default for LoadOptions {
     fn default() -> Self {
         Self {
             voter_count: 31,
+            vote_routing: None,
             site_count: 5,
             link_mbit_s: Some(100),
             slow_nodes: Vec::new(),
@@ -68,6 +71,7 @@ impl LoadOptions {
     pub fn build_config(&self) -> ClusterConfig {
         ClusterConfig {
             signature_scheme: select_default_scheme(self.voter_count),
+            settings: Settings { vote_routing: self.vote_routing, ..Settings::default() },
             spare_count: 0,
             initial_balance: INITIAL_BALANCE,
             site_count: Some(self.site_count),

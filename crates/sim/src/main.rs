@@ -83,6 +83,9 @@ struct LoadArguments {
     /// The indexes of the nodes that crash when the load starts.
     #[arg(long, value_delimiter = ',')]
     dead_nodes: Vec<usize>,
+    /// Use the data path without lanes at any number of voters.
+    #[arg(long)]
+    relays: bool,
     /// Batches per second, over all banks.
     #[arg(long, default_value_t = 2_000)]
     rate: u64,
@@ -127,6 +130,7 @@ impl LoadArguments {
             skew: self.skew,
             duration_s: self.duration.get(),
             drain_s: self.drain,
+            vote_routing: self.relays.then_some(meridel_replica::VoteRouting::Relays),
             seed: self.seed,
         })
     }
