@@ -82,6 +82,7 @@ impl<S: Store> Replica<S> {
             (Cutter::new(&self.lanes), Pulls::new(quorums), Carrier::default());
         self.pacing.enter_epoch(quorums, has_lanes);
         self.inline_work.set_voter_count(quorums.voter_count);
+        self.inline_work.set_lanes(has_lanes);
         self.packets.set_voters(&self.epoch.other_voters, self.config.bank);
         self.packets.drop_handoffs();
         self.packets.expedite_packets();

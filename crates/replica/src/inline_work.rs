@@ -25,6 +25,9 @@ const MAX_BATCH_DELAY_US: u64 = 1_000_000;
 /// A voter forwards a watched batch only this long after it was due. The origin has sent the leader a copy, and
 /// those of all voters at once would fill a slow link.
 const WATCH_DELAY_US: u64 = 150_000;
+/// Without lanes, an origin pauses for this many times a batch's delay after it has sent that to every voter.
+/// All origins do so at once in a stall, and must leave the links free for the next view.
+const BROADCAST_DELAY_COUNT: u64 = 8;
 const MAX_BLOCK_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,8 +72,13 @@ pub(crate) struct InlineWork {
     proof_count: usize,
     byte_count: usize,
     voter_count: usize,
+    is_without_lanes: bool,
+    /// Without lanes, only this one of the watched batches is forwarded and timed. A stall makes every debtor's
+    /// batch overdue, and n copies from each of n voters would end the next view too.
+    watched_sequence: Option<u64>,
     timers_started_us: u64,
     next_broadcast_us: u64,
+    next_batch_broadcast_us: u64,
 }
 
 /// All batches of a debtor share a key: one is watched at a time, until any commits.
@@ -111,6 +119,29 @@ impl Element {
 impl InlineWork {
     pub fn set_voter_count(&mut self, voter_count: usize) {
         self.voter_count = voter_count;
+    }
+
+    pub fn set_lanes(&mut self, has_lanes: bool) {
+        self.is_without_lanes = !has_lanes;
+    }
+
+    /// Returns a predicate for the elements, by sequence number, that do not wait for their turn to be watched.
+    fn build_turn_filter(&self) -> impl Fn(u64, &Element) -> bool + use<> {
+        let (is_serial, watched_sequence) = (self.is_without_lanes, self.watched_sequence);
+        move |sequence, element| {
+            !is_serial || !element.is_watched_batch() || Some(sequence) == watched_sequence
+        }
+    }
+
+    /// Starts the timer of the oldest watched batch when its turn begins.
+    fn advance_watched_batch(&mut self, now_us: u64) {
+        if self.is_without_lanes
+            && let Some((&sequence, element)) =
+                self.elements.iter_mut().find(|(_, element)| element.is_watched_batch())
+            && self.watched_sequence.replace(sequence) != Some(sequence)
+        {
+            element.due_us = now_us + compute_delay_us(&element.work, self.voter_count);
+        }
     }
 
     pub fn get_count(&self) -> usize {
@@ -285,6 +316,8 @@ impl InlineWork {
 
     /// Returns what a follower must send to the leader: new work, and that which is `interval_us` old.
     pub fn take_forwards(&mut self, interval_us: u64, now_us: u64) -> Vec<Work> {
+        self.advance_watched_batch(now_us);
+        let has_turn = self.build_turn_filter();
         let is_due = |element: &&mut Element| {
             let first_us = if element.is_watched_batch() { element.due_us + WATCH_DELAY_US } else { 0 };
             let delay_us = compute_delay_us(&element.work, self.voter_count);
@@ -299,16 +332,18 @@ impl InlineWork {
                 element.work.clone()
             })
         };
-        self.elements.values_mut().filter(is_due).map_while(take_work).collect()
+        let elements = self.elements.iter_mut().filter(|(sequence, element)| has_turn(**sequence, element));
+        elements.map(|(_, element)| element).filter(is_due).map_while(take_work).collect()
     }
 
-    /// Returns the work of the leader's next block, the oldest first.
-    pub fn take_proposable(&mut self, is_halted: bool, now_us: u64) -> Vec<Work> {
+    /// Returns the work of the leader's next block, the oldest first. Batches are added only up to `max_batch_bytes`.
+    pub fn take_proposable(&mut self, max_batch_bytes: usize, is_halted: bool, now_us: u64) -> Vec<Work> {
         let (mut work, mut byte_count) = (Vec::new(), 0);
         for element in self.elements.values_mut() {
             let is_due =
                 !element.is_ordered && now_us >= element.due_us && !(is_halted && element.is_batch());
-            if is_due && byte_count < MAX_BLOCK_BYTES {
+            if is_due && byte_count < MAX_BLOCK_BYTES && (byte_count < max_batch_bytes || !element.is_batch())
+            {
                 (byte_count, element.is_ordered) = (byte_count + element.work.compute_encoded_length(), true);
                 work.push(element.work.clone());
             }
@@ -317,9 +352,11 @@ impl InlineWork {
     }
 
     fn list_waits_us(&self, is_halted: bool, now_us: u64) -> impl Iterator<Item = (&Element, u64)> {
-        let unordered =
-            self.elements.values().filter(move |element| element.is_timed(is_halted) && !element.is_ordered);
-        unordered.map(move |element| {
+        let has_turn = self.build_turn_filter();
+        let unordered = self.elements.iter().filter(move |(sequence, element)| {
+            element.is_timed(is_halted) && !element.is_ordered && has_turn(**sequence, element)
+        });
+        unordered.map(move |(_, element)| {
             // The leader delays this node's copy too.
             let forward_us = u64::from(element.is_watched_batch())
                 * (WATCH_DELAY_US + compute_delay_us(&element.work, self.voter_count));
@@ -362,14 +399,20 @@ impl InlineWork {
             self.list_waits_us(is_halted, now_us).filter(|_| now_us >= self.next_broadcast_us)
         {
             let is_marker = matches!(element.work, Work::ReadMarker(_));
-            let is_overdue =
+            let mut is_overdue =
                 || wait_us >= timeout_us && !std::mem::replace(&mut is_taken[usize::from(is_marker)], true);
-            if element.duty == Duty::Own && (element.is_batch() || { is_overdue }()) {
+            if element.duty == Duty::Own
+                && if element.is_batch() { now_us >= self.next_batch_broadcast_us } else { is_overdue() }
+            {
                 work.push(element.work.clone());
             }
         }
         if !work.is_empty() {
             self.next_broadcast_us = now_us + timeout_us;
+        }
+        let delay_us: u64 = work.iter().map(|work| compute_delay_us(work, self.voter_count)).sum();
+        if self.is_without_lanes && delay_us > 0 {
+            self.next_batch_broadcast_us = now_us + BROADCAST_DELAY_COUNT * delay_us;
         }
         work
     }

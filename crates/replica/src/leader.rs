@@ -99,7 +99,14 @@ impl<S: Store> Replica<S> {
         if ledger.is_closing() || is_sent_directly || !self.has_capacity_for_work(parent_key) {
             return selection;
         }
-        for work in self.inline_work.take_proposable(is_halted, timing.now_us) {
+        let budget_bytes = match self.has_lanes() {
+            true => usize::MAX,
+            false => {
+                (self.view.block_budget.get_byte_count() / self.pacemaker.commit_backoff.get_factor())
+                    as usize
+            }
+        };
+        for work in self.inline_work.take_proposable(budget_bytes / 2, is_halted, timing.now_us) {
             match work {
                 Work::ReadMarker(marker) => selection.inline.read_markers.push(marker),
                 Work::Item(item) => selection.inline.items.push(item),
@@ -110,9 +117,11 @@ impl<S: Store> Replica<S> {
         if is_halted {
             return selection;
         } else if !self.has_lanes() {
-            let budget_bytes =
-                self.view.block_budget.get_byte_count() / self.pacemaker.commit_backoff.get_factor();
-            self.select_carried_batches(block_bytes.min(budget_bytes as usize), &mut selection.inline.items);
+            let inline_bytes = selection.inline.compute_encoded_length().min(budget_bytes / 2);
+            self.select_carried_batches(
+                block_bytes.min(budget_bytes - inline_bytes),
+                &mut selection.inline.items,
+            );
             return selection;
         }
         let limits = CutLimits {

@@ -370,6 +370,8 @@ impl<S: Store> Replica<S> {
             return;
         }
         let fault_bound = self.epoch.membership.get_fault_bound().into();
+        // Without lanes the next view gets the whole backlog again, so it must not have less time.
+        let keeps_backoff = !self.has_lanes() && (has_failed || !self.inline_work.list_debtors().is_empty());
         // The first f + 1 complaints end a view, so the voters that were about to complain back off too.
         for (backoff, was_late, fault_bound) in [
             (
@@ -381,7 +383,7 @@ impl<S: Store> Replica<S> {
         ] {
             if was_late {
                 backoff.extend(fault_bound);
-            } else if view.first_entry_us.is_some() {
+            } else if view.first_entry_us.is_some() && !keeps_backoff {
                 // A view that is handed over early never lasts long enough to reset the backoff.
                 backoff.reduce();
             }
@@ -408,6 +410,12 @@ impl<S: Store> Replica<S> {
         tracing::debug!(epoch = self.epoch.membership.get_epoch(), view = self.view.number, leader = %self.view.leader, "entered a view");
         self.release_leader_throttle();
         self.pacemaker.lateness.enter_view();
+        if !self.has_lanes() {
+            // The timers restart, so the backlog that ended the last view looks on time for three timeouts.
+            self.pacemaker
+                .lateness
+                .delay_recovery(self.now.monotonic_us + 4 * self.compute_base_timeout_us());
+        }
         self.enter_data_path_view();
         (self.due.deferred_retry, self.due.view_review, self.due.prepare_votes) = (true, true, true);
     }

@@ -39,6 +39,8 @@ struct Delivery {
     groups: Vec<(BankId, Vec<BankId>)>,
     attempt_count: u32,
     sent_us: u64,
+    /// When half of the relays had voted.
+    answered_us: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -133,7 +135,14 @@ impl<S: Store> Replica<S> {
                 Relayed::Proposal(proposal) => proposal.payload.compute_encoded_length() as u64,
                 Relayed::Certificate(_) => 0,
             };
-            deliveries.push_back(Delivery { message, payload_bytes, groups: routes, attempt_count, sent_us });
+            deliveries.push_back(Delivery {
+                message,
+                payload_bytes,
+                groups: routes,
+                attempt_count,
+                sent_us,
+                answered_us: None,
+            });
         }
     }
 
@@ -159,15 +168,27 @@ impl<S: Store> Replica<S> {
 
     /// Checks the deliveries that are due, and returns when the next one is.
     pub(crate) fn repair_deliveries(&mut self) -> Option<u64> {
+        // More copies would only delay the next view.
+        if self.epoch.signer.has_timed_out() {
+            return None;
+        }
         let mut deadlines = Vec::new();
         for _ in 0..self.view.relaying.deliveries.len() {
-            let delivery = self.view.relaying.deliveries.pop_front()?;
+            let mut delivery = self.view.relaying.deliveries.pop_front()?;
             let rank = delivery.message.get_header().get_rank();
             let Some(kind) =
                 delivery.message.get_expected_vote().filter(|_| rank >= self.compute_tally_floor())
             else {
                 continue;
             };
+            // The view's first block goes directly to every voter, and later blocks wait behind its copies.
+            if self.epoch.signer.get_highest().get_rank() < (Rank { height: 1, ..rank }) {
+                self.view
+                    .relaying
+                    .deliveries
+                    .push_back(Delivery { sent_us: self.now.monotonic_us, ..delivery });
+                continue;
+            }
             // While certificates follow each other, a message without one is only queued.
             let certified_us =
                 if self.is_new_certificate(kind, rank) { self.view.relaying.certified_us } else { 0 };
@@ -175,13 +196,26 @@ impl<S: Store> Replica<S> {
             let timeout_us = self.compute_view_timeout_us();
             // A needless repair of a block doubles the load on a full link.
             let estimated_us = self.view.block_budget.estimate_wait_us(delivery.payload_bytes) * 3 / 2;
-            let transfer_us = if delivery.payload_bytes >= MIN_SLOW_PAYLOAD_BYTES {
-                estimated_us.min(timeout_us * 3 / 4)
-            } else {
-                0
-            };
+            let transfer_us = if delivery.payload_bytes >= MIN_SLOW_PAYLOAD_BYTES { estimated_us } else { 0 };
             let wait_us = (timeout_us / 5).max(transfer_us).max(self.pacing.get_prepare_us() * 3 / 2);
-            let deadline_us = (delivery.sent_us + wait_us).max(certified_us + wait_us * 2 / 3);
+            let mut deadline_us = (delivery.sent_us + wait_us).max(certified_us + wait_us * 2 / 3);
+            // If most relays have not answered, the delay is on this node's link, or the parent is still in transit.
+            let has_answered = |(relay, _): &&(BankId, _)| {
+                self.epoch
+                    .membership
+                    .find_index(*relay)
+                    .is_some_and(|voter| self.epoch.tally.has_vote(rank, kind, voter))
+            };
+            if delivery.answered_us.is_none()
+                && 2 * delivery.groups.iter().filter(has_answered).count() >= delivery.groups.len()
+            {
+                delivery.answered_us = Some(self.now.monotonic_us);
+            }
+            // A relay needs about as long for its copies as this node did.
+            deadline_us = deadline_us.max(match delivery.answered_us {
+                Some(answered_us) => answered_us + (answered_us - delivery.sent_us) * 3 / 2,
+                None => delivery.sent_us + timeout_us * 3 / 5,
+            });
             if self.now.monotonic_us >= deadline_us {
                 self.repair_delivery(delivery, rank, kind);
             } else {

@@ -248,6 +248,14 @@ impl<S: Store> Replica<S> {
             self.count_event("prepare_certificates");
         }
         self.view.relaying.certified_us = self.now.monotonic_us;
+        let first_rank = Rank { view: self.view.number, height: 1 };
+        if !self.has_lanes()
+            && certificate.header.view == first_rank.view
+            && self.epoch.signer.get_highest().get_rank() < first_rank
+        {
+            // The n copies of a view's first block, with its justification, can take most of a timeout.
+            self.view.waiting_since_us = Some(self.now.monotonic_us);
+        }
         self.raise_highest(&certificate)?;
         if certificate.header.view == self.view.number && self.epoch.signer.check_can_vote().is_ok() {
             self.view.commit_queue.push_back(certificate);

@@ -70,14 +70,14 @@ fn a_batch_is_proposed_once_after_its_delay_and_never_in_a_halt() {
     for (is_halted, now_us, first_index) in [(false, 0, 1), (false, LATE_US, 0), (true, LATE_US, 1)] {
         let mut inline_work = build_inline_work(&elements);
         let expected = Vec::from_iter(elements[first_index..].iter().map(|(work, _)| work.clone()));
-        assert_eq!(inline_work.take_proposable(is_halted, now_us), expected);
-        assert_eq!(inline_work.take_proposable(is_halted, now_us), []);
+        assert_eq!(inline_work.take_proposable(usize::MAX, is_halted, now_us), expected);
+        assert_eq!(inline_work.take_proposable(usize::MAX, is_halted, now_us), []);
         // The batch's delay starts again in each view.
         inline_work.enter_view(true, now_us);
         let (proof, batch) = (elements[1].0.clone(), elements[0].0.clone());
-        assert_eq!(inline_work.take_proposable(is_halted, now_us), [proof]);
+        assert_eq!(inline_work.take_proposable(usize::MAX, is_halted, now_us), [proof]);
         let expected = Vec::from_iter((!is_halted).then_some(batch));
-        assert_eq!(inline_work.take_proposable(is_halted, now_us + LATE_US), expected);
+        assert_eq!(inline_work.take_proposable(usize::MAX, is_halted, now_us + LATE_US), expected);
     }
 }
 

@@ -1,7 +1,7 @@
 //! The data path without lanes, which large clusters take, and which `vote_routing` selects at any size.
 
 use meridel_replica::{Message, Settings, VoteRouting};
-use meridel_sim::{Capacity, Cluster, ClusterConfig, MILLISECOND_US, RuleAction, Violation};
+use meridel_sim::{Capacity, Cluster, ClusterConfig, LoadOptions, MILLISECOND_US, RuleAction, Violation};
 use meridel_types::SignatureScheme;
 
 use crate::support::*;
@@ -135,5 +135,31 @@ fn a_relay_whose_group_is_a_quorum_passes_on_the_votes() -> TestResult {
     }
     assert!(cluster.sum_counter("relayed_blocks") >= 5);
     assert_eq!(cluster.sum_counter("repaired_deliveries"), 0, "the leader has repeated a block");
+    Ok(())
+}
+
+#[test]
+fn sixty_five_voters_on_10_mbit_s_carry_their_load_again_after_a_pause_of_the_leader() -> TestResult {
+    let options = LoadOptions {
+        voter_count: 65,
+        link_mbit_s: Some(10),
+        batches_per_s: 30,
+        skew: 0.0,
+        duration_s: 16,
+        drain_s: 2,
+        ..LoadOptions::default()
+    };
+    // The next leaders pause too, so that every bank has an overdue batch when they resume.
+    let report = options.build_cluster().run_load(&options, |cluster, second| match second {
+        1 => {
+            (0..20).for_each(|node| cluster.pause_node(node));
+            Ok(())
+        }
+        5 => (0..20).try_for_each(|node| cluster.resume_node(node)),
+        _ => Ok(()),
+    })?;
+    let last = report.seconds[15].submitted;
+    assert_eq!((report.total.unanswered_count, last.receipt_count), (0, last.submitted_count), "{report}");
+    assert!(last.latencies.max_us < 1_000 * MILLISECOND_US, "{report}");
     Ok(())
 }
