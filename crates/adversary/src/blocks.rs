@@ -14,7 +14,7 @@ pub fn find_proposal(message: &Message) -> Option<&Proposal> {
         Message::Cut(cut) => Some(&cut.proposal),
         Message::Relay(relay) => match &relay.message {
             Relayed::Proposal(proposal) => Some(proposal),
-            Relayed::Certificate(_) => None,
+            Relayed::Certificate(_) | Relayed::StagedProposal(_) => None,
         },
         Message::Vote(_)
         | Message::Certificate(_)
@@ -36,6 +36,8 @@ pub fn find_proposal(message: &Message) -> Option<&Proposal> {
         | Message::HandoverGrant { .. }
         | Message::Fragment(_)
         | Message::Site(_)
+        | Message::Staging(_)
+        | Message::StagedProposal(_)
         | Message::Status(_)
         | Message::LaneData(_)
         | Message::Acknowledgments(_)

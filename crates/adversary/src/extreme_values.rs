@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use meridel_replica::{
     Cut, Interceptor, LaneData, LaneRange, Message, Now, Progress, Proposal, PullRequest, Relayed, Routed,
-    SizeClass, Status, SyncResponse, Work,
+    SizeClass, StagedProposal, StagingMessage, Status, SyncResponse, Work,
 };
 use meridel_types::{
     AggregateSignature, Certificate, Date, Header, Item, SignedBatch, StatementKind, TimeoutCertificate,
@@ -210,6 +210,15 @@ impl ExtremeValues {
         }
     }
 
+    fn mutate_staged_proposal(&mut self, staged: &mut StagedProposal) {
+        if self.context.random.random_bool(0.5) {
+            staged.batches.extend_from_within(..);
+            staged.batches.iter_mut().for_each(|(index, _)| *index = u32::MAX);
+        } else {
+            self.mutate_proposal(&mut staged.proposal);
+        }
+    }
+
     pub fn mutate_message(&mut self, message: &mut Message) {
         match message {
             Message::Relay(relay) => match (self.context.random.random_bool(0.3), &mut relay.message) {
@@ -218,6 +227,9 @@ impl ExtremeValues {
                         [&self.context.peers[..], &self.context.peers, &[self.context.bank]].concat()
                 }
                 (false, Relayed::Proposal(proposal)) => self.mutate_proposal(Arc::make_mut(proposal)),
+                (false, Relayed::StagedProposal(staged)) => {
+                    self.mutate_staged_proposal(Arc::make_mut(staged))
+                }
                 (false, Relayed::Certificate(certificate)) => self.mutate_certificate(certificate),
             },
             Message::Proposal(proposal) => self.mutate_proposal(Arc::make_mut(proposal)),
@@ -325,6 +337,13 @@ impl ExtremeValues {
             Message::EntryResponse(range) => self.mutate_fields(&mut [&mut Arc::make_mut(range).size]),
             Message::RepairRequest(range) | Message::RepairResponse { range, .. } => {
                 self.mutate_fields(&mut [&mut range.position, &mut range.offset])
+            }
+            Message::StagedProposal(staged) => self.mutate_staged_proposal(Arc::make_mut(staged)),
+            Message::Staging(message) => {
+                if let StagingMessage::Inventory(inventory) = &mut **message {
+                    inventory.held.iter_mut().for_each(|(_, byte_count)| *byte_count = u32::MAX);
+                    inventory.offered.push(self.context.chain_id);
+                }
             }
             Message::HealthReport { is_full, .. } => *is_full = !*is_full,
             Message::SyncResponse(response) => self.mutate_sync_response(Arc::make_mut(response)),

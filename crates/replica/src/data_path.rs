@@ -97,6 +97,7 @@ impl<S: Store> Replica<S> {
         self.follow_branch(crate::chain::get_block_key(self.epoch.signer.get_highest()));
         self.lanes.restart_timers();
         self.outbox.enter_view(now_us);
+        self.staging.enter_view();
         if self.lanes.is_active() && !self.is_leader() {
             self.packets.schedule_packet(self.view.leader, now_us);
         } else if !self.has_lanes() {
@@ -109,6 +110,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn handle_data_path_connection(&mut self, bank: BankId, is_connected: bool) {
         self.packets.reset_path(bank);
         self.bulk.drop_messages(bank);
+        self.handle_staging_connection(bank, is_connected);
         self.outbox.repeat_placements(|carrier| carrier == bank, self.now.monotonic_us);
         if let Some(voter) = self.find_voter(bank) {
             self.lanes.reset_peer(voter);
@@ -305,7 +307,9 @@ impl<S: Store> Replica<S> {
             if self.outbox.has_backlog(class) {
                 let routes = self.list_routes(class, &timing);
                 for (carrier, batch) in self.outbox.place_batches(class, routes, now_us) {
-                    if carrier == own_bank {
+                    if self.needs_staging(&batch) {
+                        self.staging.offer_batch(batch);
+                    } else if carrier == own_bank {
                         self.carrier.push_batch(own_bank, SenderRole::Own, batch, now_us);
                     } else {
                         self.hand_off_batch(carrier, batch);

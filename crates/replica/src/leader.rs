@@ -7,10 +7,11 @@ use meridel_ledger::Unorderable;
 use meridel_types::{Header, Item, Payload};
 
 use crate::{
-    Cut, Fallible, Justification, Message, Proposal, Relayed, Replica, SizeClass, Store, VoteRouting, Work,
+    Cut, Fallible, Justification, Message, Proposal, Replica, SizeClass, Store, VoteRouting, Work,
     chain::{Block, BlockKey, Chain, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key},
     lanes::{CutLimits, RangeContent, Skip},
     proposals::MAX_BLOCK_BYTES,
+    staging::omit_staged_batches,
 };
 
 /// On a local network without lanes, overlapping blocks cost more processor time than a smaller backlog justifies.
@@ -64,6 +65,7 @@ impl<S: Store> Replica<S> {
     fn can_extend_block(&self, key: BlockKey) -> bool {
         let Some((_, ledger)) = self.chain.find_state(key) else { return false };
         let has_batch = self.lanes.has_unordered_batches()
+            || self.staging.has_due_batch(self.now.monotonic_us)
             || SizeClass::ALL.iter().any(|class| self.carrier.has_batches(*class));
         let unprepared = list_unprepared_blocks(&self.chain, key, self.epoch.signer.get_highest().get_rank());
         // A view's empty first block does not hold up the work behind it.
@@ -121,6 +123,12 @@ impl<S: Store> Replica<S> {
             self.select_carried_batches(
                 block_bytes.min(budget_bytes - inline_bytes),
                 &mut selection.inline.items,
+            );
+            self.staging.select_batches(
+                parent_key.0 + 1,
+                block_bytes,
+                &mut selection.inline.items,
+                timing.now_us,
             );
             return selection;
         }
@@ -226,9 +234,10 @@ impl<S: Store> Replica<S> {
         } else if self.view.last_proposal.is_none() {
             self.send_message(self.epoch.collect_other_members(), Message::Proposal(Arc::clone(proposal)));
         } else {
+            let hashes = self.staging.record_proposal(proposal, self.now.monotonic_us);
             self.disseminate_message(
                 self.epoch.collect_other_members(),
-                Relayed::Proposal(Arc::clone(proposal)),
+                omit_staged_batches(proposal, &hashes),
             );
         }
     }

@@ -50,6 +50,7 @@ mod replica;
 mod requests;
 mod serving;
 mod sites;
+mod staging;
 mod state;
 mod state_sync;
 mod status;

@@ -12,7 +12,7 @@ use meridel_types::{BankId, Certificate, Rank, StatementKind};
 
 use crate::{
     Fallible, Message, Relay, Relayed, Replica, Store, VoteRouting, chain::compute_block_key,
-    replica::Disposition, sites::build_groups,
+    replica::Disposition, sites::build_groups, staging::omit_staged_batches,
 };
 
 /// Bounds the leader's traffic to 20 times the payload.
@@ -79,6 +79,7 @@ impl Relayed {
         match self {
             Self::Proposal(proposal) => Message::Proposal(Arc::clone(proposal)),
             Self::Certificate(certificate) => Message::Certificate(Arc::clone(certificate)),
+            Self::StagedProposal(staged) => Message::StagedProposal(Arc::clone(staged)),
         }
     }
 
@@ -133,6 +134,7 @@ impl<S: Store> Replica<S> {
             let (attempt_count, sent_us) = (attempt_count + 1, self.now.monotonic_us);
             let payload_bytes = match &message {
                 Relayed::Proposal(proposal) => proposal.payload.compute_encoded_length() as u64,
+                Relayed::StagedProposal(staged) => staged.proposal.payload.compute_encoded_length() as u64,
                 Relayed::Certificate(_) => 0,
             };
             deliveries.push_back(Delivery {
@@ -283,7 +285,7 @@ impl<S: Store> Replica<S> {
         let Some(block) = self.chain.find_block(compute_block_key(header)).filter(|_| is_from_leader) else {
             return Ok(disposition);
         };
-        let message = Message::Proposal(Arc::clone(&block.proposal));
+        let message = omit_staged_batches(&block.proposal, &relay.message.list_staged_hashes()).to_message();
         if self.view.relaying.relayed.insert((header.get_rank(), RelayedKind::Block)) {
             self.open_collection(header, StatementKind::Prepare, &recipients);
             self.send_message(recipients, message);

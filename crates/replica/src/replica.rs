@@ -32,6 +32,7 @@ use crate::{
     recovery::Recovery,
     requests::Requests,
     serving::Serving,
+    staging::{MAX_UNSTAGED_BATCH_BYTES, Staging},
     state::{EpochState, ViewState},
     state_sync::StateSync,
 };
@@ -72,6 +73,7 @@ pub struct Replica<S> {
     pub(crate) lanes: Lanes,
     pub(crate) cutter: Cutter,
     pub(crate) pulls: Pulls,
+    pub(crate) staging: Staging,
     pub(crate) inline_work: InlineWork,
     pub(crate) pacing: Pacing,
     pub(crate) packets: Packets,
@@ -112,6 +114,7 @@ impl<S: Store> Replica<S> {
             cutter: Cutter::new(&lanes),
             lanes,
             pulls: Pulls::new(quorums),
+            staging: Staging::default(),
             inline_work: InlineWork::default(),
             pacing: Pacing::new(quorums, true),
             packets: Packets::default(),
@@ -288,6 +291,11 @@ impl<S: Store> Replica<S> {
             Message::Status(status) => self.handle_status(sender, status),
             Message::LaneData(data) => self.handle_lane_data(sender, data),
             Message::Acknowledgments(acknowledgments) => self.handle_acknowledgments(sender, acknowledgments),
+            Message::Staging(message) => self.handle_staging_message(sender, message)?,
+            Message::StagedProposal(staged) => return self.handle_staged_proposal(sender, staged),
+            Message::Handoff { batches, .. }
+                if !self.has_lanes()
+                    && batches.iter().any(|batch| batch.get_encoded_length() > MAX_UNSTAGED_BATCH_BYTES) => {}
             Message::Handoff { batches, .. } => return Ok(self.handle_handoff(sender, batches)),
             Message::PullRequest(request) => self.handle_pull_request(sender, request),
             Message::PullResponse(response) => self.handle_pull_response(sender, response),
@@ -331,6 +339,7 @@ impl<S: Store> Replica<S> {
         self.advance_consensus()?;
         self.place_batches();
         self.adjust_credit();
+        let staging_deadline_us = self.review_staging()?;
         let proposal_deadline_us = self.propose_blocks()?;
         self.advance_consensus()?;
         self.forward_inline_work();
@@ -344,6 +353,7 @@ impl<S: Store> Replica<S> {
         let deadlines = [
             monitor_deadline_us,
             proposal_deadline_us,
+            staging_deadline_us,
             serving_deadline_us,
             fetch_deadline_us,
             repair_deadline_us,

@@ -67,7 +67,10 @@ impl MessageKind {
     pub fn from_message(message: &Message) -> Self {
         match message {
             Message::Relay(relay) => Self::from_message(&relay.message.to_message()),
-            Message::Proposal(_) | Message::Cut(_) | Message::PullResponse(_) => MessageKind::Proposal,
+            Message::Proposal(_)
+            | Message::StagedProposal(_)
+            | Message::Cut(_)
+            | Message::PullResponse(_) => MessageKind::Proposal,
             Message::Vote(vote) if vote.statement.kind == StatementKind::Commit => MessageKind::CommitVote,
             Message::Aggregate(aggregate) if aggregate.statement.kind == StatementKind::Commit => {
                 MessageKind::CommitVote
@@ -81,9 +84,11 @@ impl MessageKind {
                 MessageKind::Complaint
             }
             Message::Timeout(_) | Message::ViewOpener(_) => MessageKind::Timeout,
-            Message::Forward { .. } | Message::Handoff { .. } | Message::LaneData(_) | Message::Flag(_) => {
-                MessageKind::Forward
-            }
+            Message::Forward { .. }
+            | Message::Handoff { .. }
+            | Message::LaneData(_)
+            | Message::Staging(_)
+            | Message::Flag(_) => MessageKind::Forward,
             Message::SyncRequest(_)
             | Message::Fragment(_)
             | Message::SyncResponse(_)

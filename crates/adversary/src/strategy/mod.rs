@@ -393,12 +393,14 @@ pub enum MessageKind {
     RepairRequest,
     RepairResponse,
     HealthReport,
+    Staging,
 }
 
 impl MessageKind {
     fn from_message(message: &Message) -> Self {
         match message {
-            Message::Proposal(_) => Self::Proposal,
+            Message::Proposal(_) | Message::StagedProposal(_) => Self::Proposal,
+            Message::Staging(_) => Self::Staging,
             Message::Vote(vote) if vote.statement.kind == StatementKind::Commit => Self::CommitVote,
             Message::Vote(_) => Self::PrepareVote,
             Message::Aggregate(_) => Self::Aggregate,

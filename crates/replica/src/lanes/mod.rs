@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// Above 10,000 transfers with the longest references.
-const MAX_LARGE_BATCH_BYTES: usize = 2 << 20;
+pub(crate) const MAX_LARGE_BATCH_BYTES: usize = 2 << 20;
 /// An owner may always have this much beyond its ordered end, and the leader must order at this pace.
 pub(crate) const MIN_CREDIT_BYTES: u64 = 8 << 10;
 /// Of all lanes together.

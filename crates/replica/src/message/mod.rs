@@ -1,6 +1,7 @@
 //! The messages between nodes. The transport authenticates the sender; nothing else is trusted.
 
 mod lanes;
+mod staging;
 mod varint;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use meridel_types::{
 };
 
 pub use lanes::*;
+pub use staging::*;
 
 use crate::{EncodedEntries, StoredRange};
 
@@ -82,6 +84,7 @@ pub struct Fragment {
 pub enum Relayed {
     Proposal(Arc<Proposal>),
     Certificate(Arc<Certificate>),
+    StagedProposal(Arc<StagedProposal>),
 }
 
 impl Relayed {
@@ -89,6 +92,7 @@ impl Relayed {
         match self {
             Self::Proposal(proposal) => &proposal.header,
             Self::Certificate(certificate) => &certificate.header,
+            Self::StagedProposal(staged) => &staged.proposal.header,
         }
     }
 }
@@ -333,6 +337,14 @@ pub enum Message {
         state: MemberState,
         is_full: bool,
     },
+    Staging(Box<StagingMessage>),
+    StagedProposal(Arc<StagedProposal>),
+}
+
+impl From<StagingMessage> for Message {
+    fn from(message: StagingMessage) -> Self {
+        Self::Staging(Box::new(message))
+    }
 }
 
 impl Message {
@@ -351,6 +363,7 @@ impl Message {
             | Self::HandoverGrant { epoch, .. } => Some(*epoch),
             Self::Relay(relay) => Some(relay.message.get_header().epoch),
             Self::Cut(cut) => Some(cut.proposal.header.epoch),
+            Self::StagedProposal(staged) => Some(staged.proposal.header.epoch),
             Self::LaneData(data) => Some(data.epoch),
             Self::Acknowledgments(acknowledgments) => Some(acknowledgments.epoch),
             _ => None,
@@ -365,7 +378,9 @@ impl Message {
             {
                 Channel::Payload
             }
+            Self::Staging(message) if matches!(**message, StagingMessage::Response(_)) => Channel::Payload,
             Self::Proposal(_)
+            | Self::StagedProposal(_)
             | Self::PullResponse(_)
             | Self::SyncResponse(_)
             | Self::EntryResponse(_)

@@ -115,6 +115,7 @@ impl Checker {
         match message {
             Message::Proposal(proposal) => _ = self.record_proposal(proposal),
             Message::Cut(cut) => _ = self.record_proposal(&cut.proposal),
+            Message::StagedProposal(staged) => _ = self.record_proposal(&staged.proposal),
             Message::Relay(relay) => self.observe_blocks(&relay.message.to_message()),
             Message::SyncResponse(response) => {
                 response.proposals.iter().for_each(|proposal| _ = self.record_proposal(proposal));
@@ -138,6 +139,7 @@ impl Checker {
             | Message::EntryRequest(_)
             | Message::Fragment(_)
             | Message::Site(_)
+            | Message::Staging(_)
             | Message::Status(_)
             | Message::LaneData(_)
             | Message::Acknowledgments(_)
@@ -175,6 +177,9 @@ impl Checker {
             Message::Proposal(proposal) => return self.observe_proposal(bank_index, proposal).map(Some),
             Message::Cut(cut) => {
                 return self.observe_proposal(bank_index, &cut.proposal).map(Some);
+            }
+            Message::StagedProposal(staged) => {
+                return self.observe_proposal(bank_index, &staged.proposal).map(Some);
             }
             Message::Relay(relay) => return self.observe_message(bank_index, &relay.message.to_message()),
             Message::Vote(vote) => {
@@ -227,6 +232,7 @@ impl Checker {
             | Message::EntryRequest(_)
             | Message::Fragment(_)
             | Message::Site(_)
+            | Message::Staging(_)
             | Message::Status(_)
             | Message::LaneData(_)
             | Message::Acknowledgments(_)

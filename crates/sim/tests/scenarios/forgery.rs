@@ -116,7 +116,7 @@ pub fn find_proposal(message: &Message) -> Option<&Proposal> {
         Message::Cut(cut) => Some(&cut.proposal),
         Message::Relay(relay) => match &relay.message {
             Relayed::Proposal(proposal) => Some(proposal),
-            Relayed::Certificate(_) => None,
+            Relayed::Certificate(_) | Relayed::StagedProposal(_) => None,
         },
         _ => None,
     }

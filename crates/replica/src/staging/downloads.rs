@@ -1,0 +1,107 @@
+//! Requests and serves staged batches. The leader downloads from the origins, and the voters along a binary tree.
+
+use meridel_types::{BankId, Hash, SignedBatch};
+
+use super::{
+    cache::{State, compute_batch_hash},
+    sources::{Holding, Sources},
+};
+use crate::{Channel, Fallible, Replica, StagingMessage, Store, lanes::MAX_LARGE_BATCH_BYTES};
+
+/// One more level of the tree may download after a view timeout and this long for each byte, in case
+/// the voters above it are faulty.
+const LEVEL_US_PER_BYTE: u64 = 4;
+
+impl<S: Store> Replica<S> {
+    /// Starts the next download, unless one is awaited. Returns true if one is awaited or will be due.
+    pub(super) fn request_staged_batch(&mut self) -> bool {
+        let (now_us, timeout_us) = (self.now.monotonic_us, self.compute_base_timeout_us());
+        let (leader, is_leader) = (self.view.leader, self.is_leader());
+        // A new leader lists nothing at first, so only a download that has not begun is cancelled.
+        let is_receiving =
+            self.staging.sources.find_source().is_some_and(|bank| self.is_receiving_from(bank));
+        let is_needed = |sources: &Sources, hash: &Hash| {
+            is_receiving
+                || is_leader
+                || sources.get_holdings(leader).iter().any(|holding| holding.hash == *hash)
+        };
+        if self.staging.sources.review_download(is_needed, timeout_us, now_us) {
+            return true;
+        }
+        let (sources, is_missing) =
+            (&self.staging.sources, |hash: &Hash| self.staging.find_batch(hash).is_none());
+        let request = if is_leader {
+            if !self.staging.cache.has_capacity()
+                || sources.select_offer(|_, hash| is_missing(hash)).is_none()
+            {
+                return false;
+            }
+            sources.select_offer(|bank, hash| is_missing(hash) && !self.is_receiving_from(bank))
+        } else {
+            let mut missing =
+                sources.get_holdings(leader).iter().filter(|holding| is_missing(&holding.hash)).peekable();
+            if missing.peek().is_none() || self.find_voter(self.config.bank).is_none() {
+                return false;
+            }
+            missing.find_map(|holding| Some((self.choose_holder(holding, timeout_us)?, holding.hash)))
+        };
+        if let Some((source, hash)) = request {
+            self.staging.sources.start_download(source, hash, now_us);
+            self.send_to(source, StagingMessage::Request(hash).into());
+            self.count_event("staged_batch_requests");
+        }
+        true
+    }
+
+    /// Returns this node's parent in the batch's tree, once it has one: the k-th holder serves the voters
+    /// 2k and 2k + 1, in an order that differs for each batch. After a failure, the next holder does.
+    fn choose_holder(&self, holding: &Holding, timeout_us: u64) -> Option<BankId> {
+        let (leader, Holding { hash, byte_count, since_us }) = (self.view.leader, holding);
+        let factor = u64::from_le_bytes(std::array::from_fn(|index| hash.0[index])) | 1;
+        let compute_order = |bank| self.find_voter(bank).map(|voter| (voter as u64 + 1).wrapping_mul(factor));
+        let own_order = compute_order(self.config.bank);
+        let is_earlier = |bank: &&BankId| {
+            **bank != leader && self.peers.is_connected(**bank) && compute_order(**bank) < own_order
+        };
+        let parent_index = self.epoch.other_voters.iter().filter(is_earlier).count() / 2;
+        let mut holders = self.staging.sources.list_holders(hash);
+        holders.retain(|bank| self.find_voter(*bank).is_some());
+        let level_us = timeout_us + LEVEL_US_PER_BYTE * u64::from(*byte_count);
+        let level_count = ((self.now.monotonic_us - since_us) / level_us.max(1)).min(16);
+        if parent_index >= holders.len().max(1 << level_count) {
+            return None;
+        }
+        let first_index = (parent_index + self.staging.sources.failure_count).checked_rem(holders.len())?;
+        holders.rotate_left(first_index);
+        holders.into_iter().find(|bank| !self.is_receiving_from(*bank))
+    }
+
+    pub(super) fn serve_staged_batch(&mut self, requester: BankId, hash: Hash) {
+        if self.find_voter(requester).is_some()
+            && !self.bulk.has_queued(requester)
+            && let Some(batch) = self.staging.find_batch(&hash).cloned()
+            && self.staging.sources.record_service(requester, hash, self.now.monotonic_us)
+        {
+            self.bulk.enqueue_message(requester, StagingMessage::Response(batch).into());
+        } else {
+            self.send_to(requester, StagingMessage::Refusal(hash).into());
+        }
+    }
+
+    /// A follower checks only the hash that the leader has listed. It verifies the batch with its block.
+    pub(super) fn receive_staged_batch(&mut self, sender: BankId, batch: &SignedBatch) -> Fallible {
+        let (hash, byte_count, now_us) =
+            (compute_batch_hash(batch), batch.get_encoded_length(), self.now.monotonic_us);
+        if byte_count > MAX_LARGE_BATCH_BYTES || !self.staging.sources.record_response(sender, hash, now_us) {
+            return Ok(());
+        }
+        let state = if self.is_leader() { self.check_staged_batch(batch)? } else { State::Unchecked };
+        let is_useful = self.staging.cache.insert_batch(hash, batch.clone(), state, now_us)
+            && !matches!(state, State::Inactive { .. });
+        if is_useful || self.exempt_interruption(sender, Channel::Payload, byte_count) {
+            self.refund_peer(sender, Channel::Payload, byte_count);
+        }
+        self.due.deferred_retry = true;
+        Ok(())
+    }
+}

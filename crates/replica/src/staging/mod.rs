@@ -1,0 +1,227 @@
+//! Without lanes, spreads a large batch before the leader proposes it, since its block could outlast any view.
+//!
+//! The copies travel at the bulk pace and outlast views. No voting rule depends on anything here.
+//! See docs/protocol.md#staged-batches.
+
+mod blocks;
+mod cache;
+mod downloads;
+mod sources;
+
+pub(crate) use blocks::omit_staged_batches;
+use cache::{Cache, MAX_STAGED_COUNT, State, compute_batch_hash};
+use meridel_ledger::{Unorderable, Wait};
+use meridel_types::{BankId, Hash, Item, SignedBatch};
+use sources::Sources;
+
+use crate::{Fallible, Inventory, Replica, SizeClass, StagingMessage, Store, outbox::EntryId};
+
+/// Without lanes, a larger batch is always staged, and the leader ignores its handoff.
+pub(crate) const MAX_UNSTAGED_BATCH_BYTES: usize = 64 << 10;
+/// For this many timeouts after a view change every large batch is staged, because all origins repeat theirs at once.
+const NEW_VIEW_TIMEOUT_COUNT: u64 = 4;
+/// Of one origin, so that it cannot fill the leader's cache.
+const MAX_OFFERED_COUNT: usize = MAX_STAGED_COUNT / 2;
+const REVIEW_INTERVAL_US: u64 = 5_000;
+/// Inventories to and from the leader are repeated at this interval, in case one was lost.
+const REPEAT_INTERVAL_US: u64 = 500_000;
+const RECHECK_DELAY_US: u64 = 500_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct Staging {
+    /// The batches that the outbox has placed here, in their order.
+    offers: Vec<(Hash, EntryId, SignedBatch)>,
+    cache: Cache,
+    sources: Sources,
+    sent_inventory: Inventory,
+    next_repetition_us: u64,
+    /// `None` while there is nothing to do.
+    next_review_us: Option<u64>,
+}
+
+impl Staging {
+    fn find_batch(&self, hash: &Hash) -> Option<&SignedBatch> {
+        let offer = self.offers.iter().find(|(other, ..)| other == hash);
+        offer.map(|(.., batch)| batch).or_else(|| self.cache.find_batch(hash))
+    }
+
+    fn list_offered_hashes(&self) -> Vec<Hash> {
+        self.offers.iter().take(MAX_OFFERED_COUNT).map(|(hash, ..)| *hash).collect()
+    }
+
+    fn schedule_review(&mut self) {
+        self.next_review_us.get_or_insert(0);
+    }
+
+    pub fn offer_batch(&mut self, batch: SignedBatch) {
+        let hash = compute_batch_hash(&batch);
+        if self.offers.iter().all(|(other, ..)| *other != hash) {
+            self.offers.push((hash, EntryId::from_batch(&batch), batch));
+        }
+        self.schedule_review();
+    }
+
+    /// The new leader checks each batch again, since a new epoch may have replaced its payment key.
+    pub fn enter_view(&mut self) {
+        self.cache.batches.iter_mut().for_each(|cached| cached.state = State::Unchecked);
+        (self.next_repetition_us, self.next_review_us) = (0, Some(0));
+    }
+
+    pub fn record_fragment(&mut self, sender: BankId, byte_count: usize) {
+        self.sources.record_fragment(sender, byte_count);
+    }
+}
+
+impl<S: Store> Replica<S> {
+    /// Returns true if a batch of the outbox is to be offered instead of handed off.
+    pub(crate) fn needs_staging(&self, batch: &SignedBatch) -> bool {
+        if self.has_lanes() || SizeClass::from_batch(batch) == SizeClass::Small {
+            return false;
+        }
+        // A handoff would repeat an offered batch, or overtake its offered predecessor.
+        let keys = [Some(batch.get_id_key()), batch.get_predecessor_key()];
+        batch.get_encoded_length() > MAX_UNSTAGED_BATCH_BYTES
+            || self.now.monotonic_us
+                < self.view.started_us + NEW_VIEW_TIMEOUT_COUNT * self.compute_base_timeout_us()
+            || self.staging.offers.iter().any(|(.., offered)| keys.contains(&Some(offered.get_id_key())))
+    }
+
+    pub(crate) fn handle_staging_message(&mut self, sender: BankId, message: &StagingMessage) -> Fallible {
+        let now_us = self.now.monotonic_us;
+        match message {
+            StagingMessage::Inventory(inventory) => {
+                if inventory.held.len() <= MAX_STAGED_COUNT && inventory.offered.len() <= MAX_OFFERED_COUNT {
+                    self.staging.sources.record_inventory(sender, inventory, now_us);
+                }
+            }
+            StagingMessage::Request(hash) => self.serve_staged_batch(sender, *hash),
+            StagingMessage::Response(batch) => self.receive_staged_batch(sender, batch)?,
+            StagingMessage::Refusal(hash) => self.staging.sources.record_refusal(sender, *hash),
+        }
+        self.staging.schedule_review();
+        Ok(())
+    }
+
+    pub(crate) fn handle_staging_connection(&mut self, bank: BankId, is_connected: bool) {
+        self.staging.sources.reset_source(bank, is_connected, self.now.monotonic_us);
+        if is_connected && self.staging.sent_inventory != Inventory::default() {
+            self.send_to(bank, StagingMessage::Inventory(self.staging.sent_inventory.clone()).into());
+        }
+    }
+
+    /// Returns the leader's state for a batch that it has not checked in this view.
+    fn check_staged_batch(&self, batch: &SignedBatch) -> Fallible<State> {
+        let now_us = self.now.monotonic_us;
+        let is_orderable = matches!(
+            self.check_item(&Item::Batch(batch.clone()))?,
+            Ok(()) | Err(Unorderable::Deferred | Unorderable::Waiting(Wait::Predecessor(_)))
+        );
+        let is_large = SizeClass::from_batch(batch) == SizeClass::Large;
+        Ok(match is_orderable && is_large && self.find_forged_batches(&[batch]).is_empty() {
+            true => State::Spreading { since_us: now_us, due_us: None },
+            false => State::Inactive { until_us: now_us + RECHECK_DELAY_US },
+        })
+    }
+
+    /// Returns the leader's next state for a batch that is offered.
+    fn advance_staged_batch(&self, index: usize) -> Fallible<State> {
+        let (cached, now_us) = (&self.staging.cache.batches[index], self.now.monotonic_us);
+        Ok(match cached.state {
+            State::Unchecked => self.check_staged_batch(&cached.batch)?,
+            State::Inactive { until_us } if now_us >= until_us => self.check_staged_batch(&cached.batch)?,
+            State::Proposed { height } if height <= self.chain.root.get_rank().height => {
+                State::Inactive { until_us: now_us + RECHECK_DELAY_US }
+            }
+            State::Spreading { since_us, due_us } => {
+                let voters = self.epoch.other_voters.iter().filter(|bank| self.peers.is_connected(**bank));
+                let has_batch = |bank: &&BankId| {
+                    self.staging
+                        .sources
+                        .get_holdings(**bank)
+                        .iter()
+                        .any(|holding| holding.hash == cached.hash)
+                };
+                let holder_count = voters.clone().filter(has_batch).count();
+                // A voter that lacks the batch must fetch the whole block, so the last ones get some more time.
+                let delay_us = self.compute_base_timeout_us().max((now_us - since_us) / 2);
+                let due_us =
+                    if holder_count == voters.count() { now_us } else { due_us.unwrap_or(now_us + delay_us) };
+                let has_quorum = holder_count + 1 >= self.epoch.membership.get_quorum();
+                State::Spreading { since_us, due_us: has_quorum.then_some(due_us) }
+            }
+            state => state,
+        })
+    }
+
+    /// The leader lists the valid batches that are offered, and a follower keeps those.
+    fn review_cache(&mut self) -> Fallible {
+        let (now_us, is_leader) = (self.now.monotonic_us, self.is_leader());
+        let mut listed = match is_leader {
+            true => self.staging.list_offered_hashes(),
+            false => self
+                .staging
+                .sources
+                .get_holdings(self.view.leader)
+                .iter()
+                .map(|holding| holding.hash)
+                .collect(),
+        };
+        for (hash, _, batch) in self.staging.offers.iter().filter(|(hash, ..)| listed.contains(hash)) {
+            self.staging.cache.insert_batch(*hash, batch.clone(), State::Unchecked, now_us);
+        }
+        if is_leader {
+            let own_hashes = std::mem::take(&mut listed);
+            for index in 0..self.staging.cache.batches.len() {
+                let hash = self.staging.cache.batches[index].hash;
+                if own_hashes.contains(&hash) || self.staging.sources.is_offered(&hash) {
+                    let state = self.advance_staged_batch(index)?;
+                    self.staging.cache.batches[index].state = state;
+                    listed.extend((!matches!(state, State::Inactive { .. })).then_some(hash));
+                }
+            }
+        }
+        self.staging.cache.update_listing(|cached| listed.contains(&cached.hash), now_us);
+        Ok(())
+    }
+
+    /// Every voter learns of a new copy, and of any change at the leader. Other changes concern only the leader.
+    fn send_inventory(&mut self, is_active: bool) {
+        let (now_us, is_leader) = (self.now.monotonic_us, self.is_leader());
+        let is_voter = self.find_voter(self.config.bank).is_some();
+        let Staging { cache, sent_inventory, next_repetition_us, .. } = &self.staging;
+        let served = cache.batches.iter().filter(|cached| is_voter && (cached.is_listed || !is_leader));
+        let inventory = Inventory {
+            held: served.map(|cached| (cached.hash, cached.batch.get_encoded_length() as u32)).collect(),
+            offered: self.staging.list_offered_hashes(),
+        };
+        if inventory == *sent_inventory && !(is_active && now_us >= *next_repetition_us) {
+            return;
+        }
+        let has_new_copy = inventory.held.iter().any(|held| !sent_inventory.held.contains(held));
+        let recipients =
+            if is_leader || has_new_copy { self.epoch.other_voters.clone() } else { vec![self.view.leader] };
+        self.send_message(recipients, StagingMessage::Inventory(inventory.clone()).into());
+        (self.staging.sent_inventory, self.staging.next_repetition_us) =
+            (inventory, now_us + REPEAT_INTERVAL_US);
+    }
+
+    /// Does the work that is due, and returns when more is.
+    pub(crate) fn review_staging(&mut self) -> Fallible<Option<u64>> {
+        let now_us = self.now.monotonic_us;
+        if self.staging.next_review_us.take_if(|next_us| now_us >= *next_us).is_none() {
+            return Ok(self.staging.next_review_us);
+        }
+        if self.has_lanes() {
+            self.staging = Staging::default();
+            return Ok(None);
+        }
+        self.staging.offers.retain(|(_, id, _)| self.outbox.find_batch(id).is_some());
+        self.review_cache()?;
+        let is_active = !self.staging.offers.is_empty()
+            || self.staging.cache.batches.iter().any(|cached| cached.is_listed);
+        self.send_inventory(is_active);
+        let is_downloading = self.request_staged_batch();
+        self.staging.next_review_us = (is_active || is_downloading).then_some(now_us + REVIEW_INTERVAL_US);
+        Ok(self.staging.next_review_us)
+    }
+}

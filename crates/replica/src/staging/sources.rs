@@ -1,0 +1,168 @@
+//! What the peers hold and offer, and the one download that this node awaits at a time.
+
+use std::collections::BTreeMap;
+
+use meridel_types::{BankId, Hash};
+
+use crate::{Inventory, lanes::MAX_LARGE_BATCH_BYTES};
+
+/// A download below 50 kB/s, a quarter of the least bulk pace, no longer holds up the next one.
+const MAX_US_PER_BYTE: u64 = 20;
+/// What may be in transit before the first fragment arrives.
+const INITIAL_BYTES: u64 = 32 << 10;
+/// A peer is served the same batch at most once in this time.
+const MIN_SERVICE_INTERVAL_US: u64 = 1_000_000;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Holding {
+    pub hash: Hash,
+    pub byte_count: u32,
+    pub since_us: u64,
+}
+
+#[derive(Debug, Default)]
+struct Source {
+    held: Vec<Holding>,
+    offered: Vec<Hash>,
+    /// The batch that it was last asked for and has not sent. A late response is still accepted.
+    requested: Option<Hash>,
+    /// Sources are asked in the order of this time. It lies further ahead the longer their last download took.
+    turn_us: u64,
+    served: Vec<(Hash, u64)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Download {
+    source: BankId,
+    hash: Hash,
+    started_us: u64,
+    /// From any source that has been asked, since they share this node's link.
+    received_bytes: usize,
+    is_refused: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Sources {
+    by_bank: BTreeMap<BankId, Source>,
+    download: Option<Download>,
+    /// The number of downloads that have failed in a row.
+    pub failure_count: usize,
+}
+
+impl Sources {
+    pub fn record_inventory(&mut self, bank: BankId, inventory: &Inventory, now_us: u64) {
+        let source = self.by_bank.entry(bank).or_default();
+        let build_holding = |&(hash, byte_count)| {
+            let earlier = source.held.iter().find(|holding| holding.hash == hash);
+            earlier.copied().unwrap_or(Holding { hash, byte_count, since_us: now_us })
+        };
+        source.held = inventory.held.iter().map(build_holding).collect();
+        source.offered.clone_from(&inventory.offered);
+    }
+
+    /// Runs when a connection to `bank` opens or closes. The peer repeats its inventory on a new one.
+    pub fn reset_source(&mut self, bank: BankId, is_connected: bool, now_us: u64) {
+        if let Some(source) = self.by_bank.get_mut(&bank).filter(|_| !is_connected) {
+            (source.held, source.offered) = Default::default();
+        }
+        if self.download.is_some_and(|download| download.source == bank) {
+            self.finish_download(false, now_us);
+        }
+    }
+
+    pub fn get_holdings(&self, bank: BankId) -> &[Holding] {
+        self.by_bank.get(&bank).map_or(&[], |source| &source.held)
+    }
+
+    /// Returns the peers that claim to hold a batch, in the order of their claims.
+    pub fn list_holders(&self, hash: &Hash) -> Vec<BankId> {
+        let mut holders = Vec::from_iter(self.by_bank.iter().filter_map(|(bank, source)| {
+            Some((source.held.iter().find(|holding| holding.hash == *hash)?.since_us, *bank))
+        }));
+        holders.sort_unstable();
+        holders.into_iter().map(|(_, bank)| bank).collect()
+    }
+
+    pub fn is_offered(&self, hash: &Hash) -> bool {
+        self.by_bank.values().any(|source| source.offered.contains(hash))
+    }
+
+    /// Returns the first offer that `is_needed`, of the source whose turn it is.
+    pub fn select_offer(&self, is_needed: impl Fn(BankId, &Hash) -> bool) -> Option<(BankId, Hash)> {
+        let offers = self.by_bank.iter().filter_map(|(&bank, source)| {
+            Some((source.turn_us, bank, *source.offered.iter().find(|hash| is_needed(bank, hash))?))
+        });
+        offers.min().map(|(_, bank, hash)| (bank, hash))
+    }
+
+    /// Returns the source of the awaited download.
+    pub fn find_source(&self) -> Option<BankId> {
+        self.download.map(|download| download.source)
+    }
+
+    pub fn start_download(&mut self, source: BankId, hash: Hash, now_us: u64) {
+        self.by_bank.entry(source).or_default().requested = Some(hash);
+        self.download =
+            Some(Download { source, hash, started_us: now_us, received_bytes: 0, is_refused: false });
+    }
+
+    fn finish_download(&mut self, has_succeeded: bool, now_us: u64) {
+        let Some(Download { source, started_us, .. }) = self.download.take() else { return };
+        let turn_us = now_us + (now_us - started_us) * self.by_bank.len() as u64;
+        self.by_bank.entry(source).or_default().turn_us = turn_us;
+        self.failure_count = if has_succeeded { 0 } else { self.failure_count + 1 };
+    }
+
+    /// Ends a download that is too slow or no longer needed. Returns true while one is awaited.
+    pub fn review_download(
+        &mut self,
+        is_needed: impl Fn(&Self, &Hash) -> bool,
+        timeout_us: u64,
+        now_us: u64,
+    ) -> bool {
+        let Some(Download { hash, started_us, received_bytes, is_refused, .. }) = self.download else {
+            return false;
+        };
+        let byte_count = INITIAL_BYTES + received_bytes.min(MAX_LARGE_BATCH_BYTES) as u64;
+        let limit_us = if is_refused { timeout_us / 4 } else { timeout_us + byte_count * MAX_US_PER_BYTE };
+        let is_needed = is_needed(self, &hash);
+        if !is_needed || now_us >= started_us + limit_us {
+            self.finish_download(!is_needed, now_us);
+        }
+        self.download.is_some()
+    }
+
+    pub fn record_fragment(&mut self, sender: BankId, byte_count: usize) {
+        if let Some(download) = &mut self.download
+            && self.by_bank.get(&sender).is_some_and(|source| source.requested.is_some())
+        {
+            download.received_bytes += byte_count;
+        }
+    }
+
+    /// Returns true if `sender` was asked for the batch.
+    pub fn record_response(&mut self, sender: BankId, hash: Hash, now_us: u64) -> bool {
+        let source = self.by_bank.entry(sender).or_default();
+        let is_requested = source.requested.take_if(|requested| *requested == hash).is_some();
+        if is_requested && self.download.is_some_and(|download| download.hash == hash) {
+            self.finish_download(true, now_us);
+        }
+        is_requested
+    }
+
+    pub fn record_refusal(&mut self, sender: BankId, hash: Hash) {
+        self.by_bank.entry(sender).or_default().requested.take_if(|requested| *requested == hash);
+        if let Some(download) = &mut self.download {
+            download.is_refused |= (download.source, download.hash) == (sender, hash);
+        }
+    }
+
+    /// Returns false if `requester` has just been served the batch.
+    pub fn record_service(&mut self, requester: BankId, hash: Hash, now_us: u64) -> bool {
+        let served = &mut self.by_bank.entry(requester).or_default().served;
+        served.retain(|(_, time_us)| now_us < time_us + MIN_SERVICE_INTERVAL_US);
+        let is_new = served.iter().all(|(other, _)| *other != hash);
+        served.extend(is_new.then_some((hash, now_us)));
+        is_new
+    }
+}
