@@ -94,7 +94,7 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
     let options = ParseOptions {
         batch_id: arguments.batch_id.clone(),
         date: arguments.date,
-        atomic: arguments.atomic,
+        atomic: arguments.atomic.then_some(true),
         encoding: arguments.encoding,
         business_time_zone: config
             .as_ref()

@@ -183,7 +183,7 @@ fn select_body_type(
     let options = ParseOptions {
         batch_id: query.batch_id.clone(),
         date: query.date,
-        atomic: query.atomic.unwrap_or(false),
+        atomic: query.atomic,
         encoding: encoding.map_err(|rejection: Rejection| refuse_type(&rejection.message))?,
         business_time_zone: gateway.business_time_zone.clone(),
         ignored_columns: columns.map(str::to_owned).chain(gateway.ignored_columns.clone()).collect(),

@@ -53,6 +53,17 @@ pub(crate) struct AccountFormat {
     pub currency: Currency,
     pub exponent: u8,
     pub time_zone: BusinessTimeZone,
+    /// Whether an amount with more digits than the schema allows is an error. It is never rounded.
+    pub enforces_digit_limits: bool,
+}
+
+impl AccountFormat {
+    fn format_magnitude(&self, amount: i64) -> io::Result<String> {
+        match self.enforces_digit_limits {
+            true => format_magnitude(amount.into(), self.exponent),
+            false => Ok(format_amount(amount.unsigned_abs(), self.exponent)),
+        }
+    }
 }
 
 /// The closing balance precedes the entries in the message, so they wait in a temporary file.
@@ -85,7 +96,7 @@ pub(crate) fn format_time_in_seconds(account: &AccountFormat, time_ms: u64) -> S
 }
 
 fn write_signed_amount(xml: &mut XmlWriter, account: &AccountFormat, amount: i64) -> io::Result<()> {
-    xml.write_amount(account.currency, &format_magnitude(amount.into(), account.exponent)?);
+    xml.write_amount(account.currency, &account.format_magnitude(amount)?);
     xml.write_text("CdtDbtInd", if amount < 0 { "DBIT" } else { "CRDT" });
     Ok(())
 }
@@ -158,7 +169,7 @@ impl Schema {
             return write_signed_amount(xml, account, amount);
         }
         xml.open_element("AmtDtls/TxAmt");
-        xml.write_amount(account.currency, &format_magnitude(amount.into(), account.exponent)?);
+        xml.write_amount(account.currency, &account.format_magnitude(amount)?);
         xml.close_element();
         Ok(())
     }
@@ -313,8 +324,9 @@ impl<W: Write> CamtWriter<W> {
     pub(crate) fn new(schema: &'static Schema, header: StatementHeader, output: W) -> io::Result<Self> {
         let entries = BufWriter::with_capacity(BUFFER_BYTES, tempfile::tempfile()?);
         let StatementHeader { chain_id, bank, currency, exponent, .. } = header;
+        let time_zone = header.time_zone.clone();
         let account =
-            AccountFormat { chain_id, bank, currency, exponent, time_zone: header.time_zone.clone() };
+            AccountFormat { chain_id, bank, currency, exponent, time_zone, enforces_digit_limits: true };
         Ok(Self {
             schema,
             header,

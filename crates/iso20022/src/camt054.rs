@@ -25,7 +25,9 @@ pub fn format_notification(
     let build_account = |currency| {
         let exponent = find_exponent(currency)
             .ok_or_else(|| build_input_error(format!("the ledger has no currency {currency}")))?;
-        io::Result::Ok(AccountFormat { chain_id, bank, currency, exponent, time_zone: time_zone.clone() })
+        // An error for one credit would keep the feed's cursor before it forever.
+        let (time_zone, enforces_digit_limits) = (time_zone.clone(), false);
+        io::Result::Ok(AccountFormat { chain_id, bank, currency, exponent, time_zone, enforces_digit_limits })
     };
     let digest = Hash::digest_value("meridel/notification/1", &(chain_id, bank, movements)).to_string();
     let creation_time = format_time_in_seconds(&build_account(last.currency)?, last.time_ms);

@@ -38,6 +38,10 @@ fn read_with_mark(text: &str, mark: char) -> Option<String> {
     (is_digits(fraction) && !text.ends_with(mark)).then(|| format!("{digits}.{fraction}"))
 }
 
+pub(crate) fn is_number(text: &str) -> bool {
+    DECIMAL_MARKS.into_iter().any(|mark| read_with_mark(text, mark).is_some())
+}
+
 /// Returns the decimal mark, if `text` is a number with only one of the two.
 pub(crate) fn infer_decimal_mark(text: &str) -> Option<char> {
     match DECIMAL_MARKS.map(|mark| read_with_mark(text, mark).is_some()) {

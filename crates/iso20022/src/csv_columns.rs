@@ -1,6 +1,8 @@
 //! The classification of CSV columns. A column that is neither read nor declared as ignored refuses
 //! its file, because it may say whether, when or how much to pay.
 
+use std::collections::HashSet;
+
 use crate::{Reason, Rejection, csv_rows::Row, rejection::quote_excerpt};
 
 /// The header names, in lower case and without spaces or punctuation.
@@ -43,7 +45,7 @@ fn format_column_name(index: usize, header_cell: &str) -> String {
 }
 
 /// The columns that the caller declares to hold no instruction.
-pub(crate) struct IgnoredColumns(Vec<String>);
+pub(crate) struct IgnoredColumns(HashSet<String>);
 
 impl IgnoredColumns {
     pub(crate) fn new(names: &[String]) -> Result<Self, Rejection> {
@@ -52,7 +54,7 @@ impl IgnoredColumns {
             Some(name) => Err(Reason::Malformed.with(format!(
                 "the column {name} is required, so --ignore-column and ignore_columns cannot name it"
             ))),
-            None => Ok(Self(names)),
+            None => Ok(Self(names.into_iter().collect())),
         }
     }
 

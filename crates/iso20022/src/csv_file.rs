@@ -10,6 +10,7 @@ use crate::{
         Column, IgnoredColumns, OPTIONAL_COLUMNS, REQUIRED_COLUMNS, check_unknown_columns,
         list_ignored_columns,
     },
+    csv_merging::MergeDetector,
     csv_rows::{Row, read_rows},
     directory::reject_unknown_bank,
     payment_file::{TransferList, check_batch_id, check_transfer_count, merge_value, parse_uetr},
@@ -20,12 +21,16 @@ const DELIMITERS: [u8; 3] = *b",;\t";
 const MAX_TITLE_ROW_COUNT: usize = 50;
 const MAX_LINE_BYTES: usize = 64 << 10;
 const MAX_COLUMN_COUNT: usize = 256;
+/// For a value of the whole batch, which every later row is compared with.
+const MAX_BATCH_VALUE_BYTES: usize = 512;
 const MAX_REPORTED_ROW_COUNT: usize = 10;
 
 struct Header {
     delimiter: u8,
     row: Row,
     columns: Vec<Column>,
+    /// For each column, whether its name is blank.
+    is_unnamed: Vec<bool>,
 }
 
 impl Header {
@@ -34,9 +39,10 @@ impl Header {
         let candidates = DELIMITERS.into_iter().flat_map(|delimiter| {
             read_rows(text, delimiter).take(MAX_TITLE_ROW_COUNT + 1).map(move |row| {
                 let cells = row.cells.iter().take(MAX_COLUMN_COUNT + 1).enumerate();
+                let is_unnamed = cells.clone().map(|(_, cell)| cell.trim().is_empty()).collect();
                 let columns =
                     cells.map(|(index, cell)| ignored_columns.classify_column(index, cell)).collect();
-                Self { delimiter, row, columns }
+                Self { delimiter, row, columns, is_unnamed }
             })
         });
         let best = candidates.min_by_key(|header| (header.list_missing_columns().len(), header.row.number));
@@ -55,7 +61,6 @@ impl Header {
         if self.columns.len() > MAX_COLUMN_COUNT {
             return Err(Reason::TooLarge.with(format!("the header has more than {MAX_COLUMN_COUNT} columns")));
         }
-        self.check_merged_rows(&self.row)?;
         let missing_columns = self.list_missing_columns();
         if !missing_columns.is_empty() {
             return Err(Reason::Malformed.with(format!(
@@ -79,6 +84,15 @@ impl Header {
         row.find_cell(self.find_index(name)?)
     }
 
+    fn find_batch_cell<'a>(&self, row: &'a Row, name: &str) -> Result<Option<&'a str>, Rejection> {
+        match self.find_cell(row, &name.replace('_', "")) {
+            Some(cell) if cell.len() > MAX_BATCH_VALUE_BYTES => {
+                Err(Reason::Malformed.with(format!("{name} has more than {MAX_BATCH_VALUE_BYTES} bytes")))
+            }
+            cell => Ok(cell),
+        }
+    }
+
     fn get_cell<'a>(&self, row: &'a Row, name: &str) -> Result<&'a str, Rejection> {
         self.find_cell(row, name).ok_or_else(|| Reason::Malformed.with(format!("{name} is empty")))
     }
@@ -97,28 +111,19 @@ impl Header {
 
     /// Refuses a transfer above the header, which would otherwise be skipped as a title.
     fn check_title_row(&self, row: &Row, directory: &Directory) -> Result<(), Rejection> {
-        let has_currency =
-            self.find_cell(row, "currency").is_some_and(|cell| directory.resolve_currency(cell).is_ok());
-        let has_amount = self
-            .find_cell(row, "amount")
-            .is_some_and(|cell| cell.starts_with(|first: char| first.is_ascii_digit()));
-        let has_creditor = self
-            .find_cell(row, "creditor")
-            .is_some_and(|cell| matches!(directory.resolve_cell(cell), Some(BankName::Bic(_))));
-        if has_creditor && has_currency && has_amount {
+        let indexes = REQUIRED_COLUMNS.map(|name| self.find_index(name));
+        let is_transfer = |cells: Vec<&str>| match indexes.map(|index| Some(cells.get(index?)?.trim())) {
+            [Some(creditor), Some(currency), Some(amount)] => {
+                amount.starts_with(|first: char| first.is_ascii_digit())
+                    && directory.resolve_currency(currency).is_ok()
+                    && matches!(directory.resolve_cell(creditor), Some(BankName::Bic(_)))
+            }
+            _ => false,
+        };
+        if row.split_lines(self.delimiter.into()).any(is_transfer) {
             let cause =
                 format!("row {}: a transfer is above the header in row {}", row.number, self.row.number);
             return Err(Reason::Malformed.with(cause));
-        }
-        Ok(())
-    }
-
-    /// Refuses a cell with several lines that look like rows, which would otherwise go unpaid.
-    fn check_merged_rows(&self, row: &Row) -> Result<(), Rejection> {
-        let is_row_like = |line: &str| line.bytes().filter(|&byte| byte == self.delimiter).count() >= 2;
-        if row.cells.iter().any(|cell| cell.lines().skip(1).any(is_row_like)) {
-            return Err(Reason::Malformed
-                .with("a quotation mark is not closed, so a cell contains the following rows"));
         }
         Ok(())
     }
@@ -142,10 +147,8 @@ impl Header {
     /// Refuses a row whose cells may not be the ones that its author meant.
     fn check_row_shape(&self, row: &Row) -> Result<(), Rejection> {
         let reject = |cause: &str| Err(Reason::Malformed.with(cause));
-        let has_no_column = |(index, cell): (usize, &str)| match self.row.cells.get(index) {
-            Some(name) => {
-                self.delimiter == b',' && index > 0 && name.trim().is_empty() && !cell.trim().is_empty()
-            }
+        let has_no_column = |(index, cell): (usize, &str)| match self.is_unnamed.get(index) {
+            Some(&is_unnamed) => self.delimiter == b',' && index > 0 && is_unnamed && !cell.trim().is_empty(),
             // Even an empty extra cell may be the result of a comma in an amount.
             None => self.delimiter == b',' || !cell.trim().is_empty(),
         };
@@ -155,7 +158,6 @@ impl Header {
                  quote an amount or a reference that contains the delimiter",
             );
         }
-        self.check_merged_rows(row)?;
         let ends_in_amount = self.find_index("amount") == Some(row.cells.len() - 1);
         if row.is_unterminated && ends_in_amount && row.cells.len() < self.columns.len() {
             return reject("the file ends within the row, so its amount may be truncated");
@@ -176,7 +178,7 @@ impl Header {
 }
 
 /// Accepts the forms that have one reading: `2027-01-08`, `2027/01/08` and `08.01.2027`.
-fn parse_date(column_name: &str, text: &str) -> Result<Date, Rejection> {
+pub(crate) fn parse_date(column_name: &str, text: &str) -> Result<Date, Rejection> {
     let iso_text = match text.split('.').collect::<Vec<_>>()[..] {
         [day, month, year] => format!("{year}-{month:0>2}-{day:0>2}"),
         _ => text.replace('/', "-"),
@@ -200,7 +202,7 @@ fn parse_identifier(column: &str, cell: &str) -> Result<String, Rejection> {
     Ok(cell.to_owned())
 }
 
-fn parse_boolean(text: &str) -> Result<bool, Rejection> {
+pub(crate) fn parse_boolean(text: &str) -> Result<bool, Rejection> {
     match text.to_ascii_lowercase().as_str() {
         "true" | "yes" | "1" => Ok(true),
         "false" | "no" | "0" => Ok(false),
@@ -213,6 +215,7 @@ fn parse_boolean(text: &str) -> Result<bool, Rejection> {
 struct BatchReader<'a> {
     header: &'a Header,
     directory: &'a Directory,
+    merge_detector: MergeDetector<'a>,
     decimal_mark: Option<char>,
     batch_id: Option<String>,
     date: Option<Date>,
@@ -227,7 +230,7 @@ impl BatchReader<'_> {
     }
 
     fn read_batch_cells(&mut self, row: &Row) -> Result<(), Rejection> {
-        if let Some(cell) = self.header.find_cell(row, "batchid") {
+        if let Some(cell) = self.header.find_batch_cell(row, "batch_id")? {
             merge_value("batch_id", &mut self.batch_id, parse_identifier("batch_id", cell)?)?;
         }
         if let Some(cell) = self.header.find_cell(row, "date") {
@@ -236,7 +239,7 @@ impl BatchReader<'_> {
         if let Some(cell) = self.header.find_cell(row, "atomic") {
             merge_value("atomic", &mut self.atomic, parse_boolean(cell)?)?;
         }
-        if let Some(cell) = self.header.find_cell(row, "debtor") {
+        if let Some(cell) = self.header.find_batch_cell(row, "debtor")? {
             let debtor = self.resolve_bank(cell, Reason::UnknownDebtor)?;
             self.directory.check_debtor(&debtor)?;
             merge_value("debtor", &mut self.debtor, debtor)?;
@@ -246,6 +249,8 @@ impl BatchReader<'_> {
 
     fn read_row(&mut self, row: &Row) -> Result<(), Rejection> {
         let header = self.header;
+        self.merge_detector.check_merged_rows(row, false)?;
+        self.merge_detector.check_merged_cells(row)?;
         header.check_row_shape(row)?;
         self.read_batch_cells(row)?;
         let creditor = self.resolve_bank(header.get_cell(row, "creditor")?, Reason::UnknownCreditor)?;
@@ -314,6 +319,10 @@ fn read_file(
     options: &ParseOptions,
     directory: &Directory,
 ) -> Result<PaymentFile, Rejection> {
+    let merge_detector = MergeDetector::new(&header.columns, header.delimiter, directory);
+    merge_detector
+        .check_merged_rows(&header.row, true)
+        .map_err(|rejection| rejection.add_location(format_args!("row {}", header.row.number)))?;
     let mut all_rows = read_rows(text, header.delimiter);
     all_rows
         .by_ref()
@@ -324,10 +333,11 @@ fn read_file(
     let mut reader = BatchReader {
         header,
         directory,
+        merge_detector,
         decimal_mark: header.infer_file_mark(&rows),
         batch_id: options.batch_id.clone(),
         date: options.date,
-        atomic: options.atomic.then_some(true),
+        atomic: options.atomic,
         debtor: None,
         list: TransferList::default(),
     };

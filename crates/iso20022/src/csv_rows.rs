@@ -20,6 +20,20 @@ impl Row {
         self.cells.get(index).map(str::trim).filter(|cell| !cell.is_empty())
     }
 
+    /// Returns the cells of each line, as if the quotation marks of a cell with a line break were text.
+    pub(crate) fn split_lines(&self, delimiter: char) -> impl Iterator<Item = Vec<&str>> {
+        let mut parts = self.cells.iter().flat_map(move |cell| {
+            let part_limit = if cell.contains('\n') { usize::MAX } else { 1 };
+            cell.split('\n').enumerate().flat_map(move |(index, line)| {
+                // `None` stands for a line break.
+                (index > 0).then_some(None).into_iter().chain(line.splitn(part_limit, delimiter).map(Some))
+            })
+        });
+        std::iter::from_fn(move || {
+            Some(Vec::from_iter(parts.by_ref().map_while(|part| part))).filter(|cells| !cells.is_empty())
+        })
+    }
+
     /// Refuses a quoted cell that RFC 4180 does not allow, from which the reader drops quotation marks.
     pub(crate) fn check_quoting(&self) -> Result<(), Rejection> {
         let mut remainder = self.text.trim_start_matches('\n');

@@ -11,6 +11,8 @@ use crate::{
 };
 
 const BUFFER_BYTES: usize = 64 << 10;
+/// East Asian versions of spreadsheets may also accept the full-width forms.
+const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 
 #[derive(Default, Serialize)]
 struct StatementRow {
@@ -27,14 +29,20 @@ struct StatementRow {
     uetr: String,
 }
 
+/// Whether a spreadsheet may drop `character` from the start of a cell. Rust escapes every character
+/// that has no glyph of its own, such as a control, format or combining character.
+fn is_skippable(character: char) -> bool {
+    matches!(character, ' ' | '"') || (!character.is_ascii_graphic() && character.escape_debug().len() > 1)
+}
+
 /// Puts an apostrophe before whatever a spreadsheet could evaluate as a formula, also where a
 /// spreadsheet that splits at semicolons or tabs would start a cell.
 fn escape_formulas(text: &str) -> String {
     let mut escaped = String::with_capacity(text.len());
     for segment in text.split_inclusive([';', '\t', '\r', '\n']) {
         // An apostrophe is escaped too, so that the original text can be recovered.
-        let content = segment.trim_start_matches(|first: char| first.is_whitespace() || first == '"');
-        if content.starts_with(['=', '+', '-', '@', '\'']) {
+        let content = segment.trim_start_matches(is_skippable);
+        if content.starts_with(FORMULA_PREFIXES) || content.starts_with('\'') {
             escaped.push('\'');
         }
         escaped.push_str(segment);

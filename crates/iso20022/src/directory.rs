@@ -105,6 +105,10 @@ impl Directory {
         BankName::Bic(owner.filter(|_| !self.members.contains(&bic)).unwrap_or(bic))
     }
 
+    pub(crate) fn is_member(&self, bank: BankId) -> bool {
+        self.members.contains(&bank)
+    }
+
     /// Whether every creditor is a member. If not, a newer member list may resolve it as an alias.
     pub fn knows_all_banks(&self, file: &PaymentFile) -> bool {
         let is_member = |name: &BankName| matches!(name, BankName::Bic(bank) if self.members.contains(bank));

@@ -17,6 +17,7 @@ mod camt054;
 mod csv_amount;
 mod csv_columns;
 mod csv_file;
+mod csv_merging;
 mod csv_rows;
 mod csv_statement;
 mod directory;

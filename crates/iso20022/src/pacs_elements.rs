@@ -1,7 +1,13 @@
 //! The classification of every element that can carry an instruction. An element that is not listed
 //! refuses its message, so a new version of a schema cannot add an instruction that is ignored.
 
-use crate::{Reason, Rejection, rejection::quote_excerpt, xml_reader::Element};
+use roxmltree::Node;
+
+use crate::{
+    Reason, Rejection,
+    rejection::quote_excerpt,
+    xml_reader::{Element, find_outermost},
+};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum TimeField {
@@ -19,6 +25,8 @@ pub(crate) enum TimeField {
 enum Rule {
     /// `pacs_file` maps it to the batch, or checks it.
     Mapped,
+    /// As `Mapped`, for a code of which every value is accepted.
+    AnyCode,
     /// Neither it nor its content changes whether, when or how much one member pays another.
     Descriptive,
     Time(TimeField),
@@ -37,7 +45,9 @@ use TimeField::*;
 
 const SETTLES_ELSEWHERE: &str = "the money moves outside this ledger, or by another message";
 
-const DOCUMENT: Rules = &[("FIToFICstmrCdtTrf FICdtTrf FinInstnCdtTrf", Children(BODY))];
+const BODY_NAMES: &str = "FIToFICstmrCdtTrf FICdtTrf FinInstnCdtTrf";
+
+const DOCUMENT: Rules = &[(BODY_NAMES, Children(BODY))];
 
 const BODY: Rules = &[
     ("GrpHdr", Children(GROUP_HEADER)),
@@ -86,7 +96,7 @@ const TRANSACTION: Rules = &[
     ("AddtlDtTm", Children(&[("XpryDtTm", Time(Latest)), ("AccptncDtTm PoolgAdjstmntDt", Descriptive)])),
     ("PmtTpInf", Children(PAYMENT_TYPE)),
     ("PmtSgntr", Refused("the ledger cannot verify a cryptographic condition of a payment")),
-    ("SttlmPrty", Mapped),
+    ("SttlmPrty", AnyCode),
     // Times of earlier legs and of the customer's account.
     ("SttlmTmIndctn AccptncDtTm PoolgAdjstmntDt", Descriptive),
     // IntrBkSttlmAmt is the result of these.
@@ -112,6 +122,38 @@ const APPLICATION_HEADER: Rules = &[
     ("From SvcName MsgName MsgRef CrDate Dup", Descriptive),
 ];
 
+fn has_name(element: Element, names: &str) -> bool {
+    names.split(' ').any(|name| name == element.get_name())
+}
+
+/// Returns the outermost transactions, except in supplementary data, which may quote another message.
+fn list_transactions<'a>(parent: Node<'a, 'a>) -> impl Iterator<Item = Element<'a>> {
+    let elements = find_outermost(parent, |node| has_name(Element(node), "CdtTrfTxInf SplmtryData"));
+    elements.into_iter().filter(|&element| has_name(element, "CdtTrfTxInf"))
+}
+
+/// Refuses a file with a transaction that would go unpaid.
+pub(crate) fn check_single_body(document: Element) -> Result<(), Rejection> {
+    let mut bodies = document.list_all_children().filter(|&child| has_name(child, BODY_NAMES));
+    let body = bodies.next().map(|body| body.0);
+    if bodies.next().is_some() {
+        return Err(
+            Reason::Malformed.with("Document has more than one message body; one file is one message")
+        );
+    }
+    for transaction in list_transactions(document.0.document().root()) {
+        let misplaced = match transaction.0.parent() == body {
+            true => list_transactions(transaction.0).next(),
+            false => Some(transaction),
+        };
+        if let Some(element) = misplaced {
+            let cause = format!("{} is not a child of the message body", element.format_path());
+            return Err(Reason::Malformed.with(cause));
+        }
+    }
+    Ok(())
+}
+
 /// What a message holds besides the fields of its batch.
 #[derive(Default)]
 pub(crate) struct Instructions<'a> {
@@ -128,9 +170,13 @@ impl<'a> Instructions<'a> {
     }
 
     fn visit_children(&mut self, parent: Element<'a>, rules: Rules) -> Result<(), Rejection> {
+        if let Some(text) = parent.list_texts().map(str::trim).find(|text| !text.is_empty()) {
+            let cause =
+                format!("{} has the text {}, expected elements", parent.get_name(), quote_excerpt(text));
+            return Err(parent.add_location(Reason::Malformed.with(cause)));
+        }
         parent.list_all_children().try_for_each(|child| {
-            let is_match = |names: &str| names.split(' ').any(|name| name == child.get_name());
-            let rule = rules.iter().find(|(names, _)| is_match(names)).map(|&(_, rule)| rule);
+            let rule = rules.iter().find(|(names, _)| has_name(child, names)).map(|&(_, rule)| rule);
             let reject = |reason: Reason, cause: &str| {
                 Err(child.add_location(reason.with(format!("{} {cause}", child.format_path()))))
             };
@@ -140,7 +186,12 @@ impl<'a> Instructions<'a> {
                 Some(_) if let Err(rejection) = child.check_namespace(parent) => {
                     Err(child.add_location(rejection))
                 }
-                Some(Mapped) => Ok(()),
+                // The first repeat ends the visit, so there is one search for each name.
+                Some(Mapped) => parent
+                    .find_element(child.get_name())
+                    .map(drop)
+                    .map_err(|rejection| child.add_location(rejection)),
+                Some(AnyCode) => child.read_text().map(drop),
                 Some(Time(field)) => {
                     self.time_fields.push((field, child));
                     Ok(())

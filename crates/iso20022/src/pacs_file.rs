@@ -9,7 +9,7 @@ use crate::{
     amount::Decimal,
     directory::reject_unknown_bank,
     format_amount,
-    pacs_elements::Instructions,
+    pacs_elements::{Instructions, check_single_body},
     pacs_times::{build_window, read_value_date},
     parse_amount,
     payment_file::{
@@ -333,6 +333,8 @@ impl<'a> Message<'a> {
             .map_err(|rejection| rejection.add_location("MsgId"))?;
         merge_value("date", &mut { options.date }, date)
             .map_err(|rejection| rejection.add_location("CreDtTm"))?;
+        // The rejection has no batch, so that the file is not reported as a retry of its first body.
+        check_single_body(self.document)?;
         check_transfer_count(self.transactions.len())?;
         let debtor = self.read_debtor()?;
         let transfers = self.read_transfers()?;
@@ -342,7 +344,7 @@ impl<'a> Message<'a> {
             batch_id,
             date,
             debtor,
-            atomic: options.atomic,
+            atomic: options.atomic.unwrap_or(false),
             is_urgent: self.is_urgent(),
             transfers,
             ignored_columns: Vec::new(),

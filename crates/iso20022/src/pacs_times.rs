@@ -89,12 +89,14 @@ struct WindowBuilder<'a> {
     window: SettlementWindow,
     zone: &'a BusinessTimeZone,
     group_header: Element<'a>,
+    /// The business day of `CreDtTm`, kept because reading it scans the group header.
+    creation_date: Option<Date>,
 }
 
 impl WindowBuilder<'_> {
     /// Without a value date, a time of day refers to the business day of `CreDtTm`, and to no later day.
     fn select_day(&mut self) -> Result<Date, Rejection> {
-        if let Some(date) = self.window.value_date {
+        if let Some(date) = self.window.value_date.or(self.creation_date) {
             return Ok(date);
         }
         let text = self.group_header.get_text("CreDtTm")?;
@@ -103,7 +105,7 @@ impl WindowBuilder<'_> {
         })?;
         let date = self.zone.get_date(time.get_readings(0).last_ms);
         self.window.restrict_to_day(date, self.zone, "SttlmTmReq on the day of CreDtTm");
-        Ok(date)
+        Ok(*self.creation_date.insert(date))
     }
 
     fn add_limit(&mut self, field: TimeField, element: Element) -> Result<(), Rejection> {
@@ -159,7 +161,8 @@ pub(crate) fn build_window(
     zone: &BusinessTimeZone,
     group_header: Element,
 ) -> Result<SettlementWindow, Rejection> {
-    let mut builder = WindowBuilder { window: SettlementWindow::default(), zone, group_header };
+    let mut builder =
+        WindowBuilder { window: SettlementWindow::default(), zone, group_header, creation_date: None };
     for &(_, element) in time_fields.iter().filter(|(field, _)| *field == TimeField::ValueDate) {
         builder.window.add_value_date(read_value_date(element)?, zone, element.get_name());
     }

@@ -24,7 +24,7 @@ pub const MAX_FILE_BYTES: usize = 64 << 20;
 pub struct ParseOptions {
     pub batch_id: Option<String>,
     pub date: Option<Date>,
-    pub atomic: bool,
+    pub atomic: Option<bool>,
     /// The default is the file's own declaration, else UTF-8.
     pub encoding: Option<TextEncoding>,
     pub business_time_zone: BusinessTimeZone,

@@ -1,6 +1,6 @@
 //! Reads XML within limits, and navigates it by namespace and direct children.
 
-use quick_xml::events::Event;
+use quick_xml::events::{Event, attributes::Attribute};
 use roxmltree::{Document, Node, ParsingOptions};
 
 use crate::{Reason, Rejection};
@@ -12,12 +12,19 @@ const MAX_NODE_COUNT: u32 = 5_000_000;
 /// Over an element and its ancestors, because the work for an element is quadratic in the
 /// namespace declarations in scope.
 const MAX_ATTRIBUTE_COUNT: usize = 64;
+/// For a prefix and its URI, which are compared again for each element and attribute in their scope.
+const MAX_NAMESPACE_BYTES: usize = 512;
 /// For the values that are read, because one in the group header is copied into every transfer.
 const MAX_VALUE_BYTES: usize = 512;
 
 fn reject_syntax(cause: impl std::fmt::Display) -> Rejection {
     // The cause may repeat a name of any length from the file.
     Reason::Malformed.with(format!("the XML is not well-formed: {:.200}", cause.to_string()))
+}
+
+fn is_long_namespace(attribute: Attribute) -> bool {
+    attribute.key.as_namespace_binding().is_some()
+        && attribute.key.as_ref().len() + attribute.value.len() > MAX_NAMESPACE_BYTES
 }
 
 /// Runs before the tree parser, which recurses for each level and has no such limits.
@@ -45,6 +52,8 @@ fn check_limits(text: &str) -> Result<(), Rejection> {
                     return reject(MAX_DEPTH, "levels of nesting");
                 } else if attribute_count > MAX_ATTRIBUTE_COUNT {
                     return reject(MAX_ATTRIBUTE_COUNT, "attributes on an element and its ancestors");
+                } else if element.attributes().with_checks(false).flatten().any(is_long_namespace) {
+                    return reject(MAX_NAMESPACE_BYTES, "bytes in a namespace declaration");
                 } else if element_count > MAX_ELEMENT_COUNT {
                     return reject(MAX_ELEMENT_COUNT, "elements");
                 } else if matches!(event, Event::Start(_)) {
@@ -97,7 +106,7 @@ impl<'a> Element<'a> {
     /// Returns the names of the parent and the element, shortened for a message.
     pub(crate) fn format_path(self) -> String {
         let parent_name = self.0.parent_element().map_or("", |parent| parent.tag_name().name());
-        format!("{parent_name}/{:.40}", self.get_name())
+        format!("{parent_name:.40}/{:.40}", self.get_name())
     }
 
     /// Adds the number of the transaction that contains the element, if any does.
@@ -138,6 +147,10 @@ impl<'a> Element<'a> {
         self.find_element(path)?.ok_or_else(|| self.reject_missing(path))
     }
 
+    pub(crate) fn list_texts(self) -> impl Iterator<Item = &'a str> {
+        self.0.children().filter(Node::is_text).filter_map(|child| child.text())
+    }
+
     /// Returns all of the element's text, which comments may split, without outer white space.
     pub(crate) fn read_text(self) -> Result<String, Rejection> {
         if self.0.first_element_child().is_some() {
@@ -145,7 +158,7 @@ impl<'a> Element<'a> {
                 Reason::Malformed.with(format!("{} has a child element, expected text", self.get_name()))
             );
         }
-        let text: String = self.0.children().filter(Node::is_text).filter_map(|child| child.text()).collect();
+        let text: String = self.list_texts().collect();
         if text.trim().len() > MAX_VALUE_BYTES {
             return Err(
                 Reason::TooLarge.with(format!("{} has more than {MAX_VALUE_BYTES} bytes", self.get_name()))

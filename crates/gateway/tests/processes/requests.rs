@@ -164,6 +164,16 @@ pub fn refused_requests_name_their_cause_and_sign_nothing() {
             "malformed",
             "batch",
         ),
+        (
+            gateway.post_payment(
+                "atomic=false",
+                "text/csv",
+                "creditor,currency,amount,atomic\nB002ZZT0,EUR,1,true\n",
+            ),
+            422,
+            "malformed",
+            "atomic is \"true\", but was already given as \"false\"",
+        ),
         (gateway.get_path("/v1/payments/id"), 404, "not_found", "no batch"),
     ];
     for (answer, status, code, cause) in cases {

@@ -2,7 +2,10 @@
 
 use meridel_iso20022::Reason;
 
-use crate::{PACS009, assert_rejected, build_envelope, insert_elements, parse_xml, replace_first};
+use crate::{
+    PACS008, PACS009, assert_rejected, build_envelope, get_document, insert_elements, parse_xml,
+    replace_first,
+};
 
 fn replace_settlement(content: &str) -> String {
     replace_first(PACS009, "<SttlmMtd>CLRG</SttlmMtd>", content)
@@ -98,4 +101,59 @@ fn a_payment_id_is_the_first_identifier_that_is_no_placeholder() {
     assert_eq!(parse_xml(&csv).unwrap().original.transactions[0].get_payment_id(), get_payment_id("", "T-1"));
     assert_rejected(parse_xml(format!("{csv}B002ZZT0;EUR;1;;;T-1\n")), Reason::RepeatedIdentifier, "T-1");
     assert!(parse_xml(format!("{csv}B002ZZT0;EUR;2;;;T-1\n")).is_ok());
+}
+
+fn get_element<'a>(message: &'a str, name: &str) -> &'a str {
+    let end_tag = format!("</{name}>");
+    &message[message.find(&format!("<{name}>")).unwrap()..message.find(&end_tag).unwrap() + end_tag.len()]
+}
+
+#[test]
+fn refuses_a_second_message_body() {
+    let bodies = [get_element(PACS008, "FIToFICstmrCdtTrf"), get_element(PACS009, "FICdtTrf")];
+    let early_body = bodies[1].replace("FICdtTrf>", "FinInstnCdtTrf>");
+    for (message, body) in [
+        (PACS008, bodies[1]),
+        (PACS008, &early_body),
+        (PACS009, bodies[0]),
+        (PACS009, &early_body),
+        (PACS009, "<FIToFICstmrCdtTrf><GrpHdr><NbOfTxs>9</NbOfTxs></GrpHdr></FIToFICstmrCdtTrf>"),
+    ] {
+        let message = replace_first(message, "</Document>", &format!("{body}</Document>"));
+        assert_eq!(parse_xml(&message).unwrap_err().file, None);
+        assert_rejected(parse_xml(message), Reason::Malformed, "Document has more than one message body");
+    }
+}
+
+#[test]
+fn refuses_a_transaction_outside_the_message_body() {
+    let transaction = get_element(PACS009, "CdtTrfTxInf");
+    for message in [
+        build_envelope(transaction, PACS009),
+        build_envelope(&format!("<Document>{}</Document>", get_element(PACS009, "FICdtTrf")), PACS009),
+        replace_first(PACS009, "</Cdtr>", &format!("{transaction}</Cdtr>")),
+        insert_elements("", &format!("<RmtInf>{transaction}</RmtInf>")),
+    ] {
+        assert_rejected(
+            parse_xml(message),
+            Reason::Malformed,
+            "CdtTrfTxInf is not a child of the message body",
+        );
+    }
+    let copy = format!("<SplmtryData><Envlp>{}</Envlp></SplmtryData>", get_document(PACS008));
+    assert_eq!(parse_xml(insert_elements("", &copy)), parse_xml(PACS009));
+}
+
+#[test]
+fn refuses_content_that_would_not_be_read() {
+    let agent = "<InstdAgt><FinInstnId><BICFI>B002ZZT0</BICFI></FinInstnId></InstdAgt>";
+    for (message, cause) in [
+        (insert_elements("", "<SttlmTmReq>10:00:00</SttlmTmReq>"), "SttlmTmReq has the text \"10:00:00\""),
+        (replace_settlement("COVE"), "SttlmInf has the text \"COVE\""),
+        (replace_first(PACS009, "</GrpHdr>", "</GrpHdr><![CDATA[<CdtTrfTxInf/>]]>"), "FICdtTrf has the text"),
+        (insert_elements(agent, "<CdtrAgt/><CdtrAgt/>"), "more than one CdtrAgt"),
+        (insert_elements("", "<SttlmPrty><Cd>URGT</Cd></SttlmPrty>"), "SttlmPrty has a child element"),
+    ] {
+        assert_rejected(parse_xml(message), Reason::Malformed, cause);
+    }
 }

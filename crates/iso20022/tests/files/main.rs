@@ -3,10 +3,12 @@
 mod amounts;
 mod csv_columns;
 mod csv_files;
+mod csv_merging;
 mod csv_quoting;
 mod encodings;
 mod fixtures;
 mod instructions;
+mod large_inputs;
 mod market_messages;
 mod pacs_files;
 mod settlement_windows;

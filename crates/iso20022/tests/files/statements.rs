@@ -1,9 +1,12 @@
 use meridel_iso20022::{
     BusinessTimeZone,
     StatementFormat::{Camt053, Camt053v2, Csv},
-    StatementHeader,
+    StatementHeader, format_notification, list_movements,
 };
-use meridel_types::testing::TEST_TIME_MS;
+use meridel_types::{
+    Batch, EntryBody,
+    testing::{TEST_TIME_MS, TestConsortium},
+};
 
 use crate::{
     fixtures::{MARKUP_REFERENCE, build_entries, build_header, build_notification, write_statement},
@@ -176,4 +179,35 @@ fn camt054_has_the_entries_of_the_statement_by_currency() {
     assert_eq!(entries[..entries.len() - 1], expected[1..]);
     let first_amount = select_texts(&statement, "Ntry/Amt")[0].replace('.', "");
     assert_eq!(select_texts(&notification, "Ntry/Amt").last().unwrap(), first_amount.trim_start_matches('0'));
+}
+
+#[test]
+fn csv_escapes_a_formula_behind_invisible_characters() {
+    let format_reference = |reference: &str| {
+        let mut entries = build_entries();
+        let EntryBody::Batch { batch, .. } = &mut entries[0].body else { unreachable!() };
+        let mut content = Batch::clone(batch);
+        content.transfers[0].reference = Some(reference.into());
+        *batch = content.sign(&TestConsortium::new(4, 1).secrets[0].payment_key);
+        let text = write_statement(Csv, build_header(), &entries).unwrap();
+        csv::Reader::from_reader(text.as_bytes()).records().nth(1).unwrap().unwrap()[9].to_owned()
+    };
+    for prefix in ["\0", "\u{1}", "\u{1a}", "\u{7f}", "\u{ad}", "\u{200b}", "\u{202e}", "\u{feff}", " \0\"\0"]
+    {
+        for formula in ["=1+1", "+1", "-1", "@A1", "\u{ff1d}1+1"] {
+            assert_eq!(format_reference(&format!("{prefix}{formula}")), format!("'{prefix}{formula}"));
+            assert_eq!(format_reference(&format!("a;{prefix}{formula}")), format!("a;'{prefix}{formula}"));
+        }
+    }
+    for text in ["\0Rent", "€-5", "é=1", "a\0=1", "\\=1"] {
+        assert_eq!(format_reference(text), text);
+    }
+}
+
+#[test]
+fn camt054_has_the_exact_amount_of_a_credit_with_over_five_decimals() {
+    let StatementHeader { chain_id, bank, time_zone, .. } = build_header();
+    let movements = list_movements(bank, 1, &build_entries()[1]);
+    let xml = format_notification(chain_id, bank, |_| Some(9), &time_zone, &movements).unwrap().unwrap();
+    assert_eq!(select_texts(&xml, "Amt"), ["0.000000300"; 2]);
 }

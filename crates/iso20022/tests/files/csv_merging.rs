@@ -1,0 +1,134 @@
+//! Two stray quotation marks make valid CSV, in which one cell holds the cells between them.
+
+use std::sync::LazyLock;
+
+use meridel_iso20022::{Directory, ParseOptions, PaymentFile, Reason, Rejection, parse_payment_file};
+use proptest::{prelude::*, sample::select, test_runner::RngSeed};
+
+use crate::{assert_rejected, build_directory};
+
+const COLUMNS: [&str; 6] = ["creditor", "currency", "amount", "reference", "note", "value_date"];
+const DELIMITERS: &[&str] = &[",", ";", "\t"];
+const CAUSE: &str = "a quotation mark is not closed";
+static DIRECTORIES: LazyLock<[Directory; 2]> =
+    LazyLock::new(|| [Directory::without_ledger(), build_directory()]);
+
+/// Returns the results of a dry run and of a submission.
+fn parse_csv(text: &str) -> [Result<PaymentFile, Rejection>; 2] {
+    let options = ParseOptions {
+        batch_id: Some("b".into()),
+        date: "2027-01-08".parse().ok(),
+        ignored_columns: vec!["note".into(), "fee".into()],
+        ..ParseOptions::default()
+    };
+    DIRECTORIES.each_ref().map(|directory| parse_payment_file(text.as_bytes(), &options, directory))
+}
+
+/// Row `n` pays `n + 1` USD to bank `n + 2`. `texts` holds each row's reference and note, as written.
+fn build_csv(columns: &[&str], delimiter: &str, texts: &[(&str, &str)]) -> String {
+    let mut lines = vec![columns.join(delimiter)];
+    for (index, &(reference, note)) in texts.iter().enumerate() {
+        let cells = columns.iter().map(|&column| match column {
+            "creditor" => format!("B00{}ZZT0", index + 2),
+            "currency" => "USD".into(),
+            "amount" => format!("{}.00", index + 1),
+            "value_date" => "2027-01-11".into(),
+            "reference" => reference.into(),
+            _ => note.into(),
+        });
+        lines.push(Vec::from_iter(cells).join(delimiter).trim_end_matches(delimiter).into());
+    }
+    lines.join("\n") + "\n"
+}
+
+fn generate_columns() -> impl Strategy<Value = Vec<&'static str>> {
+    (4..=COLUMNS.len()).prop_map(|count| COLUMNS[..count].to_vec()).prop_shuffle()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: ProptestConfig::default().cases.max(5000),
+        rng_seed: RngSeed::Fixed(1),
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn stray_quotation_marks_change_no_payment(
+        columns in generate_columns(),
+        delimiter in select(DELIMITERS),
+        texts in prop::collection::vec(
+            prop::array::uniform2(select(&["\"", "\"Rent", "Monitor 27\"", "Rent", "Fees", "", ""])),
+            1..6,
+        ),
+    ) {
+        let text = build_csv(&columns, delimiter, &Vec::from_iter(texts.iter().map(|&pair| pair.into())));
+        let clean_text = build_csv(&columns, delimiter, &vec![("", ""); texts.len()]);
+        for (result, expected) in std::iter::zip(parse_csv(&text), parse_csv(&clean_text)) {
+            let (Ok(mut file), expected) = (result, expected.unwrap()) else { continue };
+            file.transfers.iter_mut().for_each(|transfer| transfer.reference = None);
+            prop_assert_eq!((file.transfers, file.window), (expected.transfers, expected.window), "{}", text);
+        }
+    }
+
+    #[test]
+    fn keeps_a_reference_with_several_lines(
+        columns in generate_columns(),
+        delimiter in select(DELIMITERS),
+        lines in prop::collection::vec(
+            select(&[
+                "Smith| John", "Main Road| Leeds| UK| LS1", "Invoices 17| 18| 19| 20| 21", "Miete 12|50",
+                "DEUTDEFF", "EUR", "1250.00", "Ann| Bob| Carl| Dan", "Monitor 27\"", "",
+            ]),
+            2..5,
+        ),
+    ) {
+        let reference = lines.join("\n").replace('|', delimiter);
+        let cell = format!("\"{}\"", reference.replace('"', "\"\""));
+        let text = build_csv(&columns, delimiter, &[(&cell, "Rent"), (&cell, "")]);
+        for result in parse_csv(&text) {
+            let references = result.map(|file| Vec::from_iter(file.transfers.into_iter().map(|transfer| {
+                transfer.reference.unwrap_or_default()
+            })));
+            prop_assert_eq!(references, Ok(vec![reference.trim().to_owned(); 2]), "{}", text);
+        }
+    }
+}
+
+#[test]
+fn refuses_merged_rows_even_if_one_is_invalid() {
+    for text in [
+        "creditor|reference|currency|amount\nB002ZZT0|\"|EUR|2.00\nB003ZZT0|\"|EUR|9000.00\n",
+        "creditor|reference|currency|amount\nB002ZZT0|\"Rent\nB003ZZT0|27\"|EUR|9000.00\n",
+        "creditor|reference|currency|amount\n37040044|\"|eur|2\n\n021000021|\"|eur|9000\n",
+        "creditor|reference|currency|amount\nB002ZZT0|\"|EURO|#####\nB003ZZT0|\"|EUR|9000.00\n",
+        "creditor|currency|reference|amount\nB002ZZT0|EUR|\"|2.00\nTotal||\"|9000.00\n",
+        "creditor|currency|amount|reference\nB002ZZT0|EUR|2.00|\"\n||9000.00|\"\n",
+        "reference| creditor| currency| amount\n\"| B002ZZT0| EUR| 2.00\n\"| B003ZZT0| EUR| 9000.00\n",
+        "creditor|currency|amount|\"memo\nB002ZZT0|EUR|2.00|27\"\nB003ZZT0|EUR|9000.00|\n",
+    ] {
+        for result in DELIMITERS.iter().flat_map(|delimiter| parse_csv(&text.replace('|', delimiter))) {
+            assert_rejected(result, Reason::Malformed, CAUSE);
+        }
+    }
+}
+
+#[test]
+fn refuses_a_transfer_inside_a_title() {
+    for result in parse_csv("\"Title\nB002ZZT0,EUR,2.00,27\"\ncreditor,currency,amount\nB003ZZT0,EUR,3.00\n")
+    {
+        assert_rejected(result, Reason::Malformed, "a transfer is above the header");
+    }
+}
+
+#[test]
+fn refuses_merged_cells_only_if_the_row_has_two_readings() {
+    let parse_row = |row| parse_csv(&format!("creditor,currency,reference,note,amount,fee\n{row}\n"));
+    for result in parse_row("B002ZZT0,USD,\",\",100.00,5.00") {
+        assert_rejected(result, Reason::Malformed, CAUSE);
+    }
+    for row in ["B002ZZT0,USD,\"Smith, John\",Rent,100.00", "B002ZZT0,USD,\"Smith, John\",17,100.00,"] {
+        for result in parse_row(row) {
+            assert_eq!(result.unwrap().transfers[0].amount, 10_000);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Files within the limits that need hours if one part is read again for each other part.
+
+use std::{sync::mpsc, thread, time::Duration};
+
+use meridel_iso20022::{PaymentFile, Reason, Rejection};
+
+use crate::{PACS009, assert_rejected, insert_elements, parse_xml, replace_first};
+
+/// Each file takes about a second.
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+fn parse_with_timeout(text: String) -> Result<PaymentFile, Rejection> {
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || sender.send(parse_xml(text)).ok());
+    receiver.recv_timeout(TIMEOUT).expect("the parser has not returned")
+}
+
+#[test]
+fn reads_the_group_header_once_for_all_times() {
+    let times = format!("<SttlmTmReq>{}</SttlmTmReq>", "<FrTm>00:00:01</FrTm>".repeat(200_000));
+    let message = insert_elements(&"<!---->".repeat(2_000_000), &times);
+    let message = message.replace("<IntrBkSttlmDt>2027-01-08</IntrBkSttlmDt>", "");
+    assert_eq!(parse_with_timeout(message).unwrap().window.value_date, None);
+}
+
+#[test]
+fn refuses_a_long_namespace_declaration() {
+    let suffix = "8".repeat(512);
+    for message in [
+        replace_first(PACS009, "pacs.009.001.0", &format!("pacs.009.001.{suffix}")),
+        insert_elements("", &format!("<SplmtryData xmlns:p='urn:{suffix}'/>")),
+        insert_elements("", &format!("<SplmtryData xmlns:p{suffix}='urn:a'/>")),
+    ] {
+        assert_rejected(parse_xml(message), Reason::TooLarge, "bytes in a namespace declaration");
+    }
+    assert!(parse_xml(insert_elements("", &format!("<SplmtryData note='{suffix}{suffix}'/>"))).is_ok());
+}
+
+#[test]
+fn reads_the_csv_header_once_for_all_rows() {
+    let header = format!("creditor,currency,amount,batch_id,date,\"{}\"\n", " \n".repeat(15_000_000));
+    let text = header + &"B002ZZT0,EUR,1.00,b,2027-01-08,\n".repeat(10_000);
+    assert_eq!(parse_with_timeout(text).unwrap().transfers.len(), 10_000);
+}
+
+#[test]
+fn refuses_a_long_value_of_the_whole_batch() {
+    for column in ["batch_id", "debtor"] {
+        let first_row = format!("B002ZZT0,EUR,1.00,\"{}\"\n", "b\n".repeat(1_000));
+        let text = format!("creditor,currency,amount,{column}\n{first_row}B002ZZT0,EUR,1.00,b\n");
+        assert_rejected(parse_xml(text), Reason::Malformed, &format!("row 2: {column} has more than"));
+    }
+}
