@@ -19,7 +19,7 @@ use meridel_node::NodeConfig;
 use meridel_storage::StoreSummary;
 use meridel_types::{
     BankId, KeyRole, Member,
-    api::{NodePhase, NodeStatus},
+    api::{MemberState, NodePhase, NodeStatus},
     health::{MAX_LEDGER_LEAD_MS, Problem},
 };
 use serde::Serialize;
@@ -36,6 +36,8 @@ use crate::{
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_PROBE_COUNT: usize = 128;
 const MAX_CLOCK_OFFSET_MS: u64 = 1000;
+/// See docs/guarantees.md#assumptions.
+pub const FAULTY_CLOCK_OFFSET_MS: u128 = 30_000;
 const MAX_SYNC_TIME: Duration = Duration::from_millis(20);
 
 #[derive(Args)]
@@ -181,18 +183,15 @@ async fn check_cluster(checks: &mut Checks, client: &Client, is_standby: bool) -
             warn_if(read.membership.get_exclusions_left() == 0, detail)
         }
     });
+    let offsets = probe_nodes(client, |status| i128::from(get_unix_ms()) - i128::from(status.clock_ms)).await;
     if !is_standby
         && let Some(status) = checks.add_step("own_node", probe_node(client, own_bank).await, check_own_node)
     {
-        checks.add_check(
-            "quorum",
-            report_problem(status.find_quorum_problem(), status.describe_available_voters()),
-        );
+        checks.add_check("quorum", check_quorum(&status, &offsets));
         let commit_detail = format!("the node last committed a block {} s ago", status.commit_age_ms / 1000);
         checks.add_check("progress", report_problem(status.find_stall(), commit_detail));
         checks.add_check("history_copies", check_history_copies(&status));
     }
-    let offsets = probe_nodes(client, |status| i128::from(get_unix_ms()) - i128::from(status.clock_ms)).await;
     checks.add_check("peers", check_peers(&offsets));
     let membership = client.get_verifier().get_newest_membership();
     let other_offsets =
@@ -236,6 +235,29 @@ fn report_problem(problem: Option<Problem>, ok_detail: String) -> Result<Finding
     let Some(Problem { is_critical, title, reason, .. }) = problem else { return Ok((Level::Ok, ok_detail)) };
     ensure!(!is_critical, "{title}: {reason}");
     Ok((Level::Warning, format!("{title}: {reason}")))
+}
+
+/// A voter with a wrong clock reports `voting`, although it may refuse every block.
+fn check_quorum(status: &NodeStatus, offsets: &[(BankId, Result<i128>)]) -> Result<Finding> {
+    let (level, detail) = report_problem(status.find_quorum_problem(), status.describe_available_voters())?;
+    let peers = status.peers.iter().filter(|peer| peer.is_voter).map(|peer| (peer.bank, peer.state));
+    let states = Vec::from_iter(peers.chain([(status.bank, status.state)]));
+    let counted = offsets.iter().filter(|(bank, _)| states.contains(&(*bank, MemberState::Voting)));
+    let offsets_ms = counted.filter_map(|(bank, offset)| Some((*bank, *offset.as_ref().ok()?)));
+    let median_ms = compute_median(offsets_ms.clone().map(|(_, offset_ms)| offset_ms)).unwrap_or_default();
+    let faulty = Vec::from_iter(
+        offsets_ms.filter(|(_, offset_ms)| offset_ms.abs_diff(median_ms) > FAULTY_CLOCK_OFFSET_MS),
+    );
+    if faulty.is_empty() {
+        return Ok((level, detail));
+    }
+    let banks = format_banks(faulty.iter().map(|(bank, _)| *bank));
+    warn_if(
+        status.count_available_voters() <= usize::from(status.quorum) + faulty.len(),
+        format!(
+            "{detail}; but these count as faulty, because their clocks are over {FAULTY_CLOCK_OFFSET_MS} ms off: {banks}"
+        ),
+    )
 }
 
 fn check_history_copies(status: &NodeStatus) -> Result<Finding> {
@@ -355,7 +377,10 @@ async fn check_node(
         check_node_keys(&config, member)
     };
     checks.add_check("node_keys", keys);
-    checks.add_check("disk", check_disk(&config.data_directory));
+    // A standby without a backup creates its data directory at its first start.
+    let directory =
+        config.data_directory.ancestors().find(|directory| !arguments.standby || directory.exists());
+    checks.add_check("disk", check_disk(directory.unwrap_or(Path::new("."))));
     if arguments.verify_data {
         let describe = |StoreSummary { ledger_size, log_record_count, .. }| {
             (

@@ -25,7 +25,7 @@ use crate::{
     approval::read_approvals,
     connect::{ClientArguments, refresh_members},
     describe::{format_name, format_time, summarize_entry},
-    doctor::{collect_node_statuses, compute_median},
+    doctor::{FAULTY_CLOCK_OFFSET_MS, collect_node_statuses, compute_median},
     files::{create_json, read_json},
     key_history::{UsedKeys, list_action_keys},
     keys::AddressArguments,
@@ -40,8 +40,6 @@ const MOTION_FILE_NAMES: [&str; 3] = ["voting.json", "transport.json", "addresse
 /// How often a check is made if a change of the epoch outdates it.
 const MAX_CHECK_COUNT: usize = 5;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A voter whose clock is further off counts as faulty. See docs/guarantees.md#assumptions.
-const MAX_CLOCK_OFFSET_MS: u128 = 30_000;
 
 #[derive(Subcommand)]
 pub enum FailoverCommand {
@@ -218,7 +216,7 @@ fn count_other_voters(statuses: &[NodeStatus], read: &VerifiedRead, bank: BankId
             && status.state == MemberState::Voting
             && status.peers.iter().any(|peer| peer.is_connected)
             && status.epoch >= read.membership.get_epoch()
-            && median_ms.abs_diff(status.clock_ms.into()) <= MAX_CLOCK_OFFSET_MS
+            && median_ms.abs_diff(status.clock_ms.into()) <= FAULTY_CLOCK_OFFSET_MS
     }));
     let is_voting = |bank| voting.iter().any(|status| status.bank == bank);
     let reaches_others = |status: &&&NodeStatus| {

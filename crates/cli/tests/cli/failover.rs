@@ -341,3 +341,30 @@ fn failover_checks_refuse_a_motion_that_the_ledger_rejects_or_has_rejected() {
     workspace.pass_motion("withdraw-exclusion B001ZZT0");
     workspace.run_failing(&format!("{submit} --dry-run"), "voting.json executed at position 3");
 }
+
+#[test]
+fn doctor_accepts_a_standby_without_a_data_directory() {
+    let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
+    let (_devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
+    prepare_site(&workspace, STANDBY, port_owner.get_node(0), "");
+    workspace.run_json(&format!("{STANDBY_DOCTOR} --standby"));
+    assert!(!workspace.get_path(&format!("{STANDBY}/data")).exists());
+}
+
+#[test]
+fn doctor_does_not_count_a_voter_with_a_wrong_clock_as_margin() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    let clock = ShiftedClock::build(&workspace.get_path(".")).unwrap();
+    for (offset_s, expected) in [(10, "ok      quorum"), (300, "warning quorum")] {
+        devnet.get_node(3).set_clock(&clock.add_offset(offset_s));
+        crate::governance::restart_node(&workspace, &devnet, 3);
+        let mut report = String::new();
+        wait_until(|| {
+            report = String::from_utf8(workspace.run_command(&format!("doctor {}", get_config(0))).stdout)
+                .unwrap();
+            report.contains("4 of 4 voters can vote") && report.contains("4 of 4 nodes give their status")
+        });
+        assert!(report.contains(expected), "{report}");
+    }
+}
