@@ -130,13 +130,18 @@ impl WindowBuilder<'_> {
                 let (day_ms, shift_ms) = (self.zone.get_period_ms(date, date), u64::from(!is_earliest));
                 let time = parse_time(&format!("{date}T{text}"), TIME_FORM)?;
                 let stated_ms = time.get_readings(0).last_ms;
-                if !is_earliest && stated_ms == day_ms.start {
+                if !is_earliest
+                    && stated_ms == day_ms.start
+                    && (self.zone.is_configured() || time.zone == self.zone.0)
+                {
                     return Ok(());
                 }
                 // Only the bank's zone can tell which of two instants, a day apart, is meant.
-                if !self.zone.is_configured() && !(day_ms.start..day_ms.end + shift_ms).contains(&stated_ms) {
+                if !self.zone.is_configured()
+                    && !(day_ms.start + shift_ms..day_ms.end + shift_ms).contains(&stated_ms)
+                {
                     return Err(Reason::InconsistentTimes.with(format!(
-                        "{source} is outside that day; set business_time_zone, or state the time in UTC"
+                        "{source} can mean two instants that are a day apart; set business_time_zone"
                     )));
                 }
                 time.find_in_day(day_ms.start + shift_ms..day_ms.end + shift_ms, self.zone)

@@ -251,6 +251,9 @@ fn without_a_configured_zone_no_time_moves_to_another_date() {
         "<FrTm>19:00:00-05:00</FrTm>",
         "<RjctTm>23:00:00-05:00</RjctTm>",
         "<RjctTm>08:00:00+09:00</RjctTm>",
+        "<RjctTm>09:00:00+09:00</RjctTm>",
+        "<RjctTm>00:00:00Z</RjctTm>",
+        "<CLSTm>01:00:00</CLSTm>",
     ] {
         let message = build_time_request(times);
         assert_rejected(parse_xml(&message), Reason::InconsistentTimes, "business_time_zone");
@@ -258,6 +261,8 @@ fn without_a_configured_zone_no_time_moves_to_another_date() {
     }
     let file = parse_xml(build_time_request("<FrTm>09:00:00+09:00</FrTm><RjctTm>18:00:00-05:00</RjctTm>"));
     assert_window(&file.unwrap(), "2027-01-11T00:00Z", "2027-01-11T23:00Z", "TM01");
+    let file = parse_xml(build_time_request("<RjctTm>00:00:00</RjctTm>"));
+    assert_window(&file.unwrap(), "2027-01-11T00:00Z", "2027-01-11T23:59:59.999Z", "DT05");
 }
 
 #[test]
