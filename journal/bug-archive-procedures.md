@@ -15,7 +15,8 @@ The timeout makes a read fail that no repair follows, so two callers needed care
 a snapshot in time sends nothing instead of pages, with which the requester would replay the whole history.
 
 **Still true.** A volume that is not mounted at the very first start, or during a restore, looks like a new archive. A repair of an archived segment, and the
-reading of the duplicate window after a reset, wait for the archive.
+reading of the duplicate window after a reset, wait for the archive. To end that, the repair would have to leave the voting thread, with its writes;
+`known_issue_a_hung_archive_blocks_the_repair_of_its_segment` shows it.
 
 **Cost.** A thread start for each read of the archive, and up to 32 MiB of cached pages.
 

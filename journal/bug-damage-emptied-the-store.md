@@ -13,7 +13,7 @@
 
 **Cause.** `recover_store` answered every damaged page that a start met with `initialize_store`. That arm was older than the repair in place.
 
-**Fix.** The arm is gone; only a directory without a history is initialized. If the rebuild of the table meets a damaged page, the store opens with an empty
+**Fix.** The arm is gone; only a directory without a history is initialized, also by `meridel init`. If the rebuild of the table meets a damaged page, the store opens with an empty
 table that answers nothing, and `complete_table` fills it after the repair. Deriving the offsets during the rebuild would have been shorter, but would not cover a page of entries.
 The converted manifest of an upgrade now holds the tree's peaks, so no later start depends on the last entries.
 

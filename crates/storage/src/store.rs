@@ -22,7 +22,8 @@ use crate::{
     file_system::{Directory, Lock},
     health::{Health, SyncCallback, Worker},
     history::{
-        ArchiveReader, Archiver, Damage, History, Repair, Scrubber, StreamKind, StreamWriter, decode_entry,
+        ArchiveReader, Archiver, Damage, HISTORY_DIRECTORY, History, Repair, Scrubber, StreamKind,
+        StreamWriter, decode_entry,
     },
     log::{Log, Segments},
     maintenance::{CheckpointJob, Job, Maintenance},
@@ -91,7 +92,7 @@ impl DiskStore {
     pub(crate) fn create_in(root: &Directory, identity: Identity) -> Result<()> {
         root.create()?;
         let _lock = root.lock()?;
-        if root.list()?.iter().any(|name| name == MANIFEST_NAME) {
+        if root.list()?.iter().any(|name| name == MANIFEST_NAME || name == HISTORY_DIRECTORY) {
             return Err(Error::Failed(format!("{} already holds a store", root.path.display())));
         }
         initialize_store(root, identity, false).map(drop)

@@ -7,6 +7,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
     ops::Range,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::{Duration, Instant},
 };
 
 use super::{History, StreamKind};
@@ -18,6 +19,7 @@ use crate::{
 
 /// A scan runs on the thread that votes, so it proceeds in steps.
 const SCAN_STEP_PAGES: u64 = 256;
+const SCAN_STEP_TIME: Duration = Duration::from_millis(10);
 
 pub type Page = (StreamKind, u64);
 
@@ -104,10 +106,14 @@ impl Damage {
             let stream = history.get_streams()[*kind as usize];
             stream.close_files();
             unread.end = unread.end.min(stream.get_page_count());
+            let start_time = Instant::now();
             for page in unread.take(SCAN_STEP_PAGES as usize) {
                 match stream.read_page(page) {
                     Err(Error::Damaged(..)) => _ = pages.insert((*kind, page)),
                     result => _ = result?,
+                }
+                if start_time.elapsed() > SCAN_STEP_TIME {
+                    break;
                 }
             }
             return Ok(true);

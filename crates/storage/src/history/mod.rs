@@ -297,20 +297,26 @@ impl History {
         self.select_part(position).read_entry(position)
     }
 
-    /// Appends the bytes of `range` to `bytes`, up to the end of their part or the first error.
+    /// Appends the bytes of `range` to `bytes`, up to the gap, the end of the history or the first error.
     pub fn read_stored_bytes(&self, range: StoredRange, bytes: &mut Vec<u8>) -> Result<()> {
         let part = self.select_part(range.position);
-        if range.position < part.get_end() {
-            let start =
-                part.entries.read_start(range.position - part.get_start())?.saturating_add(range.offset);
-            let end = start.saturating_add(range.length.into()).min(part.entries.data.get_length());
-            for offset in (start..end).step_by(stream::PAGE_DATA_BYTES) {
-                bytes.extend(
-                    part.entries.data.read(offset..end.min(offset + stream::PAGE_DATA_BYTES as u64))?,
-                );
-            }
+        if range.position >= part.get_end() {
+            return Ok(());
         }
-        Ok(())
+        let part_bytes = part.entries.data.get_length();
+        let start = part.entries.read_start(range.position - part.get_start())?.saturating_add(range.offset);
+        let end = start.saturating_add(range.length.into()).min(part_bytes);
+        for offset in (start..end).step_by(stream::PAGE_DATA_BYTES) {
+            bytes.extend(part.entries.data.read(offset..end.min(offset + stream::PAGE_DATA_BYTES as u64))?);
+        }
+        // Once the gap is closed, the suffix continues the prefix.
+        let (position, offset) = (part.get_end(), start.saturating_sub(part_bytes));
+        let length = range.length - end.saturating_sub(start) as u32;
+        if length == 0 {
+            Ok(())
+        } else {
+            self.read_stored_bytes(StoredRange { position, offset, length }, bytes)
+        }
     }
 }
 

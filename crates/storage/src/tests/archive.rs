@@ -1,6 +1,6 @@
 //! An archive that is not mounted, that hangs, or that must relieve the data directory.
 
-use std::{path::Path, time::Duration};
+use std::{path::Path, sync::mpsc, thread, time::Duration};
 
 use meridel_replica::{Store, StoreError};
 
@@ -111,4 +111,24 @@ fn a_hung_archive_fails_only_the_reads_that_need_it() {
     harness.get_store().read_entries(300, 305, usize::MAX).unwrap();
     harness.disk.set_read_fault(&path, None);
     wait_until(|| harness.compare_reads().is_ok());
+}
+
+#[test]
+#[should_panic(expected = "the repair waits for the archive")]
+fn known_issue_a_hung_archive_blocks_the_repair_of_its_segment() {
+    let mut harness = start_with_archived_segments();
+    let (disk, path) = (harness.disk.clone(), list_segments(&harness, "/archive").remove(0));
+    harness.get_store().set_archive_timeout(Duration::from_millis(1));
+    disk.edit_file(&path, |content| content[9] ^= 1);
+    let store = harness.get_store();
+    wait_until(|| store.read_entries(0, 1, 1).is_err() && store.count_damaged_pages() > 0);
+    disk.set_read_fault(&path, Some(ReadFault::Hang));
+    let (sender, receiver) = mpsc::channel();
+    let result = thread::scope(|scope| {
+        scope.spawn(move || sender.send(store.advance_repair()));
+        let result = receiver.recv_timeout(Duration::from_secs(2));
+        disk.set_read_fault(&path, None);
+        result
+    });
+    assert!(result.is_ok(), "the repair waits for the archive");
 }

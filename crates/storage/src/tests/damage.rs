@@ -7,11 +7,12 @@ use meridel_types::BatchKey;
 use rand::RngExt;
 
 use super::{
-    harness::{Harness, ROOT, Step::*},
+    harness::{Harness, ROOT, Step::*, build_identity},
     repair::{damage_page, read_bytes, repair_until_readable, start_copy},
     simulated_disk::Fault,
 };
 use crate::{
+    DiskStore,
     file_system::{BLOCK_BYTES, FileSystem},
     log::SECTOR_BYTES,
 };
@@ -295,6 +296,7 @@ fn damage_without_a_repair_stops_the_opening_and_changes_no_file() {
         let files = read_files(&harness);
         let error = harness.open().map(drop).unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
+        assert!(DiskStore::create_in(&harness.disk.get_directory(ROOT), build_identity()).is_err());
         assert!(read_files(&harness) == files, "{expected}");
     }
 }

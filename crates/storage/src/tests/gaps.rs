@@ -1,6 +1,6 @@
 //! A history with a gap: reads, the fill, the merge of its parts, and a crash at every operation.
 
-use meridel_replica::{Checkpoint, Store, StoreError};
+use meridel_replica::{Checkpoint, Store, StoreError, StoredRange};
 use meridel_types::{
     ExecutedEntry,
     merkle::{ProofSource, Tree},
@@ -8,6 +8,7 @@ use meridel_types::{
 
 use super::{
     harness::{Harness, ROOT, Step, compare_uetrs, wait_until},
+    repair::read_bytes,
     simulated_disk::Fault,
 };
 use crate::{DiskStore, verify::verify_directory};
@@ -183,4 +184,25 @@ fn a_verification_survives_the_deletion_of_the_suffix() {
         |_, _| complete_history(store, entries, &(0..64), entries.len(), |_, _| ()).unwrap();
     assert_eq!(verify_directory(&root, &options, &mut absorb_suffix).unwrap().problems, [""; 0]);
     assert!(harness.disk.list_files(ROOT).iter().all(|(path, _)| !path.contains("suffix")));
+}
+
+#[test]
+fn a_store_with_a_closed_gap_serves_the_bytes_that_span_its_two_parts() {
+    let mut source = build_source(64, 200);
+    source.open().unwrap();
+    let (entries, mut harness) = (&source.reference.entries, Harness::start(3));
+    let (store, Ok(frontier)) = (harness.get_store(), build_tree(entries).build_frontier(64));
+    store.skip_history(&frontier).unwrap();
+    store.append_entries(&entries[64..]).unwrap();
+    store
+        .fill_history_gap(&Vec::from_iter(entries[..64].iter().map(|executed| executed.entry.clone())))
+        .unwrap();
+    // Each append absorbs a part of the suffix.
+    for _ in 0..3 {
+        for (position, offset) in [(50, 7), (63, 9000), (64, 0), (263, 0), (63, u64::MAX)] {
+            let range = StoredRange { position, offset, length: 30_000 };
+            assert!(store.read_stored_bytes(range).unwrap() == read_bytes(&source, range), "{range:?}");
+        }
+        store.append_entries(&[]).unwrap();
+    }
 }
