@@ -6,7 +6,8 @@
 the same state as a bad configuration. So the next crash or reboot cost the bank its vote.
 
 **Fix.** At a start, a missing token file is a warning, and its token is refused. An invalid or public file still stops the start, and so does a
-TLS listener that is left without any credential.
+TLS listener that is left without any credential. The gateway had the same fault, and now starts unless no token is left
+(`deleted_token_file_prevents_a_start_only_if_no_token_is_left`).
 
 **Test.** `token_file_that_was_deleted_to_revoke_it_prevents_no_start` failed before the fix. `start_is_refused_with_an_unsafe_configuration`
 had asserted the old behaviour, and now uses an unreadable path.

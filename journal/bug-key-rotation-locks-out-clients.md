@@ -21,4 +21,4 @@ loopback never refreshed the file, on which Python and backups depend; it does n
 **Cost.** A client with `[[nodes]]` may connect to other members while all of its own fail. Python writes `members.bin`, and with TLS the first call
 of an epoch makes one more read.
 
-**Tests.** crates/client/tests/client/key_rotation.rs, python/tests/test_key_rotation.py and `test_servers_with_other_keys_confirm_no_refusal` failed before the fix.
+**Tests.** `backup_holds_the_newest_epoch_and_member_list`, crates/client/tests/client/key_rotation.rs, python/tests/test_key_rotation.py and `test_servers_with_other_keys_confirm_no_refusal` failed before the fix.

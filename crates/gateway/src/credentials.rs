@@ -53,7 +53,10 @@ impl Credentials {
     pub fn read(config: &GatewayConfig) -> Result<(Self, Option<ServerConfig>)> {
         let mut failures = Vec::new();
         let tokens = read_tokens(config, &mut failures);
-        failures.into_iter().try_for_each(Err)?;
+        match tokens.is_empty() {
+            true => failures.into_iter().try_for_each(Err)?,
+            false => TokenDigest::check_start_failures(failures)?,
+        }
         let (tls, certificate_expiry_s) = read_certificate(config)?.unzip();
         Ok((Self { tokens, certificate_expiry_s, has_reload_failed: false }, tls))
     }

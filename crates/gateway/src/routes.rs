@@ -10,7 +10,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{get, post},
 };
-use meridel_api::web::{HttpError, TokenDigest, find_bearer_token};
+use meridel_api::web::{HttpError, TokenDigest, find_bearer_token, refuse_query};
 use meridel_client::ClientError;
 use meridel_types::{Error, ErrorCode};
 use serde_json::{Value, json};
@@ -21,16 +21,17 @@ pub(crate) type HttpResult<T> = Result<T, HttpError>;
 
 pub(crate) fn build_router(gateway: Arc<Gateway>) -> Router {
     Router::new()
-        .route("/v1/payments", post(payments::submit_payment).get(payment_list::list_payments))
-        .route("/v1/payments/{batch_id}", get(payments::get_payment).delete(held_payments::withdraw_payment))
         .route("/v1/payments/{batch_id}/receipt", get(payments::get_receipt_file))
         .route("/v1/held", get(held_payments::list_held_payments))
         .route("/v1/backlog", get(get_backlog))
         .route("/v1/status", get(queries::get_status))
         .route("/v1/balances", get(queries::get_balances))
+        .route("/v1/index", get(queries::get_index_status))
+        .route_layer(middleware::map_request(refuse_query))
+        .route("/v1/payments", post(payments::submit_payment).get(payment_list::list_payments))
+        .route("/v1/payments/{batch_id}", get(payments::get_payment).delete(held_payments::withdraw_payment))
         .route("/v1/feed", get(feed::get_feed))
         .route("/v1/credits", get(feed::get_credits))
-        .route("/v1/index", get(queries::get_index_status))
         .route("/v1/transfers", get(queries::find_transfers))
         .route("/v1/transfers/{uetr}", get(queries::find_transfers_by_uetr))
         .route("/v1/statement", get(queries::get_statement))

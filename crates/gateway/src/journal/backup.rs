@@ -48,6 +48,9 @@ impl Journal {
         meridel_keystore::create_private_directory(&copy_directory)?;
         let summary = copy_journal(path, &copy_directory.join(path.file_name().unwrap_or_default()))
             .with_context(|| format!("cannot back up the journal {}", path.display()))?;
+        meridel_client::copy_verified_state(chain_directory, &copy_directory).with_context(|| {
+            format!("cannot back up the epochs and members in {}", chain_directory.display())
+        })?;
         [&copy_directory, &state].into_iter().try_for_each(|path| File::open(path)?.sync_all())?;
         fs::rename(&state, &output_path)?;
         File::open(parent)?.sync_all()?;

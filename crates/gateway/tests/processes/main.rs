@@ -98,6 +98,8 @@ fn list_tests() -> Vec<Trial> {
         openapi::document_matches_the_routes_and_their_answers,
         operations::log_metrics_and_list_show_each_payment_with_its_token,
         operations::connections_are_limited_by_the_configuration,
+        operations::backup_holds_the_newest_epoch_and_member_list,
+        operations::deleted_token_file_prevents_a_start_only_if_no_token_is_left,
         tokens::amount_limits_count_what_may_move_money,
         tokens::failed_reload_keeps_the_certificate_and_still_revokes,
         ordering::urgent_payments_go_first_and_keep_their_own_order,

@@ -5,6 +5,7 @@ use std::{
     net::TcpStream,
 };
 
+use meridel_types::{Addresses, MotionAction};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -54,6 +55,9 @@ pub fn log_metrics_and_list_show_each_payment_with_its_token() {
     for query in ["limit=0", "limit=1001", "cursor=x", "status=lost"] {
         assert_eq!(gateway.get_path(&format!("/v1/payments?{query}")).status, 400, "{query}");
     }
+    for path in ["held", "backlog", "status", "balances", "index", "payments/b/receipt"] {
+        assert_eq!(gateway.get_path(&format!("/v1/{path}?x=1")).status, 400, "{path}");
+    }
     assert_eq!(gateway.get_path("/v1/payments?cursor=ffff").to_json()["payments"], json!([]));
 
     assert_eq!(gateway.withdraw_payment("held-3").status, 200);
@@ -85,6 +89,29 @@ pub fn log_metrics_and_list_show_each_payment_with_its_token() {
         let is_exported = |end| metrics.contains(&format!("\nmeridel_gateway_{name}{end}"));
         assert!(is_exported(' ') || is_exported('{'), "an alert uses {name}");
     }
+}
+
+pub fn backup_holds_the_newest_epoch_and_member_list() {
+    let cluster = Cluster::start();
+    let (gateway, client) = (cluster.start_gateway(0), cluster.open_client(1));
+    let member = &client.get_genesis().members[3];
+    let addresses = Addresses { http: "127.0.0.1:1".into(), ..member.addresses.clone() };
+    cluster.pass_motion(MotionAction::ChangeAddresses { bank: member.bank, addresses: addresses.clone() });
+    assert_eq!(gateway.post_json("", &build_json("after", &[(0, 1)])).status, 200);
+    let directory = tempfile::tempdir().unwrap();
+    let backup_path = directory.path().join("backup");
+    meridel_gateway::create_backup(&gateway.get_config_path(), &backup_path).unwrap();
+    let restored = meridel_client::Verifier::new(client.get_genesis().clone(), Some(&backup_path)).unwrap();
+    assert_eq!(restored.get_member_list().members[3].member.addresses, addresses);
+    assert_eq!(restored.get_links_before(restored.get_newest_epoch()).len(), 1);
+}
+
+pub fn deleted_token_file_prevents_a_start_only_if_no_token_is_left() {
+    let cluster = Cluster::create();
+    let start_gateway =
+        |tokens| cluster.try_start_gateway(0, &format!("listen = '127.0.0.1:0'\ntokens = {tokens}"));
+    assert!(start_gateway("['deleted.token']").err().unwrap().contains("deleted.token"));
+    assert_eq!(start_gateway("['deleted.token', 'pay.token']").unwrap().get_path("/v1/backlog").status, 200);
 }
 
 pub fn connections_are_limited_by_the_configuration() {
