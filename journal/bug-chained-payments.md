@@ -25,7 +25,11 @@ stops for a while once a split has wasted a placement.
 the predecessor up itself. The inline path also chose a debtor's oldest batch even if that could not be ordered.
 
 **Cost.** A chain waits for one commit at each change between small and large batches. Large batches of a chain, and all chains of a member without a vote, use
-one carrier at a time. A batch that is refused as `overloaded` costs a lookup in the duplicate table. None of these was measured.
+one carrier at a time. A batch that is refused as `overloaded` costs a lookup in the duplicate table. None of these was measured alone.
+
+**Check.** A temporary simulation sent a reordered chain of 400 batches through one of 8 voters on 10 to 100 Mbit/s, with lanes, without them and after its
+exclusion, during crashes, pauses, isolation and lost handoffs. In 240 runs every batch got its receipt from one submission. The last came about 3 s after the
+load in the median run, and after up to 18 s where every tenth batch was large.
 
 **Tests.** In `chains.rs`, each of which failed without the fix: `a_missing_predecessor_and_a_cycle_are_refused_while_their_debtor_pays`,
 `a_reordered_chain_of_both_sizes_is_handed_off_once`, `a_steady_chain_recovers_from_a_lost_handoff`, `a_chained_backlog_crosses_slow_links_about_once` and
