@@ -36,8 +36,8 @@ use crate::{
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_PROBE_COUNT: usize = 128;
 const MAX_CLOCK_OFFSET_MS: u64 = 1000;
-/// See docs/guarantees.md#assumptions.
-pub const FAULTY_CLOCK_OFFSET_MS: u128 = 30_000;
+/// Two correct clocks can differ by this much. See docs/guarantees.md#assumptions.
+pub const FAULTY_CLOCK_OFFSET_MS: u128 = 60_000;
 const MAX_SYNC_TIME: Duration = Duration::from_millis(20);
 
 #[derive(Args)]

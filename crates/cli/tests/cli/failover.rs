@@ -305,7 +305,7 @@ fn failover_does_not_count_a_voter_that_is_cut_off_or_has_a_wrong_clock() {
     prepare_site(&workspace, STANDBY, port_owner.get_node(0), "");
     let dry_run = format!("{} --dry-run", approve_failover(&workspace, STANDBY));
     let clock = ShiftedClock::build(&workspace.get_path(".")).unwrap();
-    for (offset_s, can_vote) in [(300, false), (10, true)] {
+    for (offset_s, can_vote) in [(300, false), (50, true)] {
         devnet.get_node(3).set_clock(&clock.add_offset(offset_s));
         crate::governance::restart_node(&workspace, &devnet, 3);
         if can_vote {
@@ -356,7 +356,7 @@ fn doctor_does_not_count_a_voter_with_a_wrong_clock_as_margin() {
     let workspace = Workspace::new();
     let devnet = workspace.start_cluster(4);
     let clock = ShiftedClock::build(&workspace.get_path(".")).unwrap();
-    for (offset_s, expected) in [(10, "ok      quorum"), (300, "warning quorum")] {
+    for (offset_s, expected) in [(50, "ok      quorum"), (300, "warning quorum")] {
         devnet.get_node(3).set_clock(&clock.add_offset(offset_s));
         crate::governance::restart_node(&workspace, &devnet, 3);
         let mut report = String::new();
