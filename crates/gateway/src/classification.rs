@@ -147,7 +147,9 @@ fn is_retry(message: &Identity, known: &KnownBatch) -> bool {
             derived.map_or(!has_stated_uetr(&key), |derived| derived.to_array().contains(&uetr));
         key.uetr == Some(uetr) || is_derived_alike
     });
-    let has_same_times = if old.has_time_limit() {
+    let has_same_times = if old.stated_times.is_some() && new.stated_times == old.stated_times {
+        true
+    } else if old.has_time_limit() {
         new.earliest_ms == old.earliest_ms
             && old.latest_ms.is_none_or(|time_ms| new.latest_ms == Some(time_ms))
     } else if message.has_time_of_day && old.latest_ms.is_some() {

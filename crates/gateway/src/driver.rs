@@ -255,10 +255,10 @@ impl Driver {
             };
             let verdict = self.journal.find_earlier_use(message, ledger_time_ms, entries).await?;
             // No version has accepted wrong totals.
-            if let Some(payment) = payment
-                .as_ref()
-                .filter(|_| !matches!(rejection.reason, Reason::WrongCount | Reason::WrongSum))
-                && let Some(receipt) = self.find_paid_copy(payment).await?
+            if let Some(payment) = payment.as_ref().filter(|payment| {
+                !payment.window.is_unreadable
+                    && !matches!(rejection.reason, Reason::WrongCount | Reason::WrongSum)
+            }) && let Some(receipt) = self.find_paid_copy(payment).await?
             {
                 let result = PaymentResult::Ordered(receipt);
                 return Ok((result.clone(), self.build_report(payment, &result).await?));

@@ -134,6 +134,9 @@ pub(crate) struct BatchContent {
     pub earliest_ms: u64,
     /// `None` if it is unknown.
     pub latest_ms: Option<u64>,
+    /// Covers the value date and the times as they are written, since the two above depend on the time zone.
+    #[borsh(skip)]
+    pub stated_times: Option<Hash>,
 }
 
 fn compute_transfers_hash(batch: &Batch, includes_derived: bool) -> Hash {
@@ -162,6 +165,7 @@ impl BatchContent {
             value_date: batch.not_before_ms.is_none().then_some(batch.date),
             earliest_ms: batch.not_before_ms.unwrap_or(0),
             latest_ms: None,
+            stated_times: None,
         }
     }
 

@@ -9,7 +9,7 @@ use meridel_iso20022::{
     parse_payment_file,
 };
 use meridel_types::{
-    BankId, Batch, Currency, Date, EntryBody, ErrorCode, HistoryCheck, LedgerCommitment, Member,
+    BankId, Batch, Currency, Date, EntryBody, ErrorCode, Hash, HistoryCheck, LedgerCommitment, Member,
     MemberRecord, MemberStatus, Receipt, TransactionDigest, TransactionIds, Transfer, Uetr,
 };
 use serde::{Deserialize, Deserializer, Serialize};
@@ -110,6 +110,10 @@ impl Payment {
         BatchContent {
             value_date: Some(self.window.value_date.unwrap_or(self.batch.date)),
             latest_ms: Some(self.window.get_latest_ms()),
+            stated_times: (!self.window.is_unrestricted()).then(|| {
+                let value_date = self.window.value_date.ok_or(self.batch.date);
+                Hash::digest_value("meridel/stated-times/1", &(value_date, self.window.list_stated_times()))
+            }),
             ..BatchContent::from_batch(&self.batch)
         }
         .with_policy(self.similar_policy)

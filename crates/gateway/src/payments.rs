@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use crate::{
     Gateway,
     credentials::Token,
-    journal::{Admission, AdmissionTerms, StoredPayment},
+    journal::{Admission, AdmissionTerms, LedgerView, StoredPayment},
     message::{Message, Origin, Payment, Priority, parse_json_message},
     queue::{Backlog, Load, Progress},
     report::{Report, ReportFormat},
@@ -287,21 +287,22 @@ async fn admit_message(
         || (message.payment.original.has_generated_id && !submitter.has_completed_round());
     let mut precondition = if needs_history { Precondition::History } else { Precondition::None };
     loop {
-        let mut ledger_time_ms = None;
+        let mut view = None;
         match precondition {
             Precondition::None => {}
             Precondition::FirstRead => submitter.wait_for_first_read().await,
             Precondition::History => {
                 let scan = submitter.scan_history().await;
-                ledger_time_ms = Some(scan.inspect_err(|_| record_admission(&Admission::Declined))?.time_ms);
+                view = Some(scan.inspect_err(|_| record_admission(&Admission::Declined))?);
             }
         }
-        let (payment, refusal) = gateway.driver.identify_payment(&message, ledger_time_ms).await?;
+        let (payment, refusal) =
+            gateway.driver.identify_payment(&message, view.map(|view| view.time_ms)).await?;
         if let Some(refusal) = refusal {
             record_admission(&Admission::Refused(refusal.clone()));
             return Ok(Ok(TrackedPayment::from_result(Arc::new(payment), PaymentResult::Refused(refusal))));
         }
-        match admit_payment(gateway, token, payment, body.clone(), precondition).await? {
+        match admit_payment(gateway, token, payment, body.clone(), precondition, view).await? {
             AdmissionStep::Tracked(tracked) => return Ok(Ok(tracked)),
             AdmissionStep::Ordered { payment, position } => {
                 let receipt =
@@ -326,6 +327,7 @@ async fn admit_payment(
     payment: Payment,
     body: Bytes,
     precondition: Precondition,
+    view: Option<LedgerView>,
 ) -> Result<AdmissionStep, Error> {
     let (submitter, monitor) = (Arc::clone(&gateway.submitter), Arc::clone(&gateway.monitor));
     let ledger_time_ms = submitter.estimate_ledger_time_ms();
@@ -345,6 +347,7 @@ async fn admit_payment(
     let expires_at_ms = submitter.estimate_expiry_ms(&payment);
     let terms = AdmissionTerms {
         ledger_time_ms,
+        view,
         expires_at_ms,
         allows_new: capacity.is_ok() && !is_premature,
         allows_resumption,
@@ -380,6 +383,10 @@ async fn admit_payment(
             }
             Admission::Declined => {
                 return Err(capacity.and(held_capacity).expect_err("the terms forbade it"));
+            }
+            Admission::Undecided(refusal) => {
+                let cause = "this message may have been signed before the journal was restored, so withdraw the suspended payment first";
+                return Err(ErrorCode::Unavailable.with(format!("{cause}: {}", refusal.message)));
             }
             Admission::OverLimit(cause) => return Ok(AdmissionStep::OverLimit(cause)),
         };

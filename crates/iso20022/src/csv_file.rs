@@ -1,10 +1,10 @@
 //! CSV batches as spreadsheets and people save them.
 
-use meridel_types::{Date, MAX_TRANSFER_COUNT};
+use meridel_types::{Date, MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT};
 
 use crate::{
-    BankName, Directory, FileFormat, FileTransfer, OriginalMessage, ParseOptions, PaymentFile, Reason,
-    Rejection, SettlementWindow,
+    BankName, Directory, FileFormat, FileTransfer, OriginalMessage, OriginalTransaction, ParseOptions,
+    PaymentFile, Reason, Rejection, SettlementWindow,
     csv_amount::{infer_decimal_mark, is_scientific_notation, is_split_amount, parse_csv_amount},
     csv_columns::{
         Column, IgnoredColumns, OPTIONAL_COLUMNS, REQUIRED_COLUMNS, check_unknown_columns,
@@ -253,16 +253,48 @@ impl BatchReader<'_> {
         self.merge_detector.check_merged_cells(row)?;
         header.check_row_shape(row)?;
         self.read_batch_cells(row)?;
+        self.list.add_transfer(self.read_transfer(row)?)
+    }
+
+    fn read_transfer(&self, row: &Row) -> Result<FileTransfer, Rejection> {
+        let header = self.header;
         let creditor = self.resolve_bank(header.get_cell(row, "creditor")?, Reason::UnknownCreditor)?;
         let (currency, exponent) = self.directory.resolve_currency(header.get_cell(row, "currency")?)?;
         header.check_split_amount(row, exponent)?;
-        self.list.add_transfer(FileTransfer {
+        Ok(FileTransfer {
             creditor,
             currency,
             amount: parse_csv_amount(header.get_cell(row, "amount")?, exponent, self.decimal_mark)?,
             reference: header.find_cell(row, "reference").map(str::to_owned),
             uetr: header.find_cell(row, "uetr").map(parse_uetr).transpose()?,
         })
+    }
+
+    /// Lists the rows in `rejection` if one has an identifier, under which it may have been paid.
+    fn add_identifiers(&self, rejection: Rejection, rows: &[Row]) -> Rejection {
+        let describe_row = |row: &Row| {
+            let (transfer, find_cell) =
+                (self.read_transfer(row).ok(), |name| self.header.find_cell(row, name));
+            OriginalTransaction {
+                terms: transfer.as_ref().and_then(|transfer| transfer.find_terms(self.directory)),
+                end_to_end_id: find_cell("reference")
+                    .filter(|text| text.len() <= MAX_REFERENCE_BYTES)
+                    .map(str::to_owned),
+                transaction_id: find_cell("transactionid")
+                    .and_then(|cell| parse_identifier("transaction_id", cell).ok()),
+                uetr: find_cell("uetr").and_then(|cell| parse_uetr(cell).ok()),
+                instruction_id: None,
+            }
+        };
+        let transactions = Vec::from_iter(rows.iter().map(describe_row));
+        if transactions.iter().all(|row| row.uetr.is_none() && row.transaction_id.is_none()) {
+            return rejection;
+        }
+        let mut rejection = rejection.add_batch_id(self.batch_id.as_deref());
+        if let Some(original) = &mut rejection.original {
+            original.transactions = transactions;
+        }
+        rejection
     }
 
     /// Reads every row, so that one refusal names several invalid rows.
@@ -341,7 +373,7 @@ fn read_file(
         debtor: None,
         list: TransferList::default(),
     };
-    reader.read_transfers(&rows)?;
+    reader.read_transfers(&rows).map_err(|rejection| reader.add_identifiers(rejection, &rows))?;
     let batch_id = reader.batch_id.ok_or_else(|| reject_missing_value("batch_id", "--batch-id"))?;
     check_batch_id(&batch_id)?;
     let transfers = reader.list.transfers;
@@ -369,7 +401,7 @@ fn read_file(
         std::iter::once(&header.row)
             .chain(&rows)
             .try_for_each(Row::check_quoting)
-            .and_then(|()| check_unknown_columns(&header.row, &header.columns, &rows))
-            .and_then(|()| header.read_window(&rows, options)),
+            .and_then(|()| check_unknown_columns(&header.row, &header.columns, &rows)),
+        header.read_window(&rows, options),
     )
 }

@@ -161,15 +161,33 @@ pub(crate) struct Instructions<'a> {
 }
 
 impl<'a> Instructions<'a> {
-    /// Refuses a message with an instruction that the ledger cannot follow.
-    pub(crate) fn collect(document: Element<'a>, header: Option<Element<'a>>) -> Result<Self, Rejection> {
-        let mut instructions = Self::default();
-        header.iter().try_for_each(|&header| instructions.visit_children(header, APPLICATION_HEADER))?;
-        instructions.visit_children(document, DOCUMENT)?;
-        Ok(instructions)
+    /// Also returns the refusal of a message with an instruction that the ledger cannot follow.
+    pub(crate) fn collect(
+        document: Element<'a>,
+        header: Option<Element<'a>>,
+    ) -> (Self, Result<(), Rejection>) {
+        let (mut instructions, mut check) = (Self::default(), Ok(()));
+        for (parent, rules) in
+            header.map(|header| (header, APPLICATION_HEADER)).into_iter().chain([(document, DOCUMENT)])
+        {
+            instructions.add_time_fields(parent, rules);
+            check = check.and_then(|()| Self::visit_children(parent, rules));
+        }
+        (instructions, check)
     }
 
-    fn visit_children(&mut self, parent: Element<'a>, rules: Rules) -> Result<(), Rejection> {
+    /// Adds the time fields below `parent`, whatever else it holds.
+    fn add_time_fields(&mut self, parent: Element<'a>, rules: Rules) {
+        for child in parent.list_all_children() {
+            match rules.iter().find(|(names, _)| has_name(child, names)) {
+                Some(&(_, Time(field))) => self.time_fields.push((field, child)),
+                Some(&(_, Children(rules))) => self.add_time_fields(child, rules),
+                _ => {}
+            }
+        }
+    }
+
+    fn visit_children(parent: Element<'a>, rules: Rules) -> Result<(), Rejection> {
         if let Some(text) = parent.list_texts().map(str::trim).find(|text| !text.is_empty()) {
             let cause =
                 format!("{} has the text {}, expected elements", parent.get_name(), quote_excerpt(text));
@@ -192,11 +210,8 @@ impl<'a> Instructions<'a> {
                     .map(drop)
                     .map_err(|rejection| child.add_location(rejection)),
                 Some(AnyCode) => child.read_text().map(drop),
-                Some(Time(field)) => {
-                    self.time_fields.push((field, child));
-                    Ok(())
-                }
-                Some(Children(rules)) => self.visit_children(child, rules),
+                Some(Time(_)) => Ok(()),
+                Some(Children(rules)) => Self::visit_children(child, rules),
                 Some(Refused(cause)) => reject(Reason::Other, &format!("is present, so {cause}")),
                 Some(Codes(codes, cause)) => match child.read_text()? {
                     code if codes.contains(&code.to_ascii_uppercase().as_str()) => Ok(()),

@@ -13,8 +13,8 @@ use crate::{
     pacs_times::{build_window, read_value_date},
     parse_amount,
     payment_file::{
-        TransferList, TransferTerms, check_batch_id, check_transfer_count, generate_batch_id, is_placeholder,
-        merge_value, parse_uetr,
+        TransferList, check_batch_id, check_transfer_count, generate_batch_id, is_placeholder, merge_value,
+        parse_uetr,
     },
     rejection::quote_excerpt,
     xml_reader::{Element, find_outermost, parse_xml},
@@ -222,10 +222,7 @@ impl<'a> Message<'a> {
     /// A transaction id identifies a payment only together with its terms.
     fn add_readable_terms(&self, mut original: OriginalMessage) -> OriginalMessage {
         for (transaction, transfer) in std::iter::zip(&mut original.transactions, self.list_transfers()) {
-            if let Ok(FileTransfer { creditor: BankName::Bic(creditor), currency, amount, .. }) = transfer {
-                let exponent = self.directory.find_exponent(currency);
-                transaction.terms = Some(TransferTerms { creditor, currency, amount, exponent });
-            }
+            transaction.terms = transfer.ok().and_then(|transfer| transfer.find_terms(self.directory));
         }
         original
     }
@@ -351,10 +348,9 @@ impl<'a> Message<'a> {
             window: SettlementWindow::default(),
             original: original.clone(),
         };
-        let window = Instructions::collect(self.document, self.application_header).and_then(|instructions| {
-            build_window(&instructions.time_fields, &options.business_time_zone, self.group_header)
-        });
-        file.apply_instructions(totals.and(window))
+        let (instructions, check) = Instructions::collect(self.document, self.application_header);
+        let window = build_window(&instructions.time_fields, &options.business_time_zone, self.group_header);
+        file.apply_instructions(totals.and(check), window)
     }
 }
 

@@ -120,6 +120,7 @@ impl WindowBuilder<'_> {
             StatedTime::parse(date_time, &zone).ok_or_else(|| reject_value(element, &text, form))
         };
         let mut source = format!("{} {text}", element.get_name());
+        self.window.stated_times.extend((!matches!(field, ValueDate)).then(|| source.clone()));
         let readings = match field {
             ValueDate => return Ok(()),
             Earliest | Latest => parse_time(&text, DATE_TIME_FORM)?.get_readings(0),

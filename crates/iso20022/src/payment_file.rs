@@ -140,14 +140,24 @@ pub fn parse_payment_file(
     result.map_err(|rejection| rejection.add_batch_id(options.batch_id.as_deref()))
 }
 
+impl FileTransfer {
+    /// Returns `None` if its creditor is not resolved.
+    pub(crate) fn find_terms(&self, directory: &Directory) -> Option<TransferTerms> {
+        let &Self { creditor: BankName::Bic(creditor), currency, amount, .. } = self else { return None };
+        Some(TransferTerms { creditor, currency, amount, exponent: directory.find_exponent(currency) })
+    }
+}
+
 impl PaymentFile {
     /// Completes a file with the result of reading its instructions.
     pub(crate) fn apply_instructions(
-        self,
+        mut self,
+        check: Result<(), Rejection>,
         window: Result<SettlementWindow, Rejection>,
     ) -> Result<Self, Rejection> {
-        match window.and_then(|window| self.check_payment_ids().map(|()| window)) {
-            Ok(window) => Ok(Self { window, ..self }),
+        self.window.is_unreadable = window.is_err();
+        match check.and(window.map(|window| self.window = window)).and_then(|()| self.check_payment_ids()) {
+            Ok(()) => Ok(self),
             Err(rejection) => {
                 let original = Some(Box::new(self.original.clone()));
                 Err(Rejection { original, file: Some(Box::new(self)), ..rejection })

@@ -1,6 +1,6 @@
 //! The ledger times at which a file allows its batch to settle.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use meridel_types::{DAY_MS, Date};
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,12 @@ pub struct SettlementWindow {
     latest: Option<TimeLimit>,
     /// Whether `latest` is the end of a day, and not a time of day.
     ends_with_day: bool,
+    /// Each stated time with its field, whether or not it is the limit.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) stated_times: BTreeSet<String>,
+    /// Whether it stands in for the invalid dates or times of a refused file.
+    #[serde(skip)]
+    pub is_unreadable: bool,
 }
 
 impl SettlementWindow {
@@ -40,6 +46,15 @@ impl SettlementWindow {
     pub fn has_time_of_day(&self) -> bool {
         let [earliest, latest] = [&self.earliest, &self.latest].map(|limit| Some(&limit.as_ref()?.source));
         earliest != latest
+    }
+
+    /// Returns the times as the file states them, which are the same in every time zone.
+    pub fn list_stated_times(&self) -> BTreeSet<&str> {
+        // Windows from before 0.4.0 have only their limits. The source of a time starts with its field and value.
+        let sources =
+            self.earliest.iter().chain(&self.latest).filter_map(|limit| limit.source.split(" on ").next());
+        let times = sources.filter(|source| source.split(' ').count() == 2);
+        times.chain(self.stated_times.iter().map(String::as_str)).collect()
     }
 
     /// Returns the `not_before_ms` with which the batch must be signed.

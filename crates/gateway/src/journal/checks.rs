@@ -13,7 +13,8 @@ use meridel_types::{DAY_MS, Date, Entry, EntryBody, Error, LedgerCommitment};
 use super::{
     Journal,
     claims::{
-        Claim, allocate_sequence, get_deletion_ms, insert_claim, is_pending, record_signature, update_expiry,
+        Claim, allocate_sequence, get_deletion_ms, insert_claim, is_pending, record_declaration,
+        record_signature, update_expiry,
     },
     history::{list_ordered_batches, record_entries},
     keys::{Table, get_final_number},
@@ -109,15 +110,14 @@ impl Journal {
         let assign = move |records: Records| {
             let mut message = payment.compute_identity();
             let key = Table::GeneratedIds.build_id_key(&message.batch_id, &transfers_hash.0);
-            message.batch_id = records.find_value(&key)?.unwrap_or(message.batch_id);
+            let stored_count: u32 = records.find_value(&key)?.unwrap_or(0);
             message.placeholder_id = None;
-            while find_withdrawal(records, &message)?.is_none() {
-                let (batches, next_id) =
-                    (list_ordered_batches(records, &message.batch_id)?, generate_batch_id(&message.batch_id));
-                if !batches.iter().all(is_used_up) {
+            for skip_count in 0.. {
+                let batches = list_ordered_batches(records, &message.batch_id)?;
+                if find_withdrawal(records, &message)?.is_some() || !batches.iter().all(is_used_up) {
                     break;
                 }
-                if batches.is_empty() {
+                if batches.is_empty() && skip_count >= stored_count {
                     let mut claims = KnownReader::new(records, None).list_id_claims(&message)?;
                     claims.retain(|claim| claim.status.is_some());
                     if claims.is_empty()
@@ -126,15 +126,15 @@ impl Journal {
                         break;
                     }
                     // The other message may free the id again, and a retry must not return to it.
-                    records.put_value(&key, &next_id)?;
+                    records.put_value(&key, &(skip_count + 1))?;
                     schedule_deletion(
                         records,
                         Table::DelayedDeletions,
-                        get_deletion_ms(&payment),
+                        get_deletion_ms(&payment) + MAX_HOLD_DAYS * DAY_MS,
                         std::slice::from_ref(&key),
                     )?;
                 }
-                message.batch_id = next_id;
+                message.batch_id = generate_batch_id(&message.batch_id);
             }
             (payment.original.message_id, payment.batch.batch_id) =
                 (message.batch_id.clone(), message.batch_id);
@@ -279,6 +279,9 @@ fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
             let expires_at_ms = sequence.map_or(Ok(None), store)?.unwrap_or(expires_at_ms);
             if let Some(message) = unclaimed {
                 insert_claim(records, payment, &message, allocate_sequence(records)?)?;
+            }
+            if payment.similar_policy == SimilarPolicy::Allow {
+                record_declaration(records, payment)?;
             }
             // The history check in the batch ends with the day.
             let day_start_ms = Date::from_unix_ms(ledger.time_ms).get_start_ms();

@@ -7,11 +7,11 @@ use meridel_types::{Hash, encode};
 
 use super::{
     keys::Table,
-    records::Records,
+    records::{Records, Trailing},
     retention::{RETENTION_MS, schedule_deletion},
 };
 use crate::{
-    identity::{Identity, SimilarPolicy, TransferKey, compute_signed_hash},
+    identity::{BatchContent, Identity, SimilarPolicy, TransferKey, compute_signed_hash},
     message::Payment,
 };
 
@@ -21,6 +21,20 @@ pub(super) struct Claim {
     pub signed_hash: Hash,
     pub earliest_ms: u64,
     pub similar_policy: SimilarPolicy,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct StoredContent(BatchContent, Trailing<Hash>);
+
+impl StoredContent {
+    pub fn new(content: BatchContent) -> Self {
+        let stated_times = Trailing(content.stated_times);
+        Self(content, stated_times)
+    }
+
+    pub fn into_content(self) -> BatchContent {
+        BatchContent { stated_times: self.1.0, ..self.0 }
+    }
 }
 
 type TransferRecord<'a> = (Vec<u8>, &'a TransferKey);
@@ -67,7 +81,10 @@ pub(super) fn insert_claim(
         similar_policy: payment.similar_policy,
     };
     records.put_value(&claim_key, &claim)?;
-    records.put_value(&id_key, identity.content.as_ref().context("a payment has no content")?)?;
+    records.put_value(
+        &id_key,
+        &StoredContent::new(identity.content.clone().context("a payment has no content")?),
+    )?;
     transfer_keys.iter().try_for_each(|(key, transfer)| records.put_value(key, transfer))?;
     let keys = [claim_key, id_key].into_iter().chain(transfer_keys.into_iter().map(|(key, _)| key));
     schedule_deletion(records, Table::DelayedDeletions, get_deletion_ms(payment), &Vec::from_iter(keys))
@@ -119,4 +136,14 @@ pub(super) fn update_expiry(
         records.put_value(&key, &(batch_id, expires_at_ms))?;
     }
     Ok(expires_at_ms)
+}
+
+/// Notes that the payment is signed as another one than the similar payments that were accepted before it.
+pub(super) fn record_declaration(records: Records, payment: &Payment) -> Result<()> {
+    let key = Table::Declarations.build_key(&[&compute_signed_hash(&payment.batch).0]);
+    if records.find_value::<u64>(&key)?.is_none() {
+        records.put_value(&key, &read_next_sequence(records)?)?;
+        schedule_deletion(records, Table::DelayedDeletions, get_deletion_ms(payment), &[key])?;
+    }
+    Ok(())
 }

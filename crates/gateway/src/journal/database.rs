@@ -18,6 +18,7 @@ use super::{
     keys::Table,
     locks::{GatewayLock, LockTimeout, try_lock_file},
     records::Records,
+    restore::mark_backup,
     rows::RowCache,
 };
 
@@ -122,6 +123,7 @@ fn open_files(
     let counter = CommitCounter::open(path)?;
     let connection = Connection::open(path)?;
     connection.busy_timeout(LOCK_TIMEOUT)?;
+    let mode: String = connection.pragma_query_value(None, "journal_mode", |row| row.get(0))?;
     connection.execute_batch(&format!("{DAMAGE_SETTINGS} {LOG_SETTINGS}"))?;
     let transaction = Transaction::new_unchecked(&connection, TransactionBehavior::Immediate)?;
     let stored_version = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
@@ -140,7 +142,13 @@ fn open_files(
     if stored_version < version {
         connection.pragma_update(None, "user_version", version)?;
     }
-    commit_transaction(transaction, &cache, &counter, |records| initialize(records, stored_version))?;
+    commit_transaction(transaction, &cache, &counter, |records| {
+        // A backup of version 3 has no mark of its own, but is not in WAL mode.
+        if stored_version > 0 && mode != "wal" {
+            mark_backup(records)?;
+        }
+        initialize(records, stored_version)
+    })?;
     Ok((connection, counter))
 }
 

@@ -1,7 +1,7 @@
 //! The index of the bank's own entries of the last 90 days, by batch id and by UETR. It comes from
 //! the verified history, so it covers every client of the bank, and a new journal rebuilds it.
 
-use std::{collections::BTreeMap, io, ops::Range, sync::atomic::Ordering};
+use std::{collections::BTreeMap, ops::Range, sync::atomic::Ordering};
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,7 +14,7 @@ use meridel_types::{
 use super::{
     Journal,
     keys::{Table, get_final_number},
-    records::Records,
+    records::{Records, Trailing},
     restore::detect_earlier_journal,
     retention::{
         PRUNED_PER_OPERATION, RETENTION_MS, delete_delayed_records, delete_records, schedule_deletion,
@@ -57,16 +57,8 @@ impl Settlement {
     }
 }
 
-/// The earlier of an entry's time and its batch's expiry. Journals before version 4 stored no bytes.
-struct EntryTime(Option<u64>);
-
-impl BorshDeserialize for EntryTime {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut bytes = Vec::new();
-        reader.read_to_end(&mut bytes)?;
-        (!bytes.is_empty()).then(|| u64::try_from_slice(&bytes)).transpose().map(Self)
-    }
-}
+/// The earlier of an entry's time and its batch's expiry.
+type EntryTime = Trailing<u64>;
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Cursor {
@@ -115,7 +107,7 @@ impl Journal {
             let positions = page.frontier.get_size()..reader.get_position();
             let has_same_root = expected_root.take().is_none_or(|root| root == page.frontier.compute_root());
             let entries = self.select_own_entries(page);
-            let is_unchanged = |(position, EntryTime(time_ms)): (&u64, &EntryTime)| {
+            let is_unchanged = |(position, Trailing(time_ms)): (&u64, &EntryTime)| {
                 let index = entries.binary_search_by_key(position, |&(position, _)| position);
                 index.is_ok_and(|index| {
                     time_ms.is_none_or(|time_ms| time_ms == compute_entry_time_ms(&entries[index].1))
@@ -357,7 +349,7 @@ pub(super) fn find_entry_time_ms(records: Records, status: Status) -> Result<Opt
     let Status::Ordered { position, .. } = status else { return Ok(None) };
     Ok(records
         .find_value(&Table::Entries.build_number_key(position, &[]))?
-        .and_then(|EntryTime(time_ms)| time_ms))
+        .and_then(|Trailing(time_ms)| time_ms))
 }
 
 pub(super) fn list_settlements(records: Records, uetr: Option<Uetr>) -> Result<Vec<Settlement>> {

@@ -40,7 +40,7 @@ pub(super) enum Table {
     Settlements = 19,
     /// By sequence number: a message that has taken its identifiers.
     Claims = 20,
-    /// By normalized batch id and sequence number: the content of such a message.
+    /// By normalized batch id and sequence number: the `StoredContent` of such a message.
     ClaimedBatches = 21,
     /// By identifier, transfer index and sequence number: a transfer of such a message.
     ClaimedTransfers = 22,
@@ -62,12 +62,14 @@ pub(super) enum Table {
     Transactions = 30,
     /// The root of the history at the position of `Cursor`.
     CursorRoot = 31,
-    /// By a message's first generated id and the hash of its transfers: the id that it got instead.
+    /// By a message's first generated id and the hash of its transfers: the number of ids that it skips.
     GeneratedIds = 32,
     /// Like `Suspended`, for a payment of version 1 without a checksum, or behind such a one.
     Unverified = 33,
     /// Until the history shows that the bank had another journal: the ledger's size at this one's first scan.
     FirstJournal = 34,
+    /// By content: the next sequence number when the batch was first signed with `SimilarPolicy::Allow`.
+    Declarations = 35,
 }
 
 impl Table {

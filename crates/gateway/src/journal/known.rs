@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use meridel_types::{DAY_MS, Date, Hash, Uetr, decode, encode};
 
 use super::{
-    claims::{Claim, is_pending},
+    claims::{Claim, StoredContent, is_pending},
     history::{self, Settlement},
     keys::{Table, get_final_number},
     records::Records,
@@ -93,7 +93,7 @@ impl<'a> KnownReader<'a> {
             {
                 let sequence = get_final_number(&key);
                 let (claim, status) = self.load_claim(sequence)?;
-                let content = BatchContent::with_policy(content, claim.similar_policy);
+                let content = StoredContent::into_content(content).with_policy(claim.similar_policy);
                 claims.push(IdClaim { sequence, claim, content, status });
             }
         }
@@ -202,7 +202,12 @@ impl<'a> KnownReader<'a> {
             let (claim, status) = self.load_claim(sequence)?;
             // Its sender has declared that it is another payment than those that were accepted before it.
             if sequence > self.end_sequence && claim.similar_policy == SimilarPolicy::Allow {
-                allowed.insert(key.uetr);
+                // Until it is signed as a new payment, it may itself be a copy of one that has settled.
+                let next_sequence =
+                    self.records.find_value(&Table::Declarations.build_key(&[&claim.signed_hash.0]))?;
+                if next_sequence > Some(self.end_sequence) {
+                    allowed.insert((key.uetr, claim.batch_id));
+                }
                 continue;
             }
             // Version 0.2.0 derived one UETR for different payments, so a derived one counts only in its batch.
@@ -224,7 +229,7 @@ impl<'a> KnownReader<'a> {
             let signed = history::list_transactions(self.records, identifier)?;
             transfers.extend(signed.into_iter().filter(|known| !claimed.contains(&known.key.uetr)));
             // The history, and the claim of a retry, show such a transfer without its sender's declaration.
-            transfers.retain(|known| !allowed.contains(&known.key.uetr));
+            transfers.retain(|known| !allowed.contains(&(known.key.uetr, known.batch_id.clone())));
         }
         Ok(transfers)
     }

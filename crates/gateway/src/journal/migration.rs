@@ -41,7 +41,7 @@ pub(super) fn migrate_version_3(records: Records) -> Result<()> {
         store_usage(records, &key[1..], day, &used)?;
         records.remove_key(&key)?;
     }
-    // Only its suspended payments show that a journal of this version is a backup.
+    // Suspended payments show that this version has restored the journal.
     for (key, ()) in records.list_prefix(&Table::Suspended.build_key(&[]))? {
         if is_pending(records, get_final_number(&key))? {
             mark_backup(records)

@@ -16,7 +16,7 @@ use super::{
     keys::{Table, get_final_number},
     known::KnownReader,
     records::Records,
-    restore::{is_suspended, remove_suspension},
+    restore::{LedgerView, is_suspended, may_have_lost_signature, remove_suspension},
     retention::PRUNED_PER_OPERATION,
     token_usage::{charge_token, refund_token},
     withdrawals::{find_withdrawal, has_withdrawal_request},
@@ -46,6 +46,8 @@ pub(crate) enum Admission {
         position: u64,
     },
     Refused(Refusal),
+    /// A suspended payment has its identifiers, and it may be a correction that was signed after the backup.
+    Undecided(Refusal),
     /// The terms do not allow it.
     Declined,
     /// The payment is new, and exceeds a limit of its token for this cause.
@@ -55,6 +57,8 @@ pub(crate) enum Admission {
 /// The circumstances of an admission.
 pub(crate) struct AdmissionTerms {
     pub ledger_time_ms: Option<u64>,
+    /// From the request's own scan of the history.
+    pub view: Option<LedgerView>,
     pub expires_at_ms: Option<u64>,
     pub allows_new: bool,
     /// Whether a retry may end a suspension.
@@ -107,7 +111,17 @@ impl Journal {
         terms: AdmissionTerms,
         callback: impl FnOnce(Admission) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        let admit = move |records: Records| admit_payment(records, payment, terms);
+        let admit = move |records: Records| {
+            let view = terms.view;
+            Ok(match (admit_payment(records, Arc::clone(&payment), terms)?, view) {
+                (Admission::Refused(refusal), Some(view))
+                    if may_be_lost_correction(records, &payment, view)? =>
+                {
+                    Admission::Undecided(refusal)
+                }
+                (admission, _) => admission,
+            })
+        };
         self.database.run_with_callback(admit, callback).await
     }
 
@@ -266,8 +280,15 @@ impl StoredPayment {
 }
 
 fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTerms) -> Result<Admission> {
-    let AdmissionTerms { ledger_time_ms, expires_at_ms, allows_new, allows_resumption, allows_held, limits } =
-        terms;
+    let AdmissionTerms {
+        ledger_time_ms,
+        expires_at_ms,
+        allows_new,
+        allows_resumption,
+        allows_held,
+        limits,
+        ..
+    } = terms;
     let identity = payment.compute_identity();
     let mut others = list_payments(records, &identity.batch_id)?;
     // A refused payment leaves its id free, and is checked again if it is sent again.
@@ -335,6 +356,22 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
     refused.iter().try_for_each(|stored| delete_finished_payment(records, &stored.payment.batch.batch_id))?;
     let sequence = insert_payment(records, &payment, &identity, expires_at_ms)?;
     Ok(Admission::Accepted(StoredPayment { sequence, payment, result: None }))
+}
+
+fn may_be_lost_correction(records: Records, payment: &Payment, view: LedgerView) -> Result<bool> {
+    if may_have_lost_signature(records, payment, view)? {
+        let known =
+            KnownReader::new(records, Some(view.time_ms)).read_known(&payment.compute_identity(), false)?;
+        let transfer_statuses = known.transfers.values().flatten().map(|transfer| transfer.status);
+        for status in known.batches.iter().map(|batch| batch.status).chain(transfer_statuses) {
+            if let Status::Open { sequence: Some(sequence), .. } = status
+                && is_suspended(records, sequence)?
+            {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// Returns the sequence number of the new pending payment, which takes its identifiers.

@@ -1,6 +1,9 @@
 //! An ordered map of typed values that detects a record that is altered, missing or unreachable.
 
-use std::cell::{RefCell, RefMut};
+use std::{
+    cell::{RefCell, RefMut},
+    io,
+};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,6 +18,23 @@ const MAX_INLINE_BYTES: usize = 256;
 const SCHEMA: &str = "
     CREATE TABLE records (key BLOB PRIMARY KEY, body BLOB NOT NULL) STRICT, WITHOUT ROWID;
     CREATE TABLE blobs (id INTEGER PRIMARY KEY, bytes BLOB NOT NULL) STRICT;";
+
+/// The last field of a value, which journals before version 4 lack.
+pub(super) struct Trailing<T>(pub Option<T>);
+
+impl<T: BorshSerialize> BorshSerialize for Trailing<T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.iter().try_for_each(|value| value.serialize(writer))
+    }
+}
+
+impl<T: BorshDeserialize> BorshDeserialize for Trailing<T> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes)?;
+        (!bytes.is_empty()).then(|| T::try_from_slice(&bytes)).transpose().map(Self)
+    }
+}
 
 /// The map, within a transaction. Call `write_changes` before the commit.
 #[derive(Clone, Copy)]

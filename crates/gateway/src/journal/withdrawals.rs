@@ -6,7 +6,7 @@ use meridel_types::{Date, Error};
 
 use super::{
     Journal, StoredPayment,
-    claims::get_deletion_ms,
+    claims::{StoredContent, get_deletion_ms},
     keys::{Table, get_final_number},
     known::{KnownReader, is_retry},
     payments::{find_payment, record_result},
@@ -82,7 +82,7 @@ pub(super) fn has_withdrawal_request(records: Records, sequence: u64) -> Result<
 pub(super) fn record_withdrawal(records: Records, payment: &Payment, sequence: u64) -> Result<()> {
     let batch_id = &payment.batch.batch_id;
     let key = Table::Withdrawals.build_id_key(batch_id, &sequence.to_be_bytes());
-    records.put_value(&key, &(batch_id, payment.compute_content()))?;
+    records.put_value(&key, &(batch_id, StoredContent::new(payment.compute_content())))?;
     schedule_deletion(records, Table::DelayedDeletions, get_deletion_ms(payment), &[key])
 }
 
@@ -93,7 +93,10 @@ pub(super) fn find_withdrawal(records: Records, message: &Identity) -> Result<Op
             records.list_prefix(&Table::Withdrawals.build_id_key(batch_id, &[]))?
         {
             let status = Status::Open { sequence: None, is_held: false };
-            if is_retry(message, vec![KnownBatch { batch_id, content, status }]) {
+            if is_retry(
+                message,
+                vec![KnownBatch { batch_id, content: StoredContent::into_content(content), status }],
+            ) {
                 return Ok(Some(get_final_number(&key)));
             }
         }

@@ -308,3 +308,33 @@ pub fn other_uetr_of_version_8_is_other_content() {
     };
     assert_eq!([1, 1, 2].map(post), [200, 200, 409]);
 }
+
+pub fn refused_file_is_a_retry_only_with_the_same_value_date() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    for (batch_id, date) in [("a", get_date()), ("b", get_later_date(-1))] {
+        let post = |value_date: &str, options| {
+            let text =
+                format!("creditor,currency,amount,value_date,note\nB002ZZT0,EUR,1.00,{value_date},text\n");
+            gateway
+                .post_payment(&format!("batch_id={batch_id}&date={date}{options}"), "text/csv", &text)
+                .status
+        };
+        let [today, tomorrow] = [0, 1].map(|day_count| get_later_date(day_count).to_string());
+        assert_eq!(post(&today, "&ignore_columns=note"), 200);
+        assert_eq!([&*today, &tomorrow, "soon"].map(|value_date| post(value_date, "")), [200, 409, 409]);
+    }
+}
+
+pub fn invalid_file_names_its_settled_transaction_id() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_xml("", &build_pacs_without_uetrs("first", &[(1, 1)])).status, 200);
+    let text = "creditor,currency,amount,transaction_id\nB002ZZT0,EUR,0,2\nB002ZZT0,EUR,1.00,1\n";
+    for answer in [
+        gateway.post_xml("", &build_pacs_without_uetrs("second", &[(2, 0), (1, 1)])),
+        gateway.post_payment(&format!("format=pacs002&batch_id=third&date={}", get_date()), "text/csv", text),
+    ] {
+        answer.assert_names_settled(&["NARR", "DU03"], 0);
+    }
+}

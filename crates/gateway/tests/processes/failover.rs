@@ -244,3 +244,16 @@ pub fn new_journal_confirms_no_withdrawal_that_its_predecessor_may_have_signed()
     }
     assert_eq!(["signed", "held"].map(|batch_id| gateway.withdraw_payment(batch_id).status), [503, 200]);
 }
+
+pub fn suspended_payment_refuses_no_correction_that_may_have_been_signed() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_xml("", &build_dated("rent", 1, 7, 1)).status, 202);
+    create_backup(&gateway.get_config_path(), &get_bank_path(&cluster, "backup")).unwrap();
+    drop(gateway);
+    let restored = start_second_site(&cluster, None);
+    let post =
+        |message_id, day_count| restored.post_xml("", &build_dated(message_id, 1, 900, day_count)).status;
+    assert_eq!([post("rent", 0), post("other", 0), post("rent", 2)], [503, 503, 409]);
+    assert_eq!([restored.withdraw_payment("rent").status, post("rent", 0)], [200; 2]);
+}

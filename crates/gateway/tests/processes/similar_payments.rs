@@ -152,3 +152,18 @@ pub fn largest_file_may_repeat_one_transaction_id() {
     }
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 10_000);
 }
+
+pub fn later_declaration_hides_no_settled_payment() {
+    let cluster = Cluster::start();
+    let gateway = cluster.start_gateway(0);
+    let build_with_uetr = |message_id| {
+        build_pacs("pacs.008", message_id, &[(1, 1)]).replace("<UETR>", "<TxId>000000000001</TxId><UETR>")
+    };
+    assert_eq!(gateway.post_xml("", &build_with_uetr("first")).status, 200);
+    cluster.devnet.stop_all().unwrap();
+    assert_eq!(gateway.post_xml("wait_ms=0", &build_pacs_without_uetrs("copy", &[(1, 1)])).status, 202);
+    assert_eq!(gateway.post_xml("wait_ms=0&allow_similar=true", &build_with_uetr("declared")).status, 202);
+    cluster.start_nodes();
+    gateway.wait_for_empty_backlog();
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
+}

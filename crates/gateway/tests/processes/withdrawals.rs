@@ -105,3 +105,38 @@ pub fn withdrawal_is_listed_at_its_own_time() {
     };
     assert_eq!([0, 1].map(count_since), [1, 0]);
 }
+
+pub fn withdrawal_outlasts_a_refusal_under_the_next_generated_id() {
+    let cluster = Cluster::start_at_noon();
+    let (gateway, batch_id) = (cluster.start_gateway(0), build_uetr(1).to_string().replace('-', ""));
+    let post = |amount, day_count| gateway.post_xml("", &build_dated("NONREF", 1, amount, day_count)).status;
+    let withdraw = || gateway.withdraw_payment(&batch_id).status;
+    let statuses =
+        [post(900, 1), withdraw(), post(7, 1), post(900, 2), withdraw(), post(900, 1), post(900, 2)];
+    assert_eq!(statuses, [202, 200, 202, 409, 200, 422, 202]);
+}
+
+pub fn message_is_unchanged_in_another_time_zone() {
+    let cluster = Cluster::start_at_noon();
+    let add_time = |message: String, time| {
+        message.replace("<InstgAgt>", &format!("<SttlmTmReq><FrTm>{time}</FrTm></SttlmTmReq><InstgAgt>"))
+    };
+    let messages = [
+        build_dated("day", 1, 1, 1),
+        add_time(build_dated("time", 2, 1, 0), "18:00:00"),
+        build_dated("paid", 3, 1, 0),
+    ];
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(messages.each_ref().map(|message| gateway.post_xml("", message).status), [202, 202, 200]);
+    assert_eq!(["day", "time"].map(|batch_id| gateway.withdraw_payment(batch_id).status), [200; 2]);
+    drop(gateway);
+    let gateway =
+        cluster.try_start_gateway(0, &format!("{CONFIG}business_time_zone = 'Europe/Berlin'")).unwrap();
+    assert_eq!(
+        messages.map(|message| gateway.post_xml("", &message).list_codes().concat()),
+        ["DS02", "DS02", "ACSC"]
+    );
+    for correction in [build_dated("day", 1, 1, 2), add_time(build_dated("time", 2, 1, 0), "20:00:00")] {
+        assert_eq!(gateway.post_xml("", &correction).status, 202);
+    }
+}
