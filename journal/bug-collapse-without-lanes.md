@@ -18,3 +18,8 @@ I rejected forwarding from only f + 1 voters. A faulty origin could send its bat
 Under overload on such links, views still change every few seconds.
 
 **Test.** `sixty_five_voters_on_10_mbit_s_carry_their_load_again_after_a_pause_of_the_leader` leaves 393 of 483 batches unanswered without the fix.
+
+## The same with motions
+
+Campaign seed 11758 then showed six motions in one block, proposed again in every view. With 21 overdue motions, 31 voters on 10 Mbit/s committed nothing in 12 views. Proofs and motions
+now follow the same two rules: one is watched at a time, and they count against the budget. `overdue_motions_of_many_voters_commit_on_10_mbit_s` fails without that.

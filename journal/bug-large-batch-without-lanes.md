@@ -25,3 +25,6 @@ The leader also ignores the handoff of a batch over 64 KiB, with which any membe
 
 **Tests.** In `staged_batches.rs`, `the_largest_batch_through_every_node_commits_on_10_mbit_s_and_delays_no_small_one`, `a_large_batch_outlasts_view_changes` and
 `a_member_cannot_end_a_view_with_the_handoff_of_a_large_batch` fail without the fix. The others there test the new path.
+
+**A fault of the first version.** It staged every batch over 8 KiB after *any* view change. With terms of 100 ms that was always, and bursts of such batches became too slow in three of 60,000 schedules.
+Only a failed view has that effect now.

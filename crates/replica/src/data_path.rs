@@ -97,7 +97,7 @@ impl<S: Store> Replica<S> {
         self.follow_branch(crate::chain::get_block_key(self.epoch.signer.get_highest()));
         self.lanes.restart_timers();
         self.outbox.enter_view(now_us);
-        self.staging.enter_view();
+        self.enter_staging_view();
         if self.lanes.is_active() && !self.is_leader() {
             self.packets.schedule_packet(self.view.leader, now_us);
         } else if !self.has_lanes() {

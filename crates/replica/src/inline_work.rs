@@ -73,9 +73,9 @@ pub(crate) struct InlineWork {
     byte_count: usize,
     voter_count: usize,
     is_without_lanes: bool,
-    /// Without lanes, only this one of the watched batches is forwarded and timed. A stall makes every debtor's
-    /// batch overdue, and n copies from each of n voters would end the next view too.
-    watched_sequence: Option<u64>,
+    /// Without lanes, only these watched items are forwarded and timed: one proof or motion, and one batch. A stall
+    /// makes every member's work overdue, and n copies from each of n voters would end the next view too.
+    watched_sequences: [Option<u64>; 2],
     timers_started_us: u64,
     next_broadcast_us: u64,
     next_batch_broadcast_us: u64,
@@ -111,6 +111,10 @@ impl Element {
         self.duty == Duty::Watched && self.is_batch()
     }
 
+    fn is_watched_item(&self) -> bool {
+        self.duty == Duty::Watched && matches!(self.work, Work::Item(_))
+    }
+
     fn is_timed(&self, is_halted: bool) -> bool {
         self.duty != Duty::Forwarded && !(is_halted && self.is_batch())
     }
@@ -127,20 +131,21 @@ impl InlineWork {
 
     /// Returns a predicate for the elements, by sequence number, that do not wait for their turn to be watched.
     fn build_turn_filter(&self) -> impl Fn(u64, &Element) -> bool + use<> {
-        let (is_serial, watched_sequence) = (self.is_without_lanes, self.watched_sequence);
+        let (is_serial, sequences) = (self.is_without_lanes, self.watched_sequences);
         move |sequence, element| {
-            !is_serial || !element.is_watched_batch() || Some(sequence) == watched_sequence
+            !is_serial || !element.is_watched_item() || sequences.contains(&Some(sequence))
         }
     }
 
-    /// Starts the timer of the oldest watched batch when its turn begins.
-    fn advance_watched_batch(&mut self, now_us: u64) {
-        if self.is_without_lanes
-            && let Some((&sequence, element)) =
-                self.elements.iter_mut().find(|(_, element)| element.is_watched_batch())
-            && self.watched_sequence.replace(sequence) != Some(sequence)
-        {
-            element.due_us = now_us + compute_delay_us(&element.work, self.voter_count);
+    /// Starts the timer of the oldest watched item of each kind when its turn begins.
+    fn advance_watched_items(&mut self, now_us: u64) {
+        for is_batch in [false, true].into_iter().filter(|_| self.is_without_lanes) {
+            let mut watched = self.elements.iter_mut().filter(|(_, element)| element.is_watched_item());
+            if let Some((&sequence, element)) = watched.find(|(_, element)| element.is_batch() == is_batch)
+                && self.watched_sequences[usize::from(is_batch)].replace(sequence) != Some(sequence)
+            {
+                element.due_us = now_us + compute_delay_us(&element.work, self.voter_count);
+            }
         }
     }
 
@@ -316,7 +321,7 @@ impl InlineWork {
 
     /// Returns what a follower must send to the leader: new work, and that which is `interval_us` old.
     pub fn take_forwards(&mut self, interval_us: u64, now_us: u64) -> Vec<Work> {
-        self.advance_watched_batch(now_us);
+        self.advance_watched_items(now_us);
         let has_turn = self.build_turn_filter();
         let is_due = |element: &&mut Element| {
             let first_us = if element.is_watched_batch() { element.due_us + WATCH_DELAY_US } else { 0 };
@@ -336,13 +341,15 @@ impl InlineWork {
         elements.map(|(_, element)| element).filter(is_due).map_while(take_work).collect()
     }
 
-    /// Returns the work of the leader's next block, the oldest first. Batches are added only up to `max_batch_bytes`.
-    pub fn take_proposable(&mut self, max_batch_bytes: usize, is_halted: bool, now_us: u64) -> Vec<Work> {
+    /// Returns the work of the leader's next block, the oldest first. Items are added only up to `max_item_bytes`.
+    pub fn take_proposable(&mut self, max_item_bytes: usize, is_halted: bool, now_us: u64) -> Vec<Work> {
         let (mut work, mut byte_count) = (Vec::new(), 0);
         for element in self.elements.values_mut() {
             let is_due =
                 !element.is_ordered && now_us >= element.due_us && !(is_halted && element.is_batch());
-            if is_due && byte_count < MAX_BLOCK_BYTES && (byte_count < max_batch_bytes || !element.is_batch())
+            if is_due
+                && byte_count < MAX_BLOCK_BYTES
+                && (byte_count < max_item_bytes || matches!(element.work, Work::ReadMarker(_)))
             {
                 (byte_count, element.is_ordered) = (byte_count + element.work.compute_encoded_length(), true);
                 work.push(element.work.clone());

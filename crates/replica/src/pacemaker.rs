@@ -53,6 +53,13 @@ pub(crate) struct Pacemaker {
 }
 
 impl Pacemaker {
+    /// Returns true if this view follows a failed one, or if a backoff remains.
+    pub fn has_recent_failure(&self) -> bool {
+        self.failed_view_count > 0
+            || self.commit_backoff.get_factor() > 1
+            || self.work_backoff.get_factor() > 1
+    }
+
     pub fn record_entries(&mut self, now_us: u64) {
         let limit_us = now_us + 2 * BUSY_BLOCK_COUNT * BUSY_INTERVAL_US;
         self.busy_until_us = limit_us.min(self.busy_until_us.max(now_us) + BUSY_INTERVAL_US);

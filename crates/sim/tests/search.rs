@@ -7,7 +7,11 @@ use std::{
 };
 
 use meridel_adversary::{Behavior, strategy::Strategy};
-use meridel_sim::{Cluster, Evaluator, LoadOptions, LoadReport, Mark, SECOND_US, Search, get_bank};
+use meridel_replica::{Message, VoteRouting};
+use meridel_sim::{
+    Cluster, Evaluator, LoadOptions, LoadReport, Mark, PROGRESS_TIMEOUT_US, RuleAction, SECOND_US, Search,
+    get_bank,
+};
 use meridel_types::Item;
 use rayon::prelude::*;
 
@@ -107,13 +111,47 @@ fn read_strategy(path: &Path, max_budget_mbit_s: u16) -> Strategy {
     }
 }
 
-/// Each of the three faulty voters may cost a view. After that the cluster must be back at its usual latency.
+const MAX_WAIT_US: u64 = 2_500_000;
+/// The strategies whose three leaders exceed `MAX_WAIT_US` without lanes.
+const STALLING_LEADERS: [&str; 4] =
+    ["abandoned-large-blocks", "oversized-blocks", "padded-blocks", "silent-leaders"];
+
 #[test]
 fn no_kept_strategy_does_lasting_damage() {
-    const MAX_WAIT_US: u64 = 2_500_000;
+    let damage = describe_damage(None, MAX_WAIT_US, |_| true);
+    assert!(damage.is_empty(), "{damage}");
+}
+
+#[test]
+fn no_kept_strategy_does_lasting_damage_without_lanes() {
+    for (is_stalling, max_wait_us) in [(false, MAX_WAIT_US), (true, PROGRESS_TIMEOUT_US)] {
+        let damage = describe_damage(Some(VoteRouting::Relays), max_wait_us, |name| {
+            STALLING_LEADERS.contains(&name) == is_stalling
+        });
+        assert!(damage.is_empty(), "{damage}");
+    }
+}
+
+/// See journal/bug-faulty-leaders-without-lanes.md.
+#[test]
+#[should_panic(expected = "three faulty leaders delay a batch by over 2.5 s")]
+fn known_issue_three_faulty_leaders_exceed_the_wait_limit_without_lanes() {
+    let damage =
+        describe_damage(Some(VoteRouting::Relays), MAX_WAIT_US, |name| STALLING_LEADERS.contains(&name));
+    assert!(damage.is_empty(), "three faulty leaders delay a batch by over 2.5 s: {damage}");
+}
+
+/// Returns the reports of the selected strategies that do lasting damage. Each of the three faulty voters may
+/// cost a view. After that the cluster must be back at its usual latency.
+fn describe_damage(
+    vote_routing: Option<VoteRouting>,
+    max_wait_us: u64,
+    is_selected: impl Fn(&str) -> bool,
+) -> String {
     let (link_mbit_s, drain_s) = (Some(20), 3);
     let options = LoadOptions {
         voter_count: 13,
+        vote_routing,
         link_mbit_s,
         batches_per_s: 40,
         duration_s: 6,
@@ -121,19 +159,20 @@ fn no_kept_strategy_does_lasting_damage() {
         ..build_options()
     };
     let evaluator = Evaluator::new(options).unwrap();
-    let paths = Vec::from_iter(fs::read_dir(STRATEGY_DIRECTORY).unwrap().map(|entry| entry.unwrap().path()));
+    let mut paths =
+        Vec::from_iter(fs::read_dir(STRATEGY_DIRECTORY).unwrap().map(|entry| entry.unwrap().path()));
+    paths.retain(|path| is_selected(path.file_stem().unwrap().to_str().unwrap()));
     assert!(!paths.is_empty());
     let find_damage = |path: &PathBuf| {
         let (impact, report) = evaluator.run_strategy(&read_strategy(path, 4)).unwrap();
         let last = report.seconds[5].submitted;
         let is_harmless = report.total.unanswered_count == 0
-            && report.total.latencies.max_us <= MAX_WAIT_US
+            && report.total.latencies.max_us <= max_wait_us
             && last.receipt_count == last.submitted_count
             && last.latencies.p99_us <= 3 * evaluator.baseline.total.latencies.p99_us;
         (!is_harmless).then(|| format!("{}: {impact}\n{report}", path.display()))
     };
-    let damage: String = paths.par_iter().filter_map(find_damage).collect();
-    assert!(damage.is_empty(), "{damage}");
+    paths.par_iter().filter_map(find_damage).collect()
 }
 
 /// Also returns the number of committed batches of the faulty banks.
@@ -217,7 +256,6 @@ fn strategies_against_lanes_reach_honest_nodes() {
         ("lanes-to-leader", "range_pulls"),
         ("two-lane-versions", "range_pulls"),
         ("false-cut-ranges", "range_pulls"),
-        ("false-pull-responses", "mismatched_cuts"),
         ("truncated-cuts", "mismatched_cuts"),
         ("duplicate-lanes", "skipped_batches"),
         ("orphan-lanes", "skipped_batches"),
@@ -235,6 +273,35 @@ fn strategies_against_lanes_reach_honest_nodes() {
             let (report, faulty_count) = run_kept_strategy(name, 4, &options);
             assert!(faulty_count > 0, "no batch of {name} commits: {report}");
         },
+    );
+}
+
+/// An honest source usually answers first, so its responses are lost here.
+#[test]
+fn false_pull_responses_reach_honest_nodes() {
+    let strategy = read_strategy(&Path::new(STRATEGY_DIRECTORY).join("false-pull-responses.json"), 4);
+    (0..8).into_par_iter().for_each(|seed| {
+        let options = LoadOptions { voter_count: 9, batches_per_s: 100, drain_s: 1, seed, ..build_options() };
+        let mut cluster = options.build_cluster();
+        cluster.start_and_warm_up().unwrap();
+        let faulty_nodes = cluster.set_strategy(&strategy).unwrap();
+        cluster.add_rule(RuleAction::Drop, move |envelope| {
+            matches!(envelope.message, Message::PullResponse(_)) && !faulty_nodes.contains(&envelope.sender)
+        });
+        let report = cluster.run_load(&options, |_, _| Ok(())).unwrap();
+        assert!(report.counters.contains_key("mismatched_cuts"), "seed {seed}: {report}");
+    });
+}
+
+#[test]
+fn the_leader_avoids_silent_relays_and_keeps_its_view_at_peak_load() {
+    let options =
+        LoadOptions { vote_routing: Some(VoteRouting::Relays), duration_s: 2, ..LoadOptions::default() };
+    let (report, _) = run_kept_strategy("silent-relays", u16::MAX, &options);
+    assert!(report.view_change_count == 0 && report.counters["failed_relays"] > 0, "{report}");
+    assert_eq!(
+        report.seconds[1].submitted.receipt_count, report.seconds[1].submitted.submitted_count,
+        "{report}"
     );
 }
 

@@ -18,8 +18,10 @@ use crate::{Fallible, Inventory, Replica, SizeClass, StagingMessage, Store, outb
 
 /// Without lanes, a larger batch is always staged, and the leader ignores its handoff.
 pub(crate) const MAX_UNSTAGED_BATCH_BYTES: usize = 64 << 10;
-/// For this many timeouts after a view change every large batch is staged, because all origins repeat theirs at once.
+/// For this many timeouts after a failed view every large batch is staged, because all origins repeat theirs at once.
 const NEW_VIEW_TIMEOUT_COUNT: u64 = 4;
+/// That does not apply to a batch of which a copy from every member stays within this size.
+const MAX_REPEATED_BYTES: usize = 128 << 10;
 /// Of one origin, so that it cannot fill the leader's cache.
 const MAX_OFFERED_COUNT: usize = MAX_STAGED_COUNT / 2;
 const REVIEW_INTERVAL_US: u64 = 5_000;
@@ -35,6 +37,8 @@ pub(crate) struct Staging {
     sources: Sources,
     sent_inventory: Inventory,
     next_repetition_us: u64,
+    /// Until then every large batch is staged.
+    recovery_end_us: u64,
     /// `None` while there is nothing to do.
     next_review_us: Option<u64>,
 }
@@ -61,18 +65,22 @@ impl Staging {
         self.schedule_review();
     }
 
-    /// The new leader checks each batch again, since a new epoch may have replaced its payment key.
-    pub fn enter_view(&mut self) {
-        self.cache.batches.iter_mut().for_each(|cached| cached.state = State::Unchecked);
-        (self.next_repetition_us, self.next_review_us) = (0, Some(0));
-    }
-
     pub fn record_fragment(&mut self, sender: BankId, byte_count: usize) {
         self.sources.record_fragment(sender, byte_count);
     }
 }
 
 impl<S: Store> Replica<S> {
+    /// The new leader checks each batch again, since a new epoch may have replaced its payment key.
+    pub(crate) fn enter_staging_view(&mut self) {
+        let (now_us, timeout_us) = (self.now.monotonic_us, self.compute_base_timeout_us());
+        if self.compute_commit_age_us(now_us) >= timeout_us || self.pacemaker.has_recent_failure() {
+            self.staging.recovery_end_us = now_us + NEW_VIEW_TIMEOUT_COUNT * timeout_us;
+        }
+        self.staging.cache.batches.iter_mut().for_each(|cached| cached.state = State::Unchecked);
+        (self.staging.next_repetition_us, self.staging.next_review_us) = (0, Some(0));
+    }
+
     /// Returns true if a batch of the outbox is to be offered instead of handed off.
     pub(crate) fn needs_staging(&self, batch: &SignedBatch) -> bool {
         if self.has_lanes() || SizeClass::from_batch(batch) == SizeClass::Small {
@@ -81,8 +89,8 @@ impl<S: Store> Replica<S> {
         // A handoff would repeat an offered batch, or overtake its offered predecessor.
         let keys = [Some(batch.get_id_key()), batch.get_predecessor_key()];
         batch.get_encoded_length() > MAX_UNSTAGED_BATCH_BYTES
-            || self.now.monotonic_us
-                < self.view.started_us + NEW_VIEW_TIMEOUT_COUNT * self.compute_base_timeout_us()
+            || (self.now.monotonic_us < self.staging.recovery_end_us
+                && batch.get_encoded_length() * self.epoch.members.len() > MAX_REPEATED_BYTES)
             || self.staging.offers.iter().any(|(.., offered)| keys.contains(&Some(offered.get_id_key())))
     }
 

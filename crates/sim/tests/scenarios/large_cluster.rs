@@ -1,8 +1,11 @@
 //! The data path without lanes, which large clusters take, and which `vote_routing` selects at any size.
 
 use meridel_replica::{Message, Settings, VoteRouting};
-use meridel_sim::{Capacity, Cluster, ClusterConfig, LoadOptions, MILLISECOND_US, RuleAction, Violation};
-use meridel_types::SignatureScheme;
+use meridel_sim::{
+    Capacity, Cluster, ClusterConfig, LoadOptions, MILLISECOND_US, PROGRESS_TIMEOUT_US, RuleAction,
+    Violation, get_bank,
+};
+use meridel_types::{MotionAction, SignatureScheme, testing::get_euro};
 
 use crate::support::*;
 
@@ -162,4 +165,20 @@ fn sixty_five_voters_on_10_mbit_s_carry_their_load_again_after_a_pause_of_the_le
     assert_eq!((report.total.unanswered_count, last.receipt_count), (0, last.submitted_count), "{report}");
     assert!(last.latencies.max_us < 1_000 * MILLISECOND_US, "{report}");
     Ok(())
+}
+
+#[test]
+fn overdue_motions_of_many_voters_commit_on_10_mbit_s() -> TestResult {
+    let vote_routing = Some(VoteRouting::Relays);
+    let mut cluster =
+        LoadOptions { vote_routing, link_mbit_s: Some(10), ..LoadOptions::default() }.build_cluster();
+    cluster.start_and_warm_up()?;
+    (0..10).for_each(|node| cluster.pause_node(node));
+    let operations = Vec::from_iter((10..31).map(|node| {
+        cluster
+            .submit_motion(node, MotionAction::Fund { bank: get_bank(node), currency: get_euro(), amount: 1 })
+    }));
+    cluster.run_for(2_000 * MILLISECOND_US)?;
+    (0..10).try_for_each(|node| cluster.resume_node(node))?;
+    cluster.wait_for_receipts(&operations, 2_000 * MILLISECOND_US + PROGRESS_TIMEOUT_US)
 }

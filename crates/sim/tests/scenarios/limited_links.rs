@@ -78,3 +78,27 @@ fn a_round_over_all_debtors_may_take_longer_than_the_timeout() -> TestResult {
     let options = LoadOptions { voter_count: 19, site_count: 1, link_mbit_s: Some(10), ..build_options() };
     options.build_cluster().check_overload(100)
 }
+
+/// The conditions of `drill limited-links` and `drill saturated-links`, which a busy machine can fail by itself.
+#[test]
+fn seven_voters_meet_the_conditions_of_the_link_drills_from_a_cold_start() -> TestResult {
+    for seed in 0..3 {
+        for (link_mbit_s, batches_per_s, is_saturated) in [(10, 400, false), (4, 1_000, true)] {
+            let link_mbit_s = Some(link_mbit_s);
+            let options = LoadOptions {
+                voter_count: 7,
+                link_mbit_s,
+                batches_per_s,
+                duration_s: 5,
+                seed,
+                ..LoadOptions::default()
+            };
+            let report = meridel_sim::run_load(&options)?;
+            assert!(report.seconds[..5].iter().all(|second| second.committed_count > 0), "{report}");
+            assert_eq!(report.total.unanswered_count, 0, "{report}");
+            assert_eq!(report.total.receipt_count < report.total.submitted_count, is_saturated, "{report}");
+            assert!(is_saturated || report.view_change_count == 0, "{report}");
+        }
+    }
+    Ok(())
+}

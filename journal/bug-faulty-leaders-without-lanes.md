@@ -1,0 +1,15 @@
+# Open: without lanes, three faulty leaders delay batches by over 2.5 s
+
+**Found** when the strategies ran without lanes again. A model reviewer had noted that the move to lanes left no such test, deleted `silent-relays.json`, and made five attacks smaller.
+
+**Restored.** `silent-relays` is back with its test, which now counts failed relays instead of pulls. The original attacks are `large-overdue-batch-flood`, `oversized-blocks`, `forged-forward-flood`
+and `small-forward-flood`. The rule that `abandoned-large-blocks` lost selected relays, which the run without lanes now does for every strategy.
+
+**What fails.** On 13 voters and 20 Mbit/s, every strategy meets every limit with lanes. Without them, the longest wait under `abandoned-large-blocks`, `oversized-blocks`, `padded-blocks`
+and `silent-leaders` is 2.8 to 3.5 s, against the test's 2.5 s. It was 3.1 to 3.4 s before [the fix of the collapse](bug-collapse-without-lanes.md). Every batch is answered, and the latency returns to normal.
+
+**Cause.** Without lanes, a leader that commits its empty first block and then stalls is replaced only once a batch is late, after three timeouts. With lanes, the leaders after a failed view get less time.
+
+**Not fixed.** I did not try a shorter limit, because views that ended too early were one cause of that collapse.
+
+**Tests.** `known_issue_three_faulty_leaders_exceed_the_wait_limit_without_lanes` is expected to fail. `no_kept_strategy_does_lasting_damage_without_lanes` holds those four to 5 s, and all others to 2.5 s.
