@@ -7,20 +7,32 @@ use std::{
 };
 
 use lzma_rust2::{XzOptions, XzReader, XzWriter};
-use meridel_devnet::{Devnet, DevnetOptions};
+use meridel_client::Client;
+use meridel_devnet::Devnet;
 use meridel_storage::{StoreOptions, verify_store};
-use meridel_types::{Date, Member, Nonce, SignatureScheme};
+use meridel_types::{
+    Batch, DAY_MS, Date, HistoryCheck, Member, Nonce, RULES_VERSION, SignatureScheme, Transfer, Uetr,
+    testing::get_euro,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::{
     governance::{restart_node, rotate_key, write_proof},
-    harness::{PROGRAM, READY_TIMEOUT, Workspace, get_config},
+    harness::{
+        PROGRAM, READY_TIMEOUT, Workspace, build_clock, get_bank, get_config, initialize_devnet, wait_until,
+    },
 };
 
 pub const FIXTURE_ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
 const ARCHIVE_NAME: &str = "cluster.tar.xz";
+const BACKUP_ARCHIVE_NAME: &str = "backup.tar.xz";
+const NODE_CONFIG: &str = "--node-config banks/B001ZZT0/node.toml";
+const SCHEMES: [SignatureScheme; 2] = [SignatureScheme::Ed25519, SignatureScheme::Bls12381];
 const VOTER_COUNT: usize = 5;
+/// The bank whose first voting key is retired, from version 2 of the rules on.
+const ROTATED_BANK_INDEX: usize = 2;
+const SHORT_OUTAGE_MS: u64 = 600_000;
 
 /// What the version that wrote the fixture reported.
 #[derive(Serialize, Deserialize)]
@@ -30,6 +42,8 @@ struct Expected {
     /// In minor units of EUR, by bank index.
     balances: Vec<i64>,
     history_root: Value,
+    /// From the status of a node. Version 0.1.0 had none.
+    allowances: Option<Value>,
 }
 
 fn list_fixtures() -> Vec<PathBuf> {
@@ -47,6 +61,19 @@ fn format_receipt_name(position: usize) -> String {
     format!("receipt-{position:02}.json")
 }
 
+fn read_entry(path: &Path) -> Value {
+    parse_file::<Value>(path)["receipt"]["entry"].take()
+}
+
+fn get_first_uetr(entry: &Value) -> Uetr {
+    entry["body"]["batch"]["batch"]["batch"]["transfers"][0]["uetr"].as_str().unwrap().parse().unwrap()
+}
+
+fn unpack_archive(path: &Path, workspace: &Workspace) {
+    let archive = XzReader::new(BufReader::new(File::open(path).unwrap()), false);
+    tar::Archive::new(archive).unpack(workspace.get_path(".")).unwrap();
+}
+
 fn list_balances(workspace: &Workspace) -> Vec<i64> {
     (0..VOTER_COUNT).map(|index| workspace.get_balance(index)).collect()
 }
@@ -60,6 +87,34 @@ fn build_payment(workspace: &Workspace, batch_id: &str, row_count: usize) -> Str
     let rows: String = (0..row_count).map(format_row).collect();
     workspace.write_file("uetrs.csv", format!("creditor,currency,amount,reference,uetr\n{rows}"));
     format!("submit {} uetrs.csv --batch-id {batch_id} --date {}", get_config(0), workspace.date)
+}
+
+/// Submits a batch with a `history_check`, whose transfers have `known_uetr` and a new one. Returns its outcomes.
+fn submit_repeated_uetr(workspace: &Workspace, known_uetr: Uetr) -> Value {
+    let status = workspace.get_status();
+    let ledger_size = status["ledger_size"].as_u64().unwrap();
+    let date = Date::from_unix_ms(status["ledger_time_ms"].as_u64().unwrap());
+    let transfers = [known_uetr, Uetr([ledger_size as u8; 16])].map(|uetr| Transfer {
+        creditor: get_bank(1),
+        currency: get_euro(),
+        amount: 25,
+        reference: None,
+        uetr: Some(uetr),
+    });
+    // Without the state directory, in which a fixture has only the files of its release.
+    let config = workspace.read_file("banks/B001ZZT0/client.toml").replace("state_directory", "# ");
+    let config_file = tempfile::NamedTempFile::new_in(workspace.get_path("banks/B001ZZT0")).unwrap();
+    fs::write(&config_file, config).unwrap();
+    let receipt = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::from_config_file(config_file.path()).unwrap();
+        let batch = Batch {
+            history_check: Some(HistoryCheck { ledger_size, date }),
+            expires_at_ms: date.get_start_ms() + 2 * DAY_MS,
+            ..client.build_batch(&format!("repeat-{ledger_size}"), date, false, transfers.into())
+        };
+        client.with_timeout(READY_TIMEOUT).submit_batch(&client.sign_batch(batch).unwrap()).await.unwrap()
+    });
+    json!(receipt.entry)["body"]["batch"]["result"]["executed"].take()
 }
 
 /// Moves every listener to the ports that `port_owner` has reserved, since those in genesis may be taken.
@@ -104,9 +159,8 @@ fn stored_receipts_verify() {
 fn backup_of_a_stored_directory_keeps_its_format_version_and_its_duplicate_table() {
     for fixture in list_fixtures() {
         let workspace = Workspace::new();
-        let archive = XzReader::new(BufReader::new(File::open(fixture.join(ARCHIVE_NAME)).unwrap()), false);
-        tar::Archive::new(archive).unpack(workspace.get_path(".")).unwrap();
-        workspace.run_json("backup --node-config banks/B001ZZT0/node.toml --output-directory backup");
+        unpack_archive(&fixture.join(ARCHIVE_NAME), &workspace);
+        workspace.run_json(&format!("backup {NODE_CONFIG} --output-directory backup"));
         let read_files = |name: &Path| {
             ["banks/B001ZZT0/data", "backup"]
                 .map(|root| std::fs::read(workspace.get_path(root).join(name)).unwrap())
@@ -122,66 +176,194 @@ fn backup_of_a_stored_directory_keeps_its_format_version_and_its_duplicate_table
     }
 }
 
-#[test]
-fn stored_clusters_start_without_repair_and_settle() {
-    for fixture in list_fixtures() {
+/// An unpacked fixture, whose processes have a clock that starts `outage_ms` after its last entry.
+struct StoredCluster {
+    devnet: Devnet,
+    _port_owner: (Devnet, Workspace),
+    workspace: Workspace,
+    fixture: PathBuf,
+    expected: Expected,
+    outage_ms: u64,
+}
+
+impl StoredCluster {
+    fn open(fixture: PathBuf, outage_ms: u64) -> Self {
+        println!("{}", fixture.display());
         let (mut workspace, port_workspace) = (Workspace::new(), Workspace::new());
         let expected: Expected = parse_file(&fixture.join("expected.json"));
-        let archive = XzReader::new(BufReader::new(File::open(fixture.join(ARCHIVE_NAME)).unwrap()), false);
-        tar::Archive::new(archive).unpack(workspace.get_path(".")).unwrap();
+        unpack_archive(&fixture.join(ARCHIVE_NAME), &workspace);
         let (port_owner, devnet) =
             (port_workspace.create_cluster(VOTER_COUNT), Devnet::open(&workspace.get_path(".")).unwrap());
         move_listeners(&devnet, &port_owner);
-
-        // Each node starts alone first, so that no peer can supply what it failed to read.
+        let start_ms = expected.receipts.last().unwrap()["time_ms"].as_u64().unwrap() + outage_ms;
+        let clock = build_clock(&workspace, start_ms);
         for node in devnet.get_nodes() {
-            let verification = verify_store(&node.get_data_directory(), &StoreOptions::default(), |_, _| {});
-            assert_eq!(verification.unwrap().problems, [""; 0]);
             node.set_program(PROGRAM);
-            node.start().unwrap();
-            let status = node.wait_for_status(READY_TIMEOUT, |_| true).unwrap();
-            assert_eq!(
-                (status.data_loss_id, json!(status.history_root)),
-                (None, expected.history_root.clone())
-            );
-            node.stop().unwrap();
+            node.set_clock(&clock);
         }
-        devnet.start_all(Path::new(PROGRAM)).unwrap();
-        devnet.wait_until_ready(READY_TIMEOUT).unwrap();
-        assert_eq!(list_balances(&workspace), expected.balances);
-        for position in 0..expected.receipts.len() {
-            workspace.run_json(&format!("receipt {} --position {position} --output r.json", get_config(1)));
-            let [actual, stored] =
-                [workspace.get_path("r.json"), fixture.join(format_receipt_name(position))]
-                    .map(|path| parse_file::<Value>(&path)["receipt"]["entry"].take());
-            assert!(actual.is_object() && actual == stored, "position {position}: {actual}");
-        }
+        (workspace.date, workspace.clock) = (Date::from_unix_ms(start_ms), Some(clock));
+        Self { devnet, _port_owner: (port_owner, port_workspace), workspace, fixture, expected, outage_ms }
+    }
 
-        // Ledger time never decreases, so it is ahead of a clock that is set before the fixture's day.
-        let ledger_time_ms = workspace.get_status()["ledger_time_ms"].as_u64().unwrap();
-        workspace.date = workspace.date.max(Date::from_unix_ms(ledger_time_ms));
-        let result = workspace.run_json(&format!(
-            "{} --expires-in-s {}",
-            build_payment(&workspace, "new", 1),
-            u32::MAX
-        ));
-        let upgrade_position = expected.receipts.len();
-        for (position, version) in (upgrade_position..).zip([2, 3]) {
-            let upgrade = workspace.run_text(&format!("receipt {} --position {position}", get_config(0)));
+    fn read_stored_entry(&self, position: usize) -> Value {
+        read_entry(&self.fixture.join(format_receipt_name(position)))
+    }
+
+    /// Starts one node alone, so that no peer can supply what it failed to read.
+    fn check_single_node(&self, index: usize, expects_data_loss: bool) {
+        let node = self.devnet.get_node(index);
+        let verification = verify_store(&node.get_data_directory(), &StoreOptions::default(), |_, _| {});
+        assert_eq!(verification.unwrap().problems, [""; 0]);
+        node.start().unwrap();
+        let status = node.wait_for_status(READY_TIMEOUT, |_| true).unwrap();
+        assert_eq!(
+            (status.data_loss_id.is_some(), status.missing_entry_count, json!(status.history_root)),
+            (expects_data_loss, 0, self.expected.history_root.clone())
+        );
+        node.stop().unwrap();
+    }
+
+    fn start_nodes(&self) {
+        self.devnet.start_all(Path::new(PROGRAM)).unwrap();
+        self.devnet.wait_until_ready(READY_TIMEOUT).unwrap();
+    }
+
+    fn check_history(&self) {
+        let workspace = &self.workspace;
+        assert_eq!(list_balances(workspace), self.expected.balances);
+        for position in 0..self.expected.receipts.len() {
+            workspace.run_json(&format!("receipt {} --position {position} --output r.json", get_config(1)));
+            let actual = read_entry(&workspace.get_path("r.json"));
+            assert!(
+                actual.is_object() && actual == self.read_stored_entry(position),
+                "position {position}: {actual}"
+            );
+        }
+        self.check_lookup("");
+    }
+
+    fn check_lookup(&self, options: &str) {
+        let uetr = get_first_uetr(&self.read_stored_entry(0)).to_string();
+        let answer = self.workspace.run_json(&format!("lookup {} {uetr} {options}", get_config(1)));
+        let positions = answer["transfers"].as_array().unwrap().iter().map(|found| found["position"].clone());
+        let has_uetr = |&position: &usize| self.read_stored_entry(position).to_string().contains(&uetr);
+        assert_eq!(
+            Vec::from_iter(positions),
+            Vec::from_iter((0..self.expected.receipts.len()).filter(has_uetr))
+        );
+    }
+
+    /// Settles a payment under the current rules, which must have kept the state of the earlier ones.
+    fn check_new_entries(&self) {
+        let (workspace, config) = (&self.workspace, get_config(0));
+        let result = workspace.run_json(&build_payment(workspace, "new", 1));
+        let mut position = self.expected.receipts.len();
+        for version in self.devnet.get_genesis().version + 1..=RULES_VERSION {
+            let upgrade = workspace.run_text(&format!("receipt {config} --position {position}"));
             assert!(
                 upgrade.contains(&format!("start version {version} of the ledger's rules: applied")),
                 "{upgrade}"
             );
+            position += 1;
         }
-        assert_eq!(
-            (&result["position"], &result["outcomes"]),
-            (&json!(upgrade_position + 2), &json!(["settled"]))
-        );
-        workspace.run_json(&format!("audit {}", get_config(0)));
+        assert_eq!((&result["position"], &result["outcomes"]), (&json!(position), &json!(["settled"])));
+
+        let expected_outcomes = match self.outage_ms {
+            SHORT_OUTAGE_MS => ["duplicate_uetr", "atomic_batch_rejected"],
+            _ => ["settled"; 2],
+        };
+        let outcomes = submit_repeated_uetr(workspace, get_first_uetr(&self.read_stored_entry(0)));
+        assert_eq!(outcomes, json!(expected_outcomes));
+        if let Some(allowances) = &self.expected.allowances {
+            let list_limits = |allowances: &Value| {
+                let allowances = allowances.as_array().unwrap().iter();
+                Vec::from_iter(
+                    allowances.map(|allowance| json!([allowance["bank"], allowance["daily_bytes"]])),
+                )
+            };
+            let status = self
+                .devnet
+                .get_node(0)
+                .wait_for_status(READY_TIMEOUT, |status| status.rules_version == RULES_VERSION);
+            assert_eq!(list_limits(&json!(status.unwrap().allowances)), list_limits(allowances));
+            assert!(list_limits(allowances).contains(&json!(["B004ZZT0", 7 << 20])));
+
+            write_proof(workspace, &self.devnet, ROTATED_BANK_INDEX);
+            let result = workspace.run_json(&format!("proof submit {config} proof.json"));
+            assert_eq!(result["decision"]["applied"]["excluded"], json!([get_bank(ROTATED_BANK_INDEX)]));
+        }
+        workspace.run_json(&format!("audit {config}"));
     }
 }
 
-/// Orders every kind of entry and result, over four epochs. Returns the ledger size.
+fn check_stored_clusters(outage_ms: u64) {
+    for fixture in list_fixtures() {
+        let cluster = StoredCluster::open(fixture, outage_ms);
+        (0..VOTER_COUNT).for_each(|index| cluster.check_single_node(index, false));
+        cluster.start_nodes();
+        cluster.check_history();
+        cluster.check_new_entries();
+    }
+}
+
+#[test]
+fn stored_clusters_start_without_repair_and_settle() {
+    check_stored_clusters(SHORT_OUTAGE_MS);
+}
+
+#[test]
+fn stored_clusters_start_and_settle_a_year_later() {
+    check_stored_clusters(365 * DAY_MS);
+}
+
+#[test]
+fn stored_backups_restore_a_node_that_votes() {
+    for fixture in list_fixtures() {
+        let cluster = StoredCluster::open(fixture, SHORT_OUTAGE_MS);
+        unpack_archive(&cluster.fixture.join(BACKUP_ARCHIVE_NAME), &cluster.workspace);
+        fs::remove_dir_all(cluster.devnet.get_node(0).get_data_directory()).unwrap();
+        cluster.workspace.run_json(&format!("restore {NODE_CONFIG} --backup-directory backup"));
+        cluster.check_single_node(0, true);
+        cluster.start_nodes();
+        cluster.check_history();
+        // From here on, the quorum of the five voters includes the restored node.
+        cluster.devnet.get_node(ROTATED_BANK_INDEX).stop().unwrap();
+        cluster.check_new_entries();
+    }
+}
+
+#[test]
+fn stored_indexes_answer_without_a_rebuild() {
+    for scheme in SCHEMES {
+        let cluster =
+            StoredCluster::open(Path::new(FIXTURE_ROOT).join(format!("0.3.0-{scheme}")), SHORT_OUTAGE_MS);
+        let chain_id = cluster.devnet.get_genesis().compute_chain_id();
+        let directory = format!("banks/B002ZZT0/client-state/{chain_id}/history-1-B002ZZT0");
+        let list_segments = || {
+            let entries = cluster.workspace.get_path(&directory).read_dir().unwrap().map(Result::unwrap);
+            let segments = entries.filter(|entry| entry.path().extension() == Some("segment".as_ref()));
+            Vec::from_iter(
+                segments.map(|entry| (entry.file_name(), entry.metadata().unwrap().modified().unwrap())),
+            )
+        };
+        let stored_segments = list_segments();
+        assert_eq!(stored_segments.len(), 1);
+        // Without a quorum there is no new entry, so only a rebuild would write a segment.
+        let node = cluster.devnet.get_node(1);
+        node.start().unwrap();
+        node.wait_for_status(READY_TIMEOUT, |_| true).unwrap();
+        cluster.check_lookup("--allow-stale");
+        assert_eq!(list_segments(), stored_segments);
+        node.stop().unwrap();
+
+        cluster.start_nodes();
+        let report = cluster.workspace.run_json(&format!("index {} --verify", get_config(1)));
+        assert_eq!(report["replaced_segment_count"], 0);
+        assert!(report["directory"].as_str().unwrap().ends_with(&directory), "{report}");
+    }
+}
+
+/// Orders every kind of entry and result, over at least four epochs. Returns the ledger size.
 fn write_history(workspace: &Workspace, devnet: &Devnet) -> usize {
     let config = get_config(0);
     workspace.run_json(&build_payment(workspace, "first", 3));
@@ -197,6 +379,15 @@ fn write_history(workspace: &Workspace, devnet: &Devnet) -> usize {
     let public_key_file = rotate_key(workspace, 4, "voting");
     restart_node(workspace, devnet, 4);
     workspace.pass_motion(&format!("readmit {public_key_file}"));
+    if devnet.get_genesis().version >= 2 {
+        let public_key_file = rotate_key(workspace, ROTATED_BANK_INDEX, "voting");
+        restart_node(workspace, devnet, ROTATED_BANK_INDEX);
+        workspace.pass_motion(&format!("replace-key {public_key_file}"));
+        workspace.pass_motion("change-allowance --bank B004ZZT0 7");
+        workspace.pass_motion("change-allowance 2048");
+        workspace.run_json(&format!("receipt {config} --position 0 --output r.json"));
+        submit_repeated_uetr(workspace, get_first_uetr(&read_entry(&workspace.get_path("r.json"))));
+    }
     workspace
         .write_file("mixed.csv", "creditor,currency,amount\nB001ZZT0,JPY,7\nB001ZZT0,EUR,2000000000.00\n");
     let last = workspace.run_json(&format!(
@@ -207,16 +398,45 @@ fn write_history(workspace: &Workspace, devnet: &Devnet) -> usize {
     last["position"].as_u64().unwrap() as usize + 1
 }
 
-fn write_fixture(signature_scheme: SignatureScheme, output_directory: &Path) {
-    let workspace = Workspace::new();
-    // With the smallest interval, the stores hold checkpoints as well as log records.
-    let store_options = StoreOptions { checkpoint_interval_bytes: 4096, ..StoreOptions::default() };
-    let options =
-        DevnetOptions { signature_scheme, store_options, ..DevnetOptions::with_voter_count(VOTER_COUNT) };
-    let devnet = Devnet::create(&workspace.get_path("."), &options).unwrap();
-    devnet.start_all(Path::new(PROGRAM)).unwrap();
-    devnet.wait_until_ready(READY_TIMEOUT).unwrap();
+fn create_workspace(program: &Path) -> Workspace {
+    let mut workspace = Workspace::new();
+    workspace.program = program.into();
+    workspace
+}
+
+/// Only the program of a release is sure to decode the status of its nodes.
+fn wait_for_ready_status(workspace: &Workspace, index: usize) -> Value {
+    workspace.run_json(&format!("node-status {} --wait --timeout-s 120", get_config(index)))
+}
+
+fn write_archive(path: &Path, workspace: &Workspace, file_names: &[&str], directory_name: &str) {
+    // The dictionary of xz spans the nodes, whose prewritten log segments are nearly equal.
+    let output = XzWriter::new(File::create_new(path).unwrap(), XzOptions::with_preset(9)).unwrap();
+    let mut archive = tar::Builder::new(output);
+    for name in file_names {
+        archive.append_path_with_name(workspace.get_path(name), name).unwrap();
+    }
+    archive.append_dir_all(directory_name, workspace.get_path(directory_name)).unwrap();
+    archive.into_inner().unwrap().finish().unwrap();
+}
+
+fn write_fixture(program: &Path, signature_scheme: SignatureScheme, output_directory: &Path) {
+    let workspace = create_workspace(program);
+    initialize_devnet(&mut workspace.build_command(&format!(
+        "devnet --directory . --voters {VOTER_COUNT} --signature-scheme {signature_scheme}"
+    )));
+    let devnet = Devnet::open(&workspace.get_path(".")).unwrap();
+    for path in devnet.get_nodes().iter().map(|node| node.get_config_path()) {
+        // With the smallest interval, the stores hold checkpoints as well as log records.
+        let text = fs::read_to_string(&path).unwrap() + "\n[storage]\ncheckpoint_interval_bytes = 4096\n";
+        fs::write(path, text).unwrap();
+    }
+    devnet.start_all(program).unwrap();
+    (0..VOTER_COUNT).for_each(|index| drop(wait_for_ready_status(&workspace, index)));
     let ledger_size = write_history(&workspace, &devnet);
+    for index in 0..VOTER_COUNT {
+        wait_until(|| wait_for_ready_status(&workspace, index)["ledger_size"] == ledger_size);
+    }
 
     fs::create_dir(output_directory).expect("a fixture is never overwritten");
     let copy_file = |name: &str| fs::copy(workspace.get_path(name), output_directory.join(name)).unwrap();
@@ -232,30 +452,41 @@ fn write_fixture(signature_scheme: SignatureScheme, output_directory: &Path) {
         receipts: (0..ledger_size).map(store_receipt).collect(),
         balances: list_balances(&workspace),
         history_root: workspace.get_status()["history_root"].take(),
+        allowances: wait_for_ready_status(&workspace, 0).get("allowances").cloned(),
     };
     copy_file("genesis.json");
     fs::write(output_directory.join("expected.json"), format!("{}\n", json!(expected))).unwrap();
 
-    for node in devnet.get_nodes() {
-        node.wait_for_status(READY_TIMEOUT, |status| status.ledger_size == ledger_size as u64).unwrap();
-    }
+    // From 0.3.0 on, a lookup leaves an index of the whole history in the state directory.
+    let uetr = get_first_uetr(&read_entry(&workspace.get_path(&format_receipt_name(0))));
+    workspace.run_json(&format!("lookup {} {uetr}", get_config(1)));
     devnet.stop_all().unwrap();
     devnet.get_nodes().iter().for_each(|node| fs::remove_file(node.get_log_path()).unwrap());
-    let file = File::create(output_directory.join(ARCHIVE_NAME)).unwrap();
-    // The dictionary of xz spans the nodes, whose prewritten log segments are nearly equal.
-    let mut archive = tar::Builder::new(XzWriter::new(file, XzOptions::with_preset(9)).unwrap());
-    archive.append_path_with_name(workspace.get_path("genesis.json"), "genesis.json").unwrap();
-    archive.append_dir_all("banks", workspace.get_path("banks")).unwrap();
-    archive.into_inner().unwrap().finish().unwrap();
+    write_archive(&output_directory.join(ARCHIVE_NAME), &workspace, &["genesis.json"], "banks");
+}
+
+/// Backs up the first node while it runs. Without its peers, it adds nothing to the history.
+fn write_backup(program: &Path, fixture: &Path) {
+    let workspace = create_workspace(program);
+    unpack_archive(&fixture.join(ARCHIVE_NAME), &workspace);
+    let devnet = Devnet::open(&workspace.get_path(".")).unwrap();
+    devnet.get_node(0).set_program(program);
+    devnet.get_node(0).start().unwrap();
+    wait_until(|| workspace.run_command(&format!("node-status {}", get_config(0))).status.success());
+    workspace.run_json(&format!("backup {NODE_CONFIG} --output-directory backup"));
+    write_archive(&fixture.join(BACKUP_ARCHIVE_NAME), &workspace, &[], "backup");
 }
 
 #[test]
-#[ignore = "adds directories to fixtures/"]
+#[ignore = "needs MERIDEL_RELEASE_PROGRAM and MERIDEL_RELEASE_VERSION, and adds directories to fixtures/"]
 fn write_fixtures() {
-    for scheme in [SignatureScheme::Ed25519, SignatureScheme::Bls12381] {
-        write_fixture(
-            scheme,
-            &Path::new(FIXTURE_ROOT).join(format!("{}-{scheme}", env!("CARGO_PKG_VERSION"))),
-        );
+    let [program, version] =
+        ["MERIDEL_RELEASE_PROGRAM", "MERIDEL_RELEASE_VERSION"].map(|name| std::env::var(name).expect(name));
+    for scheme in SCHEMES {
+        let fixture = Path::new(FIXTURE_ROOT).join(format!("{version}-{scheme}"));
+        if !fixture.exists() {
+            write_fixture(program.as_ref(), scheme, &fixture);
+        }
+        write_backup(program.as_ref(), &fixture);
     }
 }

@@ -2,13 +2,15 @@
 
 use std::{
     fs,
+    io::{BufRead, BufReader},
     path::{Path, PathBuf},
-    process::{Command, Output},
+    process::{Child, Command, Output, Stdio},
     time::Duration,
 };
 
-use meridel_devnet::{Devnet, DevnetOptions};
+use meridel_devnet::{Devnet, DevnetOptions, ShiftedClock};
 use meridel_types::{BankId, Date};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -36,6 +38,9 @@ pub struct Workspace {
     directory: TempDir,
     /// Fixed, so that a test can run across midnight.
     pub date: Date,
+    /// The program and the clock of the commands.
+    pub program: PathBuf,
+    pub clock: Option<ShiftedClock>,
 }
 
 impl Workspace {
@@ -43,6 +48,8 @@ impl Workspace {
         Self {
             directory: tempfile::tempdir().unwrap(),
             date: Date::from_unix_ms(meridel_client::get_unix_ms()),
+            program: PROGRAM.into(),
+            clock: None,
         }
     }
 
@@ -73,7 +80,8 @@ impl Workspace {
 
     /// `arguments` is split at white space.
     pub fn build_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(PROGRAM);
+        let mut command = Command::new(&self.program);
+        self.clock.iter().for_each(|clock| clock.apply_to_command(&mut command));
         command
             .args(arguments.split_whitespace())
             .current_dir(self.directory.path())
@@ -175,6 +183,25 @@ impl Workspace {
     pub fn pass_motion(&self, action: &str) -> Value {
         self.run_json(&format!("motion submit {} {}", get_config(0), self.prepare_motion(action, 4)))["decision"].take()
     }
+}
+
+pub fn request_stop(process: &Child) {
+    kill_process(Pid::from_child(process), Signal::TERM).unwrap();
+}
+
+pub fn build_clock(workspace: &Workspace, start_ms: u64) -> ShiftedClock {
+    let clock = ShiftedClock::build(&workspace.get_path("")).unwrap();
+    clock.add_offset((start_ms as i64 - clock.get_unix_ms() as i64) / 1000 + 1)
+}
+
+/// Runs a `devnet` command until it is ready, so that its program writes a cluster in its own formats.
+pub fn initialize_devnet(command: &mut Command) {
+    let mut process = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().starts_with("ready")), "the devnet did not start");
+    request_stop(&process);
+    lines.for_each(drop);
+    process.wait().unwrap();
 }
 
 #[track_caller]

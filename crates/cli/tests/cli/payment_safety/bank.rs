@@ -12,12 +12,11 @@ use std::{
 use meridel_client::Client;
 use meridel_devnet::{Devnet, ShiftedClock};
 use meridel_types::{Batch, BatchResult, DEFAULT_VALIDITY_MS, Date, Entry, EntryBody, Outcome};
-use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 
 use super::message::{Answer, Message, Payment, parse_status_report};
-use crate::harness::{READY_TIMEOUT, Workspace};
+use crate::harness::{READY_TIMEOUT, Workspace, build_clock, initialize_devnet, request_stop};
 
 pub const VOTER_COUNT: usize = 4;
 const TOKEN: &str = "0123456789abcdef0123456789abcdef";
@@ -97,12 +96,7 @@ impl Bank {
             .args(["devnet", "--voters", &VOTER_COUNT.to_string(), "--directory"])
             .arg(workspace.get_path(""));
         clock.apply_to_command(&mut command);
-        let mut process = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-        let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
-        assert!(lines.any(|line| line.unwrap().starts_with("ready")), "the devnet did not start");
-        request_stop(&process);
-        lines.for_each(drop);
-        process.wait().unwrap();
+        initialize_devnet(&mut command);
 
         let bank = Self::open(workspace, program, start_ms);
         let directory = bank.devnet.get_node(0).get_directory();
@@ -300,15 +294,6 @@ impl Bank {
             (entries, account.unwrap().balance)
         })
     }
-}
-
-fn request_stop(process: &Child) {
-    kill_process(Pid::from_child(process), Signal::TERM).unwrap();
-}
-
-fn build_clock(workspace: &Workspace, start_ms: u64) -> ShiftedClock {
-    let clock = ShiftedClock::build(&workspace.get_path("")).unwrap();
-    clock.add_offset((start_ms as i64 - clock.get_unix_ms() as i64) / 1000 + 1)
 }
 
 fn run_process(command: &mut Command, options: SendOptions) -> Output {
