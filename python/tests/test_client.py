@@ -292,6 +292,13 @@ def test_a_padded_answer_is_refused_before_it_is_decoded(ledger, start_node):
     assert get_failure(90_000).code == "too_large"
 
 
+def test_a_batch_names_no_absent_condition_that_an_older_node_would_refuse(ledger):
+    client = meridel.Client(ledger.genesis, "B001ZZT0", payment_key=Ed25519PrivateKey.generate())
+    transfers = [meridel.Transfer("B002ZZT0", "EUR", 1)]
+    signed = client.sign_batch("b-1", datetime.date(2027, 1, 8), transfers, not_before_ms=0)
+    assert list(json.loads(meridel.format_json(signed))["batch"])[-2:] == ["expires_at_ms", "not_before_ms"]
+
+
 def test_only_loopback_is_plain():
     assert all(map(transport.is_loopback, ["127.0.0.1", "::1", "localhost"]))
     assert not any(

@@ -113,6 +113,10 @@ class _FlaggedStructCodec(_StructCodec):
         self.optional_names = [name for name in self.fields if name not in self.required_names]
         self.options = [cast(OptionCodec, self.fields[name]) for name in self.optional_names]
 
+    def to_json(self, value: Any) -> Any:
+        """An older release refuses a field that it does not know, even if that is null."""
+        return {name: element for name, element in super().to_json(value).items() if element is not None}
+
     def encode_options(self, value: Any) -> bytes:
         parts = [self.fields[name].encode(getattr(value, name)) for name in self.optional_names]
         flags = sum(part[0] << index for index, part in enumerate(parts))
