@@ -265,6 +265,11 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
         &template,
     )
     .with_context(|| format!("cannot initialise {}", directory.display()))?;
+    if record.is_none() {
+        meridel_client::ClientConfig::read(&directory.join("client.toml"))?
+            .load_verifier()?
+            .add_own_member(member);
+    }
     output.print_result(
         &json!({ "bank": bank, "chain_id": chain_id, "in_genesis": record.is_some() }),
         || {

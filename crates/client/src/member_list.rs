@@ -14,7 +14,7 @@ use meridel_types::{
     api::{Request, Response},
 };
 
-use crate::{Client, NodeFailure, epoch_store::EpochStore, node::Node};
+use crate::{Client, NodeFailure, Verifier, epoch_store::EpochStore, node::Node};
 
 /// The least time between two searches for a newer list while nodes are unreachable.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -96,6 +96,17 @@ impl SharedMemberList {
         if *self.get_list() != list || (self.store.is_some() && !is_stored) {
             self.update_list(list.epoch, |current| *current = list);
         }
+    }
+}
+
+impl Verifier {
+    /// Adds a bank that is not in genesis, so that its clients can reach its node before any other.
+    /// `member` must come from the bank's own files. The first verified list replaces the record.
+    pub fn add_own_member(&self, member: Member) {
+        self.members.update_list(0, |list| {
+            list.members.retain(|record| record.member.bank != member.bank);
+            list.members.push(MemberRecord { member, status: MemberStatus::Observer });
+        });
     }
 }
 

@@ -118,3 +118,17 @@ fn ceremony_yields_a_cluster_that_settles_over_tls() {
     workspace.write_file(path, workspace.read_file(path).replace("protect_loopback = true", ""));
     workspace.run_failing(&format!("status {} --timeout-s 1", get_config(0)), "no verified answer");
 }
+
+#[test]
+fn client_of_a_bank_that_joins_later_knows_its_own_node() {
+    let workspace = Workspace::new();
+    let _stopped_founders = workspace.create_cluster(4);
+    let fingerprint =
+        meridel_keystore::read_genesis(&workspace.get_path("genesis.json")).unwrap().compute_chain_id();
+    workspace.run_json("keys generate --bank B009ZZT0 --directory new --host localhost --base-port 7400");
+    workspace.run_json(&format!("init --directory new --genesis genesis.json --fingerprint {fingerprint}"));
+    let nodes = meridel_client::Client::from_config_file(&workspace.get_path("new/client.toml"))
+        .unwrap()
+        .list_nodes();
+    assert_eq!((nodes.len(), nodes[0].stream.as_str()), (5, "127.0.0.1:7401"));
+}
