@@ -1,6 +1,6 @@
 //! Why a call has no verified result.
 
-use meridel_types::{BankId, Error, ErrorCode};
+use meridel_types::{BankId, CATCHING_UP_MESSAGE, Error, ErrorCode};
 
 /// No variant means that a submitted item failed: only a receipt is final.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -71,6 +71,7 @@ impl NodeFailure {
     pub(crate) fn is_ambiguous(&self) -> bool {
         match self {
             Self::Unreachable(_) => false,
+            Self::Refusal(error) if error.message == CATCHING_UP_MESSAGE => false,
             Self::Refusal(error) => matches!(error.code, ErrorCode::Unavailable | ErrorCode::Timeout),
             Self::Connection(_) | Self::InvalidAnswer(_) | Self::Timeout => true,
         }

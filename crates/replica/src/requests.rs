@@ -140,8 +140,7 @@ impl<S: Store> Replica<S> {
                 return Ok(());
             }
             _ if (self.is_recovering() && !is_certified) || self.chain.is_detached() => {
-                Err(ErrorCode::Unavailable
-                    .with("the node is starting or catching up; another node can answer"))
+                Err(ErrorCode::Unavailable.with(meridel_types::CATCHING_UP_MESSAGE))
             }
             Request::Submit(item) => {
                 self.submit_item(id, item);

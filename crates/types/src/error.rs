@@ -58,6 +58,10 @@ define_formats! {
     }
 }
 
+/// The message of an `Unavailable` refusal by a node that has not looked at the request. After any other
+/// message with that code, a client assumes that a submitted item may still be ordered.
+pub const CATCHING_UP_MESSAGE: &str = "the node is starting or catching up; another node can answer";
+
 impl ErrorCode {
     pub fn with(self, message: impl Into<String>) -> Error {
         Error { code: self, message: message.into() }

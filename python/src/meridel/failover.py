@@ -21,6 +21,8 @@ PERMIT_POLL_SECONDS = 0.05
 RETRY_DELAY_SECONDS = 0.25
 WATCH_INTERVAL_SECONDS = 2.0
 _TRANSIENT_CODES = ("overloaded", "unavailable", "timeout")
+# Only with this message does `unavailable` say that the node has not looked at the request.
+_CATCHING_UP_MESSAGE = "the node is starting or catching up; another node can answer"
 
 
 class Call(Generic[T]):
@@ -98,7 +100,9 @@ class Call(Generic[T]):
         self._failures[session.node.bank] = failure
         self._active.remove(session)
         self._idle.append((time.monotonic() + RETRY_DELAY_SECONDS, session.node))
-        is_refusal = isinstance(failure, NodeError) and failure.code not in ("unavailable", "timeout")
+        is_refusal = isinstance(failure, NodeError) and (
+            failure.code not in ("unavailable", "timeout") or _CATCHING_UP_MESSAGE in str(failure)
+        )
         self._has_ambiguous_failure |= not is_refusal and not isinstance(failure, UnreachableError)
         banks = self._list_refusing_banks(failure.code)
         # A server with another transport key is not the voter, so it confirms nothing.

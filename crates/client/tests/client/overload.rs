@@ -92,12 +92,14 @@ async fn batch_that_a_node_may_have_taken_is_unknown_instead_of_overloaded() {
 }
 
 #[tokio::test]
-async fn node_that_was_never_connected_has_taken_no_batch() {
+async fn node_that_is_unreachable_or_catching_up_has_taken_no_batch() {
     let mut cluster = MockCluster::start(4).await;
     let unused_socket = tokio::net::TcpSocket::new_v4().unwrap();
     unused_socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
     cluster.endpoints[0].stream = unused_socket.local_addr().unwrap().to_string();
-    (1..4).for_each(|index| cluster.set_behavior(index, |_, _| refuse_as_overloaded()));
+    let refusal = ErrorCode::Unavailable.with("the node is starting or catching up; another node can answer");
+    cluster.set_behavior(1, move |_, _| Reply::Respond(Response::Error(refusal.clone())));
+    (2..4).for_each(|index| cluster.set_behavior(index, |_, _| refuse_as_overloaded()));
     let error = cluster.build_client().submit_batch(&cluster.sign_batch("b")).await.unwrap_err();
     assert_eq!(error.get_code(), Some(ErrorCode::Overloaded));
 }

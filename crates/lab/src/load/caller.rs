@@ -91,7 +91,8 @@ impl Caller {
                 break (Answer::Unanswered(error.to_string()), None);
             }
             tokio::time::sleep(retry_delay).await;
-            retry_delay = if is_refused { MAX_RETRY_DELAY.min(2 * retry_delay) } else { RETRY_DELAY };
+            retry_delay =
+                if error.is_overloaded() { MAX_RETRY_DELAY.min(2 * retry_delay) } else { RETRY_DELAY };
         };
         // The checker and the history file must see the same end time.
         let observed = observation.as_ref().and_then(Observation::get_interval);
