@@ -22,3 +22,6 @@ have broken older clients, so two counters carry the state.
 **Tests.** In `crates/sim/tests/scenarios/restart.rs`, `cleared_voters_set_no_fence_without_f_plus_1_intact_disks`,
 `no_recovery_order_is_accepted_after_a_quorum_of_disks_is_lost` and `recovery_orders_are_accepted_until_their_sum_exceeds_the_bound` failed before the fix.
 `second_recovery_order_counts_the_voter_that_the_first_has_cleared` covers the commands, including a second order that must pass.
+
+**A regression.** A model tester found that `--bank` now needed the statuses of a quorum, which a proposer behind a firewall cannot get. With `--bank`, the command refuses only
+what the statuses that it has rule out; the named nodes check the rest. `recovery_order_resumes_a_cluster_that_lost_more_than_f_disks` has that step, and failed without the correction.

@@ -164,25 +164,29 @@ async fn find_newest_membership(client: &Client, statuses: &[NodeStatus]) -> Arc
     client.get_verifier().get_newest_membership()
 }
 
-/// Picks the marks that complete a quorum with the running voters that have none.
-fn select_banks(voters: &[NodeStatus], membership: &Membership) -> Result<Vec<BankId>> {
+/// Picks the marks that complete a quorum with the running voters that have none. `assumed_count` further
+/// voters are assumed to run with intact disks.
+fn select_banks(voters: &[NodeStatus], assumed_count: usize, membership: &Membership) -> Result<Vec<BankId>> {
     let (mut marked, unmarked): (Vec<_>, Vec<_>) =
         voters.iter().partition(|status| status.data_loss_id.is_some());
     let (quorum, voter_count) = (membership.get_quorum(), membership.get_voter_count());
     ensure!(
-        voters.len() >= quorum,
+        voters.len() + assumed_count >= quorum,
         "{} of {voter_count} voters answer, and the quorum is {quorum}: start more nodes first",
         voters.len()
     );
     let intact_count = unmarked.iter().filter(|status| !status.is_loss_accepted()).count();
     ensure!(
-        intact_count > membership.get_fault_bound().into(),
+        intact_count + assumed_count > membership.get_fault_bound().into(),
         "any order could fork the ledger without any liar: {intact_count} running voters have an intact disk, \
          expected at least {} (f + 1); bring back more intact disks first",
         membership.get_fault_bound() + 1
     );
     marked.sort_by_key(|status| (Reverse(status.ledger_size), status.bank));
-    Ok(marked[..quorum.saturating_sub(unmarked.len())].iter().map(|status| status.bank).collect())
+    Ok(marked[..quorum.saturating_sub(unmarked.len() + assumed_count)]
+        .iter()
+        .map(|status| status.bank)
+        .collect())
 }
 
 async fn propose_order(arguments: ProposeArguments, output: &Output) -> Result<()> {
@@ -201,12 +205,15 @@ async fn propose_order(arguments: ProposeArguments, output: &Output) -> Result<(
         membership.get_voters().map(|voter| voter.bank).filter(|bank| !asked_banks.contains(bank)).collect();
     if !unasked_banks.is_empty() {
         print_note(&format!(
-            "warning: these voters count as down, because this client has no address for them: {}; list them under [[nodes]]",
+            "warning: these voters were not asked, because this client has no address for them: {}; list them under [[nodes]]",
             format_banks(unasked_banks)
         ));
     }
     statuses.retain(|status| membership.find_index(status.bank).is_some());
-    let fewest_banks = select_banks(&statuses, &membership)?;
+    // A firewall may hide the other voters from an operator who names the banks. Each named node checks for itself.
+    let assumed_count =
+        if arguments.banks.is_empty() { 0 } else { membership.get_voter_count() - statuses.len() };
+    let fewest_banks = select_banks(&statuses, assumed_count, &membership)?;
     let required_count = fewest_banks.len();
     let mut banks = if arguments.banks.is_empty() { fewest_banks } else { arguments.banks };
     ensure!(!banks.is_empty(), "a quorum of the running voters has no mark: no order is needed");

@@ -3,7 +3,7 @@
 
 use meridel_types::{
     BankId, Rank,
-    api::{MemberState, NodePhase, find_copy_defect},
+    api::{DISK_STALL_COUNTER, ENDED_DISK_STALL_COUNTER, MemberState, NodePhase, find_copy_defect},
 };
 
 use crate::{Message, Progress, Replica, Store, peers::Peer};
@@ -13,6 +13,7 @@ const REPORT_INTERVAL_US: u64 = 10_000_000;
 /// A member lags if it lacks a commit that is one to two of these intervals old.
 const BASELINE_INTERVAL_US: u64 = 5_000_000;
 const PING_TIMEOUT_US: u64 = 5_000_000;
+const SYNC_TIMEOUT_US: u64 = 5_000_000;
 
 /// An epoch, and the rank of its newest committed block.
 type CommitPoint = (u64, Rank);
@@ -40,6 +41,7 @@ pub(crate) struct Health {
     report: Option<(MemberState, bool)>,
     next_report_us: u64,
     was_detached: bool,
+    is_disk_stalled: bool,
 }
 
 impl Health {
@@ -64,7 +66,7 @@ impl<S: Store> Replica<S> {
             NodePhase::Recovering => MemberState::Recovering,
             NodePhase::CatchingUp => MemberState::CatchingUp,
             NodePhase::Fenced => MemberState::Fenced,
-            _ if is_lagging => MemberState::Lagging,
+            _ if is_lagging || self.health.is_disk_stalled => MemberState::Lagging,
             NodePhase::Voting => MemberState::Voting,
             NodePhase::Observing => MemberState::Observing,
         }
@@ -154,6 +156,10 @@ impl<S: Store> Replica<S> {
         // A backup sees only synced records, and an idle observer would never sync those that end its catch-up.
         let was_detached = std::mem::replace(&mut self.health.was_detached, self.chain.is_detached());
         self.log.is_sync_needed |= was_detached && !self.health.was_detached;
+        let is_stalled = self.log.compute_sync_wait_us(now_us) >= SYNC_TIMEOUT_US;
+        if std::mem::replace(&mut self.health.is_disk_stalled, is_stalled) != is_stalled {
+            self.count_event(if is_stalled { DISK_STALL_COUNTER } else { ENDED_DISK_STALL_COUNTER });
+        }
         let report = (self.get_own_state(), self.has_full_history());
         if self.health.report.replace(report) != Some(report) || now_us >= self.health.next_report_us {
             self.health.next_report_us = now_us + REPORT_INTERVAL_US;

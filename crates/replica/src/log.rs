@@ -90,7 +90,12 @@ pub(crate) struct LogState {
 impl LogState {
     /// Includes a sync in progress, so that a stalled disk counts before it answers.
     pub fn estimate_sync_time_us(&self, now_us: u64) -> u64 {
-        self.sync_time_us.max(self.pending_syncs.front().map_or(0, |(.., start_us)| now_us - start_us))
+        self.sync_time_us.max(self.compute_sync_wait_us(now_us))
+    }
+
+    /// Returns the age of the oldest sync in progress, or 0.
+    pub fn compute_sync_wait_us(&self, now_us: u64) -> u64 {
+        self.pending_syncs.front().map_or(0, |(.., start_us)| now_us - start_us)
     }
 }
 

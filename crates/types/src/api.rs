@@ -15,6 +15,9 @@ pub const MAX_RESPONSE_BYTES: usize = 16 << 20;
 /// The names in [`NodeStatus::counters`] of the losses that a recovery order has accepted, and of those repaired since.
 pub const ACCEPTED_LOSS_COUNTER: &str = "accepted_losses";
 pub const REPAIRED_LOSS_COUNTER: &str = "repaired_accepted_losses";
+/// The same for the times that a sync of the log has been overdue, and for those that have ended.
+pub const DISK_STALL_COUNTER: &str = "disk_stalls";
+pub const ENDED_DISK_STALL_COUNTER: &str = "ended_disk_stalls";
 
 define_formats! {
     pub enum Request {
@@ -99,7 +102,7 @@ define_formats! {
         Recovering,
         CatchingUp,
         Fenced,
-        /// Lacks a commit that others have held for several seconds.
+        /// Lacks a commit that others have held for several seconds, or has waited as long for its disk.
         Lagging,
         /// Its voting key is in an HSM that is absent, slow or faulty.
         HsmUnavailable,
@@ -236,6 +239,9 @@ impl NodeStatus {
             NodePhase::Observing if self.is_voter => {
                 "the node cannot vote, because it has not loaded the voting key in force; put that key into its \
                  key_directory as voting*.key, and restart it".into()
+            }
+            _ if self.counters.get(DISK_STALL_COUNTER) > self.counters.get(ENDED_DISK_STALL_COUNTER) => {
+                "the node cannot vote, because its disk has not completed a sync for several seconds".into()
             }
             _ if self.state == MemberState::HsmUnavailable => {
                 "the node cannot vote, because its HSM is unavailable; its log has the reason".into()

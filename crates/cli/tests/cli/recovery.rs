@@ -58,6 +58,16 @@ fn recovery_order_resumes_a_cluster_that_lost_more_than_f_disks() {
     let automatic = workspace.run_json(&propose.replace("order.json", "automatic.json"));
     assert_eq!(automatic["banks"].as_array().unwrap().len(), 1);
 
+    // A firewall can leave the proposer only the node that the order names.
+    let stream = &devnet.get_node(2).get_member().addresses.stream;
+    let config = format!(
+        "genesis = \"genesis.json\"\nbank = \"B003ZZT0\"\n[[nodes]]\nbank = \"B003ZZT0\"\nstream = \"{stream}\"\n"
+    );
+    workspace.write_file("one-node.toml", config);
+    let same_order =
+        workspace.run_json("recovery propose --config one-node.toml --bank B003ZZT0 --output same.json");
+    assert_eq!(same_order["digest"], order["digest"]);
+
     let files = workspace.approve_file("recovery", "order.json", 0..3);
     let (too_few, _) = files.rsplit_once(' ').unwrap();
     workspace.run_failing(&format!("recovery apply {} {too_few}", get_config(2)), "insufficient_approvals");

@@ -131,3 +131,21 @@ fn voters_that_report_well_and_withhold_votes_are_a_stall() -> TestResult {
     assert_eq!(list_problem_names(&cluster, 0), [""; 0]);
     Ok(())
 }
+
+#[test]
+fn a_voter_whose_sync_hangs_neither_counts_nor_is_ready() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    let latency_us = std::mem::replace(&mut cluster.config.max_sync_latency_us, 300 * SECOND_US);
+    cluster.submit_batch(0, "waiting");
+    cluster.run_for(SECOND_US)?;
+    assert_eq!(cluster.get_status(0).check_readiness(), Ok(()));
+    cluster.config.max_sync_latency_us = latency_us;
+    cluster.run_for(5 * SECOND_US)?;
+    let status = cluster.get_status(0);
+    assert_eq!((status.state, status.peers[0].state), (MemberState::Lagging, MemberState::Lagging));
+    assert!(status.check_readiness().unwrap_err().message.contains("disk"));
+    cluster.run_for(300 * SECOND_US)?;
+    let status = cluster.get_status(0);
+    assert_eq!((status.state, status.check_readiness()), (MemberState::Voting, Ok(())));
+    Ok(())
+}
