@@ -128,3 +128,20 @@ fn short_terms_do_not_stop_the_timer_of_a_dropped_handoff() -> TestResult {
     assert!(cluster.get_status(0).view > 5);
     cluster.wait_for_receipts(&[operation], SECOND_US)
 }
+
+#[test]
+fn a_voter_keeps_no_handoff_that_arrives_together_with_its_exclusion() -> TestResult {
+    let mut cluster = start_cluster(5, 1)?;
+    let rule = cluster.block_kinds(RuleAction::Hold, COMMIT_MESSAGES, &[OBSERVER]);
+    cluster.submit_proof(0, OBSERVER);
+    cluster.wait_for_responses()?;
+    cluster.pause_node(OBSERVER);
+    cluster.inject_copies(0, &[OBSERVER], &build_handoff(0, [build_padding_batch(&cluster, 0, "late", 1)]));
+    cluster.remove_rule(rule);
+    cluster.run_for(10 * MILLISECOND_US)?;
+    cluster.resume_node(OBSERVER)?;
+    cluster.run_for(SECOND_US)?;
+    let status = cluster.get_status(OBSERVER);
+    assert_eq!((status.epoch, status.mempool_count), (1, 0));
+    Ok(())
+}
