@@ -25,6 +25,10 @@ const JUNK_COST: i64 = 4;
 /// A lower allowance returns to the initial one at this rate, within about two minutes.
 const RECOVERY_BYTES_PER_MS: i64 = 2;
 const MIN_ALLOWANCE_BYTES: i64 = -(256 << 10);
+/// A skipped copy of a committed batch also takes back the gain of that commit.
+const COPY_COST: i64 = JUNK_COST + 1;
+/// By class, the copies that all carriers together forgive a sender. A client's retry through another node makes them.
+const COPY_BYTES_PER_MS: [i64; 2] = [128, 512];
 /// A handoff is remembered this long after it has arrived or been parked. If it is parked then, it is junk.
 const MAX_CARRIED_US: u64 = 3_000_000;
 
@@ -50,20 +54,31 @@ struct Carried {
 struct Account {
     allowance_bytes: i64,
     updated_us: u64,
-    /// By class.
+    /// Both by class. The debt is deducted from the allowance.
     open_bytes: [u64; 2],
+    copy_debt_bytes: [i64; 2],
 }
 
 impl Default for Account {
     fn default() -> Self {
-        Self { allowance_bytes: INITIAL_ALLOWANCE_BYTES, updated_us: 0, open_bytes: [0; 2] }
+        Self {
+            allowance_bytes: INITIAL_ALLOWANCE_BYTES,
+            updated_us: 0,
+            open_bytes: [0; 2],
+            copy_debt_bytes: [0; 2],
+        }
     }
 }
 
 impl Account {
-    fn compute_allowance_bytes(&self, now_us: u64) -> i64 {
-        let recovered_bytes = (now_us / 1000 - self.updated_us / 1000) as i64 * RECOVERY_BYTES_PER_MS;
-        self.allowance_bytes.max(INITIAL_ALLOWANCE_BYTES.min(self.allowance_bytes + recovered_bytes))
+    fn advance_time(&mut self, carrier_count: usize, now_us: u64) {
+        let elapsed_ms = (now_us / 1000 - std::mem::replace(&mut self.updated_us, now_us) / 1000) as i64;
+        let recovered_bytes = self.allowance_bytes + elapsed_ms * RECOVERY_BYTES_PER_MS;
+        self.allowance_bytes = self.allowance_bytes.max(INITIAL_ALLOWANCE_BYTES.min(recovered_bytes));
+        for (debt_bytes, bytes_per_ms) in std::iter::zip(&mut self.copy_debt_bytes, COPY_BYTES_PER_MS) {
+            let forgiven_bytes = elapsed_ms * bytes_per_ms * JUNK_COST / carrier_count.max(1) as i64;
+            *debt_bytes = (*debt_bytes - forgiven_bytes).max(0);
+        }
     }
 }
 
@@ -84,9 +99,14 @@ pub(crate) struct Carrier {
     carried: HashMap<Hash, Carried>,
     expiries: VecDeque<(u64, Hash)>,
     accounts: BTreeMap<BankId, Account>,
+    voter_count: usize,
 }
 
 impl Carrier {
+    pub fn set_voter_count(&mut self, voter_count: usize) {
+        self.voter_count = voter_count;
+    }
+
     pub fn get_batch_count(&self) -> usize {
         self.queues.iter().map(FairQueue::get_element_count).sum()
     }
@@ -118,10 +138,12 @@ impl Carrier {
     fn set_state(&mut self, content_hash: Hash, state: Option<State>, gain_per_byte: i64, now_us: u64) {
         let Some(carried) = self.carried.remove(&content_hash) else { return };
         let account = self.accounts.entry(carried.sender).or_default();
-        let allowance_bytes =
-            account.compute_allowance_bytes(now_us) + gain_per_byte * carried.byte_count as i64;
-        account.allowance_bytes = allowance_bytes.clamp(MIN_ALLOWANCE_BYTES, MAX_ALLOWANCE_BYTES);
-        account.updated_us = now_us;
+        account.advance_time(self.voter_count, now_us);
+        let gain_bytes = gain_per_byte * carried.byte_count as i64;
+        let repaid_bytes = gain_bytes.clamp(0, account.copy_debt_bytes[carried.class as usize]);
+        account.copy_debt_bytes[carried.class as usize] -= repaid_bytes;
+        account.allowance_bytes = (account.allowance_bytes + gain_bytes - repaid_bytes)
+            .clamp(MIN_ALLOWANCE_BYTES, MAX_ALLOWANCE_BYTES);
         if carried.state != State::Committed {
             account.open_bytes[carried.class as usize] -= carried.byte_count;
         }
@@ -146,8 +168,12 @@ impl Carrier {
 
     /// Runs for a batch of the own lane that a committed block has skipped.
     pub fn record_skip(&mut self, content_hash: Hash, is_parked: bool, now_us: u64) {
-        match self.find_state(content_hash) {
-            Some(State::Committed) => self.set_state(content_hash, None, -JUNK_COST - 1, now_us),
+        match self.carried.get(&content_hash) {
+            Some(&Carried { state: State::Committed, sender, class, byte_count, .. }) => {
+                self.set_state(content_hash, None, 0, now_us);
+                self.accounts.entry(sender).or_default().copy_debt_bytes[class as usize] +=
+                    COPY_COST * byte_count as i64;
+            }
             _ if is_parked => self.set_state(content_hash, Some(State::Parked), 0, now_us),
             _ => self.set_state(content_hash, None, -JUNK_COST, now_us),
         }
@@ -160,8 +186,9 @@ impl Carrier {
     }
 
     fn compute_free_bytes(&self, sender: BankId, class: SizeClass, now_us: u64) -> u64 {
-        let account = self.accounts.get(&sender).copied().unwrap_or_default();
-        (account.compute_allowance_bytes(now_us).max(0) as u64)
+        let mut account = self.accounts.get(&sender).copied().unwrap_or_default();
+        account.advance_time(self.voter_count, now_us);
+        ((account.allowance_bytes - account.copy_debt_bytes[class as usize]).max(0) as u64)
             .saturating_sub(account.open_bytes[class as usize])
     }
 

@@ -26,12 +26,13 @@ impl<S: Store> Replica<S> {
         let blocks = self.chain.move_root(certificate.clone());
         let own_index = self.find_voter(self.config.bank);
         for block in &blocks {
+            // A carrier then knows which skipped batches are copies of this block's entries.
+            self.append_entries(&block.executed.entries)?;
             for (batch, lane, is_parked) in block.lanes.iter().flat_map(|lanes| &lanes.skipped) {
                 if Some(lane.owner.into()) == own_index {
                     self.carrier.record_skip(batch.get_content_hash(), *is_parked, self.now.monotonic_us);
                 }
             }
-            self.append_entries(&block.executed.entries)?;
             for marker in &block.proposal.payload.read_markers {
                 self.inline_work.remove_key(&compute_marker_key(marker));
             }
@@ -173,6 +174,7 @@ impl<S: Store> Replica<S> {
         }
         self.outputs.push(Output::Members(Arc::clone(&self.epoch.members)));
         self.restart_data_path();
+        self.carrier.set_voter_count(self.epoch.membership.get_voter_count());
         self.outbox.enter_epoch(self.lanes.is_active(), self.epoch.membership.get_fault_bound().into());
         self.pacemaker.handovers.start_epoch();
         self.pacemaker.own_complaint = None;

@@ -153,6 +153,9 @@ fn halt_is_shown_with_its_reason_and_an_admission_ends_it() {
     let node = devnet.add_bank(None).unwrap();
     node.set_program(PROGRAM);
     node.start().unwrap();
+    // The export of the proof must look past this rejected motion.
+    let repeated = workspace.prepare_motion("exclude B004ZZT0", 3);
+    workspace.run_failing(&format!("motion submit {config} {repeated}"), "had no effect");
     workspace.pass_motion("register banks/B005ZZT0/member.json");
     let status = workspace.run_json(&format!("node-status {} --wait --timeout-s 120", get_config(4)));
     assert_eq!((&status["bank"], &status["phase"]), (&json!("B005ZZT0"), &json!("observing")));

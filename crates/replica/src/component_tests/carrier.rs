@@ -129,3 +129,19 @@ fn an_allowance_grows_with_commits_and_falls_with_copies() {
         assert_eq!(counts, expected, "{is_copy}");
     }
 }
+
+#[test]
+fn a_carrier_takes_copies_at_its_share_of_a_fixed_rate() {
+    let mut carrier = Carrier::default();
+    carrier.set_voter_count(32);
+    let (batch, mut byte_count) = (build_batch(0, "copy", LARGE_TRANSFER_COUNT), 0);
+    for now_us in (0..100_000_000).step_by(10_000) {
+        if carrier.has_capacity(get_bank(0), SizeClass::Large, now_us) {
+            carrier.accept_handoff(get_bank(0), Observer, batch.clone(), now_us);
+            byte_count += carrier.pop_batch(SizeClass::Large).unwrap().get_encoded_length();
+            carrier.record_commit(batch.get_content_hash(), now_us);
+            carrier.record_skip(batch.get_content_hash(), false, now_us);
+        }
+    }
+    assert!((1_500_000..1_800_000).contains(&byte_count), "{byte_count} bytes in 100 s");
+}

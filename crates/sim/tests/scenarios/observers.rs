@@ -145,3 +145,27 @@ fn a_voter_keeps_no_handoff_that_arrives_together_with_its_exclusion() -> TestRe
     assert_eq!((status.epoch, status.mempool_count), (1, 0));
     Ok(())
 }
+
+#[test]
+fn retries_through_other_nodes_do_not_keep_an_observer_out_of_the_lanes() -> TestResult {
+    for (transfer_count, voter_count) in [(1_000, 1), (1_000, 3), (40, 1)] {
+        let mut cluster = start_with_observers(1)?;
+        for index in 0..40 {
+            let item = build_padding_batch(&cluster, OBSERVER, &format!("repeated-{index}"), transfer_count);
+            for node in (0..voter_count).map(|offset| (index + offset) % 4).chain([OBSERVER]) {
+                cluster.submit_item(node, item.clone());
+            }
+            cluster.wait_for_responses()?;
+            cluster.run_for(50 * MILLISECOND_US)?;
+        }
+        assert!(cluster.get_counter(0, "skipped_batches") >= 4, "too few copies have reached a lane");
+        let start_us = cluster.get_time_us();
+        for index in 0..10 {
+            let item = build_padding_batch(&cluster, OBSERVER, &format!("new-{index}"), transfer_count);
+            let operation = cluster.submit_once(OBSERVER, item);
+            cluster.wait_for_receipts(&[operation], 3 * SECOND_US)?;
+        }
+        assert!(cluster.get_time_us() < start_us + 3 * SECOND_US, "{transfer_count} {voter_count}");
+    }
+    Ok(())
+}
