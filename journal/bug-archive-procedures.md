@@ -11,8 +11,14 @@
 
 Requiring the earlier segments alone would not protect the first one. Archiving at every start would make each start depend on the archive's speed.
 
-The timeout makes a read fail that no repair follows, so two callers needed care: the restore after a reset of time repeats its search, and a peer that cannot build
-a snapshot in time sends nothing instead of pages, with which the requester would replay the whole history.
+A model tester of these fixes suspected the first fault below, and showed the others. The first two were new:
+
+| Fault | Correction | Test |
+|---|---|---|
+| An archive just slower than the timeout gave a catching-up peer only empty responses, each of which sent it to another node. Seen in the simulator only. | A peer repeats the request itself, and answers late. | `a_peer_with_a_slow_archive_answers_late_instead_of_without_entries` |
+| A failed copy also removed files that somebody else had put into its directory meanwhile. | It removes only its own names. | `a_failed_backup_removes_only_its_own_files` |
+| One damaged page kept a segment on the full disk, and its repair needs a running node. | That segment moves as it is, and is repaired in the archive. | `a_damaged_segment_leaves_a_full_disk_too_and_is_repaired_in_the_archive` |
+| A node whose archive hung counted as a full copy. | A read that lasts 10 s counts as failed. | `a_hung_archive_fails_only_the_reads_that_need_it` |
 
 **Still true.** A volume that is not mounted at the very first start, or during a restore, looks like a new archive. A repair of an archived segment, and the
 reading of the duplicate window after a reset, wait for the archive. To end that, the repair would have to leave the voting thread, with its writes;

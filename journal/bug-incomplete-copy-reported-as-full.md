@@ -20,3 +20,6 @@ node that is complete and idle, so the check counts the entries after it. The no
 
 **Tests.** `backup_fails_on_an_emptied_node_and_on_a_gap_that_only_the_log_holds` and `a_voter_with_a_data_loss_mark_counts_as_no_full_copy` failed before the fix.
 `an_incremental_backup_replaces_damaged_files_of_the_previous_one`, the two tests in `tests/scrubber.rs` and `a_verification_survives_the_deletion_of_the_suffix` failed with their fixes taken out.
+
+A model tester of this fix found one more trigger: a new bank's node that has fetched nothing has no mark either. Files without a checkpoint or a record are now never a full copy.
+`backup_fails_until_a_new_node_has_joined_the_ledger` failed before that. The files cannot tell how far a node lags, so a backup is still only as recent as its node.

@@ -11,3 +11,6 @@
 
 The cache of descriptors serves all streams, so the first fix covers the tree and the entries too. The repair of pages already asked each peer once per round.
 Each test failed without its fix. **Cost:** at most one more request every 500 ms.
+
+The first fix missed the writer's descriptor, as a model tester of it found: after the repair of a deleted newest segment, new pages still went to the deleted file, until the next checkpoint.
+The writer now opens a deleted file again. `new_entries_reach_the_repaired_file_of_a_deleted_segment` failed before that.

@@ -40,7 +40,7 @@ pub(crate) struct Health {
     /// The `state` and `is_full` that this node last sent.
     report: Option<(MemberState, bool)>,
     next_report_us: u64,
-    was_detached: bool,
+    was_catching_up: bool,
     is_disk_stalled: bool,
 }
 
@@ -154,8 +154,9 @@ impl<S: Store> Replica<S> {
             self.health.next_baseline_us = now_us + BASELINE_INTERVAL_US;
         }
         // A backup sees only synced records, and an idle observer would never sync those that end its catch-up.
-        let was_detached = std::mem::replace(&mut self.health.was_detached, self.chain.is_detached());
-        self.log.is_sync_needed |= was_detached && !self.health.was_detached;
+        let is_catching_up = self.chain.is_detached() || self.is_recovering();
+        let was_catching_up = std::mem::replace(&mut self.health.was_catching_up, is_catching_up);
+        self.log.is_sync_needed |= was_catching_up && !is_catching_up;
         let is_stalled = self.log.compute_sync_wait_us(now_us) >= SYNC_TIMEOUT_US;
         if std::mem::replace(&mut self.health.is_disk_stalled, is_stalled) != is_stalled {
             self.count_event(if is_stalled { DISK_STALL_COUNTER } else { ENDED_DISK_STALL_COUNTER });

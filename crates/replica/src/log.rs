@@ -113,14 +113,16 @@ impl Recovered {
     /// Returns why a start from these files would give no full copy. The checkpoint's history has a gap of
     /// `gap_entry_count`. A restored backup counts as what it was when it was taken.
     pub fn find_copy_defect(&self, mut gap_entry_count: u64) -> Result<Option<CopyDefect>, FatalError> {
+        if self.checkpoint.is_none() && self.records.is_empty() {
+            return Ok(Some(CopyDefect::Empty));
+        }
         let (mut stored_size, mut committed_size, mut checkpoint_records) = (0, 0, Vec::new());
         if let Some(checkpoint) = &self.checkpoint {
             let Snapshot { commit, records, .. } = decode_versioned(&checkpoint.state)?;
             committed_size = commit.map_or(0, |commit| commit.header.ledger.size);
             (stored_size, checkpoint_records) = (checkpoint.ledger_size, records);
         }
-        let mut has_mark = self.has_lost_data && self.checkpoint.is_none() && self.records.is_empty();
-        let mut is_loss_accepted = false;
+        let (mut has_mark, mut is_loss_accepted) = (false, false);
         let log_records = self.records.iter().map(|record| decode_versioned(record));
         for record in checkpoint_records.into_iter().map(Ok).chain(log_records) {
             match record? {
@@ -220,7 +222,8 @@ impl<S: Store> Replica<S> {
         self.continue_replay(Replay { records, has_lost_data: recovered.has_lost_data, next_attempt_us: 0 })?;
         if self.is_replay_suspended() {
             tracing::warn!(
-                "the replay of the log waits for damaged or missing entries; fetching them from the peers"
+                "the replay of the log waits for damaged or missing entries; if this lasts and the peers have changed their \
+                 transport keys or addresses, append the output of another bank's `meridel members --bootstrap` to node.toml"
             );
             self.announce_epoch();
         }

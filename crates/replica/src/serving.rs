@@ -116,10 +116,11 @@ impl<S: Store> Replica<S> {
         let Some((index, flow)) = self.select_request() else { return Ok(Some(now_us + RETRY_INTERVAL_US)) };
         let (bank, request) = self.serving.requests.remove(index).expect("the index is that of a request");
         let earlier_read_us = self.store.get_read_time_us();
+        let earlier_timeout_count = self.store.count_archive_timeouts();
         let message = match request {
-            PeerRequest::Sync(request) => {
+            PeerRequest::Sync(ref request) => {
                 self.record_progress(bank, request.progress);
-                Message::SyncResponse(Arc::new(self.build_sync_response(&request)?))
+                Message::SyncResponse(Arc::new(self.build_sync_response(request)?))
             }
             PeerRequest::Entries(request) => {
                 Message::EntryResponse(Arc::new(self.build_entry_range(request, PAGE_BYTES)?))
@@ -141,7 +142,12 @@ impl<S: Store> Replica<S> {
             self.serving.observer_drained_us = drained_us.min(now_us + MAX_OBSERVER_DRAIN_US);
             self.serving.served_observer = Some(bank);
         }
-        self.bulk.enqueue_message(bank, message);
+        if self.store.count_archive_timeouts() == earlier_timeout_count {
+            self.bulk.enqueue_message(bank, message);
+        } else {
+            // After an empty response the peer would ask another node, whose archive would start anew.
+            self.serving.requests.push_back((bank, request));
+        }
         Ok((!self.serving.requests.is_empty()).then_some(self.serving.next_response_us))
     }
 

@@ -21,7 +21,6 @@ use crate::{
     chain::{Chain, compute_block_key},
     log::Record,
     state::{EpochState, ViewState},
-    store::ignore_missing_data,
 };
 
 /// What an epoch adds to the distance of a peer. It costs about as much to replay as this many batches.
@@ -63,17 +62,6 @@ impl StateSync {
 impl<S: Store> Replica<S> {
     /// Adds links and a snapshot to `response` if the requester is far behind, and returns true then.
     pub(crate) fn add_snapshot(&self, request: &SyncRequest, response: &mut SyncResponse) -> Fallible<bool> {
-        let is_added = ignore_missing_data(self.try_add_snapshot(request, response))?;
-        // After a timeout of the archive the response stays empty: pages would start a replay of the whole history.
-        Ok(is_added.unwrap_or_else(|| self.is_history_intact()))
-    }
-
-    /// If so, a read fails with `StoreError::Missing` only because the archive is slow.
-    fn is_history_intact(&self) -> bool {
-        self.store.count_damaged_pages() == 0 && self.store.get_history_gap().is_none()
-    }
-
-    fn try_add_snapshot(&self, request: &SyncRequest, response: &mut SyncResponse) -> Fallible<bool> {
         let (own, requester) = (response.progress, request.progress);
         let (Some(first_epoch), Some(certificate)) = (request.first_link_epoch, &self.chain.commit) else {
             return Ok(false);

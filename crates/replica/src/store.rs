@@ -119,6 +119,11 @@ pub trait Store: ProofSource<Error = StoreError> {
         0
     }
 
+    /// Returns how many reads have failed with [`StoreError::Missing`] only because the archive is slow, so that a retry will get further.
+    fn count_archive_timeouts(&self) -> u64 {
+        0
+    }
+
     /// Returns the entries of the gap, or 1 until a checkpoint holds those that filled it.
     fn count_gap_entries(&self) -> u64;
 

@@ -122,6 +122,11 @@ impl Cluster {
         self.nodes[node].store.0.borrow_mut().disk.damage_entry(position);
     }
 
+    /// Makes the next read from each of `positions` time out, as with a slow archive.
+    pub fn set_slow_positions(&mut self, node: NodeIndex, positions: std::ops::Range<u64>) {
+        self.nodes[node].store.0.borrow_mut().slow_positions = positions.collect();
+    }
+
     /// Damages the duplicate table of a stopped node.
     pub fn damage_table(&mut self, node: NodeIndex) {
         self.nodes[node].store.0.borrow_mut().disk.is_table_damaged = true;

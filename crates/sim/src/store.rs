@@ -202,6 +202,9 @@ pub(crate) struct StoreState {
     pub write_budget: Option<u32>,
     pub has_failed: bool,
     pub is_ignoring_checkpoints: bool,
+    /// The first read from each of these positions times out.
+    pub slow_positions: BTreeSet<u64>,
+    pub timeout_count: u64,
     pub checkpoint_record_count: usize,
     pub is_deleting_expired_records: bool,
     pub last_sync_id: SyncId,
@@ -338,6 +341,10 @@ impl Store for MemoryStore {
         disk.gap.get_range().map_or(is_unsynced.into(), |gap| gap.end - gap.start)
     }
 
+    fn count_archive_timeouts(&self) -> u64 {
+        self.0.borrow().timeout_count
+    }
+
     fn count_damaged_pages(&self) -> u64 {
         self.0.borrow().disk.damaged.len() as u64
     }
@@ -387,6 +394,12 @@ impl Store for MemoryStore {
     }
 
     fn read_entries(&self, start: u64, end: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError> {
+        if self.0.borrow().slow_positions.contains(&start) {
+            let state = &mut *self.0.borrow_mut();
+            state.slow_positions.remove(&start);
+            state.timeout_count += 1;
+            return Err(StoreError::Missing(format!("the read of entry {start} has timed out")));
+        }
         let disk = &self.0.borrow().disk;
         let entries = &disk.entries;
         check_contract(start < end && end <= entries.len() as u64, || {

@@ -7,9 +7,9 @@ use meridel_replica::StoreError;
 use crate::{
     StoreOptions, StoreSummary,
     error::{Error, Result},
-    file_system::{BLOCK_BYTES, Directory, Lock},
+    file_system::{BLOCK_BYTES, Directory, Lock, TEMPORARY_NAME},
     history::{HISTORY_DIRECTORY, StreamFiles, StreamKind, count_due_segments},
-    log::{GroupWriter, LogStart, Segments},
+    log::{GroupWriter, LOG_DIRECTORY, LogStart, Segments},
     manifest::{Identity, MANIFEST_NAME, Manifest},
     snapshot::Snapshot,
     table::{Run, RunBuilder, RunInfo, TABLE_DIRECTORY, Version1Run},
@@ -197,10 +197,9 @@ pub fn copy_changes(
         .and_then(|()| complete_copy(&snapshot, base.as_ref(), output, kind, &mut add_progress));
     if let Err(error) = result {
         // A partial copy could fill the volume, and would prevent the next attempt.
-        let _ = output.remove(MANIFEST_NAME);
-        for name in output.list().unwrap_or_default().iter().filter(|name| *name != LOST_AND_FOUND) {
-            let _ = output.remove(name).or_else(|_| output.join(name).remove_tree());
-        }
+        let _ = [MANIFEST_NAME, TEMPORARY_NAME].map(|name| output.remove(name));
+        let _ =
+            [HISTORY_DIRECTORY, TABLE_DIRECTORY, LOG_DIRECTORY].map(|name| output.join(name).remove_tree());
         return Err(error);
     }
     add_progress(summary.byte_count);

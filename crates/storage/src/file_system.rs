@@ -3,7 +3,7 @@
 use std::{
     fs, io,
     num::NonZeroU64,
-    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -14,7 +14,7 @@ use crate::error::{Error, Result};
 
 /// The alignment of the offset, length and address of a direct read or write.
 pub const BLOCK_BYTES: usize = 4096;
-const TEMPORARY_NAME: &str = "temporary";
+pub const TEMPORARY_NAME: &str = "temporary";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
@@ -47,6 +47,7 @@ pub trait RawFile: Send + Sync {
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
+    fn is_deleted(&self) -> io::Result<bool>;
     fn truncate(&self, length: u64) -> io::Result<()>;
     /// A hint that the range should go to the device now, so that a later sync is short.
     fn start_writeback(&self, _offset: u64, _length: u64) {}
@@ -137,6 +138,10 @@ impl RawFile for fs::File {
         Ok(self.metadata()?.len())
     }
 
+    fn is_deleted(&self) -> io::Result<bool> {
+        Ok(self.metadata()?.nlink() == 0)
+    }
+
     fn truncate(&self, length: u64) -> io::Result<()> {
         self.set_len(length)
     }
@@ -202,6 +207,10 @@ impl File {
 
     pub fn get_length(&self) -> Result<u64> {
         add_context(self.raw.get_length(), "get the length of", &self.path)
+    }
+
+    pub fn is_deleted(&self) -> Result<bool> {
+        add_context(self.raw.is_deleted(), "get the link count of", &self.path)
     }
 
     pub fn truncate(&self, length: u64) -> Result<()> {

@@ -101,11 +101,11 @@ pub fn recover_store(root: &Directory, identity: Identity, options: &StoreOption
 
 fn recover_files(root: &Directory, identity: Identity, options: &StoreOptions) -> Result<Recovery> {
     let mut manifest = load_manifest(root, identity)?;
-    if let Err(error) = archive_for_free_space(root, &manifest, options) {
+    let damage = Damage::load(root, manifest.identity.history_segment_pages)?;
+    if let Err(error) = archive_for_free_space(root, &manifest, options, &damage) {
         tracing::warn!(%error, "the data directory is low on space, and archiving failed");
     }
     let state = upgrade_store(root, &mut manifest, options)?;
-    let damage = Damage::load(root, manifest.identity.history_segment_pages)?;
     let is_table_damaged = read_damage_marker(root, &damage)?;
     root.join(HISTORY_DIRECTORY).create()?;
     let history = History::recover(root, &manifest, options, &damage)?;

@@ -128,6 +128,10 @@ impl DiskStore {
         self.replace_archive_reader(has_archive.then(|| ArchiveReader::new(timeout)));
     }
 
+    fn get_archive_reader(&self) -> Option<&ArchiveReader> {
+        self.history.get_streams()[StreamKind::Entries as usize].archive_reader.as_ref()
+    }
+
     fn replace_archive_reader(&mut self, reader: Option<ArchiveReader>) -> Option<ArchiveReader> {
         let [entries, ..] = self.history.get_streams_mut();
         if reader.is_some() {
@@ -399,6 +403,11 @@ impl Store for DiskStore {
 
     fn has_unreadable_pages(&self) -> bool {
         self.scrubber.has_read_failure()
+            || self.get_archive_reader().is_some_and(|reader| reader.watchdog.is_hung())
+    }
+
+    fn count_archive_timeouts(&self) -> u64 {
+        self.get_archive_reader().map_or(0, ArchiveReader::count_timeouts)
     }
 
     fn advance_repair(&mut self) -> Result<RepairStep, StoreError> {

@@ -213,6 +213,8 @@ define_formats! {
 pub enum CopyDefect {
     #[error("the node has lost data and has not recovered yet")]
     LostData,
+    #[error("the node has received nothing from its peers yet")]
+    Empty,
     #[error("missing_entry_count is {0}")]
     MissingEntries(u64),
 }

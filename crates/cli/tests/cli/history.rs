@@ -149,3 +149,14 @@ fn backup_fails_on_an_emptied_node_and_on_a_gap_that_only_the_log_holds() {
     workspace.run_text(&format!("node-status {} --wait --timeout-s 120", get_config(3)));
     workspace.run_json(&format!("{backup} full"));
 }
+
+#[test]
+fn backup_fails_until_a_new_node_has_joined_the_ledger() {
+    let workspace = Workspace::new();
+    let devnet = workspace.create_cluster(4);
+    let backup = "backup --node-config banks/B001ZZT0/node.toml --output-directory";
+    workspace.run_failing(&format!("{backup} early"), "no full copy");
+    devnet.start_all(PROGRAM.as_ref()).unwrap();
+    devnet.wait_until_ready(READY_TIMEOUT).unwrap();
+    workspace.run_json(&format!("{backup} empty-ledger"));
+}

@@ -81,6 +81,11 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
+    /// If so, a read fails with `StoreError::Missing` only because of the archive's timeout.
+    fn is_history_intact(&self) -> bool {
+        self.store.count_damaged_pages() == 0 && self.store.get_history_gap().is_none()
+    }
+
     fn set_table_restore(&mut self, state: TableRestore) {
         self.state_sync.table_restore = state;
         self.chain.is_restoring = match state {

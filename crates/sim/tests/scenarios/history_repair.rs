@@ -186,3 +186,21 @@ fn a_voter_with_a_data_loss_mark_counts_as_no_full_copy() -> TestResult {
     cluster.commit_batch(0, "next")?;
     cluster.wait_until("all four count", |cluster| count_full_copies(cluster, 0) == 4)
 }
+
+#[test]
+fn a_peer_with_a_slow_archive_answers_late_instead_of_without_entries() -> TestResult {
+    let mut config = build_config(4, 1);
+    (config.settings.snapshot_distance, config.settings.target_block_bytes) = (1, 300);
+    let mut cluster = Cluster::new(config, 1);
+    cluster.start_and_settle()?;
+    (0..40).try_for_each(|index| cluster.commit_batch(0, &format!("old-{index}")).map(drop))?;
+    (0..3).for_each(|node| cluster.set_slow_positions(node, 0..39));
+    let empty_count = cluster.count_messages(
+        |envelope| matches!(&envelope.message, Message::EntryResponse(range) if range.entries.is_empty()),
+    );
+    cluster.break_disk(3, DiskFault::Empty);
+    cluster.start_node(3)?;
+    cluster.settle()?;
+    assert_eq!((empty_count.get(), cluster.get_counter(3, "snapshots")), (0, 1));
+    Ok(())
+}

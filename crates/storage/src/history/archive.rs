@@ -9,7 +9,7 @@ use super::{Damage, StreamFiles, StreamKind};
 use crate::{
     StoreOptions,
     error::{Error, Result},
-    file_system::Directory,
+    file_system::{Directory, File, Mode},
     health::{Health, Worker},
     manifest::Manifest,
 };
@@ -93,7 +93,12 @@ pub fn count_due_segments(files: &StreamFiles, page_count: u64, local_segment_co
 }
 
 /// Moves due segments before the opening writes anything, until the replay and its checkpoint have room.
-pub fn archive_for_free_space(root: &Directory, manifest: &Manifest, options: &StoreOptions) -> Result<()> {
+pub fn archive_for_free_space(
+    root: &Directory,
+    manifest: &Manifest,
+    options: &StoreOptions,
+    damage: &Damage,
+) -> Result<()> {
     let files = StreamFiles::new(StreamKind::Entries, root, &manifest.identity, options)?;
     let Some(archive) = &files.archive else { return Ok(()) };
     let page_count = manifest.history.streams[StreamKind::Entries as usize].page_count;
@@ -102,9 +107,36 @@ pub fn archive_for_free_space(root: &Directory, manifest: &Manifest, options: &S
         if root.get_free_bytes()? >= MIN_FREE_BYTES + 4 * options.checkpoint_interval_bytes {
             break;
         }
-        move_segments(root, &files, archive, segment + 1, &AtomicBool::new(false))?;
+        match move_segments(root, &files, archive, segment + 1, &AtomicBool::new(false)) {
+            // Its repair needs a running node, and so the space.
+            Err(error @ Error::Damaged(..)) => {
+                move_unverified_segment(&files, archive, segment)?;
+                damage.schedule_repair(error)?;
+            }
+            result => result?,
+        }
     }
     Ok(())
+}
+
+fn move_unverified_segment(files: &StreamFiles, archive: &Directory, segment: u64) -> Result<()> {
+    const STEP_BYTES: u64 = 1 << 20;
+    let name = files.format_name(segment);
+    let file = files.directory.open(&name, Mode::Read)?;
+    let length = file.get_length()?;
+    let copy_file = |copy: &File| {
+        (0..length).step_by(STEP_BYTES as usize).try_for_each(|offset| {
+            let mut bytes = vec![0; STEP_BYTES.min(length - offset) as usize];
+            file.try_read(offset, &mut bytes)?;
+            copy.write_through(offset, &bytes)
+        })
+    };
+    // An interrupted move may have left an intact copy.
+    let archived = StreamFiles { directory: archive.clone(), ..files.clone() };
+    if archived.scan_segment(segment, (segment + 1) * files.segment_pages, |_, _| Ok(())).is_err() {
+        archive.replace_file(&name, copy_file)?;
+    }
+    files.directory.remove(&name)
 }
 
 /// Creates the archive at its first use, and never again: without its volume, the path leads to an empty mount point.

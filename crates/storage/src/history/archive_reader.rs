@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use super::StreamFiles;
+use super::{StreamFiles, read_watchdog::ReadWatchdog};
 use crate::{
     error::{Error, Result},
     file_system::BLOCK_BYTES,
@@ -27,6 +27,7 @@ struct State {
     overdue_read: Option<mpsc::Receiver<Result<Extent>>>,
     /// The newest first. The retry of a request finds the result of its overdue read here.
     extents: VecDeque<Extent>,
+    timeout_count: u64,
 }
 
 impl State {
@@ -49,6 +50,7 @@ impl State {
 
 pub struct ArchiveReader {
     timeout: Duration,
+    pub watchdog: ReadWatchdog,
     state: Mutex<State>,
 }
 
@@ -65,7 +67,12 @@ fn read_extent(files: &StreamFiles, pages: Range<u64>) -> Result<Extent> {
 
 impl ArchiveReader {
     pub fn new(timeout: Duration) -> Self {
-        Self { timeout, state: Mutex::default() }
+        Self { timeout, watchdog: ReadWatchdog::default(), state: Mutex::default() }
+    }
+
+    /// Counts the reads that have timed out while the archive did not hang.
+    pub fn count_timeouts(&self) -> u64 {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner).timeout_count
     }
 
     /// Like [`StreamFiles::read_pages`], but fails with [`Error::Missing`] after the timeout.
@@ -83,16 +90,21 @@ impl ArchiveReader {
         }
         if state.overdue_read.is_none() {
             let ((sender, receiver), files, pages) = (mpsc::channel(), files.clone(), pages.clone());
+            let read = self.watchdog.start_read();
             (thread::Builder::new().name("store-read".into()))
-                .spawn(move || _ = sender.send(read_extent(&files, pages)))
+                .spawn(move || {
+                    let _read = read;
+                    _ = sender.send(read_extent(&files, pages));
+                })
                 .map_err(|error| Error::Io(format!("cannot start thread store-read: {error}")))?;
             match receiver.recv_timeout(self.timeout) {
                 Ok(extent) => state.insert_extent(extent?),
                 Err(_) => state.overdue_read = Some(receiver),
             }
         }
-        let build_error =
-            || Error::Missing(format!("a read of the archive takes more than {:?}", self.timeout));
-        state.find_pages(&pages).ok_or_else(build_error)
+        state.find_pages(&pages).ok_or_else(|| {
+            state.timeout_count += u64::from(!self.watchdog.is_hung());
+            Error::Missing(format!("a read of the archive takes more than {:?}", self.timeout))
+        })
     }
 }

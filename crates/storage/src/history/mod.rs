@@ -9,6 +9,7 @@ mod archive_reader;
 mod damage;
 mod link_copy;
 mod part;
+mod read_watchdog;
 mod records;
 mod repair;
 mod scrubber;

@@ -10,7 +10,10 @@ use std::{
     time::Duration,
 };
 
-use super::{Damage, History, HistoryState, STREAM_COUNT, StreamFiles, StreamKind, reconcile_copies};
+use super::{
+    Damage, History, HistoryState, STREAM_COUNT, StreamFiles, StreamKind, read_watchdog::ReadWatchdog,
+    reconcile_copies,
+};
 use crate::{
     error::{Error, Result},
     file_system::{AlignedBuffer, Directory},
@@ -27,6 +30,7 @@ pub struct Scrubber {
     /// The pages of each stream that the durable checkpoint covers.
     page_counts: [AtomicU64; STREAM_COUNT],
     has_read_failure: AtomicBool,
+    watchdog: ReadWatchdog,
 }
 
 impl Scrubber {
@@ -42,7 +46,7 @@ impl Scrubber {
 
     /// Returns true while a page can be neither read nor repaired.
     pub fn has_read_failure(&self) -> bool {
-        self.has_read_failure.load(Ordering::SeqCst)
+        self.has_read_failure.load(Ordering::SeqCst) || self.watchdog.is_hung()
     }
 
     /// `pause` precedes each cycle, and each retry of a failed read.
@@ -102,6 +106,7 @@ impl Scan {
     /// Returns true if the pages are intact, or their repair is scheduled.
     fn check_pages(&mut self, files: &StreamFiles, pages: Range<u64>) -> Option<bool> {
         let page_count = self.shared.upgrade()?.get_page_count(files.kind);
+        let _read = self.shared.upgrade()?.watchdog.start_read();
         let result = if StreamKind::LINKS.contains(&files.kind) {
             reconcile_copies(&self.root, files, pages.clone())
         } else {

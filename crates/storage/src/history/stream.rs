@@ -421,6 +421,10 @@ impl StreamWriter {
             if let Some((_, sealed)) = self.unsynced.take_if(|(open, _)| *open != segment) {
                 sealed.sync()?;
             }
+            // The repair of a deleted segment writes a new file, which must get the later pages too.
+            if self.unsynced.as_ref().map_or(Ok(false), |(_, file)| file.is_deleted())? {
+                (self.unsynced, self.has_new_file) = (None, true);
+            }
             let (_, file) = match &mut self.unsynced {
                 Some(entry) => entry,
                 slot => slot.insert((

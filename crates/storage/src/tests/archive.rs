@@ -6,12 +6,13 @@ use meridel_replica::{Store, StoreError};
 
 use super::{
     harness::{Harness, ROOT, Step::*, wait_until},
+    repair::{damage_page, repair_until_readable, start_copy},
     simulated_disk::{Fault, ReadFault},
 };
 use crate::{
     backup::{CopyKind, copy_changes, copy_store},
     file_system::FileSystem,
-    history::archive_for_free_space,
+    history::{Damage, archive_for_free_space},
     manifest::Manifest,
 };
 
@@ -47,12 +48,13 @@ fn no_segment_moves_to_an_empty_mount_point() {
         harness.disk.set_low_on_space();
         harness.disk.rename(Path::new("/archive"), Path::new("/volume")).unwrap();
         harness.disk.create_directory(Path::new("/archive")).unwrap();
-        let result = archive_for_free_space(&root, &manifest, &harness.options);
+        let damage = Damage::load(&root, manifest.identity.history_segment_pages).unwrap();
+        let result = archive_for_free_space(&root, &manifest, &harness.options, &damage);
         assert_eq!(list_segments(&harness, "/archive"), [""; 0]);
         assert!(result.unwrap_err().to_string().contains("mount its volume"));
 
         harness.disk.rename(Path::new("/volume"), Path::new("/archive")).unwrap();
-        archive_for_free_space(&root, &manifest, &harness.options).unwrap();
+        archive_for_free_space(&root, &manifest, &harness.options, &damage).unwrap();
         assert!(list_segments(&harness, ROOT).len() <= 2);
         harness.restart_intact();
     }
@@ -109,8 +111,9 @@ fn a_hung_archive_fails_only_the_reads_that_need_it() {
         ])
         .unwrap();
     harness.get_store().read_entries(300, 305, usize::MAX).unwrap();
+    wait_until(|| harness.get_store().has_unreadable_pages());
     harness.disk.set_read_fault(&path, None);
-    wait_until(|| harness.compare_reads().is_ok());
+    wait_until(|| harness.compare_reads().is_ok() && !harness.get_store().has_unreadable_pages());
 }
 
 #[test]
@@ -131,4 +134,18 @@ fn known_issue_a_hung_archive_blocks_the_repair_of_its_segment() {
         result
     });
     assert!(result.is_ok(), "the repair waits for the archive");
+}
+
+#[test]
+fn a_damaged_segment_leaves_a_full_disk_too_and_is_repaired_in_the_archive() {
+    let mut harness = Harness::start(2);
+    add_due_segments(&mut harness);
+    let peer = start_copy(&harness);
+    damage_page(&harness, "/data/history/entries-000000000000", 1);
+    harness.disk.set_low_on_space();
+    harness.options.archive_directory = Some("/archive".into());
+    assert!(!harness.restart().unwrap());
+    assert!(list_segments(&harness, ROOT).len() <= 2);
+    assert_eq!(harness.get_store().count_damaged_pages(), 1);
+    repair_until_readable(&mut harness, &peer).unwrap();
 }

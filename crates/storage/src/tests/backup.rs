@@ -53,6 +53,16 @@ fn a_backup_of_damaged_data_fails_and_leaves_no_store() {
     }
 }
 
+#[test]
+fn a_failed_backup_removes_only_its_own_files() {
+    let mut harness = Harness::start(2);
+    append_entries(&mut harness, 100);
+    harness.disk.edit_file("/data/duplicates/run-000000000000", |content| content[100] ^= 1);
+    let (root, output) = (harness.disk.get_directory(ROOT), harness.disk.get_directory("/backup"));
+    copy_store(&root, &output, &harness.options, &mut |_, _| drop(output.create_file("other"))).unwrap_err();
+    assert_eq!(output.list().unwrap(), ["other"]);
+}
+
 /// Hard links need a real file system, so only the source is simulated.
 fn write_backup(
     harness: &Harness,

@@ -9,10 +9,14 @@ use rand::RngExt;
 use super::{
     damage::{assert_usable, build_filled_store},
     gaps::read_history_files,
-    harness::{Harness, ROOT, Step::*, wait_until},
+    harness::{Harness, ROOT, Step::*, build_identity, wait_until},
     simulated_disk::ReadFault,
 };
-use crate::file_system::{BLOCK_BYTES, FileSystem};
+use crate::{
+    DiskStore,
+    file_system::{BLOCK_BYTES, FileSystem},
+    manifest::Identity,
+};
 
 pub fn start_copy(original: &Harness) -> Harness {
     let mut harness = original.fork(0);
@@ -256,4 +260,21 @@ fn a_read_error_during_a_repair_stops_the_store_and_blames_no_peer() {
     harness.get_store().supply_stored_bytes(range, &read_bytes(&peer, range));
     harness.disk.set_read_fault("/data/history/tree-000000000000", Some(ReadFault::Error));
     assert!(advance_repair(&mut harness).unwrap_err().to_string().contains("injected EIO"));
+}
+
+#[test]
+fn new_entries_reach_the_repaired_file_of_a_deleted_segment() {
+    let mut harness = Harness::create(2);
+    let (root, identity) =
+        (harness.disk.get_directory(ROOT), Identity { history_segment_pages: 1000, ..build_identity() });
+    harness.disk.remove(Path::new(ROOT)).unwrap();
+    DiskStore::create_in(&root, identity).unwrap();
+    harness.restart_intact();
+    let path = "/data/history/entries-000000000000";
+    harness.run(&[AppendEntries { count: 300 }]).unwrap();
+    wait_until(|| harness.disk.list_files(ROOT).iter().any(|file| file.0 == path && file.1 > 0));
+    let content = harness.disk.edit_file(path, |content| content.clone());
+    root.join("history").replace_file("entries-000000000000", |file| file.write(0, &content)).unwrap();
+    harness.run(&[AppendEntries { count: 300 }, Checkpoint, WaitForCheckpoint]).unwrap();
+    assert_eq!(harness.verify().unwrap().problems, [""; 0]);
 }

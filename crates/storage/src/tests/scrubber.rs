@@ -46,7 +46,7 @@ fn the_scrubber_finds_damaged_and_deleted_files() {
 #[test]
 fn the_scrubber_reports_a_segment_for_as_long_as_it_is_unreadable() {
     let mut harness = start_with_scrubber(&build_filled_store());
-    for fault in [Some(ReadFault::Error), None] {
+    for fault in [Some(ReadFault::Error), None, Some(ReadFault::Hang), None] {
         harness.disk.set_read_fault("/data/history/entries-000000000007", fault);
         wait_until(|| harness.get_store().has_unreadable_pages() == fault.is_some());
     }

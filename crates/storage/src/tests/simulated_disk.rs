@@ -381,6 +381,10 @@ impl RawFile for SimulatedFile {
         Ok(self.disk.lock().inodes[&self.inode].content.len() as u64)
     }
 
+    fn is_deleted(&self) -> io::Result<bool> {
+        Ok(self.disk.lock().names.values().all(|inode| *inode != self.inode))
+    }
+
     fn truncate(&self, length: u64) -> io::Result<()> {
         let mut state = self.disk.lock_for_change();
         state.check_fault(Operation::Other)?;
