@@ -12,7 +12,7 @@ accepted a motion's receipt for a proof, which no real client does.
 the exclusion, the proof gets `invalid_evidence` with the motion's position. The checker now requires a proof's entry.
 
 **Elsewhere.** `proof export --bank` made the same search, but stopped at a *rejected* motion to exclude the bank, and reported that there is no proof. It now
-passes such motions, as the node does; this was found and corrected by reading.
+passes such motions, as the node does. `halt_is_shown_with_its_reason_and_an_admission_ends_it` has one, and failed without that change.
 
 **Cost.** Such a retry reads the entries of one halt.
 
