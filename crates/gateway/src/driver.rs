@@ -96,7 +96,7 @@ impl Driver {
     }
 
     pub(crate) async fn read_ledger(&self) -> Result<VerifiedRead> {
-        self.client.read_state(None, false).await.context("cannot check the history for an earlier copy")
+        self.journal.read_ledger().await.context("cannot check the history for an earlier copy")
     }
 
     /// Indexes the bank's entries up to a fresh read. Returns the ledger of that read, and when it arrived.

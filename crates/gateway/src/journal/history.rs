@@ -1,11 +1,11 @@
 //! The index of the bank's own entries of the last 90 days, by batch id and by UETR. It comes from
 //! the verified history, so it covers every client of the bank, and a new journal rebuilds it.
 
-use std::{collections::BTreeMap, ops::Range, sync::atomic::Ordering};
+use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_client::HistoryReader;
+use meridel_client::{HistoryReader, VerifiedRead};
 use meridel_types::{
     Batch, DAY_MS, Date, Entry, EntryBody, Error, Hash, HistoryPage, LedgerCommitment, Receipt,
     TransactionDigest, TransactionIds, Uetr, encode,
@@ -29,6 +29,8 @@ use crate::{
 
 /// A scan of more entries takes seconds, so it is announced.
 const LONG_SCAN_ENTRY_COUNT: u64 = 100_000;
+/// A scan also serves the ledgers that are up to this much older than its own.
+const MAX_SCAN_LEAD_MS: u64 = 60_000;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct OrderedBatch {
@@ -66,10 +68,38 @@ struct Cursor {
     ledger_time_ms: u64,
 }
 
+/// What the scans of this process share.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ScanState {
+    /// The largest ledger that a scan was asked for. The next scan goes that far, and so serves all that wait.
+    target: Option<LedgerCommitment>,
+    /// The ledger of the last scan that succeeded.
+    indexed: Option<LedgerCommitment>,
+}
+
 impl Journal {
-    /// Indexes the bank's entries up to the end of `ledger`, which must be verified.
+    /// Returns a fresh read, and fails the journal if the ledger has become shorter.
+    pub(crate) async fn read_ledger(&self) -> Result<VerifiedRead> {
+        let known_size = self.scans.borrow().target.map_or(0, |target| target.size);
+        let read = self.client.read_state(None, false).await?;
+        self.require_same_history(read.ledger.size >= known_size).await?;
+        Ok(read)
+    }
+
+    /// Indexes the bank's entries at least up to the end of `ledger`, which must be verified.
     pub(crate) async fn index_history(&self, ledger: LedgerCommitment) -> Result<()> {
+        self.scans.send_modify(|scans| {
+            scans.target = scans.target.filter(|target| target.size > ledger.size).or(Some(ledger))
+        });
         let _guard = self.scan_lock.lock().await;
+        let ScanState { target, indexed } = *self.scans.borrow();
+        // A much earlier time follows a reset, which needs a scan even at the same size.
+        if indexed.is_some_and(|indexed| {
+            ledger.size <= indexed.size
+                && (ledger.time_ms..ledger.time_ms + MAX_SCAN_LEAD_MS).contains(&indexed.time_ms)
+        }) {
+            return Ok(());
+        }
         let progress = self
             .database
             .run_operation(move |records| {
@@ -77,7 +107,11 @@ impl Journal {
             })
             .await?;
         let cursor = progress.cursor;
-        self.check_ledger_size(&progress, ledger).await?;
+        if indexed.is_none() {
+            self.check_ledger_size(&progress, ledger).await?;
+        }
+        let is_behind = cursor.is_none_or(|cursor| cursor.position < ledger.size);
+        let ledger = target.filter(|_| is_behind).unwrap_or(ledger);
         // After a motion has set ledger time back, the index lacks what was pruned too early.
         let start = match cursor.filter(|cursor| cursor.ledger_time_ms < ledger.time_ms + DAY_MS) {
             Some(cursor) => cursor.position,
@@ -127,7 +161,7 @@ impl Journal {
             };
             self.database.run_operation(record).await?;
         }
-        self.has_scanned.store(true, Ordering::Relaxed);
+        self.scans.send_modify(|scans| scans.indexed = Some(ledger));
         Ok(())
     }
 
@@ -141,16 +175,14 @@ impl Journal {
 
     /// Fails the journal if it has indexed an entry that the ledger lacks.
     async fn check_ledger_size(&self, progress: &IndexProgress, mut ledger: LedgerCommitment) -> Result<()> {
-        // Later receipts arrive during every read, so they would cost each scan a second one.
-        let is_first_scan = !self.has_scanned.load(Ordering::Relaxed);
-        let last_entry = progress.later_entries.last_key_value().filter(|_| is_first_scan);
+        let last_entry = progress.later_entries.last_key_value();
         let size =
             last_entry.map(|(position, _)| position + 1).or(progress.cursor.map(|cursor| cursor.position));
         if size > Some(ledger.size) {
             ledger = self.client.read_state(None, false).await?.ledger;
             self.require_same_history(size <= Some(ledger.size)).await?;
         }
-        if let Some(sample) = progress.sample.as_ref().filter(|_| is_first_scan) {
+        if let Some(sample) = progress.sample.as_ref() {
             let body = self.client.get_committed_receipt(sample.position).await?.entry.body;
             let is_same = matches!(body, EntryBody::Batch { batch, .. } if compute_signed_hash(&batch) == sample.signed_hash);
             self.require_same_history(is_same).await?;
@@ -369,4 +401,50 @@ pub(super) fn list_transactions(records: Records, identifier: Identifier) -> Res
         .into_iter()
         .map(convert)
         .collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{net::TcpListener, time::Duration};
+
+    use meridel_client::{Client, ClientOptions, Verifier};
+    use meridel_types::{BankId, testing::TestConsortium};
+
+    use super::*;
+
+    /// Receipts arrive out of order, and a request for each would delay every round behind the scan lock.
+    #[tokio::test]
+    async fn ledger_behind_the_cursor_needs_no_node() {
+        let (directory, silent_node) =
+            (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let (verifier, bank) =
+            (Verifier::new(TestConsortium::new(4, 1).genesis, None).unwrap(), BankId::from_devnet_index(0));
+        let node =
+            toml::from_str(&format!("bank = '{bank}'\nstream = '{}'", silent_node.local_addr().unwrap()))
+                .unwrap();
+        let options = ClientOptions {
+            nodes: vec![node],
+            timeout: Duration::from_secs(1),
+            ..ClientOptions::new(verifier, bank)
+        };
+        let (journal, _exit) =
+            Journal::open(&Client::new(options).unwrap(), &directory.path().join("journal.sqlite"), None)
+                .unwrap();
+        let (root, position) = (Hash::digest_value("root", &()), 10);
+        let set_cursor = move |records: Records| {
+            records.put_value(&Table::CursorRoot.build_key(&[]), &(position, root))?;
+            records.put_value(&Table::Cursor.build_key(&[]), &Cursor { position, ledger_time_ms: 0 })
+        };
+        journal.database.run_operation(set_cursor).await.unwrap();
+        for size in [position, position - 1] {
+            let ledger = LedgerCommitment {
+                size,
+                history_root: root,
+                state_root: root,
+                time_ms: 0,
+                next_membership: None,
+            };
+            journal.index_history(ledger).await.unwrap();
+        }
+    }
 }

@@ -22,13 +22,13 @@ mod withdrawals;
 
 use std::{
     path::{Path, PathBuf},
-    sync::{Arc, atomic::AtomicBool},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
 use meridel_client::{Client, Verifier};
 use meridel_types::BankId;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 
 pub use self::{backup::BackupSummary, database::DatabaseExit, locks::GatewayLock};
 pub(crate) use self::{
@@ -48,7 +48,7 @@ pub struct Journal {
     database: Database,
     client: Client,
     scan_lock: Arc<Mutex<()>>,
-    has_scanned: Arc<AtomicBool>,
+    scans: watch::Sender<history::ScanState>,
 }
 
 impl Journal {
@@ -89,7 +89,12 @@ impl Journal {
         };
         let (database, exit) = Database::open(path, JOURNAL_VERSION, lock, initialize)?;
         Ok((
-            Self { database, client: client.clone(), scan_lock: Arc::default(), has_scanned: Arc::default() },
+            Self {
+                database,
+                client: client.clone(),
+                scan_lock: Arc::default(),
+                scans: watch::Sender::default(),
+            },
             exit,
         ))
     }
