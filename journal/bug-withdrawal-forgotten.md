@@ -1,0 +1,18 @@
+# A withdrawn payment was paid
+
+**Found by** a model tester of the gateway. The unchanged message settled after a correction under its id, through `meridel submit`, and after a jump of ledger
+time.
+
+**Cause.** The payment's report was the only record of its withdrawal. A correction replaced it, pruning deleted it, and only the gateway's admission read it.
+
+**Fix.** A withdrawal is a record of its own, which every check reads before a signature, and which is deleted like a claim. It is matched by the rule for
+retries, since a hash would miss `042` beside `42` and a new `CreDtTm`. The conversion to version 4 creates it from stored DS02 reports. If another client pays
+the batch all the same, the report shows that.
+
+Reading showed one more way: a rejected correction used up a generated id, so the withdrawn message moved on to the next.
+
+**Cost.** One more lookup for each check. The conversion reads every stored payment.
+
+**Tests.** `withdrawal_outlasts_corrections_under_its_id`, `submit_refuses_a_withdrawn_payment`,
+`withdrawal_and_transaction_id_outlast_two_jumps_of_ledger_time`, `withdrawal_outlasts_a_correction_that_uses_up_its_generated_id`,
+`withdrawn_batch_that_another_client_pays_is_reported_as_settled`. Each failed on the code before the fix.
