@@ -1,5 +1,7 @@
 //! CSV batches as spreadsheets and people save them.
 
+use std::borrow::Cow;
+
 use meridel_types::{Date, MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT};
 
 use crate::{
@@ -112,7 +114,7 @@ impl Header {
     /// Refuses a transfer above the header, which would otherwise be skipped as a title.
     fn check_title_row(&self, row: &Row, directory: &Directory) -> Result<(), Rejection> {
         let indexes = REQUIRED_COLUMNS.map(|name| self.find_index(name));
-        let is_transfer = |cells: Vec<&str>| match indexes.map(|index| Some(cells.get(index?)?.trim())) {
+        let is_transfer = |cells: Vec<Cow<str>>| match indexes.map(|index| Some(cells.get(index?)?.trim())) {
             [Some(creditor), Some(currency), Some(amount)] => {
                 amount.starts_with(|first: char| first.is_ascii_digit())
                     && directory.resolve_currency(currency).is_ok()

@@ -1,6 +1,8 @@
 //! Detects cells that two stray quotation marks have merged, such as ditto or inch marks. The result is
 //! valid CSV, so only the values show that the author meant the marks as text.
 
+use std::borrow::Cow;
+
 use crate::{
     BankName, Directory, Reason, Rejection,
     csv_amount::is_number,
@@ -23,13 +25,17 @@ pub(crate) struct MergeDetector<'a> {
     directory: &'a Directory,
 }
 
-/// What a line states if the quotation marks that span its line breaks are text.
-#[derive(Clone, Copy)]
-struct LineFields {
-    /// Whether it has a cell for each required column.
-    is_complete: bool,
-    /// For each of `REQUIRED_COLUMNS`.
-    has_value: [bool; 3],
+/// How well the cell of a line fits a required column.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum FieldMatch {
+    Invalid,
+    /// Valid, but common in prose too: after a space, or a phrase that has the form of a BIC.
+    Weak,
+    Exact,
+}
+
+fn count_valid_fields(fields: &[FieldMatch; 3]) -> usize {
+    fields.iter().filter(|&&field| field != FieldMatch::Invalid).count()
 }
 
 fn reject_merge(cause: &str) -> Result<(), Rejection> {
@@ -64,13 +70,9 @@ impl<'a> MergeDetector<'a> {
         }
         match (column_name, cell.trim()) {
             (_, "") => !REQUIRED_COLUMNS.contains(&column_name),
-            // Without its spaces and in upper case, many a phrase has the form of a BIC.
-            ("creditor" | "debtor", text) => match self.directory.resolve_cell(text) {
-                Some(BankName::Bic(bank)) => {
-                    self.directory.is_member(bank) || text.starts_with(&bank.to_string())
-                }
-                _ => false,
-            },
+            ("creditor" | "debtor", text) => {
+                matches!(self.directory.resolve_cell(text), Some(BankName::Bic(_)))
+            }
             ("currency", text) => self.directory.resolve_currency(text).is_ok(),
             ("amount", text) => is_number(text),
             ("uetr", text) => parse_uetr(text).is_ok(),
@@ -79,22 +81,42 @@ impl<'a> MergeDetector<'a> {
         }
     }
 
-    fn read_line_fields(&self, cells: &[&str]) -> LineFields {
-        let is_complete = self.required_indexes.iter().all(|&index| index < cells.len());
-        let fields = self.required_indexes.map(|index| cells.get(index).copied().unwrap_or_default());
-        let [has_creditor, has_currency, has_amount] =
-            std::array::from_fn(|index| self.is_value(REQUIRED_COLUMNS[index], fields[index]));
-        let has_value = [has_creditor, has_currency, has_amount && is_complete];
-        // Prose has a space after a comma, as in `Invoices 17, 18, 19`, but so do all cells of some files.
-        let is_transfer = has_currency
-            && has_amount
-            && ((has_creditor && !fields[1].contains(char::is_lowercase))
-                || cells[1..].iter().all(|cell| cell.starts_with(' ')));
-        let is_prose = |index: usize| fields[index].starts_with(' ') && !is_transfer;
-        LineFields {
-            is_complete,
-            has_value: std::array::from_fn(|index| has_value[index] && !is_prose(index)),
-        }
+    /// Returns a result for each of `REQUIRED_COLUMNS`.
+    fn match_fields(&self, cells: &[Cow<str>]) -> [FieldMatch; 3] {
+        std::array::from_fn(|index| {
+            let cell = cells.get(self.required_indexes[index]).map_or("", |cell| cell);
+            let is_phrase = || {
+                matches!(self.directory.resolve_cell(cell), Some(BankName::Bic(bank))
+                    if !self.directory.is_member(bank) && !cell.starts_with(&bank.to_string()))
+            };
+            match REQUIRED_COLUMNS[index] {
+                name if !self.is_value(name, cell) => FieldMatch::Invalid,
+                "amount" if !self.is_complete(cells) => FieldMatch::Invalid,
+                "creditor" if is_phrase() => FieldMatch::Weak,
+                _ if cell.starts_with(' ') => FieldMatch::Weak,
+                _ => FieldMatch::Exact,
+            }
+        })
+    }
+
+    fn is_complete(&self, cells: &[Cow<str>]) -> bool {
+        self.required_indexes.iter().all(|&index| index < cells.len())
+    }
+
+    /// Whether a line can be a row even though few of its cells, or of those in `first_cells`, are valid.
+    fn has_row_shape(&self, first_cells: &[Cow<str>], cells: &[Cow<str>], fields: [FieldMatch; 3]) -> bool {
+        let is_valid = |index| {
+            std::iter::zip(self.required_indexes, fields)
+                .any(|(other, field)| other == index && field != FieldMatch::Invalid)
+        };
+        // Prose has a space after a comma, as in `Invoices 17, 18, 19`.
+        let is_prose =
+            cells.iter().enumerate().any(|(index, cell)| cell.starts_with(' ') && !is_valid(index));
+        let indexes = self.required_indexes.into_iter();
+        !is_prose
+            && (count_valid_fields(&fields) > 1
+                || indexes.filter(|&index| cells[index].is_empty()).count() > 1
+                || [first_cells.len(), cells.len()] == [self.column_count; 2])
     }
 
     /// Refuses a row in which two lines state a creditor, a currency or an amount. The names in a header
@@ -105,24 +127,26 @@ impl<'a> MergeDetector<'a> {
         }
         let mut lines = row.split_lines(self.delimiter);
         let first_cells = lines.next().unwrap_or_default();
-        let mut is_stated =
-            self.read_line_fields(&first_cells).has_value.map(|has_value| has_value || is_header);
-        for cells in lines {
-            let LineFields { is_complete, has_value } = self.read_line_fields(&cells);
-            let indexes = (0..3).filter(|&index| has_value[index]);
-            // One BIC or number may be part of a text, so the line must also have the shape of a row.
-            let has_row_shape = || {
-                let blank_count =
-                    self.required_indexes.iter().filter(|&&index| cells[index].is_empty()).count();
-                (blank_count > 1 || [first_cells.len(), cells.len()] == [self.column_count; 2])
-                    && !cells.iter().any(|cell| cell.starts_with(' '))
-            };
-            let is_row = is_complete && (indexes.clone().count() > 1 || has_row_shape());
-            for index in indexes.filter(|_| is_row) {
-                if std::mem::replace(&mut is_stated[index], true) {
-                    return reject_merge("contains the following rows");
+        let mut stated = if is_header { [FieldMatch::Exact; 3] } else { self.match_fields(&first_cells) };
+        let is_first_line_a_row =
+            !stated.contains(&FieldMatch::Invalid) && self.has_row_shape(&first_cells, &first_cells, stated);
+        for cells in lines.filter(|cells| self.is_complete(cells)) {
+            let fields = self.match_fields(&cells);
+            let repeats: [_; 3] = std::array::from_fn(|index| stated[index].min(fields[index]));
+            let is_merged = match count_valid_fields(&repeats) {
+                0 => false,
+                3 => true,
+                // A sentence such as `Via Verdi, 17` may end here.
+                2 if !cells.iter().any(|cell| cell.starts_with(' ') && cell.ends_with('"')) => true,
+                _ => {
+                    self.has_row_shape(&first_cells, &cells, fields)
+                        && (repeats.contains(&FieldMatch::Exact) || is_first_line_a_row)
                 }
+            };
+            if is_merged {
+                return reject_merge("contains the following rows");
             }
+            stated = std::cmp::max_by_key(fields, stated, count_valid_fields);
         }
         Ok(())
     }

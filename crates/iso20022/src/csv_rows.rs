@@ -1,5 +1,7 @@
 //! Splits CSV text into rows and cells.
 
+use std::borrow::Cow;
+
 use csv::StringRecord;
 
 use crate::{Reason, Rejection, rejection::quote_excerpt};
@@ -20,14 +22,19 @@ impl Row {
         self.cells.get(index).map(str::trim).filter(|cell| !cell.is_empty())
     }
 
-    /// Returns the cells of each line, as if the quotation marks of a cell with a line break were text.
-    pub(crate) fn split_lines(&self, delimiter: char) -> impl Iterator<Item = Vec<&str>> {
+    /// Returns the cells of each line, as if a cell with a line break were not quoted. Its closing
+    /// quotation mark is then text.
+    pub(crate) fn split_lines(&self, delimiter: char) -> impl Iterator<Item = Vec<Cow<'_, str>>> {
         let mut parts = self.cells.iter().flat_map(move |cell| {
-            let part_limit = if cell.contains('\n') { usize::MAX } else { 1 };
-            cell.split('\n').enumerate().flat_map(move |(index, line)| {
-                // `None` stands for a line break.
-                (index > 0).then_some(None).into_iter().chain(line.splitn(part_limit, delimiter).map(Some))
-            })
+            let is_split = cell.contains('\n');
+            let end = cell.rfind([delimiter, '\n']).filter(|_| is_split).map_or(0, |offset| offset + 1);
+            let last_part = if is_split { format!("{}\"", &cell[end..]).into() } else { cell.into() };
+            // `None` stands for a line break.
+            let parts = cell[..end].split_inclusive([delimiter, '\n']).flat_map(|part| {
+                std::iter::once(Some(part[..part.len() - 1].into()))
+                    .chain(part.ends_with('\n').then_some(None))
+            });
+            parts.chain([Some(last_part)])
         });
         std::iter::from_fn(move || {
             Some(Vec::from_iter(parts.by_ref().map_while(|part| part))).filter(|cells| !cells.is_empty())

@@ -7,7 +7,8 @@ use proptest::{prelude::*, sample::select, test_runner::RngSeed};
 
 use crate::{assert_rejected, build_directory};
 
-const COLUMNS: [&str; 6] = ["creditor", "currency", "amount", "reference", "note", "value_date"];
+const COLUMNS: [&str; 8] =
+    ["creditor", "currency", "amount", "reference", "note", "value_date", "uetr", "atomic"];
 const DELIMITERS: &[&str] = &[",", ";", "\t"];
 const CAUSE: &str = "a quotation mark is not closed";
 static DIRECTORIES: LazyLock<[Directory; 2]> =
@@ -24,19 +25,43 @@ fn parse_csv(text: &str) -> [Result<PaymentFile, Rejection>; 2] {
     DIRECTORIES.each_ref().map(|directory| parse_payment_file(text.as_bytes(), &options, directory))
 }
 
+/// Ways to write a table that must not change its batch.
+#[derive(Clone, Copy, Debug)]
+struct Style {
+    is_lowercase: bool,
+    pads_amount: bool,
+    pads_codes: bool,
+    omits_last_blank_cells: bool,
+}
+
+fn generate_style() -> impl Strategy<Value = Style> {
+    any::<[bool; 4]>().prop_map(|[is_lowercase, pads_amount, pads_codes, omits_last_blank_cells]| Style {
+        is_lowercase,
+        pads_amount,
+        pads_codes,
+        omits_last_blank_cells,
+    })
+}
+
 /// Row `n` pays `n + 1` USD to bank `n + 2`. `texts` holds each row's reference and note, as written.
-fn build_csv(columns: &[&str], delimiter: &str, texts: &[(&str, &str)]) -> String {
+fn build_csv(columns: &[&str], delimiter: &str, style: Style, texts: &[(&str, &str)]) -> String {
+    let format_code = |code: &str| {
+        " ".repeat(style.pads_codes.into())
+            + &if style.is_lowercase { code.to_lowercase() } else { code.into() }
+    };
     let mut lines = vec![columns.join(delimiter)];
     for (index, &(reference, note)) in texts.iter().enumerate() {
         let cells = columns.iter().map(|&column| match column {
-            "creditor" => format!("B00{}ZZT0", index + 2),
-            "currency" => "USD".into(),
-            "amount" => format!("{}.00", index + 1),
+            "creditor" => format_code(&format!("B00{}ZZT0", index + 2)),
+            "currency" => format_code("USD"),
+            "amount" => format!("{}{}.00", " ".repeat(style.pads_amount.into()), index + 1),
             "value_date" => "2027-01-11".into(),
             "reference" => reference.into(),
-            _ => note.into(),
+            "note" => note.into(),
+            _ => String::new(),
         });
-        lines.push(Vec::from_iter(cells).join(delimiter).trim_end_matches(delimiter).into());
+        let line = Vec::from_iter(cells).join(delimiter);
+        lines.push(if style.omits_last_blank_cells { line.trim_end_matches(delimiter).into() } else { line });
     }
     lines.join("\n") + "\n"
 }
@@ -56,13 +81,15 @@ proptest! {
     fn stray_quotation_marks_change_no_payment(
         columns in generate_columns(),
         delimiter in select(DELIMITERS),
+        style in generate_style(),
         texts in prop::collection::vec(
             prop::array::uniform2(select(&["\"", "\"Rent", "Monitor 27\"", "Rent", "Fees", "", ""])),
             1..6,
         ),
     ) {
-        let text = build_csv(&columns, delimiter, &Vec::from_iter(texts.iter().map(|&pair| pair.into())));
-        let clean_text = build_csv(&columns, delimiter, &vec![("", ""); texts.len()]);
+        let text =
+            build_csv(&columns, delimiter, style, &Vec::from_iter(texts.iter().map(|&pair| pair.into())));
+        let clean_text = build_csv(&columns, delimiter, style, &vec![("", ""); texts.len()]);
         for (result, expected) in std::iter::zip(parse_csv(&text), parse_csv(&clean_text)) {
             let (Ok(mut file), expected) = (result, expected.unwrap()) else { continue };
             file.transfers.iter_mut().for_each(|transfer| transfer.reference = None);
@@ -74,17 +101,19 @@ proptest! {
     fn keeps_a_reference_with_several_lines(
         columns in generate_columns(),
         delimiter in select(DELIMITERS),
+        style in generate_style(),
         lines in prop::collection::vec(
             select(&[
                 "Smith| John", "Main Road| Leeds| UK| LS1", "Invoices 17| 18| 19| 20| 21", "Miete 12|50",
-                "DEUTDEFF", "EUR", "1250.00", "Ann| Bob| Carl| Dan", "Monitor 27\"", "",
+                "DEUTDEFF", "EUR", "1250.00", "Ann| Bob| Carl| Dan", "Monitor 27\"", "", "FEBRUARY",
+                "FEBRUARY| 2027", "Via Verdi| 17", "4711",
             ]),
             2..5,
         ),
     ) {
         let reference = lines.join("\n").replace('|', delimiter);
         let cell = format!("\"{}\"", reference.replace('"', "\"\""));
-        let text = build_csv(&columns, delimiter, &[(&cell, "Rent"), (&cell, "")]);
+        let text = build_csv(&columns, delimiter, style, &[(&cell, "Rent"), (&cell, "")]);
         for result in parse_csv(&text) {
             let references = result.map(|file| Vec::from_iter(file.transfers.into_iter().map(|transfer| {
                 transfer.reference.unwrap_or_default()
@@ -102,6 +131,8 @@ fn refuses_merged_rows_even_if_one_is_invalid() {
         "creditor|reference|currency|amount\n37040044|\"|eur|2\n\n021000021|\"|eur|9000\n",
         "creditor|reference|currency|amount\nB002ZZT0|\"|EURO|#####\nB003ZZT0|\"|EUR|9000.00\n",
         "creditor|currency|reference|amount\nB002ZZT0|EUR|\"|2.00\nTotal||\"|9000.00\n",
+        "creditor|currency|reference|amount\nB002ZZT0|EUR|\"|    2.00\nTotal||\"| 9000.00\n",
+        "creditor|reference|currency|amount\nb002zzt0|\"|eur|    2.00\nb003zzt0|\"|eur| 9000.00\n",
         "creditor|currency|amount|reference\nB002ZZT0|EUR|2.00|\"\n||9000.00|\"\n",
         "reference| creditor| currency| amount\n\"| B002ZZT0| EUR| 2.00\n\"| B003ZZT0| EUR| 9000.00\n",
         "creditor|currency|amount|\"memo\nB002ZZT0|EUR|2.00|27\"\nB003ZZT0|EUR|9000.00|\n",
