@@ -20,5 +20,5 @@ log of 0.2.0, and nobody has produced it with the real programs. The replay now 
 **Tests.** `a_replay_that_needs_a_damaged_entry_waits_for_its_repair_and_keeps_the_log`, in which the simulator ignores checkpoints to write such a log, and
 `a_replay_skips_the_blocks_and_certificates_of_a_closed_epoch`. Both failed with the old behaviour put back.
 
-**Still true.** A model tester showed that a suspended node reaches no peer if all have replaced their transport keys since its checkpoint. Like an empty disk, it then needs
-bootstrap sections, which its log now says. Finding the new keys would mean executing the motions of the log without its batches.
+A model tester then showed that a suspended node reached no peer if all had replaced their transport keys since its checkpoint, and so did
+`suspended_replay_reaches_peers_whose_new_transport_keys_only_its_log_holds`. The node now finds those keys by executing the log's motions without its batches.

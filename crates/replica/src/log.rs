@@ -4,15 +4,16 @@ use std::{collections::VecDeque, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_consensus::{BlockRef, DurableState, Signer};
-use meridel_ledger::{Ledger, LedgerSnapshot};
+use meridel_ledger::{BatchRecords, Execution, Ledger, LedgerSnapshot};
 use meridel_types::{
-    Certificate, EpochLink, Header, HistoryPage, LedgerCommitment, Nonce, TimeoutCertificate, Verified,
+    Certificate, EpochLink, Header, HistoryPage, Item, LedgerCommitment, Nonce, TimeoutCertificate, Verified,
     api::{CopyDefect, find_copy_defect},
     decode, encode,
 };
 
 use crate::{
-    Checkpoint, EncodedEntries, Fallible, FatalError, Message, Proposal, Recovered, Replica, Store, SyncId,
+    Checkpoint, EncodedEntries, Fallible, FatalError, Message, Output, Proposal, Recovered, Replica, Store,
+    SyncId,
     chain::{Chain, compute_block_key},
     state::{EpochState, ViewState},
     state_sync::SnapshotRecord,
@@ -226,7 +227,37 @@ impl<S: Store> Replica<S> {
                  transport keys or addresses, append the output of another bank's `meridel members --bootstrap` to node.toml"
             );
             self.announce_epoch();
+            self.announce_logged_members()?;
         }
+        Ok(())
+    }
+
+    /// Executes only the proofs and motions of the suspended records, which need no duplicate table, for the
+    /// peers' newest keys and addresses. The end of the replay announces the committed ones.
+    fn announce_logged_members(&mut self) -> Fallible {
+        let mut ledger = self.chain.ledger.clone();
+        for bytes in self.log.suspended_replay.iter().flat_map(|replay| &replay.records) {
+            let items: Vec<_> = match decode_versioned(bytes)? {
+                Record::Block(block) => block
+                    .payload
+                    .items
+                    .iter()
+                    .map(|item| (block.header.ledger.time_ms, item.clone()))
+                    .collect(),
+                Record::Page(page) => {
+                    page.entries.iter().map(|entry| (entry.time_ms, entry.to_item())).collect()
+                }
+                _ => continue,
+            };
+            for (time_ms, item) in items.iter().filter(|(_, item)| !matches!(item, Item::Batch(_))) {
+                let mut execution = Execution::new(&ledger);
+                execution.advance_time(*time_ms);
+                _ = execution.apply_certified_item(item, &BatchRecords::default());
+                let executed = execution.finish().ledger;
+                ledger = executed.open_next_epoch().map_or(executed, |(next, _)| next);
+            }
+        }
+        self.outputs.push(Output::Members(Arc::new(ledger.get_members().to_vec())));
         Ok(())
     }
 

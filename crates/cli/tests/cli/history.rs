@@ -3,9 +3,13 @@
 use std::{fs, os::unix::fs::FileExt};
 
 use meridel_devnet::{Devnet, Node, ShiftedClock};
+use meridel_storage::read_store_summary;
 use meridel_types::{DAY_MS, Date, api::NodePhase};
 
-use crate::harness::{PROGRAM, READY_TIMEOUT, Workspace, get_config, wait_until};
+use crate::{
+    governance::{install_key, restart_node, rotate_key},
+    harness::{PROGRAM, READY_TIMEOUT, Workspace, get_config, wait_until},
+};
 
 const OLD_BATCH_COUNT: u64 = 8;
 
@@ -159,4 +163,35 @@ fn backup_fails_until_a_new_node_has_joined_the_ledger() {
     devnet.start_all(PROGRAM.as_ref()).unwrap();
     devnet.wait_until_ready(READY_TIMEOUT).unwrap();
     workspace.run_json(&format!("{backup} empty-ledger"));
+}
+
+#[test]
+fn suspended_replay_reaches_peers_whose_new_transport_keys_only_its_log_holds() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    let node = devnet.get_node(0);
+    node.update_config(|config| config.storage.checkpoint_interval_bytes = 4096).unwrap();
+    restart_node(&workspace, &devnet, 0);
+    let row = format!("B002ZZT0,EUR,0.01,{}\n", "r".repeat(100));
+    workspace.write_file("large.csv", format!("creditor,currency,amount,reference\n{}", row.repeat(200)));
+    workspace.run_json(&format!(
+        "submit {} large.csv --batch-id large --date {}",
+        get_config(0),
+        workspace.date
+    ));
+    wait_until(|| {
+        read_store_summary(&node.get_data_directory(), &Default::default()).unwrap().ledger_size == 1
+    });
+    node.update_config(|config| config.storage = Default::default()).unwrap();
+    restart_node(&workspace, &devnet, 0);
+    for index in 1..4 {
+        workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, index, "transport")));
+        install_key(&workspace, index, "transport");
+        restart_node(&workspace, &devnet, index);
+    }
+    node.stop().unwrap();
+    fs::remove_dir_all(node.get_data_directory().join("duplicates")).unwrap();
+    flip_bit(node, 1);
+    node.start().unwrap();
+    node.wait_for_status(READY_TIMEOUT, |status| status.check_readiness().is_ok()).unwrap();
 }
