@@ -4,8 +4,10 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_client::{Movement, list_movements};
-use meridel_types::{BankId, Currency, Entry, EntryBody, Genesis, Hash, encode, merkle::Frontier};
+use meridel_client::{Movement, get_unix_ms, list_movements};
+use meridel_types::{
+    BankId, Currency, Decision, Entry, EntryBody, Genesis, Hash, MotionAction, encode, merkle::Frontier,
+};
 
 pub(crate) type Record = Vec<u8>;
 
@@ -13,6 +15,11 @@ pub(crate) type Record = Vec<u8>;
 pub(crate) const MAX_KEY_BYTES: usize = 16;
 pub(crate) const POSITION_BYTES: usize = 6;
 const KEY_HASH_BYTES: usize = 7;
+/// How far a correct ledger time can be ahead of a correct local clock.
+const MAX_TIME_LEAD_MS: u64 = 120_000;
+/// Marks a first [`TimeRun`] without entries. While its start is the size of the index, its other bits are the time
+/// from which entry times are ahead. No search or append selects such a run, so older programs can share the index.
+const TIME_LIMIT_FLAG: u64 = 1 << 63;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Table {
@@ -84,14 +91,42 @@ impl IndexState {
         self.frontier.get_size()
     }
 
+    fn find_stored_time_limit_ms(&self) -> Option<u64> {
+        self.time_runs
+            .first()
+            .filter(|run| run.start == self.get_size())?
+            .first_time_ms
+            .checked_sub(TIME_LIMIT_FLAG)
+    }
+
+    /// An entry from this time on is ahead of the local clock, was so when it was indexed, or precedes a reset.
+    pub fn compute_time_limit_ms(&self) -> u64 {
+        self.find_stored_time_limit_ms().unwrap_or(u64::MAX).min(get_unix_ms() + MAX_TIME_LEAD_MS)
+    }
+
     /// Appends `entries`, and returns their sorted records.
     pub fn apply_entries(&mut self, bank: BankId, entries: &[Entry]) -> Vec<Record> {
         let mut records = Vec::new();
+        let (clock_limit_ms, mut limit_ms) =
+            (get_unix_ms() + MAX_TIME_LEAD_MS, self.find_stored_time_limit_ms());
+        self.time_runs.retain(|run| run.first_time_ms < TIME_LIMIT_FLAG);
         for entry in entries {
+            if entry.time_ms != self.time_ms {
+                limit_ms = (entry.time_ms >= clock_limit_ms).then_some(clock_limit_ms);
+            }
+            if let EntryBody::Motion { motion, decision: Decision::Applied { .. } } = &entry.body
+                && let MotionAction::ResetTime { to_ms, .. } = motion.motion.action
+            {
+                limit_ms = Some(to_ms + 1);
+            }
             records.extend(self.advance_time(entry.time_ms));
             self.add_identifiers(entry, &mut records);
             self.add_movements(bank, entry, &mut records);
             self.frontier.push(entry.compute_leaf_hash());
+        }
+        if let Some(time_ms) = limit_ms {
+            self.time_runs
+                .insert(0, TimeRun { start: self.get_size(), first_time_ms: TIME_LIMIT_FLAG | time_ms });
         }
         records.sort_unstable();
         records.dedup();

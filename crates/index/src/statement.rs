@@ -2,7 +2,7 @@
 
 use std::{io::Write, sync::Arc};
 
-use meridel_client::{ClientError, Statement, StatementBuilder, StatementQuery, get_unix_ms};
+use meridel_client::{ClientError, Statement, StatementBuilder, StatementQuery};
 use meridel_types::ErrorCode;
 
 use crate::{
@@ -12,13 +12,10 @@ use crate::{
     snapshot::Snapshot,
 };
 
-/// How far a correct ledger time can be ahead of a correct local clock.
-const MAX_TIME_LEAD_MS: u64 = 120_000;
-
 /// Returns the ledger time for a statement without a fresh read. An entry from the future may precede a
 /// reset of ledger time, so it does not show that the period has ended at `end_ms`.
 fn estimate_ledger_time_ms(snapshot: &Snapshot, end_ms: u64) -> Result<u64> {
-    let (limit_ms, size) = (get_unix_ms() + MAX_TIME_LEAD_MS, snapshot.get_size());
+    let (limit_ms, size) = (snapshot.state.compute_time_limit_ms(), snapshot.get_size());
     if snapshot.state.time_ms < limit_ms {
         return Ok(snapshot.state.time_ms);
     }

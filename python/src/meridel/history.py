@@ -33,6 +33,7 @@ _POLL_INTERVAL_SECONDS = 0.02
 _FRESH_READ_INTERVAL_SECONDS = 1.0
 # How far a correct ledger time can be ahead of a correct local clock.
 _MAX_TIME_LEAD_MS = 120_000
+_TIME_LIMIT_FLAG = 1 << 63
 
 
 @dataclass(frozen=True)
@@ -146,6 +147,9 @@ class _View:
     def estimate_ledger_time_ms(self, end_ms: int) -> int:
         """A stale entry from the future may precede a time reset, so it does not end a period at `end_ms`."""
         limit_ms = time.time_ns() // 1_000_000 + _MAX_TIME_LEAD_MS
+        for run in self.index.state.time_runs if self.index.state else ():
+            if run.first_time_ms >= _TIME_LIMIT_FLAG and run.start == self.index.size:
+                limit_ms = min(limit_ms, run.first_time_ms - _TIME_LIMIT_FLAG)
         if self.is_fresh or self.time_ms < limit_ms:
             return self.time_ms
         has_ended = self.find_indexed_position(min(end_ms, limit_ms)) < self.find_indexed_position(limit_ms)

@@ -3,7 +3,7 @@ use std::{fs, time::Duration};
 use meridel_client::{Client, ClientError, ClientOptions, get_unix_ms};
 use meridel_index::{FeedQuery, Freshness, HistoryIndex, IndexError, LookupKey, LookupQuery};
 use meridel_types::{
-    Batch, DAY_MS, Date, Item,
+    Batch, DAY_MS, Date, Item, MotionAction,
     api::{Request, Response},
 };
 
@@ -241,6 +241,48 @@ async fn entry_from_the_future_makes_no_stale_statement_final() {
         let statement = index.write_statement(&query, Freshness::AllowStale, std::io::sink()).await.unwrap();
         assert_eq!((statement.is_final, statement.summary.credit_sum), expected);
     }
+}
+
+#[tokio::test]
+async fn reset_as_the_last_entry_makes_no_stale_statement_final() {
+    let fixture = Fixture::start(0).await;
+    fixture.pay_own_bank("before", &[5]);
+    let to_ms = fixture.get_time_ms();
+    fixture.cluster.lock_state().ledger.time_ms += 60_000;
+    fixture.pay_own_bank("ahead", &[5]);
+    let action = MotionAction::ResetTime { from_ms: fixture.get_time_ms(), to_ms };
+    fixture.cluster.lock_state().ledger.pass_motion(action);
+    let is_final = async |end_ms| {
+        let (index, query) = (fixture.open_index(), build_statement_query(0..end_ms));
+        let statement = index.write_statement(&query, Freshness::AllowStale, std::io::sink()).await.unwrap();
+        index.save_records().await.unwrap();
+        statement.is_final
+    };
+    assert_eq!([is_final(to_ms).await, is_final(to_ms + 1000).await], [true, false]);
+    fixture.cluster.lock_state().ledger.time_ms = to_ms + 2000;
+    fixture.pay_own_bank("after", &[5]);
+    assert!(is_final(to_ms + 1000).await);
+    fixture.check_statement(&fixture.open_index(), 0..to_ms + 1000).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a stale statement that lacks a payment is final")]
+async fn known_issue_node_that_lacks_a_past_reset_makes_a_stale_statement_final() {
+    let fixture = Fixture::start(0).await;
+    fixture.pay_own_bank("before", &[5]);
+    let to_ms = fixture.get_time_ms();
+    fixture.cluster.lock_state().ledger.time_ms += 60_000;
+    fixture.pay_own_bank("ahead", &[5]);
+    let mut old_ledger = fixture.cluster.lock_state().ledger.clone();
+    fixture.cluster.set_behavior(0, move |_, request| Reply::Respond(old_ledger.answer_request(request)));
+    let action = MotionAction::ResetTime { from_ms: fixture.get_time_ms(), to_ms };
+    fixture.cluster.lock_state().ledger.pass_motion(action);
+    fixture.cluster.lock_state().ledger.time_ms = to_ms + 500;
+    fixture.pay_own_bank("after", &[5]);
+    let (index, query) = (fixture.open_index(), build_statement_query(0..to_ms + 1000));
+    let statement = index.write_statement(&query, Freshness::AllowStale, std::io::sink()).await.unwrap();
+    let is_complete = statement.summary.credit_sum == 15;
+    assert!(is_complete || !statement.is_final, "a stale statement that lacks a payment is final");
 }
 
 #[tokio::test]
