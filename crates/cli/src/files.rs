@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use rustix::{fs::XattrFlags, io::Errno};
 use serde::{Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
 
@@ -52,13 +53,29 @@ fn get_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
+/// Also removes a list that `file` has inherited from its directory.
+fn copy_access_control_list(file: &File, existing_path: &Path) -> Result<(), Errno> {
+    const NAME: &str = "system.posix_acl_access";
+    const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
+    let mut list = vec![0; MAX_ATTRIBUTE_BYTES];
+    match rustix::fs::getxattr(existing_path, NAME, &mut list[..]) {
+        Ok(length) => rustix::fs::fsetxattr(file, NAME, &list[..length], XattrFlags::empty()),
+        Err(Errno::NODATA) if rustix::fs::fgetxattr(file, NAME, &mut list[..]).is_ok() => {
+            rustix::fs::fremovexattr(file, NAME)
+        }
+        Err(Errno::NODATA | Errno::NOTSUP) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
 /// Only root can keep another user as the owner. If the group cannot be kept either, the new group gets no
 /// more access than everybody had.
-fn copy_permissions(file: &File, existing: &Metadata) -> std::io::Result<()> {
+fn copy_permissions(file: &File, path: &Path, existing: &Metadata) -> std::io::Result<()> {
     let has_group = fchown(file, Some(existing.uid()), Some(existing.gid()))
         .or_else(|_| fchown(file, None, Some(existing.gid())))
         .is_ok()
         || file.metadata()?.gid() == existing.gid();
+    copy_access_control_list(file, path)?;
     let mask = if has_group { 0o777 } else { 0o707 | (existing.mode() & 0o007) << 3 };
     // Some network file systems have one fixed mode, and refuse any change.
     if file.metadata()?.mode() & 0o777 == existing.mode() & mask {
@@ -92,7 +109,9 @@ impl OutputFile {
             .permissions(Permissions::from_mode(if existing.is_some() { 0o600 } else { 0o666 }))
             .tempfile_in(get_directory(path))
             .and_then(|file| {
-                existing.map_or(Ok(()), |existing| copy_permissions(file.as_file(), &existing)).map(|()| file)
+                existing
+                    .map_or(Ok(()), |existing| copy_permissions(file.as_file(), path, &existing))
+                    .map(|()| file)
             })
             .with_context(|| format!("cannot write {}", path.display()))?;
         Ok(Self { path: path.into(), temporary })
@@ -136,4 +155,20 @@ fn output_keeps_the_mode_and_group_of_the_file_that_it_replaces() {
         let metadata = path.metadata().unwrap();
         assert_eq!((metadata.mode() & 0o777, metadata.gid()), (mode, expected_group));
     }
+}
+
+#[test]
+fn output_keeps_the_access_control_list_of_the_file_that_it_replaces() {
+    let file = NamedTempFile::new().unwrap();
+    // Version 2, and a tag, permissions and id each for: user::rw-, user:0:rw-, group::---, mask::rw-, other::---.
+    let words = [2, 0x6_0001, u32::MAX, 0x6_0002, 0, 0x04, u32::MAX, 0x6_0010, u32::MAX, 0x20, u32::MAX];
+    let (name, expected) = ("system.posix_acl_access", words.map(u32::to_le_bytes).concat());
+    match rustix::fs::setxattr(file.path(), name, &expected, rustix::fs::XattrFlags::empty()) {
+        Err(rustix::io::Errno::NOTSUP) => return eprintln!("skipped: the temporary directory has no ACLs"),
+        result => result.unwrap(),
+    }
+    OutputFile::open(file.path()).unwrap().write_bytes(b"new").unwrap();
+    let mut actual = vec![0; expected.len()];
+    rustix::fs::getxattr(file.path(), name, &mut actual[..]).unwrap();
+    assert_eq!(actual, expected);
 }
