@@ -6,7 +6,10 @@
 |---|---|---|
 | After a rotation to another token, a short absence of that token stopped the node's vote until a restart | A module finds a returned token only when it is initialized again, and the retired key's session kept it open | A key closes its session after a probe if a key of that module that was needed more recently cannot open |
 | A hung login to the old device kept the node from using the healthy new one | Process-wide locks were held across `C_Login`, `C_Initialize` and `C_Finalize` | One lock for each module, and one for each token |
-| Python never signed again after an absence | It closed only its session | It finalizes the module after a failure, and all keys of that module log in again |
+| Python never signed again after an absence | It closed only its session | It initializes the module again after a failure, and all keys of that module log in again |
+
+**First attempt.** Python finalized the module after any error, under its resolved path. A second tester showed that this broke an application with its own
+session in that module. Python now uses the path as written, and leaves the module alone while such a session exists; that application must initialize it again itself.
 
 **Rejected.** Closing every session whenever any token is missing lets a destroyed old token interrupt the key in force once a second.
 

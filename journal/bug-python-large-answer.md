@@ -7,6 +7,9 @@
 **Fix.** An answer may have 16 MiB and 400,000 JSON values, which are counted before any is decoded. The largest honest answer is a page of
 256 KiB plus one entry of 10,000 transfers. Only 64 KiB of a refusal are parsed.
 
+**First attempt.** The values were counted whenever an object closed, which missed nested lists: a second tester's 15 MiB of them took 40 s and 1.5 GiB.
+They are now counted in the text (`test_the_value_limit_counts_nested_lists_and_no_text`).
+
 **Rejected.** A limit on each list does not bound nested lists. Hedging during verification brings back the slowdown of concurrent BLS checks.
 
 **Test.** `test_a_padded_answer_is_refused_before_it_is_decoded` failed before the fix. It also checks that 20,000 transfers pass the limit.

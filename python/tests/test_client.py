@@ -289,7 +289,14 @@ def test_a_padded_answer_is_refused_before_it_is_decoded(ledger, start_node):
         return raised.value
 
     assert get_failure(20_000).code == "invalid_proof"
-    assert get_failure(90_000).code == "too_large"
+    assert get_failure(110_000).code == "too_large"
+
+
+def test_the_value_limit_counts_nested_lists_and_no_text():
+    texts = ["[,{" * 50, "\\", '"' + "," * 50]
+    assert meridel.parse_json(tuple[str, ...], json.dumps(texts), max_value_count=10) == tuple(texts)
+    with pytest.raises(meridel.InvalidDataError, match="more than 10 values"):
+        meridel.parse_json(tuple[str, ...], json.dumps([*texts, [[[]] * 20]]), max_value_count=10)
 
 
 def test_a_batch_names_no_absent_condition_that_an_older_node_would_refuse(ledger):

@@ -1,7 +1,10 @@
 """A payment key in SoftHSM."""
 
+import contextlib
+import gc
 import subprocess
 
+import pkcs11
 import pytest
 from test_devnet import BANKS, run_command
 
@@ -9,7 +12,9 @@ import meridel
 from meridel.signatures import read_payment_key
 
 
-def test_keys_sign_again_after_their_token_returns(tmp_path, monkeypatch):
+@pytest.fixture
+def hsm(tmp_path, monkeypatch):
+    """Yields functions that sign and fail with the payment token, and the application's own token."""
     tokens, config, pin = tmp_path / "tokens", tmp_path / "softhsm2.conf", tmp_path / "pin"
     tokens.mkdir()
     config.write_text(f"directories.tokendir = {tokens}\n")
@@ -17,8 +22,14 @@ def test_keys_sign_again_after_their_token_returns(tmp_path, monkeypatch):
     pin.write_text("12345678\n")
     monkeypatch.setenv("SOFTHSM2_CONF", str(config))
     pin_options = "--pin", "12345678", "--so-pin", "00000000"
-    subprocess.run(["softhsm2-util", "--init-token", "--free", "--label", "pay", *pin_options], check=True)
-    options = "--hsm-module", "/usr/lib/softhsm/libsofthsm2.so", "--hsm-key", f"payment:pay:{pin}"
+    for label in ("other", "pay"):
+        earlier_tokens = set(tokens.iterdir())
+        subprocess.run(
+            ["softhsm2-util", "--init-token", "--free", "--label", label, *pin_options], check=True
+        )
+    module = tmp_path / "link.so"
+    module.symlink_to("/usr/lib/softhsm/libsofthsm2.so")
+    options = "--hsm-module", module, "--hsm-key", f"payment:pay:{pin}"
     run_command(
         "keys",
         "generate",
@@ -33,9 +44,39 @@ def test_keys_sign_again_after_their_token_returns(tmp_path, monkeypatch):
     keys = [read_payment_key(tmp_path / "bank" / "keys" / "payment.key") for _ in range(2)]
     expected = [key.sign(bytes(32)) for key in keys * 2]
 
-    token = next(tokens.iterdir())
-    hidden = token.rename(tmp_path / "hidden")
-    with pytest.raises(meridel.InvalidDataError, match="cannot sign"):
-        [keys[0].sign(bytes(32)) for _ in range(3)]
-    hidden.rename(token)
-    assert [key.sign(bytes(32)) for key in keys * 2] == expected
+    def fail_while_token_is_absent():
+        (token,) = set(tokens.iterdir()) - earlier_tokens
+        hidden = token.rename(tmp_path / "hidden")
+        with pytest.raises(meridel.InvalidDataError, match="cannot sign"):
+            [keys[0].sign(bytes(32)) for _ in range(3)]
+        hidden.rename(token)
+
+    def check_signatures():
+        assert [key.sign(bytes(32)) for key in keys * 2] == expected
+
+    gc.collect()
+    yield check_signatures, fail_while_token_is_absent, pkcs11.lib(str(module)).get_token(token_label="other")
+    pkcs11.lib(str(module)).finalize()
+
+
+def test_keys_sign_again_after_their_token_returns(hsm):
+    check_signatures, fail_while_token_is_absent, _ = hsm
+    fail_while_token_is_absent()
+    check_signatures()
+
+
+def test_a_failure_keeps_the_application_session_open(hsm):
+    check_signatures, fail_while_token_is_absent, other_token = hsm
+    with other_token.open(user_pin="12345678") as session:
+        fail_while_token_is_absent()
+        with contextlib.suppress(meridel.InvalidDataError):
+            check_signatures()
+        assert len(session.generate_random(64)) == 8
+
+
+@pytest.mark.xfail(strict=True, raises=meridel.InvalidDataError, reason="the module is not initialized again")
+def test_known_issue_an_application_session_hides_a_token_that_returns(hsm):
+    check_signatures, fail_while_token_is_absent, other_token = hsm
+    with other_token.open(user_pin="12345678"):
+        fail_while_token_is_absent()
+        check_signatures()

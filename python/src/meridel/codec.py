@@ -238,24 +238,29 @@ def report_malformed(subject: str) -> Iterator[None]:
         raise InvalidDataError("malformed", f"{subject} is malformed: {error!r:.200}") from error
 
 
+def _build_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    result = dict(pairs)
+    check_format(len(result) == len(pairs), "a JSON object repeats a field")
+    return result
+
+
+def _has_more_values(text: str, limit: int) -> bool:
+    """Builds no value. Each but the first follows a bracket or a comma outside a string."""
+    parts = text.replace("\\\\", "").replace('\\"', "").split('"', 4 * limit)
+    return len(parts) > 4 * limit or sum(map("".join(parts[::2]).count, "[{,")) > limit
+
+
 def parse_json(annotation: type[T], text: str | bytes, *, max_value_count: int | None = None) -> T:
     """Parses the JSON form strictly. It verifies no signature or proof.
 
-    `max_value_count` limits the objects, fields and list elements in all, and so the time of the call.
+    `max_value_count` bounds the time and the memory of the call, and requires UTF-8.
     """
-    value_count = 0
-
-    def build_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
-        nonlocal value_count
-        value_count += 1 + len(pairs) + sum(len(value) for _, value in pairs if isinstance(value, list))
-        if max_value_count is not None and value_count > max_value_count:
-            raise InvalidDataError("too_large", f"the JSON has more than {max_value_count} values")
-        result = dict(pairs)
-        check_format(len(result) == len(pairs), "a JSON object repeats a field")
-        return result
-
     with report_malformed("the JSON"):
-        value = json.loads(text, object_pairs_hook=build_object)
+        if max_value_count is not None:
+            text = text.decode() if isinstance(text, bytes) else text
+            if _has_more_values(text, max_value_count):
+                raise InvalidDataError("too_large", f"the JSON has more than {max_value_count} values")
+        value = json.loads(text, object_pairs_hook=_build_object)
     return cast(T, build_codec(annotation).from_json(value))
 
 
