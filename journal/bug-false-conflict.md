@@ -19,7 +19,8 @@ date window, epoch by epoch, and the result is unknown if that outlasts the time
 **Rejected.** Leaving derived UETRs out of the content gives a batch with other transaction ids the first one's receipt, unpaid.
 Always reading the history is simpler, but a week is 1.2 billion entries at 2,000 batches/s, so every true conflict would be unknown.
 
-**Elsewhere.** The Rust library had Python's mistake. The stream still returns the ledger's own entry, as docs/api.md says.
+**Elsewhere.** The Rust library had Python's mistake. The stream still returns the ledger's own entry, as docs/api.md says, because released Rust clients refuse
+a receipt for other content (`known_issue_stream_reports_a_conflict_for_a_retry_without_derived_uetrs`).
 
 **Cost.** A conflict with an earlier date costs one fresh read. The Python package of 0.3.0 refuses the original receipt from a new
 node, and reports such a retry as unknown until it is upgraded.

@@ -8,5 +8,6 @@
 
 **What cannot be fixed.** A proxy that forwards bytes unchanged, or adds no such header, cannot be told from a local client. It needs
 `protect_loopback`, as docs/api.md says. Making that the default would break every documented use of loopback, such as `curl` and the console.
+`known_issue_proxy_without_headers_counts_as_a_local_process` shows it.
 
 **Test.** Three new rows of `foreign_hosts_and_origins_are_refused_on_loopback`, which failed before the fix.

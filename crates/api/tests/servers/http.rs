@@ -134,6 +134,16 @@ async fn foreign_hosts_and_origins_are_refused_on_loopback() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "a proxied request without a credential got ledger data")]
+async fn known_issue_proxy_without_headers_counts_as_a_local_process() {
+    let api = TestApi::start(|_| {}).await;
+    let ((client, mut proxy), mut upstream) = (tokio::io::duplex(1 << 16), api.open_http().await);
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut proxy, &mut upstream).await });
+    let response = exchange_http(&mut (Box::new(client) as Socket), "GET /v1/genesis", &[], b"").await;
+    assert_ne!(response.status, 200, "a proxied request without a credential got ledger data");
+}
+
+#[tokio::test]
 async fn probes_fail_while_the_node_does_not_answer() {
     let api = TestApi::start(|config| config.limits.handshake_timeout_ms = 50).await;
     for line in ["GET /healthz", "GET /readyz"] {

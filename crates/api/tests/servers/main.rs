@@ -2,6 +2,7 @@
 
 mod access;
 mod certificates;
+mod derived_uetrs;
 mod fixture;
 mod http;
 mod limits;
