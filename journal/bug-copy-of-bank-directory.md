@@ -6,6 +6,7 @@
 
 **Fix.** The manual gives a command that leaves out `client-state/`. The program still cannot detect a copy that is put back. Comparing the file's inode would
 miss snapshots, and would suspend accepted payments past their value date after a move of the volume.
+`known_issue_a_file_copy_of_the_journal_pays_a_withdrawn_payment` shows what is still open.
 
 **Cost.** None.
 

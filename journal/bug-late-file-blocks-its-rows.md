@@ -4,7 +4,8 @@
 
 **Cause.** Times were checked only if the table had no verdict.
 
-**Fix.** A hold ends at the payment's last instant, and the file is then refused. The code is DU03 and not DT05, because its repeated row will still be paid.
+**Fix.** A hold ends at the payment's last instant, and the file is then refused as late. The first fix answered DU03, which the table does not give to an exact
+copy. The long randomized test then reported a DU03 without a cause, probably this one.
 
 **Cost.** None.
 

@@ -155,7 +155,7 @@ impl Driver {
                 )
             }
             Verdict::Wait(
-                Delay::Withdrawn | Delay::Suspended | Delay::NoKey | Delay::BehindResumed { .. },
+                Delay::Withdrawn | Delay::Suspended | Delay::NoKey { .. } | Delay::BehindResumed { .. },
             ) => return Ok(None),
         };
         self.journal.record_result(*sequence, Arc::clone(payment), result.clone(), ledger.time_ms).await?;
@@ -195,9 +195,12 @@ impl Driver {
             };
             let (mut verdict, mut signed) = (self.journal.check_payment(attempt.clone()).await?, None);
             // The journal records a signature only once there is one, so a failed HSM blocks no withdrawal.
-            if let Verdict::Wait(Delay::NoKey) = verdict {
+            if let Verdict::Wait(Delay::NoKey { expires_at_ms }) = verdict {
                 signed = Some(self.client.sign_batch(payment.build_checked_batch(&ledger, expires_at_ms))?);
-                verdict = self.journal.check_payment(Attempt { has_key: true, ..attempt.clone() }).await?;
+                verdict = self
+                    .journal
+                    .check_payment(Attempt { has_key: true, expires_at_ms, ..attempt.clone() })
+                    .await?;
             }
             let send_signed = |_| send_batch(signed.expect("only the second check can allow a signature"));
             match self.complete_attempt(&attempt, verdict, send_signed).await {

@@ -438,7 +438,7 @@ impl Submitter {
                         self.lock_queue().hold_payment(candidate, hold, cause);
                         continue;
                     }
-                    (Verdict::Wait(Delay::NoKey), _) => {
+                    (Verdict::Wait(Delay::NoKey { .. }), _) => {
                         needs_key = true;
                         continue;
                     }

@@ -78,7 +78,7 @@ pub(crate) enum Delay {
     /// It comes from a backup, after which it may have been withdrawn, or from a journal without checksums.
     Suspended,
     /// Nothing but `Attempt::has_key` keeps it from being signed.
-    NoKey,
+    NoKey { expires_at_ms: u64 },
 }
 
 impl Journal {
@@ -269,11 +269,11 @@ fn convert_classification(classification: Classification) -> Option<Verdict> {
 }
 
 fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
-    let &Attempt { ref payment, sequence, ledger, expires_at_ms, has_key } = attempt;
+    let &Attempt { ref payment, sequence, ledger, has_key, .. } = attempt;
     let (verdict, unclaimed) = find_verdict(records, attempt)?;
     match verdict {
-        Verdict::Sign { .. } if !has_key => Ok(Verdict::Wait(Delay::NoKey)),
-        Verdict::Sign { .. } => {
+        Verdict::Sign { expires_at_ms } if !has_key => Ok(Verdict::Wait(Delay::NoKey { expires_at_ms })),
+        Verdict::Sign { expires_at_ms } => {
             let store =
                 |sequence| update_expiry(records, sequence, |stored_ms| stored_ms.or(Some(expires_at_ms)));
             let expires_at_ms = sequence.map_or(Ok(None), store)?.unwrap_or(expires_at_ms);
@@ -319,6 +319,10 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Option<
     let accepted =
         copies.iter().find(|copy| matches!(copy.status, Some(Status::Open { sequence: Some(_), .. })));
     let accepted_sequence = sequence.or(accepted.map(|copy| copy.sequence));
+    // A retry through `meridel submit` does not extend the expiry of the gateway's payment.
+    let stored_ms = accepted_sequence
+        .map_or(Ok(None), |sequence| update_expiry(records, sequence, std::convert::identity))?;
+    let expires_at_ms = expires_at_ms.min(stored_ms.unwrap_or(u64::MAX));
     reader.end_sequence = accepted_sequence.unwrap_or(u64::MAX);
     reader.own_sequences = copies.iter().map(|copy| copy.sequence).chain(sequence).collect();
     let mut may_settle = reader.may_settle(signed_hash)?;
@@ -364,7 +368,14 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Option<
         },
         // It can never be paid, so it must not keep the identifiers of its other transfers.
         (Some(_), Timing::Late(rejection) | Timing::Unorderable(rejection)) if is_behind => {
-            Verdict::Refuse(Refusal::from_duplicates(list_duplicates(&message, &known)).add_cause(&rejection))
+            let convert = |duplicate: Duplicate| Duplicate {
+                reason: rejection.reason,
+                detail: format!("{rejection}; {}", duplicate.detail),
+                ..duplicate
+            };
+            Verdict::Refuse(Refusal::from_duplicates(
+                list_duplicates(&message, &known).into_iter().map(convert).collect(),
+            ))
         }
         (Some(verdict), _) => verdict,
         (None, Timing::Due) => Verdict::Sign { expires_at_ms },

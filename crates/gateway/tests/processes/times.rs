@@ -218,7 +218,7 @@ pub fn late_file_behind_a_held_payment_frees_its_other_rows() {
         assert_eq!(gateway.post_xml("", &message).status, 202);
     }
     cluster.advance_clock(DAY_S / 2 + 60);
-    assert_eq!(wait_for_codes(&gateway, "file"), "DU03 NARR");
+    assert_eq!(wait_for_codes(&gateway, "file"), "DT05 NARR");
     assert_eq!(gateway.post_xml("", &build_dated("row", 2, 900, 1)).list_codes(), ["ACSC"]);
 }
 

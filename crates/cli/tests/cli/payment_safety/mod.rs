@@ -4,6 +4,7 @@
 mod bank;
 mod checker;
 mod journal_damage;
+mod known_issues;
 mod message;
 mod payment_files;
 mod randomized;

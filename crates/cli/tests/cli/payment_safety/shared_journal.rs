@@ -6,14 +6,14 @@ use meridel_keystore::KeyFile;
 use meridel_types::{Date, KeyRole, SignatureScheme};
 
 use super::{
-    bank::{Bank, Host, SendOptions, Sender, get_report, withdraw_payment},
+    bank::{Bank, Host, SendOptions, Sender, call_gateway, get_report, withdraw_payment},
     message::{Answer, Format, Message, Payment},
 };
-use crate::harness::{OPENING_BALANCE, PROGRAM, get_bank};
+use crate::harness::{OPENING_BALANCE, PROGRAM, get_bank, wait_until};
 
 /// 2030-03-01T12:00:00Z.
-const START_MS: u64 = 1_898_596_800_000;
-const SUBMIT: Sender = Sender::Submit(Host::First);
+pub const START_MS: u64 = 1_898_596_800_000;
+pub const SUBMIT: Sender = Sender::Submit(Host::First);
 
 #[test]
 fn submit_respects_the_identifiers_of_a_held_payment() {
@@ -128,14 +128,7 @@ fn submit_keeps_the_order_of_the_gateway() {
     let messages = [0, 1].map(|number| {
         Message::new(&format!("m{number}"), bank.get_date(), Format::Csv, vec![Payment::new(number)])
     });
-    bank.devnet.stop_all().unwrap();
-    let gateway = bank.start_gateway(0).unwrap();
-    for message in &messages {
-        let options = SendOptions { timeout_s: 0, ..Default::default() };
-        assert_eq!(bank.send_message(Sender::Gateway, &gateway.url, message, options), [Answer::Pending]);
-    }
-    drop(gateway);
-    bank.start_nodes();
+    accept_without_sending(&bank, &messages);
     let answers = [1, 0, 1]
         .map(|index| bank.send_message(SUBMIT, "", &messages[index], SendOptions::default()).remove(0));
     let [first, second] = [0, 1].map(|position| Answer::Settled { position, transfer_index: 0 });
@@ -176,4 +169,29 @@ fn documented_copy_of_the_bank_directory_holds_the_keys_and_no_journal() {
         .output();
     let names = String::from_utf8(output.unwrap().stdout).unwrap();
     assert!(names.contains("keys/payment.key") && !names.contains("journal-"), "{names}");
+}
+
+/// Leaves `messages` pending in the journal of a stopped gateway.
+pub fn accept_without_sending(bank: &Bank, messages: &[Message]) {
+    let gateway = bank.start_gateway(0).unwrap();
+    wait_until(|| call_gateway(&format!("{}/healthz", gateway.url), None).unwrap().0 == 200);
+    bank.devnet.stop_all().unwrap();
+    for message in messages {
+        let options = SendOptions { timeout_s: 0, ..Default::default() };
+        assert_eq!(bank.send_message(Sender::Gateway, &gateway.url, message, options), [Answer::Pending]);
+    }
+    drop(gateway);
+    bank.start_nodes();
+}
+
+#[test]
+fn submit_keeps_the_expiry_of_the_gateway() {
+    let mut bank = Bank::create(Path::new(PROGRAM), START_MS);
+    let message = Message::new("rent", bank.get_date(), Format::Csv, vec![Payment::new(0)]);
+    accept_without_sending(&bank, std::slice::from_ref(&message));
+    bank.advance_clock(2 * 86_400);
+    assert_eq!(
+        bank.send_message(SUBMIT, "", &message, SendOptions::default()),
+        [Answer::Rejected("TM01".into())]
+    );
 }

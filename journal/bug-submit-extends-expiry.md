@@ -1,0 +1,11 @@
+# A retry through `submit` extended the gateway's expiry
+
+**Found by** a model tester who attacked the first fixes, by reading. A payment that the gateway had accepted two days earlier settled.
+
+**Cause.** `submit` signed with its own `--expires-in-s`.
+
+**Fix.** It takes the earlier of that and the stored expiry.
+
+**Cost.** One more lookup for each check.
+
+**Test.** `submit_keeps_the_expiry_of_the_gateway`. It failed on the code before the fix.
