@@ -14,6 +14,9 @@ up became unknown, and had to be repeated until they settled: three had no answe
 with a fixed message, which the clients now recognize. A new code would be refused by older clients, and another message only makes a result unknown.
 The lab's caller backs off after both forms of overload, as it did when there was one.
 
+**The drill** ran twice with the final fix, from a debug build on 32 shared cores. At a load average of over 200 it failed, with 424 operations unanswered.
+At 34 to 51 it passed, with a receipt for each of 17,540 batches, and missed both of its timing targets.
+
 **Elsewhere.** A permanent refusal of f + 1 voters is still reported with its code. `submit`, the gateway and Python already
 present it as an unknown result.
 
