@@ -10,3 +10,4 @@ for ever, and later payments passed it. They are now suspended with it.
 **Cost.** Intact payments are suspended too. A bank that upgrades from 0.1.0 must empty its backlog first, or send it again. Two older tests now do that.
 
 **Test.** `version_1_payment_without_a_checksum_is_paid_only_as_it_is_sent_again`. It failed on the code before the fix.
+`known_issue_an_intact_version_1_payment_without_a_uetr_is_not_paid_unattended` keeps the assertion that the older tests lost.

@@ -115,6 +115,8 @@ fn list_tests() -> Vec<Trial> {
         upgrade::version_1_journal_keeps_every_result_and_pays_every_pending_payment,
         upgrade::message_that_had_a_placeholder_as_its_batch_id_is_still_a_retry,
         upgrade::damaged_version_1_journal_is_left_unchanged,
+        upgrade::version_1_payments_with_uetrs_are_paid_unattended_and_in_order,
+        upgrade::known_issue_an_intact_version_1_payment_without_a_uetr_is_not_paid_unattended,
         similar_payments::later_declaration_hides_no_settled_payment,
         duplicates::refused_file_is_a_retry_only_with_the_same_value_date,
         duplicates::invalid_file_names_its_settled_transaction_id,

@@ -212,3 +212,31 @@ pub fn journal_is_not_converted_under_a_running_gateway() {
     open_as_submit().unwrap();
     assert_eq!(read_version(), Ok(4));
 }
+
+pub fn version_1_payments_with_uetrs_are_paid_unattended_and_in_order() {
+    let cluster = Cluster::start();
+    let journal = OldJournal::create(&cluster);
+    for (batch_id, number, is_signed) in [("signed", 1, true), ("unsigned", 2, false)] {
+        journal.add_reserved_payment(&cluster.build_batch(batch_id, &[(number, number)]), is_signed);
+    }
+    drop(journal);
+    let gateway = cluster.start_gateway(0);
+    gateway.wait_for_empty_backlog();
+    for (position, batch_id) in ["signed", "unsigned"].into_iter().enumerate() {
+        assert_eq!(gateway.get_path(&format!("/v1/payments/{batch_id}")).to_json()["position"], position);
+    }
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 3);
+}
+
+/// Expects the assertion on the balance to fail, since this harness has no `should_panic`.
+pub fn known_issue_an_intact_version_1_payment_without_a_uetr_is_not_paid_unattended() {
+    let cluster = Cluster::start();
+    OldJournal::create(&cluster).add_payment(&cluster.build_batch("intact", &[(0, 5)]), None);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("", &build_json("next", &[(0, 10)])).to_json()["status"], "settled");
+    let balance = gateway.get_euro_balance();
+    let result =
+        std::panic::catch_unwind(|| assert_eq!(balance, OPENING_BALANCE - 15, "the payment is suspended"));
+    assert!(result.is_err(), "the known issue is fixed");
+    assert_eq!(list_held_ids(&gateway), ["intact"]);
+}
