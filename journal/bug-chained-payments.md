@@ -17,6 +17,8 @@ room, and neither the limit on waiting nor a full outbox refuses the batch that 
 **Failed attempts.** At first only a batch whose predecessor was in the outbox passed the limit on waiting. A gateway's batches arrive slightly out of order, so
 one was refused, and the rest of its chain settled at about 7 a second. And an orphan was queued even behind a backlog, where its id stayed after its refusal;
 `refused_orphans_leave_nothing_behind_a_backlog_without_a_route` in `outbox/tests.rs` showed that growth.
+`a_chain_passes_carriers_that_drop_its_links` later took 1,955 ms against a limit of 1,218: a link was lost at two carriers in turn, and the chain fell back to
+one lane. Delaying that fallback did not help. A lost link with successors now goes to the own lane, which gave 964 to 1,071 ms in eight seeds.
 
 **Not chosen.** Keeping every chain in one lane is simpler, but limits a gateway to its own uplink divided by the voters. A lane's owner still splits chains, and
 stops for a while once a split has wasted a placement.

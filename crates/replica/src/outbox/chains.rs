@@ -39,8 +39,15 @@ impl Outbox {
     }
 
     pub(super) fn find_allowed_carriers(&self, entry: &Entry, now_us: u64) -> AllowedCarriers {
-        let Some(key) = entry.awaited_key else { return AllowedCarriers::Any };
         let (can_split, has_left) = (self.can_split_chain(&entry.batch, now_us), entry.attempt_count > 0);
+        // A lost link holds up its whole chain, and another carrier could lose it again.
+        let needs_own_lane = can_split
+            && has_left
+            && self.has_successors(&entry.batch)
+            && !self.carriers.is_avoided(self.own_bank, now_us);
+        let unrestricted =
+            if needs_own_lane { AllowedCarriers::Only(self.own_bank) } else { AllowedCarriers::Any };
+        let Some(key) = entry.awaited_key else { return unrestricted };
         let class = SizeClass::from_batch(&entry.batch);
         let predecessor =
             self.entries.find_last_placed(&key).filter(|other| SizeClass::from_batch(&other.batch) == class);
@@ -49,10 +56,10 @@ impl Outbox {
             first.is_none_or(|id| *id == EntryId::from_batch(&entry.batch))
         };
         match predecessor.map(|predecessor| predecessor.state) {
-            Some(State::Placed { .. }) if can_split => AllowedCarriers::Any,
+            Some(State::Placed { .. }) if can_split => unrestricted,
             Some(State::Placed { carrier, .. }) => AllowedCarriers::Only(carrier),
             // Each lost link would otherwise take a commit of its own.
-            Some(State::Parked) if can_split && has_left => AllowedCarriers::Any,
+            Some(State::Parked) if can_split && has_left => unrestricted,
             // A predecessor that this node has not seen may be in another lane. Behind a backlog, the ids of
             // refused orphans would accumulate.
             _ if can_split && !has_left && !self.entries.contains_id_key(&key) && is_first() => {
