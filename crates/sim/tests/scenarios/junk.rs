@@ -108,6 +108,8 @@ fn nobody_acknowledges_or_orders_past_a_forgery() -> TestResult {
         })
     });
     cluster.isolate_nodes(&[SENDER]);
+    // A status of its real lane that is still in flight would mark the injected lane as committed.
+    cluster.run_for(10 * MILLISECOND_US)?;
     let data = build_lane_data(SizeClass::Small, [before, build_forged_batch(&cluster), after]);
     cluster.inject_copies(SENDER, &[0, 1, 2, 3], &Message::LaneData(data.into()));
     cluster.run_for(200 * MILLISECOND_US)?;
