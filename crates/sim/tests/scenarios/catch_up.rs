@@ -148,8 +148,12 @@ enum DiskState {
 }
 
 /// Returns 4 voters and 12 excluded members, which attack. `NODE` is down, and has missed 4 MB.
-fn prepare_excluded_attackers(attack: Attack, disk_state: DiskState) -> Result<Cluster, Violation> {
-    let mut cluster = Cluster::new(build_config(16, 1), 1);
+fn prepare_excluded_attackers(
+    attack: Attack,
+    disk_state: DiskState,
+    seed: u64,
+) -> Result<Cluster, Violation> {
+    let mut cluster = Cluster::new(build_config(16, 1), seed);
     let is_active = add_attackers(&mut cluster, 4..16, attack);
     cluster.start_and_settle()?;
     if disk_state == DiskState::BeforeExclusions {
@@ -173,7 +177,7 @@ fn prepare_excluded_attackers(attack: Attack, disk_state: DiskState) -> Result<C
 
 #[test]
 fn excluded_members_that_overstate_their_ledger_cost_a_restarted_voter_no_timeout() -> TestResult {
-    let mut cluster = prepare_excluded_attackers(Attack::Overstate, DiskState::AfterExclusions)?;
+    let mut cluster = prepare_excluded_attackers(Attack::Overstate, DiskState::AfterExclusions, 1)?;
     measure_catch_up(&mut cluster, 1000 * Settings::default().min_view_timeout_ms)?;
     assert_eq!(cluster.get_status(NODE).counters["snapshots"], 1);
     Ok(())
@@ -182,16 +186,18 @@ fn excluded_members_that_overstate_their_ledger_cost_a_restarted_voter_no_timeou
 /// An empty disk takes the excluded members for voters, until it has verified the epoch chain.
 #[test]
 fn excluded_members_that_overstate_their_ledger_do_not_keep_an_empty_disk_from_its_snapshot() -> TestResult {
-    let mut cluster = prepare_excluded_attackers(Attack::Overstate, DiskState::Empty)?;
+    let mut cluster = prepare_excluded_attackers(Attack::Overstate, DiskState::Empty, 1)?;
     measure_catch_up(&mut cluster, 3 * SECOND_US)?;
     assert_eq!(cluster.get_status(NODE).counters["snapshots"], 1);
     Ok(())
 }
 
-fn check_flood_of_requests(disk_state: DiskState) -> TestResult {
-    let mut durations_us = Vec::new();
-    for attack in [Attack::Overstate, Attack::Flood] {
-        let mut cluster = prepare_excluded_attackers(attack, disk_state)?;
+fn check_flood_of_requests(disk_state: DiskState, seeds: std::ops::RangeInclusive<u64>) -> TestResult {
+    let mut durations_us = [0; 2];
+    for (index, attack, seed) in
+        seeds.flat_map(|seed| [(0, Attack::Overstate, seed), (1, Attack::Flood, seed)])
+    {
+        let mut cluster = prepare_excluded_attackers(attack, disk_state, seed)?;
         (0..4).for_each(|node| cluster.set_capacity(node, Capacity::new(Some(100))));
         cluster.run_for(SECOND_US)?;
         let before = cluster.get_usage(2);
@@ -201,7 +207,7 @@ fn check_flood_of_requests(disk_state: DiskState) -> TestResult {
         let start_us = cluster.get_time_us();
         cluster.commit_batch(2, "during the flood")?;
         assert!(cluster.get_time_us() - start_us < 100 * MILLISECOND_US);
-        durations_us.push(measure_catch_up(&mut cluster, 5 * SECOND_US)?);
+        durations_us[index] += measure_catch_up(&mut cluster, 5 * SECOND_US)?;
     }
     assert!(durations_us[1] < 2 * durations_us[0], "the catch-up takes {durations_us:?} us");
     Ok(())
@@ -209,13 +215,14 @@ fn check_flood_of_requests(disk_state: DiskState) -> TestResult {
 
 #[test]
 fn requests_of_excluded_members_take_a_bounded_share_and_starve_no_voter() -> TestResult {
-    check_flood_of_requests(DiskState::AfterExclusions)
+    check_flood_of_requests(DiskState::AfterExclusions, 1..=1)
 }
 
-/// Such a voter takes the excluded members for voters, until it has verified the epoch chain.
+/// Such a voter takes the excluded members for voters, until it has verified the epoch chain. Each one
+/// that it draws costs a timeout, with or without a flood, so only a sum over seeds shows the flood's effect.
 #[test]
 fn requests_of_excluded_members_starve_no_voter_that_missed_the_exclusions() -> TestResult {
-    check_flood_of_requests(DiskState::BeforeExclusions)
+    check_flood_of_requests(DiskState::BeforeExclusions, 1..=12)
 }
 
 #[test]
