@@ -15,3 +15,4 @@
 
 Another model tester saw two of four nodes with another `vote_routing` nearly stop the ledger, with no message that named the cause. Progress is not promised there. Each proposal
 states its leader's data path, so a node now logs an error once in each such view, and counts `vote_routing_mismatches`. `a_node_reports_a_leader_with_another_vote_routing` tests that new counter.
+The stall itself is open: `known_issue_two_of_four_nodes_with_another_vote_routing_fail_their_views`.

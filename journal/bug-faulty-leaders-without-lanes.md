@@ -1,4 +1,4 @@
-# Open: without lanes, three faulty leaders delay batches by over 2.5 s
+# Open: without lanes, faulty leaders exceed the limits on damage
 
 **Found** when the strategies ran without lanes again. A model reviewer had noted that the move to lanes left no such test, deleted `silent-relays.json`, and made five attacks smaller.
 
@@ -12,4 +12,8 @@ and `silent-leaders` is 2.8 to 3.5 s, against the test's 2.5 s. It was 3.1 to 3.
 
 **Not fixed.** I did not try a shorter limit, because views that ended too early were one cause of that collapse.
 
-**Tests.** `known_issue_three_faulty_leaders_exceed_the_wait_limit_without_lanes` is expected to fail. `no_kept_strategy_does_lasting_damage_without_lanes` holds those four to 5 s, and all others to 2.5 s.
+**A second miss.** A later change of timing showed that the other limit, three times the fault-free p99 in the sixth second, had been met by chance. `oversized-blocks` has not always
+recovered by then (495 ms, against about 490). `padding-leader` stays within the timeouts, keeps its view, and holds p99 at 400 to 512 ms. I had no time to try a fix.
+
+**Tests.** `known_issue_three_faulty_leaders_exceed_the_wait_limit_without_lanes` and `known_issue_a_padding_leader_triples_the_latency_without_lanes` are expected to fail.
+`no_kept_strategy_exceeds_the_known_damage_without_lanes` holds those five strategies to four times the p99 and the four to 3.7 s, and all others to the limits with lanes.

@@ -1,6 +1,6 @@
 //! A slice of the campaign, with real signatures.
 
-use meridel_sim::{CampaignOptions, Mark, ScheduleOptions, run_campaign, run_schedule};
+use meridel_sim::{CampaignOptions, LoadOptions, Mark, ScheduleOptions, run_campaign, run_schedule};
 
 fn build_options() -> ScheduleOptions {
     ScheduleOptions { max_voter_count: 10, allows_bls: false, ..ScheduleOptions::default() }
@@ -32,4 +32,33 @@ fn a_seed_determines_the_whole_run() {
     let (first, second) = (run_seeds(), std::thread::spawn(run_seeds).join().unwrap());
     assert_eq!(first, second);
     assert!(first.windows(2).all(|pair| pair[0].digest != pair[1].digest));
+}
+
+/// Panics for the first of `seeds` that fails a check. Any change to the replica alters each run, so one seed alone
+/// could pass by chance. See journal/bug-campaign-limits.md.
+fn require_passing_seeds(seeds: &[u64]) {
+    for &seed in seeds {
+        let options = CampaignOptions {
+            seeds: seed..seed + 1,
+            thread_count: 1,
+            max_failure_count: 1,
+            schedule: ScheduleOptions::default(),
+        };
+        if let Some((_, violation)) = run_campaign(&options, |_, _| {}).failures.first() {
+            panic!("seed {seed} fails the check {violation}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "fails the check Progress")]
+fn known_issue_a_collector_with_short_timeouts_recovers_slowly_on_10_mbit_s() {
+    require_passing_seeds(&[11_758, 4_849, 1_590]);
+}
+
+#[test]
+#[should_panic(expected = "ms under overload")]
+fn known_issue_a_batch_waits_over_5_s_under_overload_on_slow_links() {
+    let options = LoadOptions { site_count: 1, link_mbit_s: Some(10), ..LoadOptions::default() };
+    options.build_cluster().check_overload(190).unwrap();
 }

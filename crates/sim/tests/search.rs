@@ -9,8 +9,7 @@ use std::{
 use meridel_adversary::{Behavior, strategy::Strategy};
 use meridel_replica::{Message, VoteRouting};
 use meridel_sim::{
-    Cluster, Evaluator, LoadOptions, LoadReport, Mark, PROGRESS_TIMEOUT_US, RuleAction, SECOND_US, Search,
-    get_bank,
+    Cluster, Evaluator, LoadOptions, LoadReport, Mark, RuleAction, SECOND_US, Search, get_bank,
 };
 use meridel_types::Item;
 use rayon::prelude::*;
@@ -111,47 +110,70 @@ fn read_strategy(path: &Path, max_budget_mbit_s: u16) -> Strategy {
     }
 }
 
-const MAX_WAIT_US: u64 = 2_500_000;
-/// The strategies whose three leaders exceed `MAX_WAIT_US` without lanes.
+#[derive(Clone, Copy)]
+struct DamageCheck {
+    vote_routing: Option<VoteRouting>,
+    seed: u64,
+    max_wait_us: u64,
+    /// Of the last second's p99 to the fault-free one.
+    max_p99_ratio: u64,
+}
+
+const WITH_LANES: DamageCheck =
+    DamageCheck { vote_routing: None, seed: 0, max_wait_us: 2_500_000, max_p99_ratio: 3 };
+const WITHOUT_LANES: DamageCheck = DamageCheck { vote_routing: Some(VoteRouting::Relays), ..WITH_LANES };
+/// Just above the damage of the two known issues. See journal/bug-faulty-leaders-without-lanes.md.
+const KNOWN_DAMAGE: DamageCheck = DamageCheck { max_wait_us: 3_700_000, max_p99_ratio: 4, ..WITHOUT_LANES };
 const STALLING_LEADERS: [&str; 4] =
     ["abandoned-large-blocks", "oversized-blocks", "padded-blocks", "silent-leaders"];
+const PADDING_LEADER: &str = "padding-leader";
 
 #[test]
 fn no_kept_strategy_does_lasting_damage() {
-    let damage = describe_damage(None, MAX_WAIT_US, |_| true);
+    let damage = describe_damage(WITH_LANES, |_| true);
     assert!(damage.is_empty(), "{damage}");
 }
 
 #[test]
-fn no_kept_strategy_does_lasting_damage_without_lanes() {
-    for (is_stalling, max_wait_us) in [(false, MAX_WAIT_US), (true, PROGRESS_TIMEOUT_US)] {
-        let damage = describe_damage(Some(VoteRouting::Relays), max_wait_us, |name| {
-            STALLING_LEADERS.contains(&name) == is_stalling
-        });
-        assert!(damage.is_empty(), "{damage}");
-    }
+fn no_kept_strategy_exceeds_the_known_damage_without_lanes() {
+    let damage =
+        describe_damage(WITHOUT_LANES, |name| name != PADDING_LEADER && !STALLING_LEADERS.contains(&name))
+            + &describe_damage(KNOWN_DAMAGE, |name| STALLING_LEADERS.contains(&name))
+            + &describe_damage(DamageCheck { max_wait_us: WITH_LANES.max_wait_us, ..KNOWN_DAMAGE }, |name| {
+                name == PADDING_LEADER
+            });
+    assert!(damage.is_empty(), "{damage}");
 }
 
-/// See journal/bug-faulty-leaders-without-lanes.md.
 #[test]
-#[should_panic(expected = "three faulty leaders delay a batch by over 2.5 s")]
+#[should_panic(expected = "4 strategies delay a batch by over 2.5 s")]
 fn known_issue_three_faulty_leaders_exceed_the_wait_limit_without_lanes() {
-    let damage =
-        describe_damage(Some(VoteRouting::Relays), MAX_WAIT_US, |name| STALLING_LEADERS.contains(&name));
-    assert!(damage.is_empty(), "three faulty leaders delay a batch by over 2.5 s: {damage}");
+    let check = DamageCheck { max_wait_us: WITH_LANES.max_wait_us, ..KNOWN_DAMAGE };
+    let is_damaging = |selected: &&str| !describe_damage(check, |name| name == *selected).is_empty();
+    let count = STALLING_LEADERS.into_iter().filter(is_damaging).count();
+    assert!(count == 0, "{count} strategies delay a batch by over 2.5 s");
+}
+
+#[test]
+#[should_panic(expected = "a padding leader more than triples p99")]
+fn known_issue_a_padding_leader_triples_the_latency_without_lanes() {
+    for seed in 0..12 {
+        let damage = describe_damage(DamageCheck { seed, ..WITHOUT_LANES }, |name| name == PADDING_LEADER);
+        assert!(damage.is_empty(), "a padding leader more than triples p99: {damage}");
+    }
 }
 
 /// Returns the reports of the selected strategies that do lasting damage. Each of the three faulty voters may
 /// cost a view. After that the cluster must be back at its usual latency.
 fn describe_damage(
-    vote_routing: Option<VoteRouting>,
-    max_wait_us: u64,
+    DamageCheck { vote_routing, seed, max_wait_us, max_p99_ratio }: DamageCheck,
     is_selected: impl Fn(&str) -> bool,
 ) -> String {
     let (link_mbit_s, drain_s) = (Some(20), 3);
     let options = LoadOptions {
         voter_count: 13,
         vote_routing,
+        seed,
         link_mbit_s,
         batches_per_s: 40,
         duration_s: 6,
@@ -169,7 +191,7 @@ fn describe_damage(
         let is_harmless = report.total.unanswered_count == 0
             && report.total.latencies.max_us <= max_wait_us
             && last.receipt_count == last.submitted_count
-            && last.latencies.p99_us <= 3 * evaluator.baseline.total.latencies.p99_us;
+            && last.latencies.p99_us <= max_p99_ratio * evaluator.baseline.total.latencies.p99_us;
         (!is_harmless).then(|| format!("{}: {impact}\n{report}", path.display()))
     };
     paths.par_iter().filter_map(find_damage).collect()

@@ -25,7 +25,12 @@ impl<S: Store> Replica<S> {
                 || is_leader
                 || sources.get_holdings(leader).iter().any(|holding| holding.hash == *hash)
         };
-        if self.staging.sources.review_download(is_needed, timeout_us, now_us) {
+        let has_competing_offer = is_leader
+            && self.staging.sources.has_competing_offer(
+                |hash| self.staging.find_batch(hash).is_none(),
+                |bank| self.is_receiving_from(bank),
+            );
+        if self.staging.sources.review_download(is_needed, has_competing_offer, timeout_us, now_us) {
             return true;
         }
         let (sources, is_missing) =

@@ -151,7 +151,8 @@ impl<S: Store> Replica<S> {
                 };
                 let holder_count = voters.clone().filter(has_batch).count();
                 // A voter that lacks the batch must fetch the whole block, so the last ones get some more time.
-                let delay_us = self.compute_base_timeout_us().max((now_us - since_us) / 2);
+                let delay_us =
+                    self.compute_base_timeout_us().clamp((now_us - since_us) / 2, now_us - since_us);
                 let due_us =
                     if holder_count == voters.count() { now_us } else { due_us.unwrap_or(now_us + delay_us) };
                 let has_quorum = holder_count + 1 >= self.epoch.membership.get_quorum();

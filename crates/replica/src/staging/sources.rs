@@ -8,6 +8,9 @@ use crate::{Inventory, lanes::MAX_LARGE_BATCH_BYTES};
 
 /// A download below 50 kB/s, a quarter of the least bulk pace, no longer holds up the next one.
 const MAX_US_PER_BYTE: u64 = 20;
+/// Below 500 kB/s the leader's link has room, so another origin's download may start, up to this many at once.
+const YIELDING_US_PER_BYTE: u64 = 2;
+const MAX_CONCURRENT_COUNT: usize = 4;
 /// What may be in transit before the first fragment arrives.
 const INITIAL_BYTES: u64 = 32 << 10;
 /// A peer is served the same batch at most once in this time.
@@ -100,6 +103,21 @@ impl Sources {
         self.download.map(|download| download.source)
     }
 
+    /// Returns true if another origin's batch waits for the awaited download, and one more may run at once.
+    pub fn has_competing_offer(
+        &self,
+        is_missing: impl Fn(&Hash) -> bool,
+        is_sending: impl Fn(BankId) -> bool,
+    ) -> bool {
+        let Some(download) = self.download else { return false };
+        let senders =
+            self.by_bank.iter().filter(|(bank, source)| source.requested.is_some() && is_sending(**bank));
+        let is_competing = |bank, hash: &Hash| {
+            bank != download.source && *hash != download.hash && is_missing(hash) && !is_sending(bank)
+        };
+        senders.count() < MAX_CONCURRENT_COUNT && self.select_offer(is_competing).is_some()
+    }
+
     pub fn start_download(&mut self, source: BankId, hash: Hash, now_us: u64) {
         self.by_bank.entry(source).or_default().requested = Some(hash);
         self.download =
@@ -117,6 +135,7 @@ impl Sources {
     pub fn review_download(
         &mut self,
         is_needed: impl Fn(&Self, &Hash) -> bool,
+        has_competing_offer: bool,
         timeout_us: u64,
         now_us: u64,
     ) -> bool {
@@ -124,7 +143,8 @@ impl Sources {
             return false;
         };
         let byte_count = INITIAL_BYTES + received_bytes.min(MAX_LARGE_BATCH_BYTES) as u64;
-        let limit_us = if is_refused { timeout_us / 4 } else { timeout_us + byte_count * MAX_US_PER_BYTE };
+        let us_per_byte = if has_competing_offer { YIELDING_US_PER_BYTE } else { MAX_US_PER_BYTE };
+        let limit_us = if is_refused { timeout_us / 4 } else { timeout_us + byte_count * us_per_byte };
         let is_needed = is_needed(self, &hash);
         if !is_needed || now_us >= started_us + limit_us {
             self.finish_download(!is_needed, now_us);

@@ -182,3 +182,68 @@ fn overdue_motions_of_many_voters_commit_on_10_mbit_s() -> TestResult {
     (0..10).try_for_each(|node| cluster.resume_node(node))?;
     cluster.wait_for_receipts(&operations, 2_000 * MILLISECOND_US + PROGRESS_TIMEOUT_US)
 }
+
+/// See journal/bug-clock-skew.md#nodes-that-differ-in-vote_routing.
+#[test]
+#[should_panic(expected = "nodes that differ in vote_routing keep failing their views")]
+fn known_issue_two_of_four_nodes_with_another_vote_routing_fail_their_views() {
+    let options = LoadOptions {
+        voter_count: 4,
+        batches_per_s: 200,
+        duration_s: 3,
+        drain_s: 5,
+        ..LoadOptions::default()
+    };
+    let mut cluster = options.build_cluster();
+    for node in 0..2 {
+        cluster
+            .set_settings(node, Settings { vote_routing: Some(VoteRouting::Relays), ..Settings::default() });
+    }
+    let report = cluster.run_load(&options, |_, _| Ok(())).unwrap();
+    assert!(
+        report.view_change_count == 0 && report.total.receipt_count == report.total.submitted_count,
+        "nodes that differ in vote_routing keep failing their views: {report}"
+    );
+}
+
+/// Returns seven voters without lanes on a fast local network, except for the first follower.
+fn start_with_slow_follower() -> Result<Cluster, Violation> {
+    let vote_routing = Some(VoteRouting::Relays);
+    let options = LoadOptions {
+        voter_count: 7,
+        vote_routing,
+        site_count: 1,
+        link_mbit_s: Some(1_000),
+        ..LoadOptions::default()
+    };
+    let mut cluster = options.build_cluster();
+    cluster.start_and_warm_up()?;
+    cluster.set_capacity(cluster.list_followers()[0], Capacity::new(Some(1)));
+    Ok(cluster)
+}
+
+#[test]
+fn a_slow_origin_does_not_block_the_staged_batches_of_others() -> TestResult {
+    let mut cluster = start_with_slow_follower()?;
+    let followers = cluster.list_followers();
+    let item = crate::forgery::build_padding_batch(&cluster, followers[0], "slow", 10_000);
+    let slow = cluster.submit_item(followers[0], item);
+    cluster.run_for(100 * MILLISECOND_US)?;
+    let other = cluster.submit_load_batch(followers[1], 2_000);
+    cluster.wait_for_receipts(&[other], 3_000 * MILLISECOND_US)?;
+    cluster.wait_for_receipts(&[slow], 60_000 * MILLISECOND_US)
+}
+
+#[test]
+fn a_slow_voter_does_not_delay_every_staged_batch() -> TestResult {
+    let mut cluster = start_with_slow_follower()?;
+    let mut waits_us = Vec::new();
+    for _ in 0..15 {
+        let operation = cluster.submit_load_batch(cluster.list_followers()[1], 2_000);
+        cluster.wait_for_receipts(&[operation], PROGRESS_TIMEOUT_US)?;
+        waits_us.push(cluster.get_wait_us(operation));
+    }
+    waits_us.sort_unstable();
+    assert!(waits_us[7] < 150 * MILLISECOND_US, "the median exceeds the least view timeout: {waits_us:?}");
+    Ok(())
+}

@@ -1,0 +1,58 @@
+//! Nodes without lanes that wait for a processor, as many do on one machine.
+
+use meridel_replica::VoteRouting;
+use meridel_sim::{LoadOptions, MILLISECOND_US, Violation};
+
+use crate::support::*;
+
+const VOTER_COUNT: usize = 13;
+/// Of the 1,000 batches that are submitted in each second.
+const MIN_COMMIT_COUNT: usize = 700;
+
+/// From the start of the load, each node runs for 4 ms in about 60. Returns the commits of each second.
+fn measure_commits(ping_interval_ms: u64) -> Result<Vec<usize>, Violation> {
+    let options = LoadOptions {
+        voter_count: VOTER_COUNT,
+        vote_routing: Some(VoteRouting::Relays),
+        site_count: 1,
+        link_mbit_s: None,
+        processor_cost_percent: 10,
+        ..LoadOptions::default()
+    };
+    let mut config = options.build_config();
+    config.settings.ping_interval_ms = ping_interval_ms;
+    let mut cluster = options.build_cluster_from(config);
+    cluster.start_and_warm_up()?;
+    let mut counts = Vec::new();
+    for second in 0..8 {
+        let start_size = cluster.get_ledger_size();
+        for time_ms in 1_000 * second..1_000 * (second + 1) {
+            for node in 0..VOTER_COUNT {
+                match (time_ms + 37 * node) % (60 + node % 7) {
+                    0 => cluster.resume_node(node)?,
+                    4 => cluster.pause_node(node),
+                    _ => {}
+                }
+            }
+            cluster.submit_load_batch(time_ms % VOTER_COUNT, 10);
+            cluster.run_for(MILLISECOND_US)?;
+        }
+        counts.push(cluster.get_ledger_size() - start_size);
+    }
+    Ok(counts)
+}
+
+#[test]
+fn the_ledger_adapts_to_scheduling_delays_that_pings_reveal_quickly() -> TestResult {
+    let counts = measure_commits(50)?;
+    assert!(counts[7] >= MIN_COMMIT_COUNT, "{counts:?}");
+    Ok(())
+}
+
+/// A round of pings takes as long as with 151 voters. See journal/bug-scheduling-delays.md.
+#[test]
+#[should_panic(expected = "the ledger stays far below its load")]
+fn known_issue_a_large_cluster_adapts_slowly_to_scheduling_delays() {
+    let counts = measure_commits(600).unwrap();
+    assert!(counts[7] >= MIN_COMMIT_COUNT, "the ledger stays far below its load: {counts:?}");
+}
