@@ -100,6 +100,11 @@ impl Outbox {
         }
     }
 
+    /// Returns the id key of an entry's predecessor, unless that has committed.
+    pub fn find_awaited_key(&self, id: &EntryId) -> Option<BatchKey> {
+        self.entries.find_entry(id)?.awaited_key
+    }
+
     /// Records what the committed ledger says about an entry's predecessor.
     pub fn update_predecessor(&mut self, id: EntryId, lacks_predecessor: bool, now_us: u64) {
         self.entries.set_lacks_predecessor(id, lacks_predecessor);

@@ -8,6 +8,8 @@ mod cache;
 mod downloads;
 mod sources;
 
+use std::collections::BTreeSet;
+
 pub(crate) use blocks::omit_staged_batches;
 use cache::{Cache, MAX_STAGED_COUNT, State, compute_batch_hash};
 use meridel_ledger::{Unorderable, Wait};
@@ -162,6 +164,18 @@ impl<S: Store> Replica<S> {
         })
     }
 
+    /// Only the first offers reach the leader, so those whose chain starts at an orderable offer go first.
+    fn review_offers(&mut self) {
+        self.staging.offers.retain(|(_, id, _)| self.outbox.find_batch(id).is_some());
+        let mut ready_keys = BTreeSet::new();
+        let waiting = Vec::from_iter(self.staging.offers.extract_if(.., |(_, id, batch)| {
+            let is_ready = self.outbox.find_awaited_key(id).is_none_or(|key| ready_keys.contains(&key));
+            ready_keys.extend(is_ready.then(|| batch.get_id_key()));
+            !is_ready
+        }));
+        self.staging.offers.extend(waiting);
+    }
+
     /// The leader lists the valid batches that are offered, and a follower keeps those.
     fn review_cache(&mut self) -> Fallible {
         let (now_us, is_leader) = (self.now.monotonic_us, self.is_leader());
@@ -224,7 +238,7 @@ impl<S: Store> Replica<S> {
             self.staging = Staging::default();
             return Ok(None);
         }
-        self.staging.offers.retain(|(_, id, _)| self.outbox.find_batch(id).is_some());
+        self.review_offers();
         self.review_cache()?;
         let is_active = !self.staging.offers.is_empty()
             || self.staging.cache.batches.iter().any(|cached| cached.is_listed);

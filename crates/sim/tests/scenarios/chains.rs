@@ -235,3 +235,26 @@ fn successors_that_fill_the_outbox_block_neither_a_retry_nor_their_predecessor()
     cluster.wait_for_receipts(&operations, SECOND_US)?;
     cluster.wait_for_receipts(&successors[..100], SECOND_US)
 }
+
+#[test]
+fn staged_successors_do_not_hide_a_predecessor_that_is_staged_after_them() -> TestResult {
+    for head_count in [1, 2] {
+        let mut cluster = start_with_origin(OriginKind::WithoutLanes)?;
+        cluster.run_for(5 * SECOND_US)?;
+        let (leader, origin) = (cluster.get_leader(), (cluster.get_leader() + 3) % 5);
+        // The burst grows the handoff window, so that the whole chain leaves at once.
+        for index in 0..1_000 {
+            cluster.submit_item(origin, build_padding_batch(&cluster, origin, &format!("burst-{index}"), 40));
+        }
+        cluster.wait_for_responses()?;
+        cluster.pause_node(leader);
+        let operations = Vec::from_iter((0..head_count + 4).map(|index| {
+            let link = build_sized_link(&cluster, index, if index < head_count { 2_000 } else { 3_500 });
+            cluster.submit_once(origin, link)
+        }));
+        cluster.run_for(3 * SECOND_US)?;
+        cluster.resume_node(leader)?;
+        cluster.wait_for_receipts(&operations, 6 * SECOND_US)?;
+    }
+    Ok(())
+}
