@@ -11,7 +11,7 @@ would sign the payment in the first round after an outage, so `DELETE` first rec
 The same mistake was in the choice of a generated id, in the answer to an invalid message, and in treating a signature as dead while ledger time was unknown.
 Two older tests expected a 409 with no node running, and now expect 503 first.
 
-**Cost.** Those answers are unavailable in an outage. Together, the fixes of the gateway raised its processor time for each payment under load by 3 to 7% (debug
+**Cost.** Those answers are unavailable in an outage. Together, the fixes of the gateway raised its processor time for each payment under load by 2 to 7% (debug
 build, three alternating runs).
 
 **Tests.** `restored_gateway_gives_no_final_answer_without_the_history`, `withdrawal_in_an_outage_stops_the_payment_and_is_confirmed_afterwards`. Each failed on
