@@ -4,7 +4,7 @@
 
 **Cause.** Python asks no other node while it parses and verifies an answer, and it decoded up to 64 MiB before any check.
 
-**Fix.** An answer may have 16 MiB and 400,000 JSON values, which are counted before any is decoded. The largest honest answer is a page of
+**Fix.** An answer may have 16 MiB and 320,000 JSON values, which are counted before any is decoded. The largest honest answer is a page of
 256 KiB plus one entry of 10,000 transfers. Only 64 KiB of a refusal are parsed.
 
 **First attempt.** The values were counted whenever an object closed, which missed nested lists: a second tester's 15 MiB of them took 40 s and 1.5 GiB.

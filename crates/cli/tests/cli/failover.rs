@@ -195,7 +195,9 @@ fn doctor_refuses_a_standby_with_a_key_of_the_running_node() {
 #[test]
 fn incremental_backup_accepts_only_a_backup_of_the_same_node() {
     let workspace = Workspace::new();
-    workspace.create_cluster(4);
+    let devnet = workspace.start_cluster(4);
+    workspace.settle_payment(1, "before");
+    devnet.get_node(1).stop().unwrap();
     workspace.run_json("backup --node-config banks/B002ZZT0/node.toml --output-directory other");
     fs::create_dir(workspace.get_path("interrupted")).unwrap();
     for (previous, cause) in [

@@ -138,7 +138,10 @@ fn hangup_reloads_the_tokens_of_a_node_and_a_gateway() {
 #[test]
 fn backup_and_restore_accept_the_root_of_a_new_volume() {
     let workspace = Workspace::new();
-    let data_directory = workspace.create_cluster(4).get_node(0).get_data_directory();
+    let devnet = workspace.start_cluster(4);
+    workspace.settle_payment(0, "before");
+    devnet.get_node(0).stop().unwrap();
+    let data_directory = devnet.get_node(0).get_data_directory();
     let config = "--node-config banks/B001ZZT0/node.toml";
     fs::create_dir_all(workspace.get_path("volume/lost+found")).unwrap();
     workspace.run_json(&format!("backup {config} --output-directory volume"));

@@ -95,8 +95,8 @@ fn batches_that_are_always_skipped_count_against_the_member_that_hands_them_off(
     check_repeated_junk(Some("absent".into()))
 }
 
-#[test]
-fn nobody_acknowledges_or_orders_past_a_forgery() -> TestResult {
+/// Injects a lane with a forged second batch after `delay_us`, and returns whether its valid start was acknowledged.
+fn inject_forged_lane(delay_us: u64) -> Result<(Cluster, bool), Violation> {
     let mut cluster = start_with_sender()?;
     let [before, after] =
         ["before", "after"].map(|batch_id| build_padding_batch(&cluster, SENDER, batch_id, 1));
@@ -108,12 +108,21 @@ fn nobody_acknowledges_or_orders_past_a_forgery() -> TestResult {
         })
     });
     cluster.isolate_nodes(&[SENDER]);
-    // A status of its real lane that is still in flight would mark the injected lane as committed.
-    cluster.run_for(10 * MILLISECOND_US)?;
+    cluster.run_for(delay_us)?;
     let data = build_lane_data(SizeClass::Small, [before, build_forged_batch(&cluster), after]);
     cluster.inject_copies(SENDER, &[0, 1, 2, 3], &Message::LaneData(data.into()));
     cluster.run_for(200 * MILLISECOND_US)?;
-    assert_eq!(counts.map(|count| count.get() > 0), [true, false]);
+    assert_eq!(counts[1].get(), 0);
+    Ok((cluster, counts[0].get() > 0))
+}
+
+#[test]
+fn nobody_acknowledges_or_orders_past_a_forgery() -> TestResult {
+    // A status of the sender's real lane that is still in flight can void the valid start too.
+    let (cluster, _) = inject_forged_lane(0)?;
+    assert!(cluster.list_batch_ids().iter().all(|batch_id| *batch_id == "before"));
+    let (cluster, is_acknowledged) = inject_forged_lane(10 * MILLISECOND_US)?;
+    assert!(is_acknowledged);
     assert_eq!(cluster.list_batch_ids(), ["before"]);
     assert_eq!(cluster.sum_counter("invalid_lane_data"), 4);
     Ok(())
