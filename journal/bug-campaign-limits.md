@@ -1,6 +1,6 @@
 # Open: some simulated schedules miss a limit on progress
 
-**Found** by a model tester of progress: 24 of the first 60,000 schedules failed at 8dac8b7. At d3d2b37, 18 fail, and none breaks a safety check. The limits are unchanged.
+**Found** by a model tester of progress: 24 of the first 60,000 schedules failed at 8dac8b7. At d3d2b37 and at 53313e4, the same 18 fail, and none breaks a safety check. The limits are unchanged.
 
     crates/sim/run campaign --schedules 60000 --max-failures 200 --allow-unreached
 

@@ -12,3 +12,5 @@ With 13 voters, 1,000 batches/s and 60 ms, the eighth second has 999 commits at 
 Faster pings in large clusters are the next thing to try. They cost processor time, so they need a measurement on real nodes; my one run, on a machine with a load average of 65, did not finish in 200 s.
 
 **Tests.** `known_issue_a_large_cluster_adapts_slowly_to_scheduling_delays` is expected to fail, and `the_ledger_adapts_to_scheduling_delays_that_pings_reveal_quickly` is its control.
+
+**On real processes,** at 53313e4 on 32 idle cores, three runs of 151 voters at peak answered every batch. One run of `drill churn` failed: p99 was 82 s after the fault, and batches stayed unanswered. It is not proven that this has the same cause.

@@ -1,0 +1,27 @@
+# Leads that nobody has reproduced or ruled out
+
+Model testers and a model reviewer noted these, by reading unless stated. None has a test.
+
+## Staged batches, without lanes
+
+- Only small batches are timed, so a leader that ignores offers may draw no complaint.
+- A liar may extend its download with fragments, or fill the cache with batches whose predecessor is missing.
+- The adversaries ignore `StagedProposal` (`adversary/src/blocks.rs`), and no strategy falsifies the new messages.
+- Nobody rotated a payment key while a batch was staged.
+- The test of silent relays passed at 07a760c and fails since. It has not been bisected, or compared with 0.3.0 over several seeds.
+
+## Nodes and governance
+
+- A restored or emptied node accepts revoked transport and access keys until it catches up.
+- A flag that was answered `proven` is only in memory until it is ordered.
+- The retry of an executed motion whose record was deleted gets `motion_expired`, which invites a second `fund`.
+- An observer whose node lacks its replaced voting key passes `node-status --wait`. Its admission with one voter down stopped the ledger in one run.
+- One lasting `EIO` may hold the scrubber at its page. An archive volume that is unmounted at its first use looks like a new archive.
+- The console counts a voter with a wrong clock.
+
+## Gateway and clients
+
+- A held payment that 0.3.0 misread keeps that reading, because the journal has no original bytes.
+- A new journal allows for lost signatures only if the bank's last 90 days hold a batch with a history check.
+- The long randomized payment test once reported a DU03 without a cause, on seed 3. A probable cause was fixed, and seeds 3 to 5 then passed once.
+- Python writes `members.bin` without a checkpoint, so the Rust client may store that list again under an older epoch.
