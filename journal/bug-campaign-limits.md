@@ -12,7 +12,7 @@
 
 Any change to the replica alters each run, so most of these seeds apply to that commit alone. The seeds of the [lost proposal](bug-lost-proposal.md) pass. No million schedules have run with lanes.
 
-**Tests,** both expected to fail: `known_issue_a_batch_waits_over_5_s_under_overload_on_slow_links` and `known_issue_a_collector_with_short_timeouts_recovers_slowly_on_10_mbit_s`.
+**Tests,** all expected to fail: `known_issue_untraced_schedules_miss_the_limit_on_progress`, `known_issue_a_batch_waits_over_5_s_under_overload_on_slow_links` and `known_issue_a_collector_with_short_timeouts_recovers_slowly_on_10_mbit_s`.
 
 ## The two small drills
 

@@ -19,4 +19,5 @@ After that change `small-batch-flood` also waits 3.1 s, and `padded-blocks` 4.1 
 (`known_issue_silent_relays_end_a_view_at_peak_load`). I did not trace that. The later repairs of the fix of the collapse may contribute.
 
 **Tests.** `known_issue_three_faulty_leaders_exceed_the_wait_limit_without_lanes` and `known_issue_a_padding_leader_triples_the_latency_without_lanes` are expected to fail.
-`no_kept_strategy_exceeds_the_known_damage_without_lanes` holds those six strategies to four times the p99 and all but `padding-leader` to 4.3 s, and all others to the limits with lanes.
+Both use the limits with lanes, as does `no_other_kept_strategy_does_lasting_damage_without_lanes`. A first version had widened the limits for all six strategies.
+`the_known_damage_without_lanes_does_not_grow` only bounds each measured miss.

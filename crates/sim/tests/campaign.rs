@@ -62,3 +62,9 @@ fn known_issue_a_batch_waits_over_5_s_under_overload_on_slow_links() {
     let options = LoadOptions { site_count: 1, link_mbit_s: Some(10), ..LoadOptions::default() };
     options.build_cluster().check_overload(190).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "fails the check Progress")]
+fn known_issue_untraced_schedules_miss_the_limit_on_progress() {
+    require_passing_seeds(&[58_312, 59_602, 52_658, 21_106, 19_495, 7_359]);
+}

@@ -122,8 +122,7 @@ struct DamageCheck {
 const WITH_LANES: DamageCheck =
     DamageCheck { vote_routing: None, seed: 0, max_wait_us: 2_500_000, max_p99_ratio: 3 };
 const WITHOUT_LANES: DamageCheck = DamageCheck { vote_routing: Some(VoteRouting::Relays), ..WITH_LANES };
-/// Just above the damage of the two known issues. See journal/bug-faulty-leaders-without-lanes.md.
-const KNOWN_DAMAGE: DamageCheck = DamageCheck { max_wait_us: 4_300_000, max_p99_ratio: 4, ..WITHOUT_LANES };
+/// See journal/bug-faulty-leaders-without-lanes.md.
 const STALLING_LEADERS: [&str; 5] =
     ["abandoned-large-blocks", "oversized-blocks", "padded-blocks", "silent-leaders", "small-batch-flood"];
 const PADDING_LEADER: &str = "padding-leader";
@@ -135,23 +134,29 @@ fn no_kept_strategy_does_lasting_damage() {
 }
 
 #[test]
-fn no_kept_strategy_exceeds_the_known_damage_without_lanes() {
+fn no_other_kept_strategy_does_lasting_damage_without_lanes() {
     let damage =
-        describe_damage(WITHOUT_LANES, |name| name != PADDING_LEADER && !STALLING_LEADERS.contains(&name))
-            + &describe_damage(KNOWN_DAMAGE, |name| STALLING_LEADERS.contains(&name))
-            + &describe_damage(DamageCheck { max_wait_us: WITH_LANES.max_wait_us, ..KNOWN_DAMAGE }, |name| {
-                name == PADDING_LEADER
-            });
+        describe_damage(WITHOUT_LANES, |name| name != PADDING_LEADER && !STALLING_LEADERS.contains(&name));
+    assert!(damage.is_empty(), "{damage}");
+}
+
+/// An expected failure cannot show that its bug has become worse.
+#[test]
+fn the_known_damage_without_lanes_does_not_grow() {
+    let padding = DamageCheck { max_p99_ratio: 4, ..WITHOUT_LANES };
+    let stalling = DamageCheck { max_wait_us: 4_300_000, ..WITHOUT_LANES };
+    let damage = describe_damage(padding, |name| name == PADDING_LEADER)
+        + &describe_damage(DamageCheck { max_p99_ratio: 4, ..stalling }, |name| name == "oversized-blocks")
+        + &describe_damage(stalling, |name| name != "oversized-blocks" && STALLING_LEADERS.contains(&name));
     assert!(damage.is_empty(), "{damage}");
 }
 
 #[test]
-#[should_panic(expected = "5 strategies delay a batch by over 2.5 s")]
+#[should_panic(expected = "5 strategies exceed the limits on damage")]
 fn known_issue_three_faulty_leaders_exceed_the_wait_limit_without_lanes() {
-    let check = DamageCheck { max_wait_us: WITH_LANES.max_wait_us, ..KNOWN_DAMAGE };
-    let is_damaging = |selected: &&str| !describe_damage(check, |name| name == *selected).is_empty();
+    let is_damaging = |selected: &&str| !describe_damage(WITHOUT_LANES, |name| name == *selected).is_empty();
     let count = STALLING_LEADERS.into_iter().filter(is_damaging).count();
-    assert!(count == 0, "{count} strategies delay a batch by over 2.5 s");
+    assert!(count == 0, "{count} strategies exceed the limits on damage");
 }
 
 #[test]
