@@ -62,7 +62,10 @@ tests:
               summary: "This bank has lost its vote. It can still pay and read."
   - interval: 1m
     input_series:
-      - { series: 'meridel_excluded_members', values: 2x9 3x19 2x9 }
+      # One motion readmits A and thereby excludes B.
+      - { series: 'meridel_excluded_members', values: 1x29 0x9 }
+      - { series: 'meridel_member_excluded{member="A"}', values: 1x9 0x29 }
+      - { series: 'meridel_member_excluded{member="B"}', values: 0x9 1x19 0x9 }
     alert_rule_test:
       - { alertname: MeridelMemberExcluded, eval_time: 9m }
       - { alertname: MeridelMemberExcluded, eval_time: 28m }

@@ -32,7 +32,7 @@ groups:
         annotations:
           summary: "This bank has lost its vote. It can still pay and read."
       - alert: MeridelMemberExcluded
-        expr: delta(meridel_excluded_members[15m]) > 0
+        expr: max without (member) (resets((-meridel_member_excluded)[15m:15s])) > 0
         labels: { severity: warning }
         annotations:
           summary: "A member lost its vote in the last 15 minutes."

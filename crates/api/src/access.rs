@@ -94,6 +94,8 @@ pub(crate) struct AccessPolicy {
     client_tokens: Vec<TokenDigest>,
     accepts_access_keys: bool,
     pub(crate) access_keys: BTreeMap<PublicKey, BankId>,
+    /// Set while the node cannot tell whether `access_keys` are those in force.
+    pub(crate) has_unconfirmed_keys: bool,
 }
 
 impl AccessPolicy {
@@ -114,22 +116,39 @@ impl AccessPolicy {
             }
         }
         let accepts_access_keys = config.accept_access_keys;
-        Self { own_bank, operator_token, client_tokens, accepts_access_keys, access_keys: BTreeMap::new() }
+        Self {
+            own_bank,
+            operator_token,
+            client_tokens,
+            accepts_access_keys,
+            access_keys: BTreeMap::new(),
+            has_unconfirmed_keys: false,
+        }
     }
 
-    /// A token decides if there is one. Without valid credentials, the role is `Role::Anonymous`.
-    pub(crate) fn check_credentials(&self, credentials: &Credentials) -> Result<Grant, Error> {
-        let member =
-            credentials.key.filter(|_| self.accepts_access_keys).and_then(|key| self.access_keys.get(&key));
+    /// A token decides if there is one.
+    pub(crate) fn check_credentials(
+        &self,
+        credentials: &Credentials,
+        required_role: Role,
+    ) -> Result<Grant, Error> {
+        let key = credentials.key.filter(|_| self.accepts_access_keys);
+        let member = key.and_then(|key| self.access_keys.get(&key));
         let (role, member) = match credentials.token {
             Some(token) if self.operator_token == Some(token) => (Role::Operator, None),
             Some(token) if self.client_tokens.contains(&token) => (Role::Client, None),
             Some(_) => return Err(ErrorCode::Unauthorized.with("the token is not one of this node's tokens")),
+            None if key.is_some() && self.has_unconfirmed_keys => {
+                return Err(ErrorCode::Unavailable.with(
+                    "the node is recovering, and accepts only tokens until f + 1 voters have confirmed its member list",
+                ));
+            }
             None if !(credentials.is_tls || credentials.is_forwarded) || member.is_some() => {
                 (Role::Client, member)
             }
             None => (Role::Anonymous, None),
         };
+        role.require(required_role)?;
         Ok(Grant { role, other_member: member.copied().filter(|bank| *bank != self.own_bank) })
     }
 }

@@ -172,6 +172,7 @@ impl Caller {
             Response::NodeStatus(status) => Json(status).into_response(),
             Response::Flag(record) => Json(record).into_response(),
             Response::MemberProof(proof) => Json(proof).into_response(),
+            Response::VotingKeys(keys) => Json(keys).into_response(),
             Response::Flags(flags) => Json(flags).into_response(),
         })
     }

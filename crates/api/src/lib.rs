@@ -72,8 +72,7 @@ struct Shared {
 
 impl Shared {
     fn check_credentials(&self, credentials: &Credentials, required_role: Role) -> Result<Grant, Error> {
-        let grant = self.access.borrow().check_credentials(credentials)?;
-        grant.role.require(required_role).map(|()| grant)
+        self.access.borrow().check_credentials(credentials, required_role)
     }
 
     /// Checks the credentials, and counts the connection against the limits of their owner.
@@ -106,6 +105,13 @@ impl ApiHandle {
         self.shared.response_sizes.set_members(&members);
     }
 
+    /// While `is_unconfirmed`, every access key gets `unavailable`, also on open connections.
+    pub fn set_members_unconfirmed(&self, is_unconfirmed: bool) {
+        if self.shared.access.borrow().has_unconfirmed_keys != is_unconfirmed {
+            self.shared.access.send_modify(|policy| policy.has_unconfirmed_keys = is_unconfirmed);
+        }
+    }
+
     /// Adds the free space of `directory` to the metrics and to the console's problems.
     pub fn watch_disk_space(&self, name: &'static str, directory: PathBuf) -> std::io::Result<()> {
         self.shared.volumes.watch_directory(name, directory)
@@ -134,6 +140,7 @@ impl CredentialReloader {
         let mut new_policy = AccessPolicy::load(&self.config, self.bank, &mut failures);
         self.shared.access.send_modify(|policy| {
             new_policy.access_keys = std::mem::take(&mut policy.access_keys);
+            new_policy.has_unconfirmed_keys = policy.has_unconfirmed_keys;
             *policy = new_policy;
         });
         failures.extend(self.reload_certificate().context("the previous certificate stays in use").err());

@@ -68,7 +68,7 @@ impl From<&Request> for RequestKind {
             Request::GetEpochLinks { first_epoch: u64::MAX } => Self::Status,
             Request::GetEpochLinks { .. } | Request::GetMemberProof => Self::EpochLinks,
             Request::GetConsistencyProof { .. } => Self::ConsistencyProof,
-            Request::GetNodeStatus | Request::GetRetiredNodeStatus => Self::Status,
+            Request::GetNodeStatus | Request::GetRetiredNodeStatus | Request::GetVotingKeys => Self::Status,
             Request::RaiseFlag(_) | Request::ListFlags | Request::ApplyRecoveryOrder(_) => Self::Operator,
         }
     }
@@ -212,8 +212,8 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         ),
         (
             "voting_key_missing",
-            "1 while this node is a voter and has not loaded the voting key in force",
-            (status.is_voter && status.phase == NodePhase::Observing).into(),
+            "1 while this node is a voter or awaits its admission, and has not loaded the voting key in force",
+            status.is_voting_key_missing().into(),
         ),
         ("ledger_entries", "Committed entries", status.ledger_size),
         ("rules_version", "The version of the ledger's rules in force", status.rules_version.into()),
@@ -256,6 +256,19 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
     register_allowances("allowance_used_bytes", "The bytes that a bank has added today", |allowance| {
         allowance.used_bytes
     });
+    let excluded = status.excluded.iter().map(|bank| ([("member", Label(*bank))], 1.0));
+    let voters = status
+        .peers
+        .iter()
+        .filter(|peer| peer.is_voter)
+        .map(|peer| peer.bank)
+        .chain(status.is_voter.then_some(status.bank));
+    let exclusions = voters.map(|bank| ([("member", Label(bank))], 0.0)).chain(excluded);
+    registry.register(
+        "member_excluded",
+        "1 for a member that lost its vote, 0 for a voter",
+        build_gauges(exclusions),
+    );
     let phases =
         PHASES.map(|phase| ([("phase", Label(serde_json::json!(phase)))], f64::from(phase == status.phase)));
     registry.register("phase", "1 for this node's phase", build_gauges(phases));

@@ -171,7 +171,7 @@ pub async fn collect_node_statuses(client: &Client) -> Vec<(BankId, Result<NodeS
     probe_nodes(client, |status| status).await
 }
 
-/// Returns the bank's current record, or that of genesis if no verified read is possible.
+/// Returns the bank's current record. Without a read it is the newest certified one, unless a node is in a later epoch.
 async fn check_cluster(checks: &mut Checks, client: &Client, is_standby: bool) -> Option<Member> {
     let own_bank = client.get_bank();
     let read = client.with_timeout(PROBE_TIMEOUT).read_state(None, true).await.map_err(Into::into);
@@ -183,7 +183,17 @@ async fn check_cluster(checks: &mut Checks, client: &Client, is_standby: bool) -
             warn_if(read.membership.get_exclusions_left() == 0, detail)
         }
     });
-    let offsets = probe_nodes(client, |status| i128::from(get_unix_ms()) - i128::from(status.clock_ms)).await;
+    let certified = match read {
+        Some(_) => None,
+        None => Some(client.with_timeout(PROBE_TIMEOUT).fetch_certified_members().await),
+    };
+    let probes =
+        probe_nodes(client, |status| (status.epoch, i128::from(get_unix_ms()) - i128::from(status.clock_ms)))
+            .await;
+    let claimed_epochs = probes.iter().flat_map(|(_, probe)| probe).map(|(epoch, _)| *epoch);
+    let newest_epoch = claimed_epochs.fold(client.get_verifier().get_newest_epoch(), u64::max);
+    let offsets =
+        Vec::from_iter(probes.into_iter().map(|(bank, probe)| (bank, probe.map(|(_, offset_ms)| offset_ms))));
     if !is_standby
         && let Some(status) = checks.add_step("own_node", probe_node(client, own_bank).await, check_own_node)
     {
@@ -203,13 +213,9 @@ async fn check_cluster(checks: &mut Checks, client: &Client, is_standby: bool) -
         let clock_ms = i128::from(get_unix_ms()) - offset_ms.unwrap_or(0).min(0);
         checks.add_check("ledger_time", check_ledger_time(read.ledger.time_ms, clock_ms));
     }
-    match read {
-        Some(read) => {
-            read.members.into_iter().map(|record| record.member).find(|member| member.bank == own_bank)
-        }
-        None if client.get_verifier().get_newest_epoch() > 0 => None,
-        None => client.get_genesis().members.iter().find(|member| member.bank == own_bank).cloned(),
-    }
+    let certified = certified.filter(|list| list.epoch >= newest_epoch).map(|list| list.members.clone());
+    let records = read.map(|read| read.members).or(certified)?;
+    records.into_iter().map(|record| record.member).find(|member| member.bank == own_bank)
 }
 
 fn check_own_node(status: &NodeStatus) -> Result<Finding> {
@@ -237,13 +243,16 @@ fn report_problem(problem: Option<Problem>, ok_detail: String) -> Result<Finding
     Ok((Level::Warning, format!("{title}: {reason}")))
 }
 
-/// A voter with a wrong clock reports `voting`, although it may refuse every block.
+/// A voter reports a wrong clock only as `lagging`, and only once it would refuse most leaders' blocks.
 fn check_quorum(status: &NodeStatus, offsets: &[(BankId, Result<i128>)]) -> Result<Finding> {
     let (level, detail) = report_problem(status.find_quorum_problem(), status.describe_available_voters())?;
     let peers = status.peers.iter().filter(|peer| peer.is_voter).map(|peer| (peer.bank, peer.state));
     let states = Vec::from_iter(peers.chain([(status.bank, status.state)]));
-    let counted = offsets.iter().filter(|(bank, _)| states.contains(&(*bank, MemberState::Voting)));
-    let offsets_ms = counted.filter_map(|(bank, offset)| Some((*bank, *offset.as_ref().ok()?)));
+    let is_counted = |bank: &BankId| states.contains(&(*bank, MemberState::Voting));
+    let running = offsets
+        .iter()
+        .filter(|(bank, _)| is_counted(bank) || states.contains(&(*bank, MemberState::Lagging)));
+    let offsets_ms = running.filter_map(|(bank, offset)| Some((*bank, *offset.as_ref().ok()?)));
     let median_ms = compute_median(offsets_ms.clone().map(|(_, offset_ms)| offset_ms)).unwrap_or_default();
     let faulty = Vec::from_iter(
         offsets_ms.filter(|(_, offset_ms)| offset_ms.abs_diff(median_ms) > FAULTY_CLOCK_OFFSET_MS),
@@ -253,7 +262,8 @@ fn check_quorum(status: &NodeStatus, offsets: &[(BankId, Result<i128>)]) -> Resu
     }
     let banks = format_banks(faulty.iter().map(|(bank, _)| *bank));
     warn_if(
-        status.count_available_voters() <= usize::from(status.quorum) + faulty.len(),
+        status.count_available_voters()
+            <= usize::from(status.quorum) + faulty.iter().filter(|(bank, _)| is_counted(bank)).count(),
         format!(
             "{detail}; but these count as faulty, because their clocks are over {FAULTY_CLOCK_OFFSET_MS} ms off: {banks}"
         ),
@@ -381,7 +391,18 @@ async fn check_node(
     let directory =
         config.data_directory.ancestors().find(|directory| !arguments.standby || directory.exists());
     checks.add_check("disk", check_disk(directory.unwrap_or(Path::new("."))));
-    if arguments.verify_data {
+    let has_no_files = match std::fs::read_dir(&config.data_directory) {
+        Ok(mut entries) => {
+            entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == meridel_storage::LOST_AND_FOUND))
+        }
+        Err(error) => error.kind() == std::io::ErrorKind::NotFound,
+    };
+    if arguments.verify_data && arguments.standby && has_no_files {
+        checks.add_check(
+            "data",
+            warn_if(true, "no backup is restored, so the standby must fetch the whole history".into()),
+        );
+    } else if arguments.verify_data {
         let describe = |StoreSummary { ledger_size, log_record_count, .. }| {
             (
                 Level::Ok,

@@ -16,7 +16,7 @@ use meridel_keystore::read_genesis;
 use meridel_types::{
     BankId, DAY_MS, Decision, EntryBody, Genesis, Hash, KeyRole, Member, MemberStatus, Motion, MotionAction,
     SignedMotion,
-    api::{MemberState, NodeStatus},
+    api::{MemberState, NodeStatus, STARTED_SYNC_COUNTER, SYNC_COUNTER},
 };
 use serde::Deserialize;
 use serde_json::json;
@@ -230,6 +230,18 @@ fn count_other_voters(statuses: &[NodeStatus], read: &VerifiedRead, bank: BankId
     voting.iter().filter(reaches_others).count()
 }
 
+/// Keeps the `current` voters that have completed the syncs which they had started in `first`. On an idle
+/// ledger the check's own read is the first sync that meets a hung disk, and the node reports that only later.
+fn select_synced_voters(first: &[NodeStatus], mut current: Vec<NodeStatus>) -> Vec<NodeStatus> {
+    current.retain(|status| {
+        let earlier = first.iter().find(|earlier| earlier.bank == status.bank).unwrap_or(status);
+        // A restart resets the counters.
+        status.counters.get(SYNC_COUNTER)
+            >= earlier.counters.get(STARTED_SYNC_COUNTER).min(status.counters.get(STARTED_SYNC_COUNTER))
+    });
+    current
+}
+
 /// A motion that was rejected is spent too. The statuses only name the positions, whose receipts are verified.
 async fn check_unspent(
     client: &Client,
@@ -267,16 +279,20 @@ async fn check_other_voters(
     statuses: &[NodeStatus],
     bank: BankId,
 ) -> Result<()> {
-    let (quorum, mut voting_count) = (read.membership.get_quorum(), count_other_voters(statuses, read, bank));
-    // A report can be older than a change of the epoch or a reconnection.
-    if voting_count < quorum {
-        tokio::time::sleep(CHECK_INTERVAL).await;
-        voting_count = count_other_voters(&collect_voter_statuses(client, read).await, read, bank);
+    let count_voters =
+        |current: Vec<NodeStatus>| count_other_voters(&select_synced_voters(statuses, current), read, bank);
+    let (quorum, mut voting_count) = (read.membership.get_quorum(), count_voters(statuses.to_vec()));
+    // A report can be older than a change of the epoch, a reconnection or the end of a sync.
+    for delay in [CHECK_INTERVAL / 4, CHECK_INTERVAL, 4 * CHECK_INTERVAL] {
+        if voting_count < quorum {
+            tokio::time::sleep(delay).await;
+            voting_count = count_voters(collect_voter_statuses(client, read).await);
+        }
     }
     ensure!(
         voting_count >= quorum,
         "{voting_count} other voters report that they can vote, and the quorum is {quorum}; without {bank}, the \
-         ledger would stop after the first motion. A voter that is cut off or has a wrong clock does not count. \
+         ledger would stop after the first motion. A voter that is cut off, or has a wrong clock or a hung disk, does not count. \
          Restore them, or pass --force if their reports are wrong"
     );
     Ok(())

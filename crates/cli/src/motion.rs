@@ -12,7 +12,7 @@ use meridel_keystore::read_genesis;
 use meridel_ledger::validate_motion;
 use meridel_types::{
     Approval, BankId, DAY_MS, Decision, EntryBody, Genesis, Halt, MOTION_VERSION, MemberStatus, Motion,
-    MotionAction, Nonce, Receipt, SignedMotion,
+    MotionAction, Nonce, Receipt, SignedMotion, VotingKey,
 };
 use serde::Serialize;
 
@@ -257,6 +257,39 @@ async fn check_candidate(client: &Client, read: &VerifiedRead, bank: BankId) -> 
     }
 }
 
+/// Returns the bank that must vote with another key than before once `action` executes, and that key.
+fn find_next_voting_key(read: &VerifiedRead, action: &MotionAction) -> Option<(BankId, VotingKey)> {
+    match action {
+        MotionAction::Admit { member } => {
+            let record = read.members.iter().find(|record| record.member.bank == member.bank)?;
+            Some((member.bank, record.member.voting_key.key))
+        }
+        MotionAction::Readmit { bank, voting_key } => Some((*bank, voting_key.key)),
+        MotionAction::ReplaceVotingKey { bank, voting_key } => {
+            read.membership.find_index(*bank).map(|_| (*bank, voting_key.key))
+        }
+        MotionAction::DeclareKeyStolen { bank, replacement: Some(voting_key), .. } => {
+            read.membership.find_index(*bank).map(|_| (*bank, voting_key.key))
+        }
+        _ => None,
+    }
+}
+
+async fn check_next_voting_key(
+    client: &Client,
+    read: &VerifiedRead,
+    action: &MotionAction,
+) -> Option<String> {
+    let (bank, key) = find_next_voting_key(read, action)?;
+    match client.with_entry_node(bank).with_timeout(CANDIDATE_TIMEOUT).get_voting_keys().await {
+        Ok(keys) => (!keys.contains(&key)).then(|| format!(
+            "the node of {bank} cannot sign with the voting key {}, so after this motion the bank counts as a faulty voter until its node starts with that key",
+            hex::encode(key.as_bytes())
+        )),
+        Err(error) => Some(format!("the node of {bank} did not list its voting keys: {error}")),
+    }
+}
+
 /// The approvers of an admission see the member file, but a registered bank keeps its record.
 fn compare_with_record(read: &VerifiedRead, action: &MotionAction) -> Option<String> {
     let MotionAction::Admit { member } = action else { return None };
@@ -302,6 +335,7 @@ async fn inspect_motion(arguments: InspectArguments, output: &Output) -> Result<
     let mut report =
         MotionReport { tally: Some(Tally::new(&read, &motion, &approvals)), ..MotionReport::new(&motion) };
     report.warnings.extend(find_warning(&client, &read, &motion.action).await);
+    report.warnings.extend(check_next_voting_key(&client, &read, &motion.action).await);
     report.warnings.extend(compare_with_record(&read, &motion.action));
     report.print(client.get_genesis(), output)
 }

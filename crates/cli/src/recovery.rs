@@ -164,10 +164,30 @@ async fn find_newest_membership(client: &Client, statuses: &[NodeStatus]) -> Arc
     client.get_verifier().get_newest_membership()
 }
 
-/// Picks the marks that complete a quorum with the running voters that have none. `assumed_count` further
-/// voters are assumed to run with intact disks.
-fn select_banks(voters: &[NodeStatus], assumed_count: usize, membership: &Membership) -> Result<Vec<BankId>> {
-    let (mut marked, unmarked): (Vec<_>, Vec<_>) =
+/// Returns the running voters that could not vote even without a mark. A node's state shows only its first cause.
+async fn list_impaired_voters(
+    client: &Client,
+    voters: &[NodeStatus],
+    membership: &Membership,
+) -> Vec<BankId> {
+    let find_impaired = async |status: &NodeStatus| {
+        let key = membership.get_voters().find(|voter| voter.bank == status.bank)?.key;
+        let keys =
+            client.with_entry_node(status.bank).with_timeout(EPOCH_FETCH_TIMEOUT).get_voting_keys().await;
+        (keys.is_ok_and(|keys| !keys.contains(&key)) || status.is_disk_stalled()).then_some(status.bank)
+    };
+    futures_util::future::join_all(voters.iter().map(find_impaired)).await.into_iter().flatten().collect()
+}
+
+/// Picks the marks that complete a quorum with the running voters that have none, without `impaired_banks`.
+/// `assumed_count` further voters are assumed to run with intact disks.
+fn select_banks(
+    voters: &[NodeStatus],
+    impaired_banks: &[BankId],
+    assumed_count: usize,
+    membership: &Membership,
+) -> Result<Vec<BankId>> {
+    let (mut marked, mut unmarked): (Vec<_>, Vec<_>) =
         voters.iter().partition(|status| status.data_loss_id.is_some());
     let (quorum, voter_count) = (membership.get_quorum(), membership.get_voter_count());
     ensure!(
@@ -181,6 +201,14 @@ fn select_banks(voters: &[NodeStatus], assumed_count: usize, membership: &Member
         "any order could fork the ledger without any liar: {intact_count} running voters have an intact disk, \
          expected at least {} (f + 1); bring back more intact disks first",
         membership.get_fault_bound() + 1
+    );
+    for statuses in [&mut marked, &mut unmarked] {
+        statuses.retain(|status| !impaired_banks.contains(&status.bank));
+    }
+    ensure!(
+        marked.len() + unmarked.len() + assumed_count >= quorum,
+        "no order completes the quorum of {quorum}: first repair the voting key, the clock or the disk of {}",
+        format_banks(impaired_banks.iter().copied())
     );
     marked.sort_by_key(|status| (Reverse(status.ledger_size), status.bank));
     Ok(marked[..quorum.saturating_sub(unmarked.len() + assumed_count)]
@@ -213,7 +241,16 @@ async fn propose_order(arguments: ProposeArguments, output: &Output) -> Result<(
     // A firewall may hide the other voters from an operator who names the banks. Each named node checks for itself.
     let assumed_count =
         if arguments.banks.is_empty() { 0 } else { membership.get_voter_count() - statuses.len() };
-    let fewest_banks = select_banks(&statuses, assumed_count, &membership)?;
+    let mut impaired_banks = list_impaired_voters(&client, &statuses, &membership).await;
+    if !impaired_banks.is_empty() {
+        print_note(&format!(
+            "warning: these voters cannot vote, because of their voting key, HSM, clock or disk: {}; after their repair, fewer marks may suffice",
+            format_banks(impaired_banks.iter().copied())
+        ));
+    }
+    // An operator who names the banks may be about to repair those voters.
+    impaired_banks.retain(|_| arguments.banks.is_empty());
+    let fewest_banks = select_banks(&statuses, &impaired_banks, assumed_count, &membership)?;
     let required_count = fewest_banks.len();
     let mut banks = if arguments.banks.is_empty() { fewest_banks } else { arguments.banks };
     ensure!(!banks.is_empty(), "a quorum of the running voters has no mark: no order is needed");

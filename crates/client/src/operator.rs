@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meridel_types::{
-    Accusation, SignedRecoveryOrder,
+    Accusation, SignedRecoveryOrder, VotingKey,
     api::{FlagList, FlagRecord, NodeStatus, Request, Response},
 };
 
@@ -13,6 +13,15 @@ impl Client {
     /// Returns the entry node's own account of itself.
     pub async fn get_node_status(&self) -> Result<NodeStatus, ClientError> {
         self.call_entry_node(Request::GetNodeStatus, extract_node_status).await
+    }
+
+    /// Returns the voting keys with which the entry node can sign.
+    pub async fn get_voting_keys(&self) -> Result<Vec<VotingKey>, ClientError> {
+        self.call_entry_node(Request::GetVotingKeys, |response| match response {
+            Response::VotingKeys(keys) => Some(keys),
+            _ => None,
+        })
+        .await
     }
 
     /// Raises a flag at the entry node, which needs the operator token, and returns the verdict.

@@ -170,9 +170,15 @@ impl Driver {
             let has_new_input = deliver_routed(now, &mut self.routed, replica, network);
             self.deadline_us = if has_new_input { 0 } else { self.deadline_us.min(deadline_us) };
         }
+        // The HTTP thread must never see an outdated list as confirmed.
+        let is_unconfirmed = replica.has_unconfirmed_members();
+        if is_unconfirmed {
+            self.parts.api.set_members_unconfirmed(true);
+        }
         if let Some(members) = newest_members {
             self.apply_members(now, members);
         }
+        self.parts.api.set_members_unconfirmed(is_unconfirmed);
     }
 
     fn apply_members(&mut self, now: Now, members: Arc<Vec<MemberRecord>>) {

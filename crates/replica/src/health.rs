@@ -1,9 +1,12 @@
 //! Tracks which members can vote, and how long work has waited for a commit. The peers' reports are
-//! unverified, and steer only operators.
+//! unverified, and no vote depends on them.
 
 use meridel_types::{
-    BankId, Rank,
-    api::{DISK_STALL_COUNTER, ENDED_DISK_STALL_COUNTER, MemberState, NodePhase, find_copy_defect},
+    BankId, MemberStatus, Rank, VotingKeyHandle,
+    api::{
+        DISK_STALL_COUNTER, ENDED_DISK_STALL_COUNTER, ENDED_MISSING_KEY_COUNTER, MISSING_KEY_COUNTER,
+        MemberState, NodePhase, find_copy_defect,
+    },
 };
 
 use crate::{Message, Progress, Replica, Store, peers::Peer};
@@ -42,6 +45,7 @@ pub(crate) struct Health {
     next_report_us: u64,
     was_catching_up: bool,
     is_disk_stalled: bool,
+    is_observer_key_missing: bool,
 }
 
 impl Health {
@@ -63,6 +67,9 @@ impl<S: Store> Replica<S> {
             // Such a node signs no timeout, so it cannot help to replace a leader.
             _ if self.recovery.data_loss_id.is_some() => MemberState::DataLoss,
             _ if self.epoch.signer.is_key_unavailable() => MemberState::HsmUnavailable,
+            _ if self.find_observer_key().flatten().is_some_and(|key| !key.is_available()) => {
+                MemberState::HsmUnavailable
+            }
             NodePhase::Recovering => MemberState::Recovering,
             NodePhase::CatchingUp => MemberState::CatchingUp,
             NodePhase::Fenced => MemberState::Fenced,
@@ -70,6 +77,16 @@ impl<S: Store> Replica<S> {
             NodePhase::Voting => MemberState::Voting,
             NodePhase::Observing => MemberState::Observing,
         }
+    }
+
+    /// If this bank awaits its admission, returns the loaded key, if any, with which it will vote.
+    fn find_observer_key(&self) -> Option<Option<&VotingKeyHandle>> {
+        if self.epoch.signer.get_index().is_some() {
+            return None;
+        }
+        let record = self.epoch.members.iter().find(|record| record.member.bank == self.config.bank)?;
+        let is_registered = |key: &&VotingKeyHandle| key.get_public_key() == record.member.voting_key.key;
+        (record.status == MemberStatus::Observer).then(|| self.config.voting_keys.iter().find(is_registered))
     }
 
     /// What this node observes overrides a peer's claim to be well.
@@ -135,7 +152,7 @@ impl<S: Store> Replica<S> {
         peer_count as u16 + u16::from(is_voter && self.has_full_history())
     }
 
-    fn get_connected_voters(&self) -> impl Iterator<Item = &Peer> {
+    pub(crate) fn get_connected_voters(&self) -> impl Iterator<Item = &Peer> {
         let voters = self.epoch.other_voters.iter().filter_map(|bank| self.peers.by_bank.get(bank));
         voters.filter(|peer| peer.is_connected)
     }
@@ -160,6 +177,10 @@ impl<S: Store> Replica<S> {
         let is_stalled = self.log.compute_sync_wait_us(now_us) >= SYNC_TIMEOUT_US;
         if std::mem::replace(&mut self.health.is_disk_stalled, is_stalled) != is_stalled {
             self.count_event(if is_stalled { DISK_STALL_COUNTER } else { ENDED_DISK_STALL_COUNTER });
+        }
+        let is_missing = self.find_observer_key().is_some_and(|key| key.is_none());
+        if std::mem::replace(&mut self.health.is_observer_key_missing, is_missing) != is_missing {
+            self.count_event(if is_missing { MISSING_KEY_COUNTER } else { ENDED_MISSING_KEY_COUNTER });
         }
         let report = (self.get_own_state(), self.has_full_history());
         if self.health.report.replace(report) != Some(report) || now_us >= self.health.next_report_us {

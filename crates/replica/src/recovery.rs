@@ -7,7 +7,7 @@ use meridel_consensus::{DurableState, Fence};
 use meridel_types::{
     BankId, Certificate, EpochLink, Error, ErrorCode, MemberProof, Nonce, SignedRecoveryOrder,
     TimeoutCertificate, Verified, VoterIndex,
-    api::{ACCEPTED_LOSS_COUNTER, REPAIRED_LOSS_COUNTER},
+    api::{ACCEPTED_LOSS_COUNTER, MemberState, REPAIRED_LOSS_COUNTER},
 };
 
 use crate::{
@@ -47,6 +47,24 @@ pub(crate) struct Recovery {
 impl<S: Store> Replica<S> {
     pub(crate) fn is_recovering(&self) -> bool {
         self.epoch.signer.get_fence() == Fence::Unknown
+    }
+
+    /// Returns true while a later epoch may have replaced the members' keys that this starting node knows, so
+    /// that no data must go to their holders. f + 1 voters with intact disks decide, because a recovery needs as many.
+    pub fn has_unconfirmed_members(&self) -> bool {
+        if !self.is_recovering() {
+            return false;
+        }
+        let (epoch, fault_bound) =
+            (self.epoch.membership.get_epoch(), usize::from(self.epoch.membership.get_fault_bound()));
+        let later_count = self.get_connected_voters().filter(|peer| peer.progress.epoch > epoch).count();
+        let confirming_voters = self.get_connected_voters().filter(|peer| {
+            peer.progress.epoch <= epoch
+                && peer.reported_state.is_some_and(|state| state != MemberState::DataLoss)
+        });
+        // A suspended replay uses the keys of the end of its log, and peers in the same state may need its pages.
+        (later_count > fault_bound && !self.is_replay_suspended())
+            || (self.recovery.data_loss_id.is_some() && confirming_voters.count() <= fault_bound)
     }
 
     pub(crate) fn start_recovery(&mut self, has_lost_data: bool) -> Fallible {
@@ -420,6 +438,8 @@ impl<S: Store> Replica<S> {
                 "another order has cleared {}, and together they clear more than n - 2f - 1 voters",
                 unnamed_banks.join(", ")
             ))
+        } else if self.epoch.signer.get_index().is_none() || self.epoch.signer.is_key_unavailable() {
+            ErrorCode::Unavailable.with("this node cannot sign with the voting key in force, so the order would add no vote; restore that key first")
         } else if intact_count <= fault_bound {
             ErrorCode::Unavailable.with(format!(
                 "the order could lose a saved batch: {intact_count} voters with intact disks have answered this node, \

@@ -128,6 +128,7 @@ impl<S: Store> Replica<S> {
             Request::GetRetiredNodeStatus => Err(ErrorCode::UnsupportedVersion
                 .with("the encoding of a node's status has changed since 0.1.0; upgrade the client")),
             Request::GetMemberProof => self.find_member_proof().map(Box::new).map(Response::MemberProof),
+            Request::GetVotingKeys => Ok(Response::VotingKeys(self.list_available_voting_keys())),
             Request::ListFlags => Ok(Response::Flags(self.monitor.build_list())),
             Request::GetEpochLinks { first_epoch } => {
                 Ok(Response::EpochLinks(self.read_epoch_links(first_epoch, PAGE_BYTES)?))

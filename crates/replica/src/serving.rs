@@ -92,6 +92,9 @@ impl<S: Store> Replica<S> {
     /// Returns the index and the flow of the next request. A peer gets no response while its last
     /// one waits for the link, so a repeated request repeats no bytes.
     fn select_request(&self) -> Option<(usize, Flow)> {
+        if self.has_unconfirmed_members() {
+            return None;
+        }
         let is_queued = |bank| self.bulk.has_queued(bank);
         let Serving { served_observer, observer_drained_us, .. } = self.serving;
         let next_observer =

@@ -1,8 +1,8 @@
 //! The node's own, unverified account of itself.
 
 use meridel_types::{
-    Item, MemberStatus, Rank,
-    api::{LocalStatus, NodePhase, NodeStatus, PeerStatus},
+    Item, MemberStatus, Rank, VotingKey,
+    api::{LocalStatus, NodePhase, NodeStatus, PeerStatus, STARTED_SYNC_COUNTER, SYNC_COUNTER},
 };
 
 use crate::{Now, Replica, Store};
@@ -30,6 +30,15 @@ impl<S: Store> Replica<S> {
         Some((self.epoch.membership.get_epoch(), Rank { view: self.view.number, height }))
     }
 
+    pub(crate) fn list_available_voting_keys(&self) -> Vec<VotingKey> {
+        self.config
+            .voting_keys
+            .iter()
+            .filter(|key| key.is_available())
+            .map(|key| key.get_public_key())
+            .collect()
+    }
+
     pub fn get_status(&self, now: Now) -> NodeStatus {
         let (membership, ledger) = (&self.epoch.membership, &self.chain.ledger);
         let peers = self.peers.by_bank.iter().map(|(&bank, peer)| PeerStatus {
@@ -46,6 +55,9 @@ impl<S: Store> Replica<S> {
             .iter()
             .filter(|record| matches!(record.status, MemberStatus::Excluded { .. }));
         let uncommitted_items = self.chain.get_blocks().flat_map(|block| &block.proposal.payload.items);
+        let started_sync_count = self.counters.get(SYNC_COUNTER).unwrap_or(&0)
+            + u64::from(self.log.compute_sync_wait_us(u64::MAX) > 0);
+        let counters = self.counters.iter().chain([(&STARTED_SYNC_COUNTER, &started_sync_count)]);
         NodeStatus {
             chain_id: membership.get_chain_id(),
             bank: self.config.bank,
@@ -89,7 +101,7 @@ impl<S: Store> Replica<S> {
             view_timeout_us: self.compute_view_timeout_us(),
             clock_ms: now.unix_ms,
             peers: peers.collect(),
-            counters: self.counters.iter().map(|(name, count)| (name.to_string(), *count)).collect(),
+            counters: counters.map(|(name, count)| (name.to_string(), *count)).collect(),
         }
     }
 }

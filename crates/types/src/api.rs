@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use crate::{
     Accusation, Allowance, BankId, Certificate, DismissalReason, Entry, EpochLink, Error, Halt, Hash,
     HistoryPage, Item, MemberProof, Nonce, Rank, ReadProof, ReadQuery, Receipt, SignedRecoveryOrder,
+    VotingKey,
 };
 
 /// Each side of a stream sends these bytes first. The last one is the protocol version.
@@ -18,6 +19,12 @@ pub const REPAIRED_LOSS_COUNTER: &str = "repaired_accepted_losses";
 /// The same for the times that a sync of the log has been overdue, and for those that have ended.
 pub const DISK_STALL_COUNTER: &str = "disk_stalls";
 pub const ENDED_DISK_STALL_COUNTER: &str = "ended_disk_stalls";
+/// The same for the times that a registered bank's node has lacked the voting key of its record.
+pub const MISSING_KEY_COUNTER: &str = "missing_observer_keys";
+pub const ENDED_MISSING_KEY_COUNTER: &str = "ended_missing_observer_keys";
+/// The completed syncs of the log, and the same with the oldest one in progress.
+pub const SYNC_COUNTER: &str = "syncs";
+pub const STARTED_SYNC_COUNTER: &str = "started_syncs";
 
 define_formats! {
     pub enum Request {
@@ -44,6 +51,8 @@ define_formats! {
         GetNodeStatus,
         /// Unlike a read it needs no quorum, so that a client finds the nodes during a recovery.
         GetMemberProof,
+        /// Answered with the voting keys that the node has loaded and can sign with.
+        GetVotingKeys,
     }
 
     pub enum Response {
@@ -57,6 +66,7 @@ define_formats! {
         Flag(Box<FlagRecord>),
         Flags(FlagList),
         MemberProof(Box<MemberProof>),
+        VotingKeys(Vec<VotingKey>),
     }
 
     pub enum ClientFrame {
@@ -102,7 +112,7 @@ define_formats! {
         Recovering,
         CatchingUp,
         Fenced,
-        /// Lacks a commit that others have held for several seconds, or has waited as long for its disk.
+        /// Lacks a commit that others have held for several seconds, has waited as long for its disk, or has a wrong clock.
         Lagging,
         /// Its voting key is in an HSM that is absent, slow or faulty.
         HsmUnavailable,
@@ -229,7 +239,21 @@ pub fn find_copy_defect(has_lost_data: bool, missing_entry_count: u64) -> Option
 impl NodeStatus {
     /// Returns true from a recovery order until the cluster has committed with this node again.
     pub fn is_loss_accepted(&self) -> bool {
-        self.counters.get(ACCEPTED_LOSS_COUNTER) > self.counters.get(REPAIRED_LOSS_COUNTER)
+        self.is_condition_active(ACCEPTED_LOSS_COUNTER, REPAIRED_LOSS_COUNTER)
+    }
+
+    /// Returns true if the bank is a voter or awaits its admission, and the node lacks its voting key.
+    pub fn is_voting_key_missing(&self) -> bool {
+        (self.is_voter && self.phase == NodePhase::Observing)
+            || self.is_condition_active(MISSING_KEY_COUNTER, ENDED_MISSING_KEY_COUNTER)
+    }
+
+    pub fn is_disk_stalled(&self) -> bool {
+        self.is_condition_active(DISK_STALL_COUNTER, ENDED_DISK_STALL_COUNTER)
+    }
+
+    fn is_condition_active(&self, start_counter: &str, end_counter: &str) -> bool {
+        self.counters.get(start_counter) > self.counters.get(end_counter)
     }
 
     /// Fails while stopping the next node, or replacing its disk, would rely on something that this one lacks.
@@ -238,11 +262,11 @@ impl NodeStatus {
             NodePhase::Recovering => "the node's phase is recovering".into(),
             NodePhase::CatchingUp => "the node's phase is catching_up".into(),
             NodePhase::Fenced => "the node's phase is fenced".into(),
-            NodePhase::Observing if self.is_voter => {
+            _ if self.is_voting_key_missing() => {
                 "the node cannot vote, because it has not loaded the voting key in force; put that key into its \
                  key_directory as voting*.key, and restart it".into()
             }
-            _ if self.counters.get(DISK_STALL_COUNTER) > self.counters.get(ENDED_DISK_STALL_COUNTER) => {
+            _ if self.is_disk_stalled() => {
                 "the node cannot vote, because its disk has not completed a sync for several seconds".into()
             }
             _ if self.state == MemberState::HsmUnavailable => {

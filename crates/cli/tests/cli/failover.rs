@@ -326,6 +326,43 @@ fn failover_does_not_count_a_voter_that_is_cut_off_or_has_a_wrong_clock() {
     workspace.run_failing(&dry_run, "other voters report that they can vote");
 }
 
+/// Blocks every positioned write while the file `hang` exists.
+const HANG_LIBRARY_SOURCE: &str = r#"
+#include <sys/syscall.h>
+#include <unistd.h>
+
+ssize_t pwrite64(int file, const void *bytes, size_t length, long offset) {
+    while (access("hang", F_OK) == 0) usleep(10000);
+    return syscall(SYS_pwrite64, file, bytes, length, offset);
+}
+"#;
+
+#[test]
+fn failover_does_not_count_a_voter_whose_disk_hung_while_the_ledger_was_idle() {
+    let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
+    let (devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
+    prepare_site(&workspace, STANDBY, port_owner.get_node(0), "");
+    let dry_run = format!("{} --dry-run", approve_failover(&workspace, STANDBY));
+    workspace.write_file("hang.c", HANG_LIBRARY_SOURCE);
+    let [library, source] = ["hang.so", "hang.c"].map(|name| workspace.get_path(name));
+    assert!(
+        std::process::Command::new("cc")
+            .args(["-shared", "-fPIC", "-o"])
+            .args([&library, &source])
+            .status()
+            .unwrap()
+            .success()
+    );
+    devnet.get_node(3).stop().unwrap();
+    let mut command = workspace.build_command("node --config banks/B004ZZT0/node.toml");
+    let _node = crate::lifecycle::ChildGuard(
+        command.env("LD_PRELOAD", library).stderr(std::process::Stdio::null()).spawn().unwrap(),
+    );
+    wait_until(|| workspace.run_command(&dry_run).status.success());
+    workspace.write_file("hang", "");
+    workspace.run_failing(&dry_run, "2 other voters report");
+}
+
 #[test]
 fn failover_checks_refuse_a_motion_that_the_ledger_rejects_or_has_rejected() {
     let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
@@ -350,6 +387,9 @@ fn doctor_accepts_a_standby_without_a_data_directory() {
     let (_devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
     prepare_site(&workspace, STANDBY, port_owner.get_node(0), "");
     workspace.run_json(&format!("{STANDBY_DOCTOR} --standby"));
+    assert!(
+        workspace.run_text(&format!("{STANDBY_DOCTOR} --standby --verify-data")).contains("warning data")
+    );
     assert!(!workspace.get_path(&format!("{STANDBY}/data")).exists());
 }
 

@@ -224,6 +224,7 @@ fn inspect_warns_of_a_candidate_that_has_the_ledger_size_and_is_not_ready() {
     let motion = workspace.prepare_motion(&format!("readmit {}", rotate_key(&workspace, 4, "voting")), 0);
     let list_warnings =
         || workspace.run_json(&format!("motion inspect {} {motion}", get_config(0)))["warnings"].take();
+    restart_node(&workspace, &devnet, 4);
     wait_until(|| list_warnings() == json!([]));
 
     // Without peers, the restarted node stays in recovery.
@@ -290,4 +291,36 @@ fn crash_after_transport_rotation() -> bool {
 #[test]
 fn voters_that_lost_the_commit_of_a_transport_key_reach_its_owner() {
     assert!((0..20).any(|_| crash_after_transport_rotation()), "no crash has lost the boundary");
+}
+
+#[test]
+fn a_candidate_whose_node_lacks_its_voting_key_is_not_ready_and_draws_a_warning() {
+    let workspace = Workspace::new();
+    let mut devnet = workspace.start_cluster(4);
+    let node = devnet.add_bank(None).unwrap();
+    node.set_program(PROGRAM);
+    node.start().unwrap();
+    workspace.pass_motion("register banks/B005ZZT0/member.json");
+    workspace.run_json(&format!("node-status {} --wait --timeout-s 120", get_config(4)));
+    workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, 4, "voting")));
+    let is_current = |status: &meridel_types::api::NodeStatus| status.ledger_size == 2;
+    devnet.get_node(4).wait_for_status(READY_TIMEOUT, is_current).unwrap();
+    workspace.run_failing(&format!("node-status {} --wait --timeout-s 1", get_config(4)), "voting key");
+
+    let pass_after_restart = |index: usize, action: &str| {
+        let motion = workspace.prepare_motion(action, 5);
+        let list_warnings = || {
+            workspace.run_json(&format!("motion inspect {} {motion}", get_config(0)))["warnings"].to_string()
+        };
+        wait_until(|| list_warnings().contains("cannot sign with the voting key"));
+        restart_node(&workspace, &devnet, index);
+        wait_until(|| !list_warnings().contains("the node of"));
+        workspace.run_json(&format!("motion submit {} {motion}", get_config(0)));
+    };
+    pass_after_restart(4, "admit banks/B005ZZT0/member.json");
+    pass_after_restart(2, &format!("replace-key {}", rotate_key(&workspace, 2, "voting")));
+    workspace.pass_motion("exclude B004ZZT0");
+    pass_after_restart(3, &format!("readmit {}", rotate_key(&workspace, 3, "voting")));
+    devnet.get_node(1).kill();
+    workspace.settle_payment(0, "after");
 }

@@ -16,5 +16,6 @@ mod offline;
 mod payment_safety;
 mod payments;
 mod recovery;
+mod replaced_keys;
 mod rules;
 mod version;

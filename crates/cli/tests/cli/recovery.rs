@@ -1,8 +1,9 @@
+use meridel_devnet::{Devnet, DevnetOptions};
 use serde_json::json;
 
 use crate::{
     governance::{install_key, restart_node, rotate_key},
-    harness::{OPENING_BALANCE, PROGRAM, READY_TIMEOUT, Workspace, get_bank, get_config},
+    harness::{OPENING_BALANCE, PROGRAM, READY_TIMEOUT, Workspace, get_bank, get_config, wait_until},
 };
 
 #[test]
@@ -216,4 +217,55 @@ fn recovery_needs_no_quorum_to_find_the_nodes_after_a_rotation_of_transport_keys
     let files = workspace.approve_file("recovery", "order.json", 0..3);
     workspace.run_text(&format!("recovery apply {} {files}", get_config(0)));
     assert_eq!(workspace.settle_payment(2, "after")["position"], 2);
+}
+
+#[test]
+fn an_order_does_not_count_on_a_voter_without_its_voting_key() {
+    let workspace = Workspace::new();
+    let options = DevnetOptions { fault_bound: Some(2), ..DevnetOptions::with_voter_count(7) };
+    let devnet = Devnet::create(&workspace.get_path(""), &options).unwrap();
+    devnet.start_all(PROGRAM.as_ref()).unwrap();
+    devnet.wait_until_ready(READY_TIMEOUT).unwrap();
+    workspace.settle_payment(3, "before");
+    (0..3).for_each(|index| devnet.get_node(index).wipe_disk().unwrap());
+    for index in [0, 6] {
+        devnet.get_node(index).kill();
+        rotate_key(&workspace, index, "voting");
+        install_key(&workspace, index, "voting");
+    }
+    for index in [0, 1, 2, 6] {
+        devnet.get_node(index).start().unwrap();
+        devnet.get_node(index).wait_for_status(READY_TIMEOUT, |_| true).unwrap();
+    }
+    workspace.run_json(&format!("recovery propose {} --bank B001ZZT0 --output named.json", get_config(3)));
+    let files = workspace.approve_file("recovery", "named.json", 0..5);
+    workspace.run_failing(
+        &format!("recovery apply {} {files} --timeout-s 5", get_config(0)),
+        "voting key in force",
+    );
+    let order = workspace.run_json(&format!("recovery propose {} --output order.json", get_config(3)));
+    assert_eq!(order["banks"], json!(["B002ZZT0", "B003ZZT0"]));
+    let files = workspace.approve_file("recovery", "order.json", 0..5);
+    for index in 1..3 {
+        wait_until(|| {
+            workspace.run_command(&format!("recovery apply {} {files}", get_config(index)));
+            devnet.get_node(index).fetch_status().is_ok_and(|status| status.data_loss_id.is_none())
+        });
+    }
+    assert_eq!(workspace.settle_payment(3, "after")["position"], 1);
+}
+
+#[test]
+fn doctor_compares_keys_with_the_newest_certified_record_without_a_quorum() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, 0, "payment")));
+    (2..4).for_each(|index| devnet.get_node(index).kill());
+    let run_doctor = || {
+        _ = std::fs::remove_dir_all(workspace.get_path("banks/B001ZZT0/client-state"));
+        String::from_utf8(workspace.run_command(&format!("doctor {}", get_config(0))).stdout).unwrap()
+    };
+    wait_until(|| run_doctor().contains("error   client_keys"));
+    install_key(&workspace, 0, "payment");
+    wait_until(|| run_doctor().contains("ok      client_keys"));
 }

@@ -312,3 +312,29 @@ fn a_node_proves_the_members_without_a_quorum() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn a_node_that_lost_data_serves_no_history_until_f_plus_1_voters_confirm_its_members() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    cluster.commit_batch(0, "first")?;
+    (1..4).for_each(|node| cluster.crash_node(node));
+    cluster.break_disk(REPLACED, DiskFault::Damaged);
+    cluster.start_node(REPLACED)?;
+    cluster.run_for(SECOND_US)?;
+    let has_response = Rc::new(RefCell::new(false));
+    let observed = Rc::clone(&has_response);
+    cluster.add_rule(RuleAction::Drop, move |envelope| {
+        *observed.borrow_mut() |=
+            envelope.sender == REPLACED && matches!(envelope.message, Message::RepairResponse { .. });
+        false
+    });
+    let message =
+        Message::RepairRequest(meridel_replica::StoredRange { position: 0, offset: 0, length: 100 });
+    cluster.inject_message(Envelope { sender: 0, recipient: REPLACED, message });
+    cluster.run_for(5 * SECOND_US)?;
+    assert!(!*has_response.borrow());
+    cluster.start_node(2)?;
+    cluster.wait_until("the request is answered", |_| *has_response.borrow())?;
+    assert_eq!(cluster.get_status(REPLACED).phase, NodePhase::Recovering);
+    Ok(())
+}
