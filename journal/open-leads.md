@@ -4,10 +4,6 @@ Model testers and a model reviewer noted these, by reading unless stated. None h
 
 ## Staged batches, without lanes
 
-- Only small batches are timed, so a leader that ignores offers may draw no complaint.
-- A liar may extend its download with fragments, or fill the cache with batches whose predecessor is missing.
-- The adversaries ignore `StagedProposal` (`adversary/src/blocks.rs`), and no strategy falsifies the new messages.
-- Nobody rotated a payment key while a batch was staged.
 - The test of silent relays passed at 07a760c and fails since. It has not been bisected, or compared with 0.3.0 over several seeds.
 
 ## Nodes and governance

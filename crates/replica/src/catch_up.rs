@@ -92,7 +92,8 @@ impl<S: Store> Replica<S> {
             if since_us
                 .is_some_and(|since_us| now_us >= since_us.max(self.view.relaying.certified_us) + delay_us)
                 && now_us >= peer.sync_backoff.until_us.max(peer.muted_until_us)
-                && !(peer.sync_request_id.is_some() && self.is_receiving_from(bank))
+                // The response would wait behind an earlier one, or behind a staged batch.
+                && !((peer.sync_request_id.is_some() || !self.has_lanes()) && self.is_receiving_from(bank))
             {
                 candidates.push(bank);
             }

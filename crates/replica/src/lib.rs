@@ -68,6 +68,7 @@ pub use interface::*;
 pub use lanes::{VerificationJob, VerificationResult, compute_checksum, extend_hash};
 pub use message::*;
 pub use replica::Replica;
+pub use staging::compute_batch_hash;
 pub use store::*;
 
 type Fallible<T = ()> = Result<T, FatalError>;

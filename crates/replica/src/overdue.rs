@@ -41,11 +41,9 @@ impl<S: Store> Replica<S> {
         let now_us = self.now.monotonic_us;
         if !self.has_lanes() {
             // That wait ends with the commit, which the view timer covers once the batch has been proposed.
-            return self
-                .outbox
-                .measure_wait_us(now_us)
-                .unwrap_or(0)
-                .saturating_sub(self.compute_base_timeout_us());
+            let wait_us =
+                self.outbox.measure_wait_us(now_us).unwrap_or(0).max(self.measure_large_batch_wait_us());
+            return wait_us.saturating_sub(self.compute_base_timeout_us());
         }
         let metering_us =
             compute_metering_us(2 << 20, self.pacing.get_credit_bytes(), self.pacing.get_prepare_us());
@@ -139,6 +137,7 @@ impl<S: Store> Replica<S> {
         if is_halted || !is_following {
             self.outbox.restart_timers(now_us);
             self.lanes.restart_timers();
+            self.restart_large_batch_timer();
         } else {
             self.review_outbox(timeout_us)?;
             own_wait_us = self.measure_batch_wait_us(RESTART_TIMEOUT_COUNT * timeout_us);

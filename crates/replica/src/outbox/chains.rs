@@ -105,6 +105,14 @@ impl Outbox {
         self.entries.find_entry(id)?.awaited_key
     }
 
+    /// Returns the large entry with the oldest placement among those that wait for no predecessor.
+    pub fn find_oldest_large_entry(&self) -> Option<EntryId> {
+        let is_orderable = |placement: &&_| {
+            self.find_placed(placement).is_some_and(|(entry, _)| entry.awaited_key.is_none())
+        };
+        self.classes[SizeClass::Large as usize].placements.iter().find(is_orderable).map(|(_, id)| *id)
+    }
+
     /// Records what the committed ledger says about an entry's predecessor.
     pub fn update_predecessor(&mut self, id: EntryId, lacks_predecessor: bool, now_us: u64) {
         self.entries.set_lacks_predecessor(id, lacks_predecessor);

@@ -1,14 +1,14 @@
 //! The staged batches that this node holds, and the leader's state of each.
 
-use meridel_types::{Hash, SignedBatch};
+use meridel_types::{BatchKey, Hash, SignedBatch};
 
 /// The leader spreads at most this many batches at once, so every voter has room for them.
 pub(super) const MAX_STAGED_COUNT: usize = 8;
 /// A batch that no leader has listed for this long is dropped.
 const RETENTION_US: u64 = 30_000_000;
 
-/// Covers the conditions and the signature too, because a block's payload hash does.
-pub(super) fn compute_batch_hash(batch: &SignedBatch) -> Hash {
+/// Names a staged batch. It covers the conditions and the signature too, because a block's payload hash does.
+pub fn compute_batch_hash(batch: &SignedBatch) -> Hash {
     crate::extend_hash(&Hash::ZERO, &batch.compute_signing_digest(), batch)
 }
 
@@ -49,6 +49,15 @@ pub(super) struct Cache {
 impl Cache {
     pub fn find_batch(&self, hash: &Hash) -> Option<&SignedBatch> {
         self.batches.iter().find(|cached| cached.hash == *hash).map(|cached| &cached.batch)
+    }
+
+    /// Returns true if the leader spreads a batch with the id `key`, or has proposed it.
+    pub fn is_in_progress(&self, key: &BatchKey) -> bool {
+        self.batches.iter().any(|cached| {
+            cached.is_listed
+                && matches!(cached.state, State::Spreading { .. } | State::Proposed { .. })
+                && cached.batch.get_id_key() == *key
+        })
     }
 
     pub fn has_capacity(&self) -> bool {

@@ -4,7 +4,7 @@ use meridel_types::{BankId, Hash, SignedBatch};
 
 use super::{
     cache::{State, compute_batch_hash},
-    sources::{Holding, Sources},
+    sources::{Holding, Sources, compute_order_factor},
 };
 use crate::{Channel, Fallible, Replica, StagingMessage, Store, lanes::MAX_LARGE_BATCH_BYTES};
 
@@ -25,12 +25,8 @@ impl<S: Store> Replica<S> {
                 || is_leader
                 || sources.get_holdings(leader).iter().any(|holding| holding.hash == *hash)
         };
-        let has_competing_offer = is_leader
-            && self.staging.sources.has_competing_offer(
-                |hash| self.staging.find_batch(hash).is_none(),
-                |bank| self.is_receiving_from(bank),
-            );
-        if self.staging.sources.review_download(is_needed, has_competing_offer, timeout_us, now_us) {
+        let hedge_us = self.find_download_hedge_us();
+        if self.staging.sources.review_download(is_needed, hedge_us, timeout_us, now_us) {
             return true;
         }
         let (sources, is_missing) =
@@ -41,28 +37,46 @@ impl<S: Store> Replica<S> {
             {
                 return false;
             }
-            sources.select_offer(|bank, hash| is_missing(hash) && !self.is_receiving_from(bank))
+            let offer = sources.select_offer(|bank, hash| is_missing(hash) && !self.is_receiving_from(bank));
+            offer.map(|(bank, hash)| (bank, hash, usize::MAX))
         } else {
             let mut missing =
                 sources.get_holdings(leader).iter().filter(|holding| is_missing(&holding.hash)).peekable();
             if missing.peek().is_none() || self.find_voter(self.config.bank).is_none() {
                 return false;
             }
-            missing.find_map(|holding| Some((self.choose_holder(holding, timeout_us)?, holding.hash)))
+            missing.find_map(|holding| {
+                Some((self.choose_holder(holding, timeout_us)?, holding.hash, holding.byte_count as usize))
+            })
         };
-        if let Some((source, hash)) = request {
-            self.staging.sources.start_download(source, hash, now_us);
+        if let Some((source, hash, byte_count)) = request {
+            self.staging.sources.start_download(source, hash, byte_count.min(MAX_LARGE_BATCH_BYTES), now_us);
             self.send_to(source, StagingMessage::Request(hash).into());
             self.count_event("staged_batch_requests");
         }
         true
     }
 
+    fn find_download_hedge_us(&self) -> Option<u64> {
+        let (sources, leader, is_sending) =
+            (&self.staging.sources, self.view.leader, |bank| self.is_receiving_from(bank));
+        if self.is_leader() {
+            return sources.find_leader_hedge_us(|hash| self.staging.find_batch(hash).is_none(), is_sending);
+        }
+        let followers = self.epoch.other_voters.iter().copied().filter(|bank| *bank != leader);
+        sources.find_follower_hedge_us(
+            (leader, followers),
+            self.epoch.membership.get_fault_bound().into(),
+            is_sending,
+        )
+    }
+
     /// Returns this node's parent in the batch's tree, once it has one: the k-th holder serves the voters
-    /// 2k and 2k + 1, in an order that differs for each batch. After a failure, the next holder does.
+    /// 2k and 2k + 1, in an order that differs for each batch. After a failure a pseudo-random holder does,
+    /// because false claims arrive first and are thus adjacent.
     fn choose_holder(&self, holding: &Holding, timeout_us: u64) -> Option<BankId> {
         let (leader, Holding { hash, byte_count, since_us }) = (self.view.leader, holding);
-        let factor = u64::from_le_bytes(std::array::from_fn(|index| hash.0[index])) | 1;
+        let factor = compute_order_factor(hash);
         let compute_order = |bank| self.find_voter(bank).map(|voter| (voter as u64 + 1).wrapping_mul(factor));
         let own_order = compute_order(self.config.bank);
         let is_earlier = |bank: &&BankId| {
@@ -76,7 +90,12 @@ impl<S: Store> Replica<S> {
         if parent_index >= holders.len().max(1 << level_count) {
             return None;
         }
-        let first_index = (parent_index + self.staging.sources.failure_count).checked_rem(holders.len())?;
+        let stride = 1 + (own_order? >> 48) as usize % holders.len().saturating_sub(1).max(1);
+        let failure_count = self.staging.sources.failure_count;
+        // The last term reaches every holder even if `stride` divides their number.
+        let first_index =
+            (parent_index + failure_count * stride + failure_count.checked_div(holders.len())?)
+                % holders.len();
         holders.rotate_left(first_index);
         holders.into_iter().find(|bank| !self.is_receiving_from(*bank))
     }

@@ -7,14 +7,17 @@ mod blocks;
 mod cache;
 mod downloads;
 mod sources;
+mod timer;
 
 use std::collections::BTreeSet;
 
 pub(crate) use blocks::omit_staged_batches;
-use cache::{Cache, MAX_STAGED_COUNT, State, compute_batch_hash};
+pub use cache::compute_batch_hash;
+use cache::{Cache, MAX_STAGED_COUNT, State};
 use meridel_ledger::{Unorderable, Wait};
 use meridel_types::{BankId, Hash, Item, SignedBatch};
 use sources::Sources;
+use timer::BatchTimer;
 
 use crate::{Fallible, Inventory, Replica, SizeClass, StagingMessage, Store, outbox::EntryId};
 
@@ -30,6 +33,8 @@ const REVIEW_INTERVAL_US: u64 = 5_000;
 /// Inventories to and from the leader are repeated at this interval, in case one was lost.
 const REPEAT_INTERVAL_US: u64 = 500_000;
 const RECHECK_DELAY_US: u64 = 500_000;
+/// A predecessor that was handed off is about to commit, and this check needs no signature.
+const PREDECESSOR_RECHECK_DELAY_US: u64 = 50_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Staging {
@@ -37,6 +42,7 @@ pub(crate) struct Staging {
     offers: Vec<(Hash, EntryId, SignedBatch)>,
     cache: Cache,
     sources: Sources,
+    timer: Option<BatchTimer>,
     sent_inventory: Inventory,
     next_repetition_us: u64,
     /// Until then every large batch is staged.
@@ -79,6 +85,8 @@ impl<S: Store> Replica<S> {
         if self.compute_commit_age_us(now_us) >= timeout_us || self.pacemaker.has_recent_failure() {
             self.staging.recovery_end_us = now_us + NEW_VIEW_TIMEOUT_COUNT * timeout_us;
         }
+        self.staging.sources.enter_view(&self.chain.root.get_hash(), now_us);
+        self.restart_large_batch_timer();
         self.staging.cache.batches.iter_mut().for_each(|cached| cached.state = State::Unchecked);
         (self.staging.next_repetition_us, self.staging.next_review_us) = (0, Some(0));
     }
@@ -122,10 +130,14 @@ impl<S: Store> Replica<S> {
     /// Returns the leader's state for a batch that it has not checked in this view.
     fn check_staged_batch(&self, batch: &SignedBatch) -> Fallible<State> {
         let now_us = self.now.monotonic_us;
-        let is_orderable = matches!(
-            self.check_item(&Item::Batch(batch.clone()))?,
-            Ok(()) | Err(Unorderable::Deferred | Unorderable::Waiting(Wait::Predecessor(_)))
-        );
+        let is_orderable = match self.check_item(&Item::Batch(batch.clone()))? {
+            // Any member could otherwise make every voter download batches that never commit.
+            Err(Unorderable::Waiting(Wait::Predecessor(key))) if !self.staging.cache.is_in_progress(&key) => {
+                return Ok(State::Inactive { until_us: now_us + PREDECESSOR_RECHECK_DELAY_US });
+            }
+            Ok(()) | Err(Unorderable::Deferred | Unorderable::Waiting(Wait::Predecessor(_))) => true,
+            Err(_) => false,
+        };
         let is_large = SizeClass::from_batch(batch) == SizeClass::Large;
         Ok(match is_orderable && is_large && self.find_forged_batches(&[batch]).is_empty() {
             true => State::Spreading { since_us: now_us, due_us: None },

@@ -8,9 +8,13 @@ use crate::{Inventory, lanes::MAX_LARGE_BATCH_BYTES};
 
 /// A download below 50 kB/s, a quarter of the least bulk pace, no longer holds up the next one.
 const MAX_US_PER_BYTE: u64 = 20;
-/// Below 500 kB/s the leader's link has room, so another origin's download may start, up to this many at once.
+/// Below 500 kB/s this node's link has room, so another download may start.
 const YIELDING_US_PER_BYTE: u64 = 2;
-const MAX_CONCURRENT_COUNT: usize = 4;
+/// Each origin beyond this many that send at once delays the next by `CONCURRENT_DELAY_US`, in case the link is full.
+const CONCURRENT_COUNT: usize = 3;
+const CONCURRENT_DELAY_US: u64 = 2_000_000;
+/// A voter asks a second holder after this many times as long as a correct voter has needed for the batch.
+const HEDGE_FACTOR: u64 = 3;
 /// What may be in transit before the first fragment arrives.
 const INITIAL_BYTES: u64 = 32 << 10;
 /// A peer is served the same batch at most once in this time.
@@ -39,6 +43,8 @@ struct Download {
     source: BankId,
     hash: Hash,
     started_us: u64,
+    /// The size that the leader has listed. Fragments beyond it earn no time, since nothing verifies them yet.
+    max_bytes: usize,
     /// From any source that has been asked, since they share this node's link.
     received_bytes: usize,
     is_refused: bool,
@@ -50,9 +56,21 @@ pub(super) struct Sources {
     download: Option<Download>,
     /// The number of downloads that have failed in a row.
     pub failure_count: usize,
+    view_started_us: u64,
+    /// Orders the sources whose turn came before this view, so that the same ones do not go first at every leader.
+    order_factor: u64,
+}
+
+/// Returns a factor by whose wrapping products indexes get a pseudo-random order.
+pub(super) fn compute_order_factor(seed: &Hash) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|index| seed.0[index])) | 1
 }
 
 impl Sources {
+    pub fn enter_view(&mut self, seed: &Hash, now_us: u64) {
+        (self.view_started_us, self.order_factor) = (now_us, compute_order_factor(seed));
+    }
+
     pub fn record_inventory(&mut self, bank: BankId, inventory: &Inventory, now_us: u64) {
         let source = self.by_bank.entry(bank).or_default();
         let build_holding = |&(hash, byte_count)| {
@@ -92,8 +110,9 @@ impl Sources {
 
     /// Returns the first offer that `is_needed`, of the source whose turn it is.
     pub fn select_offer(&self, is_needed: impl Fn(BankId, &Hash) -> bool) -> Option<(BankId, Hash)> {
-        let offers = self.by_bank.iter().filter_map(|(&bank, source)| {
-            Some((source.turn_us, bank, *source.offered.iter().find(|hash| is_needed(bank, hash))?))
+        let offers = std::iter::zip(1u64.., &self.by_bank).filter_map(|(index, (&bank, source))| {
+            let order = (source.turn_us.max(self.view_started_us), index.wrapping_mul(self.order_factor));
+            Some((order, bank, *source.offered.iter().find(|hash| is_needed(bank, hash))?))
         });
         offers.min().map(|(_, bank, hash)| (bank, hash))
     }
@@ -103,25 +122,52 @@ impl Sources {
         self.download.map(|download| download.source)
     }
 
-    /// Returns true if another origin's batch waits for the awaited download, and one more may run at once.
-    pub fn has_competing_offer(
+    fn count_senders(&self, is_sending: impl Fn(BankId) -> bool) -> usize {
+        self.by_bank.iter().filter(|(bank, source)| source.requested.is_some() && is_sending(**bank)).count()
+    }
+
+    /// Returns how long the leader awaits a slow download, if another origin's batch waits for it.
+    pub fn find_leader_hedge_us(
         &self,
         is_missing: impl Fn(&Hash) -> bool,
         is_sending: impl Fn(BankId) -> bool,
-    ) -> bool {
-        let Some(download) = self.download else { return false };
-        let senders =
-            self.by_bank.iter().filter(|(bank, source)| source.requested.is_some() && is_sending(**bank));
+    ) -> Option<u64> {
+        let download = self.download?;
         let is_competing = |bank, hash: &Hash| {
             bank != download.source && *hash != download.hash && is_missing(hash) && !is_sending(bank)
         };
-        senders.count() < MAX_CONCURRENT_COUNT && self.select_offer(is_competing).is_some()
+        self.select_offer(is_competing)?;
+        let excess_count = self.count_senders(is_sending).saturating_sub(CONCURRENT_COUNT) as u64;
+        Some((excess_count * CONCURRENT_DELAY_US).min(MAX_LARGE_BATCH_BYTES as u64 * YIELDING_US_PER_BYTE))
     }
 
-    pub fn start_download(&mut self, source: BankId, hash: Hash, now_us: u64) {
+    /// Returns how long a follower awaits a slow download, once more than `fault_bound` of `followers` claim the batch.
+    pub fn find_follower_hedge_us(
+        &self,
+        (leader, followers): (BankId, impl Iterator<Item = BankId>),
+        fault_bound: usize,
+        is_sending: impl Fn(BankId) -> bool,
+    ) -> Option<u64> {
+        let hash = self.download?.hash;
+        let find_claim_us =
+            |bank| Some(self.get_holdings(bank).iter().find(|held| held.hash == hash)?.since_us);
+        let mut claims_us = Vec::from_iter(followers.filter_map(find_claim_us));
+        claims_us.sort_unstable();
+        let duration_us = claims_us.get(fault_bound)?.saturating_sub(find_claim_us(leader)?);
+        // The cause may be this node's link, which each further copy slows.
+        (duration_us > 0).then(|| HEDGE_FACTOR * duration_us * self.count_senders(is_sending).max(1) as u64)
+    }
+
+    pub fn start_download(&mut self, source: BankId, hash: Hash, max_bytes: usize, now_us: u64) {
         self.by_bank.entry(source).or_default().requested = Some(hash);
-        self.download =
-            Some(Download { source, hash, started_us: now_us, received_bytes: 0, is_refused: false });
+        self.download = Some(Download {
+            source,
+            hash,
+            started_us: now_us,
+            max_bytes,
+            received_bytes: 0,
+            is_refused: false,
+        });
     }
 
     fn finish_download(&mut self, has_succeeded: bool, now_us: u64) {
@@ -132,19 +178,23 @@ impl Sources {
     }
 
     /// Ends a download that is too slow or no longer needed. Returns true while one is awaited.
+    /// After `hedge_us`, too slow is any rate that leaves room for another download.
     pub fn review_download(
         &mut self,
         is_needed: impl Fn(&Self, &Hash) -> bool,
-        has_competing_offer: bool,
+        hedge_us: Option<u64>,
         timeout_us: u64,
         now_us: u64,
     ) -> bool {
-        let Some(Download { hash, started_us, received_bytes, is_refused, .. }) = self.download else {
+        let Some(Download { hash, started_us, max_bytes, received_bytes, is_refused, .. }) = self.download
+        else {
             return false;
         };
-        let byte_count = INITIAL_BYTES + received_bytes.min(MAX_LARGE_BATCH_BYTES) as u64;
-        let us_per_byte = if has_competing_offer { YIELDING_US_PER_BYTE } else { MAX_US_PER_BYTE };
-        let limit_us = if is_refused { timeout_us / 4 } else { timeout_us + byte_count * us_per_byte };
+        let byte_count = INITIAL_BYTES + received_bytes.min(max_bytes) as u64;
+        let transfer_us = hedge_us
+            .unwrap_or(u64::MAX)
+            .clamp(byte_count * YIELDING_US_PER_BYTE, byte_count * MAX_US_PER_BYTE);
+        let limit_us = if is_refused { timeout_us / 4 } else { timeout_us + transfer_us };
         let is_needed = is_needed(self, &hash);
         if !is_needed || now_us >= started_us + limit_us {
             self.finish_download(!is_needed, now_us);

@@ -1,8 +1,14 @@
 //! Large batches without lanes, which spread ahead of their block.
 
-use meridel_replica::{Inventory, Message, StagingMessage, VoteRouting};
-use meridel_sim::{Cluster, Envelope, LoadOptions, MILLISECOND_US, RuleAction, SECOND_US, Violation};
-use meridel_types::{Batch, MAX_TRANSFER_COUNT};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+
+use meridel_adversary::Behavior;
+use meridel_replica::{Fragment, Inventory, Message, StagingMessage, VoteRouting, compute_batch_hash};
+use meridel_sim::{
+    Cluster, Envelope, LoadOptions, MILLISECOND_US, NodeIndex, OperationId, RuleAction, SECOND_US, Violation,
+    get_bank, get_secrets,
+};
+use meridel_types::{Batch, ErrorCode, Hash, KeyRole, MAX_TRANSFER_COUNT, MotionAction, ProvenKey};
 
 use crate::{forgery::*, support::*};
 
@@ -121,5 +127,240 @@ fn a_member_cannot_end_a_view_with_the_handoff_of_a_large_batch() -> TestResult 
     cluster.inject_copies(12, &[cluster.get_leader()], &handoff);
     let report = cluster.run_load(&LoadOptions { duration_s: 5, ..build_options(10) }, |_, _| Ok(()))?;
     assert_eq!(report.view_change_count, 0, "{report}");
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_censors_only_large_batches_is_replaced() -> TestResult {
+    // The leader ignores the handoff, the offer, or the voters' reports of their copies.
+    for (transfer_count, is_offer_read) in [(200, false), (1_000, false), (1_000, true)] {
+        let mut cluster = start_relayed_cluster(100)?;
+        let (leader, view) = (cluster.get_leader(), cluster.get_status(0).view);
+        cluster.add_rule(RuleAction::Drop, move |envelope| {
+            envelope.recipient == leader
+                && matches!(envelope.message, Message::Staging(_) | Message::Handoff { .. })
+                && !(is_offer_read && (envelope.sender == 12 || find_inventory(envelope).is_none()))
+        });
+        let operation = cluster.submit_once(12, build_padding_batch(&cluster, 12, "large", transfer_count));
+        cluster.wait_for_receipts(&[operation], 10 * SECOND_US)?;
+        assert_eq!(cluster.get_status(0).view, view + 1);
+    }
+    Ok(())
+}
+
+fn find_inventory(envelope: &Envelope) -> Option<&Inventory> {
+    let Message::Staging(message) = &envelope.message else { return None };
+    if let StagingMessage::Inventory(inventory) = &**message { Some(inventory) } else { None }
+}
+
+/// Drops what the replicas of `liars` send about staged batches, so that a test can speak for them.
+fn silence_staging(cluster: &mut Cluster, liars: &[NodeIndex]) {
+    let liars = liars.to_vec();
+    cluster.add_rule(RuleAction::Drop, move |envelope| {
+        liars.contains(&envelope.sender)
+            && matches!(envelope.message, Message::Staging(_) | Message::Fragment(_))
+    });
+}
+
+/// The requester, the source and the hash of each request for a staged batch.
+type Requests = Rc<RefCell<Vec<(NodeIndex, NodeIndex, Hash)>>>;
+
+fn record_requests(cluster: &mut Cluster) -> Requests {
+    let requests = Requests::default();
+    let shared_requests = Rc::clone(&requests);
+    cluster.add_rule(RuleAction::Drop, move |envelope| {
+        if let Message::Staging(message) = &envelope.message
+            && let StagingMessage::Request(hash) = **message
+        {
+            shared_requests.borrow_mut().push((envelope.sender, envelope.recipient, hash));
+        }
+        false
+    });
+    requests
+}
+
+/// Liars that answer each request with 64 kB/s of a message that never ends.
+struct EndlessResponses {
+    liars: Vec<NodeIndex>,
+    requests: Requests,
+    /// By requester and liar.
+    offsets: BTreeMap<(NodeIndex, NodeIndex), u32>,
+}
+
+impl EndlessResponses {
+    fn new(cluster: &mut Cluster, liars: &[NodeIndex]) -> Self {
+        silence_staging(cluster, liars);
+        Self { liars: liars.to_vec(), requests: record_requests(cluster), offsets: BTreeMap::new() }
+    }
+
+    fn send_fragments(&mut self, cluster: &mut Cluster) -> TestResult {
+        for (requester, source, _) in self.requests.take() {
+            if self.liars.contains(&source) {
+                self.offsets.entry((requester, source)).or_insert(0);
+            }
+        }
+        for (&(requester, liar), offset) in &mut self.offsets {
+            let fragment = Fragment { offset: *offset, is_last: false, bytes: vec![0; 16 << 10] };
+            *offset += fragment.bytes.len() as u32;
+            cluster.inject_copies(liar, &[requester], &Message::Fragment(fragment.into()));
+        }
+        cluster.run_for(250 * MILLISECOND_US)
+    }
+
+    fn wait_for_receipt(&mut self, cluster: &mut Cluster, operation: OperationId) -> TestResult {
+        const LIMIT_US: u64 = 8 * SECOND_US;
+        while cluster.find_response(operation).is_none() && cluster.get_wait_us(operation) <= LIMIT_US {
+            self.send_fragments(cluster)?;
+        }
+        assert!(self.offsets.len() >= self.liars.len(), "the liars have had {} requests", self.offsets.len());
+        cluster.wait_for_receipts(&[operation], LIMIT_US)
+    }
+}
+
+#[test]
+fn false_holders_cannot_delay_a_batch_with_endless_responses() -> TestResult {
+    for transfer_count in [1_000, MAX_TRANSFER_COUNT] {
+        let mut cluster = start_relayed_cluster(100)?;
+        let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
+        let (liars, others) = followers.split_at(3);
+        let mut responses = EndlessResponses::new(&mut cluster, liars);
+        let listing = Rc::new(RefCell::new(None));
+        let slot = Rc::clone(&listing);
+        cluster.sum_messages(move |envelope| {
+            if envelope.sender == leader
+                && find_inventory(envelope).is_some_and(|listed| !listed.held.is_empty())
+            {
+                slot.replace(Some(envelope.message.clone()));
+            }
+            0
+        });
+        let operation = cluster.submit_once(12, build_padding_batch(&cluster, 12, "large", transfer_count));
+        cluster.wait_until("the leader lists the batch", |_| listing.borrow().is_some())?;
+        let claim = listing.take().expect("the wait has ended");
+        liars.iter().for_each(|&liar| cluster.inject_copies(liar, others, &claim));
+        responses.wait_for_receipt(&mut cluster, operation)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn false_offers_with_endless_responses_do_not_take_all_of_the_leaders_downloads() -> TestResult {
+    let options =
+        LoadOptions { voter_count: 17, vote_routing: Some(VoteRouting::Relays), ..build_options(100) };
+    let mut cluster = options.build_cluster();
+    cluster.start_and_warm_up()?;
+    let (leader, liars) = (cluster.get_leader(), &[8, 9, 10, 11]);
+    let mut responses = EndlessResponses::new(&mut cluster, liars);
+    for (index, &liar) in std::iter::zip(0.., liars) {
+        let inventory = Inventory { held: Vec::new(), offered: vec![build_marker(index)] };
+        cluster.inject_copies(liar, &[leader], &StagingMessage::Inventory(inventory).into());
+    }
+    (0..12).try_for_each(|_| responses.send_fragments(&mut cluster))?;
+    let operation = cluster.submit_once(12, build_padding_batch(&cluster, 12, "large", 1_000));
+    responses.wait_for_receipt(&mut cluster, operation)
+}
+
+#[test]
+fn offers_without_a_predecessor_are_not_spread_and_delay_no_other_batch() -> TestResult {
+    let mut cluster = start_relayed_cluster(20)?;
+    let (leader, liars) = (cluster.get_leader(), &cluster.list_followers()[..3]);
+    silence_staging(&mut cluster, liars);
+    let requests = record_requests(&mut cluster);
+    let mut orphans = Vec::new();
+    for &liar in liars {
+        let build_orphan = |index| {
+            let padding = get_batch(build_padding_batch(&cluster, liar, &format!("orphan{index}"), 2_000));
+            get_batch(
+                cluster.sign_batch(Batch { predecessor: Some("missing".into()), ..Batch::clone(&padding) }),
+            )
+        };
+        let batches = Vec::from_iter((0..4).map(build_orphan));
+        let inventory =
+            Inventory { held: Vec::new(), offered: batches.iter().map(compute_batch_hash).collect() };
+        cluster.inject_copies(liar, &[leader], &StagingMessage::Inventory(inventory).into());
+        orphans.extend(batches.into_iter().map(|batch| (compute_batch_hash(&batch), liar, batch)));
+    }
+    let (mut operations, mut served_count, mut spread_count) = (Vec::new(), 0, 0);
+    for step in 0..80 {
+        if step == 20 {
+            operations.push(cluster.submit_once(12, build_padding_batch(&cluster, 12, "large", 1_000)));
+        }
+        cluster.run_for(100 * MILLISECOND_US)?;
+        for (requester, _, hash) in requests.take() {
+            let Some((_, liar, batch)) = orphans.iter().find(|(other, ..)| *other == hash) else { continue };
+            if requester == leader {
+                cluster.inject_copies(*liar, &[leader], &StagingMessage::Response(batch.clone()).into());
+                served_count += 1;
+            } else {
+                spread_count += 1;
+            }
+        }
+    }
+    assert!(
+        served_count >= orphans.len() && spread_count == 0,
+        "{served_count} served, {spread_count} spread"
+    );
+    cluster.wait_for_receipts(&operations, 3 * SECOND_US)
+}
+
+#[test]
+fn a_staged_batch_does_not_outlive_its_payment_key() -> TestResult {
+    // The key is replaced during the leader's download, and while the voters download.
+    for delay_us in [100 * MILLISECOND_US, 3 * SECOND_US] {
+        let mut cluster = start_relayed_cluster(10)?;
+        let item = build_padding_batch(&cluster, 12, "large", 6_000);
+        let operation = cluster.submit_once(12, item.clone());
+        cluster.run_for(delay_us)?;
+        let (bank, role) = (get_bank(12), KeyRole::Payment);
+        let key =
+            ProvenKey::new(bank, role, &get_secrets(12, 1, cluster.config.signature_scheme).payment_key);
+        // The holder of the old key would not withdraw its offer.
+        let rule = cluster.add_rule(RuleAction::Drop, |envelope| {
+            envelope.sender == 12 && find_inventory(envelope).is_some()
+        });
+        let hash = compute_batch_hash(&get_batch(item));
+        let offer = StagingMessage::Inventory(Inventory { held: Vec::new(), offered: vec![hash] });
+        cluster.inject_copies(12, &Vec::from_iter(0..12), &offer.into());
+        cluster.submit_motion(0, MotionAction::ReplaceKey { bank, role, key });
+        cluster.run_for(20 * SECOND_US)?;
+        assert_eq!(cluster.find_error_code(operation), Some(ErrorCode::Unavailable));
+        assert_eq!((cluster.list_batch_ids().len(), cluster.sum_counter("invalid_blocks")), (0, 0));
+        cluster.take_rule(rule);
+        let retry = cluster.submit_once(12, build_padding_batch(&cluster, 12, "large", 6_000));
+        cluster.wait_for_receipts(&[retry], 20 * SECOND_US)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_equivocates_on_a_staged_proposal_is_excluded() -> TestResult {
+    let mut cluster = start_relayed_cluster(100)?;
+    let leader = cluster.get_leader();
+    cluster.set_behavior(leader, Behavior::EquivocatingLeader);
+    let operation = cluster.submit_once(12, build_padding_batch(&cluster, 12, "large", 1_000));
+    cluster.wait_for_receipts(&[operation], 5 * SECOND_US)?;
+    cluster.wait_until("the leader is excluded", |cluster| !cluster.is_voter(leader))
+}
+
+#[test]
+fn false_inventories_and_staged_proposals_stop_no_batch() -> TestResult {
+    let options = LoadOptions { transfer_count: 2_000, duration_s: 2, drain_s: 20, ..build_options(100) };
+    for (kind, filter) in [("staging", "truncate"), ("staging", "distort"), ("proposal", "truncate")] {
+        // The three faulty voters lead in turn, or follow.
+        for first_offset in [0, 1] {
+            let strategy = serde_json::json!({
+                "placement": {"voter_percent": 100, "first_offset": first_offset, "stride": 1, "excluded_percent": 0},
+                "budget_mbit_s": 10,
+                "rules": [{"action": {"outgoing": {"kind": kind, "filter": filter}}}],
+            });
+            let mut cluster = start_relayed_cluster(100)?;
+            cluster.set_strategy(&serde_json::from_value(strategy).unwrap())?;
+            let report = cluster.run_load(&options, |_, _| Ok(()))?;
+            assert_eq!(
+                report.total.receipt_count, report.total.submitted_count,
+                "{kind} {filter} {first_offset}: {report}"
+            );
+        }
+    }
     Ok(())
 }
