@@ -1,6 +1,5 @@
 """A payment key in SoftHSM."""
 
-import contextlib
 import gc
 import subprocess
 
@@ -65,18 +64,10 @@ def test_keys_sign_again_after_their_token_returns(hsm):
     check_signatures()
 
 
-def test_a_failure_keeps_the_application_session_open(hsm):
+def test_keys_sign_again_while_the_application_session_stays_open(hsm):
     check_signatures, fail_while_token_is_absent, other_token = hsm
     with other_token.open(user_pin="12345678") as session:
-        fail_while_token_is_absent()
-        with contextlib.suppress(meridel.InvalidDataError):
+        for _ in range(2):
+            fail_while_token_is_absent()
             check_signatures()
-        assert len(session.generate_random(64)) == 8
-
-
-@pytest.mark.xfail(strict=True, raises=meridel.InvalidDataError, reason="the module is not initialized again")
-def test_known_issue_an_application_session_hides_a_token_that_returns(hsm):
-    check_signatures, fail_while_token_is_absent, other_token = hsm
-    with other_token.open(user_pin="12345678"):
-        fail_while_token_is_absent()
-        check_signatures()
+            assert len(session.generate_random(64)) == 8

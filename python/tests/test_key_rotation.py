@@ -7,6 +7,34 @@ from test_devnet import BANKS, find_binary, open_client, pass_motion, run_comman
 import meridel
 
 
+def test_the_rust_client_starts_from_the_epochs_that_python_has_stored(tmp_path):
+    directory = tmp_path / "devnet"
+
+    def read_state_file(bank, name):
+        (path,) = (directory / "banks" / bank / "client-state").glob(f"*/{name}")
+        return path.read_bytes()
+
+    with run_devnet(directory):
+        python_config, rust_config = (directory / "banks" / bank / "client.toml" for bank in BANKS[1:3])
+        for epoch in range(2):
+            pass_motion(
+                directory, *build_rotation(tmp_path, directory, BANKS[3], ("access", "payment")[epoch])
+            )
+            meridel.Client.from_config_file(python_config).get_members()
+            run_command("members", "--config", rust_config)
+            for name in ("members.bin", "epoch-checkpoint.bin", f"epoch-links-{epoch:010}.bin"):
+                assert read_state_file(BANKS[1], name) == read_state_file(BANKS[2], name)
+        assert run_command("status", "--config", python_config)["epoch"] == 2
+
+
+def build_rotation(key_directory, directory, bank, role):
+    """Writes a new key, and returns the action of its motion."""
+    key, public_key = key_directory / f"{bank}-{role}.key", key_directory / f"{bank}-{role}.json"
+    options = "--genesis", directory / "genesis.json", "--key-output", key, "--public-output", public_key
+    run_command("keys", "rotate", "--bank", bank, "--role", role, *options)
+    return "replace-key", public_key
+
+
 def test_old_and_new_clients_outlast_the_rotation_of_every_key(tmp_path):
     directory, processes = tmp_path / "devnet", {}
     with run_devnet(directory):
@@ -20,11 +48,8 @@ def test_old_and_new_clients_outlast_the_rotation_of_every_key(tmp_path):
         processes[bank] = subprocess.Popen([find_binary(), "node", "--config", config])
 
     def rotate_key(bank, role):
-        key, public_key = tmp_path / f"{bank}-{role}.key", tmp_path / f"{bank}-{role}.json"
-        options = "--genesis", directory / "genesis.json", "--key-output", key, "--public-output", public_key
-        run_command("keys", "rotate", "--bank", bank, "--role", role, *options)
-        pass_motion(directory, "replace-key", public_key)
-        key.replace(directory / "banks" / bank / "keys" / f"{role}.key")
+        pass_motion(directory, *build_rotation(tmp_path, directory, bank, role))
+        (tmp_path / f"{bank}-{role}.key").replace(directory / "banks" / bank / "keys" / f"{role}.key")
 
     try:
         for bank in BANKS:

@@ -237,9 +237,9 @@ class Client:
             self._member_epoch, self._member_refresh_time = member_list.epoch, 0.0
             self._set_default_nodes(member_list.members)
             if self._member_file and member_list.epoch > 0:
-                # The directory may be read-only for this process.
-                with contextlib.suppress(OSError):
-                    self._member_file.write_list(member_list)
+                # The directory may be read-only for this process, or hold a damaged checkpoint.
+                with contextlib.suppress(OSError, InvalidDataError):
+                    self._member_file.write_list(member_list, self.epoch_chain)
 
     def _refresh_members_if_stale(self) -> None:
         """Reads the members once in each epoch, if a node's transport key is pinned."""

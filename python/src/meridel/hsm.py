@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import threading
+import weakref
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -10,6 +11,7 @@ from typing import Any
 
 from . import ed25519
 from .errors import InvalidDataError, require
+from .hsm_session import ChildSession, LocalSession
 
 
 @dataclass
@@ -18,7 +20,7 @@ class _Module:
 
     lock: threading.Lock = field(default_factory=threading.Lock)
     finalization_count: int = 0
-    token_labels: set[str] = field(default_factory=set)
+    sessions: weakref.WeakSet[LocalSession] = field(default_factory=weakref.WeakSet)
 
 
 _modules: dict[Path, _Module] = {}
@@ -33,8 +35,7 @@ class HsmKey:
         self._module, self._token_label, self._key_id = module, token_label, key_id
         self._public_key, self._read_pin = public_key, read_pin
         self._shared, self._finalization_count = _modules.setdefault(module.resolve(), _Module()), 0
-        self._shared.token_labels.add(token_label)
-        self._session: Any = None
+        self._session: LocalSession | ChildSession | None = None
         self._has_lost_token = False
         self._refused_pin: str | None = None
 
@@ -47,18 +48,9 @@ class HsmKey:
                 "invalid_key", "a key in an HSM needs `pip install meridel[hsm]`"
             ) from error
         with self._shared.lock:
-            if self._has_lost_token:
-                self._has_lost_token = False
-                self._reinitialize_module(pkcs11)
-            if self._finalization_count != self._shared.finalization_count:
-                self._session, self._finalization_count = None, self._shared.finalization_count
             try:
-                self._session = self._session or self._open_session(pkcs11)
-                key = self._session.get_key(pkcs11.ObjectClass.PRIVATE_KEY, id=self._key_id)
-                signature = bytes(key.sign(digest, mechanism=pkcs11.Mechanism.EDDSA))
-            except pkcs11.PKCS11Error as error:
-                self._close_session(pkcs11)
-                self._has_lost_token = not isinstance(error, pkcs11.PinIncorrect)
+                signature = self._sign_digest(pkcs11, digest)
+            except (pkcs11.PKCS11Error, EOFError, OSError) as error:
                 message = f"the HSM token {self._token_label!r} cannot sign: {error!r}"
                 raise InvalidDataError("unavailable", message) from error
         is_valid = ed25519.verify_signature(self._public_key, digest, signature)
@@ -67,31 +59,56 @@ class HsmKey:
         )
         return signature
 
-    def _open_session(self, pkcs11: Any) -> Any:
+    def _sign_digest(self, pkcs11: Any, digest: bytes) -> bytes:
+        had_lost_token = self._has_lost_token
+        needs_child = had_lost_token and not self._reinitialize_module(pkcs11)
+        if self._finalization_count != self._shared.finalization_count:
+            self._finalization_count = self._shared.finalization_count
+            if isinstance(self._session, LocalSession):
+                self._session = None
+        try:
+            self._session = self._session or self._open_session(pkcs11, needs_child)
+            signature = self._session.sign_digest(self._key_id, digest)
+        except pkcs11.PinIncorrect:
+            raise
+        except (pkcs11.PKCS11Error, EOFError, OSError):
+            self._close_session()
+            if had_lost_token:
+                raise
+            self._has_lost_token = True
+        else:
+            self._has_lost_token = False
+            return signature
+        # The token may have left and returned since the last signature.
+        return self._sign_digest(pkcs11, digest)
+
+    def _open_session(self, pkcs11: Any, needs_child: bool) -> LocalSession | ChildSession:
         pin = self._read_pin()
         # A token locks itself after a few wrong PINs.
         if pin == self._refused_pin:
             raise pkcs11.PinIncorrect
-        token = pkcs11.lib(str(self._module)).get_token(token_label=self._token_label)
         try:
-            return token.open(user_pin=pin)
-        except pkcs11.UserAlreadyLoggedIn:
-            return token.open()
+            if needs_child:
+                return ChildSession(str(self._module), self._token_label, pin)
+            session = LocalSession(str(self._module), self._token_label, pin)
         except pkcs11.PinIncorrect:
             self._refused_pin = pin
             raise
+        self._shared.sessions.add(session)
+        return session
 
-    def _close_session(self, pkcs11: Any) -> None:
+    def _close_session(self) -> None:
         session, self._session = self._session, None
         if session is not None:
-            with contextlib.suppress(pkcs11.PKCS11Error):
-                session.close()
+            session.close()
 
-    def _reinitialize_module(self, pkcs11: Any) -> None:
-        """Some modules find a returned token only then. It would close the application's own sessions too."""
+    def _reinitialize_module(self, pkcs11: Any) -> bool:
+        """Some modules find a returned token only then. Returns False if the application has a session."""
         # Modules need not count their sessions, and python-pkcs11 does not list them.
-        sessions = (value for value in gc.get_objects() if issubclass(type(value), pkcs11.Session))
-        if all(session.token.label in self._shared.token_labels for session in sessions):
-            self._shared.finalization_count += 1
-            with contextlib.suppress(pkcs11.PKCS11Error):
-                pkcs11.lib(str(self._module)).reinitialize()
+        handles = {id(value) for value in gc.get_objects() if issubclass(type(value), pkcs11.Session)}
+        if handles - {id(session.handle) for session in self._shared.sessions}:
+            return False
+        self._shared.finalization_count += 1
+        with contextlib.suppress(pkcs11.PKCS11Error):
+            pkcs11.lib(str(self._module)).reinitialize()
+        return True

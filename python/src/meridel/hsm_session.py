@@ -1,0 +1,82 @@
+"""A PKCS#11 session, in this process or in a child process."""
+
+import contextlib
+import os
+import subprocess
+import sys
+from multiprocessing.connection import Connection, Pipe
+from typing import Any
+
+
+class LocalSession:
+    def __init__(self, module: str, token_label: str, pin: str) -> None:
+        import pkcs11
+
+        token = pkcs11.lib(module).get_token(token_label=token_label)
+        try:
+            self.handle: Any = token.open(user_pin=pin)
+        except pkcs11.UserAlreadyLoggedIn:
+            self.handle = token.open()
+
+    def sign_digest(self, key_id: bytes, digest: bytes) -> bytes:
+        import pkcs11
+
+        key = self.handle.get_key(pkcs11.ObjectClass.PRIVATE_KEY, id=key_id)
+        return bytes(key.sign(digest, mechanism=pkcs11.Mechanism.EDDSA))
+
+    def close(self) -> None:
+        import pkcs11
+
+        with contextlib.suppress(pkcs11.PKCS11Error):
+            self.handle.close()
+
+
+class ChildSession:
+    """A `LocalSession` in a child process, which initializes the module without closing any session here."""
+
+    def __init__(self, module: str, token_label: str, pin: str) -> None:
+        self._connection, child_end = Pipe()
+        with child_end:
+            source = f"import {__name__}; {__name__}.serve_session({child_end.fileno()})"
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-c", source],
+                env={**os.environ, "PYTHONPATH": os.pathsep.join(map(str, sys.path))},
+                stdin=subprocess.DEVNULL,
+                pass_fds=[child_end.fileno()],
+                start_new_session=True,
+            )
+        self._call_child(module, token_label, pin)
+
+    def _call_child(self, *arguments: object) -> bytes:
+        try:
+            self._connection.send(arguments)
+            result: bytes | Exception = self._connection.recv()
+            if isinstance(result, Exception):
+                raise result
+        except BaseException:
+            # After an interrupt, the next call would receive this one's result.
+            self.close()
+            raise
+        return result
+
+    def sign_digest(self, key_id: bytes, digest: bytes) -> bytes:
+        return self._call_child(key_id, digest)
+
+    def close(self) -> None:
+        self._connection.close()
+        self._process.kill()
+        self._process.wait()
+
+
+def serve_session(descriptor: int) -> None:
+    """Runs the child of a `ChildSession`, until the parent exits or the HSM fails."""
+    import pkcs11
+
+    with Connection(descriptor) as connection, contextlib.suppress(EOFError, OSError):
+        try:
+            session = LocalSession(*connection.recv())
+            connection.send(b"")
+            while True:
+                connection.send(session.sign_digest(*connection.recv()))
+        except pkcs11.PKCS11Error as error:
+            connection.send(error)
