@@ -1,5 +1,7 @@
 //! From the bytes of a request or a file to a payment.
 
+mod json_identifiers;
+
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use meridel_api::web::parse_json;
@@ -211,13 +213,9 @@ pub(crate) fn parse_json_message(
     bytes: &[u8],
     options: &ParseOptions,
 ) -> Result<Message, Rejection> {
-    #[derive(Deserialize)]
-    struct Header {
-        batch_id: String,
-    }
     let text = decode_text(bytes, options.encoding)?;
-    let find_batch_id = || serde_json::from_str(&text).ok().map(|Header { batch_id }| batch_id);
-    parse_json_text(client, &text).map_err(|rejection| rejection.add_batch_id(find_batch_id().as_deref()))
+    parse_json_text(client, &text)
+        .map_err(|rejection| json_identifiers::add_json_identifiers(rejection, &text))
 }
 
 fn parse_json_text(client: &Client, text: &str) -> Result<Message, Rejection> {
@@ -288,18 +286,18 @@ impl FileParser {
         bytes: &[u8],
         options: &ParseOptions,
     ) -> Option<Result<Message, Rejection>> {
-        Some(parse_file_message(&self.client, bytes, options, &self.directory)).filter(
-            |result| match result {
-                Ok(message) => !message.has_unknown_bank,
-                Err(Rejection { reason, file, original, .. }) => {
-                    !matches!(reason, Reason::UnknownCreditor | Reason::UnknownDebtor)
-                        && match file {
-                            Some(file) => self.directory.knows_all_banks(file),
-                            None => !original.as_ref().is_some_and(|original| self.may_name_alias(original)),
-                        }
-                }
-            },
-        )
+        let directory = self.directory.clone();
+        Some(parse_file_message(&self.client, bytes, options, &directory)).filter(|result| match result {
+            Ok(_) if directory.has_looked_up_alias() => false,
+            Ok(message) => !message.has_unknown_bank,
+            Err(Rejection { reason, file, original, .. }) => {
+                !matches!(reason, Reason::UnknownCreditor | Reason::UnknownDebtor)
+                    && match file {
+                        Some(file) => self.directory.knows_all_banks(file),
+                        None => !original.as_ref().is_some_and(|original| self.may_name_alias(original)),
+                    }
+            }
+        })
     }
 
     /// Whether a transaction id in a refused message may be known under a creditor that is not resolved yet.

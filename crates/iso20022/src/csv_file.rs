@@ -272,7 +272,6 @@ impl BatchReader<'_> {
         })
     }
 
-    /// Lists the rows in `rejection` if one has an identifier, under which it may have been paid.
     fn add_identifiers(&self, rejection: Rejection, rows: &[Row]) -> Rejection {
         let describe_row = |row: &Row| {
             let (transfer, find_cell) =
@@ -288,15 +287,12 @@ impl BatchReader<'_> {
                 instruction_id: None,
             }
         };
-        let transactions = Vec::from_iter(rows.iter().map(describe_row));
-        if transactions.iter().all(|row| row.uetr.is_none() && row.transaction_id.is_none()) {
-            return rejection;
-        }
-        let mut rejection = rejection.add_batch_id(self.batch_id.as_deref());
-        if let Some(original) = &mut rejection.original {
-            original.transactions = transactions;
-        }
+        let stated_id = rows.iter().find_map(|row| self.header.find_cell(row, "batchid"));
+        let transactions = rows.iter().take(MAX_TRANSFER_COUNT).map(describe_row).collect();
         rejection
+            .add_batch_id(stated_id)
+            .add_batch_id(self.batch_id.as_deref())
+            .add_transactions(transactions)
     }
 
     /// Reads every row, so that one refusal names several invalid rows.
@@ -340,34 +336,12 @@ pub(crate) fn parse_csv(
         );
     }
     let header = Header::find(&text, &IgnoredColumns::new(&options.ignored_columns)?)?;
-    read_file(&text, &header, options, directory).map_err(|rejection| {
-        let rows = read_rows(&text, header.delimiter).filter(|row| row.number > header.row.number);
-        let find_batch_id = |row| header.find_cell(&row, "batchid").map(str::to_owned);
-        rejection.add_batch_id(rows.take(MAX_TRANSFER_COUNT).find_map(find_batch_id).as_deref())
-    })
-}
-
-fn read_file(
-    text: &str,
-    header: &Header,
-    options: &ParseOptions,
-    directory: &Directory,
-) -> Result<PaymentFile, Rejection> {
-    let merge_detector = MergeDetector::new(&header.columns, header.delimiter, directory);
-    merge_detector
-        .check_merged_rows(&header.row, true)
-        .map_err(|rejection| rejection.add_location(format_args!("row {}", header.row.number)))?;
-    let mut all_rows = read_rows(text, header.delimiter);
-    all_rows
-        .by_ref()
-        .take_while(|row| row.number < header.row.number)
-        .try_for_each(|row| header.check_title_row(&row, directory))?;
-    let rows: Vec<Row> = all_rows.take(MAX_TRANSFER_COUNT + 1).collect();
-    check_transfer_count(rows.len())?;
+    let rows = read_rows(&text, header.delimiter).filter(|row| row.number > header.row.number);
+    let rows = Vec::from_iter(rows.take(MAX_TRANSFER_COUNT + 1));
     let mut reader = BatchReader {
-        header,
+        header: &header,
         directory,
-        merge_detector,
+        merge_detector: MergeDetector::new(&header.columns, header.delimiter, directory),
         decimal_mark: header.infer_file_mark(&rows),
         batch_id: options.batch_id.clone(),
         date: options.date,
@@ -375,13 +349,33 @@ fn read_file(
         debtor: None,
         list: TransferList::default(),
     };
-    reader.read_transfers(&rows).map_err(|rejection| reader.add_identifiers(rejection, &rows))?;
-    let batch_id = reader.batch_id.ok_or_else(|| reject_missing_value("batch_id", "--batch-id"))?;
+    read_file(&text, &mut reader, &rows, options).map_err(|rejection| {
+        if rejection.file.is_some() { rejection } else { reader.add_identifiers(rejection, &rows) }
+    })
+}
+
+fn read_file(
+    text: &str,
+    reader: &mut BatchReader,
+    rows: &[Row],
+    options: &ParseOptions,
+) -> Result<PaymentFile, Rejection> {
+    let header = reader.header;
+    reader
+        .merge_detector
+        .check_merged_rows(&header.row, true)
+        .map_err(|rejection| rejection.add_location(format_args!("row {}", header.row.number)))?;
+    read_rows(text, header.delimiter)
+        .take_while(|row| row.number < header.row.number)
+        .try_for_each(|row| header.check_title_row(&row, reader.directory))?;
+    check_transfer_count(rows.len())?;
+    reader.read_transfers(rows)?;
+    let batch_id = reader.batch_id.clone().ok_or_else(|| reject_missing_value("batch_id", "--batch-id"))?;
     check_batch_id(&batch_id)?;
-    let transfers = reader.list.transfers;
+    let transfers = std::mem::take(&mut reader.list.transfers);
     let references = transfers.iter().map(|transfer| (&transfer.reference, transfer.uetr));
     let mut original = OriginalMessage::from_references(&batch_id, references);
-    for (transaction, row) in std::iter::zip(&mut original.transactions, &rows) {
+    for (transaction, row) in std::iter::zip(&mut original.transactions, rows) {
         transaction.transaction_id = header
             .find_cell(row, "transactionid")
             .map(|cell| parse_identifier("transaction_id", cell))
@@ -397,13 +391,13 @@ fn read_file(
         is_urgent: false,
         transfers,
         window: SettlementWindow::default(),
-        ignored_columns: list_ignored_columns(&header.row, &header.columns, &rows),
+        ignored_columns: list_ignored_columns(&header.row, &header.columns, rows),
     };
     file.apply_instructions(
         std::iter::once(&header.row)
-            .chain(&rows)
+            .chain(rows)
             .try_for_each(Row::check_quoting)
-            .and_then(|()| check_unknown_columns(&header.row, &header.columns, &rows)),
-        header.read_window(&rows, options),
+            .and_then(|()| check_unknown_columns(&header.row, &header.columns, rows)),
+        header.read_window(rows, options),
     )
 }

@@ -3,6 +3,7 @@
 use std::{
     collections::{HashMap, HashSet},
     fmt,
+    sync::OnceLock,
 };
 
 use meridel_types::{BankId, Currency, CurrencyDefinition, Genesis, Member, MemberRecord};
@@ -37,6 +38,8 @@ pub struct Directory {
     aliases: HashMap<String, BankId>,
     /// The aliases that are BICs, in canonical form. `None` if two members have spellings of one BIC.
     bic_aliases: HashMap<BankId, Option<BankId>>,
+    /// Set once a CSV cell has been resolved that is not a member's own BIC.
+    alias_lookup: OnceLock<()>,
 }
 
 impl Directory {
@@ -115,11 +118,23 @@ impl Directory {
         file.transfers.iter().all(|transfer| is_member(&transfer.creditor))
     }
 
+    /// Whether other aliases could have changed how a CSV file was read with this value. They also decide
+    /// whether a title, or a line within a quoted cell, is a transfer.
+    pub fn has_looked_up_alias(&self) -> bool {
+        self.alias_lookup.get().is_some()
+    }
+
     /// Resolves a CSV cell, which does not say whether it is a BIC or an alias.
     pub(crate) fn resolve_cell(&self, text: &str) -> Option<BankName> {
         let compact: String = text.split_whitespace().collect();
-        match BankId::normalize(&compact) {
-            Ok(bank) if self.members.contains(&bank) => Some(BankName::Bic(bank)),
+        let bic = BankId::normalize(&compact);
+        if let Ok(bank) = bic
+            && self.members.contains(&bank)
+        {
+            return Some(BankName::Bic(bank));
+        }
+        self.alias_lookup.get_or_init(|| ());
+        match bic {
             Ok(bank) if has_country_code(bank) && !self.aliases.contains_key(text) => {
                 Some(self.resolve_bic(bank))
             }

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{OriginalMessage, PaymentFile, payment_file::check_batch_id};
+use crate::{
+    OriginalMessage, OriginalTransaction, PaymentFile,
+    payment_file::{NOT_PROVIDED, check_batch_id},
+};
 
 /// The longest excerpt of a file that a message repeats.
 const MAX_EXCERPT_CHARACTERS: usize = 40;
@@ -103,6 +106,19 @@ impl Rejection {
             (&self.original, batch_id.filter(|batch_id| check_batch_id(batch_id).is_ok()))
         {
             self.original = Some(Box::new(OriginalMessage::from_references(batch_id, std::iter::empty())));
+        }
+        self
+    }
+
+    /// Lists the readable `transactions` if one has an identifier, under which it may have been paid.
+    pub fn add_transactions(mut self, transactions: Vec<OriginalTransaction>) -> Self {
+        if transactions
+            .iter()
+            .any(|transaction| transaction.uetr.is_some() || transaction.transaction_id.is_some())
+        {
+            let build_unnamed =
+                || Box::new(OriginalMessage::from_references(NOT_PROVIDED, std::iter::empty()));
+            self.original.get_or_insert_with(build_unnamed).transactions = transactions;
         }
         self
     }

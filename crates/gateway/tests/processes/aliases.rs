@@ -23,6 +23,15 @@ pub fn payment_under_an_overridden_alias_is_recognized_and_new_ones_reach_the_ne
     let cluster = Cluster::start_at_noon();
     register_member(&cluster, 4, &["B006ZZT0", "123"]);
     let gateway = cluster.start_gateway(0);
+    // Only the aliases show that these files have a transfer above the header, or inside a cell.
+    let query = format!("batch_id=csv&date={}", get_date());
+    for (text, expected) in [
+        ("123,EUR,9.00\ncreditor,currency,amount\nB002ZZT0,EUR,1.00\n", 422),
+        ("reference,creditor,currency,amount\n\",123,,\n\",B002ZZT0,EUR,1.00\n", 422),
+        ("Total,EUR,1.00\ncreditor,currency,amount\nB002ZZT0,EUR,1.00\n", 200),
+    ] {
+        assert_eq!(gateway.post_payment(&query, "text/csv", text).status, expected, "{text}");
+    }
     let clearing_id = "<ClrSysMmbId><ClrSysId><Cd>USABA</Cd></ClrSysId><MmbId>123</MmbId></ClrSysMmbId>";
     for (index, name, aliases) in
         [(5u64, "<BICFI>B006ZZT0</BICFI>", &[][..]), (6, clearing_id, &["USABA:123"])]
@@ -45,7 +54,7 @@ pub fn payment_under_an_overridden_alias_is_recognized_and_new_ones_reach_the_ne
         let (new, bank) = (post("new", 3, 0), BankId::from_devnet_index(index as usize).to_string());
         assert_eq!([&new["status"], &new["transfers"][0]["creditor"]], ["settled", &bank]);
     }
-    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 400);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 500);
 }
 
 pub fn new_member_is_credited_although_genesis_has_its_bic_as_an_alias() {

@@ -337,4 +337,34 @@ pub fn invalid_file_names_its_settled_transaction_id() {
     ] {
         answer.assert_names_settled(&["NARR", "DU03"], 0);
     }
+
+    assert_eq!(gateway.post_json("", &build_json("paid", &[(1, 1)])).status, 200);
+    let changes: [fn(&mut serde_json::Value); 4] = [
+        |payment| payment["transfers"][0]["amount"] = 0.into(),
+        |payment| payment["transfers"][0] = 7.into(),
+        |payment| payment["date"] = "today".into(),
+        |payment| payment["batch_id"] = 7.into(),
+    ];
+    for change in changes {
+        let post = |uetr_number| {
+            let mut payment = build_json("invalid", &[(2, 1), (uetr_number, 1)]);
+            change(&mut payment);
+            gateway.post_json("format=pacs002", &payment)
+        };
+        post(1).assert_names_settled(&["NARR", "DU03"], 1);
+        assert_eq!(post(3).status, 422);
+    }
+    let query = format!("format=pacs002&batch_id=invalid&date={}", get_date());
+    for (query, title, transaction_id) in [
+        (&*query, "", "1.23457E+15"),
+        (&query, "B002ZZT0,EUR,3.00\n", ""),
+        ("format=pacs002&batch_id=invalid", "", ""),
+        ("format=pacs002", "", ""),
+    ] {
+        let text = format!(
+            "{title}creditor,currency,amount,transaction_id,uetr\nB002ZZT0,EUR,2.00,{transaction_id},\nB002ZZT0,EUR,1.00,,{}\n",
+            build_uetr(1)
+        );
+        gateway.post_payment(query, "text/csv", &text).assert_names_settled(&["NARR", "DU03"], 1);
+    }
 }
