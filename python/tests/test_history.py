@@ -120,9 +120,16 @@ def test_answers_are_equal_with_a_current_a_lagging_a_damaged_and_no_index(tmp_p
         assert len(history.wait_for_movements(5, 60, credits_only=True).movements) == 50
         with pytest.raises(meridel.InvalidDataError, match="exactly one"):
             history.find_transfers(reference="a", batch_id="b")
+        assert history.get_statement("EUR", 0, times_ms[1]).is_final
+        with monkeypatch.context() as patch:
+            patch.setattr("time.time_ns", lambda: (times_ms[1] - 86_400_000) * 1_000_000)
+            assert not history.get_statement("EUR", 0, times_ms[1]).is_final
     assert history.read_feed(allow_stale=True) == meridel.FeedPage(feed.movements, 5, complete=False)
     assert history.read_feed(6, allow_stale=True) == meridel.FeedPage((), 6, complete=False)
     assert history.get_statement("EUR", 0, times_ms[1], allow_stale=True).is_final
+    confirmation = (index_directory / "confirmation").rename(tmp_path / "confirmation")
+    assert not history.get_statement("EUR", 0, times_ms[1], allow_stale=True).is_final
+    confirmation.rename(index_directory / "confirmation")
     # Every entry is now a day ahead of the clock, as before a reset of ledger time.
     monkeypatch.setattr("time.time_ns", lambda: (times_ms[1] - 86_400_000) * 1_000_000)
     assert not history.get_statement("EUR", 0, times_ms[1], allow_stale=True).is_final

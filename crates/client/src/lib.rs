@@ -42,6 +42,6 @@ pub use history::HistoryReader;
 pub use member_list::MemberList;
 pub use meridel_iso20022::{BusinessTimeZone, Movement, MovementSource, list_movements};
 pub use node_table::NodeEndpoint;
-pub use read::{Balance, LedgerStatus, VerifiedRead};
+pub use read::{Balance, LedgerStatus, VerifiedRead, compute_confirmed_time_ms};
 pub use statement::{Statement, StatementBuilder, StatementQuery};
 pub use verifier::Verifier;

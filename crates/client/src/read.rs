@@ -6,10 +6,11 @@ use meridel_types::{
     Account, BankId, Certificate, Currency, ErrorCode, Halt, Hash, LedgerCommitment, MemberRecord,
     Membership, Nonce, ReadQuery,
     api::{Request, Response},
+    health::MAX_LEDGER_LEAD_MS,
 };
 use serde::Serialize;
 
-use crate::{Client, ClientError, NodeFailure, hedging::CallKind, node::Node};
+use crate::{Client, ClientError, NodeFailure, get_unix_ms, hedging::CallKind, node::Node};
 
 /// Certified state that reflects every batch committed before the read began.
 #[derive(Clone, Debug)]
@@ -77,6 +78,13 @@ impl VerifiedRead {
             history_root: ledger.history_root,
         }
     }
+}
+
+/// Returns the time of a fresh read, or the local time if the ledger is ahead of that. A reset of ledger time
+/// can turn back any later time, so a final answer must not rest on one.
+pub fn compute_confirmed_time_ms(ledger_time_ms: u64) -> u64 {
+    let now_ms = get_unix_ms();
+    if ledger_time_ms > now_ms + MAX_LEDGER_LEAD_MS { now_ms } else { ledger_time_ms }
 }
 
 impl Client {

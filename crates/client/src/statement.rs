@@ -8,7 +8,7 @@ use meridel_iso20022::{
 use meridel_types::{BankId, Currency, ErrorCode, LedgerCommitment};
 use serde::Serialize;
 
-use crate::{Client, ClientError, Verifier, feed::list_page_movements};
+use crate::{Client, ClientError, Verifier, compute_confirmed_time_ms, feed::list_page_movements};
 
 #[derive(Clone, Debug)]
 pub struct StatementQuery {
@@ -28,8 +28,8 @@ pub struct Statement {
     /// The statement covers the entries from `start_position` to just before `end_position`.
     pub start_position: u64,
     pub end_position: u64,
-    /// False if ledger time has not passed the period. The statement then ends at ledger time,
-    /// and its `closing_balance` is an interim balance.
+    /// False unless a fresh read and the local clock have both shown the end of the period. The statement
+    /// then ends at ledger time or with the period, and its `closing_balance` is an interim balance.
     pub is_final: bool,
 }
 
@@ -48,6 +48,12 @@ impl StatementQuery {
             ))));
         }
         Ok(period_ms.end <= ledger_time_ms)
+    }
+
+    /// Returns the ledger time for [`StatementBuilder`]. It is within the period if that ends after `confirmed_ms`.
+    pub fn limit_ledger_time_ms(&self, ledger_time_ms: u64, confirmed_ms: u64) -> u64 {
+        let end_ms = self.period_ms.end;
+        if end_ms > confirmed_ms { ledger_time_ms.min(end_ms - 1) } else { ledger_time_ms }
     }
 }
 
@@ -120,16 +126,17 @@ impl Client {
         let &StatementQuery { bank, currency, ref period_ms, .. } = query;
         let read = self.read_state(Some(bank), false).await?;
         let (balance, ledger) = (read.find_account(bank, currency)?.balance, read.ledger);
-        let is_final = query.check_period(ledger.time_ms)?;
+        let has_ended = query.check_period(ledger.time_ms)?;
         let start = self.find_position_by_time(period_ms.start, ledger.size).await?;
-        let end = if is_final {
+        let end = if has_ended {
             self.find_position_by_time(period_ms.end, ledger.size).await?
         } else {
             ledger.size
         };
         let opening_balance = self.compute_balance_before(query, start, ledger, balance).await?;
+        let time_ms = query.limit_ledger_time_ms(ledger.time_ms, compute_confirmed_time_ms(ledger.time_ms));
         let mut builder =
-            StatementBuilder::new(&self.inner.verifier, query, ledger.time_ms, opening_balance, output)?;
+            StatementBuilder::new(&self.inner.verifier, query, time_ms, opening_balance, output)?;
         self.visit_movements(query, start..end, ledger, |movement| builder.add_movement(movement)).await?;
         builder.finish(start..end)
     }

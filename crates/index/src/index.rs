@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use meridel_client::{Client, ClientError, VerifiedRead};
+use meridel_client::{Client, ClientError, VerifiedRead, compute_confirmed_time_ms};
 use meridel_types::{HistoryPage, LedgerCommitment};
 use serde::Serialize;
 use tokio::{
@@ -15,6 +15,7 @@ use tokio::{
 };
 
 use crate::{
+    confirmation::Confirmation,
     error::{IndexError, Result},
     merge::Merger,
     records::IndexState,
@@ -178,7 +179,10 @@ impl HistoryIndex {
         self.shared.store.report_divergence(cause)
     }
 
-    async fn run_store<T: Send + 'static>(&self, work: impl FnOnce(&Store) -> T + Send + 'static) -> T {
+    pub(crate) async fn run_store<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Store) -> T + Send + 'static,
+    ) -> T {
         let store = Arc::clone(&self.shared.store);
         run_blocking(move || work(&store)).await
     }
@@ -348,7 +352,13 @@ impl HistoryIndex {
         let (read, _) = self.read_fresh_state().await?;
         let coverage =
             Coverage { ledger_size: read.ledger.size, ledger_time_ms: read.ledger.time_ms, is_fresh: true };
-        Ok(View { snapshot: self.catch_up(read.ledger).await?, coverage, read: Some(read) })
+        // The clock is read first, since the catch-up can take long.
+        let confirmed_ms = compute_confirmed_time_ms(read.ledger.time_ms);
+        let snapshot = self.catch_up(read.ledger).await?;
+        // A stale statement ends at the last entry in any case, and an idle ledger then causes no write.
+        let time_ms = confirmed_ms.min(snapshot.state.time_ms);
+        self.shared.store.set_confirmation(Confirmation { ledger_size: read.ledger.size, time_ms });
+        Ok(View { snapshot, coverage, read: Some(read) })
     }
 
     /// Indexes every entry that `freshness` requires.

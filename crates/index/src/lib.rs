@@ -14,6 +14,7 @@
 //! # Ok(()) }
 //! ```
 
+mod confirmation;
 mod error;
 mod feed;
 mod index;

@@ -1,8 +1,8 @@
 //! Statements from the index alone.
 
-use std::{io::Write, sync::Arc};
+use std::{io::Write, sync::Arc, time::Duration};
 
-use meridel_client::{ClientError, Statement, StatementBuilder, StatementQuery};
+use meridel_client::{ClientError, Statement, StatementBuilder, StatementQuery, compute_confirmed_time_ms};
 use meridel_types::ErrorCode;
 
 use crate::{
@@ -11,6 +11,9 @@ use crate::{
     index::{View, run_blocking},
     snapshot::Snapshot,
 };
+
+/// How long a stale statement waits for the fresh read that would make it final.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the ledger time for a statement without a fresh read. An entry from the future may precede a
 /// reset of ledger time, so it does not show that the period has ended at `end_ms`.
@@ -27,7 +30,8 @@ fn estimate_ledger_time_ms(snapshot: &Snapshot, end_ms: u64) -> Result<u64> {
 impl HistoryIndex {
     /// Writes the same bytes as [`meridel_client::Client::write_statement`], which it calls for another
     /// bank and if the index is unusable or too far behind. After an error, `output` is incomplete.
-    /// Without a fresh read, ledger time is that of the last indexed entry, unless that is in the future.
+    /// Without a fresh read, ledger time is that of the last indexed entry, unless that is in the future, and
+    /// the statement is final only if an earlier fresh read has shown the end of its period.
     pub async fn write_statement(
         &self,
         query: &StatementQuery,
@@ -61,6 +65,32 @@ impl HistoryIndex {
         .await
     }
 
+    /// Returns a view with the ledger time for a period that ends at `end_ms`, and its confirmed time.
+    async fn open_statement_view(&self, end_ms: u64, freshness: Freshness) -> Result<(View, u64)> {
+        let mut view = self.open_view(freshness).await?;
+        if !view.coverage.is_fresh {
+            let snapshot = Arc::clone(&view.snapshot);
+            let (estimate, confirmed_ms) = self
+                .run_store(move |store| {
+                    (
+                        estimate_ledger_time_ms(&snapshot, end_ms),
+                        store.read_confirmed_time_ms(snapshot.get_size()),
+                    )
+                })
+                .await;
+            view.coverage.ledger_time_ms = estimate?;
+            if end_ms <= confirmed_ms || end_ms > view.coverage.ledger_time_ms {
+                return Ok((view, confirmed_ms));
+            }
+            match tokio::time::timeout(CONFIRMATION_TIMEOUT, self.open_view(Freshness::Fresh)).await {
+                Ok(Ok(fresh_view)) => view = fresh_view,
+                _ => return Ok((view, confirmed_ms)),
+            }
+        }
+        let confirmed_ms = compute_confirmed_time_ms(view.coverage.ledger_time_ms);
+        Ok((view, confirmed_ms))
+    }
+
     /// Returns the positions and the opening balance. It reads every movement once, so that damage is
     /// repaired before any output.
     async fn prepare_statement(
@@ -74,18 +104,14 @@ impl HistoryIndex {
             let message = format!("the index holds the movements of {own_bank}, not of {bank}");
             return Err(ClientError::Invalid(ErrorCode::Malformed.with(message)).into());
         }
-        let mut view = self.open_view(freshness).await?;
-        if !view.coverage.is_fresh {
-            let snapshot = Arc::clone(&view.snapshot);
-            view.coverage.ledger_time_ms =
-                run_blocking(move || estimate_ledger_time_ms(&snapshot, period_ms.end)).await?;
-        }
+        let (mut view, confirmed_ms) = self.open_statement_view(period_ms.end, freshness).await?;
         let account = view.read.as_ref().map(|read| read.find_account(bank, currency)).transpose()?;
         if account.is_none() && !view.snapshot.state.balances.contains_key(&currency) {
             let message = format!("the index has no {currency} account of {bank}");
             return Err(ClientError::Invalid(ErrorCode::NotFound.with(message)).into());
         }
-        let (is_final, index) = (query.check_period(view.coverage.ledger_time_ms)?, self.clone());
+        let (has_ended, index) = (query.check_period(view.coverage.ledger_time_ms)?, self.clone());
+        view.coverage.ledger_time_ms = query.limit_ledger_time_ms(view.coverage.ledger_time_ms, confirmed_ms);
         run_blocking(move || {
             let (snapshot, size) = (&view.snapshot, view.coverage.ledger_size);
             let balance = snapshot.find_balance(currency, size)?;
@@ -94,7 +120,7 @@ impl HistoryIndex {
                 return Err(index.report_divergence(cause));
             }
             let start = snapshot.find_position_by_time(period_ms.start, size)?;
-            let end = if is_final { snapshot.find_position_by_time(period_ms.end, size)? } else { size };
+            let end = if has_ended { snapshot.find_position_by_time(period_ms.end, size)? } else { size };
             snapshot
                 .list_movements([currency].into_iter(), start..end)
                 .try_for_each(|movement| movement.map(drop))?;

@@ -13,6 +13,7 @@ use meridel_types::HistoryPage;
 use tokio::sync::watch;
 
 use crate::{
+    confirmation::Confirmation,
     error::{IndexError, Result, convert_io_error},
     records::{IndexState, Record},
     segment::{Owner, Segment, TEMPORARY_PREFIX, parse_segment_name, write_segment},
@@ -31,6 +32,8 @@ pub(crate) struct Store {
     /// Every open segment, including those after a gap. It is never locked during I/O.
     segments: Mutex<Vec<Arc<Part>>>,
     reload_lock: Mutex<()>,
+    /// From the last fresh read of this process.
+    confirmation: Mutex<Confirmation>,
 }
 
 fn ignore_missing_file<T: Default>(result: io::Result<T>) -> io::Result<T> {
@@ -46,14 +49,29 @@ impl Store {
     /// An unusable directory yields an empty index, so that it stops nothing that can do without one.
     pub fn open(directory: PathBuf, owner: Owner, initial_state: IndexState) -> Self {
         let snapshot = watch::Sender::new(Arc::new(Snapshot::new(&[], &initial_state)));
-        let (segments, reload_lock) = Default::default();
-        let store = Self { directory, owner, snapshot, initial_state, segments, reload_lock };
+        let (segments, reload_lock, confirmation) = Default::default();
+        let store = Self { directory, owner, snapshot, initial_state, segments, reload_lock, confirmation };
         store.reload_segments().unwrap_or_else(|error| tracing::warn!("{error}"));
         store
     }
 
     pub fn get_snapshot(&self) -> Arc<Snapshot> {
         Arc::clone(&self.snapshot.borrow())
+    }
+
+    pub fn set_confirmation(&self, confirmation: Confirmation) {
+        *self.confirmation.lock().expect("no holder panics") = confirmation;
+    }
+
+    fn get_confirmation(&self) -> Confirmation {
+        *self.confirmation.lock().expect("no holder panics")
+    }
+
+    /// Returns the time up to which any process has confirmed the first `size` entries to be complete.
+    pub fn read_confirmed_time_ms(&self, size: u64) -> u64 {
+        let confirmations = [self.get_confirmation(), Confirmation::read_file(&self.directory)].into_iter();
+        let covered = confirmations.filter(|confirmation| confirmation.ledger_size <= size);
+        covered.map(|confirmation| confirmation.time_ms).max().unwrap_or(0)
     }
 
     pub fn report_divergence(&self, cause: String) -> IndexError {
@@ -148,11 +166,18 @@ impl Store {
 
     /// Writes the buffered records.
     pub fn flush_records(&self) -> Result<()> {
-        let snapshot = self.get_snapshot();
+        let (confirmation, snapshot) = (self.get_confirmation(), self.get_snapshot());
         snapshot
             .parts
             .split(|part| part.get_segment().is_some())
             .try_for_each(|parts| self.write_parts(parts, Ok))?;
+        // A stored confirmation that is newer stays, unless it is for entries that the index has lost.
+        let stored = Confirmation::read_file(&self.directory);
+        let is_newer = (confirmation.ledger_size + 1..=snapshot.get_size()).contains(&stored.ledger_size);
+        if confirmation.ledger_size > 0 && confirmation != stored && !is_newer {
+            ignore_missing_file(confirmation.write_file(&self.directory))
+                .map_err(convert_io_error(&self.directory))?;
+        }
         // Another process may have written the same entries, and no merge may follow that would delete the copy.
         self.remove_obsolete_files()
     }

@@ -28,6 +28,7 @@ _UETRS, _REFERENCES, _BATCH_IDS, _MOVEMENTS, _TIMES = (bytes([table]) for table 
 _KEY_HASH_BYTES = 7
 _ORDINAL_BYTES = 4
 _MAX_PAGE_ENTRY_COUNT = 100
+_MAX_LEDGER_LEAD_MS = 130_000
 _MAX_PAGE_TRANSFER_COUNT = 10_000
 _POLL_INTERVAL_SECONDS = 0.02
 _FRESH_READ_INTERVAL_SECONDS = 1.0
@@ -96,11 +97,14 @@ class _View:
         self.indexed_balances = {account.currency: account.balance for account in accounts}
         self.indexed_balances.update(index.state.balances if index.state else ())
         self.size, self.time_ms = index.size, index.state.time_ms if index.state else 0
-        self.currencies = set(self.indexed_balances)
+        self.currencies, self.confirmed_time_ms = set(self.indexed_balances), index.confirmed_time_ms
         if self.is_fresh:
             proof = client.read_state(client.bank)
             ledger = proof.certificate.header.ledger
             self.size, self.time_ms = ledger.size, ledger.time_ms
+            # A reset can turn back a ledger time that is ahead of the local clock.
+            now_ms = time.time_ns() // 1_000_000
+            self.confirmed_time_ms = now_ms if self.time_ms > now_ms + _MAX_LEDGER_LEAD_MS else self.time_ms
             self.currencies = (
                 {account.currency for account in proof.accounts[0].accounts} if proof.accounts else set()
             )
@@ -283,13 +287,13 @@ class History:
             )
             time_ms = view.estimate_ledger_time_ms(end_ms)
             require(start_ms <= time_ms, "malformed", f"start_ms is after ledger time, which is {time_ms}")
-            is_final = end_ms <= time_ms
+            has_ended = end_ms <= time_ms
             start = view.find_indexed_position(start_ms)
-            end = view.find_indexed_position(end_ms) if is_final else view.size
+            end = view.find_indexed_position(end_ms) if has_ended else view.size
             unindexed: list[Movement] = []
             for position, entry in view.read_unindexed_entries(0):
                 start = position + 1 if entry.time_ms < start_ms else start
-                end = position + 1 if is_final and entry.time_ms < end_ms else end
+                end = position + 1 if has_ended and entry.time_ms < end_ms else end
                 unindexed += (
                     movement
                     for movement in list_movements(self.client.bank, position, entry)
@@ -310,7 +314,7 @@ class History:
                 opening_balance,
                 opening_balance + sum(movement.amount for movement in movements),
                 tuple(replace(movement, time_ms=min(movement.time_ms, last_ms)) for movement in movements),
-                is_final,
+                has_ended and end_ms <= view.confirmed_time_ms,
             )
 
         return self._run_query(read_statement, allow_stale)

@@ -1,6 +1,7 @@
 """Reads the history index that a gateway or `meridel index` writes. docs/history.md has its format."""
 
 import contextlib
+import hashlib
 import itertools
 import os
 import re
@@ -103,10 +104,12 @@ class _Segment:
 class IndexSnapshot:
     """The segments that cover a prefix of the history. `state` is None if there are none."""
 
-    def __init__(self, segments: list[_Segment]) -> None:
+    def __init__(self, segments: list[_Segment], confirmation: tuple[int, int]) -> None:
         self._segments = segments
         self.state = segments[-1].footer.state if segments else None
         self.size = self.state.frontier.size if self.state else 0
+        confirmed_size, time_ms = confirmation
+        self.confirmed_time_ms = time_ms if confirmed_size <= self.size else 0
 
     def scan_prefix(self, prefix: bytes, suffix: bytes) -> Iterator[bytes]:
         """Yields the rest of each record that starts with `prefix`, from `suffix` on."""
@@ -129,20 +132,30 @@ def _list_ranges(directory: Path, skipped_paths: set[Path]) -> dict[Path, tuple[
     }
 
 
+def _read_confirmation(directory: Path) -> tuple[int, int]:
+    """Returns a ledger size, and the time up to which a fresh read has shown that prefix to be complete."""
+    with contextlib.suppress(OSError):
+        content = (directory / "confirmation").read_bytes()
+        if hashlib.sha256(content[:16]).digest() == content[16:]:
+            return struct.unpack_from("<QQ", content)
+    return 0, 0
+
+
 @contextlib.contextmanager
 def open_snapshot(
     state_directory: Path | None, chain_id: bytes, bank: str, skipped_paths: set[Path]
 ) -> Iterator[IndexSnapshot]:
     segments: list[_Segment] = []
+    directory = state_directory and state_directory / chain_id.hex() / f"history-{FORMAT_VERSION}-{bank}"
+    # It is written after its segments, so it is read before them.
+    confirmation = _read_confirmation(directory) if directory else (0, 0)
     with contextlib.ExitStack() as stack:
         size, previous_ranges = 0, None
         # A merge can replace segments during a listing, so that is repeated until it is stable.
         for _ in range(_MAX_LISTING_COUNT):
-            if state_directory is None:
+            if directory is None:
                 break
-            ranges = _list_ranges(
-                state_directory / chain_id.hex() / f"history-{FORMAT_VERSION}-{bank}", skipped_paths
-            )
+            ranges = _list_ranges(directory, skipped_paths)
             if ranges == previous_ranges:
                 break
             previous_ranges = ranges
@@ -154,4 +167,4 @@ def open_snapshot(
                     seed = zlib.crc32(chain_id + encode(tuple[BankId, U64, U64], (bank, start, end)))
                     segments.append(_Segment(path, stack.enter_context(path.open("rb")).fileno(), seed))
                     size = end
-        yield IndexSnapshot(segments)
+        yield IndexSnapshot(segments, confirmation)

@@ -3,7 +3,7 @@ use std::{fs, time::Duration};
 use meridel_client::{Client, ClientError, ClientOptions, get_unix_ms};
 use meridel_index::{FeedQuery, Freshness, HistoryIndex, IndexError, LookupKey, LookupQuery};
 use meridel_types::{
-    Batch, DAY_MS, Date, Item, MotionAction,
+    Batch, DAY_MS, Date, ErrorCode, Item, MotionAction,
     api::{Request, Response},
 };
 
@@ -222,17 +222,21 @@ async fn stopped_holder_of_the_merge_lock_leaves_the_segment_count_bounded() {
     fixture.check_answers(&fixture.open_index()).await;
 }
 
+fn pay_at_time(fixture: &Fixture, time_ms: u64) {
+    let consortium = &fixture.cluster.consortium;
+    let batch = consortium.build_batch(1, &time_ms.to_string(), &[(0, 5)]);
+    let batch = Batch { date: Date::from_unix_ms(time_ms), expires_at_ms: u64::MAX, ..batch };
+    let ledger = &mut fixture.cluster.lock_state().ledger;
+    ledger.time_ms = time_ms;
+    ledger.submit_item(&Item::Batch(batch.sign(&consortium.secrets[1].payment_key))).unwrap();
+}
+
 #[tokio::test]
 async fn entry_from_the_future_makes_no_stale_statement_final() {
     let (fixture, now_ms) = (Fixture::start(0).await, get_unix_ms());
     let index = fixture.open_index();
     for time_ms in [now_ms - 1000, now_ms + 2 * DAY_MS] {
-        let consortium = &fixture.cluster.consortium;
-        let batch = consortium.build_batch(1, &time_ms.to_string(), &[(0, 5)]);
-        let batch = Batch { date: Date::from_unix_ms(time_ms), expires_at_ms: u64::MAX, ..batch };
-        let ledger = &mut fixture.cluster.lock_state().ledger;
-        ledger.time_ms = time_ms;
-        ledger.submit_item(&Item::Batch(batch.sign(&consortium.secrets[1].payment_key))).unwrap();
+        pay_at_time(&fixture, time_ms);
     }
     for (end_ms, expected) in
         [(now_ms - 1000, (true, 0)), (now_ms, (false, 10)), (now_ms + DAY_MS, (false, 10))]
@@ -266,23 +270,74 @@ async fn reset_as_the_last_entry_makes_no_stale_statement_final() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a stale statement that lacks a payment is final")]
-async fn known_issue_node_that_lacks_a_past_reset_makes_a_stale_statement_final() {
+async fn node_that_lacks_a_past_reset_makes_no_incomplete_statement_final() {
     let fixture = Fixture::start(0).await;
     fixture.pay_own_bank("before", &[5]);
     let to_ms = fixture.get_time_ms();
     fixture.cluster.lock_state().ledger.time_ms += 60_000;
     fixture.pay_own_bank("ahead", &[5]);
     let mut old_ledger = fixture.cluster.lock_state().ledger.clone();
-    fixture.cluster.set_behavior(0, move |_, request| Reply::Respond(old_ledger.answer_request(request)));
+    fixture.cluster.set_behavior(0, move |_, request| match request {
+        Request::Read(_) | Request::GetHistory { position: 3.., .. } => {
+            Reply::Respond(Response::Error(ErrorCode::Unavailable.with("the node is cut off")))
+        }
+        _ => Reply::Respond(old_ledger.answer_request(request)),
+    });
     let action = MotionAction::ResetTime { from_ms: fixture.get_time_ms(), to_ms };
     fixture.cluster.lock_state().ledger.pass_motion(action);
     fixture.cluster.lock_state().ledger.time_ms = to_ms + 500;
     fixture.pay_own_bank("after", &[5]);
-    let (index, query) = (fixture.open_index(), build_statement_query(0..to_ms + 1000));
+    fixture.cluster.lock_state().ledger.time_ms = to_ms + 2000;
+    fixture.pay_own_bank("next", &[5]);
+    // First the other nodes are down, and the stale node has no quorum for a read.
+    (1..4).for_each(|index| fixture.cluster.set_behavior(index, |_, _| Reply::Ignore));
+    assert_eq!(write_stale_statement(&fixture, to_ms + 1000).await, (false, 5));
+    for index in 1..4 {
+        fixture.cluster.set_behavior(index, |ledger, request| Reply::Respond(ledger.answer_request(request)));
+    }
+    assert_eq!(write_stale_statement(&fixture, to_ms + 1000).await, (true, 15));
+}
+
+/// Returns `is_final` and the sum of the credits, from a new process that saves its index.
+async fn write_stale_statement(fixture: &Fixture, end_ms: u64) -> (bool, i128) {
+    let (index, query) = (fixture.open_index(), build_statement_query(0..end_ms));
     let statement = index.write_statement(&query, Freshness::AllowStale, std::io::sink()).await.unwrap();
-    let is_complete = statement.summary.credit_sum == 15;
-    assert!(is_complete || !statement.is_final, "a stale statement that lacks a payment is final");
+    index.save_records().await.unwrap();
+    (statement.is_final, statement.summary.credit_sum)
+}
+
+#[tokio::test]
+async fn stored_confirmation_makes_a_statement_final_without_a_quorum() {
+    let fixture = Fixture::start(0).await;
+    fixture.pay_own_bank("within", &[5]);
+    let end_ms = fixture.get_time_ms() + 1000;
+    fixture.cluster.lock_state().ledger.time_ms += 60_000;
+    fixture.pay_own_bank("after", &[5]);
+    let index = fixture.open_index();
+    index.update_index(Freshness::Fresh).await.unwrap();
+    index.save_records().await.unwrap();
+    (0..4).for_each(|index| fixture.cluster.set_behavior(index, |_, _| Reply::Ignore));
+    assert_eq!(write_stale_statement(&fixture, end_ms).await, (true, 5));
+    let path = index.get_status().directory.join("confirmation");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[15] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert_eq!(write_stale_statement(&fixture, end_ms).await, (false, 5));
+}
+
+#[tokio::test]
+async fn ledger_time_that_is_ahead_makes_no_fresh_statement_final() {
+    let (fixture, now_ms) = (Fixture::start(0).await, get_unix_ms());
+    fixture.pay_own_bank("before", &[5]);
+    pay_at_time(&fixture, now_ms + 2 * DAY_MS);
+    let index = fixture.open_index();
+    for (end_ms, expected) in [(now_ms, true), (now_ms + DAY_MS, false)] {
+        let query = build_statement_query(0..end_ms);
+        let indexed = index.write_statement(&query, Freshness::Fresh, std::io::sink()).await.unwrap();
+        let scanned = index.get_client().write_statement(&query, std::io::sink()).await.unwrap();
+        assert_eq!((indexed.is_final, indexed.summary.credit_sum), (expected, 5));
+        assert_eq!(indexed, scanned);
+    }
 }
 
 #[tokio::test]
