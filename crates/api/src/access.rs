@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use meridel_keystore::KeystoreError;
-use meridel_types::{BankId, Error, ErrorCode, Hash, PublicKey, api::Request};
+use meridel_types::{BankId, Error, ErrorCode, Genesis, Hash, PublicKey, api::Request, is_loopback_address};
 
 use crate::ApiConfig;
 
@@ -93,6 +93,8 @@ pub(crate) struct AccessPolicy {
     operator_token: Option<TokenDigest>,
     client_tokens: Vec<TokenDigest>,
     accepts_access_keys: bool,
+    /// Whether a plain listener needs no credential. It cannot tell a local process from a proxy's client.
+    trusts_loopback: bool,
     pub(crate) access_keys: BTreeMap<PublicKey, BankId>,
     /// Set while the node cannot tell whether `access_keys` are those in force.
     pub(crate) has_unconfirmed_keys: bool,
@@ -100,7 +102,12 @@ pub(crate) struct AccessPolicy {
 
 impl AccessPolicy {
     /// Leaves out each token that cannot be used, and adds the cause to `failures`.
-    pub(crate) fn load(config: &ApiConfig, own_bank: BankId, failures: &mut Vec<anyhow::Error>) -> Self {
+    pub(crate) fn load(
+        config: &ApiConfig,
+        genesis: &Genesis,
+        own_bank: BankId,
+        failures: &mut Vec<anyhow::Error>,
+    ) -> Self {
         let mut operator_token = TokenDigest::read_usable(&config.operator_token, failures).pop();
         let client_tokens = TokenDigest::read_usable(&config.client_tokens, failures);
         if operator_token.take_if(|token| client_tokens.contains(token)).is_some() {
@@ -116,8 +123,14 @@ impl AccessPolicy {
             }
         }
         let accepts_access_keys = config.accept_access_keys;
+        let trusts_loopback = match config.protect_loopback {
+            Some(is_protected) => !is_protected,
+            // Such a ledger runs on one host, and its clients present no key to the other banks' nodes.
+            None => genesis.members.iter().any(|member| is_loopback_address(&member.addresses.stream)),
+        };
         Self {
             own_bank,
+            trusts_loopback,
             operator_token,
             client_tokens,
             accepts_access_keys,
@@ -134,6 +147,7 @@ impl AccessPolicy {
     ) -> Result<Grant, Error> {
         let key = credentials.key.filter(|_| self.accepts_access_keys);
         let member = key.and_then(|key| self.access_keys.get(&key));
+        let is_local = self.trusts_loopback && !credentials.is_tls && !credentials.is_forwarded;
         let (role, member) = match credentials.token {
             Some(token) if self.operator_token == Some(token) => (Role::Operator, None),
             Some(token) if self.client_tokens.contains(&token) => (Role::Client, None),
@@ -143,9 +157,7 @@ impl AccessPolicy {
                     "the node is recovering, and accepts only tokens until f + 1 voters have confirmed its member list",
                 ));
             }
-            None if !(credentials.is_tls || credentials.is_forwarded) || member.is_some() => {
-                (Role::Client, member)
-            }
+            None if is_local || member.is_some() => (Role::Client, member),
             None => (Role::Anonymous, None),
         };
         role.require(required_role)?;

@@ -27,8 +27,10 @@ pub struct ApiConfig {
     pub client_tokens: Vec<PathBuf>,
     /// Whether mutual TLS with a member's access key authenticates a client.
     pub accept_access_keys: bool,
-    /// Requires TLS and credentials on loopback too, as on every other address.
-    pub protect_loopback: bool,
+    /// True requires TLS and credentials on loopback too, and false neither. Without a value, a loopback
+    /// listener is plain, and requires a token unless genesis has a loopback address.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub protect_loopback: Option<bool>,
     /// A certificate that the HTTP listener presents instead of the node's transport key.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub http_certificate: Option<CertificateFiles>,
@@ -78,7 +80,7 @@ impl Default for ApiConfig {
             operator_token: None,
             client_tokens: Vec::new(),
             accept_access_keys: true,
-            protect_loopback: false,
+            protect_loopback: None,
             http_certificate: None,
             limits: Limits::default(),
         }
@@ -114,7 +116,7 @@ impl ApiConfig {
 
     /// Returns whether a listener on `address` uses TLS and requires credentials.
     pub fn is_protected(&self, address: SocketAddr) -> bool {
-        self.protect_loopback || !address.ip().is_loopback()
+        self.protect_loopback == Some(true) || !address.ip().is_loopback()
     }
 }
 

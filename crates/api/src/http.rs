@@ -23,9 +23,9 @@ use crate::{
     access::{Credentials, Role, TokenDigest},
     budget::Meter,
     command::{build_timeout_error, call_node},
-    conflict::resolve_conflict,
     cost,
     metrics::{self, Interface, RequestKind},
+    retry::{MotionKey, is_ambiguous, resolve_retry},
     volumes::find_space_problem,
     web::{ConnectionInfo, HttpError, LimitedBody, find_bearer_token, parse_json, refuse_query},
 };
@@ -152,16 +152,15 @@ impl Caller {
         reservation.try_grow(self.shared.response_sizes.estimate_bytes(&request))?;
         let (meter, timeout) = (self.connection.permit.get_meter(), self.shared.limits.get_request_timeout());
         let call = |request| call_node(&self.shared.commands, request, meter.as_ref(), timeout);
-        let is_submission = matches!(request, Request::Submit(_));
-        let response = match call(request).await? {
-            Response::Receipt(receipt) if is_submission && receipt.entry.is_ambiguous_conflict() => {
-                let result =
-                    tokio::time::timeout_at(started_at + timeout, resolve_conflict(receipt, call)).await;
-                result.map_err(|_| build_timeout_error(timeout))??
-            }
-            response => response,
-        };
-        self.shared.metrics.observe_latency(Interface::Http, kind, started_at.elapsed());
+        let motion = MotionKey::from_request(&request);
+        let mut response = call(request).await.unwrap_or_else(Response::Error);
+        if kind == RequestKind::Submit && is_ambiguous(&response) {
+            let search = tokio::time::timeout_at(started_at + timeout, resolve_retry(response, motion, call));
+            response = search.await.map_err(|_| build_timeout_error(timeout))?;
+        }
+        if !matches!(response, Response::Error(_)) {
+            self.shared.metrics.observe_latency(Interface::Http, kind, started_at.elapsed());
+        }
         Ok(match response {
             Response::Error(error) => return Err(error.into()),
             Response::Receipt(receipt) => Json(receipt).into_response(),

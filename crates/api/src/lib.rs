@@ -7,7 +7,6 @@ mod access;
 mod budget;
 mod command;
 mod config;
-mod conflict;
 mod connection_table;
 mod cost;
 mod http;
@@ -16,6 +15,7 @@ mod log_writer;
 mod memory;
 mod metrics;
 mod reload;
+mod retry;
 mod stream;
 mod volumes;
 pub mod web;
@@ -137,7 +137,7 @@ impl CredentialReloader {
             Ok(config) => self.config = config,
             Err(error) => failures.push(error.context("the previous list of credential files stays in use")),
         }
-        let mut new_policy = AccessPolicy::load(&self.config, self.bank, &mut failures);
+        let mut new_policy = AccessPolicy::load(&self.config, &self.shared.genesis, self.bank, &mut failures);
         self.shared.access.send_modify(|policy| {
             new_policy.access_keys = std::mem::take(&mut policy.access_keys);
             new_policy.has_unconfirmed_keys = policy.has_unconfirmed_keys;
@@ -185,7 +185,7 @@ pub async fn start_api(config: ApiConfig, context: ApiContext) -> anyhow::Result
     let ApiContext { genesis, bank, transport_key, commands } = context;
     let budgets = Budgets::new(&limits, genesis.fault_bound);
     let mut failures = Vec::new();
-    let policy = AccessPolicy::load(&config, bank, &mut failures);
+    let policy = AccessPolicy::load(&config, &genesis, bank, &mut failures);
     access::TokenDigest::check_start_failures(failures)?;
     let shared = Arc::new(Shared {
         response_sizes: ResponseSizes::new(&genesis),

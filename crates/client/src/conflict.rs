@@ -1,6 +1,6 @@
 //! Decides whether a conflict hides a copy that was paid with derived UETRs. See journal/bug-false-conflict.md.
 
-use meridel_types::{Batch, Entry, ErrorCode, Receipt, api::Request, search_derived_copy};
+use meridel_types::{Batch, Entry, ErrorCode, Receipt, api::Request, search_history};
 
 use crate::{Client, ClientError, NodeFailure, hedging::CallKind, receipt::has_taken_id};
 
@@ -14,7 +14,8 @@ impl Client {
             let ledger_size = self.read_state(None, false).await?.ledger.size;
             let read_page =
                 |position, limit| async move { self.fetch_page(position, limit).await.map(|(page, _)| page) };
-            match search_derived_copy(batch, ledger_size, read_page).await? {
+            let is_copy = |entry: &Entry| entry.is_copy_with_derived_uetrs(batch);
+            match search_history(batch.get_window_ms(), ledger_size, read_page, is_copy).await? {
                 Some(position) => self.get_committed_receipt(position).await.map(Some),
                 None => Ok(None),
             }

@@ -17,6 +17,7 @@ use meridel_network::tls;
 use meridel_types::{
     BankId, KeyRole, PublicKey, SecretKey,
     api::{Request, Response},
+    is_loopback_address,
 };
 use tokio::{
     net::{TcpStream, lookup_host},
@@ -45,12 +46,6 @@ pub(crate) struct Target {
     pub transport_key: Option<PublicKey>,
     pub operator_token: Option<String>,
     pub protect_loopback: bool,
-}
-
-/// Any other host name gets TLS even if it resolves to loopback, as a machine's own name often does.
-pub(crate) fn is_loopback_address(address: &str) -> bool {
-    address.starts_with("localhost:")
-        || address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
 }
 
 /// The key that a client presents to every node.

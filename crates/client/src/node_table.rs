@@ -2,11 +2,11 @@
 
 use std::sync::{Arc, Mutex};
 
-use meridel_types::{BankId, MemberRecord, MemberStatus};
+use meridel_types::{BankId, MemberRecord, MemberStatus, is_loopback_address};
 
 use crate::{
     ClientError, ClientOptions, MemberList, Verifier,
-    node::{AccessKey, Node, Target, is_loopback_address},
+    node::{AccessKey, Node, Target},
 };
 
 /// A node's stream address, which overrides the one in the member list.

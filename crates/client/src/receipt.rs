@@ -23,6 +23,7 @@ impl Client {
             .fetch_receipt(Request::Submit(Item::Batch(batch.clone())), |receipt| {
                 matches!(&receipt.entry.body, EntryBody::Batch { batch: ordered, .. }
                 if ordered.get_content_hash() == batch.get_content_hash())
+                    || receipt.entry.is_copy_with_derived_uetrs(batch)
             })
             .await?;
         if !receipt.entry.is_ambiguous_conflict() {

@@ -12,7 +12,7 @@ use meridel_keystore::{
 };
 use meridel_node::NodeConfig;
 use meridel_storage::DiskStore;
-use meridel_types::{Addresses, BankId, Hash, Member, MemberSecrets, SignatureScheme};
+use meridel_types::{Addresses, BankId, Hash, Member, MemberSecrets, SignatureScheme, is_loopback_address};
 
 pub(crate) const GENESIS_FROM_BANK_DIRECTORY: &str = "../../genesis.json";
 
@@ -85,6 +85,8 @@ fn build_node_config(member: &Member, genesis_path: &Path, template: &NodeConfig
     config.network.listen = derive_listen_address(peer)?;
     config.api.stream_listen = derive_listen_address(stream)?;
     config.api.http_listen = derive_listen_address(http)?;
+    // Clients present no key at a registered loopback address.
+    config.api.protect_loopback = is_loopback_address(stream).then_some(false);
     config.api.operator_token = Some(config.key_directory.join(OPERATOR_TOKEN_FILE_NAME));
     Ok(config)
 }

@@ -1,10 +1,10 @@
 //! Which items can be ordered. A block that holds any other item is invalid.
 
 use meridel_types::{
-    Approval, BatchKey, BatchRecord, Date, DismissalReason, EquivocationProof, Error, ErrorCode,
-    ExclusionCause, Hash, HistoryCheck, Item, KeyRole, MAX_AMOUNT, MAX_MEMBER_COUNT, MAX_MOTION_NOTE_BYTES,
-    MAX_MOTION_VALIDITY_MS, MOTION_VERSION, MemberStatus, Motion, MotionAction, SignatureScheme, SignedBatch,
-    SignedMotion, VotingKey,
+    Approval, BatchKey, BatchRecord, DELETED_MOTION_MESSAGE, Date, DismissalReason, EquivocationProof, Error,
+    ErrorCode, ExclusionCause, Hash, HistoryCheck, Item, KeyRole, MAX_AMOUNT, MAX_MEMBER_COUNT,
+    MAX_MOTION_NOTE_BYTES, MAX_MOTION_VALIDITY_MS, MOTION_VERSION, MemberStatus, Motion, MotionAction,
+    SignatureScheme, SignedBatch, SignedMotion, VotingKey,
 };
 
 use crate::{BatchIndex, Ledger};
@@ -273,15 +273,12 @@ impl Ledger {
             return Err(Unorderable::Duplicate { position: executed.position });
         }
         let expires_at_ms = motion.expires_at_ms;
+        // Rules version 1 keep no record of an expired motion.
+        let min_expiry_ms =
+            self.get_policy().map_or(time_ms, |policy| policy.get_min_expiry_ms(motion.version));
+        require(expires_at_ms >= min_expiry_ms, ErrorCode::MotionExpired, || DELETED_MOTION_MESSAGE.into())?;
         require(time_ms <= expires_at_ms, ErrorCode::MotionExpired, || {
             format!("expires_at_ms is {expires_at_ms}, and ledger time is {time_ms}")
-        })?;
-        let min_expiry_ms = self.get_policy().map_or(0, |policy| policy.get_min_expiry_ms(motion.version));
-        require(expires_at_ms >= min_expiry_ms, ErrorCode::MotionExpired, || {
-            format!(
-                "expires_at_ms is {expires_at_ms}, expected at least {min_expiry_ms} for a motion of version {} after a reset of ledger time",
-                motion.version
-            )
         })?;
         require(expires_at_ms - time_ms <= MAX_MOTION_VALIDITY_MS, ErrorCode::InvalidMotion, || {
             format!("expires_at_ms is more than {MAX_MOTION_VALIDITY_MS} ms after ledger time")

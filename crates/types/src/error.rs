@@ -62,6 +62,11 @@ define_formats! {
 /// message with that code, a client assumes that a submitted item may still be ordered.
 pub const CATCHING_UP_MESSAGE: &str = "the node is starting or catching up; another node can answer";
 
+/// The message of the ledger's `MotionExpired` refusal if it may have deleted the motion's record. The API then
+/// searches the history, so no client receives it.
+pub const DELETED_MOTION_MESSAGE: &str =
+    "the motion has expired, and is older than the records of executed motions";
+
 impl ErrorCode {
     pub fn with(self, message: impl Into<String>) -> Error {
         Error { code: self, message: message.into() }

@@ -115,6 +115,12 @@ impl ProvenVotingKey {
     }
 }
 
+/// Takes `host:port`. No other host name counts, even if it resolves to loopback, as a machine's own name often does.
+pub fn is_loopback_address(address: &str) -> bool {
+    address.starts_with("localhost:")
+        || address.parse::<std::net::SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
+}
+
 impl Addresses {
     pub fn validate(&self) -> Result<(), Error> {
         for address in [&self.peer, &self.stream, &self.http] {

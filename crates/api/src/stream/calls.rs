@@ -9,17 +9,22 @@ use meridel_types::{
     Error, ErrorCode,
     api::{Request, Response},
 };
-use tokio::{sync::mpsc, time::Instant};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    task::AbortHandle,
+    time::Instant,
+};
 
 use super::frames::FrameWriter;
 use crate::{
     Command, Reply, Shared,
     budget::Meter,
-    command::{allocate_call_id, build_timeout_error},
+    command::{allocate_call_id, build_timeout_error, call_node},
     connection_table::ConnectionPermit,
     cost::STORAGE_RESPONSE_BYTES,
     memory::Reservation,
     metrics::{Interface, RequestKind},
+    retry::{MotionKey, convert_search_error, is_ambiguous, resolve_retry},
 };
 
 /// Reserved for each call, for its table entries and its receipt's path.
@@ -36,10 +41,16 @@ struct Call {
     reserved_count: usize,
     /// Set while a storage query waits for its turn.
     deferred_request: Option<Box<Request>>,
+    motion: Option<Box<MotionKey>>,
+    /// Set once the history is searched for an earlier copy of the submitted item.
+    search: Option<AbortHandle>,
 }
 
 pub(super) struct Calls {
     shared: Arc<Shared>,
+    permit: Arc<ConnectionPermit>,
+    /// Searches take turns among themselves, so that no history request delays a submission.
+    search_slots: Arc<Semaphore>,
     /// By call id, which is also the order of their deadlines.
     calls: BTreeMap<u64, Call>,
     call_ids: foldhash::HashMap<u64, u64>,
@@ -58,11 +69,14 @@ pub(super) struct Calls {
 impl Calls {
     pub(super) fn new(
         shared: Arc<Shared>,
-        permit: &ConnectionPermit,
+        permit: &Arc<ConnectionPermit>,
         response_sender: mpsc::UnboundedSender<(u64, Response)>,
     ) -> Self {
+        let max_search_count = if permit.get_meter().is_some() { 1 } else { MAX_ACTIVE_STORAGE_QUERIES };
         Self {
             shared,
+            permit: Arc::clone(permit),
+            search_slots: Arc::new(Semaphore::new(max_search_count)),
             calls: BTreeMap::new(),
             call_ids: Default::default(),
             deferred_ids: Default::default(),
@@ -106,7 +120,16 @@ impl Calls {
             return Ok(());
         }
         let call_id = allocate_call_id();
-        let mut call = Call { client_id, kind, started_at: now, reserved_count, deferred_request: None };
+        let motion = MotionKey::from_request(&request).map(Box::new);
+        let mut call = Call {
+            client_id,
+            kind,
+            started_at: now,
+            reserved_count,
+            deferred_request: None,
+            motion,
+            search: None,
+        };
         if kind.is_storage_query() {
             call.deferred_request = Some(Box::new(request));
             self.deferred_ids.insert(call_id);
@@ -156,6 +179,11 @@ impl Calls {
     }
 
     pub(super) fn finish_call(&mut self, now: Instant, call_id: u64, response: Response) {
+        if is_ambiguous(&response)
+            && let Some(Call { kind: RequestKind::Submit, search: None, .. }) = self.calls.get(&call_id)
+        {
+            return self.start_search(call_id, response);
+        }
         let Some(call) = self.remove_call(call_id) else { return };
         if let Response::Error(error) = response {
             return self.refuse_request(call.client_id, error);
@@ -164,6 +192,25 @@ impl Calls {
         // A receipt is about as large as the submission whose reservation just ended.
         let may_refuse = call.kind != RequestKind::Submit;
         self.output.push_response(call.client_id, response, may_refuse, &mut self.memory);
+    }
+
+    /// The call stays in flight, with its deadline and its reservation, until the search sends its response.
+    fn start_search(&mut self, call_id: u64, response: Response) {
+        let call = self.calls.get_mut(&call_id).expect("the caller has found the call");
+        let (shared, slots) = (Arc::clone(&self.shared), Arc::clone(&self.search_slots));
+        let (sender, meter) = (self.response_sender.clone(), self.meter.clone());
+        let (motion, mut memory) = (call.motion.as_deref().copied(), self.permit.create_reservation());
+        let task = tokio::spawn(async move {
+            let (_slot, timeout) = (slots.acquire().await, shared.limits.get_request_timeout());
+            let call = |request| call_node(&shared.commands, request, meter.as_ref(), timeout);
+            let response = match memory.try_grow(STORAGE_RESPONSE_BYTES) {
+                // Boxed, to keep a task small while it waits for its slot.
+                Ok(()) => Box::pin(resolve_retry(response, motion, call)).await,
+                Err(error) => convert_search_error(error),
+            };
+            drop((memory, sender.send((call_id, response))));
+        });
+        call.search = Some(task.abort_handle());
     }
 
     pub(super) fn cancel_request(&mut self, client_id: u64) {
@@ -206,6 +253,7 @@ impl Calls {
     fn remove_call(&mut self, call_id: u64) -> Option<Call> {
         let call = self.calls.remove(&call_id)?;
         self.call_ids.remove(&call.client_id);
+        call.search.iter().for_each(AbortHandle::abort);
         self.memory.shrink(call.reserved_count);
         if call.kind.is_storage_query() && !self.deferred_ids.remove(&call_id) {
             self.active_query_count -= 1;

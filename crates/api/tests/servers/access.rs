@@ -84,7 +84,7 @@ async fn without_credentials_no_request_reaches_the_node() {
 #[tokio::test]
 async fn only_the_operator_token_allows_operator_requests() {
     for is_tls in [false, true] {
-        let mut api = TestApi::start(|config| config.protect_loopback = is_tls).await;
+        let mut api = TestApi::start(|config| config.protect_loopback = Some(is_tls)).await;
         let key = api.consortium.secrets[1].access_key.clone();
         let connect = async |api: &TestApi, address| {
             if is_tls { api.connect_tls(address, Some(&key)).await } else { connect_plain(address).await }
@@ -115,7 +115,8 @@ async fn only_the_operator_token_allows_operator_requests() {
 #[tokio::test]
 async fn client_token_works_where_access_keys_are_not_accepted() {
     let mut api =
-        TestApi::start(|config| (config.protect_loopback, config.accept_access_keys) = (true, false)).await;
+        TestApi::start(|config| (config.protect_loopback, config.accept_access_keys) = (Some(true), false))
+            .await;
     let key = Some(&api.consortium.secrets[1].access_key);
     let mut stream = Stream::open(api.connect_tls(api.handle.stream_address, key).await).await;
     let mut socket = api.connect_tls(api.handle.http_address, key).await;
@@ -129,7 +130,7 @@ async fn client_token_works_where_access_keys_are_not_accepted() {
 
 #[tokio::test]
 async fn replaced_access_key_stops_working_on_open_connections() {
-    let mut api = TestApi::start(|config| config.protect_loopback = true).await;
+    let mut api = TestApi::start(|config| config.protect_loopback = Some(true)).await;
     let connect = async |api: &mut TestApi, key: SecretKey| {
         let mut stream = Stream::open(api.connect_tls(api.handle.stream_address, Some(&key)).await).await;
         let mut socket = api.connect_tls(api.handle.http_address, Some(&key)).await;
@@ -156,7 +157,7 @@ async fn replaced_access_key_stops_working_on_open_connections() {
 #[tokio::test]
 async fn one_address_cannot_take_every_connection() {
     let api = TestApi::start(|config| {
-        config.protect_loopback = true;
+        config.protect_loopback = Some(true);
         config.limits.max_connections_per_address = 1;
         config.limits.handshake_timeout_ms = 3_600_000;
     })

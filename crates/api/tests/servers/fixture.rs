@@ -53,6 +53,7 @@ impl TestApi {
             http_listen: "127.0.0.1:0".parse()?,
             operator_token: Some("operator.token".into()),
             client_tokens: vec!["client.token".into()],
+            protect_loopback: Some(false),
             ..ApiConfig::default()
         };
         configure(&mut config);

@@ -1,6 +1,7 @@
+use meridel_api::ApiConfig;
 use meridel_types::{
     BatchResult, EntryBody, ErrorCode, Item, Receipt,
-    api::{Request, Response},
+    api::{ClientFrame, Request, Response},
 };
 
 use crate::fixture::*;
@@ -134,13 +135,22 @@ async fn foreign_hosts_and_origins_are_refused_on_loopback() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a proxied request without a credential got ledger data")]
-async fn known_issue_proxy_without_headers_counts_as_a_local_process() {
-    let api = TestApi::start(|_| {}).await;
-    let ((client, mut proxy), mut upstream) = (tokio::io::duplex(1 << 16), api.open_http().await);
-    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut proxy, &mut upstream).await });
-    let response = exchange_http(&mut (Box::new(client) as Socket), "GET /v1/genesis", &[], b"").await;
-    assert_ne!(response.status, 200, "a proxied request without a credential got ledger data");
+async fn loopback_needs_a_token_by_default_if_the_members_are_on_other_hosts() {
+    let mut api =
+        TestApi::start(|config| config.protect_loopback = ApiConfig::default().protect_loopback).await;
+    let authorization = format!("authorization: Bearer {}", api.client_token);
+    for (line, headers, expected) in
+        [("GET /v1/genesis", &[][..], 401), ("GET /v1/genesis", &[&*authorization], 200), ("GET /", &[], 200)]
+    {
+        assert_eq!(exchange_http(&mut api.open_http().await, line, headers, b"").await.status, expected);
+    }
+    let mut stream = api.open_stream().await;
+    stream.send_request(0, Request::GetReceipt { position: 0 }).await;
+    assert_eq!(stream.receive_close().await, ErrorCode::Unauthorized);
+    let mut stream = api.open_stream().await;
+    stream.send_frame(&ClientFrame::Authenticate { operator_token: api.client_token.clone() }).await;
+    stream.send_request(0, Request::GetReceipt { position: 0 }).await;
+    assert_eq!(api.refuse_calls_during(stream.receive_error()).await, (0, ErrorCode::NotFound));
 }
 
 #[tokio::test]

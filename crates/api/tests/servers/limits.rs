@@ -16,7 +16,7 @@ const HISTORY: Request = Request::GetHistory { position: 0, limit: 1 };
 
 async fn start_tls_api(configure: impl FnOnce(&mut ApiConfig)) -> TestApi {
     TestApi::start(|config| {
-        config.protect_loopback = true;
+        config.protect_loopback = Some(true);
         configure(config);
     })
     .await

@@ -2,8 +2,8 @@
 
 mod access;
 mod certificates;
-mod derived_uetrs;
 mod fixture;
 mod http;
 mod limits;
+mod retries;
 mod stream;

@@ -27,7 +27,7 @@ fn a_restored_or_emptied_node_accepts_no_replaced_access_key() {
         assert!(!output.status.success(), "the node accepts the key of `{command}`");
         String::from_utf8_lossy(&output.stderr).contains(cause)
     };
-    devnet.get_node(3).update_config(|config| config.api.protect_loopback = true).unwrap();
+    devnet.get_node(3).update_config(|config| config.api.protect_loopback = Some(true)).unwrap();
     for is_restored in [true, false] {
         (0..3).for_each(|index| _ = devnet.get_node(index).stop().unwrap());
         devnet.get_node(3).wipe_disk().unwrap();

@@ -4,7 +4,10 @@ use std::path::Path;
 
 use meridel_client::Client;
 use meridel_devnet::{Devnet, DevnetOptions, ShiftedClock};
-use meridel_types::{BatchResult, Date, EntryBody, Outcome, Transfer, Uetr, testing::get_euro};
+use meridel_types::{
+    Approval, BatchResult, DAY_MS, Date, EntryBody, MOTION_VERSION, Motion, MotionAction, Nonce, Outcome,
+    Receipt, SignedMotion, Transfer, Uetr, testing::get_euro,
+};
 use serde_json::{Value, json};
 
 use crate::{
@@ -86,6 +89,62 @@ fn submit_uetr(devnet: &Devnet, index: usize, batch_id: &str, uetr_byte: u8, tim
         EntryBody::Batch { result: BatchResult::Executed(outcomes), .. } => (receipt.position, outcomes[0]),
         other => panic!("expected outcomes, found {other:?}"),
     }
+}
+
+#[test]
+fn the_retry_of_a_motion_whose_record_is_deleted_gets_its_receipt() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    let [unused, executed] = ["7.00", "5.00"].map(|amount| {
+        let files = workspace.prepare_motion(&format!("fund B002ZZT0 EUR {amount}"), 3);
+        format!("motion submit {} {files}", get_config(0))
+    });
+    assert_eq!(workspace.run_json(&executed)["position"], 0);
+    let clock = ShiftedClock::build(&workspace.get_path("")).unwrap();
+    let secrets = Vec::from_iter(devnet.get_nodes().iter().map(|node| node.read_secrets().unwrap()));
+    let client = Client::from_config_file(&devnet.get_node(0).get_client_config_path()).unwrap();
+    let build_motion = |time_ms| {
+        let motion = Motion {
+            version: MOTION_VERSION,
+            chain_id: client.get_verifier().get_chain_id(),
+            nonce: Nonce::generate(),
+            expires_at_ms: time_ms + DAY_MS,
+            note: String::new(),
+            action: MotionAction::Fund { bank: get_bank(2), currency: get_euro(), amount: 1 },
+        };
+        let approvals = secrets
+            .iter()
+            .map(|secrets| Approval::new(secrets.bank, &secrets.governance_key, &motion.compute_digest()));
+        SignedMotion { approvals: approvals.collect(), motion }
+    };
+    let posted = serde_json::to_vec(&build_motion(clock.get_unix_ms())).unwrap();
+    let post_motion = || {
+        let url = format!("http://{}/v1/motions", devnet.get_node(0).get_member().addresses.http);
+        let body = ureq::post(url).send(&posted).unwrap().into_body();
+        serde_json::from_reader::<_, Receipt>(body.into_reader()).unwrap().position
+    };
+    assert_eq!(post_motion(), 1);
+
+    // The ledger keeps 1,024 records.
+    let later = clock.add_offset(YEAR_S);
+    restart_with_clock(&devnet, &later);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut tasks = tokio::task::JoinSet::new();
+        for index in 0..8 {
+            let client = client.with_entry_node(get_bank(index % 4));
+            let motions = Vec::from_iter((0..130).map(|_| build_motion(later.get_unix_ms())));
+            tasks.spawn(async move {
+                for motion in motions {
+                    client.submit_motion(&motion).await.unwrap();
+                }
+            });
+        }
+        tasks.join_all().await;
+    });
+    assert_eq!(workspace.run_json(&executed)["position"], 0);
+    assert_eq!(post_motion(), 1);
+    assert_eq!(workspace.run_failing(&unused, "the history has no copy").exit_code, 1);
+    assert_eq!(workspace.get_balance(1), OPENING_BALANCE + 500);
 }
 
 /// Rehearses docs/runbooks.md#ledger-time-is-ahead.

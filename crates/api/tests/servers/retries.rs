@@ -9,8 +9,7 @@ use meridel_types::{
 use crate::fixture::*;
 
 #[tokio::test]
-#[should_panic(expected = "the retry of a settled batch got a conflict")]
-async fn known_issue_stream_reports_a_conflict_for_a_retry_without_derived_uetrs() {
+async fn stream_returns_the_original_receipt_for_a_retry_without_derived_uetrs() {
     let mut api = TestApi::start(|_| {}).await;
     let (retry, certificate) = (api.build_submission(1), api.build_certificate(1));
     let mut paid = api.consortium.build_batch(0, &retry.batch_id, &[(1, 1)]);
