@@ -19,11 +19,12 @@ date window, epoch by epoch, and the result is unknown if that outlasts the time
 **Rejected.** Leaving derived UETRs out of the content gives a batch with other transaction ids the first one's receipt, unpaid.
 Always reading the history is simpler, but a week is 1.2 billion entries at 2,000 batches/s, so every true conflict would be unknown.
 
-**Elsewhere.** The Rust library had Python's mistake. The stream still returns the ledger's own entry, as docs/api.md says, because released Rust clients refuse
-a receipt for other content (`known_issue_stream_reports_a_conflict_for_a_retry_without_derived_uetrs`).
+**Elsewhere.** The Rust library had Python's mistake. The stream at first kept the ledger's own entry, because released Rust clients refuse a receipt
+for other content. That left every other stream client with a false conflict, so it now shares the search of the HTTP API. A stream's searches take turns apart from its history requests.
 
-**Cost.** A conflict with an earlier date costs one fresh read. The Python package of 0.3.0 refuses the original receipt from a new
-node, and reports such a retry as unknown until it is upgraded.
+**Cost.** A conflict with an earlier date costs one fresh read. The libraries of 0.3.0 refuse the original receipt from a new
+node, and report such a retry as unknown until they are upgraded.
 
 **Tests.** crates/client/tests/client/conflicts.rs and python/tests/test_conflicts.py, which failed before the fix, and
-`conflict_yields_to_a_first_batch_that_differs_only_by_derived_uetrs`. `ordinary_retries_and_conflicts_read_no_history` guards the usual path.
+`conflict_yields_to_a_first_batch_that_differs_only_by_derived_uetrs`.
+`stream_returns_the_original_receipt_for_a_retry_without_derived_uetrs` failed before the stream had the search. `ordinary_retries_and_conflicts_read_no_history` guards the usual path.

@@ -9,7 +9,10 @@
 | Python never signed again after an absence | It closed only its session | It initializes the module again after a failure, and all keys of that module log in again |
 
 **First attempt.** Python finalized the module after any error, under its resolved path. A second tester showed that this broke an application with its own
-session in that module. Python now uses the path as written, and leaves the module alone while such a session exists; that application must initialize it again itself.
+session in that module. Python now uses the path as written, and leaves the module alone while such a session exists. That hid a returned token from such an application, so the key
+then opens its session in a child process, which has its own instance of the module. A private copy of the library would share the state of the libraries that it loads.
+A failed signature is also repeated once, since the token may have returned in the meantime.
+`test_keys_sign_again_while_the_application_session_stays_open` was expected to fail before that.
 
 **Rejected.** Closing every session whenever any token is missing lets a destroyed old token interrupt the key in force once a second.
 

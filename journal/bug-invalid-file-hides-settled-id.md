@@ -6,6 +6,8 @@
 
 **Fix.** The refusal has the terms of each readable transaction or row.
 
+A second tester found that this covered only an invalid CSV row. It now covers every refusal of a CSV file whose header is readable, even without a batch id, and the UETRs of invalid JSON.
+
 **Cost.** A refused file's transfers are read twice.
 
 **Test.** `invalid_file_names_its_settled_transaction_id`. It failed for CSV before that half of the fix; the tester's script showed the XML half.
