@@ -9,4 +9,4 @@ or a line within a quoted cell, is a transfer.
 
 **Cost.** A file with a title such as `Total,EUR,900.00` needs a fresh read, and gets 503 without a quorum.
 
-**Test.** The CSV rows of `payment_under_an_overridden_alias_is_recognized_and_new_ones_reach_the_new_member`.
+**Test.** The CSV rows of `payment_under_an_overridden_alias_is_recognized_and_new_ones_reach_the_new_member`, which fails without the fix.

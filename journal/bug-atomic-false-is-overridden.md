@@ -8,4 +8,4 @@
 
 **Cost.** `ParseOptions::atomic` is an `Option<bool>`.
 
-**Test.** A case of `refused_requests_name_their_cause_and_sign_nothing`. The gateway of 0.3.0 settles such a request.
+**Test.** A case of `refused_requests_name_their_cause_and_sign_nothing`. It fails if `false` is taken as not stated: the refusal no longer names `atomic`. The gateway of 0.3.0 settles such a request.

@@ -13,4 +13,4 @@ receipt, or `motion_expired` if there is no copy. An ordinary expired motion cau
 
 **Cost.** On a busy ledger the search can outlast the request, and the result stays unknown. Another member's search counts against its budget.
 
-**Test.** `the_retry_of_a_motion_whose_record_is_deleted_gets_its_receipt`.
+**Test.** `the_retry_of_a_motion_whose_record_is_deleted_gets_its_receipt` gets `motion_expired` without the search.

@@ -26,5 +26,5 @@ for other content. That left every other stream client with a false conflict, so
 node, and report such a retry as unknown until they are upgraded.
 
 **Tests.** crates/client/tests/client/conflicts.rs and python/tests/test_conflicts.py, which failed before the fix, and
-`conflict_yields_to_a_first_batch_that_differs_only_by_derived_uetrs`.
+`conflict_yields_to_a_first_batch_that_differs_only_by_derived_uetrs`, which fails without the HTTP search, as the node is never asked for the first batch.
 `stream_returns_the_original_receipt_for_a_retry_without_derived_uetrs` failed before the stream had the search. `ordinary_retries_and_conflicts_read_no_history` guards the usual path.

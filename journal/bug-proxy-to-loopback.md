@@ -14,4 +14,4 @@ no key to the other banks' nodes. `meridel init` writes `protect_loopback = fals
 **Cost.** A hand-written node.toml with a loopback listener needs tokens for its local readers. One that an earlier `meridel init` wrote has `protect_loopback = false`, and keeps
 its meaning until the upgrade step deletes that line; its listeners have TLS unless the operator has moved one to loopback.
 
-**Tests.** Three rows of `foreign_hosts_and_origins_are_refused_on_loopback`, which failed before the first attempt, and `loopback_needs_a_token_by_default_if_the_members_are_on_other_hosts`.
+**Tests.** Three rows of `foreign_hosts_and_origins_are_refused_on_loopback`, which failed before the first attempt, and `loopback_needs_a_token_by_default_if_the_members_are_on_other_hosts`, which gets 200 without the fix.

@@ -22,3 +22,5 @@ clock, a period must now have ended by that clock as well.
 **Cost.** A local clock that is over 130 s behind delays a final statement by as much. If the bank's own clock is ahead with the voters', nothing can tell.
 
 **Tests.** `entry_from_the_future_makes_no_stale_statement_final` and the end of python/tests/test_history.py failed before the fix.
+`node_that_lacks_a_past_reset_makes_no_incomplete_statement_final`, `stored_confirmation_makes_a_statement_final_without_a_quorum` and
+`ledger_time_that_is_ahead_makes_no_fresh_statement_final` fail without the confirmation.

@@ -12,4 +12,4 @@
 
 **Cost.** The checks fetch about two receipts for each epoch, one after the other.
 
-**Tests.** `checks_refuse_a_standby_with_a_key_that_was_in_force_earlier` failed without the fix, because `doctor` passed. `doctor_accepts_a_standby_with_its_own_payment_key_but_not_with_a_retired_one` covers the payment key.
+**Tests.** `checks_refuse_a_standby_with_a_key_that_was_in_force_earlier` failed without the fix, because `doctor` passed. `doctor_accepts_a_standby_with_its_own_payment_key_but_not_with_a_retired_one` covers the payment key, and fails if `doctor` compares it only with the one in force.

@@ -16,4 +16,4 @@ An outage interrupts correct peers too, so these bytes first draw on the [allowa
 **Left over.** Under 40 KiB for each connection goes uncharged, and a peer gets four new connections a second.
 
 **Tests.** `unfinished_messages_get_their_sender_throttled_but_one_interruption_does_not` and `the_unfinished_messages_of_all_members_are_limited_to_128_mib` fail without the fix.
-`heartbeats_and_unfinished_frames_are_reported_and_messages_are_not` tests the transport's new event. No test sends TLS padding.
+`heartbeats_and_unfinished_frames_are_reported_and_messages_are_not` tests the transport's new event, and times out at the heartbeats if a connection reports nothing. No test sends TLS padding.
