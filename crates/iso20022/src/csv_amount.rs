@@ -39,7 +39,7 @@ fn read_with_mark(text: &str, mark: char) -> Option<String> {
 }
 
 pub(crate) fn is_number(text: &str) -> bool {
-    DECIMAL_MARKS.into_iter().any(|mark| read_with_mark(text, mark).is_some())
+    !text.is_empty() && DECIMAL_MARKS.into_iter().any(|mark| read_with_mark(text, mark).is_some())
 }
 
 /// Returns the decimal mark, if `text` is a number with only one of the two.

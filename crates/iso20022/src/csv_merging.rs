@@ -125,7 +125,14 @@ impl<'a> MergeDetector<'a> {
         if !row.cells.as_slice().contains('\n') {
             return Ok(());
         }
-        let mut lines = row.split_lines(self.delimiter);
+        row.list_readings(self.delimiter).into_iter().try_for_each(|lines| self.check_lines(lines, is_header))
+    }
+
+    fn check_lines<'row>(
+        &self,
+        mut lines: impl Iterator<Item = Vec<Cow<'row, str>>>,
+        is_header: bool,
+    ) -> Result<(), Rejection> {
         let first_cells = lines.next().unwrap_or_default();
         let mut stated = if is_header { [FieldMatch::Exact; 3] } else { self.match_fields(&first_cells) };
         let is_first_line_a_row =

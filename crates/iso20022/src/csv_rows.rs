@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use csv::StringRecord;
 
-use crate::{Reason, Rejection, rejection::quote_excerpt};
+use crate::{Reason, Rejection, csv_amount::is_number, rejection::quote_excerpt};
 
 pub(crate) struct Row {
     /// The row number that a spreadsheet shows.
@@ -22,11 +22,22 @@ impl Row {
         self.cells.get(index).map(str::trim).filter(|cell| !cell.is_empty())
     }
 
-    /// Returns the cells of each line, as if a cell with a line break were not quoted. Its closing
-    /// quotation mark is then text.
+    /// Returns two readings of the lines. In the first, the quotation marks of a cell with a line break are
+    /// text. In the second, so are those of any other cell that holds the delimiter and is no number.
+    pub(crate) fn list_readings(&self, delimiter: char) -> [impl Iterator<Item = Vec<Cow<'_, str>>>; 2] {
+        [false, true].map(|splits_text| self.split_cells(delimiter, splits_text))
+    }
+
+    /// Returns the lines of both readings.
     pub(crate) fn split_lines(&self, delimiter: char) -> impl Iterator<Item = Vec<Cow<'_, str>>> {
+        self.list_readings(delimiter).into_iter().flatten()
+    }
+
+    /// Returns the cells of each line. The closing quotation mark of a cell that is split stays in it.
+    fn split_cells(&self, delimiter: char, splits_text: bool) -> impl Iterator<Item = Vec<Cow<'_, str>>> {
         let mut parts = self.cells.iter().flat_map(move |cell| {
-            let is_split = cell.contains('\n');
+            let is_split =
+                cell.contains('\n') || (splits_text && cell.contains(delimiter) && !is_number(cell.trim()));
             let end = cell.rfind([delimiter, '\n']).filter(|_| is_split).map_or(0, |offset| offset + 1);
             let last_part = if is_split { format!("{}\"", &cell[end..]).into() } else { cell.into() };
             // `None` stands for a line break.

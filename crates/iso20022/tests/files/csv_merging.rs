@@ -163,3 +163,30 @@ fn refuses_merged_cells_only_if_the_row_has_two_readings() {
         }
     }
 }
+
+#[test]
+fn ditto_marks_in_three_columns_change_no_payment() {
+    let mut accepted_count = 0;
+    for (delimiter, text_index) in
+        DELIMITERS.iter().flat_map(|delimiter| (0..4).map(move |index| (delimiter, index)))
+    {
+        for marks in 0..1 << 9 {
+            let build_line = |mut cells: Vec<&str>, texts: [&'static str; 3]| {
+                cells.splice(text_index..text_index, texts);
+                cells.join(delimiter) + "\n"
+            };
+            let mut text = build_line(COLUMNS[..3].into(), ["reference", "note", "fee"]);
+            for (row, (creditor, amount)) in
+                [("B002ZZT0", "2.00"), ("B003ZZT0", "90.00"), ("B004ZZT0", "7.00")].into_iter().enumerate()
+            {
+                let texts = [0, 1, 2].map(|column| ["Rent", "\""][marks >> (3 * row + column) & 1]);
+                text += &build_line(vec![creditor, "USD", amount], texts);
+            }
+            for file in parse_csv(&text).into_iter().flatten() {
+                assert!(file.transfers.iter().map(|transfer| transfer.amount).eq([200, 9000, 700]), "{text}");
+                accepted_count += 1;
+            }
+        }
+    }
+    assert!(accepted_count >= 24, "a file without a quotation mark is refused");
+}
