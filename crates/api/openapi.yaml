@@ -230,6 +230,14 @@ components:
         not_before_ms: { type: integer, minimum: 0 }
         history_check: { $ref: "#/components/schemas/HistoryCheck" }
         transaction_ids: { $ref: "#/components/schemas/TransactionIds" }
+        withdrawal: { $ref: "#/components/schemas/Withdrawal" }
+    Withdrawal:
+      type: object
+      additionalProperties: false
+      required: [min_ledger_size, message]
+      properties:
+        min_ledger_size: { type: integer, minimum: 0 }
+        message: { type: array, items: { type: integer, minimum: 0, maximum: 255 } }
     TransactionIds:
       type: object
       additionalProperties: false

@@ -139,6 +139,7 @@ pub fn summarize_entry(genesis: &Genesis, position: u64, entry: &Entry) -> Strin
     let body = match &entry.body {
         EntryBody::Batch { batch, result } => {
             let result = match result {
+                _ if batch.withdrawal.is_some() => "records a withdrawal".into(),
                 BatchResult::Executed(outcomes) => {
                     let settled_count =
                         outcomes.iter().filter(|outcome| **outcome == Outcome::Settled).count();

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use meridel_client::{Client, ClientConfig, ClientError, get_unix_ms};
 use meridel_gateway::{
-    driver::Driver,
+    driver::{Driver, HaltError},
     journal::Journal,
     message::{FileParser, Message, Payment},
     result::{PaymentResult, Refusal},
@@ -267,11 +267,6 @@ struct MissingReceipt {
 async fn find_halt(client: &Client) -> Option<Halt> {
     client.get_status().await.ok()?.halt
 }
-
-/// A verified read has shown a halt while the batch had no receipt.
-#[derive(Debug, thiserror::Error)]
-#[error("the ledger is halted")]
-struct HaltError(Halt);
 
 async fn submit_payment(
     client: &Client,

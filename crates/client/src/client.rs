@@ -190,6 +190,7 @@ impl Client {
             not_before_ms: None,
             history_check: None,
             transaction_ids: None,
+            withdrawal: None,
         }
     }
 

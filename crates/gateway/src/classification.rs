@@ -3,6 +3,7 @@
 use std::{collections::HashMap, fmt};
 
 use meridel_iso20022::Reason;
+use meridel_types::{DAY_MS, Date};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{BatchContent, Digest, Identity, SimilarPolicy, TransferKey, normalize_batch_id};
@@ -142,15 +143,18 @@ fn is_retry(message: &Identity, known: &KnownBatch) -> bool {
     }
     let has_stated_uetr = |key: &TransferKey| key.uetr.is_some_and(|uetr| !uetr.is_derived());
     let has_same_transaction_ids = old.derived_uetrs.iter().all(|&(index, uetr)| {
-        let (key, derived) = message.transfers[index];
+        let Some(&(key, derived)) = message.transfers.get(index) else { return false };
         let is_derived_alike =
             derived.map_or(!has_stated_uetr(&key), |derived| derived.to_array().contains(&uetr));
         key.uetr == Some(uetr) || is_derived_alike
     });
-    let has_same_times = if old.stated_times.is_some() && new.stated_times == old.stated_times {
+    let has_same_times = if old.stated_times.is_some()
+        && [new.stated_times, message.limiting_times].contains(&old.stated_times)
+    {
         true
     } else if old.has_time_limit() {
-        new.earliest_ms == old.earliest_ms
+        (new.earliest_ms == old.earliest_ms
+            || (!message.has_time_of_day && is_entry_from_other_zone(new, old)))
             && old.latest_ms.is_none_or(|time_ms| new.latest_ms == Some(time_ms))
     } else if message.has_time_of_day && old.latest_ms.is_some() {
         false
@@ -169,6 +173,21 @@ fn is_retry(message: &Identity, known: &KnownBatch) -> bool {
         && new.value_date == old.value_date;
     has_same_transaction_ids
         && (is_same_without_dates || (has_same_date && (has_same_times || is_default_value_date)))
+}
+
+/// Whether `old` is known only from its entry, and starts with the value date of `new` in another time zone.
+fn is_entry_from_other_zone(new: &BatchContent, old: &BatchContent) -> bool {
+    const HOUR_MS: u64 = DAY_MS / 24;
+    let is_midnight = |date: Date| {
+        let start_ms = date.get_start_ms();
+        (start_ms.saturating_sub(14 * HOUR_MS)..=start_ms + 12 * HOUR_MS).contains(&old.earliest_ms)
+            && old.earliest_ms.is_multiple_of(HOUR_MS / 4)
+    };
+    // Two days of one zone start at least 23 hours apart.
+    old.latest_ms.is_none()
+        && new.date == old.date
+        && new.earliest_ms.abs_diff(old.earliest_ms) < 23 * HOUR_MS
+        && new.value_date.is_some_and(is_midnight)
 }
 
 fn compare_transfers(new: &TransferKey, old: &TransferKey, policy: SimilarPolicy) -> Option<Relation> {

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use meridel_client::{Client, ClientError, VerifiedRead};
 use meridel_iso20022::{Directory, OriginalMessage, Reason, Rejection, StatusReport};
-use meridel_types::{Batch, EntryBody, Error, ErrorCode, LedgerCommitment, Receipt, SignedBatch};
+use meridel_types::{Batch, EntryBody, Error, ErrorCode, Halt, Receipt, SignedBatch};
 
 use crate::{
     identity::{BatchContent, Identity},
@@ -25,6 +25,11 @@ const SHORT_READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// A check is repeated if the day ends before the batch is ordered. The delay outlasts the skew of clocks.
 const STALE_CHECK_DELAY: Duration = Duration::from_secs(1);
 const MAX_STALE_CHECK_COUNT: u32 = 3;
+
+/// A verified read has shown a halt while the payment had no receipt.
+#[derive(Debug, thiserror::Error)]
+#[error("the ledger is halted")]
+pub struct HaltError(pub Halt);
 
 #[derive(Clone)]
 pub struct Driver {
@@ -73,7 +78,7 @@ impl Driver {
             if self.find_settled_copy(&payment).await?.is_some() {
                 return Ok((payment, None));
             }
-            ledger_time_ms = Some(self.scan_history().await?.0.time_ms);
+            ledger_time_ms = Some(self.scan_history().await?.0.ledger.time_ms);
         }
         Ok(self.identify_payment(&message, ledger_time_ms).await?)
     }
@@ -99,10 +104,10 @@ impl Driver {
         self.journal.read_ledger().await.context("cannot check the history for an earlier copy")
     }
 
-    /// Indexes the bank's entries up to a fresh read. Returns the ledger of that read, and when it arrived.
-    async fn scan_history(&self) -> Result<(LedgerCommitment, Instant)> {
-        let (ledger, arrival) = (self.read_ledger().await?.ledger, Instant::now());
-        self.journal.index_history(ledger).await.map(|()| (ledger, arrival))
+    /// Indexes the bank's entries up to a fresh read. Returns that read, and when it arrived.
+    async fn scan_history(&self) -> Result<(VerifiedRead, Instant)> {
+        let (read, arrival) = (self.read_ledger().await?, Instant::now());
+        self.journal.index_history(read.ledger).await.map(|()| (read, arrival))
     }
 
     /// Returns the recorded result, or `None` if the payment must be checked again. `send_batch` signs
@@ -182,7 +187,7 @@ impl Driver {
         }
         let mut stale_check_count = 0;
         loop {
-            let (ledger, arrival) = self.scan_history().await?;
+            let (VerifiedRead { ledger, halt, .. }, arrival) = self.scan_history().await?;
             self.journal.prune_history(ledger.time_ms).await?;
             let accepted_at_ms = ledger.time_ms.saturating_sub(1 + (arrival - start).as_millis() as u64);
             let expires_at_ms = payment.compute_expiry_ms(accepted_at_ms, validity_ms);
@@ -196,6 +201,8 @@ impl Driver {
             let (mut verdict, mut signed) = (self.journal.check_payment(attempt.clone()).await?, None);
             // The journal records a signature only once there is one, so a failed HSM blocks no withdrawal.
             if let Verdict::Wait(Delay::NoKey { expires_at_ms }) = verdict {
+                // Nodes would keep the copy until the halt ends. If it has expired by then, it uses up the id.
+                halt.map_or(Ok(()), |halt| Err(HaltError(halt)))?;
                 signed = Some(self.client.sign_batch(payment.build_checked_batch(&ledger, expires_at_ms))?);
                 verdict = self
                     .journal
@@ -245,7 +252,7 @@ impl Driver {
             let (ledger_time_ms, entries) = match &payment {
                 // Another version or other options may have accepted these bytes, so the history must be read.
                 Some(payment) => {
-                    let (ledger, _) = self.scan_history().await?;
+                    let ledger = self.scan_history().await?.0.ledger;
                     (Some(ledger.time_ms), self.journal.search_date_window(payment, ledger).await?)
                 }
                 None => match tokio::time::timeout(SHORT_READ_TIMEOUT, self.read_ledger()).await {

@@ -59,16 +59,19 @@ pub(crate) async fn withdraw_payment(
     let submitter = &gateway.submitter;
     tracing::info!(token = token.name, batch_id = truncate_batch_id(&batch_id), "received a withdrawal");
     // The request comes first, so that the payment is not signed while this waits, or after it fails.
-    let requested = match submitter.withdraw_payment(batch_id.clone(), None, None).await? {
-        Withdrawal::Requested { stored, .. } => Some(stored),
+    let requested = match submitter.request_withdrawal(batch_id.clone(), None).await? {
+        Withdrawal::Requested(stored) => Some(stored),
         _ => None,
     };
     // Another client may have sent the same batch, and the gateway with the current key may hold it too.
-    let scan = submitter.scan_history().await;
+    let confirmation = match (submitter.scan_history().await, &requested) {
+        (Ok(view), Some(stored)) => submitter.confirm_withdrawal_with_timeout(stored, view).await,
+        (scan, _) => scan.map(drop).map_err(|error| anyhow::anyhow!(error.message)),
+    };
     check_fence(submitter.is_fenced())?;
-    let (sequence, view) = (requested.as_ref().map(|stored| stored.sequence), scan.as_ref().ok().copied());
-    match (submitter.withdraw_payment(batch_id.clone(), sequence, view).await?, requested) {
-        // In the second case, a round has ended the payment, and a correction has replaced it.
+    let sequence = requested.as_ref().map(|stored| stored.sequence);
+    match (submitter.request_withdrawal(batch_id.clone(), sequence).await?, requested) {
+        // In the second case, the payment has ended, and a correction has replaced it.
         (Withdrawal::Withdrawn(stored), _) | (Withdrawal::NotFound, Some(stored)) => {
             let (payment, result) = (stored.payment, PaymentResult::Refused(Refusal::from_withdrawal()));
             tracing::info!(token = token.name, batch_id = payment.batch.batch_id, "withdrew a payment");
@@ -77,10 +80,10 @@ pub(crate) async fn withdraw_payment(
             report.http_status = StatusCode::OK;
             Ok(report.to_response(query.format))
         }
-        (Withdrawal::Requested { .. }, _) => {
-            let cause = scan.err().map_or_else(
-                || "a copy that was signed before the journal was restored can settle until 00:00 UTC".into(),
-                |error| error.message,
+        (Withdrawal::Requested(_), _) => {
+            let cause = confirmation.err().map_or_else(
+                || "the ledger has not recorded it, for which the payment key must sign".into(),
+                |error| format!("{error:#}"),
             );
             let message = format!(
                 "this gateway will not send batch {batch_id:?}, but cannot confirm its withdrawal yet: {cause}"

@@ -192,6 +192,8 @@ pub(crate) struct Identity {
     pub has_creation_date: bool,
     /// Whether it limits its settlement by more than a value date.
     pub has_time_of_day: bool,
+    /// Its [`BatchContent::stated_times`] in a journal from before 0.4.0, which kept only the limiting times.
+    pub limiting_times: Option<Hash>,
     /// The UETRs that it states and that look like derived ones, by transfer index.
     pub version_8_uetrs: Vec<(usize, Uetr)>,
     pub transfers: Vec<(TransferKey, Option<DerivedUetrs>)>,
@@ -212,6 +214,7 @@ impl Identity {
             placeholder_id: original.placeholder_id.clone(),
             content: None,
             has_time_of_day: false,
+            limiting_times: None,
             version_8_uetrs: (0..)
                 .zip(&original.transactions)
                 .filter_map(|(index, transaction)| Some((index, transaction.uetr.filter(Uetr::is_derived)?)))

@@ -112,22 +112,26 @@ impl Payment {
         BatchContent {
             value_date: Some(self.window.value_date.unwrap_or(self.batch.date)),
             latest_ms: Some(self.window.get_latest_ms()),
-            stated_times: (!self.window.is_unrestricted()).then(|| {
-                let value_date = self.window.value_date.ok_or(self.batch.date);
-                Hash::digest_value("meridel/stated-times/1", &(value_date, self.window.list_stated_times()))
-            }),
+            stated_times: (!self.window.is_unrestricted())
+                .then(|| self.compute_times_hash(self.window.list_stated_times())),
             ..BatchContent::from_batch(&self.batch)
         }
         .with_policy(self.similar_policy)
     }
 
+    fn compute_times_hash(&self, times: BTreeSet<&str>) -> Hash {
+        Hash::digest_value("meridel/stated-times/1", &(self.window.value_date.ok_or(self.batch.date), times))
+    }
+
     pub(crate) fn compute_identity(&self) -> Identity {
+        let limiting_times = Some(self.window.list_limiting_times()).filter(|times| !times.is_empty());
         let content = self.compute_content();
         let identity = Identity::from_batch(&self.original, &self.batch, content.value_date);
         Identity {
             content: Some(content),
             similar_policy: self.similar_policy,
             has_time_of_day: self.window.has_time_of_day(),
+            limiting_times: limiting_times.map(|times| self.compute_times_hash(times)),
             ..identity
         }
     }

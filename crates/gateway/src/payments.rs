@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use crate::{
     Gateway,
     credentials::Token,
-    journal::{Admission, AdmissionTerms, LedgerView, StoredPayment},
+    journal::{Admission, AdmissionTerms, LOST_CORRECTION_CAUSE, LedgerView, StoredPayment},
     message::{Message, Origin, Payment, Priority, parse_json_message},
     queue::{Backlog, Load, Progress},
     report::{Report, ReportFormat},
@@ -385,8 +385,9 @@ async fn admit_payment(
                 return Err(capacity.and(held_capacity).expect_err("the terms forbade it"));
             }
             Admission::Undecided(refusal) => {
-                let cause = "this message may have been signed before the journal was restored, so withdraw the suspended payment first";
-                return Err(ErrorCode::Unavailable.with(format!("{cause}: {}", refusal.message)));
+                return Err(
+                    ErrorCode::Unavailable.with(format!("{LOST_CORRECTION_CAUSE}: {}", refusal.message))
+                );
             }
             Admission::OverLimit(cause) => return Ok(AdmissionStep::OverLimit(cause)),
         };

@@ -9,7 +9,6 @@ use std::{
     time::Duration,
 };
 
-use meridel_types::Date;
 use tokio::{sync::watch, time::Instant};
 
 use crate::{journal::PendingPayment, message::Payment, result::PaymentResult};
@@ -141,8 +140,8 @@ pub(crate) struct Queue {
     backlog: Backlog,
     /// The payments whose expiry began to count after the last round's read.
     expiry_starts: BTreeMap<u64, ExpiryStart>,
-    /// The payments whose withdrawal is requested, and a day on which it cannot be confirmed.
-    withdrawal_requests: BTreeMap<u64, Option<Date>>,
+    /// The payments whose withdrawal is requested.
+    withdrawal_requests: BTreeSet<u64>,
     round_failure: Option<String>,
 }
 
@@ -210,7 +209,7 @@ impl Queue {
                 progress: watch::Sender::new(Progress::Pending { reason, earliest_ms: 0 }),
             };
             self.expiry_starts.extend(expiry_start.map(|start| (sequence, start)));
-            self.withdrawal_requests.extend(has_withdrawal_request.then_some((sequence, None)));
+            self.withdrawal_requests.extend(has_withdrawal_request.then_some(sequence));
             self.slots.insert(sequence, slot);
             self.index_slot(sequence, true);
         }
@@ -304,11 +303,8 @@ impl Queue {
         self.expiry_starts.remove(&sequence);
     }
 
-    /// Makes the rounds confirm the withdrawal, except on `risk_date`.
-    pub fn insert_withdrawal_request(&mut self, sequence: u64, risk_date: Option<Date>) {
-        if self.slots.contains_key(&sequence)
-            && self.withdrawal_requests.insert(sequence, risk_date).is_none()
-        {
+    pub fn insert_withdrawal_request(&mut self, sequence: u64) {
+        if self.slots.contains_key(&sequence) && self.withdrawal_requests.insert(sequence) {
             self.end_hold(sequence);
         }
     }
@@ -317,10 +313,8 @@ impl Queue {
         self.withdrawal_requests.remove(&sequence);
     }
 
-    /// Returns the payments whose withdrawal can be confirmed on `date`.
-    pub fn list_withdrawal_requests(&self, date: Date) -> Vec<Candidate> {
-        let requests = self.withdrawal_requests.iter().filter(|(_, risk_date)| **risk_date != Some(date));
-        requests.map(|(sequence, _)| self.slots[sequence].candidate.clone()).collect()
+    pub fn list_withdrawal_requests(&self) -> Vec<Candidate> {
+        self.withdrawal_requests.iter().map(|sequence| self.slots[sequence].candidate.clone()).collect()
     }
 
     /// Returns the payments to check at `ledger_time_ms` that were accepted by `deadline`: the urgent ones

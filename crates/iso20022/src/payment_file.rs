@@ -210,6 +210,7 @@ impl PaymentFile {
             not_before_ms: Some(self.window.get_earliest_ms()).filter(|&time_ms| time_ms > 0),
             history_check: None,
             transaction_ids: None,
+            withdrawal: None,
         })
     }
 }

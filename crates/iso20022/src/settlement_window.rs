@@ -50,11 +50,15 @@ impl SettlementWindow {
 
     /// Returns the times as the file states them, which are the same in every time zone.
     pub fn list_stated_times(&self) -> BTreeSet<&str> {
-        // Windows from before 0.4.0 have only their limits. The source of a time starts with its field and value.
+        self.list_limiting_times().into_iter().chain(self.stated_times.iter().map(String::as_str)).collect()
+    }
+
+    /// Returns the stated times that are its limits. A window from before 0.4.0 has no others.
+    pub fn list_limiting_times(&self) -> BTreeSet<&str> {
+        // The source of a time starts with its field and value.
         let sources =
             self.earliest.iter().chain(&self.latest).filter_map(|limit| limit.source.split(" on ").next());
-        let times = sources.filter(|source| source.split(' ').count() == 2);
-        times.chain(self.stated_times.iter().map(String::as_str)).collect()
+        sources.filter(|source| source.split(' ').count() == 2).collect()
     }
 
     /// Returns the `not_before_ms` with which the batch must be signed.

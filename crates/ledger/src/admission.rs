@@ -1,10 +1,10 @@
 //! Which items can be ordered. A block that holds any other item is invalid.
 
 use meridel_types::{
-    Approval, BatchKey, BatchRecord, DELETED_MOTION_MESSAGE, Date, DismissalReason, EquivocationProof, Error,
-    ErrorCode, ExclusionCause, Hash, HistoryCheck, Item, KeyRole, MAX_AMOUNT, MAX_MEMBER_COUNT,
-    MAX_MOTION_NOTE_BYTES, MAX_MOTION_VALIDITY_MS, MOTION_VERSION, MemberStatus, Motion, MotionAction,
-    SignatureScheme, SignedBatch, SignedMotion, VotingKey,
+    Approval, BankId, BatchKey, BatchRecord, DELETED_MOTION_MESSAGE, Date, DismissalReason,
+    EquivocationProof, Error, ErrorCode, ExclusionCause, Hash, HistoryCheck, Item, KeyRole, MAX_AMOUNT,
+    MAX_MEMBER_COUNT, MAX_MOTION_NOTE_BYTES, MAX_MOTION_VALIDITY_MS, MOTION_VERSION, MemberStatus, Motion,
+    MotionAction, SignatureScheme, SignedBatch, SignedMotion, VotingKey,
 };
 
 use crate::{BatchIndex, Ledger};
@@ -194,7 +194,9 @@ impl Ledger {
         require(batch.get_window_ms().contains(&time_ms), ErrorCode::OutsideDateWindow, || {
             format!("date {} is more than 1 day ahead of ledger time or 5 days behind it", batch.date)
         })?;
-        batch.history_check.map_or(Ok(()), |check| self.validate_history_check(check, time_ms))?;
+        batch
+            .history_check
+            .map_or(Ok(()), |check| self.validate_history_check(batch.debtor, check, time_ms))?;
         if self.is_halted() || self.is_closing() {
             return Err(Unorderable::Deferred);
         }
@@ -212,10 +214,16 @@ impl Ledger {
         }
     }
 
-    fn validate_history_check(&self, check: HistoryCheck, time_ms: u64) -> Result<(), Error> {
+    fn validate_history_check(&self, debtor: BankId, check: HistoryCheck, time_ms: u64) -> Result<(), Error> {
         let (HistoryCheck { ledger_size, date }, ledger_date) = (check, Date::from_unix_ms(time_ms));
         require(date == ledger_date, ErrorCode::StaleHistoryCheck, || {
             format!("history_check.date is {date}, and the ledger's date is {ledger_date}")
+        })?;
+        let min_size = self.rules.get_state().map_or(0, |state| state.get_min_check_size(debtor));
+        require(ledger_size >= min_size, ErrorCode::StaleHistoryCheck, || {
+            format!(
+                "history_check.ledger_size is {ledger_size}, and a withdrawal of {debtor} requires {min_size}"
+            )
         })?;
         let reset_size = self.rules.get_time_resets().last().map_or(0, |reset| reset.position);
         require(ledger_size >= reset_size, ErrorCode::StaleHistoryCheck, || {

@@ -81,7 +81,8 @@ impl Usage {
             }
             BatchResult::Conflict | BatchResult::Expired => 0,
         };
-        let unsettled_bytes = length * (transfer_count - count_outcomes(Outcome::Settled)) / transfer_count;
+        let unsettled_count = transfer_count - count_outcomes(Outcome::Settled);
+        let unsettled_bytes = length * unsettled_count / transfer_count.max(1);
         self.total.add_bytes(length, time_ms);
         self.unsettled.add_bytes(
             unsettled_bytes + count_outcomes(Outcome::DuplicateUetr) * DUPLICATE_UETR_BYTES,

@@ -26,7 +26,9 @@ impl Ledger {
         };
         match Arc::make_mut(&mut self.rules) {
             Rules::Version1(journals) => journals.record_batch(batch, self.frontier.get_size()),
-            Rules::Versioned { state, .. } => state.record_batch(debtor, batch, &result, self.time_ms),
+            Rules::Versioned { state, .. } => {
+                state.record_batch(debtor, batch, &result, self.frontier.get_size(), self.time_ms)
+            }
         }
         Ok(result)
     }

@@ -2,11 +2,11 @@
 //!
 //! Rule: docs/formats.md#rule-versions. Test: tests/upgrade.rs.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{
-    BatchResult, Error, ErrorCode, Hash, Item, MotionAction, RULES_VERSION, SignedBatch, SignedMotion,
+    BankId, BatchResult, Error, ErrorCode, Hash, Item, MotionAction, RULES_VERSION, SignedBatch, SignedMotion,
 };
 
 use crate::{Ledger, allowance::Usage, journals::Journals, policy::Policy, time_resets::TimeReset};
@@ -17,11 +17,7 @@ const VERSION_MARKER: u32 = u32::MAX;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Rules {
     Version1(Journals),
-    /// Versions 2 and 3 have the same state.
-    Versioned {
-        version: u8,
-        state: State,
-    },
+    Versioned { version: u8, state: State },
 }
 
 /// The state from rules version 2 on.
@@ -35,12 +31,21 @@ pub(crate) struct State {
     usages: Vec<Usage>,
     /// No batch since the last reset of ledger time has a later time.
     last_batch_ms: u64,
+    /// The least `ledger_size` of each bank's history checks. Only version 3 encodes it, after the rest.
+    #[borsh(skip)]
+    min_check_sizes: Arc<BTreeMap<BankId, u64>>,
 }
 
 impl State {
     fn new(time_ms: u64) -> Self {
         let policy = Arc::new(Policy { upgrade_time_ms: time_ms, ..Policy::default() });
-        let mut state = Self { policy, policy_hash: None, usages: Vec::new(), last_batch_ms: time_ms };
+        let mut state = Self {
+            policy,
+            policy_hash: None,
+            usages: Vec::new(),
+            last_batch_ms: time_ms,
+            min_check_sizes: Arc::default(),
+        };
         state.update_policy_hash();
         state
     }
@@ -62,13 +67,22 @@ impl State {
         self.usages.get(member_index).copied().unwrap_or_default()
     }
 
+    pub fn get_min_check_size(&self, bank: BankId) -> u64 {
+        self.min_check_sizes.get(&bank).copied().unwrap_or(0)
+    }
+
     pub fn record_batch(
         &mut self,
         member_index: usize,
         batch: &SignedBatch,
         result: &BatchResult,
+        position: u64,
         time_ms: u64,
     ) {
+        if let Some(withdrawal) = &batch.withdrawal {
+            let size = Arc::make_mut(&mut self.min_check_sizes).entry(batch.debtor).or_default();
+            *size = withdrawal.min_ledger_size.min(position + 1).max(*size);
+        }
         self.usages.resize(self.usages.len().max(member_index + 1), Usage::default());
         self.usages[member_index].charge_batch(batch, result, time_ms);
         self.last_batch_ms = time_ms;
@@ -121,6 +135,10 @@ impl Rules {
     pub fn compute_hash(&self) -> Hash {
         match self {
             Self::Version1(journals) => journals.compute_hash(),
+            Self::Versioned { version, state } if !state.min_check_sizes.is_empty() => Hash::digest_value(
+                &format!("meridel/rules/{version}"),
+                &(state.policy_hash, &state.usages, state.last_batch_ms, &state.min_check_sizes),
+            ),
             Self::Versioned { version, state } => Hash::digest_value(
                 &format!("meridel/rules/{version}"),
                 &(state.policy_hash, &state.usages, state.last_batch_ms),
@@ -144,7 +162,7 @@ impl Rules {
 
 fn get_required_version(item: &Item) -> u8 {
     match item {
-        Item::Batch(batch) if batch.transaction_ids.is_some() => 3,
+        Item::Batch(batch) if batch.transaction_ids.is_some() || batch.withdrawal.is_some() => 3,
         Item::Batch(batch)
             if batch.predecessor.is_some()
                 || batch.not_before_ms.is_some()
@@ -168,7 +186,12 @@ impl BorshSerialize for Rules {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match self {
             Self::Version1(journals) => journals.serialize(writer),
-            Self::Versioned { version, state } => (VERSION_MARKER, version, state).serialize(writer),
+            Self::Versioned { version: version @ ..3, state } => {
+                (VERSION_MARKER, version, state).serialize(writer)
+            }
+            Self::Versioned { version, state } => {
+                (VERSION_MARKER, version, state, &state.min_check_sizes).serialize(writer)
+            }
         }
     }
 }
@@ -181,7 +204,11 @@ impl BorshDeserialize for Rules {
         }
         match u8::deserialize_reader(reader)? {
             version @ 2..=RULES_VERSION => {
-                State::deserialize_reader(reader).map(|state| Self::Versioned { version, state })
+                let mut state = State::deserialize_reader(reader)?;
+                if version >= 3 {
+                    state.min_check_sizes = Arc::deserialize_reader(reader)?;
+                }
+                Ok(Self::Versioned { version, state })
             }
             version => Err(io::Error::new(
                 io::ErrorKind::InvalidData,

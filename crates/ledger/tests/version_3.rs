@@ -188,3 +188,45 @@ fn an_observer_replaces_its_voting_key_and_gets_no_vote_by_it() {
         assert_eq!(get_error_code(fixture.apply_proof(4)), ErrorCode::InvalidEvidence);
     }
 }
+
+fn build_withdrawal(fixture: &Fixture, min_ledger_size: u64, byte_count: usize) -> Batch {
+    let withdrawal = Some(Withdrawal { min_ledger_size, message: vec![1; byte_count] });
+    Batch { withdrawal, ..fixture.build_batch(0, &fixture.ledger.get_size().to_string(), &[]) }
+}
+
+#[test]
+fn a_withdrawal_needs_the_upgrade_and_moves_no_money() {
+    let mut fixture = Fixture::with_rules(4, 1, 2);
+    let (largest, balances) = (build_withdrawal(&fixture, 0, MAX_WITHDRAWAL_BYTES), fixture.get_balances());
+    assert_eq!(get_error_code(fixture.submit_batch(largest.clone())), ErrorCode::UnsupportedVersion);
+    fixture.apply_item(fixture.ledger.list_due_upgrades().next().unwrap()).unwrap();
+    let transfers = fixture.build_batch(0, "a", &[(1, 1, 0)]).transfers;
+    for batch in
+        [Batch { transfers, ..largest.clone() }, build_withdrawal(&fixture, 0, MAX_WITHDRAWAL_BYTES + 1)]
+    {
+        assert_eq!(get_error_code(fixture.submit_batch(batch)), ErrorCode::Malformed);
+    }
+    assert_eq!(fixture.submit_batch(largest), Ok(BatchResult::Executed(Vec::new())));
+    assert_eq!(fixture.get_balances(), balances);
+}
+
+#[test]
+fn a_withdrawal_makes_only_earlier_history_checks_of_its_bank_stale() {
+    let mut fixture = Fixture::new(4, 1);
+    let is_ordered = |fixture: &mut Fixture, debtor, ledger_size: Option<u64>| {
+        let batch = fixture.build_batch(debtor, &fixture.ledger.get_size().to_string(), &[(2, 1, 0)]);
+        let history_check = ledger_size.map(|ledger_size| HistoryCheck { ledger_size, date: batch.date });
+        let result = fixture.submit_batch(Batch { history_check, ..batch });
+        assert!(result.is_ok() || get_error_code(result.clone()) == ErrorCode::StaleHistoryCheck);
+        result.is_ok()
+    };
+    // The minimum never decreases, and never exceeds the size that a new read returns.
+    for (min_ledger_size, expected) in [(1, 1), (0, 1), (3, 3), (u64::MAX, 13)] {
+        fixture.submit_batch(build_withdrawal(&fixture, min_ledger_size, 1)).unwrap();
+        let checks = [(0, Some(expected - 1)), (0, Some(expected)), (0, None), (1, Some(0))];
+        assert_eq!(
+            checks.map(|(debtor, size)| is_ordered(&mut fixture, debtor, size)),
+            [false, true, true, true]
+        );
+    }
+}

@@ -26,7 +26,7 @@ impl Reference {
         let (position, debtor, day) = (self.size, batch.debtor, get_day(time_ms));
         let is_well_formed = batch.chain_id == self.chain_id
             && batch.validate().is_ok()
-            && (self.rules_version >= 3 || batch.transaction_ids.is_none())
+            && (self.rules_version >= 3 || (batch.transaction_ids.is_none() && batch.withdrawal.is_none()))
             && (self.rules_version >= 2
                 || (batch.predecessor.is_none()
                     && batch.not_before_ms.is_none()
@@ -39,9 +39,10 @@ impl Reference {
             "the batch at position {position} is ordered on day {day}, but its date is day {}",
             batch.date.0
         );
+        let min_size = self.reset_size.max(self.min_check_sizes.get(&debtor).copied().unwrap_or(0));
         let is_checked = batch
             .history_check
-            .is_none_or(|check| u32::from(check.date.0) == day && check.ledger_size >= self.reset_size);
+            .is_none_or(|check| u32::from(check.date.0) == day && check.ledger_size >= min_size);
         require!(
             findings,
             is_checked,
@@ -79,6 +80,10 @@ impl Reference {
             "the batch at position {position} follows a closing entry"
         );
         self.check_batch(batch, self.time_ms, signature, findings);
+        if let Some(withdrawal) = &batch.withdrawal {
+            let min_size = self.min_check_sizes.entry(batch.debtor).or_default();
+            *min_size = withdrawal.min_ledger_size.clamp(*min_size, position + 1);
+        }
         let is_conflict = *result == BatchResult::Conflict;
         let (day, end_day) = (get_day(self.time_ms), get_window_days(batch).end);
         let uses = [

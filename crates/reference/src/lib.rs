@@ -62,6 +62,8 @@ pub struct Reference {
     reset_time_ms: Option<u64>,
     /// The size at the last boundary that turned ledger time back.
     reset_size: u64,
+    /// The least `ledger_size` of each bank's history checks, which its withdrawals raise.
+    min_check_sizes: BTreeMap<BankId, u64>,
     /// The ledger time at which rules 1 ended.
     upgrade_time_ms: u64,
     /// The times from which motions have turned ledger time back.
@@ -94,6 +96,7 @@ impl Reference {
             exclusion_count: 0,
             reset_time_ms: None,
             reset_size: 0,
+            min_check_sizes: BTreeMap::new(),
             upgrade_time_ms: 0,
             reset_origins: BTreeSet::new(),
             retired_keys: Vec::new(),

@@ -53,6 +53,7 @@ impl Cluster {
             not_before_ms: None,
             history_check: None,
             transaction_ids: None,
+            withdrawal: None,
         }
     }
 

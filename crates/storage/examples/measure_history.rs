@@ -72,6 +72,7 @@ fn build_entry(position: u64, time_ms: u64, banks: &[BankId]) -> ExecutedEntry {
         not_before_ms: None,
         history_check: None,
         transaction_ids: None,
+        withdrawal: None,
     };
     let body = EntryBody::Batch {
         batch: SignedBatch::new(batch, Signature(rand::random())),

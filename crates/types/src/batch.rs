@@ -18,6 +18,8 @@ pub const BATCH_VERSION: u8 = 1;
 pub const MAX_TRANSFER_COUNT: usize = 10_000;
 pub const MAX_BATCH_ID_CHARACTERS: usize = 35;
 pub const MAX_REFERENCE_BYTES: usize = 140;
+/// Holds an index and a UETR for each transfer of the largest batch.
+pub const MAX_WITHDRAWAL_BYTES: usize = 256 << 10;
 /// The largest amount in minor units: 18 digits, as in ISO 20022.
 pub const MAX_AMOUNT: u64 = 999_999_999_999_999_999;
 /// The default time from signing to `expires_at_ms`.
@@ -60,6 +62,15 @@ define_formats! {
         pub digests: Vec<Option<TransactionDigest>>,
     }
 
+    /// The record of a message that the debtor has withdrawn. Its batch has no transfers.
+    pub struct Withdrawal {
+        /// From its entry on, the debtor's history checks with a smaller `ledger_size` are stale. A value
+        /// above the ledger's size after that entry counts as that size.
+        pub min_ledger_size: u64,
+        /// What the debtor's journals need to recognize the message. The ledger does not read it.
+        pub message: Vec<u8>,
+    }
+
     struct BatchWithSignature {
         batch: Batch,
         signature: Signature,
@@ -94,6 +105,8 @@ pub struct Batch {
     pub history_check: Option<HistoryCheck>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub transaction_ids: Option<TransactionIds>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub withdrawal: Option<Withdrawal>,
 }
 
 // One byte has a bit for each optional condition, so that a new one changes no existing encoding.
@@ -102,8 +115,13 @@ const PREDECESSOR_FLAG: u8 = 2;
 const NOT_BEFORE_FLAG: u8 = 4;
 const HISTORY_CHECK_FLAG: u8 = 8;
 const TRANSACTION_IDS_FLAG: u8 = 16;
-const ALL_FLAGS: u8 =
-    UETR_CHECK_FLAG | PREDECESSOR_FLAG | NOT_BEFORE_FLAG | HISTORY_CHECK_FLAG | TRANSACTION_IDS_FLAG;
+const WITHDRAWAL_FLAG: u8 = 32;
+const ALL_FLAGS: u8 = UETR_CHECK_FLAG
+    | PREDECESSOR_FLAG
+    | NOT_BEFORE_FLAG
+    | HISTORY_CHECK_FLAG
+    | TRANSACTION_IDS_FLAG
+    | WITHDRAWAL_FLAG;
 
 struct Conditions<'a>(&'a Batch);
 
@@ -119,19 +137,22 @@ impl BorshSerialize for Conditions<'_> {
             not_before_ms,
             history_check,
             transaction_ids,
+            withdrawal,
             ..
         } = self.0;
         let flags = uetr_check.map_or(0, |_| UETR_CHECK_FLAG)
             | predecessor.as_ref().map_or(0, |_| PREDECESSOR_FLAG)
             | not_before_ms.map_or(0, |_| NOT_BEFORE_FLAG)
             | history_check.map_or(0, |_| HISTORY_CHECK_FLAG)
-            | transaction_ids.as_ref().map_or(0, |_| TRANSACTION_IDS_FLAG);
+            | transaction_ids.as_ref().map_or(0, |_| TRANSACTION_IDS_FLAG)
+            | withdrawal.as_ref().map_or(0, |_| WITHDRAWAL_FLAG);
         BorshSerialize::serialize(&(expires_at_ms, flags), writer)?;
         write_present(uetr_check, writer)?;
         write_present(predecessor, writer)?;
         write_present(not_before_ms, writer)?;
         write_present(history_check, writer)?;
-        write_present(transaction_ids, writer)
+        write_present(transaction_ids, writer)?;
+        write_present(withdrawal, writer)
     }
 }
 
@@ -167,6 +188,7 @@ impl BorshDeserialize for Batch {
             not_before_ms: read_if(flags & NOT_BEFORE_FLAG, reader)?,
             history_check: read_if(flags & HISTORY_CHECK_FLAG, reader)?,
             transaction_ids: read_if(flags & TRANSACTION_IDS_FLAG, reader)?,
+            withdrawal: read_if(flags & WITHDRAWAL_FLAG, reader)?,
         })
     }
 }
@@ -195,7 +217,14 @@ impl Batch {
             InvalidBatchId,
             "predecessor must be the batch_id of another batch"
         );
-        ensure!(!transfers.is_empty(), EmptyBatch, "the batch has no transfer");
+        ensure!(!transfers.is_empty() || self.withdrawal.is_some(), EmptyBatch, "the batch has no transfer");
+        if let Some(Withdrawal { message, .. }) = &self.withdrawal {
+            ensure!(
+                transfers.is_empty() && message.len() <= MAX_WITHDRAWAL_BYTES,
+                Malformed,
+                "a batch with a withdrawal has no transfers, and a message of at most {MAX_WITHDRAWAL_BYTES} bytes"
+            );
+        }
         ensure!(
             transfers.len() <= MAX_TRANSFER_COUNT,
             TooManyTransfers,

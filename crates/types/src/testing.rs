@@ -96,6 +96,7 @@ impl TestConsortium {
             not_before_ms: None,
             history_check: None,
             transaction_ids: None,
+            withdrawal: None,
         }
     }
 

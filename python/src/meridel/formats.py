@@ -178,6 +178,14 @@ class TransactionIds:
 
 
 @dataclass(frozen=True)
+class Withdrawal:
+    """The record of a message that the debtor has withdrawn. Its batch has no transfers."""
+
+    min_ledger_size: U64
+    message: tuple[U8, ...]
+
+
+@dataclass(frozen=True)
 class Batch(FlaggedOptions):
     """The fields from `expires_at_ms` on are conditions: signed, but not content."""
 
@@ -194,6 +202,7 @@ class Batch(FlaggedOptions):
     not_before_ms: U64 | None = None
     history_check: HistoryCheck | None = None
     transaction_ids: TransactionIds | None = None
+    withdrawal: Withdrawal | None = None
 
     def _encode_conditions(self) -> bytes:
         return encode(U64, self.expires_at_ms) + encode_options(self)

@@ -26,6 +26,7 @@ MAX_AMOUNT = 10**18 - 1
 MAX_TRANSFER_COUNT = 10_000
 MAX_BATCH_ID_CHARACTERS = 35
 MAX_REFERENCE_BYTES = 140
+MAX_WITHDRAWAL_BYTES = 256 << 10
 
 
 def is_distinct(values: Sequence[Hashable]) -> bool:
@@ -128,7 +129,12 @@ def validate_batch(batch: Batch) -> None:
     if batch.predecessor is not None:
         is_valid = _is_valid_batch_id(batch.predecessor) and batch.predecessor != batch.batch_id
         require(is_valid, "invalid_batch_id", "predecessor must be the batch_id of another batch")
-    require(batch.transfers, "empty_batch", "the batch has no transfer")
+    if batch.withdrawal is None:
+        require(batch.transfers, "empty_batch", "the batch has no transfer")
+    else:
+        require(not batch.transfers, "malformed", "a batch with a withdrawal has no transfers")
+        message = f"withdrawal.message exceeds {MAX_WITHDRAWAL_BYTES} bytes"
+        require(len(batch.withdrawal.message) <= MAX_WITHDRAWAL_BYTES, "malformed", message)
     message = f"the batch has {len(batch.transfers)} transfers; the limit is {MAX_TRANSFER_COUNT}"
     require(len(batch.transfers) <= MAX_TRANSFER_COUNT, "too_many_transfers", message)
     if batch.transaction_ids is not None:

@@ -62,6 +62,7 @@ impl PageBuilder {
             not_before_ms: None,
             history_check: None,
             transaction_ids: None,
+            withdrawal: None,
         };
         Item::Batch(SignedBatch::new(batch, UNCHECKED_SIGNATURE))
     }

@@ -187,3 +187,26 @@ fn one_refused_transfer_refuses_the_message() {
         "new"
     );
 }
+
+#[test]
+fn window_of_an_older_journal_is_the_same_in_another_time_zone() {
+    let build_identity = |zone_offset_ms: u64, stated_times: &[&str]| {
+        let window = serde_json::json!({
+            "value_date": TODAY, "ends_with_day": false, "stated_times": stated_times,
+            "earliest": { "time_ms": TODAY.get_start_ms() + zone_offset_ms, "source": "IntrBkSttlmDt 2024-10-04 (zone)" },
+            "latest": { "time_ms": TOMORROW.get_start_ms() - 7 * 3_600_000, "source": format!("{} on 2024-10-04", stated_times.first().unwrap_or(&"TillTm 17:00:00Z")) },
+        });
+        let batch = TestConsortium::new(4, 1).build_batch(0, "rent", &[(1, 1)]);
+        let batch = Batch { not_before_ms: Some(TODAY.get_start_ms() + zone_offset_ms), ..batch };
+        let original = OriginalMessage::from_batch(&batch);
+        Payment::from_message(batch, original, serde_json::from_value(window).unwrap()).compute_identity()
+    };
+    let old = KnownBatch {
+        batch_id: "rent".into(),
+        content: build_identity(0, &[]).content.unwrap(),
+        status: HELD,
+    };
+    let results = ["TillTm 17:00:00Z", "TillTm 16:00:00"]
+        .map(|limit| is_retry(&build_identity(3_600_000, &[limit, "RjctTm 18:00:00Z"]), &old));
+    assert_eq!(results, [true, false]);
+}

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use meridel_iso20022::{OriginalMessage, OriginalTransaction, Reason, Rejection, generate_batch_id};
-use meridel_types::{DAY_MS, Date, Entry, EntryBody, Error, LedgerCommitment};
+use meridel_types::{DAY_MS, Date, Entry, EntryBody, Error, Hash, LedgerCommitment};
 
 use super::{
     Journal,
@@ -21,19 +21,19 @@ use super::{
     known::{IdClaim, KnownReader},
     payments::read_payment,
     records::Records,
-    restore::{is_suspended, verify_by_copy},
-    retention::{RETENTION_MS, schedule_deletion},
-    withdrawals::{find_withdrawal, has_withdrawal_request},
+    restore::{LOST_CORRECTION_CAUSE, is_suspended, may_be_lost_correction, verify_by_copy},
+    retention::{is_older_than_index, schedule_deletion},
+    withdrawals::{has_withdrawal_request, is_withdrawn},
 };
 use crate::{
     classification::{Classification, Duplicate, KnownBatch, Status, classify_message, list_duplicates},
-    identity::{Identity, SimilarPolicy, compute_signed_hash, normalize_batch_id},
+    identity::{BatchContent, Identity, SimilarPolicy, compute_signed_hash, normalize_batch_id},
     message::Payment,
     result::Refusal,
 };
 
 /// Bounds how long a mistyped year occupies the gateway.
-const MAX_HOLD_DAYS: u64 = 366;
+pub(super) const MAX_HOLD_DAYS: u64 = 366;
 
 /// One check of a payment, against `ledger`.
 #[derive(Clone)]
@@ -114,7 +114,7 @@ impl Journal {
             message.placeholder_id = None;
             for skip_count in 0.. {
                 let batches = list_ordered_batches(records, &message.batch_id)?;
-                if find_withdrawal(records, &message)?.is_some() || !batches.iter().all(is_used_up) {
+                if is_withdrawn(records, &message)? || !batches.iter().all(is_used_up) {
                     break;
                 }
                 if batches.is_empty() && skip_count >= stored_count {
@@ -125,7 +125,9 @@ impl Journal {
                     {
                         break;
                     }
-                    // The other message may free the id again, and a retry must not return to it.
+                }
+                if skip_count >= stored_count {
+                    // The id becomes free when its claim ends or its entry is pruned. A retry must not return to it.
                     records.put_value(&key, &(skip_count + 1))?;
                     schedule_deletion(
                         records,
@@ -157,9 +159,7 @@ impl Journal {
                 let message = form.compute_identity();
                 let known = KnownReader::new(records, Some(ledger_time_ms)).read_known(&message, true)?;
                 let classification = classify_message(&message, &known);
-                if matches!(classification, Classification::Retry(_))
-                    || find_withdrawal(records, &message)?.is_some()
-                {
+                if matches!(classification, Classification::Retry(_)) || is_withdrawn(records, &message)? {
                     return Ok((form.clone(), None));
                 }
                 if !matches!(classification, Classification::Conflict(_)) {
@@ -215,7 +215,7 @@ impl Journal {
         ledger: LedgerCommitment,
     ) -> Result<Vec<(u64, Entry)>> {
         let window_ms = payment.batch.get_window_ms();
-        if window_ms.start + RETENTION_MS >= ledger.time_ms {
+        if !is_older_than_index(&payment.batch, ledger.time_ms) {
             return Ok(Vec::new());
         }
         let start = self.client.find_position_by_time(window_ms.start, ledger.size).await?;
@@ -270,7 +270,7 @@ fn convert_classification(classification: Classification) -> Option<Verdict> {
 
 fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
     let &Attempt { ref payment, sequence, ledger, has_key, .. } = attempt;
-    let (verdict, unclaimed) = find_verdict(records, attempt)?;
+    let (verdict, SignatureRecords { unclaimed, declared_hash }) = find_verdict(records, attempt)?;
     match verdict {
         Verdict::Sign { expires_at_ms } if !has_key => Ok(Verdict::Wait(Delay::NoKey { expires_at_ms })),
         Verdict::Sign { expires_at_ms } => {
@@ -280,8 +280,8 @@ fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
             if let Some(message) = unclaimed {
                 insert_claim(records, payment, &message, allocate_sequence(records)?)?;
             }
-            if payment.similar_policy == SimilarPolicy::Allow {
-                record_declaration(records, payment)?;
+            if let Some(signed_hash) = declared_hash {
+                record_declaration(records, payment, signed_hash)?;
             }
             // The history check in the batch ends with the day.
             let day_start_ms = Date::from_unix_ms(ledger.time_ms).get_start_ms();
@@ -298,14 +298,30 @@ fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
                 _ => verdict,
             })
         }
+        Verdict::Refuse(refusal)
+            if sequence.is_none() && may_be_lost_correction(records, payment, ledger.time_ms, None)? =>
+        {
+            let cause = format!("{LOST_CORRECTION_CAUSE}: {}", refusal.message);
+            Ok(Verdict::Wait(Delay::Behind { cause, sequence: None }))
+        }
         _ => Ok(verdict),
     }
 }
 
-/// Changes no record. Also returns the payment's identity if it has no claim yet.
-fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Option<Identity>)> {
+/// What a signature adds to the journal.
+#[derive(Default)]
+struct SignatureRecords {
+    /// The payment's identity, if it has no claim yet.
+    unclaimed: Option<Identity>,
+    /// The signed hash of its first open copy, if that has `SimilarPolicy::Allow`. A retry declares nothing.
+    declared_hash: Option<Hash>,
+}
+
+/// Changes no record.
+fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, SignatureRecords)> {
     let &Attempt { ref payment, sequence, ledger, expires_at_ms, .. } = attempt;
-    let (ledger_time_ms, wait) = (ledger.time_ms, |delay| Ok((Verdict::Wait(delay), None)));
+    let (ledger_time_ms, wait) =
+        (ledger.time_ms, |delay| Ok((Verdict::Wait(delay), SignatureRecords::default())));
     if let Some(sequence) = sequence
         && !is_pending(records, sequence)?
     {
@@ -319,9 +335,13 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Option<
     let accepted =
         copies.iter().find(|copy| matches!(copy.status, Some(Status::Open { sequence: Some(_), .. })));
     let accepted_sequence = sequence.or(accepted.map(|copy| copy.sequence));
-    // A retry through `meridel submit` does not extend the expiry of the gateway's payment.
-    let stored_ms = accepted_sequence
-        .map_or(Ok(None), |sequence| update_expiry(records, sequence, std::convert::identity))?;
+    // A retry through `meridel submit` does not extend the expiry of the gateway's payment, unless that is suspended.
+    let stored_ms = match accepted_sequence {
+        Some(sequence) if !is_suspended(records, sequence)? => {
+            update_expiry(records, sequence, std::convert::identity)?
+        }
+        _ => None,
+    };
     let expires_at_ms = expires_at_ms.min(stored_ms.unwrap_or(u64::MAX));
     reader.end_sequence = accepted_sequence.unwrap_or(u64::MAX);
     reader.own_sequences = copies.iter().map(|copy| copy.sequence).chain(sequence).collect();
@@ -356,7 +376,7 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Option<
     let verdict = match (convert_classification(classification).filter(|_| is_decided || !may_settle), timing)
     {
         (Some(verdict), _) if is_decided || is_conflict => verdict,
-        _ if find_withdrawal(records, &message)?.is_some() => match may_settle {
+        _ if is_withdrawn(records, &message)? => match may_settle {
             true => {
                 let cause = format!(
                     "batch {:?} was withdrawn, and a correction with its transfers is pending",
@@ -384,9 +404,8 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Option<
         (None, Timing::Late(_)) if may_settle => Verdict::Sign { expires_at_ms },
         // Until the day of its signature ends, an expired copy can still be ordered, and then uses up the id.
         (None, Timing::Late(_))
-            if sequence.is_some()
-                && reader.find_signature_end_ms(signed_hash)?.map(Date::from_unix_ms)
-                    == Some(Date::from_unix_ms(ledger_time_ms)) =>
+            if reader.find_signature_end_ms(signed_hash)?.map(Date::from_unix_ms)
+                == Some(Date::from_unix_ms(ledger_time_ms)) =>
         {
             Verdict::Sign { expires_at_ms }
         }
@@ -394,19 +413,25 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Option<
             Verdict::Refuse(Refusal::from_rejection(rejection))
         }
     };
-    if let Some(&IdClaim { sequence: accepted_sequence, status: Some(status), .. }) = accepted
+    // In another time zone, the same message has other limits than those that the gateway has accepted.
+    let get_limits_ms = |content: &BatchContent| (content.earliest_ms, content.latest_ms.unwrap_or(u64::MAX));
+    if let Some(&IdClaim { sequence: accepted_sequence, status: Some(status), ref content, .. }) = accepted
         && sequence.is_none()
         && !is_decided
         && (!matches!(verdict, Verdict::Sign { .. })
+            || (content.stated_times.is_some()
+                && message.content.as_ref().map(get_limits_ms) != Some(get_limits_ms(content)))
             || has_due_predecessor(records, attempt, accepted_sequence)?)
     {
-        return Ok((
-            wait_behind(format!("batch {:?} {status} in the gateway", message.batch_id), status),
-            None,
-        ));
+        let cause = format!("batch {:?} {status} in the gateway", message.batch_id);
+        return wait(Delay::Behind { cause, sequence: Some(accepted_sequence) });
     }
     let has_claim = sequence.is_some() || copies.iter().any(|copy| copy.claim.signed_hash == signed_hash);
-    Ok((verdict, (!has_claim).then_some(message)))
+    let (first_policy, first_hash) = copies.first().map_or((payment.similar_policy, signed_hash), |copy| {
+        (copy.claim.similar_policy, copy.claim.signed_hash)
+    });
+    let declared_hash = (first_policy == SimilarPolicy::Allow).then_some(first_hash);
+    Ok((verdict, SignatureRecords { unclaimed: (!has_claim).then_some(message), declared_hash }))
 }
 
 /// Whether the gateway must order another payment before its payment `sequence`, of which `attempt` is a

@@ -139,8 +139,8 @@ pub(super) fn update_expiry(
 }
 
 /// Notes that the payment is signed as another one than the similar payments that were accepted before it.
-pub(super) fn record_declaration(records: Records, payment: &Payment) -> Result<()> {
-    let key = Table::Declarations.build_key(&[&compute_signed_hash(&payment.batch).0]);
+pub(super) fn record_declaration(records: Records, payment: &Payment, signed_hash: Hash) -> Result<()> {
+    let key = Table::Declarations.build_key(&[&signed_hash.0]);
     if records.find_value::<u64>(&key)?.is_none() {
         records.put_value(&key, &read_next_sequence(records)?)?;
         schedule_deletion(records, Table::DelayedDeletions, get_deletion_ms(payment), &[key])?;

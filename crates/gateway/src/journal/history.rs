@@ -14,11 +14,13 @@ use meridel_types::{
 use super::{
     Journal,
     keys::{Table, get_final_number},
+    payments::find_first_acceptance_ms,
     records::{Records, Trailing},
     restore::detect_earlier_journal,
     retention::{
         PRUNED_PER_OPERATION, RETENTION_MS, delete_delayed_records, delete_records, schedule_deletion,
     },
+    withdrawals::record_published_withdrawal,
 };
 use crate::{
     classification::{Identifier, KnownBatch, KnownTransfer, Status},
@@ -116,7 +118,12 @@ impl Journal {
         let start = match cursor.filter(|cursor| cursor.ledger_time_ms < ledger.time_ms + DAY_MS) {
             Some(cursor) => cursor.position,
             None => {
-                let start_ms = ledger.time_ms.saturating_sub(RETENTION_MS);
+                // A payment may have been withdrawn at any time since its acceptance.
+                let acceptance_ms = self.database.run_operation(find_first_acceptance_ms).await?;
+                let start_ms = ledger
+                    .time_ms
+                    .saturating_sub(RETENTION_MS)
+                    .min(acceptance_ms.unwrap_or(u64::MAX).saturating_sub(DAY_MS));
                 let start = self.client.find_position_by_time(start_ms, ledger.size).await?;
                 for range in self.list_ranges_before_resets(start_ms..u64::MAX, start).await? {
                     let mut reader = self.client.read_history(range.start, ledger).with_end(range.end);
@@ -222,7 +229,7 @@ impl Journal {
     }
 
     /// Deletes the records whose retention has ended by `ledger_time_ms`.
-    pub(crate) async fn prune_history(&self, ledger_time_ms: u64) -> Result<(), Error> {
+    pub async fn prune_history(&self, ledger_time_ms: u64) -> Result<(), Error> {
         let prune_some = move |records: Records| {
             let deletion_count = delete_records(records, Table::Deletions, ledger_time_ms)?;
             if deletion_count > 0 {
@@ -297,6 +304,9 @@ pub(super) fn record_entry(records: Records, position: u64, entry: &Entry) -> Re
         return Ok(());
     }
     records.put_value(&entry_key, &compute_entry_time_ms(entry))?;
+    if let Some(withdrawal) = &batch.withdrawal {
+        record_published_withdrawal(records, &withdrawal.message, entry.time_ms)?;
+    }
     let signed_hash = compute_signed_hash(batch);
     // Any other copy now only gets this entry's receipt.
     records.remove_key(&Table::Signed.build_key(&[&signed_hash.0]))?;

@@ -48,7 +48,7 @@ pub(super) enum Table {
     TokenUsage = 23,
     /// By sequence number: nothing, for a payment that was pending in a backup and was not sent again.
     Suspended = 24,
-    /// By normalized batch id and sequence number: the batch id and the content of a withdrawn message.
+    /// By normalized batch id and the value's hash: the batch id and the content of a withdrawn message.
     Withdrawals = 25,
     /// By sequence number: nothing, for a pending payment whose withdrawal is not confirmed yet.
     WithdrawalRequests = 26,
@@ -70,6 +70,10 @@ pub(super) enum Table {
     FirstJournal = 34,
     /// By content: the next sequence number when the batch was first signed with `SimilarPolicy::Allow`.
     Declarations = 35,
+    /// By the value's hash: an encoded value of `Withdrawals` that the ledger lacks.
+    UnpublishedWithdrawals = 36,
+    /// By sequence number: nothing, for a payment that a scan has withdrawn, until the gateway's queue knows.
+    ScannedWithdrawals = 37,
 }
 
 impl Table {

@@ -16,6 +16,7 @@ use crate::{
         Classification, Identifier, Known, KnownBatch, KnownTransfer, Status, classify_message,
     },
     identity::{BatchContent, Identity, SimilarPolicy, TransferKey, normalize_batch_id},
+    message::Payment,
 };
 
 /// The length of a batch's date window. A signature that ends later was made before a reset of ledger time.
@@ -112,13 +113,19 @@ impl<'a> KnownReader<'a> {
     }
 
     /// Whether a copy of the gateway's payment is ordered, or was signed and has no entry in the index yet.
-    pub fn was_sent(&mut self, message: &Identity) -> Result<bool> {
-        for IdClaim { claim, .. } in self.list_open_copies(message)? {
-            if self.find_signature_end_ms(claim.signed_hash)?.is_some() {
+    pub fn was_sent(&mut self, payment: &Payment) -> Result<bool> {
+        // A signature that had ended by its acceptance belongs to a message with other times.
+        let accepted_at_ms = payment.origin.as_ref().map(|origin| origin.accepted_at_ms);
+        let (message, start_ms) = (payment.compute_identity(), accepted_at_ms.min(self.ledger_time_ms));
+        for IdClaim { claim, .. } in self.list_open_copies(&message)? {
+            if self
+                .find_signature_end_ms(claim.signed_hash)?
+                .is_some_and(|end_ms| Some(end_ms) >= start_ms.min(Some(payment.get_last_ms())))
+            {
                 return Ok(true);
             }
         }
-        Ok(self.find_ordered_copy(message)?.is_some())
+        Ok(self.find_ordered_copy(&message)?.is_some())
     }
 
     /// Returns the position of the entry of which `message` is a retry, and its number of rejected transfers.

@@ -12,11 +12,12 @@ use super::{
     claims::{Claim, get_deletion_ms, insert_claim, is_pending, record_signature},
     history::record_transaction_ids,
     keys::{Table, get_final_number},
+    logged_payments::find_first_logged_id,
     payments::{StoredPayment, insert_payment, load_payment, record_result},
     records::Records,
     restore::{mark_backup, mark_unverified},
     token_usage::store_usage,
-    withdrawals::record_withdrawal,
+    withdrawals::record_unpublished_withdrawal,
 };
 use crate::{
     classification::Duplicate,
@@ -66,7 +67,7 @@ fn complete_payments(records: Records) -> Result<()> {
         let stored = load_payment(records, record)?;
         let &StoredPayment { sequence, ref payment, ref result } = &stored;
         if stored.is_withdrawn() {
-            record_withdrawal(records, payment, sequence)?;
+            record_unpublished_withdrawal(records, payment)?;
         }
         if result.as_ref().is_none_or(PaymentResult::holds_batch_id)
             && records.find_value::<Claim>(&Table::Claims.build_number_key(sequence, &[]))?.is_none()
@@ -90,11 +91,13 @@ pub(super) fn migrate_version_1(records: Records) -> Result<(String, String)> {
     let verdict: String = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
     ensure!(verdict == "ok", "it is damaged: {verdict}");
     let owner = connection.query_row("SELECT chain_id, bank FROM owner", [], |row| row.try_into())?;
-    let query = "SELECT batch, original, result, finished_at_ms, batch_id
+    let first_logged_id = find_first_logged_id(connection)?;
+    let query =
+        "SELECT batch, original, result, finished_at_ms, batch_id, coalesce(id >= ?, FALSE) AS is_logged
         FROM payments LEFT JOIN results ON payment = id ORDER BY id";
     connection
         .prepare(query)?
-        .query_and_then([], |row| migrate_payment(records, row))?
+        .query_and_then([first_logged_id], |row| migrate_payment(records, row))?
         .collect::<Result<()>>()?;
     connection.execute_batch(DROP_TABLES)?;
     Ok(owner)
@@ -108,6 +111,7 @@ fn migrate_payment(records: Records, row: &Row) -> Result<()> {
         Option<i64>,
         String,
     ) = row.try_into()?;
+    let is_logged: bool = row.get("is_logged")?;
     let migrate = || {
         let payment = Payment {
             batch: decode(&batch)?,
@@ -135,7 +139,9 @@ fn migrate_payment(records: Records, row: &Row) -> Result<()> {
                 // Nothing shows whether its amounts are intact, so only the sender's own copy may release it.
                 // Later payments keep their order behind it.
                 let (start, end) = (Table::Unverified.build_key(&[]), [Table::Unverified as u8 + 1]);
-                if is_signed.is_none() || !records.list_range::<()>(&start, &end, 1)?.is_empty() {
+                if (is_signed.is_none() && !is_logged)
+                    || !records.list_range::<()>(&start, &end, 1)?.is_empty()
+                {
                     mark_unverified(records, sequence)?;
                 }
                 let may_be_signed =

@@ -11,6 +11,7 @@ mod keys;
 mod known;
 mod listing;
 mod locks;
+mod logged_payments;
 mod migration;
 mod payments;
 mod records;
@@ -36,8 +37,8 @@ pub(crate) use self::{
     checks::{Attempt, Delay, Verdict},
     listing::{PageCursor, PaymentKind},
     payments::{Admission, AdmissionTerms, PendingPayment, StoredPayment},
-    restore::LedgerView,
-    withdrawals::Withdrawal,
+    restore::{LOST_CORRECTION_CAUSE, LedgerView},
+    withdrawals::{Withdrawal, WithdrawalMode, encode_withdrawal},
 };
 use self::{database::Database, keys::Table, records::Records};
 

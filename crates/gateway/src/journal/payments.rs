@@ -6,20 +6,21 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_iso20022::{OriginalMessage, Reason, SettlementWindow};
-use meridel_types::{Batch, Error, Receipt};
+use meridel_types::{Batch, DAY_MS, Error, Receipt};
 use serde::Deserialize;
 
 use super::{
     Journal,
+    checks::MAX_HOLD_DAYS,
     claims::{allocate_sequence, insert_claim, is_pending, remove_claim, update_expiry},
     history::{record_entry, record_transaction_ids},
     keys::{Table, get_final_number},
     known::KnownReader,
     records::Records,
-    restore::{LedgerView, is_suspended, may_have_lost_signature, remove_suspension},
-    retention::PRUNED_PER_OPERATION,
+    restore::{LedgerView, is_suspended, may_be_lost_correction, remove_suspension},
+    retention::{PRUNED_PER_OPERATION, is_older_than_index},
     token_usage::{charge_token, refund_token},
-    withdrawals::{find_withdrawal, has_withdrawal_request},
+    withdrawals::{has_withdrawal_request, is_withdrawn},
 };
 use crate::{
     classification::{Classification, Known, KnownBatch, Status, classify_message},
@@ -115,7 +116,7 @@ impl Journal {
             let view = terms.view;
             Ok(match (admit_payment(records, Arc::clone(&payment), terms)?, view) {
                 (Admission::Refused(refusal), Some(view))
-                    if may_be_lost_correction(records, &payment, view)? =>
+                    if may_be_lost_correction(records, &payment, view.time_ms, Some(view.payment_key))? =>
                 {
                     Admission::Undecided(refusal)
                 }
@@ -247,8 +248,22 @@ pub(super) fn load_payment(records: Records, record: PaymentRecord) -> Result<St
     })
 }
 
+/// Returns the estimated time at which the oldest pending payment was accepted.
+pub(super) fn find_first_acceptance_ms(records: Records) -> Result<Option<u64>> {
+    let table = Table::Pending as u8;
+    let Some((_, (batch_id, _))) =
+        records.list_range::<(String, Option<u64>)>(&[table], &[table + 1], 1)?.pop()
+    else {
+        return Ok(None);
+    };
+    let Payment { origin, batch, .. } = &*read_payment(records, &batch_id)?.payment;
+    let longest_hold_ms = batch.not_before_ms.map_or(0, |_| MAX_HOLD_DAYS * DAY_MS);
+    let earliest_ms = batch.get_window_ms().start.saturating_sub(longest_hold_ms);
+    Ok(Some(origin.as_ref().map_or(earliest_ms, |origin| origin.accepted_at_ms.max(earliest_ms))))
+}
+
 /// Returns the payments with any spelling of `batch_id`.
-fn list_payments(records: Records, batch_id: &str) -> Result<Vec<StoredPayment>> {
+pub(super) fn list_payments(records: Records, batch_id: &str) -> Result<Vec<StoredPayment>> {
     let payments = records.list_prefix(&Table::Payments.build_id_key(batch_id, &[]))?;
     payments.into_iter().map(|(_, record)| load_payment(records, record)).collect()
 }
@@ -318,11 +333,19 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
             return Ok(Admission::Repeated(stored));
         }
         Classification::Conflict(batch) => Some(Admission::Refused(Refusal::from_conflict(batch))),
-        // A sender that retries by itself must not undo a withdrawal.
-        _ => find_withdrawal(records, &identity)?.map(|sequence| {
+        // A sender that retries by itself must not undo a withdrawal. For an old message, the check first
+        // searches the history, since a client library may have paid it.
+        _ if is_withdrawn(records, &identity)?
+            && !ledger_time_ms.is_some_and(|time_ms| is_older_than_index(&payment.batch, time_ms)) =>
+        {
             let result = Some(PaymentResult::Refused(Refusal::from_withdrawal()));
-            Admission::Repeated(StoredPayment { sequence, payment: Arc::clone(&payment), result })
-        }),
+            Some(Admission::Repeated(StoredPayment {
+                sequence: u64::MAX,
+                payment: Arc::clone(&payment),
+                result,
+            }))
+        }
+        _ => None,
     };
     // Settled transfers wait for the check, since an entry that is not indexed yet may make this a retry.
     let known = reader.read_known(&identity, false)?;
@@ -356,22 +379,6 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
     refused.iter().try_for_each(|stored| delete_finished_payment(records, &stored.payment.batch.batch_id))?;
     let sequence = insert_payment(records, &payment, &identity, expires_at_ms)?;
     Ok(Admission::Accepted(StoredPayment { sequence, payment, result: None }))
-}
-
-fn may_be_lost_correction(records: Records, payment: &Payment, view: LedgerView) -> Result<bool> {
-    if may_have_lost_signature(records, payment, view)? {
-        let known =
-            KnownReader::new(records, Some(view.time_ms)).read_known(&payment.compute_identity(), false)?;
-        let transfer_statuses = known.transfers.values().flatten().map(|transfer| transfer.status);
-        for status in known.batches.iter().map(|batch| batch.status).chain(transfer_statuses) {
-            if let Status::Open { sequence: Some(sequence), .. } = status
-                && is_suspended(records, sequence)?
-            {
-                return Ok(true);
-            }
-        }
-    }
-    Ok(false)
 }
 
 /// Returns the sequence number of the new pending payment, which takes its identifiers.

@@ -4,8 +4,10 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{Date, Entry, EntryBody, Error, PublicKey};
 
-use super::{Journal, keys::Table, payments::read_payment, records::Records};
-use crate::message::Payment;
+use super::{Journal, keys::Table, known::KnownReader, payments::read_payment, records::Records};
+use crate::{classification::Status, message::Payment};
+
+pub(crate) const LOST_CORRECTION_CAUSE: &str = "this message may have been signed before the journal was restored, so withdraw the suspended payment first";
 
 /// The part of a fresh read that decides whether a signed batch can still be ordered.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -95,15 +97,42 @@ pub(super) fn detect_earlier_journal(
 }
 
 /// Whether a copy that only the replaced journal has recorded could still settle. Its history
-/// check ends with the day, and its signature with the key.
-pub(super) fn may_have_lost_signature(records: Records, payment: &Payment, view: LedgerView) -> Result<bool> {
+/// check ends with the day, and its signature with the key. `payment_key` is `None` if it was not read.
+pub(super) fn may_have_lost_signature(
+    records: Records,
+    payment: &Payment,
+    time_ms: u64,
+    payment_key: Option<PublicKey>,
+) -> Result<bool> {
     if records.find_value::<Option<u64>>(&Table::FirstJournal.build_key(&[]))?.is_some() {
         return Ok(false);
     }
-    Ok(find_first_read(records)?.map(|first| first.unwrap_or(view)).is_some_and(|first| {
-        first.payment_key == view.payment_key
-            && Date::from_unix_ms(first.time_ms) == Date::from_unix_ms(view.time_ms)
-            && payment.window.get_earliest_ms() <= first.time_ms
-            && view.time_ms <= payment.get_last_ms()
-    }))
+    let Some(first) = find_first_read(records)? else { return Ok(false) };
+    let first_ms = first.map_or(time_ms, |first| first.time_ms);
+    Ok(first.zip(payment_key).is_none_or(|(first, key)| first.payment_key == key)
+        && Date::from_unix_ms(first_ms) == Date::from_unix_ms(time_ms)
+        && payment.window.get_earliest_ms() <= first_ms
+        && time_ms <= payment.get_last_ms())
+}
+
+/// Whether a suspended payment has the identifiers of `payment`, which may have replaced it after the backup.
+pub(super) fn may_be_lost_correction(
+    records: Records,
+    payment: &Payment,
+    time_ms: u64,
+    payment_key: Option<PublicKey>,
+) -> Result<bool> {
+    if may_have_lost_signature(records, payment, time_ms, payment_key)? {
+        let known =
+            KnownReader::new(records, Some(time_ms)).read_known(&payment.compute_identity(), false)?;
+        let transfer_statuses = known.transfers.values().flatten().map(|transfer| transfer.status);
+        for status in known.batches.iter().map(|batch| batch.status).chain(transfer_statuses) {
+            if let Status::Open { sequence: Some(sequence), .. } = status
+                && is_suspended(records, sequence)?
+            {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }

@@ -1,7 +1,7 @@
 //! Deletes the index and the claims after their retention, by ledger time.
 
 use anyhow::Result;
-use meridel_types::{DAY_MS, Date};
+use meridel_types::{Batch, DAY_MS, Date};
 
 use super::{keys::Table, records::Records};
 
@@ -12,6 +12,11 @@ pub(super) const PRUNED_PER_OPERATION: usize = 16;
 /// A record that the history cannot restore is deleted only after runs on this many days have found it
 /// expired. A jump of ledger time counts as one day, so the record survives until the reset.
 const DELETION_DELAY_DAYS: u32 = 30;
+
+/// Whether an entry of `batch` may have been pruned by `ledger_time_ms`.
+pub(super) fn is_older_than_index(batch: &Batch, ledger_time_ms: u64) -> bool {
+    batch.get_window_ms().start + RETENTION_MS < ledger_time_ms
+}
 
 /// Returns whether more are due.
 pub(super) fn delete_delayed_records(records: Records, ledger_time_ms: u64) -> Result<bool> {

@@ -1,18 +1,17 @@
-//! Withdrawals. The history cannot restore one, so it is a record of its own that outlasts the
-//! payment's report, corrections under its id, and jumps of ledger time.
+//! Withdrawals. Each is a record of its own that is never deleted. It is published on the ledger, from which
+//! a journal that was rolled back, or replaced, reads it before its next signature.
 
 use anyhow::Result;
-use meridel_types::{Date, Error};
+use meridel_types::{Error, Hash, decode, encode};
 
 use super::{
     Journal, StoredPayment,
-    claims::{StoredContent, get_deletion_ms},
+    claims::StoredContent,
     keys::{Table, get_final_number},
     known::{KnownReader, is_retry},
-    payments::{find_payment, record_result},
+    payments::{find_payment, list_payments, record_result},
     records::Records,
     restore::{LedgerView, may_have_lost_signature},
-    retention::schedule_deletion,
 };
 use crate::{
     classification::{KnownBatch, Status},
@@ -21,75 +20,144 @@ use crate::{
     result::{PaymentResult, Refusal},
 };
 
+/// Bounds the memory of one listing.
+const MAX_UNPUBLISHED_COUNT: usize = 64;
+
 pub(crate) enum Withdrawal {
     /// By this call or an earlier one.
     Withdrawn(StoredPayment),
-    /// This journal never signs the payment, but another copy may have settled, or may settle on `risk_date`.
-    Requested {
-        stored: StoredPayment,
-        risk_date: Option<Date>,
-    },
+    /// This journal never signs the payment, but another copy may have settled, or may still settle.
+    Requested(StoredPayment),
     /// The payment has another result, or a node may hold it.
     TooLate(StoredPayment),
     NotFound,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum WithdrawalMode {
+    /// The scan of the published withdrawal confirms it. `ledger_time_ms` is that of any verified read.
+    Request { ledger_time_ms: Option<u64> },
+    /// Confirms it before it is published, since the payment key cannot sign. The view must be from a read
+    /// that began after the request, up to which the history is indexed, and have this gateway's key.
+    ConfirmUnpublished(LedgerView),
+}
+
 impl Journal {
-    /// Stops a pending payment of which no copy was signed. Only a `view` confirms that: it must be from
-    /// a read that began after the request, up to which the history is indexed, and have this gateway's key.
-    /// `sequence` excludes a later payment with the same id. `callback` runs even if the future is dropped.
+    /// Stops a pending payment of which no copy was signed. `sequence` excludes a later payment with the same
+    /// id. `callback` runs even if the future is dropped.
     pub(crate) async fn withdraw_payment<T: Send + 'static>(
         &self,
         batch_id: String,
         sequence: Option<u64>,
-        view: Option<LedgerView>,
+        mode: WithdrawalMode,
         callback: impl FnOnce(Withdrawal) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let withdraw = move |records: Records| {
             let stored = find_payment(records, &batch_id)?;
             let stored = stored.filter(|stored| sequence.is_none_or(|sequence| sequence == stored.sequence));
-            stored.map_or(Ok(Withdrawal::NotFound), |stored| withdraw_payment(records, stored, view))
+            stored.map_or(Ok(Withdrawal::NotFound), |stored| withdraw_payment(records, stored, mode))
         };
         self.database.run_with_callback(withdraw, callback).await
     }
+
+    /// Passes the sequence numbers of the payments that scans have withdrawn since the last call to `callback`.
+    pub(crate) async fn take_scanned_withdrawals(
+        &self,
+        callback: impl FnOnce(Vec<u64>) + Send + 'static,
+    ) -> Result<(), Error> {
+        let take = |records: Records| {
+            let keys = records.list_prefix::<()>(&Table::ScannedWithdrawals.build_key(&[]))?;
+            keys.iter().map(|(key, ())| records.remove_key(key).map(|()| get_final_number(key))).collect()
+        };
+        self.database.run_with_callback(take, callback).await
+    }
+
+    /// Returns some of the confirmed withdrawals that the ledger lacks, as [`encode_withdrawal`] does.
+    pub(crate) async fn list_unpublished_withdrawals(&self) -> Result<Vec<Vec<u8>>, Error> {
+        let list = |records: Records| {
+            let table = Table::UnpublishedWithdrawals as u8;
+            let messages = records.list_range(&[table], &[table + 1], MAX_UNPUBLISHED_COUNT)?;
+            Ok(messages.into_iter().map(|(_, message)| message).collect())
+        };
+        self.database.run_operation(list).await
+    }
 }
 
-fn withdraw_payment(records: Records, stored: StoredPayment, view: Option<LedgerView>) -> Result<Withdrawal> {
-    let (sequence, payment, message) = (stored.sequence, &stored.payment, stored.payment.compute_identity());
-    let mut reader = KnownReader::new(records, view.map(|view| view.time_ms));
-    if stored.is_withdrawn() && reader.find_ordered_copy(&message)?.is_none() {
+/// Returns the `message` of the payment's [`meridel_types::Withdrawal`]. Ledgers hold this encoding.
+pub(crate) fn encode_withdrawal(payment: &Payment) -> Vec<u8> {
+    encode(&(&payment.batch.batch_id, StoredContent::new(payment.compute_content())))
+}
+
+fn compute_message_hash(message: &[u8]) -> Hash {
+    Hash::digest_value("meridel/withdrawn-message/1", &message)
+}
+
+fn withdraw_payment(records: Records, stored: StoredPayment, mode: WithdrawalMode) -> Result<Withdrawal> {
+    let (sequence, payment) = (stored.sequence, &stored.payment);
+    let ledger_time_ms = match mode {
+        WithdrawalMode::Request { ledger_time_ms } => ledger_time_ms,
+        WithdrawalMode::ConfirmUnpublished(view) => Some(view.time_ms),
+    };
+    let mut reader = KnownReader::new(records, ledger_time_ms);
+    if stored.is_withdrawn() && reader.find_ordered_copy(&payment.compute_identity())?.is_none() {
         return Ok(Withdrawal::Withdrawn(stored));
     }
-    if stored.result.is_some() || reader.was_sent(&message)? {
+    if stored.result.is_some() || reader.was_sent(payment)? {
         return Ok(Withdrawal::TooLate(stored));
     }
-    if let Some(view) = view
-        && !may_have_lost_signature(records, payment, view)?
+    if let WithdrawalMode::ConfirmUnpublished(view) = mode
+        && !may_have_lost_signature(records, payment, view.time_ms, Some(view.payment_key))?
     {
         let result = PaymentResult::Refused(Refusal::from_withdrawal());
         record_result(records, sequence, payment, result.clone(), view.time_ms)?;
-        record_withdrawal(records, payment, sequence)?;
+        record_unpublished_withdrawal(records, payment)?;
         return Ok(Withdrawal::Withdrawn(StoredPayment { result: Some(result), ..stored }));
     }
-    records.put_value(&Table::WithdrawalRequests.build_number_key(sequence, &[]), &())?;
-    Ok(Withdrawal::Requested { stored, risk_date: view.map(|view| Date::from_unix_ms(view.time_ms)) })
+    if !has_withdrawal_request(records, sequence)? {
+        records.put_value(&Table::WithdrawalRequests.build_number_key(sequence, &[]), &())?;
+    }
+    Ok(Withdrawal::Requested(stored))
 }
 
 pub(super) fn has_withdrawal_request(records: Records, sequence: u64) -> Result<bool> {
     Ok(records.find_value::<()>(&Table::WithdrawalRequests.build_number_key(sequence, &[]))?.is_some())
 }
 
-pub(super) fn record_withdrawal(records: Records, payment: &Payment, sequence: u64) -> Result<()> {
-    let batch_id = &payment.batch.batch_id;
-    let key = Table::Withdrawals.build_id_key(batch_id, &sequence.to_be_bytes());
-    records.put_value(&key, &(batch_id, StoredContent::new(payment.compute_content())))?;
-    schedule_deletion(records, Table::DelayedDeletions, get_deletion_ms(payment), &[key])
+pub(super) fn record_unpublished_withdrawal(records: Records, payment: &Payment) -> Result<()> {
+    let message = encode_withdrawal(payment);
+    insert_withdrawal(records, &message)?;
+    records
+        .put_value(&Table::UnpublishedWithdrawals.build_key(&[&compute_message_hash(&message).0]), &message)
 }
 
-/// Returns the sequence number of a withdrawn payment of which `message` is a retry.
-pub(super) fn find_withdrawal(records: Records, message: &Identity) -> Result<Option<u64>> {
+/// Returns the withdrawn batch id, or `None` for a `message` that no gateway has encoded.
+fn insert_withdrawal(records: Records, message: &[u8]) -> Result<Option<String>> {
+    let Ok((batch_id, content)) = decode::<(String, StoredContent)>(message) else { return Ok(None) };
+    let key = Table::Withdrawals.build_id_key(&batch_id, &compute_message_hash(message).0);
+    records.put_value(&key, &(&batch_id, content)).map(|()| Some(batch_id))
+}
+
+/// Applies the bank's entry with `message`, whose time is `time_ms`. The entries before it must be indexed.
+pub(super) fn record_published_withdrawal(records: Records, message: &[u8], time_ms: u64) -> Result<()> {
+    let Some(batch_id) = insert_withdrawal(records, message)? else { return Ok(()) };
+    records.remove_key(&Table::UnpublishedWithdrawals.build_key(&[&compute_message_hash(message).0]))?;
+    for StoredPayment { sequence, payment, result } in list_payments(records, &batch_id)? {
+        if result.is_none()
+            && is_withdrawn(records, &payment.compute_identity())?
+            && !KnownReader::new(records, Some(time_ms)).was_sent(&payment)?
+        {
+            let result = PaymentResult::Refused(Refusal::from_withdrawal());
+            record_result(records, sequence, &payment, result, time_ms)?;
+            records.put_value(&Table::ScannedWithdrawals.build_number_key(sequence, &[]), &())?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether `message` is a retry of a withdrawn payment.
+pub(super) fn is_withdrawn(records: Records, message: &Identity) -> Result<bool> {
     for batch_id in [&message.batch_id].into_iter().chain(&message.placeholder_id) {
-        for (key, (batch_id, content)) in
+        for (_, (batch_id, content)) in
             records.list_prefix(&Table::Withdrawals.build_id_key(batch_id, &[]))?
         {
             let status = Status::Open { sequence: None, is_held: false };
@@ -97,9 +165,9 @@ pub(super) fn find_withdrawal(records: Records, message: &Identity) -> Result<Op
                 message,
                 vec![KnownBatch { batch_id, content: StoredContent::into_content(content), status }],
             ) {
-                return Ok(Some(get_final_number(&key)));
+                return Ok(true);
             }
         }
     }
-    Ok(None)
+    Ok(false)
 }

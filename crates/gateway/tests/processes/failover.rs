@@ -9,7 +9,7 @@ use std::{
 
 use meridel_gateway::create_backup;
 use meridel_keystore::KeyFile;
-use meridel_types::{BankId, KeyRole, MotionAction, ProvenKey, SignatureScheme};
+use meridel_types::{KeyRole, MotionAction, ProvenKey, SignatureScheme};
 
 use crate::{
     fixture::*,
@@ -43,11 +43,13 @@ pub fn second_site_takes_over_while_the_first_still_runs() {
         gateway.post_payment(&format!("batch_id={batch_id}&date={}", get_date()), "text/csv", &text)
     };
     assert_eq!(post(&first, "before", 1, 0).status, 200);
-    for (batch_id, amount) in [("held", 10), ("withdrawn-first", 100), ("withdrawn-second", 1000)] {
+    for (batch_id, amount) in
+        [("held", 10), ("withdrawn-first", 100), ("withdrawn-second", 1000), ("suspended", 7)]
+    {
         assert_eq!(post(&first, batch_id, amount, 1).status, 202);
     }
     let backup = create_backup(&first.get_config_path(), &get_bank_path(&cluster, "backup")).unwrap();
-    assert!(backup.pending_payments == 3 && first.get_metric("last_backup_seconds") > 0.0);
+    assert!(backup.pending_payments == 4 && first.get_metric("last_backup_seconds") > 0.0);
     assert_eq!(post(&first, "after", 10_000, 0).status, 200);
     assert_eq!(post(&first, "held-after", 100_000, 1).status, 202);
     assert_eq!(first.withdraw_payment("withdrawn-first").status, 200);
@@ -78,14 +80,19 @@ pub fn second_site_takes_over_while_the_first_still_runs() {
     cluster.advance_clock(DAY_S);
     let second = start_second_site(&cluster, Some("payment-2.key"));
     assert_eq!(["held", "held-after"].map(|batch_id| wait_for_codes(&second, batch_id)), ["ACSC"; 2]);
-    assert_eq!(list_held_ids(&second), ["withdrawn-first"]);
+    assert_eq!(list_held_ids(&second), ["suspended"]);
+    assert_eq!(wait_for_codes(&second, "withdrawn-first"), "DS02");
     assert_eq!(second.get_metric("suspended_payments"), 1.0);
     // The first site reads the ledger on the value date, and signs nothing.
     let failure_time = std::time::Instant::now();
     wait_until(|| first.get_metric("ledger_read_age_seconds") < failure_time.elapsed().as_secs_f64());
     wait_until(|| first.get_path("/healthz").status == 503);
-    assert_eq!(first.get_path("/v1/payments/withdrawn-second").status, 202);
-    assert_eq!(second.withdraw_payment("withdrawn-first").status, 200);
+    assert_eq!(first.get_path("/v1/payments/suspended").status, 202);
+    assert_eq!(wait_for_codes(&first, "withdrawn-second"), "DS02");
+    assert_eq!(
+        ["withdrawn-first", "suspended"].map(|batch_id| second.withdraw_payment(batch_id).status),
+        [200; 2]
+    );
     assert_eq!(post(&second, "new", 2_000_000, 1).status, 200);
     assert_eq!(second.get_euro_balance(), OPENING_BALANCE - 100 * 2_110_011);
 }
@@ -191,13 +198,16 @@ pub fn restored_gateway_gives_no_final_answer_without_the_history() {
 /// Returns a halted cluster whose nodes hold the batch `signed`, and a backup from before its signature.
 fn lose_signature() -> Cluster {
     let cluster = Cluster::start_at_noon();
-    cluster.pass_motion(MotionAction::Exclude { bank: BankId::from_devnet_index(3) });
+    cluster.start_halt();
+    cluster.devnet.stop_all().unwrap();
     let gateway = cluster.start_gateway(0);
-    assert_eq!(gateway.post_xml("", &build_dated("held", 1, 900, 1)).status, 202);
-    assert_eq!(gateway.post_xml("", &build_dated("signed", 1, 900, 0)).status, 202);
+    for message in [build_dated("held", 2, 900, 1), build_dated("signed", 1, 900, 0)] {
+        assert_eq!(gateway.post_xml("wait_ms=0", &message).status, 202);
+    }
     create_backup(&gateway.get_config_path(), &get_bank_path(&cluster, "backup")).unwrap();
-    assert_eq!(gateway.withdraw_payment("held").status, 200);
-    wait_until(|| list_held_ids(&gateway).is_empty());
+    cluster.start_nodes();
+    // The late message is checked after the earlier one is signed.
+    assert_eq!(gateway.post_until_available(&build_dated("late", 3, 1, -1)).status, 422);
     assert_eq!(gateway.withdraw_payment("signed").status, 409);
     cluster
 }
@@ -205,10 +215,12 @@ fn lose_signature() -> Cluster {
 pub fn restored_gateway_confirms_a_withdrawal_once_a_lost_signature_has_expired() {
     let mut cluster = lose_signature();
     let restored = start_second_site(&cluster, None);
-    assert_eq!(["signed", "held"].map(|batch_id| restored.withdraw_payment(batch_id).status), [503, 200]);
+    assert_eq!(["signed", "held"].map(|batch_id| restored.withdraw_payment(batch_id).status), [503; 2]);
     drop(restored);
     cluster.advance_clock(DAY_S);
-    assert_eq!(wait_for_codes(&start_second_site(&cluster, None), "signed"), "DS02");
+    cluster.end_halt();
+    let restored = start_second_site(&cluster, None);
+    assert_eq!(["signed", "held"].map(|batch_id| wait_for_codes(&restored, batch_id)), ["DS02"; 2]);
 }
 
 pub fn second_site_confirms_a_withdrawal_once_the_first_key_is_replaced() {
@@ -217,16 +229,15 @@ pub fn second_site_confirms_a_withdrawal_once_the_first_key_is_replaced() {
     let second = start_second_site(&cluster, Some("payment-2.key"));
     wait_until(|| second.get_path("/metrics").text.contains("\nmeridel_gateway_ledger_read_age_seconds "));
     cluster.pass_motion(replacement);
-    assert_eq!(second.withdraw_payment("signed").status, 200);
-    cluster.pass_motion(MotionAction::WithdrawExclusion { bank: BankId::from_devnet_index(3) });
+    cluster.end_halt();
+    assert_eq!(second.confirm_withdrawal("signed"), 200);
     assert_eq!(second.post_json("", &build_json("next", &[(0, 1)])).status, 200);
     assert_eq!(second.get_euro_balance(), OPENING_BALANCE - 1);
 }
 
 pub fn new_journal_confirms_no_withdrawal_that_its_predecessor_may_have_signed() {
-    let (cluster, bank) = (Cluster::start_at_noon(), BankId::from_devnet_index(3));
-    assert_eq!(cluster.start_gateway(0).post_json("", &build_json("earlier", &[(0, 1)])).status, 200);
-    cluster.pass_motion(MotionAction::Exclude { bank });
+    let cluster = Cluster::start_at_noon();
+    cluster.start_halt();
     let (gateway, message) = (cluster.start_gateway(0), build_dated("signed", 1, 900, 0));
     // The late message is checked after the first is signed.
     assert_eq!(
@@ -242,7 +253,14 @@ pub fn new_journal_confirms_no_withdrawal_that_its_predecessor_may_have_signed()
     for message in [build_dated("held", 1, 900, 1), message] {
         assert_eq!(gateway.post_xml("", &message).status, 202);
     }
-    assert_eq!(["signed", "held"].map(|batch_id| gateway.withdraw_payment(batch_id).status), [503, 200]);
+    assert_eq!(["signed", "held"].map(|batch_id| gateway.withdraw_payment(batch_id).status), [503; 2]);
+    cluster.end_halt();
+    assert_eq!(gateway.confirm_withdrawal("held"), 200);
+    // The nodes hold both the signed copy and its withdrawal, and may order either first.
+    let result = (gateway.confirm_withdrawal("signed"), wait_for_codes(&gateway, "signed"));
+    assert_eq!(gateway.post_json("", &build_json("next", &[(0, 1)])).status, 200);
+    let result = (result.0, result.1.as_str(), OPENING_BALANCE - gateway.get_euro_balance());
+    assert!(matches!(result, (200, "DS02", 1) | (409, "ACSC", 90_001)), "{result:?}");
 }
 
 pub fn suspended_payment_refuses_no_correction_that_may_have_been_signed() {

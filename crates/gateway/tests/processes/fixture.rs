@@ -106,6 +106,14 @@ impl Cluster {
         runtime.block_on(client.submit_motion(&signed)).unwrap();
     }
 
+    pub fn start_halt(&self) {
+        self.pass_motion(MotionAction::Exclude { bank: BankId::from_devnet_index(3) });
+    }
+
+    pub fn end_halt(&self) {
+        self.pass_motion(MotionAction::WithdrawExclusion { bank: BankId::from_devnet_index(3) });
+    }
+
     /// Turns ledger time back to the clock of the nodes.
     pub fn reset_time(&self, gateway: &Caller) {
         let find_time_ms = || gateway.get_path("/v1/status").to_json()["ledger_time_ms"].as_u64();
@@ -330,6 +338,13 @@ impl Caller {
         let request = self.agent.delete(format!("{}/v1/payments/{batch_id}", self.url));
         let mut response = request.header("authorization", format!("Bearer {}", self.token)).call().unwrap();
         Answer { status: response.status().as_u16(), text: response.body_mut().read_to_string().unwrap() }
+    }
+
+    /// Repeats a withdrawal until its status is final, and returns that.
+    pub fn confirm_withdrawal(&self, batch_id: &str) -> u16 {
+        let mut status = None;
+        wait_until(|| *status.insert(self.withdraw_payment(batch_id).status) != 503);
+        status.unwrap()
     }
 
     /// `series` is a name without its prefix, with its labels.

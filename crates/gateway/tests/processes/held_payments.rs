@@ -87,9 +87,10 @@ pub fn signed_payment_cannot_be_withdrawn() {
     }
     // The copy is checked after the first is signed.
     wait_until(|| list_held_ids(&gateway) == ["copy"]);
-    assert_eq!(["signed", "copy"].map(|batch_id| gateway.withdraw_payment(batch_id).status), [409, 200]);
+    assert_eq!(["signed", "copy"].map(|batch_id| gateway.withdraw_payment(batch_id).status), [409, 503]);
     cluster.pass_motion(meridel_types::MotionAction::WithdrawExclusion { bank });
     assert_eq!(wait_for_codes(&gateway, "signed"), "ACSC");
+    assert_eq!(gateway.confirm_withdrawal("copy"), 200);
 }
 
 pub fn held_payments_are_answered_at_once_and_lock_out_no_due_payment() {

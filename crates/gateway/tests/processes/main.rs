@@ -14,6 +14,7 @@ mod openapi;
 mod operations;
 mod ordering;
 mod requests;
+mod rollbacks;
 mod similar_payments;
 mod times;
 mod timing;
@@ -114,9 +115,11 @@ fn list_tests() -> Vec<Trial> {
         times::pruning_forgets_only_finished_payments,
         upgrade::version_1_journal_keeps_every_result_and_pays_every_pending_payment,
         upgrade::message_that_had_a_placeholder_as_its_batch_id_is_still_a_retry,
+        upgrade::version_1_payments_in_the_write_ahead_log_are_paid_unattended,
+        upgrade::write_ahead_log_authenticates_no_payment_that_it_copied_from_the_main_file,
         upgrade::damaged_version_1_journal_is_left_unchanged,
         upgrade::version_1_payments_with_uetrs_are_paid_unattended_and_in_order,
-        upgrade::known_issue_an_intact_version_1_payment_without_a_uetr_is_not_paid_unattended,
+        upgrade::known_issue_a_checkpointed_version_1_payment_without_a_uetr_is_not_paid_unattended,
         similar_payments::later_declaration_hides_no_settled_payment,
         duplicates::refused_file_is_a_retry_only_with_the_same_value_date,
         duplicates::invalid_file_names_its_settled_transaction_id,
@@ -148,6 +151,12 @@ fn list_tests() -> Vec<Trial> {
         tokens::daily_amount_outlasts_a_wrong_clock_and_a_reset_of_ledger_time,
         upgrade::version_1_payment_without_a_checksum_is_paid_only_as_it_is_sent_again,
         upgrade::journal_is_not_converted_under_a_running_gateway,
+        rollbacks::copy_pays_exactly_the_payments_that_were_not_withdrawn,
+        rollbacks::copy_learns_of_a_withdrawal_that_is_older_than_the_index,
+        rollbacks::withdrawal_revokes_a_signature_that_the_journal_lacks,
+        withdrawals::withdrawal_outlasts_the_deletion_of_claims,
+        withdrawals::withdrawal_outlasts_the_entry_of_an_earlier_generated_id,
+        withdrawals::expired_signature_prevents_no_withdrawal_of_a_correction,
         withdrawals::withdrawal_outlasts_corrections_under_its_id,
         withdrawals::withdrawal_outlasts_a_correction_that_uses_up_its_generated_id,
         withdrawals::withdrawal_and_transaction_id_outlast_two_jumps_of_ledger_time,

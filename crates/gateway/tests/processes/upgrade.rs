@@ -4,7 +4,7 @@ use std::fs;
 
 use meridel_iso20022::{Directory, OriginalMessage, ParseOptions, parse_payment_file};
 use meridel_types::{Batch, Receipt, Signature, SignedBatch, encode};
-use rusqlite::{Connection, params};
+use rusqlite::{Connection, config::DbConfig, params};
 
 use crate::{fixture::*, held_payments::list_held_ids};
 
@@ -33,6 +33,15 @@ impl OldJournal {
         let owner = [client.get_verifier().get_chain_id().to_string(), client.get_bank().to_string()];
         connection.execute("INSERT INTO owner VALUES (?, ?, randomblob(16))", owner).unwrap();
         Self(connection)
+    }
+
+    fn run_checkpoint(&self, mode: &str) {
+        self.0.execute_batch(&format!("PRAGMA wal_checkpoint({mode})")).unwrap();
+    }
+
+    /// Keeps the write-ahead log, as the gateway of 0.1.0 does when it exits.
+    fn close_without_checkpoint(self) {
+        self.0.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).unwrap();
     }
 
     fn add_message(&self, batch: &Batch, original: &OriginalMessage, result: Option<Vec<u8>>) {
@@ -228,8 +237,41 @@ pub fn version_1_payments_with_uetrs_are_paid_unattended_and_in_order() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 3);
 }
 
+pub fn version_1_payments_in_the_write_ahead_log_are_paid_unattended() {
+    let cluster = Cluster::start();
+    for (batch_id, has_checkpoint) in [("complete-log", false), ("restarted-log", true)] {
+        let journal = OldJournal::create(&cluster);
+        journal.add_payment(&cluster.build_batch("finished", &[(0, 1)]), Some(encode(&1u8)));
+        if has_checkpoint {
+            journal.run_checkpoint("TRUNCATE");
+        }
+        journal.add_payment(&cluster.build_batch(batch_id, &[(0, 5); 1000]), None);
+        if !has_checkpoint {
+            journal.run_checkpoint("PASSIVE");
+        }
+        journal.close_without_checkpoint();
+        assert_eq!(
+            cluster.start_gateway(0).get_path(&format!("/v1/payments/{batch_id}?wait_ms=30000")).to_json()["status"],
+            "settled"
+        );
+        cluster.delete_journal();
+    }
+}
+
+pub fn write_ahead_log_authenticates_no_payment_that_it_copied_from_the_main_file() {
+    let cluster = Cluster::start();
+    let journal = OldJournal::create(&cluster);
+    journal.add_payment(&cluster.build_batch("altered", &[(0, 90_001 ^ (1 << 22))]), None);
+    journal.run_checkpoint("TRUNCATE");
+    journal.add_payment(&cluster.build_batch("same-page", &[(0, 5)]), None);
+    journal.close_without_checkpoint();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("", &build_json("next", &[(0, 10)])).status, 200);
+    assert_eq!(list_held_ids(&gateway), ["altered", "same-page"]);
+}
+
 /// Expects the assertion on the balance to fail, since this harness has no `should_panic`.
-pub fn known_issue_an_intact_version_1_payment_without_a_uetr_is_not_paid_unattended() {
+pub fn known_issue_a_checkpointed_version_1_payment_without_a_uetr_is_not_paid_unattended() {
     let cluster = Cluster::start();
     OldJournal::create(&cluster).add_payment(&cluster.build_batch("intact", &[(0, 5)]), None);
     let gateway = cluster.start_gateway(0);

@@ -1,5 +1,6 @@
 //! A withdrawn payment stays withdrawn, and a withdrawal is confirmed only if the payment cannot settle.
 
+use meridel_gateway::journal::Journal;
 use meridel_types::Batch;
 
 use crate::{fixture::*, held_payments::wait_for_codes};
@@ -21,7 +22,7 @@ pub fn withdrawal_outlasts_corrections_under_its_id() {
         }
     }
     assert_eq!(gateway.post_xml("", &build_dated("042", 1, 9, 0)).list_codes(), ["ACSC"]);
-    gateway.post_xml("", &withdrawn).assert_names_settled(&["DU01"], 0);
+    gateway.post_xml("", &withdrawn).assert_names_settled(&["DU01"], 2);
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 900);
 }
 
@@ -139,4 +140,67 @@ pub fn message_is_unchanged_in_another_time_zone() {
     for correction in [build_dated("day", 1, 1, 2), add_time(build_dated("time", 2, 1, 0), "20:00:00")] {
         assert_eq!(gateway.post_xml("", &correction).status, 202);
     }
+    drop(gateway);
+    cluster.delete_journal();
+    let gateway =
+        cluster.try_start_gateway(0, &format!("{CONFIG}business_time_zone = 'America/New_York'")).unwrap();
+    let messages = [build_dated("day", 1, 1, 1), build_dated("paid", 3, 1, 0), build_dated("paid", 3, 1, 1)];
+    assert_eq!(
+        messages.map(|message| gateway.post_xml("", &message).list_codes().concat()),
+        ["DS02", "ACSC", "DU01"]
+    );
+}
+
+pub fn withdrawal_outlasts_the_deletion_of_claims() {
+    let mut cluster = Cluster::start_at_noon();
+    let (mut gateway, withdrawn) = (cluster.start_gateway(0), build_pacs("pacs.009", "due", &[(1, 900)]));
+    for message in [&build_dated("held", 1, 900, 1), &withdrawn] {
+        assert_eq!(gateway.post_xml("", message).status, 202);
+    }
+    assert_eq!(["due", "held"].map(|batch_id| gateway.confirm_withdrawal(batch_id)), [200; 2]);
+    drop(gateway);
+    // A claim is deleted after two periods of 30 days on which the journal is pruned.
+    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    let (journal, exit) = Journal::open(&client, &cluster.get_journal_path(0), None).unwrap();
+    for day_count in 100..200 {
+        runtime.block_on(journal.prune_history(get_later_date(day_count).get_start_ms())).unwrap();
+    }
+    runtime.block_on(journal.close(exit)).unwrap();
+    cluster.advance_clock(200 * DAY_S);
+    gateway = cluster.start_gateway(0);
+    for retry in [change_creation_date(&withdrawn, 200), withdrawn] {
+        assert_eq!(gateway.post_xml("", &retry).list_codes(), ["DS02"]);
+    }
+}
+
+pub fn withdrawal_outlasts_the_entry_of_an_earlier_generated_id() {
+    let mut cluster = Cluster::start_at_noon();
+    let (gateway, withdrawn) = (cluster.start_gateway(0), build_dated("NONREF", 1, 900, 92));
+    let first =
+        gateway.post_xml("format=json", &build_dated("NONREF", 1, OPENING_BALANCE as u64, 0)).to_json();
+    let second = gateway.post_xml("format=json", &withdrawn).to_json();
+    assert_eq!(gateway.confirm_withdrawal(second["batch_id"].as_str().unwrap()), 200);
+    drop(gateway);
+    cluster.advance_clock(92 * DAY_S);
+    let gateway = cluster.start_gateway(0);
+    wait_until(|| {
+        gateway.get_path(&format!("/v1/payments/{}", first["batch_id"].as_str().unwrap())).status == 404
+    });
+    assert_eq!(gateway.post_until_available(&withdrawn).list_codes(), ["DS02"]);
+}
+
+pub fn expired_signature_prevents_no_withdrawal_of_a_correction() {
+    let mut cluster = Cluster::start_at_noon();
+    cluster.start_halt();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_xml("wait_ms=0", &build_dated("rent", 1, 900, 0)).status, 202);
+    // The late message is checked after the first is signed.
+    assert_eq!(gateway.post_xml("", &build_dated("late", 2, 1, -1)).status, 422);
+    drop(gateway);
+    cluster.advance_clock(DAY_S);
+    cluster.end_halt();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(wait_for_codes(&gateway, "rent"), "DT05");
+    assert_eq!(gateway.post_xml("", &build_dated("rent", 1, 900, 2)).status, 202);
+    assert_eq!(gateway.confirm_withdrawal("rent"), 200);
 }

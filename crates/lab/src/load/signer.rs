@@ -65,6 +65,7 @@ impl BatchSigner {
             not_before_ms: None,
             history_check: None,
             transaction_ids: None,
+            withdrawal: None,
         }
         .sign(&self.payment_keys[&bank])
     }

@@ -172,6 +172,7 @@ fn parse_line(text: &str, bank_count: usize, previous_us: u64) -> Result<TraceLi
             not_before_ms: None,
             history_check: None,
             transaction_ids: None,
+            withdrawal: None,
         };
         batch.validate()?;
     }

@@ -73,6 +73,7 @@ fn generate_valid_cases() -> Vec<Value> {
             }),
             ..plain.clone()
         },
+        Batch { withdrawal: Some(Withdrawal { min_ledger_size: 7, message: vec![1, 255] }), ..plain.clone() },
         plain,
     ] {
         let signed = variant.sign(&consortium.secrets[1].payment_key);

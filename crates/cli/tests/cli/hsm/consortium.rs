@@ -170,7 +170,9 @@ impl HsmConsortium {
     pub fn start_gateway(&self) -> Gateway {
         let directory = format!("banks/{}", get_bank(0));
         let token_path = self.workspace.get_path(&format!("{directory}/gateway.token"));
-        create_private_file(&token_path, GATEWAY_TOKEN.as_bytes()).unwrap();
+        if !token_path.exists() {
+            create_private_file(&token_path, GATEWAY_TOKEN.as_bytes()).unwrap();
+        }
         let config_path = format!("{directory}/gateway.toml");
         self.workspace.write_file(&config_path, "listen = '127.0.0.1:0'\ntokens = ['gateway.token']\n");
         let mut process = self.spawn_service(&format!("gateway --config {config_path}"), "gateway.log");

@@ -1,5 +1,7 @@
 //! The gateway and `meridel submit` with a payment key in a slow or failed HSM.
 
+use std::{fs, process::Command};
+
 use super::consortium::HsmConsortium;
 use crate::harness::{get_config, wait_until};
 
@@ -22,6 +24,45 @@ fn payment_that_the_hsm_has_not_signed_can_be_withdrawn() {
     workspace.write_file("fault", "");
     wait_until(|| gateway.post_payment("next", 5000) == "settled");
     assert_eq!(workspace.get_balance(1), opening_balance + 1000);
+}
+
+/// Withdraws a payment in an outage of the HSM, and then puts back an earlier copy of the journal.
+fn restore_copy_after_withdrawal(has_returned_token: bool) {
+    let mut consortium = HsmConsortium::create(4);
+    (1..4).for_each(|index| consortium.start_node(index));
+    let (workspace, gateway) = (&consortium.workspace, consortium.start_gateway());
+    wait_until(|| gateway.post_payment("first", 5000) == "settled");
+    workspace.write_file("fault", "removed");
+    consortium.wait_for_log("gateway.log", "the HSM is unavailable");
+    assert_eq!(gateway.post_payment("stuck", 0), "pending");
+    drop(gateway);
+    let [directory, copy] = ["banks/B001ZZT0/client-state", "copy"].map(|name| workspace.get_path(name));
+    assert!(Command::new("cp").arg("-a").args([&directory, &copy]).status().unwrap().success());
+    let read_size = || workspace.run_json(&format!("status {}", get_config(1)))["ledger_size"].as_u64();
+    let (gateway, ledger_size) = (consortium.start_gateway(), read_size());
+    wait_until(|| gateway.withdraw_payment("stuck"));
+    if has_returned_token {
+        workspace.write_file("fault", "");
+        wait_until(|| read_size() > ledger_size);
+    }
+    drop(gateway);
+    workspace.write_file("fault", "");
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(copy, directory).unwrap();
+    let gateway = consortium.start_gateway();
+    wait_until(|| gateway.post_payment("next", 5000) == "settled");
+    assert!(gateway.withdraw_payment("stuck"), "the copy paid a withdrawn payment");
+}
+
+#[test]
+fn withdrawal_without_the_hsm_is_published_when_it_returns() {
+    restore_copy_after_withdrawal(true);
+}
+
+#[test]
+#[should_panic(expected = "the copy paid a withdrawn payment")]
+fn known_issue_a_rollback_within_an_hsm_outage_forgets_its_withdrawals() {
+    restore_copy_after_withdrawal(false);
 }
 
 /// Together the signatures take longer than the timeout of one.

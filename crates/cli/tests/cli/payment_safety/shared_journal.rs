@@ -1,6 +1,6 @@
 //! `meridel submit` and the libraries beside the payments of a gateway.
 
-use std::path::Path;
+use std::{fs, path::Path, process::Command};
 
 use meridel_keystore::KeyFile;
 use meridel_types::{Date, KeyRole, SignatureScheme};
@@ -95,8 +95,8 @@ fn backup_of_a_running_gateway_has_the_transaction_ids_of_submit() {
     assert_eq!(bank.run_json("gateway --config gateway.toml backup saved")["pending_payments"], 0);
     drop(gateway);
 
-    std::fs::remove_dir_all(bank.get_state_directory(Host::First)).unwrap();
-    std::fs::rename(bank.get_path("saved"), bank.get_state_directory(Host::First)).unwrap();
+    fs::remove_dir_all(bank.get_state_directory(Host::First)).unwrap();
+    fs::rename(bank.get_path("saved"), bank.get_state_directory(Host::First)).unwrap();
     let gateway = bank.start_gateway(0).unwrap();
     assert_eq!(
         send(&gateway.url, Sender::Gateway, "copy", Payment { uetr: None, ..payment }),
@@ -119,7 +119,7 @@ fn submit_refuses_a_withdrawn_payment() {
     let submit = |message: &Message| bank.send_message(SUBMIT, "", message, SendOptions::default());
     assert_eq!(submit(&message), [Answer::Rejected("DS02".into())]);
     message.payments[0].amount += 1;
-    assert_eq!(submit(&message), [Answer::Settled { position: 0, transfer_index: 0 }]);
+    assert_eq!(submit(&message), [Answer::Settled { position: 1, transfer_index: 0 }]);
 }
 
 #[test]
@@ -138,16 +138,9 @@ fn submit_keeps_the_order_of_the_gateway() {
 #[test]
 fn settled_file_is_a_retry_after_an_attempt_with_an_earlier_deadline() {
     let mut bank = Bank::create(Path::new(PROGRAM), START_MS);
-    let [first, second] = ["12:30", "18:00"].map(|time| {
-        let elements = format!("<SttlmTmReq><RjctTm>{time}:00Z</RjctTm></SttlmTmReq><InstgAgt>");
-        let message = Message::new("rent", bank.get_date(), Format::Pacs009, vec![Payment::new(0)]);
-        Message { replacement: Some(("<InstgAgt>".into(), elements)), ..message }
-    });
-    let [key_path, saved_path] = ["keys/payment.key", "saved.key"].map(|name| bank.get_path(name));
-    std::fs::rename(&key_path, &saved_path).unwrap();
-    KeyFile::generate(get_bank(0), KeyRole::Payment, SignatureScheme::Ed25519).write(&key_path).unwrap();
-    assert_eq!(bank.send_message(SUBMIT, "", &first, SendOptions::default()), [Answer::Pending]);
-    std::fs::rename(&saved_path, &key_path).unwrap();
+    let [first, second] =
+        ["12:30", "18:00"].map(|time| build_timed_message(&bank, "RjctTm", &format!("{time}:00Z")));
+    submit_with_wrong_key(&bank, &first);
     bank.advance_clock(3600);
     let answers = [&second, &second, &first]
         .map(|message| bank.send_message(SUBMIT, "", message, SendOptions::default()).remove(0));
@@ -163,7 +156,7 @@ fn documented_copy_of_the_bank_directory_holds_the_keys_and_no_journal() {
     std::os::unix::fs::symlink(bank.get_path(""), bank.workspace.get_path("bank")).unwrap();
     let (manual, archive) = (include_str!("../../../../../docs/operations.md"), "keys-and-configuration.tar");
     let command = manual.lines().find(|line| line.contains(archive)).expect("the manual has no such command");
-    let output = std::process::Command::new("sh")
+    let output = Command::new("sh")
         .args(["-c", &format!("{command} && tar --list --file {archive}")])
         .current_dir(bank.workspace.get_path(""))
         .output();
@@ -194,4 +187,148 @@ fn submit_keeps_the_expiry_of_the_gateway() {
         bank.send_message(SUBMIT, "", &message, SendOptions::default()),
         [Answer::Rejected("TM01".into())]
     );
+}
+
+#[test]
+fn file_copy_of_the_journal_pays_no_withdrawn_payment() {
+    let mut bank = Bank::create(Path::new(PROGRAM), START_MS);
+    let payment = Payment { value_date: Some(Date(bank.get_date().0 + 1)), ..Payment::new(0) };
+    let message = Message::new("rent", bank.get_date(), Format::Csv, vec![payment]);
+    accept_without_sending(&bank, std::slice::from_ref(&message));
+    let (directory, copy) = (bank.get_state_directory(Host::First), bank.get_path("copy"));
+    assert!(Command::new("cp").arg("-a").args([&directory, &copy]).status().unwrap().success());
+    let gateway = bank.start_gateway(0).unwrap();
+    wait_until(|| withdraw_payment(&gateway.url, "rent") == 200);
+    drop(gateway);
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(copy, directory).unwrap();
+    bank.advance_clock(86_400);
+    get_report(&bank.start_gateway(0).unwrap().url, &message, 60).unwrap();
+    assert_eq!(bank.read_history().1, OPENING_BALANCE, "the copy paid a withdrawn payment");
+}
+
+fn pass_motion(bank: &Bank, action: &str) {
+    let (genesis, target) = ("--genesis ../../genesis.json", get_bank(3));
+    bank.run_json(&format!("motion propose {genesis} --output {action}.json {action} {target}"));
+    let approvals = [0, 1, 2].map(|index| {
+        let (key, output) =
+            (format!("../{}/keys/governance.key", get_bank(index)), format!("{action}-{index}.approval"));
+        bank.run_json(&format!("motion approve {action}.json {genesis} --key {key} --output {output}"));
+        output
+    });
+    bank.run_json(&format!("motion submit {action}.json {} --config rust.toml", approvals.join(" ")));
+}
+
+fn build_timed_message(bank: &Bank, element: &str, time: &str) -> Message {
+    let elements = format!("<SttlmTmReq><{element}>{time}</{element}></SttlmTmReq><InstgAgt>");
+    let message = Message::new("rent", bank.get_date(), Format::Pacs009, vec![Payment::new(0)]);
+    Message { replacement: Some(("<InstgAgt>".into(), elements)), ..message }
+}
+
+fn submit_message(bank: &Bank, message: &Message) -> Answer {
+    bank.send_message(SUBMIT, "", message, SendOptions::default()).remove(0)
+}
+
+/// Leaves a signature of `message` in the journal, and no entry.
+fn submit_with_wrong_key(bank: &Bank, message: &Message) {
+    let [key_path, saved_path] = ["keys/payment.key", "saved.key"].map(|name| bank.get_path(name));
+    fs::rename(&key_path, &saved_path).unwrap();
+    KeyFile::generate(get_bank(0), KeyRole::Payment, SignatureScheme::Ed25519).write(&key_path).unwrap();
+    assert_eq!(submit_message(bank, message), Answer::Pending);
+    fs::rename(&saved_path, &key_path).unwrap();
+}
+
+fn restore_new_backup(bank: &Bank) {
+    bank.run_json("gateway --config gateway.toml backup saved");
+    fs::remove_dir_all(bank.get_state_directory(Host::First)).unwrap();
+    fs::rename(bank.get_path("saved"), bank.get_state_directory(Host::First)).unwrap();
+}
+
+#[test]
+fn file_that_submit_refuses_as_late_in_a_halt_leaves_its_id_free() {
+    let bank = Bank::create(Path::new(PROGRAM), START_MS);
+    let submit = |deadline_s: u64| {
+        let time = format!("12:{:02}:{:02}Z", deadline_s / 60, deadline_s % 60);
+        submit_message(&bank, &build_timed_message(&bank, "RjctTm", &time))
+    };
+    pass_motion(&bank, "exclude");
+    let deadline_s = (bank.clock.get_unix_ms() - START_MS) / 1000 + 20;
+    assert_eq!(submit(deadline_s), Answer::Pending);
+    wait_until(|| submit(deadline_s) == Answer::Rejected("TM01".into()));
+    pass_motion(&bank, "withdraw-exclusion");
+    // A copy that the node had kept would be ordered before this one.
+    let other = Message::new("other", bank.get_date(), Format::Csv, vec![Payment::new(1)]);
+    assert!(matches!(submit_message(&bank, &other), Answer::Settled { .. }));
+    assert!(matches!(submit(3000), Answer::Settled { .. }), "the refused copy used up the id");
+}
+
+#[test]
+fn submit_refuses_no_file_as_late_whose_copy_can_still_use_up_its_id() {
+    let mut bank = Bank::create(Path::new(PROGRAM), START_MS);
+    let message = build_timed_message(&bank, "RjctTm", "12:30:00Z");
+    submit_with_wrong_key(&bank, &message);
+    pass_motion(&bank, "exclude");
+    bank.advance_clock(3600);
+    assert_eq!(submit_message(&bank, &message), Answer::Pending);
+    bank.advance_clock(86_400);
+    assert_eq!(submit_message(&bank, &message), Answer::Rejected("TM01".into()));
+}
+
+#[test]
+fn submit_in_another_time_zone_keeps_the_times_of_the_gateway() {
+    let bank = Bank::create(Path::new(PROGRAM), START_MS);
+    let (path, message) = (bank.get_path("gateway.toml"), build_timed_message(&bank, "FrTm", "09:00:00"));
+    fs::write(&path, fs::read_to_string(&path).unwrap() + "business_time_zone = 'America/New_York'").unwrap();
+    accept_without_sending(&bank, std::slice::from_ref(&message));
+    assert_eq!(submit_message(&bank, &message), Answer::Pending);
+}
+
+#[test]
+fn submit_refuses_no_correction_that_a_restored_journal_may_have_signed() {
+    let mut bank = Bank::create(Path::new(PROGRAM), START_MS);
+    let [suspended, correction] =
+        [0, 1].map(|number| Message::new("rent", bank.get_date(), Format::Csv, vec![Payment::new(number)]));
+    accept_without_sending(&bank, std::slice::from_ref(&suspended));
+    restore_new_backup(&bank);
+    bank.advance_clock(86_400);
+    assert_eq!(submit_message(&bank, &correction), Answer::Pending);
+}
+
+#[test]
+fn submit_renews_the_expiry_of_a_suspended_payment() {
+    let mut bank = Bank::create(Path::new(PROGRAM), START_MS);
+    let message = Message::new("rent", bank.get_date(), Format::Csv, vec![Payment::new(0)]);
+    accept_without_sending(&bank, std::slice::from_ref(&message));
+    restore_new_backup(&bank);
+    bank.advance_clock(2 * 86_400);
+    assert_eq!(submit_message(&bank, &message), Answer::Settled { position: 0, transfer_index: 0 });
+}
+
+#[test]
+fn retry_with_allow_similar_does_not_release_a_waiting_copy() {
+    let bank = Bank::create(Path::new(PROGRAM), START_MS);
+    let today = bank.get_date();
+    let payment = Payment { transaction_id: Some("1".into()), value_date: Some(today), ..Payment::new(0) };
+    let first = Message::new("first", today, Format::Pacs009, vec![payment.clone()]);
+    let copy = Message::new("copy", today, Format::Pacs009, vec![Payment { uetr: None, ..payment }]);
+    accept_without_sending(&bank, &[first.clone(), copy.clone()]);
+    let retry = Message { date: Date(today.0 - 1), allows_similar: true, ..first };
+    assert_eq!(submit_message(&bank, &retry), Answer::Settled { position: 0, transfer_index: 0 });
+    assert_eq!(get_report(&bank.start_gateway(0).unwrap().url, &copy, 60), Ok(vec![Answer::Duplicate]));
+}
+
+#[test]
+fn retry_without_allow_similar_keeps_the_declaration() {
+    let mut bank = Bank::create(Path::new(PROGRAM), START_MS);
+    let (today, payment) =
+        (bank.get_date(), Payment { transaction_id: Some("1".into()), uetr: None, ..Payment::new(0) });
+    let [similar, held] = [("similar", 0), ("held", 1)].map(|(batch_id, day_count)| {
+        let payment = Payment { value_date: Some(Date(today.0 + day_count)), ..payment.clone() };
+        Message::new(batch_id, today, Format::Csv, vec![payment])
+    });
+    accept_without_sending(&bank, &[held.clone(), Message { allows_similar: true, ..similar.clone() }]);
+    assert_eq!(submit_message(&bank, &similar), Answer::Settled { position: 0, transfer_index: 0 });
+    bank.advance_clock(86_400);
+    let report = get_report(&bank.start_gateway(0).unwrap().url, &held, 60);
+    assert_eq!(report, Ok(vec![Answer::Settled { position: 1, transfer_index: 0 }]));
 }

@@ -234,11 +234,6 @@ fn check_gateway_reports(session: &mut Session, record: &Record, is_in_window: b
         record.attempts.iter().filter(|attempt| attempt.sender == Sender::Gateway)
     {
         let is_held = message.payments[0].value_date > Some(session.bank.get_date());
-        if session.is_first_version && message.batch_id == "pending-plain" {
-            // That journal had no checksum for a payment without a UETR, so its sender must confirm it.
-            assert_eq!(get_report(&session.gateway_url, message, 0).unwrap(), [Answer::Pending]);
-            session.send_message(Sender::Gateway, message);
-        }
         let report = get_report(&session.gateway_url, message, if is_held { 0 } else { 60 }).unwrap();
         if is_held {
             assert_eq!(report, [Answer::Pending]);

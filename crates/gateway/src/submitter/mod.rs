@@ -4,10 +4,12 @@
 //! due, and signs them in the order of their acceptance. Each names the last earlier one without a
 //! result as its predecessor, so that the ledger keeps that order whichever nodes receive them.
 
+mod withdrawals;
+
 use std::{
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex, MutexGuard,
+        Arc, Mutex, MutexGuard, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
@@ -15,7 +17,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meridel_client::{Client, ClientConfig, get_unix_ms};
-use meridel_types::{Batch, Date, Error, ErrorCode, KeyHandle, LedgerCommitment, MemberRecord, SignedBatch};
+use meridel_types::{Batch, Error, ErrorCode, KeyHandle, LedgerCommitment, MemberRecord, SignedBatch};
 use tokio::{
     sync::{Notify, oneshot, watch},
     time::{Instant, sleep, timeout, timeout_at},
@@ -23,7 +25,7 @@ use tokio::{
 
 use crate::{
     driver::Driver,
-    journal::{Attempt, Delay, LedgerView, PendingPayment, StoredPayment, Verdict, Withdrawal},
+    journal::{Attempt, Delay, LedgerView, PendingPayment, StoredPayment, Verdict},
     message::Payment,
     monitoring::Monitor,
     queue::{Candidate, ExpiryStart, Hold, MAX_HOLD_STEP_MS, Progress, Queue},
@@ -44,7 +46,8 @@ pub(crate) const FENCE_CAUSE: &str = "this gateway does not have the bank's curr
     install that key, or use the gateway that has it";
 const SUSPENSION_CAUSE: &str = "it was pending in a restored backup, or in a journal of 0.1.0; \
     send it again, or withdraw it";
-const WITHDRAWAL_CAUSE: &str = "its withdrawal is requested, and is confirmed once no signed copy can settle";
+const WITHDRAWAL_CAUSE: &str =
+    "its withdrawal is requested, and is confirmed once the ledger has recorded it";
 /// An estimated expiry within this error is kept, which saves a sync.
 const EXPIRY_TOLERANCE_MS: u64 = 250;
 /// The wait of a request for the ledger and its history.
@@ -128,6 +131,8 @@ pub(crate) struct Submitter {
     is_fenced: AtomicBool,
     start: Instant,
     has_completed_round: watch::Sender<bool>,
+    /// The size at the first read. No earlier process has signed a history check with a greater one.
+    first_ledger_size: OnceLock<u64>,
     /// `None` before the first read, until which `is_fenced` is unknown.
     pub clock: watch::Sender<Option<LedgerClock>>,
 }
@@ -158,10 +163,12 @@ impl Submitter {
             members: Mutex::default(),
             start: Instant::now(),
             has_completed_round: watch::Sender::new(false),
+            first_ledger_size: OnceLock::new(),
             is_fenced: AtomicBool::new(false),
             clock: watch::Sender::new(None),
         });
         tokio::spawn(Arc::clone(&submitter).run_rounds());
+        tokio::spawn(Arc::clone(&submitter).run_withdrawals());
         Ok(submitter)
     }
 
@@ -241,35 +248,6 @@ impl Submitter {
         self.update_queue(|queue| queue.insert_payment(pending, expiry_start, self.estimate_time_ms()))
     }
 
-    /// Applies a withdrawal to the journal and the queue. See [`crate::journal::Journal::withdraw_payment`].
-    pub async fn withdraw_payment(
-        self: &Arc<Self>,
-        batch_id: String,
-        sequence: Option<u64>,
-        view: Option<LedgerView>,
-    ) -> Result<Withdrawal, Error> {
-        let submitter = Arc::clone(self);
-        let update_queue = move |withdrawal| {
-            match &withdrawal {
-                Withdrawal::Withdrawn(StoredPayment { sequence, payment, result: Some(result) }) => {
-                    submitter.finish_payment(*sequence, payment, result.clone());
-                }
-                Withdrawal::Requested { stored, risk_date } => {
-                    submitter
-                        .update_queue(|queue| queue.insert_withdrawal_request(stored.sequence, *risk_date));
-                }
-                // Another client may have sent it, which its report must show.
-                Withdrawal::TooLate(stored) => submitter.update_queue(|queue| {
-                    queue.remove_withdrawal_request(stored.sequence);
-                    queue.end_hold(stored.sequence);
-                }),
-                _ => {}
-            }
-            withdrawal
-        };
-        self.driver.journal.withdraw_payment(batch_id, sequence, view, update_queue).await
-    }
-
     /// Returns the members of a fresh read.
     pub async fn read_members(&self) -> Result<Arc<[MemberRecord]>, Error> {
         Ok(limit_read_time(self.read_ledger()).await?.members)
@@ -291,6 +269,7 @@ impl Submitter {
         let read = self.driver.read_ledger().await?;
         let (ledger, time_ms) = (read.ledger, read.ledger.time_ms);
         let clock = LedgerClock { time_ms, instant: Instant::now() };
+        self.first_ledger_size.get_or_init(|| ledger.size);
         let members = self.fetch_members(read.membership.get_epoch()).await?;
         let own = members.iter().find(|record| record.member.bank == self.client.get_bank());
         let view =
@@ -393,16 +372,12 @@ impl Submitter {
 
     /// Returns the ledger time of the round.
     async fn run_round(self: &Arc<Self>) -> Result<u64> {
-        // The read is fresh only for the payments and the withdrawal requests that were accepted before it.
-        let (start, date) = (Instant::now(), Date::from_unix_ms(self.estimate_time_ms()));
-        let requests = self.lock_queue().list_withdrawal_requests(date);
-        let LedgerRead { ledger, clock, view, payment_key, .. } = self.read_ledger().await?;
+        // The read is fresh only for the payments that were accepted before it.
+        let start = Instant::now();
+        let LedgerRead { ledger, clock, payment_key, .. } = self.read_ledger().await?;
         self.store_expiries(clock).await?;
         self.index_history(ledger).await?;
         let payment_key = payment_key.filter(|_| !self.is_fenced()).context(FENCE_CAUSE)?;
-        for Candidate { sequence, payment, .. } in requests {
-            self.withdraw_payment(payment.batch.batch_id.clone(), Some(sequence), Some(view)).await?;
-        }
         let candidates = self.lock_queue().list_candidates(ledger.time_ms, start);
         self.start_attempts(&candidates, ledger, &payment_key).await?;
         self.lock_queue().set_round_failure(None);
@@ -436,6 +411,10 @@ impl Submitter {
                 match (&verdict, find_hold(&attempt, &verdict)) {
                     (_, Some((hold, cause))) => {
                         self.lock_queue().hold_payment(candidate, hold, cause);
+                        continue;
+                    }
+                    (Verdict::Wait(Delay::Withdrawn), _) => {
+                        self.finish_scanned_withdrawals().await?;
                         continue;
                     }
                     (Verdict::Wait(Delay::NoKey { .. }), _) => {
@@ -521,14 +500,18 @@ struct SigningTurn {
 }
 
 impl SigningTurn {
-    /// An HSM can block for seconds, which must not stall the runtime's threads.
     async fn sign_batch(self, batch: Batch) -> Result<SignedBatch> {
-        Ok(match &*self.payment_key {
-            KeyHandle::Memory(key) => batch.sign(key),
-            KeyHandle::External(_) => {
-                let payment_key = Arc::clone(&self.payment_key);
-                tokio::task::spawn_blocking(move || batch.try_sign(&payment_key)).await??
-            }
-        })
+        sign_batch(&self.payment_key, batch).await
     }
+}
+
+/// An HSM can block for seconds, which must not stall the runtime's threads.
+async fn sign_batch(payment_key: &Arc<KeyHandle>, batch: Batch) -> Result<SignedBatch> {
+    Ok(match &**payment_key {
+        KeyHandle::Memory(key) => batch.sign(key),
+        KeyHandle::External(_) => {
+            let payment_key = Arc::clone(payment_key);
+            tokio::task::spawn_blocking(move || batch.try_sign(&payment_key)).await??
+        }
+    })
 }

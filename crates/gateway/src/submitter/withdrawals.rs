@@ -1,0 +1,163 @@
+//! Confirms a withdrawal by publishing it on the ledger. A disk that is rolled back loses both withdrawals
+//! and signatures: the entry restores the first, and makes the second stale.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use meridel_types::{Batch, Date, Error, Hash, MAX_BATCH_ID_CHARACTERS};
+use tokio::time::{sleep, timeout};
+
+use super::{READ_TIMEOUT, Submitter, sign_batch};
+use crate::{
+    journal::{LedgerView, StoredPayment, Withdrawal, WithdrawalMode, encode_withdrawal},
+    message::Payment,
+    result::{PaymentResult, Refusal},
+};
+
+/// The least time between two passes over the withdrawals.
+const PASS_INTERVAL: Duration = Duration::from_secs(1);
+/// The wait for an HSM that may only be connecting.
+const KEY_TIMEOUT: Duration = Duration::from_secs(2);
+const KEY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+impl Submitter {
+    /// Keeps the payment from being signed, and returns the state of its withdrawal.
+    pub async fn request_withdrawal(
+        self: &Arc<Self>,
+        batch_id: String,
+        sequence: Option<u64>,
+    ) -> Result<Withdrawal, Error> {
+        let ledger_time_ms = self.clock.borrow().map(|clock| clock.time_ms);
+        self.withdraw_payment(batch_id, sequence, WithdrawalMode::Request { ledger_time_ms }).await
+    }
+
+    /// Confirms a requested withdrawal. `view` must be from a [`Self::scan_history`] after the request.
+    async fn confirm_withdrawal(
+        self: &Arc<Self>,
+        sequence: u64,
+        payment: &Payment,
+        view: LedgerView,
+        has_key: bool,
+    ) -> Result<()> {
+        let batch_id = payment.batch.batch_id.clone();
+        if !has_key {
+            self.withdraw_payment(batch_id, Some(sequence), WithdrawalMode::ConfirmUnpublished(view)).await?;
+        } else if let Withdrawal::Requested(_) = self.request_withdrawal(batch_id, Some(sequence)).await? {
+            self.publish_withdrawal(encode_withdrawal(payment), view).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the payment key can sign.
+    async fn wait_for_key(&self) -> bool {
+        let payment_key = Arc::clone(&self.payment_key.borrow());
+        let wait = async {
+            while !payment_key.is_available() {
+                sleep(KEY_POLL_INTERVAL).await;
+            }
+        };
+        timeout(KEY_TIMEOUT, wait).await.is_ok()
+    }
+
+    /// Applies a withdrawal to the journal and the queue. See [`crate::journal::Journal::withdraw_payment`].
+    async fn withdraw_payment(
+        self: &Arc<Self>,
+        batch_id: String,
+        sequence: Option<u64>,
+        mode: WithdrawalMode,
+    ) -> Result<Withdrawal, Error> {
+        let submitter = Arc::clone(self);
+        let update_queue = move |withdrawal| {
+            match &withdrawal {
+                Withdrawal::Withdrawn(StoredPayment { sequence, payment, result: Some(result) }) => {
+                    submitter.finish_payment(*sequence, payment, result.clone());
+                }
+                Withdrawal::Requested(stored) => {
+                    submitter.update_queue(|queue| queue.insert_withdrawal_request(stored.sequence));
+                }
+                // Another client may have sent it, which its report must show.
+                Withdrawal::TooLate(stored) => submitter.update_queue(|queue| {
+                    queue.remove_withdrawal_request(stored.sequence);
+                    queue.end_hold(stored.sequence);
+                }),
+                _ => {}
+            }
+            withdrawal
+        };
+        self.driver.journal.withdraw_payment(batch_id, sequence, mode, update_queue).await
+    }
+
+    /// Returns once the history is indexed up to the entry with `message`.
+    async fn publish_withdrawal(&self, message: Vec<u8>, view: LedgerView) -> Result<()> {
+        let min_ledger_size = self.first_ledger_size.get().expect("`view` is from a read") + 1;
+        let (withdrawal, date) =
+            (meridel_types::Withdrawal { min_ledger_size, message }, Date::from_unix_ms(view.time_ms));
+        // The id covers every field, so a repetition gets the first entry's receipt.
+        let mut batch_id =
+            format!("W/{}", Hash::digest_value("meridel/withdrawal-id/1", &(&withdrawal, date)));
+        batch_id.truncate(MAX_BATCH_ID_CHARACTERS);
+        let batch = self.client.build_batch(&batch_id, date, false, Vec::new());
+        let batch = Batch { withdrawal: Some(withdrawal), expires_at_ms: batch.get_window_ms().end, ..batch };
+        let payment_key = Arc::clone(&self.payment_key.borrow());
+        let receipt = self.client.submit_batch(&sign_batch(&payment_key, batch).await?).await?;
+        self.driver.journal.index_history(receipt.certificate.header.ledger).await
+    }
+
+    /// Like [`Self::confirm_withdrawal`], within the time for which a request waits.
+    pub async fn confirm_withdrawal_with_timeout(
+        self: &Arc<Self>,
+        stored: &StoredPayment,
+        view: LedgerView,
+    ) -> Result<()> {
+        let confirm =
+            self.confirm_withdrawal(stored.sequence, &stored.payment, view, self.wait_for_key().await);
+        let result = timeout(READ_TIMEOUT, confirm).await.ok();
+        result.with_context(|| format!("the ledger has not recorded it within {READ_TIMEOUT:?}"))?
+    }
+
+    /// Removes from the queue the payments that a scan, also one of `meridel submit`, has withdrawn.
+    pub(super) async fn finish_scanned_withdrawals(self: &Arc<Self>) -> Result<(), Error> {
+        let submitter = Arc::clone(self);
+        let finish = move |sequences: Vec<u64>| {
+            for sequence in sequences {
+                let Some(payment) = submitter.lock_queue().find_payment(sequence) else { continue };
+                submitter.finish_payment(
+                    sequence,
+                    &payment,
+                    PaymentResult::Refused(Refusal::from_withdrawal()),
+                );
+            }
+        };
+        self.driver.journal.take_scanned_withdrawals(finish).await
+    }
+
+    /// Completes the withdrawals for which no request waits any longer, without delaying a payment.
+    pub(super) async fn run_withdrawals(self: Arc<Self>) {
+        let mut last_reason = None;
+        loop {
+            let reason = self.complete_withdrawals().await.err().map(|error| format!("{error:#}"));
+            if let Some(reason) = reason.as_ref().filter(|_| reason != last_reason) {
+                tracing::warn!(?reason, "cannot record a withdrawal on the ledger");
+            }
+            last_reason = reason;
+            sleep(PASS_INTERVAL).await;
+        }
+    }
+
+    async fn complete_withdrawals(self: &Arc<Self>) -> Result<()> {
+        self.finish_scanned_withdrawals().await?;
+        let requests = self.lock_queue().list_withdrawal_requests();
+        let messages = self.driver.journal.list_unpublished_withdrawals().await?;
+        if requests.is_empty() && messages.is_empty() {
+            return Ok(());
+        }
+        let (has_key, view) = (self.wait_for_key().await, self.scan_history().await?);
+        for request in requests {
+            self.confirm_withdrawal(request.sequence, &request.payment, view, has_key).await?;
+        }
+        for message in messages.into_iter().filter(|_| has_key) {
+            self.publish_withdrawal(message, view).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,82 @@
+//! A file copy of the state directory is put back, which the gateway cannot detect.
+
+use std::{fs, path::PathBuf, process::Command};
+
+use meridel_types::{Batch, ErrorCode, HistoryCheck};
+
+use crate::{
+    fixture::*,
+    held_payments::{list_held_ids, wait_for_codes},
+};
+
+/// Returns the journal's directory, and the path of its copy.
+fn get_directories(cluster: &Cluster) -> [PathBuf; 2] {
+    let directory = cluster.get_journal_path(0).parent().unwrap().to_owned();
+    [directory.clone(), directory.with_extension("copy")]
+}
+
+fn copy_journal(cluster: &Cluster) {
+    assert!(Command::new("cp").arg("-a").args(get_directories(cluster)).status().unwrap().success());
+}
+
+fn restore_copy(cluster: &Cluster) {
+    let [directory, copy] = get_directories(cluster);
+    cluster.delete_journal();
+    fs::rename(copy, directory).unwrap();
+}
+
+pub fn copy_pays_exactly_the_payments_that_were_not_withdrawn() {
+    let mut cluster = Cluster::start_at_noon();
+    let largest =
+        build_pacs_without_uetrs("largest", &Vec::from_iter((10..10_010).map(|number| (number, 1))));
+    let messages = [
+        build_dated("blocker", 1, 1, 1),
+        build_dated("waiting", 1, 1, 2),
+        build_dated("kept", 2, 20, 2),
+        build_dated("corrected", 3, 300, 2),
+        add_elements(&largest, &format_value_date(2)),
+    ];
+    let gateway = cluster.start_gateway(0);
+    messages.iter().for_each(|message| assert_eq!(gateway.post_xml("", message).status, 202));
+    drop(gateway);
+    copy_journal(&cluster);
+    let (gateway, withdrawn_ids) = (cluster.start_gateway(0), ["blocker", "corrected", "largest"]);
+    assert_eq!(withdrawn_ids.map(|batch_id| gateway.confirm_withdrawal(batch_id)), [200; 3]);
+    assert_eq!(gateway.get_path("/v1/feed?cursor=0").to_json()["movements"], serde_json::json!([]));
+    drop(gateway);
+
+    restore_copy(&cluster);
+    cluster.advance_clock(2 * DAY_S);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_until_available(&build_dated("corrected", 3, 4000, 2)).list_codes(), ["ACSC"]);
+    let codes = messages.map(|message| gateway.post_xml("", &message).list_codes().remove(0));
+    assert_eq!(codes[1..], ["ACSC", "ACSC", "DU01", "DS02"]);
+    gateway.wait_for_empty_backlog();
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 402_100);
+}
+
+pub fn copy_learns_of_a_withdrawal_that_is_older_than_the_index() {
+    let mut cluster = Cluster::start_at_noon();
+    assert_eq!(cluster.start_gateway(0).post_xml("", &build_dated("rent", 1, 900, 200)).status, 202);
+    copy_journal(&cluster);
+    assert_eq!(cluster.start_gateway(0).confirm_withdrawal("rent"), 200);
+    restore_copy(&cluster);
+    cluster.advance_clock(200 * DAY_S);
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(wait_for_codes(&gateway, "rent"), "DS02");
+    wait_until(|| list_held_ids(&gateway).is_empty());
+}
+
+pub fn withdrawal_revokes_a_signature_that_the_journal_lacks() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    for message in [build_dated("held", 1, 900, 1), build_pacs("pacs.009", "due", &[(1, 900)])] {
+        assert_eq!(gateway.post_xml("", &message).status, 202);
+    }
+    assert_eq!(gateway.confirm_withdrawal("due"), 200);
+    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    let history_check = Some(HistoryCheck { ledger_size: 0, date: get_date() });
+    let copy = client.sign_batch(Batch { history_check, ..cluster.build_batch("due", &[(1, 90_000)]) });
+    let error = runtime.block_on(client.submit_batch(&copy.unwrap())).unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::StaleHistoryCheck));
+}
