@@ -2,12 +2,21 @@
 
 **Found by** a model tester of the operator's tools. The copy held the journal, and was put back after a withdrawal.
 
-**Cause.** Only `gateway backup` suspends pending payments.
+**Cause.** Only the journal knew of a withdrawal, and only `gateway backup` suspends pending payments.
 
-**Fix.** The manual gives a command that leaves out `client-state/`. The program still cannot detect a copy that is put back. Comparing the file's inode would
-miss snapshots, and would suspend accepted payments past their value date after a move of the volume.
-`known_issue_a_file_copy_of_the_journal_pays_a_withdrawn_payment` shows what is still open.
+**Fix.** A rolled-back disk can learn only from outside, so the gateway records each withdrawal on the ledger, as a batch without transfers under an id of its own.
+The history scan before each signature ends the payment. That scan is also what confirms a withdrawal, so there is one path.
 
-**Cost.** None.
+A rollback loses signatures too. The entry therefore makes every history check of the bank stale that is not newer than the gateway's first read since its start.
+The size of the latest read would also make the gateway's batches in flight stale, at each withdrawal.
 
-**Test.** `documented_copy_of_the_bank_directory_holds_the_keys_and_no_journal`. It runs the manual's command, and failed with the old manual, which had none.
+**Failed attempts.** The first fix changed only the manual. The file's inode misses snapshots, and an expired copy of the payment uses up its id.
+
+**Still open.** Without its HSM the gateway cannot sign the entry, and a payment that is stuck for that reason must be withdrawable. The access key must only read.
+So that withdrawal is confirmed first and recorded later: `known_issue_a_rollback_within_an_hsm_outage_forgets_its_withdrawals`.
+
+**Cost.** One entry and one commit for each withdrawal, which shows other members its id and times. In a halt, or past the allowance, `DELETE` stops the payment but
+gets 503, and a correction must wait. Three tests in `failover.rs` had a 200 in a halt, and now expect it after the halt. Rules 3 gain a condition and a number for each bank.
+
+**Tests.** `file_copy_of_the_journal_pays_no_withdrawn_payment`, the three in `rollbacks.rs`, and `withdrawal_without_the_hsm_is_published_when_it_returns`.
+Each failed on the gateway before the fix. The rule has two tests in `version_3.rs`.

@@ -11,7 +11,11 @@ The first fix missed three cases, which a second tester showed. A new journal no
 backup of 0.3.0 is recognized because it is not in WAL mode; only that tester's script covers this. A suspended payment no longer gives a final 409 to a
 correction that may have been signed.
 
-**Cost.** On the day of a restore, such a payment is stopped but keeps its identifiers until midnight.
+A third tester showed that a bank's first payment leaves no such batch. A withdrawal now [revokes lost signatures on the ledger](bug-copy-of-bank-directory.md), and the
+rule above applies only while the HSM is unavailable. `meridel submit` still gave the final conflict to a correction, and now exits 5:
+`submit_refuses_no_correction_that_a_restored_journal_may_have_signed`.
+
+**Cost.** Without the HSM, on the day of a restore, such a payment is stopped but keeps its identifiers until midnight.
 
 **Tests.** `restored_gateway_confirms_a_withdrawal_once_a_lost_signature_has_expired`,
 `new_journal_confirms_no_withdrawal_that_its_predecessor_may_have_signed`, `suspended_payment_refuses_no_correction_that_may_have_been_signed`. Each failed on

@@ -18,6 +18,9 @@ tester broke the version that passed, both ways. Amounts after a space with curr
 `RENT` above `FEBRUARY` was refused before blank cells, since the month has the form of a BIC. Now case and spaces are ignored if several columns repeat, and the
 closing mark stays part of its cell, where it makes a value invalid. Both tests failed once they varied case, spaces and blank cells too.
 
+A third tester put ditto marks in adjacent columns. They form a quoted delimiter, so that line had a cell too few and was skipped. A row with a line break is now also
+read with every such cell split, except a number. `ditto_marks_in_three_columns_change_no_payment` tries all 512 patterns in three rows, and failed before that.
+
 **Cost.** The two readings cannot always be told apart. A real reference with a line that is itself a row, such as `1,2,3,4` in a file of four
 columns, can be refused. Two merged rows can pass if two or more of their required cells are invalid.
 

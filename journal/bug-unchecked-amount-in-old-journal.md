@@ -7,7 +7,13 @@
 **Fix.** Such a payment is suspended until a message with the same transfers arrives. At first only its own retry released it, so a copy under another id waited
 for ever, and later payments passed it. They are now suspended with it.
 
-**Cost.** Intact payments are suspended too. A bank that upgrades from 0.1.0 must empty its backlog first, or send it again. Two older tests now do that.
+That suspended every intact payment too. The tables have no redundancy: the batch is unsigned, `original` holds only identifiers, the indexes hold the id and the finish time,
+and only a batch with UETRs has a content hash. But the frames of SQLite's write-ahead log have checksums, and 0.1.0 left its log in place in 12 of 12 stops by SIGTERM.
+A payment is now paid unattended if it was inserted after the start of that log: the log holds the journal's creation, or the intact main file lacks the row. That its page is in the
+log proves nothing, since SQLite copies a damaged page there when it adds a row.
 
-**Test.** `version_1_payment_without_a_checksum_is_paid_only_as_it_is_sent_again`. It failed on the code before the fix.
-`known_issue_an_intact_version_1_payment_without_a_uetr_is_not_paid_unattended` keeps the assertion that the older tests lost.
+**Cost.** The conversion copies the log, of up to about 128 MiB, and may read the main file twice. A payment that has been checkpointed after the log's first restart, or whose log is gone, is still suspended.
+
+**Test.** `version_1_payment_without_a_checksum_is_paid_only_as_it_is_sent_again`. It failed on the code before the fix, as did
+`version_1_payments_in_the_write_ahead_log_are_paid_unattended`. `write_ahead_log_authenticates_no_payment_that_it_copied_from_the_main_file` bounds the exception.
+`known_issue_a_checkpointed_version_1_payment_without_a_uetr_is_not_paid_unattended` keeps the assertion that the older tests lost.

@@ -18,6 +18,5 @@ Model testers and a model reviewer noted these, by reading unless stated. None h
 ## Gateway and clients
 
 - A held payment that 0.3.0 misread keeps that reading, because the journal has no original bytes.
-- A new journal allows for lost signatures only if the bank's last 90 days hold a batch with a history check.
 - The long randomized payment test once reported a DU03 without a cause, on seed 3. A probable cause was fixed, and seeds 3 to 5 then passed once.
 - Python writes `members.bin` without a checkpoint, so the Rust client may store that list again under an older epoch.
