@@ -2,6 +2,7 @@
 
 use std::{
     io::Write,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -37,7 +38,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_PROBE_COUNT: usize = 128;
 const MAX_CLOCK_OFFSET_MS: u64 = 1000;
 /// Two correct clocks can differ by this much. See docs/guarantees.md#assumptions.
-pub const FAULTY_CLOCK_OFFSET_MS: u128 = 60_000;
+const FAULTY_CLOCK_OFFSET_MS: i128 = 60_000;
 const MAX_SYNC_TIME: Duration = Duration::from_millis(20);
 
 #[derive(Args)]
@@ -253,10 +254,8 @@ fn check_quorum(status: &NodeStatus, offsets: &[(BankId, Result<i128>)]) -> Resu
         .iter()
         .filter(|(bank, _)| is_counted(bank) || states.contains(&(*bank, MemberState::Lagging)));
     let offsets_ms = running.filter_map(|(bank, offset)| Some((*bank, *offset.as_ref().ok()?)));
-    let median_ms = compute_median(offsets_ms.clone().map(|(_, offset_ms)| offset_ms)).unwrap_or_default();
-    let faulty = Vec::from_iter(
-        offsets_ms.filter(|(_, offset_ms)| offset_ms.abs_diff(median_ms) > FAULTY_CLOCK_OFFSET_MS),
-    );
+    let agreeing = find_agreeing_clocks(offsets_ms.clone().map(|(_, offset_ms)| offset_ms));
+    let faulty = Vec::from_iter(offsets_ms.filter(|(_, offset_ms)| !agreeing.contains(offset_ms)));
     if faulty.is_empty() {
         return Ok((level, detail));
     }
@@ -291,8 +290,17 @@ fn check_peers(probes: &[(BankId, Result<i128>)]) -> Result<Finding> {
     warn_if(!failures.is_empty(), detail)
 }
 
+/// Returns the range that holds the most of `times_ms` that can all be right. Two clocks can each be
+/// near the median, and yet too far from each other to vote together.
+pub fn find_agreeing_clocks(times_ms: impl Iterator<Item = i128> + Clone) -> RangeInclusive<i128> {
+    let ranges = times_ms.clone().map(|start_ms| start_ms..=start_ms + FAULTY_CLOCK_OFFSET_MS);
+    ranges
+        .max_by_key(|range| times_ms.clone().filter(|time_ms| range.contains(time_ms)).count())
+        .unwrap_or(0..=0)
+}
+
 /// A minority of wrong clocks cannot move the median.
-pub fn compute_median(offsets_ms: impl Iterator<Item = i128>) -> Option<i128> {
+fn compute_median(offsets_ms: impl Iterator<Item = i128>) -> Option<i128> {
     let mut offsets_ms: Vec<_> = offsets_ms.collect();
     offsets_ms.sort_unstable();
     offsets_ms.get(offsets_ms.len() / 2).copied()
@@ -523,4 +531,10 @@ fn measure_sync_time(directory: &Path) -> std::io::Result<Duration> {
 fn clock_check_ignores_a_minority_of_wrong_clocks() {
     assert!(check_clock(compute_median([3, -60_000, 5].into_iter())).is_ok());
     assert!(check_clock(compute_median([3, -60_000, -60_010].into_iter())).is_err());
+}
+
+#[test]
+fn a_clock_near_the_median_can_disagree_with_the_others() {
+    assert_eq!(find_agreeing_clocks([15_000, 0, 0, 70_000].into_iter()), 0..=60_000);
+    assert_eq!(find_agreeing_clocks([30_000, -30_000, 30_000, -30_000].into_iter()), -30_000..=30_000);
 }

@@ -25,7 +25,7 @@ use crate::{
     approval::read_approvals,
     connect::{ClientArguments, refresh_members},
     describe::{format_name, format_time, summarize_entry},
-    doctor::{FAULTY_CLOCK_OFFSET_MS, collect_node_statuses, compute_median},
+    doctor::{collect_node_statuses, find_agreeing_clocks},
     files::{create_json, read_json},
     key_history::{UsedKeys, list_action_keys},
     keys::AddressArguments,
@@ -210,14 +210,14 @@ async fn collect_voter_statuses(client: &Client, read: &VerifiedRead) -> Vec<Nod
 /// Counts the voters that can form a quorum without `bank`. A node reports `voting` also while it is
 /// cut off, has a wrong clock, or does not know yet that a failover has taken its vote.
 fn count_other_voters(statuses: &[NodeStatus], read: &VerifiedRead, bank: BankId) -> usize {
-    let median_ms = compute_median(statuses.iter().map(|status| status.clock_ms.into())).unwrap_or_default();
-    let voting = Vec::from_iter(statuses.iter().filter(|status| {
+    let mut voting = Vec::from_iter(statuses.iter().filter(|status| {
         status.bank != bank
             && status.state == MemberState::Voting
             && status.peers.iter().any(|peer| peer.is_connected)
             && status.epoch >= read.membership.get_epoch()
-            && median_ms.abs_diff(status.clock_ms.into()) <= FAULTY_CLOCK_OFFSET_MS
     }));
+    let agreeing = find_agreeing_clocks(voting.iter().map(|status| status.clock_ms.into()));
+    voting.retain(|status| agreeing.contains(&status.clock_ms.into()));
     let is_voting = |bank| voting.iter().any(|status| status.bank == bank);
     let reaches_others = |status: &&&NodeStatus| {
         let peer_count = status
