@@ -178,6 +178,11 @@ pub trait Store: ProofSource<Error = StoreError> {
     /// return false for any batch.
     fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool>;
 
+    /// Returns true while reads of the archive fail without counting in [`Self::count_archive_timeouts`].
+    fn is_archive_hung(&self) -> bool {
+        false
+    }
+
     /// Returns the hasher with which the store calls [`SignedBatch::get_table_keys`], so that another thread can call it first.
     fn get_key_hasher(&self) -> Option<TableKeyHasher> {
         None

@@ -246,7 +246,7 @@ fn complete_copy(
     let log_start = write_log(snapshot, output)?;
     // The manifest comes last, so an interrupted backup holds no store.
     Manifest { has_lost_data: true, log_start, table, version_1_table, ..snapshot.manifest.clone() }
-        .write(output)
+        .write_file(output, MANIFEST_NAME)
 }
 
 fn copy_history(
@@ -276,7 +276,7 @@ fn copy_history(
                 add_progress(byte_count);
                 continue;
             }
-            archive.map_or(Ok(()), Directory::create)?;
+            archive.map_or(Ok(()), Directory::create_on_mounted_volume)?;
             archive.unwrap_or(output).replace_file(&name, |copy| {
                 files.scan_segment(segment, state.page_count, |offset, pages| {
                     add_progress(pages.len() as u64);

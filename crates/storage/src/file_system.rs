@@ -10,7 +10,10 @@ use std::{
 
 use rustix::fs::{Advice, OFlags};
 
-use crate::error::{Error, Result};
+use crate::{
+    error::{Error, Result},
+    mounts::find_unmounted_volume,
+};
 
 /// The alignment of the offset, length and address of a direct read or write.
 pub const BLOCK_BYTES: usize = 4096;
@@ -36,6 +39,8 @@ pub trait FileSystem: Send + Sync {
     fn remove(&self, path: &Path) -> io::Result<()>;
     fn remove_tree(&self, directory: &Path) -> io::Result<()>;
     fn get_free_bytes(&self, directory: &Path) -> io::Result<u64>;
+    /// Returns the texts of the configured and of the active mounts, both in the format of fstab(5).
+    fn read_mount_tables(&self) -> io::Result<[Vec<u8>; 2]>;
     /// Fails with `WouldBlock` while the result of an earlier call is alive.
     fn lock_directory(&self, path: &Path) -> io::Result<Lock>;
 }
@@ -112,6 +117,10 @@ impl FileSystem for OsFileSystem {
     fn get_free_bytes(&self, directory: &Path) -> io::Result<u64> {
         let statistics = rustix::fs::statvfs(directory)?;
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
+    fn read_mount_tables(&self) -> io::Result<[Vec<u8>; 2]> {
+        Ok([fs::read("/etc/fstab")?, fs::read("/proc/self/mounts")?])
     }
 
     fn lock_directory(&self, path: &Path) -> io::Result<Lock> {
@@ -256,6 +265,20 @@ impl Directory {
             Some(()) => parent.sync(),
             None => Ok(()),
         }
+    }
+
+    /// Like [`Self::create`], but fails beneath a mount point of /etc/fstab that lacks its volume.
+    pub fn create_on_mounted_volume(&self) -> Result<()> {
+        if !self.exists()?
+            && let Ok([configured, active]) = self.file_system.read_mount_tables()
+            && let Some(mount_point) = find_unmounted_volume(&self.path, &configured, &active)
+        {
+            let (mount_point, path) = (mount_point.display(), self.path.display());
+            return Err(Error::Io(format!(
+                "/etc/fstab lists {mount_point}; mount its volume, or create {path} to go without it"
+            )));
+        }
+        self.create()
     }
 
     /// Makes the directory's path durable, even if a process was killed while creating it.

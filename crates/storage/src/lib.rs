@@ -14,6 +14,7 @@ mod history;
 mod log;
 mod maintenance;
 mod manifest;
+mod mounts;
 mod options;
 mod recovery;
 mod snapshot;

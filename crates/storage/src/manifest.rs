@@ -14,6 +14,8 @@ use crate::{
 };
 
 pub const MANIFEST_NAME: &str = "manifest";
+/// A second file for a node's manifest. It is never newer, and nothing that it names is deleted before it is replaced.
+pub const MANIFEST_COPY_NAME: &str = "manifest-copy";
 /// The version of every format in the data directory.
 const FORMAT_VERSION: u32 = 2;
 const MAGIC: &[u8; 8] = b"MERIDEL\0";
@@ -67,8 +69,12 @@ impl Manifest {
         self.table.as_ref().map_or(&[], |table| &table.runs)
     }
 
-    /// Writes two copies into one file, since the loss of the manifest costs the whole history.
     pub fn write(&self, root: &Directory) -> Result<()> {
+        [MANIFEST_NAME, MANIFEST_COPY_NAME].iter().try_for_each(|name| self.write_file(root, name))
+    }
+
+    /// Writes two copies into one file, since the loss of the manifest costs the whole history.
+    pub fn write_file(&self, root: &Directory, name: &str) -> Result<()> {
         let (version, body) = match self {
             Self {
                 identity,
@@ -96,13 +102,17 @@ impl Manifest {
             [MAGIC, &version.to_le_bytes()[..], &(body.len() as u64).to_le_bytes(), &body].concat();
         copy.resize((copy.len() + CHECKSUM_BYTES).next_multiple_of(BLOCK_BYTES), 0);
         seal_block(0, &mut copy);
-        root.replace_file(MANIFEST_NAME, |file| file.write(0, &copy.repeat(2)))
+        root.replace_file(name, |file| file.write(0, &copy.repeat(2)))
     }
 
     /// Returns the manifest, if the file exists, and whether both copies are intact.
     pub fn read(root: &Directory) -> Result<Option<(Self, bool)>> {
-        let Some(bytes) = root.read_file(MANIFEST_NAME)? else { return Ok(None) };
-        let path = root.path.join(MANIFEST_NAME);
+        Self::read_file(root, MANIFEST_NAME)
+    }
+
+    pub fn read_file(root: &Directory, name: &str) -> Result<Option<(Self, bool)>> {
+        let Some(bytes) = root.read_file(name)? else { return Ok(None) };
+        let path = root.path.join(name);
         let (first, second) = bytes.split_at(bytes.len() / 2);
         // The file may be truncated or extended, so each copy is delimited by its own header.
         let find_copy = |start: usize| {

@@ -12,7 +12,7 @@ use crate::{
     file_system::{Directory, format_numbered_name},
     history::{Damage, HISTORY_DIRECTORY, History, LINK_COPY_DIRECTORY, StreamKind, archive_for_free_space},
     log::{LOG_DIRECTORY, LogScan, Segments, scan_log},
-    manifest::{Identity, MANIFEST_NAME, Manifest},
+    manifest::{Identity, MANIFEST_COPY_NAME, MANIFEST_NAME, Manifest},
     table::{TABLE_DIRECTORY, Table, TableState, TableWriter, Window},
     upgrade::upgrade_store,
 };
@@ -64,7 +64,14 @@ fn move_aside(root: &Directory, names: &[&str]) -> Result<()> {
 pub fn initialize_store(root: &Directory, identity: Identity, has_lost_data: bool) -> Result<Manifest> {
     move_aside(
         root,
-        &[MANIFEST_NAME, LOG_DIRECTORY, HISTORY_DIRECTORY, LINK_COPY_DIRECTORY, TABLE_DIRECTORY],
+        &[
+            MANIFEST_COPY_NAME,
+            MANIFEST_NAME,
+            LOG_DIRECTORY,
+            HISTORY_DIRECTORY,
+            LINK_COPY_DIRECTORY,
+            TABLE_DIRECTORY,
+        ],
     )?;
     root.sync_ancestors()?;
     let manifest = Manifest::new(identity, has_lost_data);
@@ -106,6 +113,9 @@ fn recover_files(root: &Directory, identity: Identity, options: &StoreOptions) -
         tracing::warn!(%error, "the data directory is low on space, and archiving failed");
     }
     let state = upgrade_store(root, &mut manifest, options)?;
+    if !matches!(Manifest::read_file(root, MANIFEST_COPY_NAME), Ok(Some((copy, true))) if copy == manifest) {
+        manifest.write_file(root, MANIFEST_COPY_NAME)?;
+    }
     let is_table_damaged = read_damage_marker(root, &damage)?;
     root.join(HISTORY_DIRECTORY).create()?;
     let history = History::recover(root, &manifest, options, &damage)?;
@@ -122,9 +132,22 @@ fn recover_files(root: &Directory, identity: Identity, options: &StoreOptions) -
     Ok(Recovery { manifest, history, damage, table, table_writer, unindexed_window, log, log_segments })
 }
 
+/// Earlier releases leave the second file as it is, so it counts only if the log still starts where it says.
+fn read_manifest_copy(root: &Directory) -> Option<Manifest> {
+    let (copy, _) = Manifest::read_file(root, MANIFEST_COPY_NAME).ok()??;
+    let scan = scan_log(&Segments::new(root, &copy.identity), copy.log_start).ok()?;
+    (scan.damage.is_none() && root.join(HISTORY_DIRECTORY).exists().ok()?).then_some(copy)
+}
+
 fn load_manifest(root: &Directory, identity: Identity) -> Result<Manifest> {
     let path = root.path.display();
-    match Manifest::read(root)? {
+    let stored = match Manifest::read(root) {
+        result @ (Ok(None) | Err(Error::Damaged(..))) => {
+            read_manifest_copy(root).map_or(result, |copy| Ok(Some((copy, false))))
+        }
+        result => result,
+    };
+    match stored? {
         Some((manifest, is_intact)) => {
             let Identity { chain_id, bank, .. } = manifest.identity;
             if (chain_id, bank) != (identity.chain_id, identity.bank) {

@@ -49,6 +49,14 @@ struct PendingRebuild {
     readable_end: u64,
 }
 
+/// A reading of the duplicate window into the table.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct WindowRead {
+    first_position: u64,
+    history_size: u64,
+    day: u32,
+}
+
 /// A store in a directory. Its writes run on three threads of its own. Dropping it waits for them.
 pub struct DiskStore {
     health: Arc<Health>,
@@ -59,6 +67,8 @@ pub struct DiskStore {
     history_read_time: Cell<Duration>,
     table: Table,
     pending_rebuild: Option<PendingRebuild>,
+    /// A reading that the archive's timeout has interrupted, and its next position.
+    interrupted_read: Option<(WindowRead, u64)>,
     checkpoint_interval_bytes: u64,
     /// The growth that makes the next checkpoint due.
     checkpoint_threshold: u64,
@@ -124,28 +134,13 @@ impl DiskStore {
     }
 
     pub(crate) fn set_archive_timeout(&mut self, timeout: Duration) {
-        let has_archive = self.history.get_streams()[StreamKind::Entries as usize].files.archive.is_some();
-        self.replace_archive_reader(has_archive.then(|| ArchiveReader::new(timeout)));
+        let [entries, ..] = self.history.get_streams_mut();
+        entries.close_files();
+        entries.archive_reader = entries.files.archive.is_some().then(|| ArchiveReader::new(timeout));
     }
 
     fn get_archive_reader(&self) -> Option<&ArchiveReader> {
         self.history.get_streams()[StreamKind::Entries as usize].archive_reader.as_ref()
-    }
-
-    fn replace_archive_reader(&mut self, reader: Option<ArchiveReader>) -> Option<ArchiveReader> {
-        let [entries, ..] = self.history.get_streams_mut();
-        if reader.is_some() {
-            entries.close_files();
-        }
-        std::mem::replace(&mut entries.archive_reader, reader)
-    }
-
-    /// Runs work that no retry would resume, and that must see the files themselves.
-    fn run_without_archive_timeout<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
-        let reader = self.replace_archive_reader(None);
-        let result = work(self);
-        self.replace_archive_reader(reader);
-        result
     }
 
     pub(crate) fn open_in(
@@ -215,6 +210,7 @@ impl DiskStore {
             }),
             history,
             damage,
+            interrupted_read: None,
             repair: Repair::default(),
             scrubber,
             history_read_time: Cell::default(),
@@ -263,16 +259,21 @@ impl DiskStore {
     }
 
     fn index_entries(&mut self, first_position: u64, day: u32) -> Result<(), StoreError> {
-        let result = self.run_without_archive_timeout(|store| {
-            store.table.restore_records(&store.history, first_position, day, |records| {
-                // Waiting for each flush bounds the memory.
-                let (sender, receiver) = mpsc::channel();
-                let _ = store.jobs.send(Job::Flush(records, sender));
-                let _ = receiver.recv();
-                store.health.check().map_err(|error| Error::Failed(error.to_string()))
-            })
+        let read = WindowRead { first_position, history_size: self.history.get_size(), day };
+        let interrupted_read = self.interrupted_read.take().filter(|(interrupted, _)| *interrupted == read);
+        let mut next_position = interrupted_read.map_or(first_position, |(_, position)| position);
+        let result = self.table.restore_records(&self.history, &mut next_position, day, |records| {
+            // Waiting for each flush bounds the memory.
+            let (sender, receiver) = mpsc::channel();
+            let _ = self.jobs.send(Job::Flush(records, sender));
+            let _ = receiver.recv();
+            self.health.check().map_err(|error| Error::Failed(error.to_string()))
         });
         result.map_err(|error| match error {
+            Error::Missing(_) if first_position >= self.history.get_complete_start() => {
+                self.interrupted_read = Some((read, next_position));
+                error.into()
+            }
             Error::Damaged(..) => self.report_read_error(error),
             error => self.health.fail(error),
         })
@@ -402,8 +403,11 @@ impl Store for DiskStore {
     }
 
     fn has_unreadable_pages(&self) -> bool {
-        self.scrubber.has_read_failure()
-            || self.get_archive_reader().is_some_and(|reader| reader.watchdog.is_hung())
+        self.scrubber.has_read_failure() || self.is_archive_hung()
+    }
+
+    fn is_archive_hung(&self) -> bool {
+        self.get_archive_reader().is_some_and(|reader| reader.watchdog.is_hung())
     }
 
     fn count_archive_timeouts(&self) -> u64 {
@@ -412,8 +416,7 @@ impl Store for DiskStore {
 
     fn advance_repair(&mut self) -> Result<RepairStep, StoreError> {
         self.health.check()?;
-        self.run_without_archive_timeout(|store| store.repair.advance(&mut store.history, &store.damage))
-            .map_err(|error| self.health.fail(error))
+        self.repair.advance(&mut self.history, &self.damage).map_err(|error| self.health.fail(error))
     }
 
     fn supply_stored_bytes(&mut self, range: StoredRange, bytes: &[u8]) {
@@ -498,6 +501,13 @@ impl Store for DiskStore {
 
     fn restore_records(&mut self, first_position: u64, time_ms: u64) -> Result<(), StoreError> {
         self.complete_table()?;
+        if self.interrupted_read.is_none() {
+            tracing::info!(
+                first_position,
+                time_ms,
+                "restoring the duplicate table after a reset of ledger time"
+            );
+        }
         self.index_entries(first_position, get_day(time_ms))
     }
 

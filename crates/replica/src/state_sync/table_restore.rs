@@ -63,7 +63,6 @@ impl<S: Store> Replica<S> {
     fn restore_window_records(&mut self) -> Fallible<TableRestore> {
         let Some(time_ms) = self.find_restore_time_ms()? else { return Ok(TableRestore::Complete) };
         let Some(first_position) = self.find_window_start()? else { return Ok(TableRestore::Blocked) };
-        tracing::info!(first_position, time_ms, "restoring the duplicate table after a reset of ledger time");
         self.store.restore_records(first_position, time_ms)?;
         Ok(TableRestore::CheckpointDue)
     }
@@ -71,8 +70,12 @@ impl<S: Store> Replica<S> {
     /// Runs when a reset takes effect, when a state sync has stored its entries, and when the history has
     /// gained entries that a restore may lack. The store must have the last entry of the ledger.
     pub(crate) fn restore_duplicate_table(&mut self) -> Fallible {
+        let earlier_timeout_count = self.store.count_archive_timeouts();
         let state = ignore_missing_data(self.restore_window_records())?.unwrap_or_else(|| {
-            if self.is_history_intact() { TableRestore::Due } else { TableRestore::Blocked }
+            // No event announces that the archive answers again.
+            let has_timed_out =
+                self.store.count_archive_timeouts() > earlier_timeout_count || self.store.is_archive_hung();
+            if has_timed_out || self.is_history_intact() { TableRestore::Due } else { TableRestore::Blocked }
         });
         if state == TableRestore::Blocked {
             tracing::warn!("ledger time has been reset; this node votes again once its history is complete");

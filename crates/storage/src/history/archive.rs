@@ -1,15 +1,18 @@
 //! Moves sealed segments of entries to the archive directory.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use super::{Damage, StreamFiles, StreamKind};
 use crate::{
     StoreOptions,
     error::{Error, Result},
-    file_system::{Directory, File, Mode},
+    file_system::Directory,
     health::{Health, Worker},
     manifest::Manifest,
 };
@@ -67,7 +70,7 @@ impl Archiver {
             (self.files.clone(), self.health.clone(), self.damage.clone(), self.is_stopping.clone());
         let root = self.root.clone();
         self.worker = Some(Worker::spawn_background("store-archive", move || {
-            match move_segments(&root, &files, &archive, end, &is_stopping) {
+            match move_segments(&root, &files, &archive, 0..end, &is_stopping) {
                 Ok(()) => return Some(end),
                 Err(error @ Error::Damaged(..)) => {
                     _ = damage.schedule_repair(error).map_err(|error| health.fail(error))
@@ -103,40 +106,21 @@ pub fn archive_for_free_space(
     let Some(archive) = &files.archive else { return Ok(()) };
     let page_count = manifest.history.streams[StreamKind::Entries as usize].page_count;
     let end = count_due_segments(&files, page_count, options.local_segment_count);
-    for segment in files.list_local_segments()?.into_iter().take_while(|&segment| segment < end) {
-        if root.get_free_bytes()? >= MIN_FREE_BYTES + 4 * options.checkpoint_interval_bytes {
+    let mut damage_errors = Vec::new();
+    for segment in files.list_local_segments()? {
+        let end = count_due_segments(&files, page_count, 0).min(end + damage_errors.len() as u64);
+        if segment >= end || root.get_free_bytes()? >= MIN_FREE_BYTES + 4 * options.checkpoint_interval_bytes
+        {
             break;
         }
-        match move_segments(root, &files, archive, segment + 1, &AtomicBool::new(false)) {
-            // Its repair needs a running node, and so the space.
-            Err(error @ Error::Damaged(..)) => {
-                move_unverified_segment(&files, archive, segment)?;
-                damage.schedule_repair(error)?;
-            }
+        match move_segments(root, &files, archive, segment..segment + 1, &AtomicBool::new(false)) {
+            // It stays for its repair, and a newer segment leaves instead.
+            Err(error @ Error::Damaged(..)) => damage_errors.push(error),
             result => result?,
         }
     }
-    Ok(())
-}
-
-fn move_unverified_segment(files: &StreamFiles, archive: &Directory, segment: u64) -> Result<()> {
-    const STEP_BYTES: u64 = 1 << 20;
-    let name = files.format_name(segment);
-    let file = files.directory.open(&name, Mode::Read)?;
-    let length = file.get_length()?;
-    let copy_file = |copy: &File| {
-        (0..length).step_by(STEP_BYTES as usize).try_for_each(|offset| {
-            let mut bytes = vec![0; STEP_BYTES.min(length - offset) as usize];
-            file.try_read(offset, &mut bytes)?;
-            copy.write_through(offset, &bytes)
-        })
-    };
-    // An interrupted move may have left an intact copy.
-    let archived = StreamFiles { directory: archive.clone(), ..files.clone() };
-    if archived.scan_segment(segment, (segment + 1) * files.segment_pages, |_, _| Ok(())).is_err() {
-        archive.replace_file(&name, copy_file)?;
-    }
-    files.directory.remove(&name)
+    // A marker needs space.
+    damage_errors.into_iter().try_for_each(|error| damage.schedule_repair(error))
 }
 
 /// Creates the archive at its first use, and never again: without its volume, the path leads to an empty mount point.
@@ -152,9 +136,13 @@ fn prepare_archive(root: &Directory, files: &StreamFiles, archive: &Directory, e
         )));
     }
     if root.read_file(PATH_FILE_NAME)?.as_deref() != Some(path_bytes) {
-        archive.create()?;
+        archive.create_on_mounted_volume()?;
         // A full data directory must not prevent the move. The next call tries again.
-        let _ = root.create_file(PATH_FILE_NAME).and_then(|file| file.write(0, path_bytes));
+        let _ = root.create_file(PATH_FILE_NAME).and_then(|file| {
+            file.write(0, path_bytes)?;
+            file.sync()?;
+            root.sync()
+        });
     } else if !archive.exists()? {
         return Err(Error::Io(format!("{path} is missing; mount its volume, or create it on a new one")));
     }
@@ -165,14 +153,14 @@ fn move_segments(
     root: &Directory,
     files: &StreamFiles,
     archive: &Directory,
-    end: u64,
+    segments: Range<u64>,
     is_stopping: &AtomicBool,
 ) -> Result<()> {
-    prepare_archive(root, files, archive, end)?;
-    for segment in files.list_local_segments()?.into_iter().take_while(|&segment| segment < end) {
+    prepare_archive(root, files, archive, segments.end)?;
+    for segment in files.list_local_segments()?.into_iter().filter(|segment| segments.contains(segment)) {
         let name = files.format_name(segment);
         archive.replace_file(&name, |copy| {
-            files.scan_segment(segment, end * files.segment_pages, |offset, pages| {
+            files.scan_segment(segment, segments.end * files.segment_pages, |offset, pages| {
                 if is_stopping.load(Ordering::Relaxed) {
                     return Err(Error::Failed("the store is closing".into()));
                 }

@@ -10,14 +10,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{History, StreamKind};
+use super::{Stream, StreamKind};
 use crate::{
     error::{Error, Location, Result},
     file_system::{Directory, format_numbered_name},
     recovery::DAMAGED_DIRECTORY,
 };
 
-/// A scan runs on the thread that votes, so it proceeds in steps.
+/// A scan can run on the thread that votes, so it proceeds in steps.
 const SCAN_STEP_PAGES: u64 = 256;
 const SCAN_STEP_TIME: Duration = Duration::from_millis(10);
 
@@ -99,34 +99,42 @@ impl Damage {
         later.or(pages.first()).copied()
     }
 
-    /// Takes one step of a scan and returns true, or else removes the markers of intact segments.
-    pub fn advance_scan(&self, history: &History) -> Result<bool> {
-        let State { pages, segments } = &mut *self.lock_state();
-        if let Some(((kind, _), unread)) = segments.iter_mut().find(|(_, unread)| !unread.is_empty()) {
-            let stream = history.get_streams()[*kind as usize];
-            stream.close_files();
-            unread.end = unread.end.min(stream.get_page_count());
-            let start_time = Instant::now();
-            for page in unread.take(SCAN_STEP_PAGES as usize) {
-                match stream.read_page(page) {
-                    Err(Error::Damaged(..)) => _ = pages.insert((*kind, page)),
-                    result => _ = result?,
-                }
-                if start_time.elapsed() > SCAN_STEP_TIME {
-                    break;
-                }
+    /// Returns the stream and the number of a marked segment whose scan is incomplete.
+    pub fn find_unscanned_segment(&self) -> Option<(StreamKind, u64)> {
+        self.lock_state().segments.iter().find(|(_, unread)| !unread.is_empty()).map(|(key, _)| *key)
+    }
+
+    /// Takes one step of the scan of `segment`. It holds no lock while it reads, because a read can hang.
+    pub fn advance_scan(&self, stream: &Stream, segment: u64) -> Result<()> {
+        let kind = stream.files.kind;
+        let mut unread = self.lock_state().segments[&(kind, segment)].clone();
+        unread.end = unread.end.min(stream.get_page_count());
+        let start_time = Instant::now();
+        for page in unread.by_ref().take(SCAN_STEP_PAGES as usize) {
+            match stream.read_page(page) {
+                Err(Error::Damaged(..)) => _ = self.lock_state().pages.insert((kind, page)),
+                result => _ = result?,
             }
-            return Ok(true);
+            if start_time.elapsed() > SCAN_STEP_TIME {
+                break;
+            }
         }
-        let is_intact = |&(kind, segment): &(StreamKind, u64), _: &mut Range<u64>| {
+        self.lock_state().segments.insert((kind, segment), unread);
+        Ok(())
+    }
+
+    /// Removes the markers of the scanned segments that have no damaged page left.
+    pub fn remove_obsolete_markers(&self) -> Result<()> {
+        let State { pages, segments } = &mut *self.lock_state();
+        let is_intact = |&(kind, segment): &(StreamKind, u64), unread: &mut Range<u64>| {
             let Range { start, end } = self.get_pages(segment);
-            pages.range((kind, start)..(kind, end)).next().is_none()
+            unread.is_empty() && pages.range((kind, start)..(kind, end)).next().is_none()
         };
         for ((kind, segment), _) in segments.extract_if(.., is_intact) {
             self.directory.remove(&format_numbered_name(&format_marker_prefix(kind), segment))?;
             self.directory.sync()?;
             tracing::info!(stream = kind.get_prefix(), segment, "the damaged segment is intact again");
         }
-        Ok(false)
+        Ok(())
     }
 }

@@ -53,6 +53,12 @@ impl Part {
         Self { base, entries: Records { data, offsets }, tree, recent_nodes: RecentNodes::default() }
     }
 
+    /// See [`Stream::create_snapshot`].
+    pub fn create_snapshot(&self) -> Self {
+        let streams = [&self.entries.data, &self.entries.offsets, &self.tree].map(Stream::create_snapshot);
+        Self { recent_nodes: self.recent_nodes.clone(), ..Self::new(self.base.clone(), streams) }
+    }
+
     /// Must run before the first append. `frontier` is that of all entries up to the end of the part.
     pub fn set_peaks(&mut self, frontier: &Frontier) {
         self.recent_nodes = RecentNodes::from_peaks(frontier.get_size(), frontier.get_peaks().to_vec());

@@ -6,7 +6,7 @@
 //! An attempt reads through the streams' overlays. When it meets another damaged page, that page is
 //! derived or requested, and the attempt is repeated.
 
-use std::{collections::BTreeMap, io, ops::Range};
+use std::{collections::BTreeMap, io, ops::Range, sync::mpsc, thread};
 
 use borsh::BorshDeserialize;
 use meridel_replica::{RepairStep, StoredRange};
@@ -238,13 +238,31 @@ pub struct Repair {
     candidates: BTreeMap<u64, Vec<u8>>,
     /// The bytes that the target waits for, and their first page.
     request: Option<(StoredRange, u64)>,
+    /// Set while another thread runs a step, and has the other fields.
+    running_step: Option<mpsc::Receiver<(Repair, Result<RepairStep>)>>,
 }
 
 impl Repair {
     pub fn advance(&mut self, history: &mut History, damage: &Damage) -> Result<RepairStep> {
-        if damage.advance_scan(history)? {
-            return Ok(RepairStep::Working);
+        if let Some(receiver) = &self.running_step {
+            return match receiver.try_recv() {
+                Ok((repair, result)) => {
+                    *self = repair;
+                    result
+                }
+                Err(mpsc::TryRecvError::Empty) => Ok(RepairStep::Working),
+                Err(mpsc::TryRecvError::Disconnected) => {
+                    Err(Error::Failed("the repair thread has stopped".into()))
+                }
+            };
         }
+        if let Some((kind, segment)) = damage.find_unscanned_segment() {
+            history.get_streams()[kind as usize].close_files();
+            return self.run_step(history, damage, kind, move |_, part, damage| {
+                damage.advance_scan(part.get_stream_mut(kind), segment).map(|()| RepairStep::Working)
+            });
+        }
+        damage.remove_obsolete_markers()?;
         if let Some((range, _)) = self.request {
             return Ok(RepairStep::Needs(range));
         }
@@ -253,7 +271,37 @@ impl Repair {
             self.target = self.cursor;
         }
         let Some((kind, page)) = self.target else { return Ok(RepairStep::Complete) };
+        self.run_step(history, damage, kind, move |repair, part, damage| {
+            repair.attempt_target(part, damage, (kind, page))
+        })
+    }
+
+    /// Runs `step` on the part of stream `kind`. If it can reach the archive, which may hang, another thread runs
+    /// it on a snapshot. That stays valid, because the prefix only grows.
+    fn run_step(
+        &mut self,
+        history: &mut History,
+        damage: &Damage,
+        kind: StreamKind,
+        step: impl FnOnce(&mut Self, &mut Part, &Damage) -> Result<RepairStep> + Send + 'static,
+    ) -> Result<RepairStep> {
         let part = if StreamKind::SUFFIX.contains(&kind) { &mut history.suffix } else { &mut history.prefix };
+        if part.entries.data.archive_reader.is_none() {
+            return step(self, part, damage);
+        }
+        let (mut repair, mut part, damage) = (std::mem::take(self), part.create_snapshot(), damage.clone());
+        let (sender, receiver) = mpsc::channel();
+        self.running_step = Some(receiver);
+        (thread::Builder::new().name("store-repair".into()))
+            .spawn(move || {
+                let result = step(&mut repair, &mut part, &damage);
+                _ = sender.send((repair, result));
+            })
+            .map(|_| RepairStep::Working)
+            .map_err(|error| Error::Io(format!("cannot start thread store-repair: {error}")))
+    }
+
+    fn attempt_target(&mut self, part: &mut Part, damage: &Damage, (kind, page): Page) -> Result<RepairStep> {
         let stream = part.get_stream_mut(kind);
         if page >= stream.get_page_count() || stream.read_page(page).is_ok() {
             damage.remove_page((kind, page));

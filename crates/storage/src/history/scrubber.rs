@@ -1,13 +1,14 @@
 //! Reads the whole history in a cycle, so that damage is found and repaired while other nodes hold the page.
 
 use std::{
+    collections::BTreeMap,
     ops::Range,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use super::{
@@ -21,6 +22,8 @@ use crate::{
 
 const STEP_PAGES: u64 = 256;
 const MIN_PAGES_PER_SECOND: u64 = 512;
+/// After an outage, the reads that failed are repeated at this rate.
+const RETRY_PAGES_PER_SECOND: u64 = 16 * MIN_PAGES_PER_SECOND;
 const MAX_CYCLE_SECONDS: u64 = 7 * 24 * 3600;
 
 /// What the store shares with the thread. The thread is not joined, because a hung archive can block it;
@@ -59,7 +62,15 @@ impl Scrubber {
     ) -> Result<()> {
         let streams = history.get_streams().map(|stream| stream.files.clone());
         let (shared, root, damage) = (Arc::downgrade(self), root.clone(), damage.clone());
-        let mut scan = Scan { shared, root, damage, pause, buffer: AlignedBuffer::default() };
+        let mut scan = Scan {
+            shared,
+            root,
+            damage,
+            pause,
+            buffer: AlignedBuffer::default(),
+            failed_reads: BTreeMap::new(),
+            retry_time: Instant::now(),
+        };
         // A random start covers every segment even if the node restarts within each cycle.
         let start_fraction = rand::random();
         (thread::Builder::new().name("store-scrub".into()))
@@ -76,6 +87,9 @@ struct Scan {
     damage: Damage,
     pause: Duration,
     buffer: AlignedBuffer,
+    /// The end of each range of pages whose last read failed, by its stream and start.
+    failed_reads: BTreeMap<(StreamKind, u64), u64>,
+    retry_time: Instant,
 }
 
 impl Scan {
@@ -94,10 +108,23 @@ impl Scan {
         for (files, pages) in segments {
             for start in pages.clone().step_by(STEP_PAGES as usize) {
                 let end = pages.end.min(start + STEP_PAGES);
-                while !self.check_pages(files, start..end)? {
-                    thread::sleep(self.pause);
-                }
+                self.check_pages(files, start..end)?;
+                self.retry_failed_reads(streams)?;
                 thread::sleep(Duration::from_micros((end - start) * 1_000_000 / pages_per_second));
+            }
+        }
+        Some(())
+    }
+
+    /// One failure settles `has_read_failure`, so the other reads can wait.
+    fn retry_failed_reads(&mut self, streams: &[StreamFiles]) -> Option<()> {
+        while let Some((&(kind, start), &end)) = self.failed_reads.first_key_value()
+            && Instant::now() >= self.retry_time
+        {
+            thread::sleep(Duration::from_micros((end - start) * 1_000_000 / RETRY_PAGES_PER_SECOND));
+            if !self.check_pages(&streams[kind as usize], start..end)? {
+                self.retry_time = Instant::now() + self.pause;
+                break;
             }
         }
         Some(())
@@ -116,7 +143,11 @@ impl Scan {
         // The suffix is deleted once the prefix has absorbed it.
         let error = result.err().filter(|_| pages.end <= shared.get_page_count(files.kind));
         let error = error.and_then(|error| self.damage.schedule_repair(error).err());
-        if !shared.has_read_failure.swap(error.is_some(), Ordering::SeqCst)
+        match error {
+            Some(_) => self.failed_reads.insert((files.kind, pages.start), pages.end),
+            None => self.failed_reads.remove(&(files.kind, pages.start)),
+        };
+        if !shared.has_read_failure.swap(!self.failed_reads.is_empty(), Ordering::SeqCst)
             && let Some(error) = &error
         {
             tracing::error!(%error, "this node is no full copy of the history until this read succeeds");

@@ -132,7 +132,10 @@ impl StreamFiles {
             return self.build_damage(segment * self.segment_pages, message);
         }
         Error::Io(match &self.archive {
-            Some(archive) => format!("{message} and from {}; restore the file", archive.path.display()),
+            Some(archive) => format!(
+                "{message} and from {}; restore the file, or mount the archive's volume; if that is mounted, look beneath its mount point",
+                archive.path.display()
+            ),
             None => format!("{message}; restore the file, or set archive_directory if it was archived"),
         })
     }
@@ -286,6 +289,11 @@ impl Stream {
         let StreamState { page_count, tail } = state.clone();
         let (overlay, queued_chunks, open_files) = Default::default();
         Self { files, overlay, page_count, tail, queued_chunks, open_files, archive_reader: None }
+    }
+
+    /// Returns a reader of the present content for another thread. It waits for the archive without a timeout.
+    pub fn create_snapshot(&self) -> Self {
+        Self { queued_chunks: self.queued_chunks.clone(), ..Self::new(self.files.clone(), &self.get_state()) }
     }
 
     /// Valid after `take_chunk(0)`.

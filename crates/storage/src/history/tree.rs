@@ -11,7 +11,7 @@ const RECENT_LEAF_COUNT: usize = if cfg!(test) { 8 } else { 1 << 15 };
 const HASH_BYTES: u64 = 32;
 
 /// The right edge of a tree.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct RecentNodes {
     size: u64,
     /// The last complete nodes of each level. They include every peak.

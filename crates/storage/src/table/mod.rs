@@ -311,12 +311,12 @@ impl Table {
     pub fn restore_records(
         &mut self,
         history: &History,
-        first_position: u64,
+        next_position: &mut u64,
         day: u32,
         mut flush: impl FnMut(Frozen) -> Result<()>,
     ) -> Result<()> {
-        self.window.starts.retain(|start| start.0 < first_position);
-        history.scan_entries(first_position..history.get_size(), |position, encoded| {
+        self.window.starts.retain(|start| start.0 < *next_position);
+        history.scan_entries(*next_position..history.get_size(), |position, encoded| {
             let entry = decode_entry(encoded)?;
             self.window.record_entry(position, entry.time_ms, day.min(get_day(entry.time_ms)));
             // Only a batch from after `day` can have displaced a record that is live on `day`.
@@ -328,6 +328,7 @@ impl Table {
                 _ => None,
             };
             self.insert_records([(&entry, &derive_index_updates(&entry, position, previous))].into_iter());
+            *next_position = position + 1;
             if self.memtables.batches.count_records() + self.memtables.uetrs.count_records()
                 >= REBUILD_RECORD_COUNT
             {
@@ -346,7 +347,7 @@ impl Table {
         history: &History,
         window: &Window,
     ) -> Result<TableState> {
-        self.restore_records(history, window.get_rebuild_start(history), window.day, |frozen| {
+        self.restore_records(history, &mut window.get_rebuild_start(history), window.day, |frozen| {
             writer.flush(&frozen)?;
             writer.collect_garbage()
         })?;

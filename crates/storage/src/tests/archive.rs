@@ -2,11 +2,13 @@
 
 use std::{path::Path, sync::mpsc, thread, time::Duration};
 
-use meridel_replica::{Store, StoreError};
+use meridel_replica::{RepairStep, Store, StoreError};
+use meridel_types::testing::TEST_TIME_MS;
 
 use super::{
+    damage::assert_usable,
     harness::{Harness, ROOT, Step::*, wait_until},
-    repair::{damage_page, repair_until_readable, start_copy},
+    repair::{damage_page, read_bytes, repair_until_readable, start_copy},
     simulated_disk::{Fault, ReadFault},
 };
 use crate::{
@@ -116,36 +118,127 @@ fn a_hung_archive_fails_only_the_reads_that_need_it() {
     wait_until(|| harness.compare_reads().is_ok() && !harness.get_store().has_unreadable_pages());
 }
 
-#[test]
-#[should_panic(expected = "the repair waits for the archive")]
-fn known_issue_a_hung_archive_blocks_the_repair_of_its_segment() {
-    let mut harness = start_with_archived_segments();
-    let (disk, path) = (harness.disk.clone(), list_segments(&harness, "/archive").remove(0));
-    harness.get_store().set_archive_timeout(Duration::from_millis(1));
-    disk.edit_file(&path, |content| content[9] ^= 1);
-    let store = harness.get_store();
-    wait_until(|| store.read_entries(0, 1, 1).is_err() && store.count_damaged_pages() > 0);
-    disk.set_read_fault(&path, Some(ReadFault::Hang));
-    let (sender, receiver) = mpsc::channel();
+/// Runs `call` while reads of `path` hang, and fails unless it returns meanwhile.
+fn run_during_hang(harness: &mut Harness, path: &str, call: impl FnOnce(&mut Harness) + Send) {
+    let (disk, (sender, receiver)) = (harness.disk.clone(), mpsc::channel());
+    disk.set_read_fault(path, Some(ReadFault::Hang));
     let result = thread::scope(|scope| {
-        scope.spawn(move || sender.send(store.advance_repair()));
-        let result = receiver.recv_timeout(Duration::from_secs(2));
-        disk.set_read_fault(&path, None);
+        scope.spawn(move || {
+            call(harness);
+            sender.send(())
+        });
+        let result = receiver.recv_timeout(Duration::from_secs(60));
+        disk.set_read_fault(path, None);
         result
     });
-    assert!(result.is_ok(), "the repair waits for the archive");
+    assert!(result.is_ok(), "the caller waits for the archive");
+}
+
+fn repair_all_pages(harness: &mut Harness, peer: &Harness) {
+    wait_until(|| {
+        let store = harness.get_store();
+        if let RepairStep::Needs(range) = store.advance_repair().unwrap() {
+            store.supply_stored_bytes(range, &read_bytes(peer, range));
+        }
+        store.count_damaged_pages() == 0 && harness.compare_reads().is_ok()
+    });
 }
 
 #[test]
-fn a_damaged_segment_leaves_a_full_disk_too_and_is_repaired_in_the_archive() {
+fn a_hung_archive_delays_only_the_repair_of_its_segment() {
+    let mut harness = start_with_archived_segments();
+    harness.run(&[AppendEntries { count: 600 }, Checkpoint, WaitForCheckpoint]).unwrap();
+    harness.close();
+    let (peer, path) = (start_copy(&harness), list_segments(&harness, "/archive").remove(0));
+    harness.restart_intact();
+    harness.get_store().set_archive_timeout(Duration::from_millis(1));
+    damage_page(&harness, &path, 0);
+    let store = harness.get_store();
+    wait_until(|| store.read_entries(0, 1, 1).is_err() && store.count_damaged_pages() > 0);
+    damage_page(&harness, "/data/history/entry-offsets-000000000000", 0);
+    run_during_hang(&mut harness, &path, |harness| {
+        for _ in 0..5 {
+            assert_eq!(harness.get_store().advance_repair().unwrap(), RepairStep::Working);
+            harness.run(&[AppendEntries { count: 5 }, Checkpoint, WaitForCheckpoint]).unwrap();
+            assert!(harness.get_store().count_damaged_pages() > 0);
+        }
+    });
+    repair_all_pages(&mut harness, &peer);
+    assert_usable(&mut harness);
+}
+
+#[test]
+fn a_reset_of_time_continues_after_each_hang_of_the_archive() {
+    let mut harness = start_with_archived_segments();
+    let paths = list_segments(&harness, "/archive");
+    harness.get_store().set_archive_timeout(Duration::from_millis(1));
+    for path in [&paths[0], &paths[paths.len() - 1]] {
+        run_during_hang(&mut harness, path, |harness| {
+            let store = harness.get_store();
+            wait_until(|| !store.is_archive_hung());
+            wait_until(|| {
+                assert!(matches!(store.restore_records(0, TEST_TIME_MS), Err(StoreError::Missing(_))));
+                store.is_archive_hung()
+            });
+        });
+    }
+    wait_until(|| harness.get_store().restore_records(0, TEST_TIME_MS).is_ok());
+    wait_until(|| harness.compare_reads().is_ok());
+    assert_usable(&mut harness);
+}
+
+#[test]
+#[should_panic(expected = "the duplicate window needs the archive")]
+fn known_issue_a_reset_of_time_waits_for_a_hung_archive() {
+    let mut harness = start_with_archived_segments();
+    let (path, mut result) = (list_segments(&harness, "/archive").remove(0), Ok(()));
+    harness.get_store().set_archive_timeout(Duration::from_millis(1));
+    run_during_hang(&mut harness, &path, |harness| {
+        result = harness.get_store().restore_records(0, TEST_TIME_MS)
+    });
+    assert!(result.is_ok(), "the duplicate window needs the archive");
+}
+
+#[test]
+fn a_damaged_segment_stays_on_a_full_disk_until_its_repair_and_a_newer_one_leaves() {
+    const DAMAGED_PATH: &str = "/data/history/entries-000000000000";
     let mut harness = Harness::start(2);
     add_due_segments(&mut harness);
     let peer = start_copy(&harness);
-    damage_page(&harness, "/data/history/entries-000000000000", 1);
+    damage_page(&harness, DAMAGED_PATH, 1);
     harness.disk.set_low_on_space();
     harness.options.archive_directory = Some("/archive".into());
     assert!(!harness.restart().unwrap());
-    assert!(list_segments(&harness, ROOT).len() <= 2);
+    let local_paths = list_segments(&harness, ROOT);
+    assert!(local_paths.len() <= 2 && local_paths[0] == DAMAGED_PATH, "{local_paths:?}");
     assert_eq!(harness.get_store().count_damaged_pages(), 1);
     repair_until_readable(&mut harness, &peer).unwrap();
+    wait_until(|| {
+        harness.run(&[Checkpoint, WaitForCheckpoint]).unwrap();
+        !list_segments(&harness, ROOT).contains(&DAMAGED_PATH.into())
+    });
+    assert_usable(&mut harness);
+}
+
+#[test]
+fn no_archive_is_created_beneath_a_configured_mount_point_without_its_volume() {
+    let mut harness = Harness::start(2);
+    add_due_segments(&mut harness);
+    let [top, root, backup, restored] =
+        ["/", ROOT, "/backup", "/restored"].map(|path| harness.disk.get_directory(path));
+    copy_store(&root, &backup, &harness.options, &mut |_, _| ()).unwrap();
+    let write_table = |name| {
+        top.replace_file(name, |file| file.write(0, b"/dev/sdb /archive ext4 defaults 0 2\n")).unwrap()
+    };
+    write_table("fstab");
+    harness.disk.set_low_on_space();
+    harness.options.archive_directory = Some("/archive".into());
+    harness.restart_intact();
+    harness.close();
+    let result = copy_changes(&backup, &restored, CopyKind::Restore, &harness.options, &mut |_, _| ());
+    assert_eq!(top.join("archive").list().unwrap(), [""; 0]);
+    assert!(result.unwrap_err().to_string().contains("mount its volume"));
+    write_table("mounts");
+    harness.restart_intact();
+    assert!(list_segments(&harness, ROOT).len() <= 2);
 }

@@ -19,6 +19,7 @@ use crate::{
 
 const FIRST_SEGMENT: &str = "/data/log/segment-000000000001";
 const MANIFEST: &str = "/data/manifest";
+const MANIFEST_COPY: &str = "/data/manifest-copy";
 
 /// Returns a closed store in which every stream has pages, and the log has several segments.
 pub fn build_filled_store() -> Harness {
@@ -75,7 +76,7 @@ fn a_flipped_bit_in_any_file_is_detected_and_repaired() {
             if path.contains("/log/") {
                 assert_eq!(has_lost_data, !problems.is_empty(), "{path} at {offset}");
             } else {
-                assert_eq!(problems.len(), usize::from(!path.contains("/link-copy/")), "{path} at {offset}");
+                assert_eq!(problems.len(), usize::from(!path.contains("-copy")), "{path} at {offset}");
                 assert!(!has_lost_data, "{path} at {offset}");
             }
             assert_usable(&mut harness);
@@ -87,7 +88,7 @@ fn a_flipped_bit_in_any_file_is_detected_and_repaired() {
 fn a_truncated_or_deleted_file_is_detected() {
     let original = build_filled_store();
     let peer = start_copy(&original);
-    for (path, length) in original.disk.list_files(ROOT).into_iter().filter(|file| file.0 != MANIFEST) {
+    for (path, length) in original.disk.list_files(ROOT) {
         let mut harness = original.fork(0);
         harness.disk.edit_file(&path, |content| content.truncate(length / 3));
         let has_lost_data = restart_until_readable(&mut harness, &peer);
@@ -269,6 +270,52 @@ fn read_files(harness: &Harness) -> Vec<(Vec<u8>, String)> {
     paths.map(|path| (harness.disk.edit_file(&path, |content| content.clone()), path)).collect()
 }
 
+/// Each destroys both copies in the manifest file at a path.
+const MANIFEST_FAULTS: [fn(&Harness, &str); 3] = [
+    |harness, path| harness.disk.edit_file(path, |content| content.truncate(content.len() / 3)),
+    |harness, path| {
+        harness.disk.edit_file(path, |content| content.iter_mut().step_by(300).for_each(|byte| *byte ^= 1))
+    },
+    |harness, path| harness.disk.remove(Path::new(path)).unwrap(),
+];
+
+fn damage_both_manifest_files(harness: &Harness, fault_index: usize) {
+    [MANIFEST, MANIFEST_COPY].iter().for_each(|path| MANIFEST_FAULTS[fault_index](harness, path));
+}
+
+#[test]
+fn a_lost_manifest_file_is_restored_from_the_second_unless_that_is_outdated() {
+    let original = build_filled_store();
+    for damage_file in MANIFEST_FAULTS {
+        let mut harness = original.fork(0);
+        for path in [MANIFEST, MANIFEST_COPY, MANIFEST] {
+            damage_file(&harness, path);
+            harness.restart_intact();
+            harness.close();
+        }
+        let old_copy = harness.disk.edit_file(MANIFEST_COPY, |content| content.clone());
+        harness.restart_intact();
+        harness
+            .run(
+                &[
+                    AppendEntries { count: 9 },
+                    AppendRecord { length: 20_000 },
+                    WaitForSync,
+                    Checkpoint,
+                    WaitForCheckpoint,
+                ]
+                .repeat(3),
+            )
+            .unwrap();
+        harness.restart_intact();
+        harness.close();
+        harness.disk.edit_file(MANIFEST_COPY, |content| *content = old_copy);
+        damage_file(&harness, MANIFEST);
+        let files = read_files(&harness);
+        assert!(harness.open().is_err() && read_files(&harness) == files);
+    }
+}
+
 #[test]
 fn damage_without_a_repair_stops_the_opening_and_changes_no_file() {
     let original = build_filled_store();
@@ -279,16 +326,9 @@ fn damage_without_a_repair_stops_the_opening_and_changes_no_file() {
     };
     let cases = [
         (damage_links, "links-000000000000"),
-        (|harness| harness.disk.edit_file(MANIFEST, |content| content.truncate(content.len() / 3)), MANIFEST),
-        (
-            |harness| {
-                harness.disk.edit_file(MANIFEST, |content| {
-                    content.iter_mut().step_by(300).for_each(|byte| *byte ^= 1)
-                })
-            },
-            MANIFEST,
-        ),
-        (|harness| harness.disk.remove(Path::new(MANIFEST)).unwrap(), "no manifest"),
+        (|harness| damage_both_manifest_files(harness, 0), MANIFEST),
+        (|harness| damage_both_manifest_files(harness, 1), MANIFEST),
+        (|harness| damage_both_manifest_files(harness, 2), "no manifest"),
     ];
     for (damage_store, expected) in cases {
         let mut harness = original.fork(0);

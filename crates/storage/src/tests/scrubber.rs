@@ -52,3 +52,17 @@ fn the_scrubber_reports_a_segment_for_as_long_as_it_is_unreadable() {
     }
     assert_eq!(harness.get_store().count_damaged_pages(), 0);
 }
+
+#[test]
+fn a_lasting_read_error_does_not_hide_other_damage_from_the_scrubber() {
+    let mut harness = start_with_scrubber(&build_filled_store());
+    harness.disk.set_read_fault("/data/history/entries-000000000007", Some(ReadFault::Error));
+    wait_until(|| harness.get_store().has_unreadable_pages());
+    for segment in [6, 8] {
+        damage_page(&harness, &format!("/data/history/entries-{segment:012}"), 1);
+    }
+    wait_until(|| {
+        assert!(harness.get_store().has_unreadable_pages());
+        harness.get_store().count_damaged_pages() == 2
+    });
+}

@@ -304,6 +304,11 @@ impl FileSystem for SimulatedDisk {
         Ok(if self.lock().is_low_on_space { 0 } else { u64::MAX })
     }
 
+    fn read_mount_tables(&self) -> io::Result<[Vec<u8>; 2]> {
+        let root = self.get_directory("/");
+        Ok(["fstab", "mounts"].map(|name| root.read_file(name).unwrap().unwrap_or_default()))
+    }
+
     fn lock_directory(&self, _path: &Path) -> io::Result<Lock> {
         Ok(Box::new(()))
     }
