@@ -10,7 +10,6 @@ Model testers and a model reviewer noted these, by reading unless stated. None h
 
 - A restored or emptied node accepts revoked transport and access keys until it catches up.
 - A flag that was answered `proven` is only in memory until it is ordered.
-- The retry of an executed motion whose record was deleted gets `motion_expired`, which invites a second `fund`.
 - An observer whose node lacks its replaced voting key passes `node-status --wait`. Its admission with one voter down stopped the ledger in one run.
 - One lasting `EIO` may hold the scrubber at its page. An archive volume that is unmounted at its first use looks like a new archive.
 - The console counts a voter with a wrong clock.
@@ -19,4 +18,3 @@ Model testers and a model reviewer noted these, by reading unless stated. None h
 
 - A held payment that 0.3.0 misread keeps that reading, because the journal has no original bytes.
 - The long randomized payment test once reported a DU03 without a cause, on seed 3. A probable cause was fixed, and seeds 3 to 5 then passed once.
-- Python writes `members.bin` without a checkpoint, so the Rust client may store that list again under an older epoch.
