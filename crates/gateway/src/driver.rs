@@ -119,7 +119,7 @@ impl Driver {
         send_batch: impl FnOnce(Batch) -> F,
     ) -> Result<Option<PaymentResult>> {
         let Attempt { payment, sequence, ledger, .. } = attempt;
-        if matches!(verdict, Verdict::Refuse(_)) {
+        if matches!(verdict, Verdict::Refuse(_) | Verdict::Wait(Delay::TimeAhead(_))) {
             let entries = self.journal.search_date_window(payment, *ledger).await?;
             if !entries.is_empty() {
                 let found =
@@ -153,6 +153,7 @@ impl Driver {
                 PaymentResult::Refused(Refusal::from_rejection(rejection.reason.with(message)))
             }
             Verdict::Wait(Delay::Behind { cause, .. }) => bail!(cause),
+            Verdict::Wait(Delay::TimeAhead(_)) => bail!(Delay::TIME_AHEAD_CAUSE),
             Verdict::Wait(Delay::WithdrawalRequested) => {
                 bail!(
                     "the withdrawal of batch {:?} is requested, and not confirmed yet",

@@ -202,15 +202,13 @@ fn rules_version_3_executes_no_retry_as_a_conflict() {
     }
 }
 
-/// See journal/bug-late-batch-after-reset.md.
+/// A library's retry has the same bytes. See journal/bug-late-batch-after-reset.md.
 #[test]
-#[should_panic(expected = "the refused batch has settled after the reset")]
-fn known_issue_a_batch_without_a_history_check_stays_late_after_a_reset() {
+fn a_batch_without_a_history_check_can_be_retried_after_a_reset() {
     let mut fixture = Fixture::new(4, 1);
     let batch = fixture.build_batch(0, "late", &[(1, 1, 0)]);
     fixture.time_ms = TEST_TIME_MS + 10 * DAY_MS;
     assert_eq!(get_error_code(fixture.submit_batch(batch.clone())), ErrorCode::OutsideDateWindow);
     turn_time_back(&mut fixture, TEST_TIME_MS);
-    let has_settled = fixture.submit_batch(batch) == Ok(BatchResult::Executed(vec![Outcome::Settled]));
-    assert!(!has_settled, "the refused batch has settled after the reset");
+    assert_eq!(fixture.submit_batch(batch), Ok(BatchResult::Executed(vec![Outcome::Settled])));
 }

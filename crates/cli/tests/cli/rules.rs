@@ -167,7 +167,8 @@ fn the_runbook_recovers_from_a_ledger_time_that_is_a_year_ahead() {
     assert_eq!(submit_uetr(&devnet, 0, "ahead", 2, ahead_ms), (2, Outcome::Settled));
     // Each stop writes a checkpoint, whose table lacks the records that have expired.
     restart_with_clock(&devnet, &clock);
-    workspace.run_failing(&workspace.build_payment(&config, "refused"), "the ledger's date");
+    let refusal = workspace.run_failing(&workspace.build_payment(&config, "refused"), "the ledger's date");
+    assert_eq!(refusal.exit_code, 5, "a copy can settle after the reset");
     let report = workspace.run_failing(&format!("doctor {config}"), "1 of").json;
     let is_error = |check: &&Value| check["level"] == "error";
     let check = report["checks"].as_array().unwrap().iter().find(is_error).unwrap();

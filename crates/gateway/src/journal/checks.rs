@@ -1,5 +1,5 @@
 //! Whether a payment may be signed, and its result if not. Only the verified history and its ledger
-//! time decide that, never a local clock.
+//! time decide that. A local clock can only postpone a refusal.
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::Result;
+use meridel_client::compute_confirmed_time_ms;
 use meridel_iso20022::{OriginalMessage, OriginalTransaction, Reason, Rejection, generate_batch_id};
 use meridel_types::{DAY_MS, Date, Entry, EntryBody, Error, Hash, LedgerCommitment};
 
@@ -67,6 +68,8 @@ pub(crate) enum Verdict {
 pub(crate) enum Delay {
     /// Its window has not begun.
     Early(Rejection),
+    /// Only a ledger time that is ahead has closed its date window.
+    TimeAhead(Rejection),
     /// Another message with the same payment has no result. `sequence` is that of the gateway's.
     Behind { cause: String, sequence: Option<u64> },
     /// Like `Behind`, and this check has ended the suspension of the payment `blocker`.
@@ -81,6 +84,10 @@ pub(crate) enum Delay {
     NoKey { expires_at_ms: u64 },
 }
 
+impl Delay {
+    pub const TIME_AHEAD_CAUSE: &str = "the ledger's date is past the date window, but ahead of the clocks here and at a node; run `meridel doctor`";
+}
+
 impl Journal {
     /// The history must be indexed up to the ledger of `attempt`, from a fresh read. The check is queued
     /// at once, so that several share a commit.
@@ -88,7 +95,21 @@ impl Journal {
         &self,
         attempt: Attempt,
     ) -> impl Future<Output = Result<Verdict, Error>> + use<> {
-        self.database.run_operation(move |records| check_payment(records, &attempt))
+        let (client, end_ms) = (self.client.clone(), attempt.payment.batch.get_window_ms().end);
+        let check = self.database.run_operation(move |records| check_payment(records, &attempt));
+        async move {
+            Ok(match check.await? {
+                // A wrong local clock alone must not postpone a result, and neither must one node.
+                Verdict::Wait(Delay::TimeAhead(rejection))
+                    if Box::pin(client.fetch_node_clock_ms())
+                        .await
+                        .is_ok_and(|clock_ms| clock_ms >= end_ms) =>
+                {
+                    Verdict::Refuse(Refusal::from_rejection(rejection))
+                }
+                verdict => verdict,
+            })
+        }
     }
 
     /// Gives a message without an id of its own the first generated id that cannot lock it out: one that
@@ -400,6 +421,7 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Signatu
         (Some(verdict), _) => verdict,
         (None, Timing::Due) => Verdict::Sign { expires_at_ms },
         (None, Timing::Early(rejection)) => Verdict::Wait(Delay::Early(rejection)),
+        (None, Timing::TimeAhead(rejection)) => Verdict::Wait(Delay::TimeAhead(rejection)),
         // The copy was signed for another statement of the times. It decides within its own expiry.
         (None, Timing::Late(_)) if may_settle => Verdict::Sign { expires_at_ms },
         // Until the day of its signature ends, an expired copy can still be ordered, and then uses up the id.
@@ -468,6 +490,9 @@ enum Timing {
     Late(Rejection),
     /// Its date is outside the ledger's window, or its earliest time is too distant.
     Unorderable(Rejection),
+    /// Its date window has ended in ledger time, but not by the local clock. A refusal would not be final:
+    /// after a reset of ledger time, any copy that a library has signed can be ordered again.
+    TimeAhead(Rejection),
 }
 
 fn check_times(payment: &Payment, ledger_time_ms: u64) -> Timing {
@@ -481,10 +506,17 @@ fn check_times(payment: &Payment, ledger_time_ms: u64) -> Timing {
         Err(rejection) if window.get_earliest_ms() > ledger_time_ms => Timing::Early(rejection),
         Err(rejection) => Timing::Late(rejection),
         Ok(()) if batch.get_window_ms().contains(&ledger_time_ms) => Timing::Due,
-        Ok(()) => Timing::Unorderable(Reason::Expired.with(format!(
-            "the date is {}, expected a date from five days before to one day after the ledger's date {}",
-            batch.date,
-            Date::from_unix_ms(ledger_time_ms)
-        ))),
+        Ok(()) => {
+            let rejection = Reason::Expired.with(format!(
+                "the date is {}, expected a date from five days before to one day after the ledger's date {}",
+                batch.date,
+                Date::from_unix_ms(ledger_time_ms)
+            ));
+            let unconfirmed_ms = compute_confirmed_time_ms(ledger_time_ms) + 1..=ledger_time_ms;
+            match unconfirmed_ms.contains(&batch.get_window_ms().end) {
+                true => Timing::TimeAhead(rejection),
+                false => Timing::Unorderable(rejection),
+            }
+        }
     }
 }

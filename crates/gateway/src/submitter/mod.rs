@@ -100,13 +100,16 @@ fn find_hold<'a>(attempt: &Attempt, verdict: &'a Verdict) -> Option<(Hold, &'a s
             (time_ms + SUBMIT_POLL_INTERVAL_MS, None, &**cause)
         }
         Verdict::Wait(Delay::Behind { cause, sequence }) => (u64::MAX, *sequence, &**cause),
+        Verdict::Wait(Delay::TimeAhead(_)) => {
+            (time_ms + SUBMIT_POLL_INTERVAL_MS, None, Delay::TIME_AHEAD_CAUSE)
+        }
         Verdict::Wait(Delay::Suspended) => (u64::MAX, None, SUSPENSION_CAUSE),
         Verdict::Wait(Delay::WithdrawalRequested) => (u64::MAX, None, WITHDRAWAL_CAUSE),
         _ => return None,
     };
     let late_ms = Some(attempt.payment.get_last_ms() + 1).filter(|&late_ms| late_ms > time_ms);
     let until_ms = until_ms.min(time_ms + MAX_HOLD_STEP_MS).min(late_ms.unwrap_or(u64::MAX));
-    let restarts_expiry = matches!(verdict, Verdict::Wait(Delay::Behind { .. }));
+    let restarts_expiry = matches!(verdict, Verdict::Wait(Delay::Behind { .. } | Delay::TimeAhead(_)));
     Some((Hold { until_ms, blocker, restarts_expiry }, cause))
 }
 

@@ -276,3 +276,40 @@ pub fn payment_from_while_ledger_time_was_ahead_is_found_after_the_reset() {
         assert_eq!(cluster.start_gateway(0).post_xml("", &message).list_elements("ClrSysRef"), ["0-0"]);
     }
 }
+
+pub fn ledger_time_that_is_ahead_causes_no_final_date_refusal() {
+    let mut cluster = Cluster::start_at_noon();
+    cluster.advance_clock(10 * DAY_S);
+    cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 << 30 });
+    cluster.advance_clock(-10 * DAY_S);
+    let gateway = cluster.start_gateway(0);
+    for batch_id in ["copied", "held"] {
+        let answer = gateway.post_json("wait_ms=1000", &build_json(batch_id, &[(0, 1)]));
+        assert_eq!(answer.status, 202, "{answer:?}");
+    }
+    // These dates are outside the window by either clock.
+    for day_count in [-6, 12] {
+        let mut payment = build_json("outside", &[(0, 1)]);
+        payment["date"] = json!(get_later_date(day_count));
+        assert_eq!(gateway.post_json("", &payment).to_error(), (422, "expired".into()));
+    }
+    cluster.reset_time(&gateway);
+    cluster.submit_batch(cluster.build_batch("copied", &[(0, 1)]));
+    for batch_id in ["copied", "held"] {
+        wait_until(|| gateway.get_path(&format!("/v1/payments/{batch_id}")).to_json()["status"] == "settled");
+    }
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 2);
+}
+
+/// See journal/bug-late-batch-after-reset.md.
+pub fn known_issue_a_batch_refused_under_wrong_clocks_settles_after_the_reset() {
+    let mut cluster = Cluster::start_at_noon();
+    cluster.advance_clock(10 * DAY_S);
+    let gateway = cluster.start_gateway(0);
+    let is_refused = gateway.post_json("", &build_json("late", &[(0, 1)])).status == 422;
+    cluster.advance_clock(-10 * DAY_S);
+    cluster.reset_time(&gateway);
+    cluster.submit_batch(cluster.build_batch("late", &[(0, 1)]));
+    let has_settled = gateway.get_euro_balance() < OPENING_BALANCE;
+    assert!(is_refused && has_settled, "the known issue is fixed: a refused batch has not settled");
+}
