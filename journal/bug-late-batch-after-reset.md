@@ -1,4 +1,4 @@
-# A batch that was refused as late settles after a reset of time (open)
+# A batch that was refused as late settles after a reset of time (partly open)
 
 **Found by** a model tester of suspected wrong answers, once on real processes. [time-reset.md](time-reset.md) had listed it as a limit.
 
@@ -8,7 +8,13 @@ reported the same content as expired, and a sender that then pays under a new id
 
 **Cause.** Only `history_check` tells the ledger that a batch was signed before a reset. `submit` and the gateway set it; the libraries sign offline, and do not.
 
-**Why it is open.** A library that signs the same batch after the reset produces the same bytes, and that batch must settle. So no rule of the ledger can
+**Fix.** The wrong answer is the final refusal, so `submit` and the gateway withhold it if the date window is still open by the local clock and by that of the first
+node to answer. `submit` exits 5, and the gateway holds the payment and pays it after the reset, or reports the copy's receipt.
+
+**First attempt.** The local clock alone also covered the time before the voters' clocks are corrected. But a gateway whose clock is a year behind sees the same,
+and must refuse: `local_clock_decides_no_result_and_no_deletion` failed.
+
+**What stays open.** While either clock is ahead too, the refusal is given, and the ledger cannot enforce it. A library that signs the same batch after the reset produces the same bytes, and that batch must settle. So no rule of the ledger can
 separate the two. These options were considered, and none was built:
 
 | Option | Why not |
@@ -19,4 +25,5 @@ separate the two. These options were considered, and none was built:
 
 A sender is safe if it keeps the batch id and date after the reset, or the UETRs, or if it sets `history_check`.
 
-**Test.** `known_issue_a_batch_without_a_history_check_stays_late_after_a_reset` in the ledger's `time_resets.rs` is expected to fail.
+**Tests.** `ledger_time_that_is_ahead_causes_no_final_date_refusal`, and the exit code in `the_runbook_recovers_from_a_ledger_time_that_is_a_year_ahead`.
+`known_issue_a_batch_refused_under_wrong_clocks_settles_after_the_reset` shows the rest on real processes.
