@@ -302,6 +302,11 @@ impl Ledger {
         Ok(validate_motion(motion, self.genesis.signature_scheme)?)
     }
 
+    /// Returns the position of the executed motion with `digest`, while the state remembers it.
+    pub fn find_motion_position(&self, digest: &Hash) -> Option<u64> {
+        self.registry.governance.executed_motions.get(digest).map(|motion| motion.position)
+    }
+
     /// Requires valid approvals from a quorum of the voters in force, and ignores all others.
     pub fn verify_approvals(&self, digest: &Hash, approvals: &[Approval]) -> Result<(), Error> {
         let is_canonical = approvals.len() <= MAX_MEMBER_COUNT

@@ -117,6 +117,14 @@ impl<S: Store> Replica<S> {
 
     fn answer_request(&mut self, id: RequestId, request: Request) -> Fallible {
         let size = self.chain.ledger.get_size();
+        // The quorum may return only once a bank has learned that its transport key is replaced.
+        let request = match &request {
+            Request::Submit(Item::Motion(signed)) if self.is_recovering() => {
+                let position = self.chain.ledger.find_motion_position(&signed.motion.compute_digest());
+                position.map_or(request, |position| Request::GetReceipt { position })
+            }
+            _ => request,
+        };
         // These answers carry their own proof. Any other could be outdated at a node that has restarted.
         let is_certified = match request {
             Request::GetReceipt { position } | Request::GetHistory { position, .. } => position < size,

@@ -269,3 +269,19 @@ fn doctor_compares_keys_with_the_newest_certified_record_without_a_quorum() {
     install_key(&workspace, 0, "payment");
     wait_until(|| run_doctor().contains("ok      client_keys"));
 }
+
+#[test]
+fn a_recovering_node_returns_the_receipt_of_an_executed_motion() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    let [executed, unexecuted] = [0, 1].map(|_| {
+        format!("motion submit {} {}", get_config(0), workspace.prepare_motion("fund B002ZZT0 EUR 1", 3))
+    });
+    workspace.run_json(&executed);
+    workspace.settle_payment(0, "later");
+    (0..4).for_each(|index| _ = devnet.get_node(index).stop().unwrap());
+    devnet.get_node(0).start().unwrap();
+    devnet.get_node(0).wait_for_status(READY_TIMEOUT, |_| true).unwrap();
+    assert_eq!(workspace.run_json(&executed)["position"], 0);
+    assert_eq!(workspace.run_failing(&format!("{unexecuted} --timeout-s 1"), "at most once").exit_code, 5);
+}
