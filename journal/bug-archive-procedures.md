@@ -17,13 +17,22 @@ A model tester of these fixes suspected the first fault below, and showed the ot
 |---|---|---|
 | An archive just slower than the timeout gave a catching-up peer only empty responses, each of which sent it to another node. Seen in the simulator only. | A peer repeats the request itself, and answers late. | `a_peer_with_a_slow_archive_answers_late_instead_of_without_entries` |
 | A failed copy also removed files that somebody else had put into its directory meanwhile. | It removes only its own names. | `a_failed_backup_removes_only_its_own_files` |
-| One damaged page kept a segment on the full disk, and its repair needs a running node. | That segment moves as it is, and is repaired in the archive. | `a_damaged_segment_leaves_a_full_disk_too_and_is_repaired_in_the_archive` |
+| One damaged page kept a segment on the full disk, and its repair needs a running node. | A newer sealed segment moves instead; if there is none, the operator must make room. A first fix moved the damaged one, against the promise that only verified segments move. | `a_damaged_segment_stays_on_a_full_disk_until_its_repair_and_a_newer_one_leaves` |
 | A node whose archive hung counted as a full copy. | A read that lasts 10 s counts as failed. | `a_hung_archive_fails_only_the_reads_that_need_it` |
 
-**Still true.** A volume that is not mounted at the very first start, or during a restore, looks like a new archive. A repair of an archived segment, and the
-reading of the duplicate window after a reset, wait for the archive. To end that, the repair would have to leave the voting thread, with its writes;
-`known_issue_a_hung_archive_blocks_the_repair_of_its_segment` shows it.
+A model reviewer noted the following by reading. Each test failed with its fix taken out.
 
-**Cost.** A thread start for each read of the archive, and up to 32 MiB of cached pages.
+| Fault | Correction | Test |
+|---|---|---|
+| A repair read and wrote the archive on the voting thread. | With an archive, each step runs on another thread, on a snapshot of the prefix. Retrying after timeouts was rejected: a step can read more than the cache holds, and would never end. | `a_hung_archive_delays_only_the_repair_of_its_segment` |
+| So did the reading of the duplicate window after a reset of time. | It has the timeout, and resumes at the entry that it had reached. | `a_reset_of_time_continues_after_each_hang_of_the_archive` |
+| At the first start or a restore, a mount point without its volume became the archive. | Nothing is created beneath a mount point of `/etc/fstab` that is not mounted. | `no_archive_is_created_beneath_a_configured_mount_point_without_its_volume` |
+| The scrubber repeated one failing read for ever, and found no other damage. | It records the range and goes on. | `a_lasting_read_error_does_not_hide_other_damage_from_the_scrubber` |
 
-**Tests.** The four in `crates/storage/src/tests/archive.rs`, each of which failed with its fix taken out.
+**Still true.** A mount point that `/etc/fstab` lacks is an empty directory, which is a valid archive, also on the data directory's device; nothing tells them apart. A later mount hides
+its segments and loses none, and the node's error says where to look. After a reset, a node cannot execute without the window, so it answers but does not vote while its archive hangs
+(`known_issue_a_reset_of_time_waits_for_a_hung_archive`). Fetching the window from peers would end that, and was not tried.
+
+**Cost.** A thread start for each read of the archive and each step of a repair, and up to 32 MiB of cached pages.
+
+**Tests** of the first table: the first four in `crates/storage/src/tests/archive.rs`, each of which failed with its fix taken out.

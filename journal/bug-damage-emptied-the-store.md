@@ -21,3 +21,11 @@ The converted manifest of an upgrade now holds the tree's peaks, so no later sta
 
 **Tests.** `a_damaged_table_is_rebuilt_after_the_damaged_pages_of_its_window`, `one_intact_copy_restores_a_manifest_of_any_length`,
 `damage_in_the_last_page_stops_the_upgrade_and_changes_no_file` and `damage_without_a_repair_stops_the_opening_and_changes_no_file` in `crates/storage` failed before the fix.
+
+## A manifest file that is lost as a whole
+
+A model reviewer noted that a truncation into the first copy now stopped the node. It destroys both copies, so the promise for one copy held, but one fault needed an operator.
+
+The node now writes a second file after the first, and before it deletes anything that the older manifest names. So that file is always a valid state, like one before a crash.
+Earlier releases ignore it and let it age, so it counts only if the log is intact from its start. It costs two more syncs for each checkpoint, off the voting thread.
+`a_lost_manifest_file_is_restored_from_the_second_unless_that_is_outdated` failed with the fallback taken out.

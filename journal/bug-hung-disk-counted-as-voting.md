@@ -8,6 +8,7 @@
 
 **Fix.** With a sync open for 5 s, its state is `lagging` and readiness fails. A new state would have broken older clients' decoding of the status, so two counters carry the cause.
 
-**Still true.** A hang shows only 5 s after the first sync that meets it, and an idle ledger makes none.
+**On an idle ledger** the failover's own read made the first sync, so another model tester stopped the ledger again. A hang shows in the state only after 5 s. The check now counts a voter only
+once the sync that was open after that read has ended, which can add 0.25 s to a failover and 4 s to a refusal. `failover_does_not_count_a_voter_whose_disk_hung_while_the_ledger_was_idle` failed with that taken out.
 
 **Test.** `a_voter_whose_sync_hangs_neither_counts_nor_is_ready` failed before the fix.

@@ -8,10 +8,7 @@ Model testers and a model reviewer noted these, by reading unless stated. None h
 
 ## Nodes and governance
 
-- A restored or emptied node accepts revoked transport and access keys until it catches up.
 - A flag that was answered `proven` is only in memory until it is ordered.
-- An observer whose node lacks its replaced voting key passes `node-status --wait`. Its admission with one voter down stopped the ledger in one run.
-- One lasting `EIO` may hold the scrubber at its page. An archive volume that is unmounted at its first use looks like a new archive.
 - The console counts a voter with a wrong clock.
 
 ## Gateway and clients
