@@ -25,5 +25,5 @@ separate the two. These options were considered, and none was built:
 
 A sender is safe if it keeps the batch id and date after the reset, or the UETRs, or if it sets `history_check`.
 
-**Tests.** `ledger_time_that_is_ahead_causes_no_final_date_refusal`, and the exit code in `the_runbook_recovers_from_a_ledger_time_that_is_a_year_ahead`.
+**Tests.** `ledger_time_that_is_ahead_causes_no_final_date_refusal`, and the exit code in `the_runbook_recovers_from_a_ledger_time_that_is_a_year_ahead`, fail without the fix.
 `known_issue_a_batch_refused_under_wrong_clocks_settles_after_the_reset` shows the rest on real processes.

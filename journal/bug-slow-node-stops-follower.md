@@ -9,3 +9,12 @@ timeout adds no sample, so the delay never fell.
 timeouts, such as the commands' read of the member list. The follower's catch-up has the normal timeout, and logs a failure. Python already had such a bound.
 
 **Test.** `follower_passes_a_node_that_has_raised_the_hedge_delay` failed without the two changes.
+
+## Two more loops without a node switch
+
+A later model tester of the clients found these. Each test fails without its fix.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| One entry for each page, after 0.25 s, held `lookup --allow-stale` for over 40 s | After the first page, a stale query catches up to that page's certificate like a fresh one, which leaves a slow node | `stale_query_leaves_a_node_with_short_and_slow_pages` |
+| A node that answered just before the hedge delayed Python's notifications by 9 s | After a step of over 1 s, `wait_for_movements` starts at the next node from then on | `test_notifications_leave_a_node_that_answers_just_before_the_hedge` |

@@ -1,12 +1,15 @@
 """The client against mock nodes on loopback, which replay the test vectors."""
 
 import datetime
+import http.client
 import http.server
+import io
 import json
 import socket
 import ssl
 import threading
 import time
+import types
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
@@ -142,6 +145,38 @@ def test_fails_over_from_a_node_that_falls_silent_after_one_response(start_node)
     nodes = [start_node(answer_once), start_node(lambda path: (200, "other"))]
     assert run_call(send_requests, nodes) == b'"other"'
     finished.set()
+
+
+def test_fails_over_from_a_node_that_keeps_the_call_verifying(ledger, start_node):
+    nodes = [start_node(lambda path: (200, None)) for _ in range(2)]
+
+    def verify_responses(session):
+        session.send_request("/")
+        while session.node == nodes[0]:
+            time.sleep(0.3)
+            # The lock is free only for a session that already waits for it.
+            session.end_verification()
+            if len(call._active) > 1:
+                time.sleep(0.1)
+            session._begin_verification()
+        return session.node
+
+    membership, latency = EpochChain(ledger.genesis).get_newest(), hedging.LatencyEstimate(4)
+    call = failover.Call(
+        verify_responses, nodes, transport.build_pinning_context(None), membership, 20, latency
+    )
+    assert call.run() == nodes[1]
+
+
+def test_a_negative_chunk_size_does_not_bypass_the_size_limit():
+    head = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n-1\r\n"
+    stream = io.BytesIO(head + bytes(2 * transport.MAX_RESPONSE_BYTES))
+    stream.close = lambda: None
+    response = http.client.HTTPResponse(types.SimpleNamespace(makefile=lambda mode: stream))
+    response.begin()
+    with pytest.raises(http.client.HTTPException):
+        transport._read_body(response)
+    assert stream.tell() < transport.MAX_RESPONSE_BYTES
 
 
 def test_a_retry_with_another_expiry_gets_the_receipt(ledger, start_node):

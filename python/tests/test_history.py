@@ -76,6 +76,26 @@ def test_a_scan_leaves_a_node_that_serves_single_entries(tmp_path, monkeypatch):
     assert asked_banks.count(BANKS[0]) < 12
 
 
+def test_notifications_leave_a_node_that_answers_just_before_the_hedge(tmp_path, monkeypatch):
+    directory, asked_banks = tmp_path / "devnet", []
+    send_request = meridel.transport.Session.send_request
+
+    def send_with_delay(session, *arguments):
+        asked_banks.append(session.node.bank)
+        time.sleep(1.2 * (session.node.bank == BANKS[0]))
+        return send_request(session, *arguments)
+
+    with run_devnet(directory):
+        history = meridel.History(open_client(directory))
+        pay_transfers(history.client, 0)
+        monkeypatch.setattr(meridel.transport.Session, "send_request", send_with_delay)
+        monkeypatch.setattr(meridel.hedging.LatencyEstimate, "compute_hedge_delay", lambda self: 4.0)
+        assert history.wait_for_movements(0, 60).movements
+        asked_banks.clear()
+        assert history.wait_for_movements(0, 60).movements
+    assert asked_banks[0] != BANKS[0]
+
+
 def test_answers_are_equal_with_a_current_a_lagging_a_damaged_and_no_index(tmp_path, monkeypatch):
     directory = tmp_path / "devnet"
     with run_devnet(directory):

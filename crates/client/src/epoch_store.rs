@@ -109,6 +109,14 @@ impl EpochStore {
         ))
     }
 
+    /// Returns the epoch of an intact checkpoint after `epoch`. Only such a checkpoint costs a check of its keys.
+    pub fn find_later_epoch(&self, epoch: u64) -> Option<u64> {
+        let bytes = fs::read(self.directory.join(CHECKPOINT_FILE_NAME)).ok()?;
+        let (_version, _chain_id, stored_epoch) = <(u8, Hash, u64)>::deserialize(&mut &bytes[..]).ok()?;
+        let chain = (stored_epoch > epoch).then(|| self.load_checkpoint())?.ok()??;
+        Some(chain.get_newest().get_epoch().max(epoch))
+    }
+
     /// Does nothing if the same or a later epoch is stored.
     pub fn store_checkpoint(&self, membership: &Membership) -> StoreResult<()> {
         let (_lock, path) = (self.lock_directory()?, self.directory.join(CHECKPOINT_FILE_NAME));

@@ -97,7 +97,7 @@ impl Client {
         let query = ReadQuery { nonce: Nonce::generate(), bank, include_members };
         let (request, verifier) = (&Request::Read(query), &self.inner.verifier);
         // The voters of a closed epoch could certify any nonce with their old keys.
-        let oldest_epoch = verifier.get_newest_epoch();
+        let oldest_epoch = verifier.read_newest_epoch().await;
         let attempt = |node: Arc<Node>| async move {
             let Response::Read(proof) = node.call(request).await? else {
                 return Err(NodeFailure::from_unexpected_response());

@@ -93,6 +93,17 @@ impl Verifier {
         self.read_chain().get_newest().get_epoch()
     }
 
+    /// Also counts an epoch that another process has stored since this verifier was created.
+    pub(crate) async fn read_newest_epoch(&self) -> u64 {
+        let epoch = self.get_newest_epoch();
+        let Some(store) = self.store.clone() else { return epoch };
+        tokio::task::spawn_blocking(move || store.find_later_epoch(epoch))
+            .await
+            .ok()
+            .flatten()
+            .unwrap_or(epoch)
+    }
+
     pub(crate) fn has_epoch(&self, epoch: u64) -> bool {
         let chain = self.read_chain();
         (chain.get_first_epoch()..=chain.get_newest().get_epoch()).contains(&epoch)

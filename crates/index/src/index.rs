@@ -254,31 +254,40 @@ impl HistoryIndex {
         Ok(())
     }
 
-    /// Indexes one page, if the first node to answer has one. Returns a lower bound on the number of
-    /// entries that follow it.
-    async fn poll_page(&self) -> Result<u64> {
+    /// Indexes one page, if the first node to answer has one. Returns the certified prefix that the page
+    /// belongs to, if entries may follow the page.
+    async fn poll_page(&self) -> Result<Option<LedgerCommitment>> {
         let snapshot = self.get_snapshot();
         let client = self.client.with_timeout(POLL_TIMEOUT);
-        let Some(page) = client.poll_history(snapshot.get_size()).await? else { return Ok(0) };
+        let Some(page) = client.poll_history(snapshot.get_size()).await? else { return Ok(None) };
         let (ledger, size) =
             (page.certificate.header.ledger, snapshot.get_size() + page.entries.len() as u64);
         self.append_page(&snapshot, page).await?;
         // The next epoch may have entries.
-        Ok(ledger.size - size + u64::from(ledger.is_closing()))
+        Ok((ledger.size > size || ledger.is_closing()).then_some(ledger))
     }
 
     /// Like [`Self::poll_page`], at a rate that does not depend on the number of callers.
-    async fn poll_in_turn(&self) -> Result<u64> {
+    async fn poll_in_turn(&self) -> Result<Option<LedgerCommitment>> {
         let mut poll_time = self.shared.poll_time.lock().await;
         sleep_until(*poll_time).await;
         let result = self.poll_page().await;
-        *poll_time = Instant::now() + if matches!(result, Ok(1..)) { Duration::ZERO } else { POLL_INTERVAL };
+        *poll_time =
+            Instant::now() + if matches!(result, Ok(Some(_))) { Duration::ZERO } else { POLL_INTERVAL };
         result
     }
 
     /// Indexes the entries that the first node to answer holds, unless they exceed `max_lag`.
     pub(crate) async fn poll_pages(&self) -> Result<()> {
-        while (1..=self.max_lag).contains(&ignore_client_error(self.poll_page().await)?) {}
+        let index = self.with_client(self.client.with_timeout(POLL_TIMEOUT));
+        while let Some(ledger) = ignore_client_error(self.poll_page().await)? {
+            // Unlike a poll, a catch-up leaves a node whose pages are short or slow.
+            match index.catch_up(ledger).await {
+                Ok(_) => {}
+                Err(IndexError::Behind { .. }) => break,
+                Err(error) => return ignore_client_error(Err(error)),
+            }
+        }
         Ok(())
     }
 
@@ -313,7 +322,7 @@ impl HistoryIndex {
     async fn follow_for_interval(&self) -> Result<()> {
         let deadline = Instant::now() + FRESH_READ_INTERVAL;
         while Instant::now() < deadline {
-            if ignore_client_error(self.poll_in_turn().await)? == 0 {
+            if ignore_client_error(self.poll_in_turn().await)?.is_none() {
                 self.flush_records().await?;
                 sleep(FOLLOW_INTERVAL).await;
             }

@@ -1,6 +1,7 @@
 """One bank's client. It returns nothing that it has not verified."""
 
 import contextlib
+import contextvars
 import datetime
 import os
 import secrets
@@ -61,6 +62,8 @@ _MIN_FULL_PAGE_TRANSFER_COUNT = 500
 _MEMBER_REFRESH_TIMEOUT_SECONDS = 5.0
 _MEMBER_REFRESH_RETRY_SECONDS = 60.0
 
+_node_offset = contextvars.ContextVar("node_offset", default=0)
+
 
 @dataclass(frozen=True)
 class BatchReceipt:
@@ -120,6 +123,16 @@ def _convert_not_found() -> Iterator[None]:
         if error.code == "not_found":
             error.code = "unavailable"
         raise
+
+
+@contextlib.contextmanager
+def skip_nodes(count: int) -> Iterator[None]:
+    """Makes the calls of this thread start `count` nodes later in their failover order."""
+    token = _node_offset.set(count)
+    try:
+        yield
+    finally:
+        _node_offset.reset(token)
 
 
 class Client:
@@ -274,7 +287,7 @@ class Client:
         nodes = (
             [replace(node, force_tls=True) for node in self.nodes] if self._protect_loopback else self.nodes
         )
-        index, membership = node_offset % len(nodes), self.epoch_chain.get_newest()
+        index, membership = (node_offset + _node_offset.get()) % len(nodes), self.epoch_chain.get_newest()
         nodes = [*nodes[index:], *nodes[:index]]
         return Call(attempt, nodes, self._reload_access_key(), membership, timeout, latency, window)
 

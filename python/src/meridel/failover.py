@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from typing import Generic, TypeVar
 
 from .errors import MeridelError, NoAnswerError, NodeError, UnreachableError
-from .hedging import MIN_HEDGE_DELAY_SECONDS, FailoverWindow, LatencyEstimate, Permit
+from .hedging import MAX_HEDGE_DELAY_SECONDS, MIN_HEDGE_DELAY_SECONDS, FailoverWindow, LatencyEstimate, Permit
 from .membership import Membership
 from .transport import Node, Session
 
@@ -28,7 +28,8 @@ _CATCHING_UP_MESSAGE = "the node is starting or catching up; another node can an
 class Call(Generic[T]):
     """Asks the next node after each failure, and also whenever the hedge delay passes without an answer.
 
-    No node is asked while a response is being verified, because that time says nothing about the nodes.
+    The verification of a response says nothing about the nodes, so it extends the delay. A liar can prolong
+    that without end, so the longest hedge delay still applies.
 
     `attempt` runs in its own thread for each node, and must verify what it returns. The call ends early when
     more than f voters, or all of `nodes`, refuse with the same code. With a `window`, going on after a delay
@@ -134,10 +135,10 @@ class Call(Generic[T]):
             raise self._build_error("overloaded", "the cluster is overloaded")
         return self._permit is not None
 
-    def _compute_hedge_delay(self) -> float:
+    def _limit_hedge_delay(self, delay: float) -> float:
         """If possible, it is short enough to ask f + 1 nodes within three quarters of the timeout."""
         limit = max(0.75 * self._timeout / max(self._fault_bound, 1), MIN_HEDGE_DELAY_SECONDS)
-        return min(self._latency.compute_hedge_delay(), limit)
+        return min(delay, limit)
 
     def _record_answer(self) -> None:
         latency = time.monotonic() - self._attempt_time
@@ -154,8 +155,10 @@ class Call(Generic[T]):
             while (now := time.monotonic()) < self._deadline:
                 start_time = max(hedge_time, self._idle[0][0]) if self._idle else self._deadline
                 if start_time <= now:
-                    hedge_time = now + self._compute_hedge_delay()
-                    if self._verification_lock.locked():
+                    hedge_time = now + self._limit_hedge_delay(self._latency.compute_hedge_delay())
+                    latest_time = self._attempt_time + self._limit_hedge_delay(MAX_HEDGE_DELAY_SECONDS)
+                    if self._verification_lock.locked() and now < latest_time:
+                        hedge_time = min(hedge_time, latest_time)
                         continue
                     if self._try_get_permit(is_hedge):
                         self._start_attempt()

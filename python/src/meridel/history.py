@@ -1,5 +1,6 @@
 """Lookups, the feed and statements: from the bank's local index, and from the nodes for what it lacks."""
 
+import contextlib
 import hashlib
 import heapq
 import itertools
@@ -14,7 +15,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from . import merkle
-from .client import Client
+from .client import Client, skip_nodes
 from .codec import decode, report_malformed
 from .errors import require
 from .formats import BatchEntry, BatchResult, Entry, Executed, Outcome, Transfer
@@ -28,6 +29,7 @@ _UETRS, _REFERENCES, _BATCH_IDS, _MOVEMENTS, _TIMES = (bytes([table]) for table 
 _KEY_HASH_BYTES = 7
 _ORDINAL_BYTES = 4
 _MAX_PAGE_ENTRY_COUNT = 100
+_NODE_SWITCH_SECONDS = 1.0
 _MAX_LEDGER_LEAD_MS = 130_000
 _MAX_PAGE_TRANSFER_COUNT = 10_000
 _POLL_INTERVAL_SECONDS = 0.02
@@ -171,6 +173,7 @@ class History:
     def __init__(self, client: Client, state_directory: str | os.PathLike[str] | None = None) -> None:
         self.client = client
         self._state_directory = None if state_directory is None else Path(state_directory)
+        self._node_offset = 0
 
     @classmethod
     def from_config_file(cls, path: str | os.PathLike[str]) -> "History":
@@ -263,16 +266,29 @@ class History:
 
         return self._run_query(read_page, allow_stale)
 
+    @contextlib.contextmanager
+    def _switch_node_if_slow(self) -> Iterator[None]:
+        """A node that answers just before the hedge delay causes no failover, and raises that delay."""
+        start_time, offset = time.monotonic(), self._node_offset
+        with skip_nodes(offset):
+            yield
+        if time.monotonic() - start_time >= _NODE_SWITCH_SECONDS:
+            self._node_offset = offset + 1
+
     def wait_for_movements(self, cursor: int, timeout: float, *, credits_only: bool = False) -> FeedPage:
         """Returns the next movements, or an empty page after `timeout` seconds."""
         deadline = time.monotonic() + timeout
         while True:
-            page = self.read_feed(cursor, credits_only=credits_only)
+            with self._switch_node_if_slow():
+                page = self.read_feed(cursor, credits_only=credits_only)
             if page.movements or time.monotonic() >= deadline:
                 return page
             # A node can withhold entries from a poll, but not from the next fresh read.
             cursor, read_time = page.cursor, min(deadline, time.monotonic() + _FRESH_READ_INTERVAL_SECONDS)
-            while time.monotonic() < read_time and not self.client.poll_history(cursor):
+            while time.monotonic() < read_time:
+                with self._switch_node_if_slow():
+                    if self.client.poll_history(cursor):
+                        break
                 time.sleep(_POLL_INTERVAL_SECONDS)
 
     def get_statement(

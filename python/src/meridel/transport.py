@@ -31,6 +31,7 @@ T = TypeVar("T")
 MAX_RESPONSE_BYTES = 16 << 20
 MAX_RESPONSE_VALUE_COUNT = 320_000
 _MAX_REFUSAL_BYTES = 64 << 10
+_READ_BYTES = 64 << 10
 # For TCP and TLS at one address of a name that has further ones.
 ADDRESS_TIMEOUT_SECONDS = 1.0
 
@@ -98,6 +99,14 @@ def _check_pinned_key(connection: ssl.SSLSocket, node: Node) -> None:
         raise UnreachableError(
             "invalid_key", f"{node.address} does not have the transport key of {node.bank}"
         )
+
+
+def _read_body(response: http.client.HTTPResponse) -> bytes:
+    """Stops just past the limit. `read(count)` would not, for a chunk with a negative size."""
+    content, buffer = bytearray(), memoryview(bytearray(_READ_BYTES))
+    while len(content) <= MAX_RESPONSE_BYTES and (count := response.readinto(buffer)):
+        content += buffer[:count]
+    return bytes(content)
 
 
 def _parse_refusal(status: int, body: bytes) -> NodeError:
@@ -205,7 +214,7 @@ class Session:
                 error_type = NodeError
                 connection.request("GET" if body is None else "POST", path, body, headers)
                 response = stack.enter_context(connection.getresponse())
-                content = response.read(MAX_RESPONSE_BYTES + 1)
+                content = _read_body(response)
         except (
             OSError,
             ValueError,

@@ -83,9 +83,13 @@ async fn read_of_a_closed_epoch_is_refused_after_a_restart() {
     // The answer is valid for a client that has never seen the next epoch.
     assert_eq!(ask_old_keys(cluster.build_client()).await.unwrap().epoch, 0);
 
+    let running = open_client(&cluster, directory.path()).unwrap();
     open_client(&cluster, directory.path()).unwrap().get_status().await.unwrap();
-    let cause = expect_invalid_answer(ask_old_keys(open_client(&cluster, directory.path()).unwrap()).await);
-    assert!(cause.contains("epoch 1 has begun"), "{cause}");
+    for client in [open_client(&cluster, directory.path()).unwrap(), running] {
+        let cause = expect_invalid_answer(ask_old_keys(client.clone()).await);
+        assert!(cause.contains("epoch 1 has begun"), "{cause}");
+        assert_eq!(client.get_status().await.unwrap().epoch, 1);
+    }
 }
 
 #[tokio::test]

@@ -222,6 +222,23 @@ async fn stopped_holder_of_the_merge_lock_leaves_the_segment_count_bounded() {
     fixture.check_answers(&fixture.open_index()).await;
 }
 
+#[tokio::test]
+async fn stale_query_leaves_a_node_with_short_and_slow_pages() {
+    let fixture = Fixture::start(0).await;
+    (0..60).for_each(|number| fixture.pay_own_bank(&format!("b-{number}"), &[1]));
+    let (sender, requests) = std::sync::mpsc::channel();
+    fixture.cluster.set_behavior(0, move |ledger, request| {
+        if matches!(request, Request::GetHistory { .. }) {
+            sender.send(()).unwrap();
+            std::thread::sleep(Duration::from_millis(200));
+        }
+        Reply::Respond(ledger.answer_request(request))
+    });
+    let coverage = fixture.open_index().update_index(Freshness::AllowStale).await.unwrap();
+    assert_eq!(coverage.ledger_size, 60);
+    assert!(requests.try_iter().count() < 20, "the slow node has served all 20 pages");
+}
+
 fn pay_at_time(fixture: &Fixture, time_ms: u64) {
     let consortium = &fixture.cluster.consortium;
     let batch = consortium.build_batch(1, &time_ms.to_string(), &[(0, 5)]);
