@@ -17,7 +17,7 @@ A model tester of these fixes suspected the first fault below, and showed the ot
 |---|---|---|
 | An archive just slower than the timeout gave a catching-up peer only empty responses, each of which sent it to another node. Seen in the simulator only. | A peer repeats the request itself, and answers late. | `a_peer_with_a_slow_archive_answers_late_instead_of_without_entries` |
 | A failed copy also removed files that somebody else had put into its directory meanwhile. | It removes only its own names. | `a_failed_backup_removes_only_its_own_files` |
-| One damaged page kept a segment on the full disk, and its repair needs a running node. | A newer sealed segment moves instead; if there is none, the operator must make room. A first fix moved the damaged one, against the promise that only verified segments move. | `a_damaged_segment_stays_on_a_full_disk_until_its_repair_and_a_newer_one_leaves` |
+| One damaged page kept a segment on the full disk, and its repair needs a running node. | A newer sealed segment moves instead. If that leaves no room to start, the damaged one moves too, after its copy has been read back and compared. Never moving it was tried, and a model tester showed the first fault again. | `a_damaged_segment_leaves_a_full_disk_too_and_is_repaired_in_the_archive`, `a_damaged_segment_stays_on_a_full_disk_until_its_repair_and_a_newer_one_leaves` |
 | A node whose archive hung counted as a full copy. | A read that lasts 10 s counts as failed. | `a_hung_archive_fails_only_the_reads_that_need_it` |
 
 A model reviewer noted the following by reading. Each test failed with its fix taken out.

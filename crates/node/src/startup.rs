@@ -81,16 +81,24 @@ async fn run_until_signal(
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut reloads = listen_for_reloads()?;
     let (mut driver, mut reloader) = start_driver(config, interceptor).await?;
-    let signal_name = loop {
-        let reload = tokio::select! {
-            biased;
-            _ = terminate.recv() => break "SIGTERM",
-            _ = interrupt.recv() => break "SIGINT",
-            Some(reload) = reloads.recv() => reload,
-            error = driver.run_until_failure() => return Err(error),
-        };
-        let config = NodeConfig::read(config_path).map(|config| config.api);
-        reload.report_result(&reloader.reload_credentials(config));
+    let (runtime, config_path) = (tokio::runtime::Handle::current(), config_path.to_owned());
+    // A credential file may be on a volume that hangs.
+    let serve_reloads = move || {
+        while let Some(reload) = reloads.blocking_recv() {
+            let _runtime = runtime.enter();
+            let config = NodeConfig::read(&config_path).map(|config| config.api);
+            reload.report_result(&reloader.reload_credentials(config));
+        }
+    };
+    std::thread::Builder::new()
+        .name("reload".into())
+        .spawn(serve_reloads)
+        .context("cannot start the reload thread")?;
+    let signal_name = tokio::select! {
+        biased;
+        _ = terminate.recv() => "SIGTERM",
+        _ = interrupt.recv() => "SIGINT",
+        error = driver.run_until_failure() => return Err(error),
     };
     info!(signal = signal_name, "node stopping");
     Ok(())

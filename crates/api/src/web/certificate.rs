@@ -1,6 +1,10 @@
 //! TLS server certificates from PEM files.
 
-use std::sync::Arc;
+use std::{
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use meridel_network::tls::{self, ClientAuthentication};
@@ -13,6 +17,8 @@ use x509_parser::certificate::Validity;
 
 use crate::CertificateFiles;
 
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+
 pub struct ServerCertificate {
     pub config: ServerConfig,
     /// That of the leaf. A client may have its own path around an expired issuer in the chain.
@@ -21,7 +27,22 @@ pub struct ServerCertificate {
 
 impl ServerCertificate {
     /// Accepts any dates. Only its owner may be able to read the key file.
+    /// It has a timeout, so that a hung volume cannot block the next reload.
     pub fn read(files: &CertificateFiles) -> Result<Self> {
+        let ((sender, receiver), thread_files) = (mpsc::channel(), files.clone());
+        thread::Builder::new()
+            .name("certificate".into())
+            .spawn(move || _ = sender.send(Self::read_files(&thread_files)))?;
+        receiver.recv_timeout(READ_TIMEOUT).with_context(|| {
+            format!(
+                "cannot read {} and {} within {READ_TIMEOUT:?}",
+                files.chain.display(),
+                files.key.display()
+            )
+        })?
+    }
+
+    fn read_files(files: &CertificateFiles) -> Result<Self> {
         let (chain_path, key_path) = (files.chain.display(), files.key.display());
         let chain = CertificateDer::pem_file_iter(&files.chain)
             .and_then(Iterator::collect::<Result<Vec<_>, _>>)

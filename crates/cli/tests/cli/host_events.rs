@@ -168,3 +168,20 @@ fn client_of_the_first_release_is_told_why_it_gets_no_status() {
         "{frame:?}"
     );
 }
+
+#[test]
+fn a_hung_credential_file_stops_neither_a_voter_nor_its_exit() {
+    let workspace = Workspace::new();
+    let devnet = workspace.create_cluster(4);
+    let mut node = start_quorum(&devnet, workspace.build_command(NODE_ARGUMENTS).stderr(Stdio::null()));
+    let hung_path = workspace.get_path("hung");
+    assert!(Command::new("mkfifo").args(["-m", "600"]).arg(&hung_path).status().unwrap().success());
+    let files = meridel_api::CertificateFiles { chain: hung_path.clone(), key: hung_path.clone() };
+    devnet.get_node(0).update_config(|config| config.api.http_certificate = Some(files)).unwrap();
+    workspace.run_failing(&format!("reload --pid {}", node.0.id()), "within 5s");
+    fs::rename(hung_path, devnet.get_node(0).get_config_path()).unwrap();
+    send_signal(&node, Signal::HUP);
+    workspace.settle_payment(1, "during-the-reload");
+    send_signal(&node, Signal::TERM);
+    assert_eq!(wait_for_exit_code(&mut node), Some(0));
+}

@@ -206,7 +206,7 @@ fn a_damaged_segment_stays_on_a_full_disk_until_its_repair_and_a_newer_one_leave
     add_due_segments(&mut harness);
     let peer = start_copy(&harness);
     damage_page(&harness, DAMAGED_PATH, 1);
-    harness.disk.set_low_on_space();
+    harness.disk.set_free_bytes(256 << 20);
     harness.options.archive_directory = Some("/archive".into());
     assert!(!harness.restart().unwrap());
     let local_paths = list_segments(&harness, ROOT);
@@ -241,4 +241,18 @@ fn no_archive_is_created_beneath_a_configured_mount_point_without_its_volume() {
     write_table("mounts");
     harness.restart_intact();
     assert!(list_segments(&harness, ROOT).len() <= 2);
+}
+
+#[test]
+fn a_damaged_segment_leaves_a_full_disk_too_and_is_repaired_in_the_archive() {
+    let mut harness = Harness::start(2);
+    add_due_segments(&mut harness);
+    let peer = start_copy(&harness);
+    damage_page(&harness, "/data/history/entries-000000000000", 1);
+    harness.disk.set_low_on_space();
+    harness.options.archive_directory = Some("/archive".into());
+    assert!(!harness.restart().unwrap());
+    assert!(list_segments(&harness, ROOT).len() <= 2);
+    assert_eq!(harness.get_store().count_damaged_pages(), 1);
+    repair_until_readable(&mut harness, &peer).unwrap();
 }

@@ -87,7 +87,7 @@ struct State {
     fault: Option<(Fault, usize)>,
     has_fault_fired: bool,
     is_stalled: bool,
-    is_low_on_space: bool,
+    free_bytes: Option<u64>,
     /// By inode.
     read_faults: BTreeMap<usize, ReadFault>,
 }
@@ -171,7 +171,11 @@ impl SimulatedDisk {
     }
 
     pub fn set_low_on_space(&self) {
-        self.lock().is_low_on_space = true;
+        self.set_free_bytes(0);
+    }
+
+    pub fn set_free_bytes(&self, byte_count: u64) {
+        self.lock().free_bytes = Some(byte_count);
     }
 
     pub fn set_read_fault(&self, path: &str, fault: Option<ReadFault>) {
@@ -301,7 +305,7 @@ impl FileSystem for SimulatedDisk {
     }
 
     fn get_free_bytes(&self, _directory: &Path) -> io::Result<u64> {
-        Ok(if self.lock().is_low_on_space { 0 } else { u64::MAX })
+        Ok(self.lock().free_bytes.unwrap_or(u64::MAX))
     }
 
     fn read_mount_tables(&self) -> io::Result<[Vec<u8>; 2]> {
