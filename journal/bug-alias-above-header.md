@@ -7,6 +7,9 @@ or a line within a quoted cell, is a transfer.
 
 **Fix.** The directory records whether any CSV cell was looked up as a bank without being a member's BIC. Such a file is read again with the current members.
 
-**Cost.** A file with a title such as `Total,EUR,900.00` needs a fresh read, and gets 503 without a quorum.
+**First attempt.** The gateway took those members from a fresh read. A second tester showed that a reference with a line break then got 503 in an outage, instead of 202.
+It now uses the list that it reads in each epoch, and only a refusal needs a fresh one.
+
+**Cost.** A file with such a reference, or a title such as `Total,EUR,900.00`, is parsed twice, and costs `submit` a fresh read.
 
 **Test.** The CSV rows of `payment_under_an_overridden_alias_is_recognized_and_new_ones_reach_the_new_member`, which fails without the fix.

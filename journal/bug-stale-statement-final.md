@@ -19,7 +19,8 @@ Never calling a stale statement final would have been simpler, but a bank needs 
 **Elsewhere.** A fresh statement of the open day was final too while ledger time was ahead, and had other bytes after the reset. If ledger time is over 130 s ahead of the local
 clock, a period must now have ended by that clock as well.
 
-**Cost.** A local clock that is over 130 s behind delays a final statement by as much. If the bank's own clock is ahead with the voters', nothing can tell.
+**Cost.** A local clock that is over 130 s behind delays a final statement by as much. If the bank's own clock is ahead with the voters', nothing can tell, and a third tester
+showed that the index keeps that confirmation until it reads the reset (`known_issue_a_statement_is_final_too_early_if_the_local_clock_is_ahead_too`).
 
 **Tests.** `entry_from_the_future_makes_no_stale_statement_final` and the end of python/tests/test_history.py failed before the fix.
 `node_that_lacks_a_past_reset_makes_no_incomplete_statement_final`, `stored_confirmation_makes_a_statement_final_without_a_quorum` and

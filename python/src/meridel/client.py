@@ -59,6 +59,7 @@ DEFAULT_VALIDITY_MS = 3_600_000
 _HISTORY_PAGE_LIMIT = 1000
 # A full page of 256 KiB has more transfers than this.
 _MIN_FULL_PAGE_TRANSFER_COUNT = 500
+_MAX_TRANSFER_BYTES = 256
 _MEMBER_REFRESH_TIMEOUT_SECONDS = 5.0
 _MEMBER_REFRESH_RETRY_SECONDS = 60.0
 
@@ -556,7 +557,11 @@ def _is_short_page(page: HistoryPage) -> bool:
     ledger = page.certificate.header.ledger
     is_end_of_epoch = ledger.next_membership and page.frontier.size + len(page.entries) == ledger.size
     bodies = (entry.body for entry in page.entries)
-    count = sum(len(body.batch.batch.transfers) for body in bodies if isinstance(body, BatchEntry))
+    batches = [body.batch.batch for body in bodies if isinstance(body, BatchEntry)]
+    count = sum(len(batch.transfers) for batch in batches)
+    count += sum(
+        1 + len(batch.withdrawal.message) // _MAX_TRANSFER_BYTES for batch in batches if batch.withdrawal
+    )
     return not is_end_of_epoch and count < _MIN_FULL_PAGE_TRANSFER_COUNT
 
 

@@ -55,6 +55,14 @@ pub fn payment_under_an_overridden_alias_is_recognized_and_new_ones_reach_the_ne
         assert_eq!([&new["status"], &new["transfers"][0]["creditor"]], ["settled", &bank]);
     }
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 500);
+
+    cluster.devnet.stop_all().unwrap();
+    let query = format!("batch_id=outage&wait_ms=0&date={}", get_date());
+    let text =
+        "creditor,currency,amount,reference\nB002ZZT0,EUR,1.00,\"Invoice\nVia Verdi 17, Milano, Italy\"\n";
+    for (title, expected) in [("123,EUR,9.00\n", 503), ("Total,EUR,1.00\n", 202)] {
+        assert_eq!(gateway.post_payment(&query, "text/csv", &format!("{title}{text}")).status, expected);
+    }
 }
 
 pub fn new_member_is_credited_although_genesis_has_its_bic_as_an_alias() {

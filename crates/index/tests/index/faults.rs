@@ -315,6 +315,22 @@ async fn node_that_lacks_a_past_reset_makes_no_incomplete_statement_final() {
     assert_eq!(write_stale_statement(&fixture, to_ms + 1000).await, (true, 15));
 }
 
+/// The ledger's times are before the local clock, as on a host whose clock is ahead with the voters'.
+#[tokio::test]
+#[should_panic(expected = "a final statement lacks a payment")]
+async fn known_issue_a_statement_is_final_too_early_if_the_local_clock_is_ahead_too() {
+    let fixture = Fixture::start(0).await;
+    fixture.pay_own_bank("before", &[5]);
+    let to_ms = fixture.get_time_ms();
+    pay_at_time(&fixture, to_ms + 60_000);
+    let (is_final, credit_sum) = write_stale_statement(&fixture, to_ms + 1000).await;
+    let action = MotionAction::ResetTime { from_ms: fixture.get_time_ms(), to_ms };
+    fixture.cluster.lock_state().ledger.pass_motion(action);
+    [500, 2000].into_iter().for_each(|delay_ms| pay_at_time(&fixture, to_ms + delay_ms));
+    let (_, expected) = write_stale_statement(&fixture, to_ms + 1000).await;
+    assert!(!is_final || credit_sum == expected, "a final statement lacks a payment");
+}
+
 /// Returns `is_final` and the sum of the credits, from a new process that saves its index.
 async fn write_stale_statement(fixture: &Fixture, end_ms: u64) -> (bool, i128) {
     let (index, query) = (fixture.open_index(), build_statement_query(0..end_ms));
