@@ -10,9 +10,3 @@
 **Cost.** A lying leader can move ledger time 65 s ahead of the voters' clocks instead of 30 s.
 
 **Tests.** `batches_commit_while_every_clock_is_30_s_from_the_true_time` fails without the fix. `a_leader_whose_clock_is_66_s_ahead_cannot_set_ledger_time` checks the other side.
-
-## Nodes that differ in `vote_routing`
-
-Another model tester saw two of four nodes with another `vote_routing` nearly stop the ledger, with no message that named the cause. Progress is not promised there. Each proposal
-states its leader's data path, so a node now logs an error once in each such view, and counts `vote_routing_mismatches`. `a_node_reports_a_leader_with_another_vote_routing` tests that new counter.
-The stall itself is open: `known_issue_two_of_four_nodes_with_another_vote_routing_fail_their_views`.

@@ -8,7 +8,6 @@ Model testers and a model reviewer noted these, by reading unless stated. None h
 
 ## Nodes and governance
 
-- A flag that was answered `proven` is only in memory until it is ordered.
 - The console counts a voter with a wrong clock.
 
 ## Gateway and clients

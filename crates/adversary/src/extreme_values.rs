@@ -345,7 +345,9 @@ impl ExtremeValues {
                     inventory.offered.push(self.context.chain_id);
                 }
             }
-            Message::HealthReport { is_full, .. } => *is_full = !*is_full,
+            Message::HealthReport { is_full, prefers_lanes, .. } => {
+                (*is_full, *prefers_lanes) = (!*is_full, !*prefers_lanes)
+            }
             Message::SyncResponse(response) => self.mutate_sync_response(Arc::make_mut(response)),
             Message::RecoveryRequest { progress, .. } => self.mutate_progress(progress),
             Message::RecoveryAnswer(answer) => {

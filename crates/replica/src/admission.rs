@@ -1,7 +1,7 @@
 //! Verifies work from clients and peers before it waits anywhere, and answers what cannot be ordered.
 
 use meridel_ledger::{BatchIndex, Ledger, Unorderable, Wait};
-use meridel_types::{BankId, ErrorCode, Item, SignedBatch, api::Response};
+use meridel_types::{BankId, ErrorCode, Item, MAX_MOTION_VALIDITY_MS, SignedBatch, api::Response};
 
 use crate::{
     Channel, Fallible, Replica, RequestId, SizeClass, Store, Work,
@@ -192,7 +192,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn admit_submissions(&mut self) -> Fallible {
         if std::mem::take(&mut self.admission.is_governance_check_due) {
             for item in Vec::from_iter(self.inline_work.list_items().cloned()) {
-                self.recheck_inline_item(&item)?;
+                self.remove_if_unorderable(&item)?;
             }
             self.restore_hidden_proofs()?;
         }
@@ -334,8 +334,20 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// Removes an inline item unless it can be ordered now, or after a halt or a boundary.
+    /// Runs at intervals for a waiting item. Apart from a motion's expiry, only a decision changes the verdict on a
+    /// proof or a motion, and the signature checks of a backlog would leave no time to order it.
     pub(crate) fn recheck_inline_item(&mut self, item: &Item) -> Fallible {
+        let time_ms = self.get_next_block_time_ms();
+        let valid_expiries_ms = time_ms..=time_ms.saturating_add(MAX_MOTION_VALIDITY_MS);
+        match item {
+            Item::Proof(_) => Ok(()),
+            Item::Motion(signed) if valid_expiries_ms.contains(&signed.motion.expires_at_ms) => Ok(()),
+            _ => self.remove_if_unorderable(item),
+        }
+    }
+
+    /// Removes an inline item unless it can be ordered now, or after a halt or a boundary.
+    fn remove_if_unorderable(&mut self, item: &Item) -> Fallible {
         if let Err(reason) = self.check_item(item)? {
             self.remove_inline_item(item, reason);
             if matches!(item, Item::Proof(_)) {

@@ -174,8 +174,6 @@ impl<S: Store> Replica<S> {
         }
         self.outputs.push(Output::Members(Arc::clone(&self.epoch.members)));
         self.restart_data_path();
-        self.carrier.set_voter_count(self.epoch.membership.get_voter_count());
-        self.outbox.enter_epoch(self.lanes.is_active(), self.epoch.membership.get_fault_bound().into());
         self.pacemaker.handovers.start_epoch();
         self.pacemaker.own_complaint = None;
         self.start_view();

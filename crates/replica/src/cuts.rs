@@ -25,7 +25,6 @@ impl<S: Store> Replica<S> {
     pub(crate) fn handle_cut(&mut self, sender: BankId, cut: &Arc<Cut>) -> Fallible<Disposition> {
         let (proposal, header) = (&cut.proposal, &cut.proposal.header);
         let (key, root_height) = (compute_block_key(header), self.chain.root.get_rank().height);
-        self.check_leader_routing(sender, proposal);
         // Nothing signs the ranges, so only the leader's own copy counts.
         if sender != self.epoch.find_leader(header.view)
             || self.pulls.has_cut(key)

@@ -1,12 +1,14 @@
 //! Connects the components of the data path: the outbox, the carrier, the lanes and the packets.
 
+mod selection;
+
 use std::sync::Arc;
 
 use meridel_types::{BankId, Hash, SignedBatch};
 
 use crate::{
-    Acknowledgments, Channel, LaneData, LaneId, LaneStatus, Message, Output, Proposal, Replica, SizeClass,
-    Status, Store, VerificationResult, VoteRouting,
+    Acknowledgments, Channel, LaneData, LaneId, LaneStatus, Message, Output, Replica, SizeClass, Status,
+    Store, VerificationResult,
     carrier::{Carrier, SenderRole},
     lanes::{Cutter, Lanes, Quorums},
     outbox::Route,
@@ -15,7 +17,6 @@ use crate::{
     timing::Timing,
 };
 
-const MAX_VOTERS_WITH_LANES: usize = 64;
 /// Waking another thread costs more than verifying this much.
 const MAX_INLINE_JOB_BYTES: usize = 6 << 10;
 /// Lane data waits for a prepare vote's packet, but only this much of a block interval.
@@ -34,29 +35,6 @@ const MAX_HANDOFF_BYTES: usize = 256 << 10;
 const REJECTION_COST_BYTES: u64 = 16 << 10;
 
 impl<S: Store> Replica<S> {
-    /// Without lanes, blocks carry their payload through relays, and votes return the same way.
-    pub(crate) fn has_lanes(&self) -> bool {
-        self.epoch.membership.get_voter_count() <= MAX_VOTERS_WITH_LANES
-            && self.config.settings.vote_routing.is_none_or(|routing| routing == VoteRouting::All)
-    }
-
-    /// Logs, once in each view, that the proposal of its leader, or of the next, belongs to the other data path.
-    pub(crate) fn check_leader_routing(&mut self, sender: BankId, proposal: &Proposal) {
-        let (has_lanes, leader_has_lanes) = (self.has_lanes(), proposal.routing == VoteRouting::All);
-        if [self.view.leader, self.epoch.find_leader(self.view.number + 1)].contains(&sender)
-            && leader_has_lanes != has_lanes
-            && !std::mem::replace(&mut self.view.has_routing_mismatch, true)
-        {
-            self.count_event("vote_routing_mismatches");
-            tracing::error!(
-                leader = %sender,
-                leader_has_lanes,
-                has_lanes,
-                "the leader uses another data path; `vote_routing` must be the same on all nodes"
-            );
-        }
-    }
-
     pub(crate) fn get_timing(&self) -> Timing {
         let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
         Timing {
@@ -87,11 +65,14 @@ impl<S: Store> Replica<S> {
         self.packets.drop_handoffs();
         self.packets.expedite_packets();
         self.outbox.repeat_placements(|_| true, self.now.monotonic_us);
+        self.carrier.set_voter_count(quorums.voter_count);
+        self.outbox.enter_epoch(self.lanes.is_active(), quorums.fault_bound);
     }
 
     /// With lanes, a view change resends nothing: the new leader only needs the acknowledgments.
     pub(crate) fn enter_data_path_view(&mut self) {
         let now_us = self.now.monotonic_us;
+        self.select_data_path();
         self.pulls.enter_view(self.view.number);
         self.inline_work.enter_view(self.is_leader(), now_us);
         self.follow_branch(crate::chain::get_block_key(self.epoch.signer.get_highest()));
@@ -108,6 +89,7 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn handle_data_path_connection(&mut self, bank: BankId, is_connected: bool) {
+        self.review_data_path();
         self.packets.reset_path(bank);
         self.bulk.drop_messages(bank);
         self.handle_staging_connection(bank, is_connected);

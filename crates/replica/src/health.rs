@@ -124,13 +124,25 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn send_health_report(&mut self, recipients: Vec<BankId>) {
         if let Some((state, is_full)) = self.health.report {
-            self.send_message(recipients, Message::HealthReport { state, is_full });
+            let prefers_lanes = self.config.settings.prefers_lanes();
+            self.send_message(recipients, Message::HealthReport { state, is_full, prefers_lanes });
         }
     }
 
-    pub(crate) fn handle_health_report(&mut self, sender: BankId, state: MemberState, is_full: bool) {
+    pub(crate) fn handle_health_report(
+        &mut self,
+        sender: BankId,
+        state: MemberState,
+        is_full: bool,
+        prefers_lanes: bool,
+    ) {
         if let Some(peer) = self.peers.by_bank.get_mut(&sender) {
             (peer.reported_state, peer.has_full_history) = (Some(state), is_full);
+            // A setting changes only with a restart, and each change of the path repeats all open batches.
+            if peer.prefers_lanes.is_none() {
+                peer.prefers_lanes = Some(prefers_lanes);
+                self.review_data_path();
+            }
         }
     }
 

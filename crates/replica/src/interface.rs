@@ -69,7 +69,7 @@ pub struct Settings {
     pub leader_term_ms: u64,
     /// One peer is pinged per interval, in turn.
     pub ping_interval_ms: u64,
-    /// `None` is `All` up to 64 voters, and `Relays` above. It must be the same on every node.
+    /// `None` is `All` up to 64 voters, and `Relays` above. A node yields to a path that more than f voters prefer.
     pub vote_routing: Option<VoteRouting>,
     /// The number of proposed blocks without a certificate. `None` follows the round trip.
     pub window: Option<u64>,

@@ -16,6 +16,7 @@ use crate::{
 
 /// On a local network without lanes, overlapping blocks cost more processor time than a smaller backlog justifies.
 const LOCAL_BACKLOG_BYTES: usize = 192 << 10;
+const MAX_SKIP_ALLOWANCE_BYTES: usize = 16 << 10;
 
 /// What a block is assembled from.
 #[derive(Debug, Default)]
@@ -134,7 +135,9 @@ impl<S: Store> Replica<S> {
         }
         let limits = CutLimits {
             credit_bytes: self.pacing.get_credit_bytes(),
-            block_bytes: block_bytes as u64,
+            // With small blocks, each copy of a committed batch would otherwise take a block of its own.
+            block_bytes: block_bytes.max(MAX_SKIP_ALLOWANCE_BYTES.min(2 * self.view.last_skipped_bytes))
+                as u64,
             prepare_us: self.pacing.get_prepare_us(),
             view_started_us: self.view.started_us,
         };
@@ -207,6 +210,8 @@ impl<S: Store> Replica<S> {
             inline.items.clear();
         }
         self.drop_refused_items(&mut inline, &assembly.skips);
+        self.view.last_skipped_bytes =
+            assembly.skips.iter().map(|skip| skip.item.compute_encoded_length()).sum();
         let Ok(signed) = self.epoch.signer.sign_proposal(&header) else { return Ok(false) };
         let opener = self.epoch.opener.clone().filter(|_| is_first);
         let basis = opener.map(|timeouts| Basis { timeouts, parent: self.epoch.highest.clone() });

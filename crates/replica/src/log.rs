@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_consensus::{BlockRef, DurableState, Signer};
 use meridel_ledger::{BatchRecords, Execution, Ledger, LedgerSnapshot};
 use meridel_types::{
-    Certificate, EpochLink, Header, HistoryPage, Item, LedgerCommitment, Nonce, TimeoutCertificate, Verified,
+    Certificate, EpochLink, EquivocationProof, Header, HistoryPage, Item, LedgerCommitment, Nonce,
+    TimeoutCertificate, Verified, VotingKey,
     api::{CopyDefect, find_copy_defect},
     decode, encode,
 };
@@ -22,6 +23,8 @@ use crate::{
 
 /// The first byte of every record and of a checkpoint's state.
 const FORMAT_VERSION: u8 = 1;
+/// Without a new sample, the estimated sync time halves in each such interval, so one stall does not last while idle.
+const SYNC_TIME_HALF_LIFE_US: u64 = 500_000;
 const REPLAY_RETRY_INTERVAL_US: u64 = 100_000;
 
 /// Only verified data is logged, so a replay checks no signature.
@@ -46,6 +49,8 @@ pub(crate) enum Record {
     Entries(EncodedEntries),
     /// Only in a checkpoint: its duplicate table reflects every reset of ledger time.
     TableRestored,
+    /// The evidence of a proven flag, and the key that it convicts. A checkpoint keeps it until it is decided.
+    Proof(VotingKey, Box<EquivocationProof>),
 }
 
 impl Record {
@@ -80,8 +85,9 @@ pub(crate) struct LogState {
     pub is_replaying: bool,
     suspended_replay: Option<Replay>,
     pub is_sync_needed: bool,
-    /// A moving average.
+    /// A moving average, and the time of its last sample.
     sync_time_us: u64,
+    last_sync_us: u64,
     /// The number of entries in the store.
     pub stored_size: u64,
     /// Each sync in progress, with the state that it covers and its start time.
@@ -91,7 +97,12 @@ pub(crate) struct LogState {
 impl LogState {
     /// Includes a sync in progress, so that a stalled disk counts before it answers.
     pub fn estimate_sync_time_us(&self, now_us: u64) -> u64 {
-        self.sync_time_us.max(self.compute_sync_wait_us(now_us))
+        self.compute_mean_sync_time_us(now_us).max(self.compute_sync_wait_us(now_us))
+    }
+
+    fn compute_mean_sync_time_us(&self, now_us: u64) -> u64 {
+        let idle_us = (now_us - self.compute_sync_wait_us(now_us)).saturating_sub(self.last_sync_us);
+        self.sync_time_us >> (idle_us / SYNC_TIME_HALF_LIFE_US).min(63)
     }
 
     /// Returns the age of the oldest sync in progress, or 0.
@@ -165,11 +176,14 @@ impl<S: Store> Replica<S> {
         if std::mem::take(&mut self.log.is_sync_needed) {
             let id = self.store.request_sync()?;
             self.log.pending_syncs.push_back((id, self.epoch.signer.get_state(), self.now.monotonic_us));
+            self.monitor.record_sync_request(id);
         }
         if self.store.is_checkpoint_due() { self.write_checkpoint() } else { Ok(()) }
     }
 
     pub(crate) fn complete_sync(&mut self, id: SyncId) {
+        self.log.sync_time_us = self.log.compute_mean_sync_time_us(self.now.monotonic_us);
+        self.log.last_sync_us = self.now.monotonic_us;
         while let Some((_, state, start_us)) =
             self.log.pending_syncs.pop_front_if(|(pending_id, ..)| *pending_id <= id)
         {
@@ -179,6 +193,7 @@ impl<S: Store> Replica<S> {
             self.add_to_counter("sync_wait_us", duration_us);
             self.count_event("syncs");
         }
+        self.answer_synced_flags(id);
         self.due.view_review |= self.epoch.signer.has_timed_out();
     }
 
@@ -190,6 +205,7 @@ impl<S: Store> Replica<S> {
             .chain(self.epoch.opener.as_ref().map(|certificate| Record::Opener(certificate.to_arc())))
             .chain(self.epoch.signer.get_state().timed_out_view.map(|view| Record::Timeout { view }))
             .chain(self.build_table_record())
+            .chain(self.monitor.build_records())
             .chain([
                 Record::DataLoss(self.recovery.data_loss_id),
                 Record::LossAccepted(self.recovery.is_loss_accepted),
@@ -386,7 +402,21 @@ impl<S: Store> Replica<S> {
             Record::Entries(entries) if self.chain.is_restoring => self.restore_entries(&entries)?,
             Record::Entries(entries) => self.execute_certified_entries(&entries.decode_entries()?)?,
             Record::TableRestored => {}
+            Record::Proof(key, proof) => self.restore_logged_proof(key, *proof),
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_estimated_sync_time_decays_while_no_sync_runs() {
+        let log = LogState { sync_time_us: 800_000, last_sync_us: 1_000_000, ..LogState::default() };
+        for (now_us, expected_us) in [(1_400_000, 800_000), (2_000_000, 200_000), (u64::MAX, 0)] {
+            assert_eq!(log.estimate_sync_time_us(now_us), expected_us, "{now_us}");
+        }
     }
 }

@@ -9,7 +9,10 @@ use meridel_types::{
     api::{FlagList, FlagRecord, FlagSource, Response, Verdict},
 };
 
-use crate::{Fallible, Message, Replica, RequestId, Store, Work, inline_work::Duty, rate_limit::RateLimit};
+use crate::{
+    Fallible, Message, Replica, RequestId, Store, SyncId, Work, inline_work::Duty, log::Record,
+    rate_limit::RateLimit,
+};
 
 const SOURCE_INTERVAL_US: u64 = 20_000;
 const SOURCE_BURST: u64 = 64;
@@ -44,13 +47,29 @@ pub(crate) struct Monitor {
     next_check_us: u64,
     /// One for each convicted key, because a motion voids the proofs under one key only.
     undecided: Vec<UndecidedProof>,
+    /// The answers `proven`, each with the sync that makes its proof durable, once that has been requested.
+    unsynced_answers: Vec<(Option<SyncId>, RequestId, FlagRecord)>,
     proven: VecDeque<FlagRecord>,
     dismissed: VecDeque<FlagRecord>,
     proven_count: u64,
     dismissed_counts: BTreeMap<DismissalReason, u64>,
 }
 
+impl UndecidedProof {
+    fn to_record(&self) -> Record {
+        Record::Proof(self.key, Box::new(self.proof.clone()))
+    }
+}
+
 impl Monitor {
+    pub fn build_records(&self) -> impl Iterator<Item = Record> {
+        self.undecided.iter().map(UndecidedProof::to_record)
+    }
+
+    pub fn record_sync_request(&mut self, id: SyncId) {
+        self.unsynced_answers.iter_mut().for_each(|(sync_id, ..)| _ = sync_id.get_or_insert(id));
+    }
+
     pub fn build_list(&self) -> FlagList {
         FlagList {
             proven: self.proven.iter().cloned().collect(),
@@ -155,7 +174,13 @@ impl<S: Store> Replica<S> {
             let outcome = self.verify_flag(source, &accusation, &flag);
             self.record_verdict(source, accusation, outcome.map(drop), flag.request_id);
             if let Ok(key) = outcome {
+                let earlier_count = self.monitor.undecided.len();
                 self.submit_proof(UndecidedProof { key, source, proof: flag.proof })?;
+                if let Some(record) = self.monitor.undecided.get(earlier_count).map(UndecidedProof::to_record)
+                {
+                    self.append_record(&record)?;
+                    self.log.is_sync_needed = true;
+                }
             }
         }
         Ok((!self.monitor.schedule.is_empty()).then_some(self.monitor.next_check_us))
@@ -210,6 +235,20 @@ impl<S: Store> Replica<S> {
             .try_for_each(|undecided| self.submit_proof(undecided))
     }
 
+    /// The first poll submits the proof, unless the rest of the log has decided it.
+    pub(crate) fn restore_logged_proof(&mut self, key: VotingKey, proof: EquivocationProof) {
+        self.monitor.undecided.push(UndecidedProof { key, source: FlagSource::Operator, proof });
+        self.admission.is_governance_check_due = true;
+    }
+
+    pub(crate) fn answer_synced_flags(&mut self, synced_id: SyncId) {
+        let answers =
+            self.monitor.unsynced_answers.extract_if(.., |(id, ..)| id.is_some_and(|id| id <= synced_id));
+        for (_, id, record) in Vec::from_iter(answers) {
+            self.respond(id, Response::Flag(Box::new(record)));
+        }
+    }
+
     fn record_verdict(
         &mut self,
         source: FlagSource,
@@ -228,8 +267,14 @@ impl<S: Store> Replica<S> {
         self.count_event(if outcome.is_ok() { "flags_proven" } else { "flags_dismissed" });
         let verdict = outcome.map_or_else(Verdict::Dismissed, |()| Verdict::Proven);
         let record = FlagRecord { time_ms: self.now.unix_ms, source, accusation, verdict };
-        if let Some(id) = request_id {
-            self.respond(id, Response::Flag(Box::new(record.clone())));
+        match request_id {
+            Some(id) if outcome.is_ok() => {
+                self.monitor.unsynced_answers.retain(|(_, other_id, _)| self.requests.is_open(*other_id));
+                self.monitor.unsynced_answers.push((None, id, record.clone()));
+                self.log.is_sync_needed = true;
+            }
+            Some(id) => self.respond(id, Response::Flag(Box::new(record.clone()))),
+            None => {}
         }
         self.monitor.keep_record(record);
     }

@@ -9,6 +9,8 @@ use crate::{
 
 /// An own lane that has stalled for this many timeouts of waiting work starts again.
 const RESTART_TIMEOUT_COUNT: u64 = 3;
+/// On full links of 10 Mbit/s, one of 31 lanes can take this long for a few batches.
+const MIN_CONGESTED_STARVATION_US: u64 = 2_500_000;
 /// A batch waits this many view timeouts for a predecessor that this node has not seen.
 const PREDECESSOR_TIMEOUT_COUNT: u64 = 2;
 
@@ -69,6 +71,14 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
+    fn refuse_overdue_entries(&mut self, timeout_us: u64) {
+        let now_us = self.now.monotonic_us;
+        for (id, error) in self.outbox.take_refusals(PREDECESSOR_TIMEOUT_COUNT * timeout_us, now_us) {
+            self.add_to_counter("overload_refusals", (error.code == ErrorCode::Overloaded).into());
+            self.answer_waiters(id, error.into());
+        }
+    }
+
     fn review_outbox(&mut self, timeout_us: u64) -> Fallible {
         let now_us = self.now.monotonic_us;
         self.remove_unorderable_entries(self.compute_proposal_limit_us())?;
@@ -82,14 +92,13 @@ impl<S: Store> Replica<S> {
         for id in self.outbox.list_orphans(PREDECESSOR_TIMEOUT_COUNT * timeout_us, now_us) {
             self.check_entry(id)?;
         }
-        for (id, error) in self.outbox.take_refusals(PREDECESSOR_TIMEOUT_COUNT * timeout_us, now_us) {
-            self.add_to_counter("overload_refusals", (error.code == ErrorCode::Overloaded).into());
-            self.answer_waiters(id, error.into());
-        }
+        self.refuse_overdue_entries(timeout_us);
         if now_us >= self.view.next_starvation_check_us {
             // A copy for every voter helps against neither a silent leader nor full links.
-            let starved_us = timeout_us.max(self.compute_base_timeout_us() * 3 / 2)
-                * if self.outbox.is_congested(now_us) { 3 } else { 1 };
+            let mut starved_us = timeout_us.max(self.compute_base_timeout_us() * 3 / 2);
+            if self.outbox.is_congested(now_us) {
+                starved_us = MIN_CONGESTED_STARVATION_US.max(3 * starved_us);
+            }
             for id in self.outbox.find_starved_entries(starved_us, now_us) {
                 self.view.next_starvation_check_us = now_us + timeout_us / 4;
                 if self.recheck_entry(id, false)?
@@ -138,6 +147,9 @@ impl<S: Store> Replica<S> {
             self.outbox.restart_timers(now_us);
             self.lanes.restart_timers();
             self.restart_large_batch_timer();
+            if !is_halted {
+                self.refuse_overdue_entries(timeout_us);
+            }
         } else {
             self.review_outbox(timeout_us)?;
             own_wait_us = self.measure_batch_wait_us(RESTART_TIMEOUT_COUNT * timeout_us);

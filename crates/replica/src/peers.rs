@@ -24,6 +24,8 @@ pub(crate) struct Peer {
     pub is_lagging: bool,
     pub reported_state: Option<MemberState>,
     pub has_full_history: bool,
+    /// From the first health report on the current connection.
+    pub prefers_lanes: Option<bool>,
     /// The oldest claim that this node has not reached, and when it arrived.
     pub claim: Option<(Progress, u64)>,
     /// When the oldest ping went out that no message has followed.

@@ -78,6 +78,8 @@ pub struct Replica<S> {
     pub(crate) pacing: Pacing,
     pub(crate) packets: Packets,
     pub(crate) bulk: Bulk,
+    /// It has no effect above 64 voters.
+    pub(crate) are_lanes_selected: bool,
     /// What the peers have last been told about it.
     pub(crate) has_taken_lane_data: bool,
     pub(crate) deferred: Deferred,
@@ -119,6 +121,7 @@ impl<S: Store> Replica<S> {
             pacing: Pacing::new(quorums, true),
             packets: Packets::default(),
             bulk: Bulk::default(),
+            are_lanes_selected: config.settings.prefers_lanes(),
             has_taken_lane_data: false,
             config,
             store,
@@ -181,7 +184,7 @@ impl<S: Store> Replica<S> {
                 replica.peers.by_bank.entry(bank).or_default();
             }
             let Some(peer) = replica.peers.by_bank.get_mut(&bank) else { return Ok(()) };
-            (peer.is_connected, peer.silent_since_us) = (is_connected, None);
+            (peer.is_connected, peer.silent_since_us, peer.prefers_lanes) = (is_connected, None, None);
             peer.was_disconnected |= !is_connected;
             let discarded_bytes = std::mem::take(&mut peer.assembler).get_byte_count();
             replica.due.view_review = true;
@@ -260,7 +263,6 @@ impl<S: Store> Replica<S> {
         }
         match message {
             Message::Proposal(proposal) => {
-                self.check_leader_routing(sender, proposal);
                 let disposition = self.handle_proposal(sender, proposal)?;
                 self.record_return_path(sender, &proposal.header, StatementKind::Prepare);
                 return Ok(disposition);
@@ -315,7 +317,9 @@ impl<S: Store> Replica<S> {
             Message::EntryResponse(range) => self.handle_entry_response(sender, range)?,
             &Message::RepairRequest(range) => self.serving.enqueue_repair_request(sender, range),
             Message::RepairResponse { range, bytes } => self.handle_repair_response(sender, *range, bytes),
-            &Message::HealthReport { state, is_full } => self.handle_health_report(sender, state, is_full),
+            &Message::HealthReport { state, is_full, prefers_lanes } => {
+                self.handle_health_report(sender, state, is_full, prefers_lanes)
+            }
             &Message::RecoveryRequest { nonce, progress, needs_witnesses } => {
                 self.handle_recovery_request(sender, nonce, progress, needs_witnesses)
             }

@@ -101,11 +101,12 @@ pub(crate) struct ViewState {
     pub next_starvation_check_us: u64,
     pub next_recheck_us: u64,
     pub has_invalid_proposal: bool,
-    pub has_routing_mismatch: bool,
     pub has_commit_timer_expired: bool,
     pub has_work_timer_expired: bool,
     /// The leader's last block, and when it proposed it.
     pub last_proposal: Option<(BlockKey, u64)>,
+    /// What the leader's last block has skipped.
+    pub last_skipped_bytes: usize,
     /// The last prepare vote that only the leader has seen.
     pub unpublished_vote: Option<Vote>,
     pub block_budget: BlockBudget,
@@ -133,10 +134,10 @@ impl ViewState {
             next_starvation_check_us: 0,
             next_recheck_us: 0,
             has_invalid_proposal: false,
-            has_routing_mismatch: false,
             has_commit_timer_expired: false,
             has_work_timer_expired: false,
             last_proposal: None,
+            last_skipped_bytes: 0,
             unpublished_vote: None,
             block_budget: BlockBudget::default(),
             commit_queue: VecDeque::new(),

@@ -123,10 +123,12 @@ impl Lanes {
     /// `seed` must be secret and fresh. Without `own_index` there are no lanes.
     pub fn new(epoch: u64, quorums: Quorums, own_index: Option<usize>, seed: Hash) -> Self {
         let lane_count = own_index.map_or(0, |_| 2 * quorums.voter_count);
+        // A change of the data path replaces the lanes within an epoch, while their verification jobs may still run.
+        let generation = u32::from_le_bytes(std::array::from_fn(|index| seed.0[20 + index]));
         let mut lanes = Self {
             epoch,
             quorums,
-            lanes: (0..lane_count).map(|_| Lane::new(0, Hash::ZERO, 0)).collect(),
+            lanes: (0..lane_count).map(|_| Lane::new(0, Hash::ZERO, generation)).collect(),
             replaced: BTreeMap::new(),
             own_index: own_index.unwrap_or(0),
             senders: Vec::new(),

@@ -66,7 +66,7 @@ pub struct Proposal {
     pub header: Header,
     /// The leader's signature on the header's `Proposal` statement.
     pub signature: VoteSignature,
-    /// Part of the log's format. Nothing signs it, so each node follows its own setting instead.
+    /// Part of the log's format. Nothing signs it, so no node reads it.
     pub routing: VoteRouting,
     pub justification: Option<Justification>,
     pub payload: Payload,
@@ -336,6 +336,8 @@ pub enum Message {
     HealthReport {
         state: MemberState,
         is_full: bool,
+        /// Whether the sender's `vote_routing` selects lanes.
+        prefers_lanes: bool,
     },
     Staging(Box<StagingMessage>),
     StagedProposal(Arc<StagedProposal>),

@@ -33,12 +33,12 @@ pub(super) enum State {
     /// Its predecessor does not allow it to leave yet. It takes no part of a window, and cannot be late.
     Blocked,
     /// `clock_us` is on the clock of commits.
-    Queued {
-        clock_us: u64,
-    },
+    Queued { clock_us: u64 },
     Placed {
         carrier: BankId,
         placed_us: u64,
+        /// The same time on the clock of commits.
+        clock_us: u64,
     },
     /// A block has skipped it for lack of its predecessor, and the voters cache it.
     Parked,
@@ -58,11 +58,12 @@ pub(super) struct Entry {
     pub awaited_key: Option<BatchKey>,
     /// Increases with each insertion.
     pub sequence: u64,
-    inserted_us: u64,
+    pub inserted_us: u64,
     /// The time of the insertion on the clock of commits.
     pub inserted_clock_us: u64,
     /// How often it has left this node, but for known losses. After the first time it may commit, whatever this node answers.
     pub attempt_count: u32,
+    pub last_carrier: Option<BankId>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -220,6 +221,7 @@ impl Entries {
             inserted_us: now_us,
             inserted_clock_us: clock_us,
             attempt_count: 0,
+            last_carrier: None,
         };
         self.entries.insert(id, entry);
     }
@@ -257,8 +259,8 @@ impl Entries {
         if let Some(state) = state {
             entry.state = state;
             self.dependencies.extend(entry.build_dependency(id));
-            if matches!(state, State::Placed { .. }) {
-                record.last_placed = Some(id);
+            if let State::Placed { carrier, .. } = state {
+                (record.last_placed, entry.last_carrier) = (Some(id), Some(carrier));
             }
         } else {
             debtor.byte_counts[class] -= batch.get_encoded_length() + OVERHEAD_BYTES;

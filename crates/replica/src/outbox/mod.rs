@@ -9,7 +9,7 @@ mod entries;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use abandoned::AbandonedBatches;
 pub(crate) use carriers::Route;
@@ -31,6 +31,12 @@ const MAX_ADMISSION_WAIT_US: [u64; 2] = [250_000, 1_000_000];
 const MAX_WAIT_FACTOR: u64 = 3;
 /// Those waits count only while batches commit, so a view change refuses nothing.
 const MAX_COMMIT_GAP_US: u64 = 100_000;
+/// For this long after a debtor's backlog was over its limit, all time counts. Overload can end one view after another.
+const OVERLOAD_MEMORY_US: u64 = 3_000_000;
+/// A small batch of this age is repeated in the own lane, since another carrier could delay it as long again.
+/// Without a timely own lane, it changes its carrier.
+const MAX_HANDOFF_AGE_US: u64 = 1_000_000;
+const MIN_CONGESTED_HANDOFF_BYTES: u64 = 4 << 10;
 /// A placement is late once one that is this much younger, beyond the usual latency, has committed.
 const OVERTAKING_MARGIN_US: u64 = 40_000;
 /// That is no evidence while a backlog is this old: lanes then have queues, and a copy would lengthen them.
@@ -59,6 +65,8 @@ struct ClassState {
     smoothed_latency_us: u64,
     /// Until then, lanes are taken to have queues.
     queued_until_us: u64,
+    /// By debtor. See `OVERLOAD_MEMORY_US`.
+    overloaded_until_us: BTreeMap<BankId, u64>,
 }
 
 #[derive(Debug)]
@@ -67,7 +75,11 @@ pub(crate) struct Outbox {
     entries: Entries,
     classes: [ClassState; 2],
     carriers: Carriers,
+    /// The last result of [`Self::list_slow_carriers`].
+    slow_carriers: BTreeSet<BankId>,
     handoff_window: HandoffWindow,
+    /// The last result of [`Self::count_recent_handoff_bytes`], and its time.
+    recent_handoffs: (u64, u64),
     split_backoffs: BTreeMap<BankId, Backoff>,
     abandoned: AbandonedBatches,
     has_lanes: bool,
@@ -78,6 +90,9 @@ pub(crate) struct Outbox {
     /// Advances only while batches commit.
     clock_us: u64,
     last_commit_us: u64,
+    /// When a small batch of this node last left its own lane through a commit.
+    own_lane_resolved_us: u64,
+    backlog_reviewed_us: u64,
     timers_started_us: u64,
     next_orphan_scan_us: u64,
 }
@@ -94,7 +109,9 @@ impl Outbox {
             entries,
             classes,
             carriers,
+            slow_carriers: BTreeSet::new(),
             handoff_window: HandoffWindow::default(),
+            recent_handoffs: (0, 0),
             view_timeout_us: None,
             split_backoffs: BTreeMap::new(),
             abandoned: AbandonedBatches::default(),
@@ -103,6 +120,8 @@ impl Outbox {
             fault_bound: 0,
             clock_us: 0,
             last_commit_us: 0,
+            own_lane_resolved_us: 0,
+            backlog_reviewed_us: 0,
             timers_started_us: 0,
             next_orphan_scan_us: 0,
         }
@@ -140,10 +159,39 @@ impl Outbox {
         debtors.filter(|debtor| debtor.active_counts[0] > 0).map(|debtor| debtor.unserved_since_us).min()
     }
 
+    fn is_overloaded(&self, batch: &SignedBatch) -> bool {
+        self.classes[SizeClass::from_batch(batch) as usize].overloaded_until_us.contains_key(&batch.debtor)
+    }
+
+    /// Returns how long `batch` has waited since `since_us`, which is `since_clock_us` on the clock of commits.
+    fn measure_age_us(&self, batch: &SignedBatch, since_us: u64, since_clock_us: u64) -> u64 {
+        match self.is_overloaded(batch) {
+            true => self.backlog_reviewed_us.saturating_sub(since_us),
+            false => self.clock_us - since_clock_us,
+        }
+    }
+
+    fn measure_entry_age_us(&self, entry: &Entry) -> u64 {
+        self.measure_age_us(&entry.batch, entry.inserted_us, entry.inserted_clock_us)
+    }
+
+    fn is_old_repetition(&self, entry: &Entry) -> bool {
+        self.has_lanes
+            && entry.attempt_count > 0
+            && SizeClass::from_batch(&entry.batch) == SizeClass::Small
+            && self.measure_entry_age_us(entry) >= MAX_HANDOFF_AGE_US
+    }
+
     fn find_queue_wait_us(&self, class: SizeClass, debtor: BankId) -> Option<(u64, &Entry)> {
         let entry = self.entries.find_entry(self.classes[class as usize].backlog.find_first(debtor)?)?;
         let State::Queued { clock_us } = entry.state else { return None };
-        Some((self.clock_us - clock_us, entry))
+        // A repeated entry is first in the backlog, and must not hide the age of those behind it.
+        match (self.is_overloaded(&entry.batch) && entry.batch.predecessor.is_none())
+            || self.is_old_repetition(entry)
+        {
+            true => Some((self.measure_entry_age_us(entry), entry)),
+            false => Some((self.clock_us - clock_us, entry)),
+        }
     }
 
     /// A successor is queued only once its predecessor has left, but has been part of the backlog since it arrived.
@@ -197,7 +245,7 @@ impl Outbox {
                 backlog.push_front(batch.debtor, id, byte_count)
             }
             Some(State::Queued { .. }) => backlog.push_back(batch.debtor, id, byte_count, 1),
-            Some(State::Placed { carrier, placed_us }) => {
+            Some(State::Placed { carrier, placed_us, .. }) => {
                 self.entries.count_attempt(id);
                 placements.push_back((placed_us, id));
                 self.carriers.record_placement(carrier, class, byte_count as u64, placed_us);
@@ -226,21 +274,28 @@ impl Outbox {
 
     /// Notes that a placement of `id` has been through a committed block. Returns false if it has none.
     pub fn record_resolution(&mut self, id: EntryId, now_us: u64) -> bool {
-        let Some(Entry { batch, state: State::Placed { carrier, placed_us }, attempt_count, .. }) =
+        let Some(Entry { batch, state: State::Placed { carrier, placed_us, .. }, attempt_count, .. }) =
             self.entries.find_entry(&id)
         else {
             return false;
         };
-        if let Some(timeout_us) = self.view_timeout_us.filter(|_| {
-            SizeClass::from_batch(batch) == SizeClass::Small && (*carrier != self.own_bank || !self.has_lanes)
+        let class = SizeClass::from_batch(batch);
+        if let Some(timeout_us) = self.view_timeout_us.filter(|timeout_us| match class {
+            SizeClass::Small => *carrier != self.own_bank || !self.has_lanes,
+            // The window limits these too. A long latency may be their download, and shows no queue.
+            SizeClass::Large => !self.has_lanes && now_us - placed_us < TIMEOUT_COUNT * timeout_us,
         }) {
             let open_bytes = if self.has_lanes {
                 self.carriers.sum_foreign_bytes(self.own_bank, SizeClass::Small)
             } else {
-                self.carriers.get_open_bytes(*carrier, SizeClass::Small)
+                self.carriers.get_open_bytes(*carrier, class)
             };
             let batch_bytes = batch.get_encoded_length() as u64;
             self.handoff_window.record_commit(batch_bytes, open_bytes, now_us - placed_us, timeout_us);
+            self.recent_handoffs = (self.count_recent_handoff_bytes(now_us) + batch_bytes, now_us);
+        }
+        if (*carrier, class) == (self.own_bank, SizeClass::Small) {
+            self.own_lane_resolved_us = now_us;
         }
         // After a repetition, nothing says which placement it was.
         if *attempt_count == 1 {
@@ -331,17 +386,42 @@ impl Outbox {
         self.repeat_placements(|_| true, now_us);
     }
 
+    /// Returns the other carriers that hold an old small batch. Under overload, one that drops its handoffs
+    /// has the only free lane, and would get many more before the first is late.
+    fn list_slow_carriers(&self) -> BTreeSet<BankId> {
+        let placed = self.classes[0].placements.iter().filter_map(|placement| self.find_placed(placement));
+        let old = placed.take_while(|(entry, _)| {
+            self.has_lanes && matches!(entry.state, State::Placed { clock_us, .. } if self.clock_us >= clock_us + MAX_HANDOFF_AGE_US)
+        });
+        old.map(|(_, carrier)| carrier).filter(|carrier| *carrier != self.own_bank).collect()
+    }
+
     /// Drops the routes through late carriers. They stay as a last resort while all others may be those of faulty
-    /// voters, and the own lane also while no other has a grant.
+    /// voters, and the own lane always does.
     fn apply_avoidance(&self, routes: &mut Vec<Route>, now_us: u64) {
-        let is_avoided = |route: &Route| self.carriers.is_avoided(route.carrier, now_us);
-        let mut timely = routes.iter().filter(|route| !is_avoided(route));
-        let has_correct_route = timely.clone().count() > self.fault_bound;
-        let has_grant = timely.any(|route| route.grant_bytes > 0);
+        let is_avoided = |route: &Route| {
+            self.carriers.is_avoided(route.carrier, now_us) || self.slow_carriers.contains(&route.carrier)
+        };
+        let has_correct_route = routes.iter().filter(|route| !is_avoided(route)).count() > self.fault_bound;
         routes.retain_mut(|route| {
             route.cost_bytes += u64::from(is_avoided(route)) * AVOIDED_HANDICAP_BYTES;
-            !is_avoided(route) || !has_correct_route || (route.carrier == self.own_bank && !has_grant)
+            !is_avoided(route) || !has_correct_route || route.carrier == self.own_bank
         });
+    }
+
+    /// Returns a moving sum of the handoffs that have committed in about the last `MAX_HANDOFF_AGE_US`.
+    fn count_recent_handoff_bytes(&self, now_us: u64) -> u64 {
+        let (byte_count, counted_us) = self.recent_handoffs;
+        byte_count * (counted_us + MAX_HANDOFF_AGE_US).saturating_sub(now_us) / MAX_HANDOFF_AGE_US
+    }
+
+    /// The window shrinks only with commits. By then, the windows of all origins hold many seconds of a slow link.
+    fn compute_handoff_limit_bytes(&self, now_us: u64) -> u64 {
+        let window_bytes = self.handoff_window.get_byte_count();
+        match self.is_congested(now_us) {
+            true => window_bytes.min(MIN_CONGESTED_HANDOFF_BYTES + self.count_recent_handoff_bytes(now_us)),
+            false => window_bytes,
+        }
     }
 
     /// Gives each batch of the backlog the cheapest of `routes` that its predecessor allows, while they have grants.
@@ -352,11 +432,14 @@ impl Outbox {
         now_us: u64,
     ) -> Vec<(BankId, SignedBatch)> {
         self.apply_avoidance(&mut routes, now_us);
+        let is_own_lane_timely = self.owns_lane
+            && (!self.carriers.is_avoided(self.own_bank, now_us)
+                || now_us < self.own_lane_resolved_us + MAX_HANDOFF_AGE_US);
+        let has_alternative = routes.len() > self.fault_bound + 1;
         // A handoff cannot be refused any more, so all carriers together get only what commits in time.
         let mut free_bytes = match class {
             SizeClass::Small => self
-                .handoff_window
-                .get_byte_count()
+                .compute_handoff_limit_bytes(now_us)
                 .saturating_sub(self.carriers.sum_foreign_bytes(self.own_bank, class)),
             SizeClass::Large => u64::MAX,
         };
@@ -372,8 +455,23 @@ impl Outbox {
             }
             let entry =
                 self.entries.find_entry(&id).filter(|entry| matches!(entry.state, State::Queued { .. }));
+            let old_entry = entry.filter(|entry| self.is_old_repetition(entry));
+            let can_use_own_lane = old_entry.is_some()
+                && (is_own_lane_timely || routes.iter().any(|route| route.carrier == self.own_bank));
+            let is_eligible = |route: &&mut Route| match old_entry {
+                Some(entry)
+                    if can_use_own_lane
+                        && (is_own_lane_timely || entry.last_carrier != Some(self.own_bank)) =>
+                {
+                    route.carrier == self.own_bank
+                }
+                Some(entry) => !has_alternative || entry.last_carrier != Some(route.carrier),
+                None => true,
+            };
             let route = match entry.map(|entry| self.find_allowed_carriers(entry, now_us)) {
-                Some(AllowedCarriers::Any) => routes.iter_mut().min_by_key(|route| route.cost_bytes),
+                Some(AllowedCarriers::Any) => {
+                    routes.iter_mut().filter(is_eligible).min_by_key(|route| route.cost_bytes)
+                }
                 Some(AllowedCarriers::Only(bank)) => routes.iter_mut().find(|route| route.carrier == bank),
                 Some(AllowedCarriers::None) => {
                     self.schedule_entry(id, now_us);
@@ -389,7 +487,7 @@ impl Outbox {
                 continue;
             };
             self.classes[class as usize].backlog.pop_first(debtor);
-            let state = State::Placed { carrier: route.carrier, placed_us: now_us };
+            let state = State::Placed { carrier: route.carrier, placed_us: now_us, clock_us: self.clock_us };
             let batch = self.set_state(id, Some(state), now_us).expect("the entry is queued");
             let byte_count = batch.get_encoded_length() as u64;
             route.cost_bytes += byte_count;
@@ -406,7 +504,7 @@ impl Outbox {
     /// Returns the entry of a placement, with its carrier, if that is still the current one.
     fn find_placed(&self, (time_us, id): &(u64, EntryId)) -> Option<(&Entry, BankId)> {
         let entry = self.entries.find_entry(id)?;
-        let State::Placed { carrier, placed_us } = entry.state else { return None };
+        let State::Placed { carrier, placed_us, .. } = entry.state else { return None };
         (placed_us == *time_us).then_some((entry, carrier))
     }
 
@@ -465,10 +563,16 @@ impl Outbox {
             for placement in placements {
                 let since_us = placement.0.max(self.timers_started_us);
                 let is_overtaken = class == SizeClass::Small && *resolved_placement_us > since_us + margin_us;
-                if !is_overtaken && now_us < since_us + TIMEOUT_COUNT * timeout_us {
+                let Some((entry @ Entry { state: State::Placed { clock_us, .. }, .. }, carrier)) =
+                    self.find_placed(placement)
+                else {
+                    continue;
+                };
+                // A series of view changes must not hide a lost batch while others commit.
+                let age_us = self.measure_age_us(&entry.batch, placement.0, *clock_us).max(now_us - since_us);
+                if !is_overtaken && age_us < TIMEOUT_COUNT * timeout_us {
                     break;
                 }
-                let Some((entry, carrier)) = self.find_placed(placement) else { continue };
                 // A carrier cannot excuse itself while the others have no queue.
                 let is_queued = has_queue
                     && (carrier == self.own_bank || self.carriers.has_queue(carrier, class, now_us));
@@ -486,20 +590,28 @@ impl Outbox {
                         .min(grown_bytes / MIN_GROWTH_BYTES + byte_count / HANDOFF_BYTES_PER_TIMEOUT);
                 let wait_us = min_wait_us.max(TIMEOUT_COUNT * timeout_us * size_factor)
                     << ((entry.attempt_count - 1) / 2).min(MAX_DOUBLING_COUNT);
-                late.extend((is_overtaken || now_us >= since_us + wait_us).then_some((placement.1, carrier)));
+                late.extend((is_overtaken || age_us >= wait_us).then_some((placement.1, carrier)));
             }
         }
+        self.slow_carriers = self.list_slow_carriers();
         late.iter().for_each(|(_, carrier)| self.carriers.avoid_carrier(*carrier, now_us));
         late.into_iter().rev().map(|(id, _)| id).collect()
     }
 
     /// Takes the entries that no lane has taken in time from the backlog, except those that have left this node
     /// before, and those whose refusal would end a chain.
-    fn take_overdue_entries(&mut self) -> Vec<EntryId> {
+    fn take_overdue_entries(&mut self, now_us: u64) -> Vec<EntryId> {
         let mut overdue = Vec::new();
+        self.backlog_reviewed_us = now_us;
         for class in SizeClass::ALL {
+            self.classes[class as usize].overloaded_until_us.retain(|_, until_us| now_us < *until_us);
             let max_wait_us = MAX_WAIT_FACTOR * MAX_ADMISSION_WAIT_US[class as usize];
             for debtor in self.classes[class as usize].backlog.list_keys() {
+                if self.measure_backlog_age_us(class, debtor) >= MAX_ADMISSION_WAIT_US[class as usize] {
+                    self.classes[class as usize]
+                        .overloaded_until_us
+                        .insert(debtor, now_us + OVERLOAD_MEMORY_US);
+                }
                 let mut kept = Vec::new();
                 while self.find_queue_wait_us(class, debtor).is_none_or(|(wait_us, _)| wait_us >= max_wait_us)
                 {
@@ -541,7 +653,7 @@ impl Outbox {
         if now_us >= self.next_orphan_scan_us {
             self.next_orphan_scan_us = now_us + timeout_us / ORPHAN_SCANS_PER_TIMEOUT;
         }
-        for id in self.take_overdue_entries() {
+        for id in self.take_overdue_entries(now_us) {
             self.remove_entry(id, now_us);
             refusals.push((id, self.build_capacity_error(id.content_hash)));
         }

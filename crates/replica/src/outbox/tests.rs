@@ -303,3 +303,44 @@ fn refused_orphans_leave_nothing_behind_a_backlog_without_a_route() {
     }
     assert_eq!(outbox.classes[SizeClass::Small as usize].backlog.get_element_count(), 1);
 }
+
+#[test]
+fn view_changes_do_not_hide_a_lost_batch_while_others_commit() {
+    for has_commits in [true, false] {
+        let mut outbox = build_outbox(&build_batches("a"));
+        place_batches(&mut outbox, 1, 1, 0);
+        if has_commits {
+            commit_until(&mut outbox, 1_000_000);
+        }
+        outbox.enter_view(1_200_000);
+        assert_eq!(outbox.collect_late_entries(TIMEOUT_US, 1_200_000).len(), usize::from(has_commits));
+    }
+}
+
+#[test]
+fn only_an_old_batch_is_repeated_in_the_own_lane() {
+    for (age_us, expected_carrier) in [(MAX_HANDOFF_AGE_US / 2, 2), (MAX_HANDOFF_AGE_US, 0)] {
+        let mut outbox = build_outbox(&build_batches("a"));
+        place_batches(&mut outbox, 1, 1, 0);
+        commit_until(&mut outbox, age_us);
+        outbox.repeat_placements(|_| true, age_us);
+        let routes = vec![build_route(0, 9_000, 1), build_route(2, 0, 1)];
+        assert_eq!(outbox.place_batches(SizeClass::Small, routes, age_us)[0].0, get_bank(expected_carrier));
+    }
+}
+
+#[test]
+fn large_batches_restore_the_handoff_window_after_a_stall_without_lanes() {
+    let batches = Vec::from_iter((0..40).map(|id| build_batch(0, &id.to_string(), 500)));
+    let mut outbox = build_outbox(&batches);
+    outbox.enter_epoch(false, QUORUMS.fault_bound);
+    outbox.set_conditions(false, TIMEOUT_US);
+    (0..4).for_each(|_| outbox.handoff_window.record_stall());
+    let placed_counts = Vec::from_iter((0..6).map(|round| {
+        let route = outbox.build_leader_route(get_bank(1), SizeClass::Large);
+        let placed = outbox.place_batches(SizeClass::Large, vec![route], round * 50_000);
+        outbox.record_commit(placed.iter().map(|(_, batch)| batch), (round + 1) * 50_000);
+        placed.len()
+    }));
+    assert!(placed_counts[0] == 1 && placed_counts[5] >= 3, "{placed_counts:?}");
+}

@@ -1,6 +1,6 @@
 //! The data path without lanes, which large clusters take, and which `vote_routing` selects at any size.
 
-use meridel_replica::{Message, Settings, VoteRouting};
+use meridel_replica::{Message, VoteRouting};
 use meridel_sim::{
     Capacity, Cluster, ClusterConfig, LoadOptions, MILLISECOND_US, PROGRESS_TIMEOUT_US, RuleAction,
     Violation, get_bank,
@@ -68,26 +68,6 @@ fn lanes_carry_batches_only_up_to_64_voters_and_with_votes_to_all() -> TestResul
         cluster.commit_batch(origin, "batch")?;
         let expected = [has_lanes, has_lanes, !has_lanes, false];
         assert_eq!(counts.map(|count| count.get() > 0), expected, "{voter_count} {vote_routing:?}");
-    }
-    Ok(())
-}
-
-#[test]
-fn a_node_reports_a_leader_with_another_vote_routing() -> TestResult {
-    use VoteRouting::{All, Collector, Relays};
-    for (routing, own_routing, expected) in
-        [(All, Relays, true), (Relays, All, true), (Relays, Collector, false), (All, All, false)]
-    {
-        let mut config = ClusterConfig::new(7, 2);
-        config.settings.vote_routing = Some(routing);
-        let own_settings = Settings { vote_routing: Some(own_routing), ..config.settings.clone() };
-        let mut cluster = Cluster::new(config, 1);
-        cluster.set_settings(6, own_settings);
-        cluster.start_and_warm_up()?;
-        cluster.commit_batch(0, "batch")?;
-        cluster.run_for(100 * MILLISECOND_US)?;
-        let is_reported = cluster.get_counter(6, "vote_routing_mismatches") > 0;
-        assert_eq!(is_reported, expected, "{routing:?} {own_routing:?}");
     }
     Ok(())
 }
@@ -181,29 +161,6 @@ fn overdue_motions_of_many_voters_commit_on_10_mbit_s() -> TestResult {
     cluster.run_for(2_000 * MILLISECOND_US)?;
     (0..10).try_for_each(|node| cluster.resume_node(node))?;
     cluster.wait_for_receipts(&operations, 2_000 * MILLISECOND_US + PROGRESS_TIMEOUT_US)
-}
-
-/// See journal/bug-clock-skew.md#nodes-that-differ-in-vote_routing.
-#[test]
-#[should_panic(expected = "nodes that differ in vote_routing keep failing their views")]
-fn known_issue_two_of_four_nodes_with_another_vote_routing_fail_their_views() {
-    let options = LoadOptions {
-        voter_count: 4,
-        batches_per_s: 200,
-        duration_s: 3,
-        drain_s: 5,
-        ..LoadOptions::default()
-    };
-    let mut cluster = options.build_cluster();
-    for node in 0..2 {
-        cluster
-            .set_settings(node, Settings { vote_routing: Some(VoteRouting::Relays), ..Settings::default() });
-    }
-    let report = cluster.run_load(&options, |_, _| Ok(())).unwrap();
-    assert!(
-        report.view_change_count == 0 && report.total.receipt_count == report.total.submitted_count,
-        "nodes that differ in vote_routing keep failing their views: {report}"
-    );
 }
 
 /// Returns seven voters without lanes on a fast local network, except for the first follower.

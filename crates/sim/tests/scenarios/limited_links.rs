@@ -1,5 +1,6 @@
 //! Production settings under open-loop load, on links and processors that limit it.
 
+use meridel_adversary::Behavior;
 use meridel_sim::{LoadOptions, LoadReport, MILLISECOND_US, PROGRESS_TIMEOUT_US, run_load};
 
 use crate::support::TestResult;
@@ -100,5 +101,41 @@ fn seven_voters_meet_the_conditions_of_the_link_drills_from_a_cold_start() -> Te
             assert!(is_saturated || report.view_change_count == 0, "{report}");
         }
     }
+    Ok(())
+}
+
+#[test]
+fn a_batch_that_carriers_drop_under_overload_is_answered_in_time() -> TestResult {
+    for seed in 0..3 {
+        let options = LoadOptions { voter_count: 13, link_mbit_s: Some(10), seed, ..build_options() };
+        let mut cluster = options.build_cluster();
+        (10..13).for_each(|node| cluster.set_behavior(node, Behavior::RelayDropper));
+        cluster.check_overload(100)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn overload_is_refused_in_time_although_commits_pause() -> TestResult {
+    let options = LoadOptions {
+        voter_count: 7,
+        link_mbit_s: Some(10),
+        batches_per_s: 1_200,
+        transfer_count: 100,
+        duration_s: 8,
+        ..build_options()
+    };
+    let mut paused_nodes = Vec::new();
+    let report = options.build_cluster().run_load(&options, |cluster, second| {
+        paused_nodes.drain(..).try_for_each(|node| cluster.resume_node(node))?;
+        if [2, 3, 5, 6].contains(&second) {
+            paused_nodes.extend([5, 6]);
+            paused_nodes.iter().for_each(|&node| cluster.pause_node(node));
+        }
+        Ok(())
+    })?;
+    let (_, busiest_bank) = report.banks.iter().next().expect("bank 0 sends");
+    assert!(busiest_bank.max_refusal_us < 1_000 * MILLISECOND_US, "{busiest_bank}");
+    assert_eq!(report.total.unanswered_count, 0, "{report}");
     Ok(())
 }

@@ -11,7 +11,8 @@ use meridel_sim::{
 };
 use meridel_types::{
     Accusation, Batch, BatchResult, DEFAULT_VALIDITY_MS, Date, EntryBody, ErrorCode, Item, MAX_AMOUNT,
-    MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT, MotionAction, Outcome, StatementKind, Transfer, Uetr,
+    MAX_MOTION_VALIDITY_MS, MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT, MotionAction, Outcome, StatementKind,
+    Transfer, Uetr, WorkUnit,
     api::{Request, Response, Verdict},
 };
 
@@ -275,5 +276,61 @@ fn a_voided_proof_hides_no_valid_one_at_any_node_and_in_any_order() -> TestResul
         undecided_cases.extend(cluster.is_voter(OFFENDER).then_some(case));
     }
     assert_eq!(undecided_cases, []);
+    Ok(())
+}
+
+#[test]
+fn a_proven_flag_survives_a_power_loss_before_it_is_ordered() -> TestResult {
+    const OFFENDER: NodeIndex = 4;
+    for checkpoint_record_count in [1, 10_000] {
+        let config = ClusterConfig { checkpoint_record_count, ..build_config(5, 1) };
+        let mut cluster = Cluster::new(config, 1);
+        cluster.start_and_settle()?;
+        let rule = cluster.isolate_nodes(&[0]);
+        let request = Request::RaiseFlag(Box::new(Accusation::from(&cluster.build_proof(OFFENDER))));
+        let response = call_node(&mut cluster, 0, request)?;
+        assert!(matches!(response, Response::Flag(record) if record.verdict == Verdict::Proven));
+        for _ in 0..2 {
+            cluster.crash_node(0);
+            cluster.start_node(0)?;
+            cluster.run_for(100 * MILLISECOND_US)?;
+        }
+        cluster.remove_rule(rule);
+        cluster.wait_until("the offender is excluded", |cluster| !cluster.is_voter(OFFENDER))?;
+
+        // The replay of a decided proof leaves no work behind.
+        cluster.settle()?;
+        cluster.crash_node(0);
+        cluster.start_node(0)?;
+        cluster.settle()?;
+        assert_eq!((cluster.get_ledger_size(), cluster.get_status(0).mempool_count), (1, 0));
+    }
+    Ok(())
+}
+
+#[test]
+fn waiting_proofs_and_motions_are_not_verified_again_and_still_expire() -> TestResult {
+    let mut check_counts = Vec::new();
+    for motion_count in [1, 20] {
+        let mut cluster = start_cluster(5, 1)?;
+        cluster.isolate_nodes(&[0]);
+        let mut operations = Vec::new();
+        for daily_bytes in 0..motion_count {
+            let motion = cluster.build_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes });
+            operations.push(cluster.submit_once(0, Item::Motion(motion)));
+            let proof = cluster.build_proof(1 + daily_bytes as usize % 4);
+            cluster.submit_once(0, Item::Proof(Box::new(proof)));
+        }
+        cluster.run_for(10 * MILLISECOND_US)?;
+        let start_count = WorkUnit::Ed25519Check.get_count();
+        cluster.run_for(2 * SECOND_US)?;
+        check_counts.push(WorkUnit::Ed25519Check.get_count() - start_count);
+        cluster.skip_time(MAX_MOTION_VALIDITY_MS);
+        cluster.run_for(SECOND_US)?;
+        for operation in operations {
+            assert_eq!(cluster.find_error_code(operation), Some(ErrorCode::MotionExpired));
+        }
+    }
+    assert_eq!(check_counts[0], check_counts[1]);
     Ok(())
 }
