@@ -989,7 +989,7 @@ components:
       additionalProperties: false
       required: [name, is_critical, title, reason, next_step]
       properties:
-        name: { type: string, enum: [halted, quorum_unreachable, quorum_at_risk, ledger_stalled, ledger_time_ahead, allowance_used, bank_excluded, node_not_ready, disk_space_low] }
+        name: { type: string, enum: [halted, quorum_unreachable, quorum_at_risk, ledger_stalled, ledger_time_ahead, allowance_used, bank_excluded, clock_skew, node_not_ready, disk_space_low] }
         is_critical: { type: boolean }
         title: { type: string }
         reason: { type: string }

@@ -1,15 +1,17 @@
 //! Tracks which members can vote, and how long work has waited for a commit. The peers' reports are
 //! unverified, and no vote depends on them.
 
+use std::collections::BTreeMap;
+
 use meridel_types::{
     BankId, MemberStatus, Rank, VotingKeyHandle,
     api::{
-        DISK_STALL_COUNTER, ENDED_DISK_STALL_COUNTER, ENDED_MISSING_KEY_COUNTER, MISSING_KEY_COUNTER,
-        MemberState, NodePhase, find_copy_defect,
+        DISK_STALL_COUNTER, ENDED_DISK_STALL_COUNTER, ENDED_MISSING_KEY_COUNTER, ENDED_WRONG_CLOCK_COUNTER,
+        MISSING_KEY_COUNTER, MemberState, NodePhase, WRONG_CLOCK_COUNTER, find_copy_defect,
     },
 };
 
-use crate::{Message, Progress, Replica, Store, peers::Peer};
+use crate::{Message, Progress, Replica, Store, peers::Peer, voting::MAX_CLOCK_SKEW_MS};
 
 /// A report is repeated, because it can be lost.
 const REPORT_INTERVAL_US: u64 = 10_000_000;
@@ -17,6 +19,10 @@ const REPORT_INTERVAL_US: u64 = 10_000_000;
 const BASELINE_INTERVAL_US: u64 = 5_000_000;
 const PING_TIMEOUT_US: u64 = 5_000_000;
 const SYNC_TIMEOUT_US: u64 = 5_000_000;
+/// A larger step of the wall clock is reported at once.
+const MAX_CLOCK_STEP_MS: u128 = 1000;
+/// After such a step, peers whose clocks made it too get this long to report.
+const CLOCK_CHECK_DELAY_US: u64 = 1_000_000;
 
 /// An epoch, and the rank of its newest committed block.
 type CommitPoint = (u64, Rank);
@@ -46,6 +52,11 @@ pub(crate) struct Health {
     was_catching_up: bool,
     is_disk_stalled: bool,
     is_observer_key_missing: bool,
+    is_clock_wrong: bool,
+    /// Each wall clock minus this node's monotonic clock, as of its last report.
+    peer_clock_offsets_ms: BTreeMap<BankId, i128>,
+    own_clock_offset_ms: i128,
+    next_clock_check_us: Option<u64>,
 }
 
 impl Health {
@@ -73,7 +84,9 @@ impl<S: Store> Replica<S> {
             NodePhase::Recovering => MemberState::Recovering,
             NodePhase::CatchingUp => MemberState::CatchingUp,
             NodePhase::Fenced => MemberState::Fenced,
-            _ if is_lagging || self.health.is_disk_stalled => MemberState::Lagging,
+            _ if is_lagging || self.health.is_disk_stalled || self.health.is_clock_wrong => {
+                MemberState::Lagging
+            }
             NodePhase::Voting => MemberState::Voting,
             NodePhase::Observing => MemberState::Observing,
         }
@@ -87,6 +100,37 @@ impl<S: Store> Replica<S> {
         let record = self.epoch.members.iter().find(|record| record.member.bank == self.config.bank)?;
         let is_registered = |key: &&VotingKeyHandle| key.get_public_key() == record.member.voting_key.key;
         (record.status == MemberStatus::Observer).then(|| self.config.voting_keys.iter().find(is_registered))
+    }
+
+    fn compute_clock_offset_ms(&self, clock_ms: u64) -> i128 {
+        i128::from(clock_ms) - i128::from(self.now.monotonic_us / 1000)
+    }
+
+    fn is_beyond_clock_skew(&self, offset_ms: i128) -> bool {
+        offset_ms.abs_diff(self.compute_clock_offset_ms(self.now.unix_ms)) > MAX_CLOCK_SKEW_MS.into()
+    }
+
+    /// Returns true if this node would refuse the blocks of more than f voters, and of half of the connected ones.
+    fn is_clock_outvoted(&self) -> bool {
+        let voters = self.epoch.other_voters.iter().filter(|bank| self.peers.is_connected(**bank));
+        let offsets_ms = voters.filter_map(|bank| self.health.peer_clock_offsets_ms.get(bank));
+        let skewed_count =
+            offsets_ms.clone().filter(|offset_ms| self.is_beyond_clock_skew(**offset_ms)).count();
+        skewed_count > self.epoch.membership.get_fault_bound().into() && 2 * skewed_count > offsets_ms.count()
+    }
+
+    fn review_clock(&mut self) {
+        let (now_us, offset_ms) = (self.now.monotonic_us, self.compute_clock_offset_ms(self.now.unix_ms));
+        if offset_ms.abs_diff(self.health.own_clock_offset_ms) > MAX_CLOCK_STEP_MS {
+            (self.health.own_clock_offset_ms, self.health.next_report_us) = (offset_ms, now_us);
+            self.health.next_clock_check_us.get_or_insert(now_us + CLOCK_CHECK_DELAY_US);
+        }
+        if self.health.next_clock_check_us.take_if(|check_us| now_us >= *check_us).is_some() {
+            let is_wrong = self.is_clock_outvoted();
+            if std::mem::replace(&mut self.health.is_clock_wrong, is_wrong) != is_wrong {
+                self.count_event(if is_wrong { WRONG_CLOCK_COUNTER } else { ENDED_WRONG_CLOCK_COUNTER });
+            }
+        }
     }
 
     /// What this node observes overrides a peer's claim to be well.
@@ -125,7 +169,10 @@ impl<S: Store> Replica<S> {
     pub(crate) fn send_health_report(&mut self, recipients: Vec<BankId>) {
         if let Some((state, is_full)) = self.health.report {
             let prefers_lanes = self.config.settings.prefers_lanes();
-            self.send_message(recipients, Message::HealthReport { state, is_full, prefers_lanes });
+            self.send_message(
+                recipients,
+                Message::HealthReport { state, is_full, prefers_lanes, clock_ms: self.now.unix_ms },
+            );
         }
     }
 
@@ -135,6 +182,7 @@ impl<S: Store> Replica<S> {
         state: MemberState,
         is_full: bool,
         prefers_lanes: bool,
+        clock_ms: u64,
     ) {
         if let Some(peer) = self.peers.by_bank.get_mut(&sender) {
             (peer.reported_state, peer.has_full_history) = (Some(state), is_full);
@@ -143,6 +191,11 @@ impl<S: Store> Replica<S> {
                 peer.prefers_lanes = Some(prefers_lanes);
                 self.review_data_path();
             }
+        }
+        let offset_ms = self.compute_clock_offset_ms(clock_ms);
+        self.health.peer_clock_offsets_ms.insert(sender, offset_ms);
+        if self.health.is_clock_wrong || self.is_beyond_clock_skew(offset_ms) {
+            self.health.next_clock_check_us = Some(self.now.monotonic_us);
         }
     }
 
@@ -194,6 +247,7 @@ impl<S: Store> Replica<S> {
         if std::mem::replace(&mut self.health.is_observer_key_missing, is_missing) != is_missing {
             self.count_event(if is_missing { MISSING_KEY_COUNTER } else { ENDED_MISSING_KEY_COUNTER });
         }
+        self.review_clock();
         let report = (self.get_own_state(), self.has_full_history());
         if self.health.report.replace(report) != Some(report) || now_us >= self.health.next_report_us {
             self.health.next_report_us = now_us + REPORT_INTERVAL_US;

@@ -317,8 +317,8 @@ impl<S: Store> Replica<S> {
             Message::EntryResponse(range) => self.handle_entry_response(sender, range)?,
             &Message::RepairRequest(range) => self.serving.enqueue_repair_request(sender, range),
             Message::RepairResponse { range, bytes } => self.handle_repair_response(sender, *range, bytes),
-            &Message::HealthReport { state, is_full, prefers_lanes } => {
-                self.handle_health_report(sender, state, is_full, prefers_lanes)
+            &Message::HealthReport { state, is_full, prefers_lanes, clock_ms } => {
+                self.handle_health_report(sender, state, is_full, prefers_lanes, clock_ms)
             }
             &Message::RecoveryRequest { nonce, progress, needs_witnesses } => {
                 self.handle_recovery_request(sender, nonce, progress, needs_witnesses)

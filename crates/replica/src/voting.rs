@@ -16,7 +16,7 @@ use crate::{
 
 /// How far a new block's time may be from a voter's clock. The leader's clock and the voter's may each be
 /// 30 s from the true time, and the block may take 5 s to arrive.
-const MAX_CLOCK_SKEW_MS: u64 = 65_000;
+pub(crate) const MAX_CLOCK_SKEW_MS: u64 = 65_000;
 /// Statements on this many committed blocks are kept, so that the monitor sees late double votes.
 const MONITORED_DEPTH: u64 = 16;
 

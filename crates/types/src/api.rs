@@ -19,6 +19,9 @@ pub const REPAIRED_LOSS_COUNTER: &str = "repaired_accepted_losses";
 /// The same for the times that a sync of the log has been overdue, and for those that have ended.
 pub const DISK_STALL_COUNTER: &str = "disk_stalls";
 pub const ENDED_DISK_STALL_COUNTER: &str = "ended_disk_stalls";
+/// The same for the times that the node's clock has been too far from the other voters' clocks to vote.
+pub const WRONG_CLOCK_COUNTER: &str = "wrong_clocks";
+pub const ENDED_WRONG_CLOCK_COUNTER: &str = "ended_wrong_clocks";
 /// The same for the times that a registered bank's node has lacked the voting key of its record.
 pub const MISSING_KEY_COUNTER: &str = "missing_observer_keys";
 pub const ENDED_MISSING_KEY_COUNTER: &str = "ended_missing_observer_keys";
@@ -246,6 +249,11 @@ impl NodeStatus {
     pub fn is_voting_key_missing(&self) -> bool {
         (self.is_voter && self.phase == NodePhase::Observing)
             || self.is_condition_active(MISSING_KEY_COUNTER, ENDED_MISSING_KEY_COUNTER)
+    }
+
+    /// Returns true while the node would refuse the other voters' blocks for their time.
+    pub fn is_clock_wrong(&self) -> bool {
+        self.is_condition_active(WRONG_CLOCK_COUNTER, ENDED_WRONG_CLOCK_COUNTER)
     }
 
     pub fn is_disk_stalled(&self) -> bool {

@@ -117,6 +117,13 @@ impl NodeStatus {
             ),
             next_step: "run `meridel doctor`, which finds the clock that is wrong",
         });
+        let clock = self.is_clock_wrong().then(|| Problem {
+            name: "clock_skew",
+            is_critical: false,
+            title: "This node's clock differs",
+            reason: "it is over a minute from those of half or more of the voters, so the node cannot vote with them".into(),
+            next_step: "run `meridel doctor`, and correct the clocks that are wrong",
+        });
         let own_allowance = self.allowances.iter().find(|allowance| allowance.bank == self.bank);
         let allowance = own_allowance.filter(|own| own.used_bytes >= own.daily_bytes).map(|own| Problem {
             name: "allowance_used",
@@ -146,8 +153,16 @@ impl NodeStatus {
             reason: error.message,
             next_step: "wait for it to catch up, and run `meridel doctor` if it does not",
         });
-        let problems =
-            [halt, self.find_quorum_problem(), self.find_stall(), time_lead, allowance, exclusion, readiness];
+        let problems = [
+            halt,
+            self.find_quorum_problem(),
+            self.find_stall(),
+            time_lead,
+            allowance,
+            exclusion,
+            clock,
+            readiness,
+        ];
         let mut problems: Vec<_> = problems.into_iter().flatten().collect();
         problems.sort_by_key(|problem| !problem.is_critical);
         problems

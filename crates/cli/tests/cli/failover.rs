@@ -398,15 +398,17 @@ fn doctor_does_not_count_a_voter_with_a_wrong_clock_as_margin() {
     let workspace = Workspace::new();
     let devnet = workspace.start_cluster(4);
     let clock = ShiftedClock::build(&workspace.get_path(".")).unwrap();
-    for (offset_s, expected) in [(50, "ok      quorum"), (300, "warning quorum")] {
+    for (offset_s, voter_count, expected) in [(50, 4, "ok      quorum"), (300, 3, "warning quorum")] {
         devnet.get_node(3).set_clock(&clock.add_offset(offset_s));
         crate::governance::restart_node(&workspace, &devnet, 3);
         let mut report = String::new();
         wait_until(|| {
             report = String::from_utf8(workspace.run_command(&format!("doctor {}", get_config(0))).stdout)
                 .unwrap();
-            report.contains("4 of 4 voters can vote") && report.contains("4 of 4 nodes give their status")
+            report.contains(&format!("{voter_count} of 4 voters can vote"))
+                && report.contains("4 of 4 nodes give their status")
         });
+        assert_eq!(report.contains("ms off: B004ZZT0"), voter_count == 3, "{report}");
         assert!(report.contains(expected), "{report}");
     }
 }

@@ -338,6 +338,8 @@ pub enum Message {
         is_full: bool,
         /// Whether the sender's `vote_routing` selects lanes.
         prefers_lanes: bool,
+        /// The sender's wall clock.
+        clock_ms: u64,
     },
     Staging(Box<StagingMessage>),
     StagedProposal(Arc<StagedProposal>),

@@ -149,3 +149,43 @@ fn a_voter_whose_sync_hangs_neither_counts_nor_is_ready() -> TestResult {
     assert_eq!((status.state, status.check_readiness()), (MemberState::Voting, Ok(())));
     Ok(())
 }
+
+#[test]
+fn a_voter_counts_only_while_its_clock_lets_it_vote() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    let cases = [
+        ([0, 0, 0, 70_000], 3),
+        ([30_000, 30_000, -30_000, -30_000], 4),
+        ([0, 0, 0, -70_000], 3),
+        ([0, 0, 70_000, 70_000], 0),
+        ([3_600_000; 4], 4),
+    ];
+    for (offsets_ms, expected_count) in cases {
+        (0..4).for_each(|node| cluster.set_clock_offset(node, offsets_ms[node]));
+        cluster.run_for(2 * SECOND_US)?;
+        for node in 0..4 {
+            assert_eq!(cluster.get_status(node).count_available_voters(), expected_count, "{offsets_ms:?}");
+            assert_eq!(list_problem_names(&cluster, node).contains(&"clock_skew"), node >= expected_count);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_liar_cannot_make_the_clock_of_another_voter_wrong() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    (1..3).for_each(|node| cluster.crash_node(node));
+    for clock_ms in [0, u64::MAX] {
+        let message = Message::HealthReport {
+            state: MemberState::Voting,
+            is_full: true,
+            prefers_lanes: true,
+            clock_ms,
+        };
+        cluster.run_for(SECOND_US)?;
+        cluster.inject_message(Envelope { sender: 3, recipient: 0, message });
+        cluster.run_for(SECOND_US)?;
+        assert_eq!(cluster.get_status(0).state, MemberState::Voting);
+    }
+    Ok(())
+}

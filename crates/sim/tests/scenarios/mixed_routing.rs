@@ -68,7 +68,12 @@ fn false_preferences_move_no_uniform_cluster_and_stop_no_mixed_one() -> TestResu
         for node in [0, 1, 3] {
             // In a mixed cluster, the liar confirms each node's own preference.
             let prefers_lanes = relay_nodes.contains(&node) == is_uniform;
-            let report = Message::HealthReport { state: MemberState::Voting, is_full: true, prefers_lanes };
+            let report = Message::HealthReport {
+                state: MemberState::Voting,
+                is_full: true,
+                prefers_lanes,
+                clock_ms: cluster.get_unix_ms(),
+            };
             cluster.inject_copies(LIAR, &[node], &report);
         }
         assert_receipts_within(&cluster.run_load(&options, |_, _| Ok(()))?, 3_000);
