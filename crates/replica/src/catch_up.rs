@@ -24,6 +24,8 @@ pub(crate) struct CatchUp {
     next_observer_us: u64,
     /// Set while responses bring progress, so that the next request need not wait.
     is_active: bool,
+    /// A peer has claimed a block or a certificate that this node lacks.
+    pub is_behind: bool,
     pub lag: crate::lag::Lag,
 }
 
@@ -65,6 +67,34 @@ impl<S: Store> Replica<S> {
         false
     }
 
+    /// A relay that withholds a block is the first to show it with a later message, and may withhold a response too.
+    /// A quorum has that block, so any other voter is a better source.
+    fn choose_source_without_lanes(&mut self, mut claimants: Vec<BankId>) -> Option<BankId> {
+        let has_answered = |bank: &BankId| {
+            self.peers
+                .by_bank
+                .get(bank)
+                .is_some_and(|peer| peer.is_connected && peer.sync_request_id.is_none())
+        };
+        if claimants.iter().any(has_answered) {
+            claimants.retain(has_answered);
+        }
+        let &[relay] = &claimants[..] else { return self.draw_bank(&claimants) };
+        let (own, peer) = (self.get_progress(), self.peers.by_bank.get(&relay)?);
+        if relay == self.view.leader || peer.claim.is_some_and(|(claim, _)| claim.is_ahead_of(&own)) {
+            return Some(relay);
+        }
+        let mut others = self.epoch.other_voters.clone();
+        others.retain(|bank| *bank != relay && has_answered(bank) && !self.is_receiving_from(*bank));
+        // Its message may be false, so it pays for the request.
+        self.peers.by_bank.get_mut(&relay)?.sync_backoff.extend(
+            self.now.monotonic_us,
+            MIN_BACKOFF_US,
+            MAX_BACKOFF_US,
+        );
+        self.draw_bank(&others).or(Some(relay))
+    }
+
     pub(crate) fn request_sync_if_behind(&mut self) {
         let first_link_epoch = self.prepare_state_sync();
         // A page would repeat the entries that are being downloaded.
@@ -80,6 +110,8 @@ impl<S: Store> Replica<S> {
         let delay_us = match (is_pulling, is_urgent) {
             (true, _) => timeout_us,
             (false, true) => 0,
+            // Blocks that carry their payload take longer on the links that have caused a backoff.
+            (false, false) if !self.has_lanes() => self.compute_view_timeout_us() / 4,
             (false, false) => timeout_us / 4,
         };
         let (mut is_behind, mut candidates) = (false, Vec::new());
@@ -98,6 +130,7 @@ impl<S: Store> Replica<S> {
                 candidates.push(bank);
             }
         }
+        self.catch_up.is_behind = is_behind;
         if is_behind {
             self.schedule_tick();
         }
@@ -106,7 +139,8 @@ impl<S: Store> Replica<S> {
         }
         let (voters, observers): (Vec<_>, Vec<_>) =
             candidates.into_iter().partition(|bank| self.is_verified_voter(*bank));
-        let voter = self.draw_bank(&voters);
+        let voter =
+            if self.has_lanes() { self.draw_bank(&voters) } else { self.choose_source_without_lanes(voters) };
         let observer =
             || self.draw_bank(if now_us >= self.catch_up.next_observer_us { &observers } else { &[] });
         let Some(bank) = voter.or_else(observer) else { return };

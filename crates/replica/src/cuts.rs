@@ -168,6 +168,7 @@ impl<S: Store> Replica<S> {
 
     /// Runs when a block of the current view has been stored.
     pub(crate) fn record_ordered_block(&mut self, key: BlockKey) {
+        self.record_proposed_batches(key);
         let Some(block) = self.chain.find_block(key) else { return };
         if self.inline_work.get_count() > 0 {
             let (payload, debtors) = (&block.proposal.payload, self.inline_work.list_debtors());

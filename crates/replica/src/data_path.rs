@@ -84,7 +84,7 @@ impl<S: Store> Replica<S> {
         } else if !self.has_lanes() {
             self.carrier = Carrier::default();
             self.packets.drop_handoffs();
-            self.outbox.change_leader(self.compute_base_timeout_us(), now_us);
+            self.outbox.change_leader(self.epoch.members.len(), self.compute_base_timeout_us(), now_us);
         }
     }
 

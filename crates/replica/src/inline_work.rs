@@ -28,6 +28,8 @@ const WATCH_DELAY_US: u64 = 150_000;
 /// Without lanes, an origin pauses for this many times a batch's delay after it has sent that to every voter.
 /// All origins do so at once in a stall, and must leave the links free for the next view.
 const BROADCAST_DELAY_COUNT: u64 = 8;
+/// A voter repeats about this many items at once: its own, and one watched of each kind.
+const REPETITION_DELAY_COUNT: u64 = 4;
 const MAX_BLOCK_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +81,7 @@ pub(crate) struct InlineWork {
     timers_started_us: u64,
     next_broadcast_us: u64,
     next_batch_broadcast_us: u64,
+    next_governance_broadcast_us: u64,
 }
 
 /// All batches of a debtor share a key: one is watched at a time, until any commits.
@@ -94,12 +97,13 @@ fn compute_key(work: &Work) -> Hash {
     }
 }
 
+/// Returns the time that a copy from or to each voter takes on 2 Mbit/s.
+fn compute_copy_time_us(work: &Work, voter_count: usize) -> u64 {
+    MAX_BATCH_DELAY_US.min(DELAY_US_PER_SENT_BYTE * (work.compute_encoded_length() * voter_count) as u64)
+}
+
 fn compute_delay_us(work: &Work, voter_count: usize) -> u64 {
-    match work {
-        Work::Item(Item::Batch(_)) => MAX_BATCH_DELAY_US
-            .min(DELAY_US_PER_SENT_BYTE * (work.compute_encoded_length() * voter_count) as u64),
-        _ => 0,
-    }
+    if matches!(work, Work::Item(Item::Batch(_))) { compute_copy_time_us(work, voter_count) } else { 0 }
 }
 
 impl Element {
@@ -325,7 +329,11 @@ impl InlineWork {
         let has_turn = self.build_turn_filter();
         let is_due = |element: &&mut Element| {
             let first_us = if element.is_watched_batch() { element.due_us + WATCH_DELAY_US } else { 0 };
-            let delay_us = compute_delay_us(&element.work, self.voter_count);
+            // Without lanes, the repetitions of all voters could leave the leader's link no room for votes.
+            let delay_us = match self.is_without_lanes {
+                true => REPETITION_DELAY_COUNT * compute_copy_time_us(&element.work, self.voter_count),
+                false => compute_delay_us(&element.work, self.voter_count),
+            };
             !element.is_ordered
                 && now_us >= element.sent_us.map_or(first_us, |sent_us| sent_us + delay_us + interval_us)
         };
@@ -406,8 +414,8 @@ impl InlineWork {
             self.list_waits_us(is_halted, now_us).filter(|_| now_us >= self.next_broadcast_us)
         {
             let is_marker = matches!(element.work, Work::ReadMarker(_));
-            let mut is_overdue =
-                || wait_us >= timeout_us && !std::mem::replace(&mut is_taken[usize::from(is_marker)], true);
+            let is_due = wait_us >= timeout_us && (is_marker || now_us >= self.next_governance_broadcast_us);
+            let mut is_overdue = || is_due && !std::mem::replace(&mut is_taken[usize::from(is_marker)], true);
             if element.duty == Duty::Own
                 && if element.is_batch() { now_us >= self.next_batch_broadcast_us } else { is_overdue() }
             {
@@ -420,6 +428,11 @@ impl InlineWork {
         let delay_us: u64 = work.iter().map(|work| compute_delay_us(work, self.voter_count)).sum();
         if self.is_without_lanes && delay_us > 0 {
             self.next_batch_broadcast_us = now_us + BROADCAST_DELAY_COUNT * delay_us;
+        }
+        let mut governance =
+            work.iter().filter(|work| matches!(work, Work::Item(Item::Proof(_) | Item::Motion(_))));
+        if let Some(item) = governance.next().filter(|_| self.is_without_lanes) {
+            self.next_governance_broadcast_us = now_us + compute_copy_time_us(item, self.voter_count);
         }
         work
     }

@@ -101,8 +101,11 @@ impl HandoffWindow {
     }
 
     /// Runs when a view has ended with old work of this origin, because all origins now send at once.
-    pub fn record_stall(&mut self) {
-        self.byte_count = MIN_WINDOW_BYTES.max(self.byte_count.min(INITIAL_WINDOW_BYTES) / 4);
+    /// Together they may still send one initial window.
+    pub fn record_stall(&mut self, origin_count: usize) {
+        let share_bytes =
+            (INITIAL_WINDOW_BYTES / origin_count.max(1) as u64).clamp(MIN_WINDOW_BYTES, self.byte_count);
+        self.byte_count = share_bytes.max(self.byte_count.min(INITIAL_WINDOW_BYTES) / 4);
     }
 }
 
@@ -139,7 +142,7 @@ mod tests {
             let mut window = HandoffWindow::default();
             window.record_commit(1_000, open_bytes, latency_us, 200_000);
             assert_eq!(window.get_byte_count(), expected, "{open_bytes} {latency_us}");
-            (0..4).for_each(|_| window.record_stall());
+            (0..4).for_each(|_| window.record_stall(151));
             assert_eq!(window.get_byte_count(), MIN_WINDOW_BYTES);
         }
     }

@@ -32,6 +32,7 @@ mod leader_budgets;
 mod log;
 mod message;
 mod monitor;
+mod omissions;
 mod outbox;
 mod overdue;
 mod pacemaker;

@@ -27,11 +27,19 @@ impl<S: Store> Replica<S> {
         timeout_us * 2 / 5 + self.choose_block_interval_us() + prepare_us.min(timeout_us)
     }
 
+    /// Without lanes a wait ends with the commit, so work needs the commit timer's backoff too.
+    fn compute_work_backoff_factor(&self) -> u64 {
+        let commit_factor = if self.has_lanes() { 1 } else { self.pacemaker.commit_backoff.get_factor() };
+        self.pacemaker.work_backoff.get_factor().max(commit_factor)
+    }
+
     /// Sends the inline work that is new to the leader, and repeats what it may have dropped.
     pub(crate) fn forward_inline_work(&mut self) {
         if self.inline_work.get_count() > 0 && self.peers.is_connected(self.view.leader) {
-            let work =
-                self.inline_work.take_forwards(self.compute_proposal_limit_us(), self.now.monotonic_us);
+            let factor = if self.has_lanes() { 1 } else { self.compute_work_backoff_factor() };
+            let work = self
+                .inline_work
+                .take_forwards(factor * self.compute_proposal_limit_us(), self.now.monotonic_us);
             if !work.is_empty() {
                 self.send_to(self.view.leader, Message::Forward { work, is_overdue: false });
             }
@@ -137,7 +145,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn review_waiting_work(&mut self) -> Fallible {
         let (now_us, is_halted) = (self.now.monotonic_us, self.chain.ledger.is_halted());
         let (limit_us, backoff_factor) =
-            (self.compute_proposal_limit_us(), self.pacemaker.work_backoff.get_factor());
+            (self.compute_proposal_limit_us(), self.compute_work_backoff_factor());
         self.release_batches_if_lagging();
         let tolerance_us = self.compute_base_timeout_us() / 2;
         let timeout_us = (limit_us + tolerance_us) * backoff_factor;
@@ -158,6 +166,9 @@ impl<S: Store> Replica<S> {
             self.review_inline_work(limit_us, timeout_us)?;
             let (inline_wait_us, own_inline_wait_us) = self.inline_work.measure_waits_us(is_halted, now_us);
             (wait_us, own_wait_us) = (inline_wait_us, own_wait_us.max(own_inline_wait_us));
+        }
+        if is_following && !is_halted {
+            wait_us = wait_us.max(limit_us * self.measure_omission_percent() / 100);
         }
         let mut review = Review { wait_us: wait_us.max(own_wait_us), limit_us, tolerance_us, backoff_factor };
         if is_following && let Some(reduced_us) = self.find_reduced_limit_us() {

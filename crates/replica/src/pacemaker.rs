@@ -23,6 +23,8 @@ const MAX_MEASURED_ALLOWANCE_US: u64 = 2_000_000;
 const BUSY_INTERVAL_US: u64 = 100_000;
 /// Long enough to clear the backlog of the previous view change.
 const MIN_BUSY_TURN_US: u64 = 1_000_000;
+/// Without lanes, the time in which a correct leader commits the work that it has been given.
+const TURN_TIMEOUT_COUNT: u64 = 4;
 /// A view change takes about four round trips, so a shorter term would leave little time for blocks.
 const MIN_TERM_ROUND_TRIPS: u64 = 16;
 const BUSY_BLOCK_COUNT: u64 = 10;
@@ -126,7 +128,11 @@ impl<S: Store> Replica<S> {
         // The first blocks of a view are quick even under overload, so they prove nothing.
         let is_established = now_us - self.view.started_us >= 2 * self.compute_view_timeout_us();
         if is_established && self.view.waiting_since_us.is_some_and(is_within_half_timeout) {
-            self.pacemaker.commit_backoff = ViewBackoff::default();
+            match self.has_lanes() {
+                true => self.pacemaker.commit_backoff = ViewBackoff::default(),
+                // The time of a block follows its size, so one quick block says little about the next.
+                false => self.pacemaker.commit_backoff.reduce(),
+            }
         }
         let oldest = self.chain.get_blocks().find(|block| block.proposal.header.view == self.view.number);
         let oldest_us =
@@ -146,9 +152,12 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn handle_handover_request(&mut self, sender: BankId, fence: u64) {
-        if (self.view.number..=self.view.number + 1).contains(&fence)
-            && self.epoch.membership.find_index(sender).is_some()
-        {
+        if self.epoch.membership.find_index(sender).is_none() {
+            // Any number of them may be hostile, so their request only starts the term, as any batch of theirs would.
+            if fence == self.view.number && !self.has_lanes() {
+                self.view.first_observer_request_us.get_or_insert(self.now.monotonic_us);
+            }
+        } else if (self.view.number..=self.view.number + 1).contains(&fence) {
             self.pacemaker.handovers.record_request(sender, fence);
             self.due.view_review = true;
         }
@@ -162,11 +171,20 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    fn has_commit_of_view(&self) -> bool {
+        self.chain.commit.is_some() && self.chain.root.get_rank().view == self.view.number
+    }
+
     fn summarize_view(&self) -> ViewSummary {
         let now_us = self.now.monotonic_us;
-        let has_work = self.view.first_entry_us.is_some() || self.has_waiting_work();
+        let mut has_work = self.view.first_entry_us.is_some() || self.has_waiting_work();
         let is_busy = self.pacemaker.busy_until_us >= now_us + BUSY_BLOCK_COUNT * BUSY_INTERVAL_US;
-        let turn_us = if is_busy { MIN_BUSY_TURN_US } else { 0 }.max(self.compute_base_timeout_us());
+        let mut turn_us = if is_busy { MIN_BUSY_TURN_US } else { 0 }.max(self.compute_base_timeout_us());
+        // Without lanes a view's first block is empty, and after a failure the whole backlog is sent again.
+        if !self.has_lanes() && (self.view.first_entry_us.is_none() || self.pacemaker.has_recent_failure()) {
+            has_work |= self.view.waiting_since_us.is_some();
+            turn_us = turn_us.max(TURN_TIMEOUT_COUNT * self.compute_view_timeout_us());
+        }
         ViewSummary {
             number: self.view.number,
             leader: self.view.leader,
@@ -174,8 +192,7 @@ impl<S: Store> Replica<S> {
             fault_bound: self.epoch.membership.get_fault_bound().into(),
             term_us: 1000 * self.config.settings.leader_term_ms,
             // Many restarts thus share one handover, and batches commit between handovers.
-            has_had_turn: self.chain.commit.is_some()
-                && self.chain.root.get_rank().view == self.view.number
+            has_had_turn: self.has_commit_of_view()
                 && (!has_work || now_us >= self.view.started_us + turn_us),
             is_busy,
         }
@@ -184,6 +201,10 @@ impl<S: Store> Replica<S> {
     pub(crate) fn review_view(&mut self) -> Fallible {
         self.build_opener()?;
         if self.epoch.signer.get_index().is_none() {
+            // Voters can watch only its small batches.
+            if self.view.needs_handover && !self.has_lanes() {
+                self.request_handover();
+            }
             return Ok(());
         }
         self.request_handover();
@@ -314,7 +335,9 @@ impl<S: Store> Replica<S> {
         let now_us = self.now.monotonic_us;
         let term_us =
             (1000 * self.config.settings.leader_term_ms).max(MIN_TERM_ROUND_TRIPS * self.peers.round_trip_us);
-        let leading_us = self.view.first_entry_us.map_or(0, |since_us| now_us - since_us);
+        let term_start_us =
+            self.view.first_entry_us.into_iter().chain(self.view.first_observer_request_us).min();
+        let leading_us = term_start_us.map_or(0, |since_us| now_us - since_us);
         if self.is_leader() {
             return (!self.can_lead() || leading_us > term_us || self.is_view_stalled())
                 .then_some("this node gives up the lead");
@@ -328,7 +351,11 @@ impl<S: Store> Replica<S> {
         }
         let timeout_us = self.compute_view_timeout_us();
         let has_overdue_work = self.pacemaker.lateness.is_overdue();
-        let has_expired = self.view.waiting_since_us.is_some_and(|since_us| now_us >= since_us + timeout_us);
+        // Everything after a view's first block passes through relays, which the leader may have to replace twice.
+        let is_certified =
+            self.epoch.highest.as_ref().is_some_and(|highest| highest.header.view == self.view.number);
+        let limit_us = if !self.has_lanes() && is_certified { timeout_us * 3 / 2 } else { timeout_us };
+        let has_expired = self.view.waiting_since_us.is_some_and(|since_us| now_us >= since_us + limit_us);
         let had_expired = self.view.has_commit_timer_expired || self.view.has_work_timer_expired;
         self.view.has_commit_timer_expired |= has_expired;
         self.view.has_work_timer_expired |= has_overdue_work;
@@ -379,11 +406,15 @@ impl<S: Store> Replica<S> {
         let fault_bound = self.epoch.membership.get_fault_bound().into();
         // Without lanes the next view gets the whole backlog again, so it must not have less time.
         let keeps_backoff = !self.has_lanes() && (has_failed || !self.inline_work.list_debtors().is_empty());
+        // The last recipients of a slow block see its view end long before their own timer does.
+        let is_unproductive = !self.has_lanes()
+            && view.first_entry_us.is_none()
+            && self.chain.get_blocks().any(|block| block.proposal.header.view == view.number);
         // The first f + 1 complaints end a view, so the voters that were about to complain back off too.
         for (backoff, was_late, fault_bound) in [
             (
                 &mut self.pacemaker.commit_backoff,
-                view.has_commit_timer_expired,
+                view.has_commit_timer_expired || is_unproductive,
                 if was_slow { 0 } else { fault_bound },
             ),
             (&mut self.pacemaker.work_backoff, was_late, fault_bound),

@@ -17,6 +17,10 @@ use crate::{
 
 /// Bounds the leader's traffic to 20 times the payload.
 const MAX_RELAY_COUNT: usize = 20;
+/// With more members, a collector too uses relays for a payload whose copies exceed `MAX_DIRECT_BYTES`, and after a
+/// failed view for any such message.
+const MAX_DIRECT_MEMBER_COUNT: usize = 12;
+const MAX_DIRECT_BYTES: u64 = 32 << 10;
 /// Each group's traffic is spread over this many of its members, in turn.
 const ROTATION_LENGTH: usize = 4;
 /// More than the blocks in flight, so that a lost block names one relay of its group.
@@ -55,6 +59,8 @@ pub(crate) struct Relaying {
     deliveries: VecDeque<Delivery>,
     /// Each relay that has been used, with the votes that its deliveries have lost.
     penalties: BTreeMap<BankId, usize>,
+    /// The relays that have delivered a block.
+    proven_relays: BTreeSet<BankId>,
     /// The senders of invalid signatures.
     banned_relays: BTreeSet<BankId>,
     /// The blocks and known certificates that this node has passed on, so that a leader cannot have them repeated.
@@ -83,6 +89,14 @@ impl Relayed {
         }
     }
 
+    fn count_payload_bytes(&self) -> u64 {
+        match self {
+            Self::Proposal(proposal) => proposal.payload.compute_encoded_length() as u64,
+            Self::StagedProposal(staged) => staged.proposal.payload.compute_encoded_length() as u64,
+            Self::Certificate(_) => 0,
+        }
+    }
+
     /// Nothing answers a commit certificate. The next one, or catch-up, makes up for its loss.
     fn get_expected_vote(&self) -> Option<StatementKind> {
         match self {
@@ -95,16 +109,23 @@ impl Relayed {
 }
 
 impl<S: Store> Replica<S> {
-    fn get_relay_count(&self) -> usize {
-        let is_collector = self.config.settings.vote_routing == Some(VoteRouting::Collector);
-        let count = if is_collector { 0 } else { self.epoch.members.len().isqrt().min(MAX_RELAY_COUNT) };
+    fn choose_relay_count(&self, message: &Relayed) -> usize {
+        let member_count = self.epoch.members.len();
+        let byte_count = match self.pacemaker.has_recent_failure() {
+            true => message.to_message().compute_encoded_length() as u64,
+            false => message.count_payload_bytes(),
+        };
+        let is_direct = self.config.settings.vote_routing == Some(VoteRouting::Collector)
+            && (member_count <= MAX_DIRECT_MEMBER_COUNT
+                || byte_count * member_count as u64 <= MAX_DIRECT_BYTES);
+        let count = if is_direct { 0 } else { member_count.isqrt().min(MAX_RELAY_COUNT) };
         self.config.settings.relay_count.unwrap_or(count)
     }
 
     /// Sends a message of this node as the leader.
     pub(crate) fn disseminate_message(&mut self, mut recipients: Vec<BankId>, message: Relayed) {
         recipients.retain(|bank| self.peers.is_connected(*bank));
-        let relay_count = self.get_relay_count();
+        let relay_count = self.choose_relay_count(&message);
         if relay_count == 0 || recipients.len() <= relay_count || !self.is_leader() {
             return self.send_message(recipients, message.to_message());
         }
@@ -132,11 +153,7 @@ impl<S: Store> Replica<S> {
             && deliveries.len() < MAX_TRACKED_DELIVERIES
         {
             let (attempt_count, sent_us) = (attempt_count + 1, self.now.monotonic_us);
-            let payload_bytes = match &message {
-                Relayed::Proposal(proposal) => proposal.payload.compute_encoded_length() as u64,
-                Relayed::StagedProposal(staged) => staged.proposal.payload.compute_encoded_length() as u64,
-                Relayed::Certificate(_) => 0,
-            };
+            let payload_bytes = message.count_payload_bytes();
             deliveries.push_back(Delivery {
                 message,
                 payload_bytes,
@@ -158,9 +175,14 @@ impl<S: Store> Replica<S> {
         let get_round_trip_us = |bank: BankId| self.peers.by_bank.get(&bank)?.round_trip_us;
         let nearest_us = candidates.clone().filter_map(get_round_trip_us).min().unwrap_or(0);
         let slow_us = nearest_us.max(self.peers.round_trip_us) + self.compute_base_timeout_us() / 20;
+        // Where one relay has failed, each unproven one risks another repair.
+        let has_failure = relaying.penalties.values().any(|penalty| *penalty >= FAILED_RELAY_PENALTY);
+        let unproven_penalty = usize::from(has_failure) * (FAILED_RELAY_PENALTY - 1);
         let rate_relay = |bank: &BankId| {
             let is_slow = get_round_trip_us(*bank) > Some(slow_us);
-            relaying.penalties.get(bank).copied().unwrap_or(0) + usize::from(is_slow) * SLOW_RELAY_PENALTY
+            relaying.penalties.get(bank).copied().unwrap_or(0)
+                + usize::from(!relaying.proven_relays.contains(bank)) * unproven_penalty
+                + usize::from(is_slow) * SLOW_RELAY_PENALTY
         };
         let best_rating = candidates.clone().map(|bank| rate_relay(&bank)).min()?;
         let best: Vec<_> =
@@ -198,7 +220,9 @@ impl<S: Store> Replica<S> {
             let timeout_us = self.compute_view_timeout_us();
             // A needless repair of a block doubles the load on a full link.
             let estimated_us = self.view.block_budget.estimate_wait_us(delivery.payload_bytes) * 3 / 2;
-            let transfer_us = if delivery.payload_bytes >= MIN_SLOW_PAYLOAD_BYTES { estimated_us } else { 0 };
+            let is_in_transit = delivery.payload_bytes >= MIN_SLOW_PAYLOAD_BYTES
+                && (delivery.answered_us.is_none() || !self.is_new_certificate(kind, rank));
+            let transfer_us = if is_in_transit { estimated_us } else { 0 };
             let wait_us = (timeout_us / 5).max(transfer_us).max(self.pacing.get_prepare_us() * 3 / 2);
             let mut deadline_us = (delivery.sent_us + wait_us).max(certified_us + wait_us * 2 / 3);
             // If most relays have not answered, the delay is on this node's link, or the parent is still in transit.
@@ -233,12 +257,16 @@ impl<S: Store> Replica<S> {
         let invalid_relays = self.epoch.tally.drop_invalid_aggregates(&self.epoch.membership, rank, kind);
         self.reject_votes(invalid_relays);
         let is_late = self.is_new_certificate(kind, rank);
+        // Nothing records the aggregates that follow a commit, so the slowest correct relay would look silent.
+        if kind == StatementKind::Commit && !is_late {
+            return;
+        }
         // A voter that lacks the parent could not vote anyway.
         let cause = match kind {
             StatementKind::Commit => rank,
             _ => Rank { height: rank.height - 1, ..rank },
         };
-        let mut missing = Vec::new();
+        let (mut missing, mut failed_relays) = (Vec::new(), Vec::new());
         for (relay, recipients) in delivery.groups {
             let has_vote = |bank: &BankId, rank, kind| {
                 let voter = self.epoch.membership.find_index(*bank);
@@ -246,8 +274,9 @@ impl<S: Store> Replica<S> {
             };
             let group = recipients.iter().copied().chain([relay]);
             let silent: Vec<_> = group.filter(|bank| !has_vote(bank, rank, kind)).collect();
-            let is_lost =
-                |bank: &&BankId| delivery.attempt_count > 1 || has_vote(bank, cause, StatementKind::Prepare);
+            let is_lost = |bank: &&BankId| {
+                (delivery.attempt_count > 1 && is_late) || has_vote(bank, cause, StatementKind::Prepare)
+            };
             let lost_count = silent.iter().filter(is_lost).count();
             // A few silent voters would otherwise soon rank every correct relay below a faulty one.
             let has_failed = 2 * lost_count > recipients.iter().filter(is_lost).count();
@@ -255,12 +284,36 @@ impl<S: Store> Replica<S> {
                 lost_count * if has_failed { FAILED_RELAY_PENALTY } else { is_late.into() };
             if has_failed {
                 self.count_event("failed_relays");
+                failed_relays.push(relay);
+            } else if kind == StatementKind::Prepare && 2 * silent.len() < recipients.len() {
+                self.view.relaying.proven_relays.insert(relay);
             }
             missing.extend((!silent.is_empty()).then_some(silent));
         }
         if is_late {
             self.count_event("repaired_deliveries");
             self.attempt_delivery(missing, delivery.message, delivery.attempt_count);
+            if delivery.answered_us.is_some() {
+                self.replace_relays(&failed_relays, rank);
+            }
+        }
+    }
+
+    /// Repeats at once the blocks above `rank` that `failed_relays` were given, instead of one after each timer.
+    fn replace_relays(&mut self, failed_relays: &[BankId], rank: Rank) {
+        let mut repairs = Vec::new();
+        for Delivery { message, groups, attempt_count, .. } in &mut self.view.relaying.deliveries {
+            if message.get_header().get_rank() > rank {
+                let lost = groups.extract_if(.., |(relay, _)| failed_relays.contains(relay));
+                repairs.push((
+                    Vec::from_iter(lost.map(|(_, recipients)| recipients)),
+                    message.clone(),
+                    *attempt_count,
+                ));
+            }
+        }
+        for (groups, message, attempt_count) in repairs {
+            self.attempt_delivery(groups, message, attempt_count);
         }
     }
 
@@ -269,7 +322,7 @@ impl<S: Store> Replica<S> {
         let header = relay.message.get_header();
         let is_from_leader = sender == self.epoch.find_leader(header.view);
         // No group is twice the average, and a leader must not make this node send more copies.
-        let max_count = 2 * self.epoch.members.len().div_ceil(self.get_relay_count().max(1));
+        let max_count = 2 * self.epoch.members.len().div_ceil(self.choose_relay_count(&relay.message).max(1));
         if self.has_lanes() || relay.recipients.len() > max_count {
             return Ok(Disposition::Done);
         }

@@ -97,7 +97,10 @@ pub(crate) struct ViewState {
     /// Since when this node has expected a commit in this view.
     pub waiting_since_us: Option<u64>,
     pub first_entry_us: Option<u64>,
+    /// When a member without a vote first reported overdue work.
+    pub first_observer_request_us: Option<u64>,
     pub needs_handover: bool,
+    pub omissions: crate::omissions::Omissions,
     pub next_starvation_check_us: u64,
     pub next_recheck_us: u64,
     pub has_invalid_proposal: bool,
@@ -130,7 +133,9 @@ impl ViewState {
             started_us: now_us,
             waiting_since_us: Some(now_us),
             first_entry_us: None,
+            first_observer_request_us: None,
             needs_handover: false,
+            omissions: Default::default(),
             next_starvation_check_us: 0,
             next_recheck_us: 0,
             has_invalid_proposal: false,

@@ -51,8 +51,7 @@ fn require_passing_seeds(seeds: &[u64]) {
 }
 
 #[test]
-#[should_panic(expected = "fails the check Progress")]
-fn known_issue_a_collector_with_short_timeouts_recovers_slowly_on_10_mbit_s() {
+fn a_collector_with_short_timeouts_recovers_on_10_mbit_s() {
     require_passing_seeds(&[11_758, 4_849, 1_590]);
 }
 

@@ -122,9 +122,6 @@ struct DamageCheck {
 const WITH_LANES: DamageCheck =
     DamageCheck { vote_routing: None, seed: 0, max_wait_us: 2_500_000, max_p99_ratio: 3 };
 const WITHOUT_LANES: DamageCheck = DamageCheck { vote_routing: Some(VoteRouting::Relays), ..WITH_LANES };
-/// See journal/bug-faulty-leaders-without-lanes.md.
-const STALLING_LEADERS: [&str; 5] =
-    ["abandoned-large-blocks", "oversized-blocks", "padded-blocks", "silent-leaders", "small-batch-flood"];
 const PADDING_LEADER: &str = "padding-leader";
 
 #[test]
@@ -134,34 +131,36 @@ fn no_kept_strategy_does_lasting_damage() {
 }
 
 #[test]
-fn no_other_kept_strategy_does_lasting_damage_without_lanes() {
-    let damage =
-        describe_damage(WITHOUT_LANES, |name| name != PADDING_LEADER && !STALLING_LEADERS.contains(&name));
-    assert!(damage.is_empty(), "{damage}");
-}
-
-/// An expected failure cannot show that its bug has become worse.
-#[test]
-fn the_known_damage_without_lanes_does_not_grow() {
-    let padding = DamageCheck { max_p99_ratio: 4, ..WITHOUT_LANES };
-    let stalling = DamageCheck { max_wait_us: 4_300_000, ..WITHOUT_LANES };
-    let damage = describe_damage(padding, |name| name == PADDING_LEADER)
-        + &describe_damage(DamageCheck { max_p99_ratio: 4, ..stalling }, |name| name == "oversized-blocks")
-        + &describe_damage(stalling, |name| name != "oversized-blocks" && STALLING_LEADERS.contains(&name));
+fn no_kept_strategy_does_lasting_damage_without_lanes() {
+    let damage = describe_damage(WITHOUT_LANES, |_| true);
     assert!(damage.is_empty(), "{damage}");
 }
 
 #[test]
-#[should_panic(expected = "5 strategies exceed the limits on damage")]
-fn known_issue_three_faulty_leaders_exceed_the_wait_limit_without_lanes() {
-    let is_damaging = |selected: &&str| !describe_damage(WITHOUT_LANES, |name| name == *selected).is_empty();
-    let count = STALLING_LEADERS.into_iter().filter(is_damaging).count();
-    assert!(count == 0, "{count} strategies exceed the limits on damage");
+fn a_padding_leader_is_replaced_without_lanes() {
+    let options = LoadOptions {
+        vote_routing: Some(VoteRouting::Relays),
+        duration_s: 6,
+        ..build_wide_area_options(20, 40)
+    };
+    let (report, _) = run_kept_strategy(PADDING_LEADER, 4, &options);
+    assert_eq!(report.view_change_count, 3, "{report}");
 }
 
 #[test]
-#[should_panic(expected = "a padding leader more than triples p99")]
-fn known_issue_a_padding_leader_triples_the_latency_without_lanes() {
+fn the_batches_of_a_dominant_follower_are_no_padding_without_lanes() {
+    let options = LoadOptions {
+        vote_routing: Some(VoteRouting::Relays),
+        skew: 4.0,
+        duration_s: 4,
+        ..build_wide_area_options(50, 2_000)
+    };
+    let report = meridel_sim::run_load(&options).unwrap();
+    assert_eq!((report.view_change_count, report.total.unanswered_count), (0, 0), "{report}");
+}
+
+#[test]
+fn a_padding_leader_does_not_triple_the_latency_without_lanes() {
     for seed in 0..12 {
         let damage = describe_damage(DamageCheck { seed, ..WITHOUT_LANES }, |name| name == PADDING_LEADER);
         assert!(damage.is_empty(), "a padding leader more than triples p99: {damage}");
@@ -322,17 +321,22 @@ fn false_pull_responses_reach_honest_nodes() {
 
 /// See journal/bug-faulty-leaders-without-lanes.md.
 #[test]
-#[should_panic(expected = "silent relays end a correct leader's view")]
-fn known_issue_silent_relays_end_a_view_at_peak_load() {
-    let options =
-        LoadOptions { vote_routing: Some(VoteRouting::Relays), duration_s: 2, ..LoadOptions::default() };
-    let (report, _) = run_kept_strategy("silent-relays", u16::MAX, &options);
-    assert!(report.counters["failed_relays"] > 0 && report.total.unanswered_count == 0, "{report}");
-    assert!(report.view_change_count == 0, "silent relays end a correct leader's view: {report}");
-    assert_eq!(
-        report.seconds[1].submitted.receipt_count, report.seconds[1].submitted.submitted_count,
-        "{report}"
-    );
+fn the_leader_avoids_silent_relays_and_keeps_its_view_at_peak_load() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let options = LoadOptions {
+            vote_routing: Some(VoteRouting::Relays),
+            duration_s: 2,
+            seed,
+            ..LoadOptions::default()
+        };
+        let (report, _) = run_kept_strategy("silent-relays", u16::MAX, &options);
+        assert!(report.counters["failed_relays"] > 0 && report.total.unanswered_count == 0, "{report}");
+        assert!(report.view_change_count == 0, "silent relays end a correct leader's view: {report}");
+        assert_eq!(
+            report.seconds[1].submitted.receipt_count, report.seconds[1].submitted.submitted_count,
+            "{report}"
+        );
+    });
 }
 
 #[test]

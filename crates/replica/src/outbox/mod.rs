@@ -375,13 +375,13 @@ impl Outbox {
     }
 
     /// Repeats all placements for the next leader of an epoch without lanes.
-    pub fn change_leader(&mut self, timeout_us: u64, now_us: u64) {
+    pub fn change_leader(&mut self, member_count: usize, timeout_us: u64, now_us: u64) {
         let oldest =
             self.classes[0].placements.iter().find(|placement| self.find_placed(placement).is_some());
         let since_us =
             oldest.map(|(placed_us, _)| *placed_us).into_iter().chain(self.find_unserved_since_us()).min();
         if since_us.is_some_and(|since_us| now_us >= since_us + timeout_us) {
-            self.handoff_window.record_stall();
+            self.handoff_window.record_stall(member_count);
         }
         self.repeat_placements(|_| true, now_us);
     }
