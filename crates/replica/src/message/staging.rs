@@ -21,6 +21,8 @@ pub enum StagingMessage {
     Response(SignedBatch),
     /// The sender does not serve the requested batch now.
     Refusal(Hash),
+    /// Lets the recipient send this many more fragments of its response.
+    Credit(u16),
 }
 
 /// A proposal that names its staged batches by hash.

@@ -6,7 +6,7 @@ use super::{
     cache::{State, compute_batch_hash},
     sources::{Holding, Sources, compute_order_factor},
 };
-use crate::{Channel, Fallible, Replica, StagingMessage, Store, lanes::MAX_LARGE_BATCH_BYTES};
+use crate::{Channel, Fallible, Fragment, Replica, StagingMessage, Store, lanes::MAX_LARGE_BATCH_BYTES};
 
 /// One more level of the tree may download after a view timeout and this long for each byte, in case
 /// the voters above it are faulty.
@@ -52,9 +52,33 @@ impl<S: Store> Replica<S> {
         if let Some((source, hash, byte_count)) = request {
             self.staging.sources.start_download(source, hash, byte_count.min(MAX_LARGE_BATCH_BYTES), now_us);
             self.send_to(source, StagingMessage::Request(hash).into());
+            self.staging.credits.record_request(source, now_us);
+            self.send_credit(source);
             self.count_event("staged_batch_requests");
         }
         true
+    }
+
+    fn send_credit(&mut self, source: BankId) {
+        let other_count =
+            self.staging.sources.count_senders(|bank| bank != source && self.is_receiving_from(bank));
+        let count = self.staging.credits.grant_credit(source, other_count + 1, self.now.monotonic_us);
+        if count > 0 {
+            self.send_to(source, StagingMessage::Credit(count).into());
+        }
+    }
+
+    pub(crate) fn record_staged_fragment(&mut self, sender: BankId, fragment: &Fragment) {
+        if self.staging.sources.record_fragment(sender, fragment.bytes.len()) {
+            self.staging.credits.record_fragment(
+                sender,
+                self.peers.quorum_distance_us,
+                self.now.monotonic_us,
+            );
+            if !fragment.is_last {
+                self.send_credit(sender);
+            }
+        }
     }
 
     fn find_download_hedge_us(&self) -> Option<u64> {
@@ -106,7 +130,11 @@ impl<S: Store> Replica<S> {
             && let Some(batch) = self.staging.find_batch(&hash).cloned()
             && self.staging.sources.record_service(requester, hash, self.now.monotonic_us)
         {
-            self.bulk.enqueue_message(requester, StagingMessage::Response(batch).into());
+            self.bulk.enqueue_on_credit(
+                requester,
+                StagingMessage::Response(batch).into(),
+                self.now.monotonic_us,
+            );
         } else {
             self.send_to(requester, StagingMessage::Refusal(hash).into());
         }

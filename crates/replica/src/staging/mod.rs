@@ -5,6 +5,7 @@
 
 mod blocks;
 mod cache;
+mod credit;
 mod downloads;
 mod sources;
 mod timer;
@@ -14,12 +15,13 @@ use std::collections::BTreeSet;
 pub(crate) use blocks::omit_staged_batches;
 pub use cache::compute_batch_hash;
 use cache::{Cache, MAX_STAGED_COUNT, State};
+use credit::Credits;
 use meridel_ledger::{Unorderable, Wait};
 use meridel_types::{BankId, Hash, Item, SignedBatch};
 use sources::Sources;
 use timer::BatchTimer;
 
-use crate::{Fallible, Inventory, Replica, SizeClass, StagingMessage, Store, outbox::EntryId};
+use crate::{Channel, Fallible, Inventory, Replica, SizeClass, StagingMessage, Store, outbox::EntryId};
 
 /// Without lanes, a larger batch is always staged, and the leader ignores its handoff.
 pub(crate) const MAX_UNSTAGED_BATCH_BYTES: usize = 64 << 10;
@@ -42,6 +44,7 @@ pub(crate) struct Staging {
     offers: Vec<(Hash, EntryId, SignedBatch)>,
     cache: Cache,
     sources: Sources,
+    credits: Credits,
     timer: Option<BatchTimer>,
     sent_inventory: Inventory,
     next_repetition_us: u64,
@@ -71,10 +74,6 @@ impl Staging {
             self.offers.push((hash, EntryId::from_batch(&batch), batch));
         }
         self.schedule_review();
-    }
-
-    pub fn record_fragment(&mut self, sender: BankId, byte_count: usize) {
-        self.sources.record_fragment(sender, byte_count);
     }
 }
 
@@ -115,6 +114,12 @@ impl<S: Store> Replica<S> {
             StagingMessage::Request(hash) => self.serve_staged_batch(sender, *hash),
             StagingMessage::Response(batch) => self.receive_staged_batch(sender, batch)?,
             StagingMessage::Refusal(hash) => self.staging.sources.record_refusal(sender, *hash),
+            StagingMessage::Credit(count) => {
+                if self.bulk.add_credit(sender, (*count).into(), now_us) {
+                    self.refund_peer(sender, Channel::Control, 0);
+                }
+                return Ok(());
+            }
         }
         self.staging.schedule_review();
         Ok(())
@@ -243,6 +248,7 @@ impl<S: Store> Replica<S> {
     /// Does the work that is due, and returns when more is.
     pub(crate) fn review_staging(&mut self) -> Fallible<Option<u64>> {
         let now_us = self.now.monotonic_us;
+        self.bulk.drop_expired_messages(now_us);
         if self.staging.next_review_us.take_if(|next_us| now_us >= *next_us).is_none() {
             return Ok(self.staging.next_review_us);
         }

@@ -122,7 +122,7 @@ impl Sources {
         self.download.map(|download| download.source)
     }
 
-    fn count_senders(&self, is_sending: impl Fn(BankId) -> bool) -> usize {
+    pub fn count_senders(&self, is_sending: impl Fn(BankId) -> bool) -> usize {
         self.by_bank.iter().filter(|(bank, source)| source.requested.is_some() && is_sending(**bank)).count()
     }
 
@@ -202,12 +202,13 @@ impl Sources {
         self.download.is_some()
     }
 
-    pub fn record_fragment(&mut self, sender: BankId, byte_count: usize) {
-        if let Some(download) = &mut self.download
-            && self.by_bank.get(&sender).is_some_and(|source| source.requested.is_some())
-        {
+    /// Returns true if `sender` was asked for a batch.
+    pub fn record_fragment(&mut self, sender: BankId, byte_count: usize) -> bool {
+        let is_requested = self.by_bank.get(&sender).is_some_and(|source| source.requested.is_some());
+        if let Some(download) = self.download.as_mut().filter(|_| is_requested) {
             download.received_bytes += byte_count;
         }
+        is_requested
     }
 
     /// Returns true if `sender` was asked for the batch.

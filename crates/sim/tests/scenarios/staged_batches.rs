@@ -374,3 +374,29 @@ fn a_leader_that_censors_an_observers_large_batch_on_an_idle_ledger_has_one_term
     let operation = cluster.submit_once(12, build_padding_batch(&cluster, 12, "large", 1_000));
     cluster.wait_for_receipts(&[operation], 1000 * cluster.config.settings.leader_term_ms + 10 * SECOND_US)
 }
+
+#[test]
+fn staged_batches_on_slow_links_leave_room_for_blocks() -> TestResult {
+    for (voter_count, link_mbit_s, batch_count) in [(7, 2, 4), (13, 10, 6)] {
+        let vote_routing = Some(VoteRouting::Relays);
+        let options = LoadOptions {
+            voter_count,
+            vote_routing,
+            batches_per_s: 10,
+            duration_s: 25,
+            ..build_options(link_mbit_s)
+        };
+        let mut cluster = options.build_cluster();
+        cluster.start_and_warm_up()?;
+        let operations = Vec::from_iter((1..=batch_count).map(|node| {
+            cluster.submit_once(node, build_padding_batch(&cluster, node, "large", MAX_TRANSFER_COUNT))
+        }));
+        let report = cluster.run_load(&options, |_, _| Ok(()))?;
+        // A voter that lacks a committed batch refers its clients to another node while it catches up.
+        assert!(10 * report.total.receipt_count >= 9 * report.total.submitted_count, "{report}");
+        assert_eq!(report.total.unanswered_count, 0, "{report}");
+        assert!(report.total.latencies.max_us < 2 * SECOND_US, "{report}");
+        cluster.wait_for_receipts(&operations, 300 * SECOND_US / link_mbit_s)?;
+    }
+    Ok(())
+}
