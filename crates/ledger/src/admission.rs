@@ -264,13 +264,19 @@ impl Ledger {
             self.membership.find_index(proof.offender).and_then(|index| self.membership.get_voter(index));
         let (voter, record) =
             voter.zip(self.find_member(proof.offender)).ok_or(DismissalReason::NotAVoter)?;
+        let is_signed_with = |key: &VotingKey| {
+            let digest = Hash::digest_value("meridel/verified-proof/1", &(key, proof));
+            self.verifications
+                .verify_once(digest, || proof.is_signed_with(key).then_some(()).ok_or(()))
+                .is_ok()
+        };
         // An earlier motion of the closing block may have replaced the key that is in force.
-        if voter.key == record.member.voting_key.key && proof.verify(&self.membership).is_ok() {
+        if voter.key == record.member.voting_key.key && is_signed_with(&voter.key) {
             return Ok(voter.key);
         }
         let epoch = proof.first.statement.epoch;
         let retired_key = self.get_policy().and_then(|policy| policy.find_retired_key(proof.offender, epoch));
-        retired_key.filter(|key| proof.is_signed_with(key)).ok_or(DismissalReason::InvalidSignature)
+        retired_key.filter(is_signed_with).ok_or(DismissalReason::InvalidSignature)
     }
 
     pub(crate) fn check_motion(&self, signed: &SignedMotion, time_ms: u64) -> Result<(), Unorderable> {
@@ -299,7 +305,10 @@ impl Ledger {
             )?;
         }
         self.verify_approvals(&digest, &signed.approvals)?;
-        Ok(validate_motion(motion, self.genesis.signature_scheme)?)
+        let input_digest = Hash::digest_value("meridel/verified-motion/1", motion);
+        Ok(self
+            .verifications
+            .verify_once(input_digest, || validate_motion(motion, self.genesis.signature_scheme))?)
     }
 
     /// Returns the position of the executed motion with `digest`, while the state remembers it.

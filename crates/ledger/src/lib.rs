@@ -16,6 +16,7 @@ mod policy;
 mod rules;
 mod state;
 mod time_resets;
+mod verification_cache;
 
 pub use admission::{Unorderable, Wait, validate_motion};
 pub use allowance::DEFAULT_DAILY_BYTES;

@@ -17,6 +17,7 @@ use crate::{
     governance::Governance,
     policy::Policy,
     rules::{Rules, State},
+    verification_cache::VerificationCache,
 };
 
 /// The governance state with what is derived from it. Only proofs and motions replace it.
@@ -71,6 +72,7 @@ pub struct Ledger {
     pub(crate) rules: Arc<Rules>,
     pub(crate) frontier: Frontier,
     pub(crate) time_ms: u64,
+    pub(crate) verifications: VerificationCache,
 }
 
 /// A ledger as a node stores or sends it. One from a peer must pass [`LedgerSnapshot::verify`].
@@ -161,6 +163,7 @@ impl Ledger {
             rules: Arc::new(rules),
             frontier,
             time_ms,
+            verifications: VerificationCache::default(),
         })
     }
 
