@@ -125,7 +125,7 @@ impl<'a> MergeDetector<'a> {
         if !row.cells.as_slice().contains('\n') {
             return Ok(());
         }
-        row.list_readings(self.delimiter).into_iter().try_for_each(|lines| self.check_lines(lines, is_header))
+        row.list_readings(self.delimiter).try_for_each(|lines| self.check_lines(lines, is_header))
     }
 
     fn check_lines<'row>(

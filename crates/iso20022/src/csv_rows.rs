@@ -6,6 +6,9 @@ use csv::StringRecord;
 
 use crate::{Reason, Rejection, csv_amount::is_number, rejection::quote_excerpt};
 
+/// Bounds the readings of a row at 31.
+const MAX_VARIED_CELL_COUNT: usize = 4;
+
 pub(crate) struct Row {
     /// The row number that a spreadsheet shows.
     pub number: usize,
@@ -22,22 +25,37 @@ impl Row {
         self.cells.get(index).map(str::trim).filter(|cell| !cell.is_empty())
     }
 
-    /// Returns two readings of the lines. In the first, the quotation marks of a cell with a line break are
-    /// text. In the second, so are those of any other cell that holds the delimiter and is no number.
-    pub(crate) fn list_readings(&self, delimiter: char) -> [impl Iterator<Item = Vec<Cow<'_, str>>>; 2] {
-        [false, true].map(|splits_text| self.split_cells(delimiter, splits_text))
+    /// Returns the readings of the lines. In each, the quotation marks of some cells are text. Only a cell with
+    /// a line break, or one that holds the delimiter and is no number, differs between them.
+    pub(crate) fn list_readings(
+        &self,
+        delimiter: char,
+    ) -> impl Iterator<Item = impl Iterator<Item = Vec<Cow<'_, str>>>> {
+        let cell_count = self
+            .cells
+            .iter()
+            .filter(|cell| is_ambiguous(cell, delimiter))
+            .take(MAX_VARIED_CELL_COUNT + 1)
+            .count();
+        (usize::from(cell_count > 0)..1 << cell_count)
+            .map(move |split_mask| self.split_cells(delimiter, split_mask))
     }
 
-    /// Returns the lines of both readings.
+    /// Returns the lines of all readings.
     pub(crate) fn split_lines(&self, delimiter: char) -> impl Iterator<Item = Vec<Cow<'_, str>>> {
-        self.list_readings(delimiter).into_iter().flatten()
+        self.list_readings(delimiter).flatten()
     }
 
     /// Returns the cells of each line. The closing quotation mark of a cell that is split stays in it.
-    fn split_cells(&self, delimiter: char, splits_text: bool) -> impl Iterator<Item = Vec<Cow<'_, str>>> {
+    /// `split_mask` has a bit for each of the first ambiguous cells, and one for the rest without a line break.
+    fn split_cells(&self, delimiter: char, split_mask: usize) -> impl Iterator<Item = Vec<Cow<'_, str>>> {
+        let mut bit_indexes = (0..MAX_VARIED_CELL_COUNT).fuse();
         let mut parts = self.cells.iter().flat_map(move |cell| {
-            let is_split =
-                cell.contains('\n') || (splits_text && cell.contains(delimiter) && !is_number(cell.trim()));
+            let is_split = is_ambiguous(cell, delimiter)
+                && match bit_indexes.next() {
+                    Some(index) => split_mask >> index & 1 == 1,
+                    None => cell.contains('\n') || split_mask >> MAX_VARIED_CELL_COUNT == 1,
+                };
             let end = cell.rfind([delimiter, '\n']).filter(|_| is_split).map_or(0, |offset| offset + 1);
             let last_part = if is_split { format!("{}\"", &cell[end..]).into() } else { cell.into() };
             // `None` stands for a line break.
@@ -69,6 +87,10 @@ impl Row {
         }
         Ok(())
     }
+}
+
+fn is_ambiguous(cell: &str, delimiter: char) -> bool {
+    cell.contains('\n') || (cell.contains(delimiter) && !is_number(cell.trim()))
 }
 
 /// Returns the length of `cell` as it is written at the start of `text`, or `None` if `text` is not

@@ -135,6 +135,8 @@ fn refuses_merged_rows_even_if_one_is_invalid() {
         "creditor|reference|currency|amount\nb002zzt0|\"|eur|    2.00\nb003zzt0|\"|eur| 9000.00\n",
         "creditor|currency|amount|reference\nB002ZZT0|EUR|2.00|\"\n||9000.00|\"\n",
         "reference| creditor| currency| amount\n\"| B002ZZT0| EUR| 2.00\n\"| B003ZZT0| EUR| 9000.00\n",
+        "creditor|note|currency|reference|amount\nB002ZZT0|\"|EUR|Rent|2.00\nB003ZZT0|\"|EUR|\"Invoice\nOrder\"|9000.00\n",
+        "currency|amount|reference|creditor|fee\nEUR|2.00|\"a\nb\"|B002ZZT0|\"\nEUR|9000.00||B003ZZT0|\"\n",
         "creditor|currency|amount|\"memo\nB002ZZT0|EUR|2.00|27\"\nB003ZZT0|EUR|9000.00|\n",
     ] {
         for result in DELIMITERS.iter().flat_map(|delimiter| parse_csv(&text.replace('|', delimiter))) {
