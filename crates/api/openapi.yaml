@@ -231,13 +231,22 @@ components:
         history_check: { $ref: "#/components/schemas/HistoryCheck" }
         transaction_ids: { $ref: "#/components/schemas/TransactionIds" }
         withdrawal: { $ref: "#/components/schemas/Withdrawal" }
+        chain_link: { $ref: "#/components/schemas/ChainLink" }
+    ChainLink:
+      type: object
+      additionalProperties: false
+      required: [is_urgent, number]
+      properties:
+        is_urgent: { type: boolean }
+        number: { type: integer, minimum: 0 }
+        min_previous: { type: integer, minimum: 0 }
     Withdrawal:
       type: object
       additionalProperties: false
       required: [min_ledger_size, message]
       properties:
         min_ledger_size: { type: integer, minimum: 0 }
-        message: { type: array, items: { type: integer, minimum: 0, maximum: 255 } }
+        message: { type: string, pattern: "^[0-9a-f]*$" }
     TransactionIds:
       type: object
       additionalProperties: false

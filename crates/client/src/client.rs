@@ -191,6 +191,7 @@ impl Client {
             history_check: None,
             transaction_ids: None,
             withdrawal: None,
+            chain_link: None,
         }
     }
 

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, fmt};
 
 use meridel_iso20022::Reason;
-use meridel_types::{DAY_MS, Date};
+use meridel_types::DAY_MS;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{BatchContent, Digest, Identity, SimilarPolicy, TransferKey, normalize_batch_id};
@@ -153,8 +153,7 @@ fn is_retry(message: &Identity, known: &KnownBatch) -> bool {
     {
         true
     } else if old.has_time_limit() {
-        (new.earliest_ms == old.earliest_ms
-            || (!message.has_time_of_day && is_entry_from_other_zone(new, old)))
+        (new.earliest_ms == old.earliest_ms || is_entry_from_other_zone(message, new, old))
             && old.latest_ms.is_none_or(|time_ms| new.latest_ms == Some(time_ms))
     } else if message.has_time_of_day && old.latest_ms.is_some() {
         false
@@ -176,18 +175,22 @@ fn is_retry(message: &Identity, known: &KnownBatch) -> bool {
 }
 
 /// Whether `old` is known only from its entry, and starts with the value date of `new` in another time zone.
-fn is_entry_from_other_zone(new: &BatchContent, old: &BatchContent) -> bool {
+fn is_entry_from_other_zone(message: &Identity, new: &BatchContent, old: &BatchContent) -> bool {
     const HOUR_MS: u64 = DAY_MS / 24;
-    let is_midnight = |date: Date| {
-        let start_ms = date.get_start_ms();
-        (start_ms.saturating_sub(14 * HOUR_MS)..=start_ms + 12 * HOUR_MS).contains(&old.earliest_ms)
-            && old.earliest_ms.is_multiple_of(HOUR_MS / 4)
-    };
-    // Two days of one zone start at least 23 hours apart.
+    // A UETR that is derived from a transaction id covers the value date.
+    let has_derived_uetr = old.derived_uetrs.iter().any(|&(index, uetr)| {
+        matches!(message.transfers.get(index), Some((_, Some(derived))) if derived.current == uetr)
+    });
+    // These midnights belong to one date in every zone.
+    let start_ms = old.date.get_start_ms();
+    let starts_on_batch_date =
+        (start_ms.saturating_sub(12 * HOUR_MS) + 1..start_ms + 10 * HOUR_MS).contains(&old.earliest_ms);
     old.latest_ms.is_none()
+        && !message.has_time_of_day
+        && new.has_time_limit()
         && new.date == old.date
-        && new.earliest_ms.abs_diff(old.earliest_ms) < 23 * HOUR_MS
-        && new.value_date.is_some_and(is_midnight)
+        && old.earliest_ms.is_multiple_of(HOUR_MS / 4)
+        && (has_derived_uetr || (starts_on_batch_date && new.value_date == Some(old.date)))
 }
 
 fn compare_transfers(new: &TransferKey, old: &TransferKey, policy: SimilarPolicy) -> Option<Relation> {

@@ -12,7 +12,10 @@ use meridel_api::{
     web::{ServerCertificate, ServerConfig, TlsSlot, TokenDigest},
 };
 use meridel_types::{Error, ErrorCode};
-use tokio::sync::{mpsc, watch};
+use tokio::{
+    sync::{mpsc, watch},
+    task::spawn_blocking,
+};
 
 use crate::{config::GatewayConfig, token_limits::TokenLimits};
 
@@ -64,6 +67,13 @@ impl Credentials {
     pub fn find_token(&self, digest: TokenDigest) -> Option<Arc<Token>> {
         self.tokens.iter().find(|token| token.digest == digest).cloned()
     }
+
+    /// Returns the current form of a token that was checked at the start of a request.
+    pub fn refresh_token(&self, token: &Token, is_payment: bool) -> Result<Arc<Token>, Error> {
+        let current = self.find_token(token.digest).filter(|token| token.may_pay || !is_payment);
+        current
+            .ok_or_else(|| ErrorCode::Unauthorized.with("the bearer token was revoked during this request"))
+    }
 }
 
 /// Leaves out each token that cannot be used, and adds the cause to `failures`.
@@ -112,23 +122,38 @@ pub(crate) async fn serve_reloads(
     tls_slot: TlsSlot,
 ) {
     while let Some(request) = requests.recv().await {
-        let mut failures = Vec::new();
-        match GatewayConfig::read(config_path) {
-            Ok(new_config) => config = new_config,
-            Err(error) => failures.push(error.context("the previous list of credential files stays in use")),
-        }
-        let (tokens, mut certificate_expiry_s) =
-            (read_tokens(&config, &mut failures), credentials.borrow().certificate_expiry_s);
-        let replacement = read_certificate(&config).and_then(|certificate| {
-            let (tls, expiry_s) = certificate.unzip();
-            tls_slot.replace_config(tls).map(|()| certificate_expiry_s = expiry_s)
-        });
-        failures.extend(replacement.context("the previous certificate stays in use").err());
-        credentials.send_replace(Credentials {
-            tokens,
-            certificate_expiry_s,
-            has_reload_failed: !failures.is_empty(),
-        });
-        request.report_result(&failures);
+        let (config_path, credentials, tls_slot) =
+            (config_path.to_owned(), credentials.clone(), tls_slot.clone());
+        // A file on a hung mount must not block the task that accepts connections.
+        let reload = move || {
+            request.report_result(&reload_credentials(&config_path, &mut config, &credentials, &tls_slot));
+            config
+        };
+        config = spawn_blocking(reload).await.expect("a reload does not panic");
     }
+}
+
+/// Returns the failures.
+fn reload_credentials(
+    config_path: &Path,
+    config: &mut GatewayConfig,
+    credentials: &watch::Sender<Credentials>,
+    tls_slot: &TlsSlot,
+) -> Vec<anyhow::Error> {
+    let mut failures = Vec::new();
+    match GatewayConfig::read(config_path) {
+        Ok(new_config) => *config = new_config,
+        Err(error) => failures.push(error.context("the previous list of credential files stays in use")),
+    }
+    let tokens = read_tokens(config, &mut failures);
+    credentials.send_modify(|credentials| credentials.tokens = tokens);
+    let replacement = read_certificate(config).and_then(|certificate| {
+        let (tls, expiry_s) = certificate.unzip();
+        tls_slot
+            .replace_config(tls)
+            .map(|()| credentials.send_modify(|credentials| credentials.certificate_expiry_s = expiry_s))
+    });
+    failures.extend(replacement.context("the previous certificate stays in use").err());
+    credentials.send_modify(|credentials| credentials.has_reload_failed = !failures.is_empty());
+    failures
 }

@@ -110,15 +110,29 @@ impl Driver {
         self.journal.index_history(read.ledger).await.map(|()| (read, arrival))
     }
 
-    /// Returns the recorded result, or `None` if the payment must be checked again. `send_batch` signs
-    /// and submits a batch. A payment that must wait has no result, which is an error.
-    pub(crate) async fn complete_attempt<F: Future<Output = Result<Receipt>>>(
+    /// Returns the recorded result, or `None` if the payment must be checked again. A payment that must wait
+    /// has no result, which is an error.
+    pub(crate) async fn complete_attempt<
+        S: Future<Output = Result<SignedBatch>>,
+        F: Future<Output = Result<Receipt>>,
+    >(
         &self,
         attempt: &Attempt,
         mut verdict: Verdict,
-        send_batch: impl FnOnce(Batch) -> F,
+        sign_batch: impl FnOnce(Batch) -> S,
+        send_batch: impl FnOnce(SignedBatch) -> F,
     ) -> Result<Option<PaymentResult>> {
-        let Attempt { payment, sequence, ledger, .. } = attempt;
+        let (Attempt { payment, sequence, ledger, .. }, mut signed) = (attempt, None);
+        if let Verdict::Sign { expires_at_ms } | Verdict::Wait(Delay::NoKey { expires_at_ms }) = verdict {
+            signed = Some(sign_batch(payment.build_checked_batch(ledger, expires_at_ms)).await?);
+            // The journal records a signature only once there is one, so a failed HSM blocks no withdrawal.
+            if !attempt.has_key {
+                verdict = self
+                    .journal
+                    .check_payment(Attempt { has_key: true, expires_at_ms, ..attempt.clone() })
+                    .await?;
+            }
+        }
         if matches!(verdict, Verdict::Refuse(_) | Verdict::Wait(Delay::TimeAhead(_))) {
             let entries = self.journal.search_date_window(payment, *ledger).await?;
             if !entries.is_empty() {
@@ -129,7 +143,10 @@ impl Driver {
         }
         let result = match verdict {
             Verdict::Sign { expires_at_ms } => {
-                let receipt = send_batch(payment.build_checked_batch(ledger, expires_at_ms)).await?;
+                let Some(signed) = signed.filter(|signed| signed.expires_at_ms <= expires_at_ms) else {
+                    return Ok(None);
+                };
+                let receipt = send_batch(signed).await?;
                 let EntryBody::Batch { batch, .. } = &receipt.entry.body else { return Ok(None) };
                 // Another client has used the id since the check. The table tells whether for this payment.
                 let is_foreign =
@@ -199,19 +216,15 @@ impl Driver {
                 expires_at_ms,
                 has_key: false,
             };
-            let (mut verdict, mut signed) = (self.journal.check_payment(attempt.clone()).await?, None);
-            // The journal records a signature only once there is one, so a failed HSM blocks no withdrawal.
-            if let Verdict::Wait(Delay::NoKey { expires_at_ms }) = verdict {
-                // Nodes would keep the copy until the halt ends. If it has expired by then, it uses up the id.
-                halt.map_or(Ok(()), |halt| Err(HaltError(halt)))?;
-                signed = Some(self.client.sign_batch(payment.build_checked_batch(&ledger, expires_at_ms))?);
-                verdict = self
-                    .journal
-                    .check_payment(Attempt { has_key: true, expires_at_ms, ..attempt.clone() })
-                    .await?;
-            }
-            let send_signed = |_| send_batch(signed.expect("only the second check can allow a signature"));
-            match self.complete_attempt(&attempt, verdict, send_signed).await {
+            let verdict = self.journal.check_payment(attempt.clone()).await?;
+            // Nodes would keep a copy until the halt ends. If it has expired by then, it uses up the id.
+            let sign_batch = |batch| {
+                std::future::ready(match halt {
+                    Some(halt) => Err(HaltError(halt).into()),
+                    None => self.client.sign_batch(batch).map_err(Into::into),
+                })
+            };
+            match self.complete_attempt(&attempt, verdict, sign_batch, &send_batch).await {
                 Ok(Some(result)) => return Ok(result),
                 Ok(None) => {}
                 Err(error) if is_stale_check(&error) && stale_check_count < MAX_STALE_CHECK_COUNT => {

@@ -72,6 +72,7 @@ pub(crate) async fn submit_payment(
     headers: HeaderMap,
     LimitedBody(body): LimitedBody<MAX_FILE_BYTES>,
 ) -> HttpResult<Response> {
+    gateway.credentials.borrow().refresh_token(&token, true)?;
     let wait = convert_wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
     let (body_type, options, default_format) = select_body_type(&gateway, &headers, &query)?;
     let report = match parse_message(&gateway, &body, body_type, options).await? {
@@ -302,7 +303,9 @@ async fn admit_message(
             record_admission(&Admission::Refused(refusal.clone()));
             return Ok(Ok(TrackedPayment::from_result(Arc::new(payment), PaymentResult::Refused(refusal))));
         }
-        match admit_payment(gateway, token, payment, body.clone(), precondition, view).await? {
+        // A reload may have changed the token during any of the waits above.
+        let token = gateway.credentials.borrow().refresh_token(token, true)?;
+        match admit_payment(gateway, &token, payment, body.clone(), precondition, view).await? {
             AdmissionStep::Tracked(tracked) => return Ok(Ok(tracked)),
             AdmissionStep::Ordered { payment, position } => {
                 let receipt =

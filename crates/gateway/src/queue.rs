@@ -9,9 +9,14 @@ use std::{
     time::Duration,
 };
 
+use meridel_types::{ChainLink, Nonce};
 use tokio::{sync::watch, time::Instant};
 
-use crate::{journal::PendingPayment, message::Payment, result::PaymentResult};
+use crate::{
+    journal::PendingPayment,
+    message::{Payment, Priority},
+    result::PaymentResult,
+};
 
 /// Bound the payments of one priority that are being sent, so that those which wait for a predecessor
 /// cannot fill a node, and an urgent payment finds little ahead of it on the links.
@@ -117,6 +122,26 @@ struct Slot {
     /// `None` while it counts as held: from its acceptance or a hold until its next attempt.
     due_since: Option<Instant>,
     progress: watch::Sender<Progress>,
+    /// Is set when it joins its chain.
+    link_number: u64,
+}
+
+/// The conditions that keep a batch behind the earlier ones of its chain.
+#[derive(Default)]
+pub(crate) struct ChainConditions {
+    /// A batch id and its progress.
+    pub predecessor: Option<(String, watch::Receiver<Progress>)>,
+    pub link: Option<ChainLink>,
+}
+
+/// The last link number. It starts at random, so that no link of an earlier process satisfies one of this.
+struct LinkCounter(u64);
+
+impl Default for LinkCounter {
+    fn default() -> Self {
+        // Every JSON parser reads a number of 52 bits exactly.
+        Self(u128::from_le_bytes(Nonce::generate().0) as u64 >> 12)
+    }
 }
 
 /// The payments of one priority, by sequence number.
@@ -138,6 +163,7 @@ pub(crate) struct Queue {
     hold_ends: BTreeSet<(u64, u64)>,
     blockers: BTreeSet<(u64, u64)>,
     backlog: Backlog,
+    link_counter: LinkCounter,
     /// The payments whose expiry began to count after the last round's read.
     expiry_starts: BTreeMap<u64, ExpiryStart>,
     /// The payments whose withdrawal is requested.
@@ -207,6 +233,7 @@ impl Queue {
                 stage: Stage::Ready,
                 due_since: (!is_held).then_some(acceptance),
                 progress: watch::Sender::new(Progress::Pending { reason, earliest_ms: 0 }),
+                link_number: 0,
             };
             self.expiry_starts.extend(expiry_start.map(|start| (sequence, start)));
             self.withdrawal_requests.extend(has_withdrawal_request.then_some(sequence));
@@ -357,15 +384,28 @@ impl Queue {
         });
     }
 
-    /// Adds the payment to its chain, and returns the batch id and the progress of its predecessor.
-    pub fn start_submission(&mut self, sequence: u64) -> Option<(String, watch::Receiver<Progress>)> {
+    /// Adds the payment to its chain.
+    pub fn start_submission(&mut self, sequence: u64) -> ChainConditions {
+        let Some(slot) = self.slots.get_mut(&sequence) else { return ChainConditions::default() };
+        let priority = slot.candidate.payment.priority;
+        if !self.lanes[priority as usize].chain.contains(&sequence) {
+            self.link_counter.0 += 1;
+            slot.link_number = self.link_counter.0;
+        }
+        slot.candidate.may_be_signed = true;
         self.start_resolution(sequence);
         self.set_signed(sequence, true);
-        let candidate = &mut self.slots.get_mut(&sequence)?.candidate;
-        candidate.may_be_signed = true;
-        let chain = &self.lanes[candidate.payment.priority as usize].chain;
-        let predecessor = &self.slots[chain.range(..sequence).next_back()?];
-        Some((predecessor.candidate.payment.batch.batch_id.clone(), predecessor.progress.subscribe()))
+        let chain = &self.lanes[priority as usize].chain;
+        let mut earlier = chain.range(..sequence).rev().map(|sequence| &self.slots[sequence]);
+        let predecessor = earlier.next();
+        // Any copy of the chain's first payment has passed no other.
+        let min_previous = predecessor.filter(|_| earlier.next().is_some()).map(|slot| slot.link_number);
+        let (is_urgent, number) = (priority == Priority::Urgent, self.slots[&sequence].link_number);
+        ChainConditions {
+            predecessor: predecessor
+                .map(|slot| (slot.candidate.payment.batch.batch_id.clone(), slot.progress.subscribe())),
+            link: (chain.len() > 1).then_some(ChainLink { is_urgent, number, min_previous }),
+        }
     }
 
     /// Takes a payment that is not sent out of its chain. `checked` is its state at the time of the check.

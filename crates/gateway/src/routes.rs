@@ -54,7 +54,12 @@ async fn authorize(
         let response = match token.count_request() {
             Ok(()) => {
                 request.extensions_mut().insert(Arc::clone(&token));
-                next.run(request).await
+                let response = next.run(request).await;
+                // A long poll may outlast its token. Any other method has had its effect, so it keeps its answer.
+                match is_read.then(|| gateway.credentials.borrow().refresh_token(&token, false)) {
+                    Some(Err(error)) => HttpError::from(error).into_response(),
+                    _ => response,
+                }
             }
             Err(error) => HttpError::from(error).into_response(),
         };

@@ -211,6 +211,7 @@ impl PaymentFile {
             history_check: None,
             transaction_ids: None,
             withdrawal: None,
+            chain_link: None,
         })
     }
 }

@@ -187,6 +187,9 @@ impl Ledger {
             let is_expired = time_ms > batch.expires_at_ms;
             return Ok(Err(if is_expired { wait.to_error().into() } else { Unorderable::Waiting(wait) }));
         }
+        if let Some(Err(error)) = self.rules.get_state().map(|state| state.check_chain_link(batch)) {
+            return Ok(Err(error.into()));
+        }
         Ok(Ok(NewBatch { previous, is_displaced_retry: displaced.is_some() }))
     }
 

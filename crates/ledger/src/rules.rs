@@ -6,7 +6,8 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{
-    BankId, BatchResult, Error, ErrorCode, Hash, Item, MotionAction, RULES_VERSION, SignedBatch, SignedMotion,
+    BankId, BatchResult, ChainLink, Error, ErrorCode, Hash, Item, MotionAction, RULES_VERSION, SignedBatch,
+    SignedMotion,
 };
 
 use crate::{Ledger, allowance::Usage, journals::Journals, policy::Policy, time_resets::TimeReset};
@@ -31,9 +32,18 @@ pub(crate) struct State {
     usages: Vec<Usage>,
     /// No batch since the last reset of ledger time has a later time.
     last_batch_ms: u64,
-    /// The least `ledger_size` of each bank's history checks. Only version 3 encodes it, after the rest.
+    /// Only version 3 encodes it, after the rest.
     #[borsh(skip)]
-    min_check_sizes: Arc<BTreeMap<BankId, u64>>,
+    senders: Arc<BTreeMap<BankId, SenderState>>,
+}
+
+/// What a bank's withdrawals and chain links require of its later batches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct SenderState {
+    /// The least `ledger_size` of a history check.
+    min_check_size: u64,
+    /// By `ChainLink::is_urgent`.
+    last_link_numbers: [Option<u64>; 2],
 }
 
 impl State {
@@ -44,7 +54,7 @@ impl State {
             policy_hash: None,
             usages: Vec::new(),
             last_batch_ms: time_ms,
-            min_check_sizes: Arc::default(),
+            senders: Arc::default(),
         };
         state.update_policy_hash();
         state
@@ -68,7 +78,20 @@ impl State {
     }
 
     pub fn get_min_check_size(&self, bank: BankId) -> u64 {
-        self.min_check_sizes.get(&bank).copied().unwrap_or(0)
+        self.senders.get(&bank).map_or(0, |sender| sender.min_check_size)
+    }
+
+    /// The batch's predecessor must be ordered.
+    pub fn check_chain_link(&self, batch: &SignedBatch) -> Result<(), Error> {
+        let Some(ChainLink { is_urgent, number, min_previous: Some(min_previous) }) = batch.chain_link else {
+            return Ok(());
+        };
+        match self.senders.get(&batch.debtor).and_then(|sender| sender.last_link_numbers[usize::from(is_urgent)]) {
+            Some(last_number) if (min_previous..number).contains(&last_number) => Ok(()),
+            _ => Err(ErrorCode::StaleHistoryCheck.with(
+                "chain_link does not follow the last ordered link, so another copy of the predecessor was ordered",
+            )),
+        }
     }
 
     pub fn record_batch(
@@ -80,8 +103,12 @@ impl State {
         time_ms: u64,
     ) {
         if let Some(withdrawal) = &batch.withdrawal {
-            let size = Arc::make_mut(&mut self.min_check_sizes).entry(batch.debtor).or_default();
+            let size = &mut Arc::make_mut(&mut self.senders).entry(batch.debtor).or_default().min_check_size;
             *size = withdrawal.min_ledger_size.min(position + 1).max(*size);
+        }
+        if let Some(link) = batch.chain_link {
+            let sender = Arc::make_mut(&mut self.senders).entry(batch.debtor).or_default();
+            sender.last_link_numbers[usize::from(link.is_urgent)] = Some(link.number);
         }
         self.usages.resize(self.usages.len().max(member_index + 1), Usage::default());
         self.usages[member_index].charge_batch(batch, result, time_ms);
@@ -135,9 +162,9 @@ impl Rules {
     pub fn compute_hash(&self) -> Hash {
         match self {
             Self::Version1(journals) => journals.compute_hash(),
-            Self::Versioned { version, state } if !state.min_check_sizes.is_empty() => Hash::digest_value(
+            Self::Versioned { version, state } if !state.senders.is_empty() => Hash::digest_value(
                 &format!("meridel/rules/{version}"),
-                &(state.policy_hash, &state.usages, state.last_batch_ms, &state.min_check_sizes),
+                &(state.policy_hash, &state.usages, state.last_batch_ms, &state.senders),
             ),
             Self::Versioned { version, state } => Hash::digest_value(
                 &format!("meridel/rules/{version}"),
@@ -162,7 +189,13 @@ impl Rules {
 
 fn get_required_version(item: &Item) -> u8 {
     match item {
-        Item::Batch(batch) if batch.transaction_ids.is_some() || batch.withdrawal.is_some() => 3,
+        Item::Batch(batch)
+            if batch.transaction_ids.is_some()
+                || batch.withdrawal.is_some()
+                || batch.chain_link.is_some() =>
+        {
+            3
+        }
         Item::Batch(batch)
             if batch.predecessor.is_some()
                 || batch.not_before_ms.is_some()
@@ -190,7 +223,7 @@ impl BorshSerialize for Rules {
                 (VERSION_MARKER, version, state).serialize(writer)
             }
             Self::Versioned { version, state } => {
-                (VERSION_MARKER, version, state, &state.min_check_sizes).serialize(writer)
+                (VERSION_MARKER, version, state, &state.senders).serialize(writer)
             }
         }
     }
@@ -206,7 +239,7 @@ impl BorshDeserialize for Rules {
             version @ 2..=RULES_VERSION => {
                 let mut state = State::deserialize_reader(reader)?;
                 if version >= 3 {
-                    state.min_check_sizes = Arc::deserialize_reader(reader)?;
+                    state.senders = Arc::deserialize_reader(reader)?;
                 }
                 Ok(Self::Versioned { version, state })
             }

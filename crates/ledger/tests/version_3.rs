@@ -230,3 +230,27 @@ fn a_withdrawal_makes_only_earlier_history_checks_of_its_bank_stale() {
         );
     }
 }
+
+#[test]
+fn a_chain_link_must_follow_the_last_link_of_its_own_chain() {
+    let mut fixture = Fixture::new(4, 1);
+    for (debtor, is_urgent, min_previous, number, expected) in [
+        (0, false, Some(0), 10, false),
+        (0, false, None, 10, true),
+        (0, true, Some(10), 11, false),
+        (1, false, Some(10), 11, false),
+        (0, true, None, 50, true),
+        (0, false, Some(11), 12, false),
+        (0, false, Some(10), 11, true),
+        (0, false, Some(10), 12, true),
+        (0, false, Some(5), 6, false),
+        (0, false, None, 5, true),
+        (0, false, Some(5), 6, true),
+    ] {
+        let batch = fixture.build_batch(debtor, &fixture.ledger.get_size().to_string(), &[(2, 1, 0)]);
+        let chain_link = Some(ChainLink { is_urgent, number, min_previous });
+        let result = fixture.submit_batch(Batch { chain_link, ..batch });
+        assert_eq!(result.is_ok(), expected, "{chain_link:?}");
+        assert!(expected || get_error_code(result) == ErrorCode::StaleHistoryCheck);
+    }
+}

@@ -26,7 +26,10 @@ impl Reference {
         let (position, debtor, day) = (self.size, batch.debtor, get_day(time_ms));
         let is_well_formed = batch.chain_id == self.chain_id
             && batch.validate().is_ok()
-            && (self.rules_version >= 3 || (batch.transaction_ids.is_none() && batch.withdrawal.is_none()))
+            && (self.rules_version >= 3
+                || (batch.transaction_ids.is_none()
+                    && batch.withdrawal.is_none()
+                    && batch.chain_link.is_none()))
             && (self.rules_version >= 2
                 || (batch.predecessor.is_none()
                     && batch.not_before_ms.is_none()
@@ -130,6 +133,17 @@ impl Reference {
         findings.record_if(self.is_allowance_used_up(debtor, time_ms), Event::AllowanceUsedUp);
         let is_due = batch.not_before_ms.is_none_or(|not_before_ms| not_before_ms <= time_ms);
         require!(findings, is_due, LedgerTime, "position {position} is ordered before its not_before_ms");
+        if let Some(link) = batch.chain_link {
+            let last_number = self.last_link_numbers.insert((debtor, link.is_urgent), link.number);
+            let is_linked =
+                link.min_previous.is_none() || (link.min_previous..Some(link.number)).contains(&last_number);
+            require!(
+                findings,
+                is_linked,
+                Admission,
+                "position {position} does not follow its chain's last link"
+            );
+        }
         findings.key_uses.extend(batch.predecessor.as_deref().map(|batch_id| KeyUse {
             key: Key::from_batch_id(debtor, batch_id),
             position,

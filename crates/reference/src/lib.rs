@@ -64,6 +64,8 @@ pub struct Reference {
     reset_size: u64,
     /// The least `ledger_size` of each bank's history checks, which its withdrawals raise.
     min_check_sizes: BTreeMap<BankId, u64>,
+    /// By debtor and `ChainLink::is_urgent`.
+    last_link_numbers: BTreeMap<(BankId, bool), u64>,
     /// The ledger time at which rules 1 ended.
     upgrade_time_ms: u64,
     /// The times from which motions have turned ledger time back.
@@ -97,6 +99,7 @@ impl Reference {
             reset_time_ms: None,
             reset_size: 0,
             min_check_sizes: BTreeMap::new(),
+            last_link_numbers: BTreeMap::new(),
             upgrade_time_ms: 0,
             reset_origins: BTreeSet::new(),
             retired_keys: Vec::new(),

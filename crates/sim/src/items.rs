@@ -54,6 +54,7 @@ impl Cluster {
             history_check: None,
             transaction_ids: None,
             withdrawal: None,
+            chain_link: None,
         }
     }
 

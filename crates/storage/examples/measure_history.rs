@@ -73,6 +73,7 @@ fn build_entry(position: u64, time_ms: u64, banks: &[BankId]) -> ExecutedEntry {
         history_check: None,
         transaction_ids: None,
         withdrawal: None,
+        chain_link: None,
     };
     let body = EntryBody::Batch {
         batch: SignedBatch::new(batch, Signature(rand::random())),

@@ -68,7 +68,19 @@ define_formats! {
         /// above the ledger's size after that entry counts as that size.
         pub min_ledger_size: u64,
         /// What the debtor's journals need to recognize the message. The ledger does not read it.
+        #[serde(with = "crate::encoding::hex_text")]
         pub message: Vec<u8>,
+    }
+
+    /// Numbers a batch in one of the debtor's two chains. Any copy of a predecessor satisfies `predecessor`,
+    /// also one that has not waited for its own. A link shows that the sender's copy was ordered.
+    #[derive(Copy)]
+    pub struct ChainLink {
+        pub is_urgent: bool,
+        pub number: u64,
+        /// The chain's last ordered link must have at least this number, and one below `number`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub min_previous: Option<u64>,
     }
 
     struct BatchWithSignature {
@@ -107,6 +119,8 @@ pub struct Batch {
     pub transaction_ids: Option<TransactionIds>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub withdrawal: Option<Withdrawal>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub chain_link: Option<ChainLink>,
 }
 
 // One byte has a bit for each optional condition, so that a new one changes no existing encoding.
@@ -116,12 +130,14 @@ const NOT_BEFORE_FLAG: u8 = 4;
 const HISTORY_CHECK_FLAG: u8 = 8;
 const TRANSACTION_IDS_FLAG: u8 = 16;
 const WITHDRAWAL_FLAG: u8 = 32;
+const CHAIN_LINK_FLAG: u8 = 64;
 const ALL_FLAGS: u8 = UETR_CHECK_FLAG
     | PREDECESSOR_FLAG
     | NOT_BEFORE_FLAG
     | HISTORY_CHECK_FLAG
     | TRANSACTION_IDS_FLAG
-    | WITHDRAWAL_FLAG;
+    | WITHDRAWAL_FLAG
+    | CHAIN_LINK_FLAG;
 
 struct Conditions<'a>(&'a Batch);
 
@@ -138,6 +154,7 @@ impl BorshSerialize for Conditions<'_> {
             history_check,
             transaction_ids,
             withdrawal,
+            chain_link,
             ..
         } = self.0;
         let flags = uetr_check.map_or(0, |_| UETR_CHECK_FLAG)
@@ -145,14 +162,16 @@ impl BorshSerialize for Conditions<'_> {
             | not_before_ms.map_or(0, |_| NOT_BEFORE_FLAG)
             | history_check.map_or(0, |_| HISTORY_CHECK_FLAG)
             | transaction_ids.as_ref().map_or(0, |_| TRANSACTION_IDS_FLAG)
-            | withdrawal.as_ref().map_or(0, |_| WITHDRAWAL_FLAG);
+            | withdrawal.as_ref().map_or(0, |_| WITHDRAWAL_FLAG)
+            | chain_link.map_or(0, |_| CHAIN_LINK_FLAG);
         BorshSerialize::serialize(&(expires_at_ms, flags), writer)?;
         write_present(uetr_check, writer)?;
         write_present(predecessor, writer)?;
         write_present(not_before_ms, writer)?;
         write_present(history_check, writer)?;
         write_present(transaction_ids, writer)?;
-        write_present(withdrawal, writer)
+        write_present(withdrawal, writer)?;
+        write_present(chain_link, writer)
     }
 }
 
@@ -189,6 +208,7 @@ impl BorshDeserialize for Batch {
             history_check: read_if(flags & HISTORY_CHECK_FLAG, reader)?,
             transaction_ids: read_if(flags & TRANSACTION_IDS_FLAG, reader)?,
             withdrawal: read_if(flags & WITHDRAWAL_FLAG, reader)?,
+            chain_link: read_if(flags & CHAIN_LINK_FLAG, reader)?,
         })
     }
 }

@@ -28,6 +28,21 @@ pub fn parse_hex<const N: usize>(text: &str) -> Result<[u8; N], Error> {
     Err(ErrorCode::Malformed.with(format!("expected {} lower-case hexadecimal digits", 2 * N)))
 }
 
+/// The JSON form of a byte string of any length: lower-case hexadecimal.
+pub(crate) mod hex_text {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&hex::encode(bytes))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+        let text = String::deserialize(deserializer)?;
+        let bytes = hex::decode(&text).ok().filter(|bytes| hex::encode(bytes) == text);
+        bytes.ok_or_else(|| Error::custom("expected pairs of lower-case hexadecimal digits"))
+    }
+}
+
 /// Derives `Debug` and the JSON form from `Display` and `FromStr`.
 macro_rules! derive_text_form {
     ($name:ident) => {

@@ -97,6 +97,7 @@ impl TestConsortium {
             history_check: None,
             transaction_ids: None,
             withdrawal: None,
+            chain_link: None,
         }
     }
 

@@ -12,6 +12,7 @@ from .primitives import (
     U64,
     BankId,
     Bytes96,
+    ByteString,
     Currency,
     Date,
     Hash,
@@ -182,7 +183,16 @@ class Withdrawal:
     """The record of a message that the debtor has withdrawn. Its batch has no transfers."""
 
     min_ledger_size: U64
-    message: tuple[U8, ...]
+    message: ByteString
+
+
+@dataclass(frozen=True)
+class ChainLink:
+    """Numbers a gateway's batch, so that only the gateway's own copy of its predecessor releases it."""
+
+    is_urgent: bool
+    number: U64
+    min_previous: U64 | None = None
 
 
 @dataclass(frozen=True)
@@ -203,6 +213,7 @@ class Batch(FlaggedOptions):
     history_check: HistoryCheck | None = None
     transaction_ids: TransactionIds | None = None
     withdrawal: Withdrawal | None = None
+    chain_link: ChainLink | None = None
 
     def _encode_conditions(self) -> bytes:
         return encode(U64, self.expires_at_ms) + encode_options(self)

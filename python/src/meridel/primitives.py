@@ -132,6 +132,21 @@ class BytesCodec(Codec):
         return bytes.fromhex(_check_pattern(value, f"[0-9a-f]{{{digit_count}}}", description))
 
 
+class ByteStringCodec(Codec):
+    def encode(self, value: Any) -> bytes:
+        return add_length(check_type(value, bytes))
+
+    def decode(self, reader: Reader) -> Any:
+        return reader.read_bytes(reader.read_length())
+
+    def to_json(self, value: Any) -> Any:
+        return value.hex()
+
+    def from_json(self, value: Any) -> Any:
+        check_format(len(check_type(value, str)) % 2 == 0, "expected an even number of hexadecimal digits")
+        return bytes.fromhex(_check_pattern(value, "[0-9a-f]*", "lower-case hexadecimal digits"))
+
+
 class BankIdCodec(Codec):
     def encode(self, value: Any) -> bytes:
         description = "an upper-case BIC8, or a BIC11 that does not end in XXX"
@@ -263,6 +278,7 @@ U32 = Annotated[int, IntegerCodec(4)]
 U64 = Annotated[int, IntegerCodec(8)]
 I64 = Annotated[int, IntegerCodec(8, is_signed=True)]
 Nonce = Annotated[bytes, BytesCodec(16)]
+ByteString = Annotated[bytes, ByteStringCodec()]
 TransactionDigest = Annotated[bytes, BytesCodec(16)]
 Hash = Annotated[bytes, BytesCodec(32)]
 PublicKey = Annotated[bytes, BytesCodec(32)]

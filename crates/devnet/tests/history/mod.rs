@@ -63,6 +63,7 @@ impl PageBuilder {
             history_check: None,
             transaction_ids: None,
             withdrawal: None,
+            chain_link: None,
         };
         Item::Batch(SignedBatch::new(batch, UNCHECKED_SIGNATURE))
     }

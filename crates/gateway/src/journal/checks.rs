@@ -24,7 +24,7 @@ use super::{
     records::Records,
     restore::{LOST_CORRECTION_CAUSE, is_suspended, may_be_lost_correction, verify_by_copy},
     retention::{is_older_than_index, schedule_deletion},
-    withdrawals::{has_withdrawal_request, is_withdrawn},
+    withdrawals::{find_withdrawn_generated_id, has_withdrawal_request, is_withdrawn},
 };
 use crate::{
     classification::{Classification, Duplicate, KnownBatch, Status, classify_message, list_duplicates},
@@ -133,6 +133,9 @@ impl Journal {
             let key = Table::GeneratedIds.build_id_key(&message.batch_id, &transfers_hash.0);
             let stored_count: u32 = records.find_value(&key)?.unwrap_or(0);
             message.placeholder_id = None;
+            if let Some(batch_id) = find_withdrawn_generated_id(records, &message, transfers_hash)? {
+                message.batch_id = batch_id;
+            }
             for skip_count in 0.. {
                 let batches = list_ordered_batches(records, &message.batch_id)?;
                 if is_withdrawn(records, &message)? || !batches.iter().all(is_used_up) {
@@ -227,6 +230,19 @@ impl Journal {
             Ok(verdict.filter(|verdict| !matches!(verdict, Verdict::Wait(_))))
         };
         self.database.run_operation(find).await
+    }
+
+    /// Returns the position of a copy of a payment that is older than the index. The history must be indexed.
+    pub(crate) async fn search_pruned_copy(&self, payment: &Payment) -> Result<Option<u64>> {
+        let ledger = self.scans.borrow().indexed.expect("the caller has scanned the history");
+        let entries = self.search_date_window(payment, ledger).await?;
+        if entries.is_empty() {
+            return Ok(None);
+        }
+        Ok(match self.find_earlier_use(payment.compute_identity(), Some(ledger.time_ms), entries).await? {
+            Some(Verdict::Retry { position }) => Some(position),
+            _ => None,
+        })
     }
 
     /// Returns the related entries in the date window of a payment that is older than the index. That takes long.
@@ -502,6 +518,13 @@ fn check_times(payment: &Payment, ledger_time_ms: u64) -> Timing {
             Timing::Unorderable(
                 rejection.reason.with(format!("{rejection}, over {MAX_HOLD_DAYS} days earlier")),
             )
+        }
+        Err(_) if (ledger_time_ms + 1..batch.get_window_ms().start).contains(&window.get_earliest_ms()) => {
+            Timing::Unorderable(Reason::Expired.with(format!(
+                "the date is {}, expected at most one day after {}, when the payment is due",
+                batch.date,
+                Date::from_unix_ms(window.get_earliest_ms())
+            )))
         }
         Err(rejection) if window.get_earliest_ms() > ledger_time_ms => Timing::Early(rejection),
         Err(rejection) => Timing::Late(rejection),

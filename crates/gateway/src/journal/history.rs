@@ -76,7 +76,7 @@ pub(super) struct ScanState {
     /// The largest ledger that a scan was asked for. The next scan goes that far, and so serves all that wait.
     target: Option<LedgerCommitment>,
     /// The ledger of the last scan that succeeded.
-    indexed: Option<LedgerCommitment>,
+    pub indexed: Option<LedgerCommitment>,
 }
 
 impl Journal {
@@ -89,7 +89,7 @@ impl Journal {
     }
 
     /// Indexes the bank's entries at least up to the end of `ledger`, which must be verified.
-    pub(crate) async fn index_history(&self, ledger: LedgerCommitment) -> Result<()> {
+    pub async fn index_history(&self, ledger: LedgerCommitment) -> Result<()> {
         self.scans.send_modify(|scans| {
             scans.target = scans.target.filter(|target| target.size > ledger.size).or(Some(ledger))
         });

@@ -74,6 +74,8 @@ pub(super) enum Table {
     UnpublishedWithdrawals = 36,
     /// By sequence number: nothing, for a payment that a scan has withdrawn, until the gateway's queue knows.
     ScannedWithdrawals = 37,
+    /// By the hash of its transfers and its batch id: the batch id of a withdrawn message.
+    WithdrawnTransfers = 38,
 }
 
 impl Table {

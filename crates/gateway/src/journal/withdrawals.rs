@@ -2,6 +2,7 @@
 //! a journal that was rolled back, or replaced, reads it before its next signature.
 
 use anyhow::Result;
+use meridel_iso20022::generate_batch_id;
 use meridel_types::{Error, Hash, decode, encode};
 
 use super::{
@@ -22,6 +23,9 @@ use crate::{
 
 /// Bounds the memory of one listing.
 const MAX_UNPUBLISHED_COUNT: usize = 64;
+
+/// A message skips one generated id for each earlier form of it.
+const MAX_SKIPPED_ID_COUNT: usize = 4096;
 
 pub(crate) enum Withdrawal {
     /// By this call or an earlier one.
@@ -133,6 +137,8 @@ pub(super) fn record_unpublished_withdrawal(records: Records, payment: &Payment)
 /// Returns the withdrawn batch id, or `None` for a `message` that no gateway has encoded.
 fn insert_withdrawal(records: Records, message: &[u8]) -> Result<Option<String>> {
     let Ok((batch_id, content)) = decode::<(String, StoredContent)>(message) else { return Ok(None) };
+    let key = Table::WithdrawnTransfers.build_key(&[&content.0.transfers_hash.0, batch_id.as_bytes()]);
+    records.put_value(&key, &batch_id)?;
     let key = Table::Withdrawals.build_id_key(&batch_id, &compute_message_hash(message).0);
     records.put_value(&key, &(&batch_id, content)).map(|()| Some(batch_id))
 }
@@ -152,6 +158,27 @@ pub(super) fn record_published_withdrawal(records: Records, message: &[u8], time
         }
     }
     Ok(())
+}
+
+/// Returns the generated id, from that of `message` on, under which it was withdrawn. A journal that was
+/// rolled back may not know why the message skipped the ids before it.
+pub(super) fn find_withdrawn_generated_id(
+    records: Records,
+    message: &Identity,
+    transfers_hash: Hash,
+) -> Result<Option<String>> {
+    let withdrawn =
+        records.list_prefix::<String>(&Table::WithdrawnTransfers.build_key(&[&transfers_hash.0]))?;
+    let generated_ids =
+        std::iter::successors(Some(message.batch_id.clone()), |batch_id| Some(generate_batch_id(batch_id)));
+    for batch_id in generated_ids.take(if withdrawn.is_empty() { 0 } else { MAX_SKIPPED_ID_COUNT }) {
+        if withdrawn.iter().any(|(_, other)| *other == batch_id)
+            && is_withdrawn(records, &Identity { batch_id: batch_id.clone(), ..message.clone() })?
+        {
+            return Ok(Some(batch_id));
+        }
+    }
+    Ok(None)
 }
 
 /// Whether `message` is a retry of a withdrawn payment.

@@ -28,7 +28,7 @@ use crate::{
     journal::{Attempt, Delay, LedgerView, PendingPayment, StoredPayment, Verdict},
     message::Payment,
     monitoring::Monitor,
-    queue::{Candidate, ExpiryStart, Hold, MAX_HOLD_STEP_MS, Progress, Queue},
+    queue::{Candidate, ChainConditions, ExpiryStart, Hold, MAX_HOLD_STEP_MS, Progress, Queue},
     result::PaymentResult,
 };
 
@@ -54,7 +54,7 @@ const EXPIRY_TOLERANCE_MS: u64 = 250;
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// Until this long after the start, `/healthz` waits for the first round instead of failing.
 const FIRST_ROUND_TIMEOUT: Duration = Duration::from_secs(5);
-/// The number of payments that are recorded as signed ahead of an HSM, and so can no longer be withdrawn.
+/// The number of payments that are checked ahead of an HSM.
 const HSM_CHECK_COUNT: usize = 8;
 /// The time for which a round signs with an HSM, which bounds the wait of an urgent payment.
 const HSM_ROUND_DURATION: Duration = Duration::from_secs(1);
@@ -131,11 +131,16 @@ pub(crate) struct Submitter {
     /// The members, and the epoch in which they were read.
     members: Mutex<Option<(u64, Arc<[MemberRecord]>)>>,
     payment_key: watch::Sender<Arc<KeyHandle>>,
+    /// Keeps concurrent withdrawals from queueing at an HSM until its signatures time out.
+    withdrawal_signing: tokio::sync::Mutex<()>,
     is_fenced: AtomicBool,
+    is_halted: AtomicBool,
     start: Instant,
     has_completed_round: watch::Sender<bool>,
-    /// The size at the first read. No earlier process has signed a history check with a greater one.
-    first_ledger_size: OnceLock<u64>,
+    /// That of the first read. No earlier process has signed a history check with a later one.
+    first_ledger: OnceLock<LedgerCommitment>,
+    /// Whether the ledger has ordered a batch that this process signed.
+    has_ordered_batch: AtomicBool,
     /// `None` before the first read, until which `is_fenced` is unknown.
     pub clock: watch::Sender<Option<LedgerClock>>,
 }
@@ -166,8 +171,11 @@ impl Submitter {
             members: Mutex::default(),
             start: Instant::now(),
             has_completed_round: watch::Sender::new(false),
-            first_ledger_size: OnceLock::new(),
+            first_ledger: OnceLock::new(),
+            has_ordered_batch: AtomicBool::new(false),
+            withdrawal_signing: tokio::sync::Mutex::default(),
             is_fenced: AtomicBool::new(false),
+            is_halted: AtomicBool::new(false),
             clock: watch::Sender::new(None),
         });
         tokio::spawn(Arc::clone(&submitter).run_rounds());
@@ -272,7 +280,8 @@ impl Submitter {
         let read = self.driver.read_ledger().await?;
         let (ledger, time_ms) = (read.ledger, read.ledger.time_ms);
         let clock = LedgerClock { time_ms, instant: Instant::now() };
-        self.first_ledger_size.get_or_init(|| ledger.size);
+        self.first_ledger.get_or_init(|| ledger);
+        self.is_halted.store(read.halt.is_some(), Ordering::Relaxed);
         let members = self.fetch_members(read.membership.get_epoch()).await?;
         let own = members.iter().find(|record| record.member.bank == self.client.get_bank());
         let view =
@@ -404,13 +413,15 @@ impl Submitter {
             let start_check = |candidate: &Candidate| {
                 let (payment, sequence) = (Arc::clone(&candidate.payment), Some(candidate.sequence));
                 let expires_at_ms = payment.compute_expiry_ms(ledger.time_ms, self.validity_ms);
-                let attempt = Attempt { payment, sequence, ledger, expires_at_ms, has_key };
+                // An HSM can fail, so the journal records its signature only once there is one.
+                let attempt = Attempt { payment, sequence, ledger, expires_at_ms, has_key: !is_external };
                 (self.driver.journal.check_payment(attempt.clone()), attempt)
             };
             for ((check, mut attempt), candidate) in
                 std::iter::zip(Vec::from_iter(chunk.iter().map(start_check)), chunk)
             {
-                let (verdict, mut predecessor, sequence) = (check.await?, None, candidate.sequence);
+                let (verdict, mut conditions, sequence) =
+                    (check.await?, ChainConditions::default(), candidate.sequence);
                 match (&verdict, find_hold(&attempt, &verdict)) {
                     (_, Some((hold, cause))) => {
                         self.lock_queue().hold_payment(candidate, hold, cause);
@@ -420,7 +431,7 @@ impl Submitter {
                         self.finish_scanned_withdrawals().await?;
                         continue;
                     }
-                    (Verdict::Wait(Delay::NoKey { .. }), _) => {
+                    (Verdict::Wait(Delay::NoKey { .. }), _) if !has_key => {
                         needs_key = true;
                         continue;
                     }
@@ -437,15 +448,17 @@ impl Submitter {
                             self.driver.journal.remove_charge(sequence, attempt.payment).await?;
                         self.lock_queue().start_resolution(sequence);
                     }
-                    (Verdict::Sign { .. }, _) => predecessor = self.lock_queue().start_submission(sequence),
+                    (Verdict::Sign { .. } | Verdict::Wait(Delay::NoKey { .. }), _) => {
+                        conditions = self.lock_queue().start_submission(sequence)
+                    }
                     _ => self.lock_queue().start_resolution(sequence),
                 }
                 let (turn_end_sender, turn_end) = oneshot::channel();
                 let turn = SigningTurn { payment_key: Arc::clone(payment_key), _end: turn_end_sender };
-                let is_awaited = is_external && matches!(verdict, Verdict::Sign { .. });
+                let is_awaited = matches!(verdict, Verdict::Wait(Delay::NoKey { .. }));
                 let (submitter, counts) = (Arc::clone(self), (sequence, candidate.failure_count));
                 tokio::spawn(async move {
-                    match submitter.run_attempt(&attempt, verdict, turn, predecessor, counts).await {
+                    match submitter.run_attempt(&attempt, verdict, turn, conditions, counts).await {
                         Some(result) => submitter.finish_payment(sequence, &attempt.payment, result),
                         None => submitter.update_queue(|queue| queue.repeat_attempt(sequence)),
                     }
@@ -462,20 +475,23 @@ impl Submitter {
         Ok(())
     }
 
-    /// Returns `None` to give the payment to the next round. `predecessor` is a batch id and its progress.
+    /// Returns `None` to give the payment to the next round.
     async fn run_attempt(
         &self,
         attempt: &Attempt,
         verdict: Verdict,
         turn: SigningTurn,
-        predecessor: Option<(String, watch::Receiver<Progress>)>,
+        ChainConditions { predecessor, link }: ChainConditions,
         (sequence, failure_count): (u64, u32),
     ) -> Option<PaymentResult> {
         let (predecessor, predecessor_progress) = predecessor.unzip();
-        let send_batch = |batch| async move {
-            Ok(self.client.submit_batch(&turn.sign_batch(Batch { predecessor, ..batch }).await?).await?)
+        let sign = |batch| turn.sign_batch(Batch { predecessor, chain_link: link, ..batch });
+        let send = |signed| async move {
+            let receipt = self.client.submit_batch(&signed).await?;
+            self.has_ordered_batch.fetch_or(receipt.entry.as_batch() == Some(&signed), Ordering::Relaxed);
+            Ok(receipt)
         };
-        let error = match self.driver.complete_attempt(attempt, verdict, send_batch).await {
+        let error = match self.driver.complete_attempt(attempt, verdict, sign, send).await {
             Ok(result) => return result,
             Err(error) => error,
         };

@@ -1,9 +1,12 @@
 //! Confirms a withdrawal by publishing it on the ledger. A disk that is rolled back loses both withdrawals
 //! and signatures: the entry restores the first, and makes the second stale.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use meridel_types::{Batch, Date, Error, Hash, MAX_BATCH_ID_CHARACTERS};
 use tokio::time::{sleep, timeout};
 
@@ -35,17 +38,38 @@ impl Submitter {
     async fn confirm_withdrawal(
         self: &Arc<Self>,
         sequence: u64,
-        payment: &Payment,
+        payment: &Arc<Payment>,
         view: LedgerView,
         has_key: bool,
     ) -> Result<()> {
         let batch_id = payment.batch.batch_id.clone();
-        if !has_key {
-            self.withdraw_payment(batch_id, Some(sequence), WithdrawalMode::ConfirmUnpublished(view)).await?;
+        if let Some(position) = self.driver.journal.search_pruned_copy(payment).await? {
+            let result = PaymentResult::Ordered(self.client.get_committed_receipt(position).await?);
+            self.driver
+                .journal
+                .record_result(Some(sequence), Arc::clone(payment), result.clone(), view.time_ms)
+                .await?;
+            self.finish_payment(sequence, payment, result);
+        } else if !has_key {
+            if !self.may_have_earlier_signature(payment, view) {
+                self.withdraw_payment(batch_id, Some(sequence), WithdrawalMode::ConfirmUnpublished(view))
+                    .await?;
+            }
         } else if let Withdrawal::Requested(_) = self.request_withdrawal(batch_id, Some(sequence)).await? {
             self.publish_withdrawal(encode_withdrawal(payment), view).await?;
         }
         Ok(())
+    }
+
+    /// Whether nodes may hold a copy from before this process, whose journal may since have been rolled back.
+    fn may_have_earlier_signature(&self, payment: &Payment, view: LedgerView) -> bool {
+        let first_ms = self.first_ledger.get().expect("`view` is from a read").time_ms;
+        // Nodes that order this process's batches have had their turn for such a copy.
+        let is_new = self.has_ordered_batch.load(Ordering::Relaxed)
+            && payment.origin.as_ref().is_some_and(|origin| origin.accepted_at_ms >= first_ms);
+        !is_new
+            && payment.window.get_earliest_ms() <= first_ms
+            && Date::from_unix_ms(first_ms) == Date::from_unix_ms(view.time_ms)
     }
 
     /// Returns whether the payment key can sign.
@@ -89,7 +113,9 @@ impl Submitter {
 
     /// Returns once the history is indexed up to the entry with `message`.
     async fn publish_withdrawal(&self, message: Vec<u8>, view: LedgerView) -> Result<()> {
-        let min_ledger_size = self.first_ledger_size.get().expect("`view` is from a read") + 1;
+        // Nodes would keep the entry beyond this process, and it would not revoke the signatures of the next.
+        ensure!(!self.is_halted.load(Ordering::Relaxed), "the ledger is halted");
+        let min_ledger_size = self.first_ledger.get().expect("`view` is from a read").size + 1;
         let (withdrawal, date) =
             (meridel_types::Withdrawal { min_ledger_size, message }, Date::from_unix_ms(view.time_ms));
         // The id covers every field, so a repetition gets the first entry's receipt.
@@ -99,7 +125,11 @@ impl Submitter {
         let batch = self.client.build_batch(&batch_id, date, false, Vec::new());
         let batch = Batch { withdrawal: Some(withdrawal), expires_at_ms: batch.get_window_ms().end, ..batch };
         let payment_key = Arc::clone(&self.payment_key.borrow());
-        let receipt = self.client.submit_batch(&sign_batch(&payment_key, batch).await?).await?;
+        let signed = {
+            let _guard = self.withdrawal_signing.lock().await;
+            sign_batch(&payment_key, batch).await?
+        };
+        let receipt = self.client.submit_batch(&signed).await?;
         self.driver.journal.index_history(receipt.certificate.header.ledger).await
     }
 

@@ -155,21 +155,7 @@ pub fn damaged_index_does_not_hide_a_settled_uetr() {
 
 pub fn journal_of_an_earlier_ledger_with_the_same_genesis_stops_the_gateway() {
     let cluster = Cluster::create();
-    let copy_data = |source: &str, target: &str| {
-        for path in cluster.devnet.get_nodes().iter().map(|node| node.get_data_directory()) {
-            let _ = fs::remove_dir_all(path.with_extension(target));
-            let mut command = std::process::Command::new("cp");
-            assert!(
-                command
-                    .arg("-a")
-                    .args([source, target].map(|name| path.with_extension(name)))
-                    .status()
-                    .unwrap()
-                    .success()
-            );
-        }
-    };
-    copy_data("", "initial");
+    cluster.copy_node_data("", "initial");
     cluster.start_nodes();
     // The first journal has its entry only from a receipt, and the second from the history too.
     let restore_journals = ["first", "second"].map(|batch_id| {
@@ -182,7 +168,7 @@ pub fn journal_of_an_earlier_ledger_with_the_same_genesis_stops_the_gateway() {
         save_journal(&cluster.get_journal_path(0))
     });
     cluster.devnet.stop_all().unwrap();
-    copy_data("initial", "");
+    cluster.copy_node_data("initial", "");
     cluster.start_nodes();
     for batch_id in ["a", "b", "c", "d"] {
         for restore_journal in &restore_journals {

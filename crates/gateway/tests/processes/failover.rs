@@ -256,7 +256,7 @@ pub fn new_journal_confirms_no_withdrawal_that_its_predecessor_may_have_signed()
     assert_eq!(["signed", "held"].map(|batch_id| gateway.withdraw_payment(batch_id).status), [503; 2]);
     cluster.end_halt();
     assert_eq!(gateway.confirm_withdrawal("held"), 200);
-    // The nodes hold both the signed copy and its withdrawal, and may order either first.
+    // The nodes hold the signed copy, and may order it before its withdrawal.
     let result = (gateway.confirm_withdrawal("signed"), wait_for_codes(&gateway, "signed"));
     assert_eq!(gateway.post_json("", &build_json("next", &[(0, 1)])).status, 200);
     let result = (result.0, result.1.as_str(), OPENING_BALANCE - gateway.get_euro_balance());

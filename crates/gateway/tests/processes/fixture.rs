@@ -106,6 +106,22 @@ impl Cluster {
         runtime.block_on(client.submit_motion(&signed)).unwrap();
     }
 
+    /// `source` and `target` are extensions of each node's data directory.
+    pub fn copy_node_data(&self, source: &str, target: &str) {
+        for path in self.devnet.get_nodes().iter().map(|node| node.get_data_directory()) {
+            let _ = fs::remove_dir_all(path.with_extension(target));
+            let mut command = std::process::Command::new("cp");
+            assert!(
+                command
+                    .arg("-a")
+                    .args([source, target].map(|name| path.with_extension(name)))
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+        }
+    }
+
     pub fn start_halt(&self) {
         self.pass_motion(MotionAction::Exclude { bank: BankId::from_devnet_index(3) });
     }

@@ -175,3 +175,19 @@ pub fn waiting_requests_share_their_payment() {
     let growth_mib = read_resident_mib().saturating_sub(initial_mib);
     assert!(growth_mib < 200, "300 waiting requests hold {growth_mib} MiB");
 }
+
+pub fn payment_whose_date_is_unorderable_when_it_is_due_is_not_held() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    let text = format!("creditor,currency,amount,value_date\nB002ZZT0,EUR,1.00,{}\n", get_later_date(2));
+    let post = |day_count| {
+        gateway.post_payment(
+            &format!("batch_id=day{day_count}&date={}", get_later_date(day_count)),
+            "text/csv",
+            &text,
+        )
+    };
+    assert_eq!([-9, 0, 3].map(|day_count| post(day_count).status), [202; 3]);
+    post(4);
+    assert_eq!(gateway.get_path("/v1/payments/day4?wait_ms=30000").status, 422);
+}

@@ -107,3 +107,65 @@ pub fn urgent_payments_go_first_and_keep_their_own_order() {
     let positions = list_positions(&gateway, batch_ids.into_iter().map(str::to_owned));
     assert!(positions.is_sorted(), "{positions:?}");
 }
+
+/// Replays the gateway's signed batches on the initial ledger, with the first one delayed.
+pub fn retry_through_a_library_releases_no_later_payment() {
+    let cluster = Cluster::create();
+    cluster.copy_node_data("", "initial");
+    let (gateway, batch_ids) = (cluster.start_gateway(0), ["delayed", "retried", "last"]);
+    for batch_id in batch_ids {
+        assert_eq!(gateway.post_json("wait_ms=0", &build_json(batch_id, &[(0, 1)])).status, 202);
+    }
+    drop(gateway);
+    cluster.start_nodes();
+    cluster.start_halt();
+    let gateway = cluster.start_gateway(0);
+    // The late message is checked after the others are signed.
+    assert_eq!(gateway.post_xml("", &build_dated("late", 1, 1, -1)).status, 422);
+    cluster.end_halt();
+    gateway.wait_for_empty_backlog();
+    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    let last = runtime.block_on(client.get_committed_receipt(4)).unwrap().entry.as_batch().unwrap().clone();
+    assert_eq!(last.predecessor.as_deref(), Some("retried"));
+    drop((gateway, client, runtime));
+
+    cluster.devnet.stop_all().unwrap();
+    cluster.copy_node_data("initial", "");
+    cluster.delete_journal();
+    cluster.start_nodes();
+    cluster.submit_batch(cluster.build_batch("retried", &[(0, 1)]));
+    let result = tokio::runtime::Runtime::new().unwrap().block_on(cluster.open_client(0).submit_batch(&last));
+    assert_eq!(result.unwrap_err().get_code(), Some(meridel_types::ErrorCode::StaleHistoryCheck));
+}
+
+pub fn payments_keep_their_order_around_retries_through_a_library() {
+    let cluster = Cluster::start();
+    cluster.start_halt();
+    let (gateway, numbers) = (cluster.start_gateway(0), 0..60);
+    // Successors of a large batch wait for its commit, so the retries are ordered before them.
+    let list_transfers = |number| vec![(0, 1); if number % 10 == 0 { 3000 } else { 1 }];
+    for number in numbers.clone() {
+        assert_eq!(
+            gateway
+                .post_json("wait_ms=0", &build_json(&format!("p{number}"), &list_transfers(number)))
+                .status,
+            202
+        );
+    }
+    assert_eq!(gateway.post_xml("", &build_dated("late", 1, 1, -1)).status, 422);
+    let (retried, others): (Vec<_>, Vec<_>) = numbers.partition(|number| number % 10 == 4);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for number in retried {
+        let batch =
+            cluster.open_client(0).sign_batch(cluster.build_batch(&format!("p{number}"), &[(0, 1)])).unwrap();
+        let client = cluster.open_client(1);
+        runtime.spawn(async move { client.submit_batch(&batch).await });
+    }
+    cluster.end_halt();
+    gateway.wait_for_empty_backlog();
+    let get_position =
+        |number| gateway.get_path(&format!("/v1/payments/p{number}")).to_json()["position"].as_u64().unwrap();
+    let positions = Vec::from_iter(others.into_iter().map(get_position));
+    assert!(positions.is_sorted(), "{positions:?}");
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 18_054);
+}

@@ -2,6 +2,7 @@
 
 use std::{fs, path::PathBuf, process::Command};
 
+use meridel_gateway::journal::Journal;
 use meridel_types::{Batch, ErrorCode, HistoryCheck};
 
 use crate::{
@@ -79,4 +80,75 @@ pub fn withdrawal_revokes_a_signature_that_the_journal_lacks() {
     let copy = client.sign_batch(Batch { history_check, ..cluster.build_batch("due", &[(1, 90_000)]) });
     let error = runtime.block_on(client.submit_batch(&copy.unwrap())).unwrap_err();
     assert_eq!(error.get_code(), Some(ErrorCode::StaleHistoryCheck));
+}
+
+pub fn old_backup_confirms_no_withdrawal_of_a_settled_payment() {
+    let mut cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_xml("", &build_dated("rent", 1, 900, 1)).status, 202);
+    let backup = gateway.get_config_path().with_extension("backup");
+    meridel_gateway::create_backup(&gateway.get_config_path(), &backup).unwrap();
+    drop(gateway);
+    cluster.advance_clock(DAY_S);
+    assert_eq!(wait_for_codes(&cluster.start_gateway(0), "rent"), "ACSC");
+    let [directory, copy] = get_directories(&cluster);
+    fs::rename(backup.join(directory.file_name().unwrap()), copy).unwrap();
+    restore_copy(&cluster);
+    cluster.advance_clock(100 * DAY_S);
+
+    // Like `meridel submit` or a standby, this indexes and prunes the entry before the payment is checked.
+    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    let (journal, exit) = Journal::open(&client, &cluster.get_journal_path(0), None).unwrap();
+    runtime.block_on(async {
+        let ledger = client.read_state(None, false).await.unwrap().ledger;
+        journal.index_history(ledger).await.unwrap();
+        journal.prune_history(ledger.time_ms).await.unwrap();
+        journal.close(exit).await.unwrap();
+    });
+    let gateway = cluster.start_gateway(0);
+    assert_eq!((gateway.confirm_withdrawal("rent"), wait_for_codes(&gateway, "rent")), (409, "ACSC".into()));
+}
+
+pub fn new_journal_finds_a_withdrawal_under_a_later_generated_id() {
+    let cluster = Cluster::start_at_noon();
+    let (gateway, messages) = (cluster.start_gateway(0), [&[(1, 5)][..], &[(1, 5), (2, 900)]]);
+    let messages = messages
+        .map(|transfers| add_elements(&build_pacs("pacs.009", "NONREF", transfers), &format_value_date(1)));
+    for report in
+        messages.each_ref().map(|message| gateway.post_xml("format=json", message).to_json()).iter().rev()
+    {
+        assert_eq!(gateway.confirm_withdrawal(report["batch_id"].as_str().unwrap()), 200);
+    }
+    drop(gateway);
+    cluster.delete_journal();
+    assert_eq!(cluster.start_gateway(0).post_until_available(&messages[1]).list_codes(), ["DS02"; 2]);
+}
+
+pub fn new_journal_takes_no_earliest_time_as_the_next_value_date() {
+    let cluster = Cluster::start_at_noon();
+    let first = build_dated("rent", 1, 9, 0)
+        .replace("<InstgAgt>", "<SttlmTmReq><FrTm>11:00:00Z</FrTm></SttlmTmReq><InstgAgt>");
+    assert_eq!(cluster.start_gateway(0).post_xml("", &first).list_codes(), ["ACSC"]);
+    cluster.delete_journal();
+    assert_eq!(
+        cluster.start_gateway(0).post_until_available(&build_dated("rent", 1, 9, 1)).list_codes(),
+        ["DU01"]
+    );
+}
+
+pub fn withdrawal_request_from_a_halt_ends_no_payment_of_a_later_journal() {
+    let cluster = Cluster::start_at_noon();
+    assert_eq!(cluster.start_gateway(0).post_xml("", &build_dated("rent", 1, 900, 1)).status, 202);
+    copy_journal(&cluster);
+    cluster.start_halt();
+    assert_eq!(cluster.start_gateway(0).withdraw_payment("rent").status, 503);
+    restore_copy(&cluster);
+    cluster.end_halt();
+    let gateway = cluster.start_gateway(0);
+    // The scan for the second payment includes whatever the node had kept.
+    assert_eq!(
+        ["first", "second"].map(|batch_id| gateway.post_json("", &build_json(batch_id, &[(0, 1)])).status),
+        [200; 2]
+    );
+    assert_eq!(gateway.get_path("/v1/payments/rent").status, 202);
 }

@@ -1,6 +1,10 @@
 //! The limits of a token, and the reload of credentials.
 
-use std::fs;
+use std::{
+    fs,
+    io::{BufRead, BufReader, Write},
+    net::TcpStream,
+};
 
 use meridel_keystore::create_private_file;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
@@ -134,4 +138,71 @@ pub fn retry_of_a_batch_that_another_client_has_just_paid_is_free() {
     assert_eq!(post("first", 400), 200);
     cluster.submit_batch(cluster.build_batch("elsewhere", &[(0, 300)]));
     assert_eq!([post("elsewhere", 300), post("over", 601), post("rest", 600)], [200, 403, 200]);
+}
+
+/// Sends the head of a request, and returns once the gateway has authorized it.
+fn open_payment_request(gateway: &Caller, body: &str) -> BufReader<TcpStream> {
+    let address = gateway.url.trim_start_matches("http://");
+    let mut stream = BufReader::new(TcpStream::connect(address).unwrap());
+    write!(
+        stream.get_mut(),
+        "POST /v1/payments HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {PAY_TOKEN}\r\n\
+         Content-Type: application/json\r\nContent-Length: {}\r\nExpect: 100-continue\r\n\r\n",
+        body.len()
+    )
+    .unwrap();
+    let lines = Vec::from_iter((&mut stream).lines().take(2).map(Result::unwrap));
+    assert_eq!(lines, ["HTTP/1.1 100 Continue", ""]);
+    stream
+}
+
+pub fn reload_applies_to_open_requests() {
+    let cluster = Cluster::start();
+    let config = format!("{CONFIG}limits.'read.token'.requests_per_second = 1");
+    let gateway = cluster.try_start_gateway(0, &config).unwrap();
+    let reload = |config: &str| {
+        fs::write(gateway.get_config_path(), config).unwrap();
+        gateway.reload_credentials().unwrap();
+    };
+    // A 429 shows that an earlier poll was authorized.
+    let (sender, statuses) = std::sync::mpsc::channel();
+    wait_until(|| {
+        let (reader, sender) = (Caller { token: READ_TOKEN, ..gateway.clone() }, sender.clone());
+        std::thread::spawn(move || sender.send(reader.get_path("/v1/feed?cursor=0&wait_ms=60000").status));
+        statuses.try_recv() == Ok(429)
+    });
+    reload(&CONFIG.replace("'read.token'", ""));
+    assert_eq!(gateway.post_json("", &build_json("first", &[(0, 1)])).status, 200);
+    drop(sender);
+    assert!(statuses.iter().all(|status| [401, 429].contains(&status)));
+
+    let body = build_json("second", &[(0, 900)]).to_string();
+    for (config, expected) in [
+        (format!("{CONFIG}limits.'pay.token'.transfer_amount.EUR = 1"), "403"),
+        ("tokens = ['read.token']\nread_tokens = ['pay.token']".into(), "401"),
+        (CONFIG.into(), "200"),
+    ] {
+        reload(CONFIG);
+        let mut stream = open_payment_request(&gateway, &body);
+        reload(&config);
+        stream.get_mut().write_all(body.as_bytes()).unwrap();
+        assert_eq!(stream.lines().next().unwrap().unwrap().split(' ').nth(1), Some(expected));
+    }
+}
+
+pub fn blocked_file_in_a_reload_stops_no_request() {
+    let cluster = Cluster::create();
+    let gateway = cluster.start_gateway(0);
+    let path = gateway.get_config_path();
+    fs::remove_file(&path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    std::thread::scope(|scope| {
+        scope.spawn(|| gateway.reload_credentials());
+        // This returns once the gateway reads the file.
+        let mut file = fs::File::options().write(true).open(&path).unwrap();
+        let request = scope.spawn(|| gateway.get_path("/v1/backlog").status);
+        wait_until(|| request.is_finished());
+        assert_eq!(request.join().unwrap(), 200);
+        file.write_all(CONFIG.as_bytes()).unwrap();
+    });
 }

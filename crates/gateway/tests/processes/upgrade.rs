@@ -282,3 +282,25 @@ pub fn known_issue_a_checkpointed_version_1_payment_without_a_uetr_is_not_paid_u
     assert!(result.is_err(), "the known issue is fixed");
     assert_eq!(list_held_ids(&gateway), ["intact"]);
 }
+
+/// Earlier releases merged two rows with ditto marks in an ignored column into this transfer.
+pub fn known_issue_a_pending_payment_keeps_the_reading_of_an_earlier_release() {
+    let cluster = Cluster::start();
+    let text = format!(
+        "creditor,uetr,note,currency,amount\nB002ZZT0,{},\",EUR,2.00\nB003ZZT0,,\",EUR,9000.00\n",
+        build_uetr(1)
+    );
+    OldJournal::create(&cluster).add_reserved_payment(&cluster.build_batch("merged", &[(1, 900_000)]), false);
+    let gateway = cluster.start_gateway(0);
+    gateway.wait_for_empty_backlog();
+    let answer = gateway.post_payment(
+        &format!("batch_id=new&date={}&ignore_columns=note", get_date()),
+        "text/csv",
+        &text,
+    );
+    assert!(answer.text.contains("a quotation mark is not closed"), "{answer:?}");
+    let balance = gateway.get_euro_balance();
+    let result =
+        std::panic::catch_unwind(|| assert_eq!(balance, OPENING_BALANCE, "the misread file is paid"));
+    assert!(result.is_err(), "the known issue is fixed");
+}

@@ -66,6 +66,7 @@ impl BatchSigner {
             history_check: None,
             transaction_ids: None,
             withdrawal: None,
+            chain_link: None,
         }
         .sign(&self.payment_keys[&bank])
     }

@@ -173,6 +173,7 @@ fn parse_line(text: &str, bank_count: usize, previous_us: u64) -> Result<TraceLi
             history_check: None,
             transaction_ids: None,
             withdrawal: None,
+            chain_link: None,
         };
         batch.validate()?;
     }

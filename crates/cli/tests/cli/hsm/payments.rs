@@ -26,6 +26,39 @@ fn payment_that_the_hsm_has_not_signed_can_be_withdrawn() {
     assert_eq!(workspace.get_balance(1), opening_balance + 1000);
 }
 
+/// The HSM passes its probe, so only the payment's own signature fails.
+#[test]
+fn payment_whose_signature_has_failed_can_be_withdrawn() {
+    let mut consortium = HsmConsortium::create(4);
+    (1..4).for_each(|index| consortium.start_node(index));
+    let (workspace, gateway) = (&consortium.workspace, consortium.start_gateway());
+    wait_until(|| gateway.post_payment("first", 5000) == "settled");
+    workspace.write_file("fault", "wrong");
+    assert_eq!(gateway.post_payment("stuck", 0), "pending");
+    consortium.wait_for_log("gateway.log", "the payment is still pending");
+    gateway.withdraw_payment("stuck");
+    workspace.write_file("fault", "");
+    wait_until(|| gateway.post_payment("next", 5000) == "settled");
+    wait_until(|| {
+        gateway.withdraw_payment("stuck") || workspace.read_file("gateway.log").contains("\"stuck\" status=")
+    });
+    assert!(gateway.withdraw_payment("stuck"));
+}
+
+/// The journal may be a copy from before a signature, which only an entry can revoke.
+#[test]
+fn restarted_gateway_needs_its_hsm_to_confirm_the_withdrawal_of_a_due_payment() {
+    let mut consortium = HsmConsortium::create(4);
+    assert_eq!(consortium.start_gateway().post_payment("due", 0), "pending");
+    consortium.workspace.write_file("fault", "removed");
+    (1..4).for_each(|index| consortium.start_node(index));
+    let gateway = consortium.start_gateway();
+    consortium.wait_for_log("gateway.log", "cannot sign");
+    assert!(!gateway.withdraw_payment("due"));
+    consortium.workspace.write_file("fault", "");
+    wait_until(|| gateway.withdraw_payment("due"));
+}
+
 /// Withdraws a payment in an outage of the HSM, and then puts back an earlier copy of the journal.
 fn restore_copy_after_withdrawal(has_returned_token: bool) {
     let mut consortium = HsmConsortium::create(4);
@@ -35,11 +68,11 @@ fn restore_copy_after_withdrawal(has_returned_token: bool) {
     workspace.write_file("fault", "removed");
     consortium.wait_for_log("gateway.log", "the HSM is unavailable");
     assert_eq!(gateway.post_payment("stuck", 0), "pending");
-    drop(gateway);
+    consortium.wait_for_log("gateway.log", "cannot sign");
     let [directory, copy] = ["banks/B001ZZT0/client-state", "copy"].map(|name| workspace.get_path(name));
     assert!(Command::new("cp").arg("-a").args([&directory, &copy]).status().unwrap().success());
     let read_size = || workspace.run_json(&format!("status {}", get_config(1)))["ledger_size"].as_u64();
-    let (gateway, ledger_size) = (consortium.start_gateway(), read_size());
+    let ledger_size = read_size();
     wait_until(|| gateway.withdraw_payment("stuck"));
     if has_returned_token {
         workspace.write_file("fault", "");
