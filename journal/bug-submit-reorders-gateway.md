@@ -7,7 +7,16 @@
 **Fix.** `submit` exits 5 while the gateway would sign an earlier payment of that priority. Always deferring to the gateway would leave no way to pay while it
 is down.
 
-**Cost.** Such a retry must be repeated. A client library cannot know the order, so that stays open:
-`known_issue_a_retry_through_a_library_passes_an_earlier_payment`.
+A retry through a library or another journal still released the payments behind it, since any entry with the id satisfies `predecessor`. Six such retries let 30 of
+60 payments pass the first. Batches in flight together now carry a `chain_link`, and the ledger keeps each chain's last number. A successor of a foreign copy is
+refused, and the gateway signs it again with the right predecessor. Naming two predecessors would fail after two retries. The journal's sequence numbers would let
+an old link satisfy a released held payment, so each process counts from a random number.
 
-**Test.** `submit_keeps_the_order_of_the_gateway`. It failed on the code before the fix.
+**What cannot be fixed.** The retried payment itself can still pass. The earlier one may exist only on the disk of a stopped gateway, and to the library and the ledger that
+run equals one without it, in which the retry must settle. `known_issue_a_retry_through_a_library_passes_an_earlier_payment` is that run.
+
+**Cost.** A retry through `submit` must be repeated. A link adds up to 18 bytes to a batch, and verifiers before 0.4.0 cannot read it. After a foreign copy, or a restart with
+batches in flight, a successor may need a second attempt.
+
+**Tests.** `submit_keeps_the_order_of_the_gateway`, `retry_through_a_library_releases_no_later_payment`, `payments_keep_their_order_around_retries_through_a_library`. Each failed on
+the code before its fix. The rule has `a_chain_link_must_follow_the_last_link_of_its_own_chain`.

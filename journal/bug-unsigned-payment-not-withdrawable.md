@@ -7,6 +7,8 @@
 **Fix.** The gateway records none while its key is unavailable, and `submit` records one only after signing. Removing the record after a failure would be wrong,
 since earlier attempts share it.
 
-**Cost.** `submit` checks twice. Up to eight payments that meet the start of an outage stay recorded as signed.
+The first fix still recorded payments that met the start of an outage, as a second model tester showed. With an HSM, the gateway now signs first too.
 
-**Test.** `payment_that_the_hsm_has_not_signed_can_be_withdrawn`. It failed on the code before the fix.
+**Cost.** `submit`, and a gateway with an HSM, check twice.
+
+**Tests.** `payment_that_the_hsm_has_not_signed_can_be_withdrawn`, `payment_whose_signature_has_failed_can_be_withdrawn`. Each failed on the code before its fix.

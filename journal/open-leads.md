@@ -9,8 +9,3 @@ Model testers and a model reviewer noted these, by reading unless stated. None h
 ## Nodes and governance
 
 - The console counts a voter with a wrong clock.
-
-## Gateway and clients
-
-- A held payment that 0.3.0 misread keeps that reading, because the journal has no original bytes.
-- The long randomized payment test once reported a DU03 without a cause, on seed 3. A probable cause was fixed, and seeds 3 to 5 then passed once.
