@@ -123,3 +123,21 @@ fn a_backlog_that_can_no_longer_be_ordered_is_answered_at_once() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn copies_of_committed_batches_do_not_take_a_small_block_each() -> TestResult {
+    const BATCH_COUNT: u64 = 50;
+    let mut config = build_config(7, 2);
+    config.settings.target_block_bytes = 1;
+    let mut cluster = Cluster::new(config, 1);
+    cluster.start_and_settle()?;
+    for index in 0..BATCH_COUNT {
+        let batch = cluster.sign_batch(cluster.build_batch(0, &format!("b{index}"), 1));
+        (0..7).for_each(|node| _ = cluster.submit_once(node, batch.clone()));
+    }
+    cluster.settle()?;
+    cluster.run_for(1_000_000)?;
+    let block_count = cluster.get_counter(0, "committed_blocks");
+    assert!(block_count < 3 * BATCH_COUNT, "{block_count} blocks");
+    Ok(())
+}

@@ -334,3 +334,17 @@ fn waiting_proofs_and_motions_are_not_verified_again_and_still_expire() -> TestR
     assert_eq!(check_counts[0], check_counts[1]);
     Ok(())
 }
+
+#[test]
+fn a_ledger_verifies_a_proof_once_and_still_refuses_a_forged_copy() -> TestResult {
+    let mut cluster = start_cluster(5, 1)?;
+    let (ledger, proof) = (Ledger::new(Arc::clone(&cluster.genesis)).unwrap(), cluster.build_proof(4));
+    assert_eq!(ledger.verify_proof(&proof), Ok(()));
+    let check_count = WorkUnit::Ed25519Check.get_count();
+    assert_eq!(ledger.clone().verify_proof(&proof), Ok(()));
+    assert_eq!(WorkUnit::Ed25519Check.get_count(), check_count);
+    let (mut forged, mut misattributed) = (proof.clone(), proof);
+    (forged.second.signature, misattributed.offender) = (forged.first.signature, get_bank(3));
+    assert!(ledger.verify_proof(&forged).is_err() && ledger.verify_proof(&misattributed).is_err());
+    Ok(())
+}
