@@ -25,6 +25,8 @@ const BUSY_INTERVAL_US: u64 = 100_000;
 const MIN_BUSY_TURN_US: u64 = 1_000_000;
 /// Without lanes, the time in which a correct leader commits the work that it has been given.
 const TURN_TIMEOUT_COUNT: u64 = 4;
+/// A restarted voter waits for that turn, and a backoff does not fall while nothing commits, as in a halt.
+const MAX_EXTENDED_TURN_US: u64 = 2_000_000;
 /// A view change takes about four round trips, so a shorter term would leave little time for blocks.
 const MIN_TERM_ROUND_TRIPS: u64 = 16;
 const BUSY_BLOCK_COUNT: u64 = 10;
@@ -183,7 +185,7 @@ impl<S: Store> Replica<S> {
         // Without lanes a view's first block is empty, and after a failure the whole backlog is sent again.
         if !self.has_lanes() && (self.view.first_entry_us.is_none() || self.pacemaker.has_recent_failure()) {
             has_work |= self.view.waiting_since_us.is_some();
-            turn_us = turn_us.max(TURN_TIMEOUT_COUNT * self.compute_view_timeout_us());
+            turn_us = turn_us.max(MAX_EXTENDED_TURN_US.min(TURN_TIMEOUT_COUNT * self.compute_view_timeout_us()));
         }
         ViewSummary {
             number: self.view.number,
