@@ -1,23 +1,36 @@
-# Open: without lanes, faulty leaders exceed the limits on damage
+# Without lanes, faulty leaders and relays exceeded the limits on damage
 
-**Found** when the strategies ran without lanes again. A model reviewer had noted that the move to lanes left no such test, deleted `silent-relays.json`, and made five attacks smaller.
+**Found** when the strategies ran without lanes again, after a model reviewer had noted that the move to lanes left no such test. All figures are simulated.
 
-**Restored.** `silent-relays` is back with its test, which now counts failed relays instead of pulls. The original attacks are `large-overdue-batch-flood`, `oversized-blocks`, `forged-forward-flood`
-and `small-forward-flood`. The rule that `abandoned-large-blocks` lost selected relays, which the run without lanes now does for every strategy.
+## Stalling leaders
 
-**What fails.** On 13 voters and 20 Mbit/s, every strategy meets every limit with lanes. Without them, the longest wait under `abandoned-large-blocks`, `oversized-blocks`, `padded-blocks`
-and `silent-leaders` is 2.8 to 3.5 s, against the test's 2.5 s. It was 3.1 to 3.4 s before [the fix of the collapse](bug-collapse-without-lanes.md). Every batch is answered, and the latency returns to normal.
+Three adjacent ones among 13 voters delayed a batch by 2.4 to 3.6 s over eight seeds, against a limit of 2.5 s.
 
-**Cause.** Without lanes, a leader that commits its empty first block and then stalls is replaced only once a batch is late, after three timeouts. With lanes, the leaders after a failed view get less time.
+| Cause | Fix |
+|---|---|
+| A leader that proposed nothing had the three timeouts that allow for a queue. | `omissions.rs`: it has one, unless a peer shows that this node has missed a block. |
+| Three stalls left each origin a window of 1 KiB for its backlog. | A stall leaves all origins together one initial window. |
+| A voter whose relay withheld a block asked that relay for it, up to three times. | It asks another voter, and prefers peers without an unanswered request. |
 
-**Not fixed.** I did not try a shorter limit, because views that ended too early were one cause of that collapse.
+The five strategies now cost 1.7 to 2.4 s over 20 seeds. **Failed:** sending timeouts to all after half a timeout gained 0.3 s, and doubled the view changes of 65 overloaded voters.
+Letting the short limit request a handover replaced correct leaders.
 
-**A second miss.** A later change of timing showed that the other limit, three times the fault-free p99 in the sixth second, had been met by chance. `oversized-blocks` has not always
-recovered by then (495 ms, against about 490). `padding-leader` stays within the timeouts, keeps its view, and holds p99 at 400 to 512 ms. I had no time to try a fix.
+## A padding leader
 
-After that change `small-batch-flood` also waits 3.1 s, and `padded-blocks` 4.1 s. Silent relays at peak load cost a correct leader its view, and batches up to 1.8 s
-(`known_issue_silent_relays_end_a_view_at_peak_load`). I did not trace that. The later repairs of the fix of the collapse may contribute.
+It stayed within the timeouts, and held p99 at about three times the usual. A batch is now late after 0.6 timeouts while blocks consist mostly of the leader's own bank's batches.
+All three faulty leaders are replaced on 20 of 20 seeds, and p99 returns to normal.
 
-**Tests.** `known_issue_three_faulty_leaders_exceed_the_wait_limit_without_lanes` and `known_issue_a_padding_leader_triples_the_latency_without_lanes` are expected to fail.
-Both use the limits with lanes, as does `no_other_kept_strategy_does_lasting_damage_without_lanes`. A first version had widened the limits for all six strategies.
-`the_known_damage_without_lanes_does_not_grow` only bounds each measured miss.
+**Failed:** the same limit for the batches of any debtor replaced two or three correct leaders in 3 s of peak load, whose own p99 is 390 ms. So a leader that pads with an accomplice's batches
+looks like a correct one with a busy member, and has the regular three timeouts.
+
+## Silent relays
+
+This was no regression. At peak load they ended a correct leader's view on 7 of 8 seeds in 0.3.0, and on 6 of 8 both at 07a760c and at 4c6e2f2; the test had passed by its seed.
+The first repair waited for an extrapolated transfer time, and the second relay was often faulty too, so the third attempt came after the timeout. The leader also blamed the slowest correct relay of each commit, whose aggregate it no longer records, and so kept turning to unknown ones.
+
+A repair now follows the relays' measured answers, covers all blocks of the failed relay at once, and no relay is rated after a commit. Once one has failed, the leader keeps to those that have worked, and the commit timer is 1.5 timeouts after a view's first certificate. No view ends on 10 of 10 seeds.
+
+**Cost.** Without lanes, a leader that freezes with a block under way is replaced half a timeout later. A correct leader whose own bank dominates a busy ledger can lose its term early.
+
+**Tests.** `no_kept_strategy_does_lasting_damage_without_lanes`, `a_padding_leader_does_not_triple_the_latency_without_lanes` and `the_leader_avoids_silent_relays_and_keeps_its_view_at_peak_load`
+were the expected failures, with the same limits and seeds, and three more seeds for the relays. `a_padding_leader_is_replaced_without_lanes` requires the three view changes, of which there were none.

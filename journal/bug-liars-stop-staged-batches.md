@@ -13,7 +13,7 @@
 **Not a bug.** A staged batch does not outlive its payment key, because each view checks the cache again. `a_staged_batch_does_not_outlive_its_payment_key` passed before these fixes.
 
 **Cost and limits.** Each censoring leader delays a large batch by 4 to 11 s, or by that for each doubling of the holders. A long queue of large batches at a correct leader can cost a handover, and the origin's budget for them;
-the copies outlast it. A liar still gets one origin's turn at the leader, of up to 4 s. A member without a vote cannot complain, so its clients must use a voter's node.
+the copies outlast it. A liar still gets one origin's turn at the leader, of up to 4 s. A member without a vote cannot complain, so its large batch can wait for the leader's term.
 
 **Also.** The new order exposed a voter that downloaded from its relay, got that relay's blocks late, and asked the same peer for catch-up. It now asks another.
 `the_largest_batch_through_every_node_commits_on_10_mbit_s_and_delays_no_small_one` failed without that.
