@@ -185,7 +185,8 @@ impl<S: Store> Replica<S> {
         // Without lanes a view's first block is empty, and after a failure the whole backlog is sent again.
         if !self.has_lanes() && (self.view.first_entry_us.is_none() || self.pacemaker.has_recent_failure()) {
             has_work |= self.view.waiting_since_us.is_some();
-            turn_us = turn_us.max(MAX_EXTENDED_TURN_US.min(TURN_TIMEOUT_COUNT * self.compute_view_timeout_us()));
+            turn_us =
+                turn_us.max(MAX_EXTENDED_TURN_US.min(TURN_TIMEOUT_COUNT * self.compute_view_timeout_us()));
         }
         ViewSummary {
             number: self.view.number,

@@ -400,3 +400,24 @@ fn staged_batches_on_slow_links_leave_room_for_blocks() -> TestResult {
     }
     Ok(())
 }
+
+/// Each source may have one fragment in transit. Simulated links drop no packet, so this checks the cause.
+/// See journal/bug-staged-batches-fill-links.md.
+#[test]
+#[should_panic(expected = "sources share a full downlink")]
+fn known_issue_concurrent_downloads_overflow_a_link_of_2_mbit_s() {
+    let mut cluster = start_relayed_cluster(2).unwrap();
+    let leader = cluster.get_leader();
+    for node in 8..12 {
+        cluster.submit_once(node, build_padding_batch(&cluster, node, "large", MAX_TRANSFER_COUNT));
+    }
+    cluster.run_for(4 * SECOND_US).unwrap();
+    let fragment_counts = Vec::from_iter((8..12).map(|node| {
+        cluster.count_messages(move |envelope| {
+            (envelope.sender, envelope.recipient) == (node, leader) && is_response(envelope)
+        })
+    }));
+    cluster.run_for(SECOND_US).unwrap();
+    let source_count = fragment_counts.iter().filter(|count| count.get() > 0).count();
+    assert!(source_count <= 2, "{source_count} sources share a full downlink");
+}
