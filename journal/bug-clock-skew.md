@@ -10,3 +10,15 @@
 **Cost.** A lying leader can move ledger time 65 s ahead of the voters' clocks instead of 30 s.
 
 **Tests.** `batches_commit_while_every_clock_is_30_s_from_the_true_time` fails without the fix. `a_leader_whose_clock_is_66_s_ahead_cannot_set_ledger_time` checks the other side.
+
+## A voter with a wrong clock counted towards the quorum
+
+A model reviewer noted that the console and the metrics counted a voter that refuses every block. Only `doctor` compared clocks.
+
+A health report now carries the sender's clock, at 8 bytes. A node reports `lagging` while its own is beyond the limit from more than f voters, so that liars cannot cause it, and from most that it reaches.
+A new state would have broken the released clients' decoding. The node stays ready, because it still serves its clients. Judging by refused blocks would show nothing while the clocks prevent every commit.
+
+`a_voter_counts_only_while_its_clock_lets_it_vote` tests both sides of the limit. `doctor_does_not_count_a_voter_with_a_wrong_clock_as_margin` counted 4 of 4 on real nodes before the fix, and now 3.
+
+A model tester also passed `doctor` with clocks at -15, 0, 0 and -70 s, each within 60 s of the median. It and `failover submit` now take the largest group whose clocks are within 60 s of each other
+(`a_clock_near_the_median_can_disagree_with_the_others`). The tester's script failed before that, and passes.

@@ -23,3 +23,5 @@ node that is complete and idle, so the check counts the entries after it. The no
 
 A model tester of this fix found one more trigger: a new bank's node that has fetched nothing has no mark either. Files without a checkpoint or a record are now never a full copy.
 `backup_fails_until_a_new_node_has_joined_the_ledger` failed before that. The files cannot tell how far a node lags, so a backup is still only as recent as its node.
+
+Before an upgrade, the new `backup` also rejects a member without a vote whose disk 0.1.0 has refilled. That is no false alarm: on real nodes, 0.1.0 still held the data loss mark, and its own `doctor` failed too.

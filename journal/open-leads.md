@@ -1,7 +1,4 @@
 # Leads that nobody has reproduced or ruled out
 
-Model testers and a model reviewer noted these, by reading unless stated. None has a test.
-
-## Nodes and governance
-
-- The console counts a voter with a wrong clock.
+- The test `saturated_links` [failed once](bug-saturated-links-test.md) on an overloaded machine, for an unknown reason.
+- A model tester saw a commit that closes an epoch stay unsynced while the new epoch lacked a quorum. No loss was shown.

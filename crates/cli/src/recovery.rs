@@ -174,7 +174,8 @@ async fn list_impaired_voters(
         let key = membership.get_voters().find(|voter| voter.bank == status.bank)?.key;
         let keys =
             client.with_entry_node(status.bank).with_timeout(EPOCH_FETCH_TIMEOUT).get_voting_keys().await;
-        (keys.is_ok_and(|keys| !keys.contains(&key)) || status.is_disk_stalled()).then_some(status.bank)
+        (keys.is_ok_and(|keys| !keys.contains(&key)) || status.is_clock_wrong() || status.is_disk_stalled())
+            .then_some(status.bank)
     };
     futures_util::future::join_all(voters.iter().map(find_impaired)).await.into_iter().flatten().collect()
 }
