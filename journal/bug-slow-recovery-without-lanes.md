@@ -10,10 +10,11 @@
 | Every voter repeated its forwards each two timeouts, and origins their overdue motions, which filled the leader's downlink. | Both pause in proportion to the bytes of all copies. |
 | A collector sent 28 copies of each block. | It uses relays for large messages. |
 
-With `--voters 29`, 18 of the first 6,000 seeds failed without lanes. After the first fixes, four of 12,000 did, among those with 10 Mbit/s and a timeout of at most 50 ms; the pauses fixed three of them.
+With `--voters 29`, 18 of the first 6,000 seeds failed without lanes. Of the first 12,000 I then ran those with slow links and either short timeouts or bursts: at 1099278 only seed 3433 fails, and I have not fixed it.
+None of the first 60,000 ordinary schedules without lanes fails.
 
 Seeds 7359 and 19495 were [an untimed large batch](bug-liars-stop-staged-batches.md). A later run of 19495 had it at a member without a vote, which cannot complain. Its handover request now starts the leader's term.
 
 **Cost.** After an outage a faulty leader has the commit timer's backoff for waiting work too, and a restarted voter can wait four timeouts for its handover instead of one. Without its cap of 2 s, that failed seed 38116.
 
-**Tests.** `a_collector_with_short_timeouts_recovers_on_10_mbit_s` was the expected failure, with the same seeds. `a_leader_that_censors_an_observers_large_batch_on_an_idle_ledger_has_one_term` covers the term.
+**Tests.** `a_collector_with_short_timeouts_recovers_on_10_mbit_s` was the expected failure, with the same seeds. `a_leader_that_censors_an_observers_large_batch_on_an_idle_ledger_has_one_term` fails without the rule on the term.
