@@ -158,7 +158,12 @@ impl<S: Store> Replica<S> {
         if self.chain.ledger.get_time_ms() < certificate.header.ledger.time_ms {
             self.restore_duplicate_table()?;
         }
-        self.view = ViewState::new(&self.epoch, self.now.monotonic_us);
+        let block_budget = self.view.block_budget.build_successor();
+        self.view = ViewState {
+            block_budget,
+            follows_timely_view: true,
+            ..ViewState::new(&self.epoch, self.now.monotonic_us)
+        };
         self.admission.is_governance_check_due = true;
         self.count_event("epoch_changes");
         if !self.log.is_replaying {

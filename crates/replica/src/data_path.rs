@@ -84,7 +84,11 @@ impl<S: Store> Replica<S> {
         } else if !self.has_lanes() {
             self.carrier = Carrier::default();
             self.packets.drop_handoffs();
-            self.outbox.change_leader(self.epoch.members.len(), self.compute_base_timeout_us(), now_us);
+            if self.view.follows_timely_view {
+                self.outbox.repeat_placements(|_| true, now_us);
+            } else {
+                self.outbox.change_leader(self.epoch.members.len(), self.compute_base_timeout_us(), now_us);
+            }
         }
     }
 

@@ -84,7 +84,11 @@ impl<S: Store> Replica<S> {
             && self.config.settings.window.is_none()
             && self.carrier.get_byte_count() as u64 >= self.view.block_budget.get_byte_count()
             && (self.peers.is_wide_area() || self.carrier.get_byte_count() >= LOCAL_BACKLOG_BYTES);
-        if has_full_block { depth.max(self.view.block_budget.get_depth()) } else { depth }
+        if has_full_block {
+            depth.max(self.view.block_budget.choose_depth(self.peers.distance_us))
+        } else {
+            depth
+        }
     }
 
     /// The leader stays well below the limits of voters, whose commits may lag behind its own.
@@ -93,14 +97,14 @@ impl<S: Store> Replica<S> {
         depth < MAX_VIEW_DEPTH / 2 && byte_count < MAX_BRANCH_BYTES / 4
     }
 
-    fn select_work(&mut self, parent_key: BlockKey) -> Selection {
+    fn select_work(&mut self, parent_key: BlockKey) -> Fallible<Selection> {
         let mut selection = Selection::default();
-        let Some((_, ledger)) = self.chain.find_state(parent_key) else { return selection };
+        let Some((_, ledger)) = self.chain.find_state(parent_key) else { return Ok(selection) };
         let (is_halted, timing) = (ledger.is_halted(), self.get_timing());
         // Relays drop a justification, so without lanes a view's first block goes to everyone and must be small.
         let is_sent_directly = self.view.last_proposal.is_none() && !self.has_lanes();
         if ledger.is_closing() || is_sent_directly || !self.has_capacity_for_work(parent_key) {
-            return selection;
+            return Ok(selection);
         }
         let budget_bytes = match self.has_lanes() {
             true => usize::MAX,
@@ -118,20 +122,21 @@ impl<S: Store> Replica<S> {
         // One more batch, and as many bytes of successors, still leave a valid block.
         let block_bytes = self.config.settings.target_block_bytes.clamp(1, MAX_BLOCK_BYTES / 4);
         if is_halted {
-            return selection;
+            return Ok(selection);
         } else if !self.has_lanes() {
             let inline_bytes = selection.inline.compute_encoded_length().min(budget_bytes / 2);
             self.select_carried_batches(
+                parent_key,
                 block_bytes.min(budget_bytes - inline_bytes),
                 &mut selection.inline.items,
-            );
+            )?;
             self.staging.select_batches(
                 parent_key.0 + 1,
                 block_bytes,
                 &mut selection.inline.items,
                 timing.now_us,
             );
-            return selection;
+            return Ok(selection);
         }
         let limits = CutLimits {
             credit_bytes: self.pacing.get_credit_bytes(),
@@ -150,21 +155,34 @@ impl<S: Store> Replica<S> {
             selection.contents.iter().flat_map(|content| &content.batches).map(|batch| batch.get_id_key());
         let successors = self.lanes.collect_successors(keys, &parent_key.1, MAX_BLOCK_BYTES / 32);
         selection.contents.extend(successors);
-        selection
+        Ok(selection)
     }
 
     /// The two classes take turns at going first.
-    fn select_carried_batches(&mut self, max_bytes: usize, items: &mut Vec<Item>) {
+    fn select_carried_batches(
+        &mut self,
+        parent_key: BlockKey,
+        max_bytes: usize,
+        items: &mut Vec<Item>,
+    ) -> Fallible {
+        let index = self.chain.build_index(parent_key, &self.store);
+        let Some((_, ledger)) = self.chain.find_state(parent_key) else { return Ok(()) };
         let (mut classes, mut byte_count) = (SizeClass::ALL, 0);
         classes.rotate_left(self.view.last_proposal.map_or(0, |((height, _), _)| height as usize % 2));
         for class in classes {
             while byte_count < max_bytes
                 && let Some(batch) = self.carrier.pop_batch(class)
             {
-                byte_count += batch.get_encoded_length();
-                items.push(Item::Batch(batch));
+                let (batch_bytes, item) = (batch.get_encoded_length(), Item::Batch(batch));
+                // Origins repeat what the previous leader has ordered, and those copies must not use up the budget.
+                let verdict = ledger.check_item(&item, ledger.get_time_ms(), &index)?;
+                if !matches!(verdict, Err(Unorderable::Duplicate { .. })) {
+                    byte_count += batch_bytes;
+                    items.push(item);
+                }
             }
         }
+        Ok(())
     }
 
     /// Drops the inline items that the ledger has refused, here and from `inline`.
@@ -185,7 +203,7 @@ impl<S: Store> Replica<S> {
         if is_first {
             self.follow_branch(parent_key);
         }
-        let Selection { mut inline, contents } = self.select_work(parent_key);
+        let Selection { mut inline, contents } = self.select_work(parent_key)?;
         if !is_first && inline.is_empty() && contents.is_empty() {
             return Ok(false);
         }

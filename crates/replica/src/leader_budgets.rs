@@ -2,11 +2,13 @@
 //! because a block or a backlog that outlasts the view timeout is sent again in the next view.
 
 const MIN_BLOCK_BYTES: u64 = 8 << 10;
-/// The next leader knows nothing about its link, so each view starts here.
+/// The next leader knows nothing about its link, so a failed view leads back here.
 const INITIAL_BLOCK_BYTES: u64 = 16 << 10;
 const MAX_BLOCK_BYTES: u64 = 4 << 20;
 /// Full blocks overlap, so that the leader's link is busy while the relays send and the voters vote.
 const MAX_DEPTH: u64 = 4;
+/// From this size on, a block's batches cost a voter far more than its certificates.
+const EFFICIENT_BLOCK_BYTES: u64 = 192 << 10;
 /// One batch may exceed a window, so each origin can always have one at the leader.
 const MIN_WINDOW_BYTES: u64 = 512;
 const INITIAL_WINDOW_BYTES: u64 = 64 << 10;
@@ -37,12 +39,22 @@ impl Default for BlockBudget {
 }
 
 impl BlockBudget {
+    /// Returns the budget of the view after a timely one. Short views leave no time to regain the size.
+    pub fn build_successor(&self) -> Self {
+        Self { byte_count: self.byte_count.max(INITIAL_BLOCK_BYTES), ..Self::default() }
+    }
+
     pub fn get_byte_count(&self) -> u64 {
         self.byte_count
     }
 
-    pub fn get_depth(&self) -> u64 {
-        self.depth
+    /// Overlap hides `distance_us`, but the processing of each block delays the others. With small blocks, that
+    /// would shrink the budget further, down to its minimum.
+    pub fn choose_depth(&self, distance_us: u64) -> u64 {
+        if self.byte_count >= EFFICIENT_BLOCK_BYTES {
+            return self.depth;
+        }
+        (2 * MAX_DEPTH * distance_us / self.min_wait_us).clamp(1, self.depth)
     }
 
     /// Returns the time that a block of `block_bytes` takes to be prepared if bytes are the bottleneck.
@@ -127,6 +139,27 @@ mod tests {
             budget.record_prepared_block(0, 40_000, 166_667);
             budget.record_prepared_block(block_bytes, wait_us, 166_667);
             assert_eq!(budget.get_byte_count(), expected, "{block_bytes} {wait_us}");
+        }
+    }
+
+    /// Returns the bytes a second of a backlogged leader, if a block waits for the processing of all that overlap.
+    fn measure_rate(distance_us: u64, processing_us: u64) -> u64 {
+        let (mut budget, mut rate) = (BlockBudget::default(), 0);
+        budget.record_prepared_block(0, 2 * distance_us + processing_us, 450_000);
+        for _ in 0..100 {
+            let (depth, block_bytes) = (budget.choose_depth(distance_us), budget.get_byte_count());
+            let wait_us = 2 * distance_us + depth * (processing_us + block_bytes);
+            budget.record_prepared_block(block_bytes, wait_us, 450_000);
+            rate = (7 * rate + depth * block_bytes * 1_000_000 / wait_us) / 8;
+        }
+        rate
+    }
+
+    #[test]
+    fn overlapping_blocks_do_not_shrink_the_budget_of_busy_processors() {
+        for (distance_us, processing_us) in [(5_000, 70_000), (30_000, 1_000)] {
+            let rate = measure_rate(distance_us, processing_us);
+            assert!(rate >= 600_000, "{rate} bytes a second at {distance_us} and {processing_us} us");
         }
     }
 

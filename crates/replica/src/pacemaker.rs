@@ -441,7 +441,11 @@ impl<S: Store> Replica<S> {
         self.pacemaker.handovers.end_view(&self.summarize_view(), self.now.monotonic_us);
         self.count_event(if opener.is_some() { "view_changes" } else { "views_entered_by_certificate" });
         self.epoch.opener = opener.cloned();
+        let block_budget = self.view.block_budget.build_successor();
         self.view = ViewState::new(&self.epoch, self.now.monotonic_us);
+        if self.pacemaker.failed_view_count == 0 {
+            (self.view.block_budget, self.view.follows_timely_view) = (block_budget, true);
+        }
         self.epoch.tally.prune_below(self.compute_tally_floor());
         self.epoch.timeouts.prune_below(self.view.number);
         self.start_view();

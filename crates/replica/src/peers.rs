@@ -13,6 +13,12 @@ use crate::{
 
 /// How long a peer is ignored after it sent something that no honest node sends.
 const MUTE_US: u64 = 2_000_000;
+/// A longer round of pings is sped up when round trips jump.
+const MAX_ROUND_MS: u64 = 2_000;
+/// A round trip has jumped if it is twice the previous sample, and exceeds twice the median by this much.
+const MIN_JUMP_US: u64 = 10_000;
+/// Fewer than a third of the voters can fake a jump, so two more pings for each cannot sustain a series.
+const PINGS_PER_JUMP: usize = 2;
 
 #[derive(Debug, Default)]
 pub(crate) struct Peer {
@@ -134,19 +140,21 @@ impl<S: Store> Replica<S> {
                 self.now.monotonic_us + 1000 * self.config.settings.ping_interval_ms.max(1);
             self.review_pending_keys();
             // Other members are any number, and must not thin out the pings to the voters.
-            for is_voter in [true, false] {
-                let next = self.peers.iterate_after(self.peers.last_pinged[usize::from(is_voter)]).find(
-                    |(bank, peer)| {
-                        peer.is_connected && self.epoch.membership.find_index(*bank).is_some() == is_voter
-                    },
-                );
-                if let Some((bank, _)) = next {
-                    self.peers.last_pinged[usize::from(is_voter)] = Some(bank);
-                    self.send_ping(bank);
-                }
-            }
+            self.ping_in_turn(true);
+            self.ping_in_turn(false);
         }
         self.peers.next_ping_us
+    }
+
+    fn ping_in_turn(&mut self, is_voter: bool) {
+        let next =
+            self.peers.iterate_after(self.peers.last_pinged[usize::from(is_voter)]).find(|(bank, peer)| {
+                peer.is_connected && self.epoch.membership.find_index(*bank).is_some() == is_voter
+            });
+        if let Some((bank, _)) = next {
+            self.peers.last_pinged[usize::from(is_voter)] = Some(bank);
+            self.send_ping(bank);
+        }
     }
 
     /// `id` is the time at which the ping went out.
@@ -158,6 +166,8 @@ impl<S: Store> Replica<S> {
         let select_lower =
             |earlier: Option<u64>| Some(earlier.map_or(sample_us, |earlier| earlier.min(sample_us)));
         peer.last_pong_id = id;
+        let has_jumped = peer.last_sample_us.is_none_or(|last_us| sample_us > 2 * last_us)
+            && sample_us > 2 * self.peers.round_trip_us + MIN_JUMP_US;
         peer.round_trip_us = select_lower(peer.last_sample_us.replace(sample_us));
         // The minimum drifts upwards, so that it follows a longer route within a few samples.
         peer.min_round_trip_us =
@@ -171,6 +181,13 @@ impl<S: Store> Replica<S> {
         let lowest_near = self.peers.by_bank.keys().find(|bank| self.peers.is_near(**bank));
         self.peers.site =
             lowest_near.filter(|_| self.peers.is_wide_area()).map(|bank| self.config.bank.min(*bank));
+        let round_ms = self.config.settings.ping_interval_ms.saturating_mul(voters.len() as u64);
+        // Only lanes measure the queues between pings.
+        let is_median_slow = round_ms > MAX_ROUND_MS && !self.has_lanes();
+        if has_jumped && is_median_slow && self.find_voter(sender).is_some() {
+            self.send_ping(sender);
+            (0..PINGS_PER_JUMP).for_each(|_| self.ping_in_turn(true));
+        }
     }
 
     pub(crate) fn handle_ping(&mut self, sender: BankId, id: u64) {

@@ -113,6 +113,8 @@ pub(crate) struct ViewState {
     /// The last prepare vote that only the leader has seen.
     pub unpublished_vote: Option<Vote>,
     pub block_budget: BlockBudget,
+    /// The previous view has closed its epoch or has been handed over, so the budgets need no reset.
+    pub follows_timely_view: bool,
     /// Prepare certificates whose commit vote waits for a sync.
     pub commit_queue: VecDeque<Verified<Certificate>>,
     pub publishing: Publishing,
@@ -145,6 +147,7 @@ impl ViewState {
             last_skipped_bytes: 0,
             unpublished_vote: None,
             block_budget: BlockBudget::default(),
+            follows_timely_view: false,
             commit_queue: VecDeque::new(),
             publishing: Publishing::default(),
             relaying: Relaying::default(),

@@ -137,12 +137,9 @@ impl LinkProxy {
         }
     }
 
-    /// A page of a catch-up response that ends an epoch is a link.
+    /// A page under a closing certificate is a link even if it is partial, because the node downloads the rest.
     fn damage_chain(&mut self, message: &mut Routed) {
-        let is_link = |page: &HistoryPage| {
-            let ledger = &page.certificate.header.ledger;
-            ledger.is_closing() && page.frontier.get_size() + page.entries.len() as u64 == ledger.size
-        };
+        let is_link = |page: &HistoryPage| page.certificate.header.ledger.is_closing();
         if let Some(damage) = self.faults.chain_damage
             && let Routed::Incoming { message: Message::SyncResponse(response), .. } = message
             && let Some(index) = response.pages.iter().position(is_link)

@@ -51,8 +51,7 @@ fn the_ledger_adapts_to_scheduling_delays_that_pings_reveal_quickly() -> TestRes
 
 /// A round of pings takes as long as with 151 voters. See journal/bug-scheduling-delays.md.
 #[test]
-#[should_panic(expected = "the ledger stays far below its load")]
-fn known_issue_a_large_cluster_adapts_slowly_to_scheduling_delays() {
+fn a_large_cluster_adapts_to_scheduling_delays() {
     let counts = measure_commits(600).unwrap();
     assert!(counts[7] >= MIN_COMMIT_COUNT, "the ledger stays far below its load: {counts:?}");
 }
