@@ -21,7 +21,8 @@ A second model tester broke the first form of this fix in four ways:
 - Nodes kept an entry through a halt, in which a later process signed the payment. None is sent in a halt.
 
 A backup over 90 days old also confirmed the withdrawal of a settled payment, whose entry was pruned. Its date window is now searched first.
-A new journal reads only 90 days of history, so it pays a message that was withdrawn before that and is sent again, which the recovery steps forbid.
+A new journal read only 90 days of history, and paid a message that was withdrawn before that. It now reads withdrawals for the longest hold and its date window,
+so its first scan of a ledger over a year old downloads about four times as much.
 
 **Still open.** Without its HSM the gateway cannot sign the entry, and a payment that is stuck for that reason must be withdrawable. The access key must only read.
 So that withdrawal is confirmed first and recorded later: `known_issue_a_rollback_within_an_hsm_outage_forgets_its_withdrawals`.

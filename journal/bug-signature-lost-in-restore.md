@@ -17,6 +17,7 @@ rule above applies only while the HSM is unavailable. `meridel submit` still gav
 
 **Cost.** Without the HSM, on the day of a restore, such a payment is stopped but keeps its identifiers until midnight.
 
-**Tests.** `restored_gateway_confirms_a_withdrawal_once_a_lost_signature_has_expired`,
+**Tests.** `unpublished_withdrawal_is_confirmed_only_if_no_lost_signature_can_settle` covers each condition of the rule without the HSM.
+`restored_gateway_confirms_a_withdrawal_once_a_lost_signature_has_expired`,
 `new_journal_confirms_no_withdrawal_that_its_predecessor_may_have_signed`, `suspended_payment_refuses_no_correction_that_may_have_been_signed`. Each failed on
 the code before the fix.

@@ -61,7 +61,9 @@ function summarizeBatch(body) {
   return {
     subject: `Batch of ${debtor}`,
     userText: batch_id,
-    verdict: `${prefix}${formatNumber(settledCount)} of ${formatNumber(outcomes.length)} settled`,
+    verdict: body.batch.batch.withdrawal
+      ? "records a withdrawal"
+      : `${prefix}${formatNumber(settledCount)} of ${formatNumber(outcomes.length)} settled`,
     tone: settledCount === outcomes.length ? "good" : "danger",
     banks: [debtor],
     excluded: [],

@@ -7,12 +7,13 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_client::{HistoryReader, VerifiedRead};
 use meridel_types::{
-    Batch, DAY_MS, Date, Entry, EntryBody, Error, Hash, HistoryPage, LedgerCommitment, Receipt,
-    TransactionDigest, TransactionIds, Uetr, encode,
+    Batch, DAY_MS, DUPLICATE_WINDOW_MS, Date, Entry, EntryBody, Error, Hash, HistoryPage, LedgerCommitment,
+    Receipt, TransactionDigest, TransactionIds, Uetr, encode,
 };
 
 use super::{
     Journal,
+    checks::MAX_HOLD_DAYS,
     keys::{Table, get_final_number},
     payments::find_first_acceptance_ms,
     records::{Records, Trailing},
@@ -20,7 +21,7 @@ use super::{
     retention::{
         PRUNED_PER_OPERATION, RETENTION_MS, delete_delayed_records, delete_records, schedule_deletion,
     },
-    withdrawals::record_published_withdrawal,
+    withdrawals::{insert_withdrawal, record_published_withdrawal},
 };
 use crate::{
     classification::{Identifier, KnownBatch, KnownTransfer, Status},
@@ -131,6 +132,9 @@ impl Journal {
                         self.database.run_operation(move |records| record_entries(records, &entries)).await?;
                     }
                 }
+                if cursor.is_none() {
+                    self.read_old_withdrawals(ledger, start).await?;
+                }
                 start
             }
         };
@@ -169,6 +173,26 @@ impl Journal {
             self.database.run_operation(record).await?;
         }
         self.scans.send_modify(|scans| scans.indexed = Some(ledger));
+        Ok(())
+    }
+
+    /// Stores the withdrawals before the position `end` whose payments may still become due.
+    async fn read_old_withdrawals(&self, ledger: LedgerCommitment, end: u64) -> Result<()> {
+        if end == 0 {
+            return Ok(());
+        }
+        let start_ms = ledger.time_ms.saturating_sub(MAX_HOLD_DAYS * DAY_MS + DUPLICATE_WINDOW_MS);
+        let start = self.client.find_position_by_time(start_ms, ledger.size).await?.min(end);
+        let mut reader = self.client.read_history(start, ledger).with_end(end);
+        while let Some(entries) = self.read_own_entries(&mut reader).await? {
+            let insert = move |records: Records| {
+                let mut withdrawals =
+                    entries.iter().filter_map(|(_, entry)| entry.as_batch()?.withdrawal.as_ref());
+                withdrawals
+                    .try_for_each(|withdrawal| insert_withdrawal(records, &withdrawal.message).map(drop))
+            };
+            self.database.run_operation(insert).await?;
+        }
         Ok(())
     }
 

@@ -135,7 +135,7 @@ pub(super) fn record_unpublished_withdrawal(records: Records, payment: &Payment)
 }
 
 /// Returns the withdrawn batch id, or `None` for a `message` that no gateway has encoded.
-fn insert_withdrawal(records: Records, message: &[u8]) -> Result<Option<String>> {
+pub(super) fn insert_withdrawal(records: Records, message: &[u8]) -> Result<Option<String>> {
     let Ok((batch_id, content)) = decode::<(String, StoredContent)>(message) else { return Ok(None) };
     let key = Table::WithdrawnTransfers.build_key(&[&content.0.transfers_hash.0, batch_id.as_bytes()]);
     records.put_value(&key, &batch_id)?;
@@ -197,4 +197,73 @@ pub(super) fn is_withdrawn(records: Records, message: &Identity) -> Result<bool>
         }
     }
     Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use meridel_iso20022::{OriginalMessage, SettlementWindow};
+    use meridel_types::{
+        Batch, BatchResult, DAY_MS, Date, Entry, EntryBody, HistoryCheck, testing::TestConsortium,
+    };
+
+    use super::*;
+    use crate::journal::{
+        payments::{insert_payment, read_payment},
+        restore::{detect_earlier_journal, mark_backup, mark_new_journal},
+    };
+
+    #[derive(Debug, PartialEq)]
+    enum JournalKind {
+        Restored,
+        Replacement,
+        First,
+    }
+
+    #[test]
+    fn unpublished_withdrawal_is_confirmed_only_if_no_lost_signature_can_settle() {
+        use JournalKind::*;
+        let consortium = TestConsortium::new(4, 1);
+        let batch = consortium.build_batch(0, "rent", &[(1, 5)]);
+        let build_view = |day_count: u64, key_index: usize| LedgerView {
+            time_ms: batch.date.get_start_ms() + day_count * DAY_MS + 1,
+            payment_key: consortium.secrets[key_index].payment_key.get_public_key(),
+        };
+        for (kind, is_held, day_count, key_index, expected) in [
+            (Restored, false, 0, 0, false),
+            (Restored, true, 0, 0, true),
+            (Restored, false, 1, 0, true),
+            (Restored, false, 0, 1, true),
+            (Replacement, false, 0, 0, false),
+            (Replacement, true, 0, 0, true),
+            (First, false, 0, 0, true),
+        ] {
+            let (connection, cache) = (rusqlite::Connection::open_in_memory().unwrap(), Default::default());
+            let records = Records(&connection, &cache);
+            records.create_tables().unwrap();
+            if kind == Restored { mark_backup(records) } else { mark_new_journal(records) }.unwrap();
+            if kind == Replacement {
+                let history_check = Some(HistoryCheck { ledger_size: 0, date: batch.date });
+                let batch = Batch { history_check, ..batch.clone() }.sign(&consortium.secrets[0].payment_key);
+                let body = EntryBody::Batch { batch, result: BatchResult::Expired };
+                detect_earlier_journal(records, 1, &[(0, Entry { epoch: 0, time_ms: 0, body })]).unwrap();
+            }
+            records.put_value(&Table::Restore.build_key(&[]), &Some(build_view(0, 0))).unwrap();
+            let window = is_held
+                .then(|| SettlementWindow::from_value_date(Date(batch.date.0 + 1), &Default::default()));
+            let payment = Payment::from_message(
+                batch.clone(),
+                OriginalMessage::from_batch(&batch),
+                window.unwrap_or_default(),
+            );
+            insert_payment(records, &payment, &payment.compute_identity(), None).unwrap();
+            let mode = WithdrawalMode::ConfirmUnpublished(build_view(day_count, key_index));
+            let result = withdraw_payment(records, read_payment(records, "rent").unwrap(), mode).unwrap();
+            assert_eq!(
+                matches!(result, Withdrawal::Withdrawn(_)),
+                expected,
+                "{:?}",
+                (kind, is_held, day_count, key_index)
+            );
+        }
+    }
 }

@@ -163,6 +163,7 @@ fn list_tests() -> Vec<Trial> {
         rollbacks::new_journal_takes_no_earliest_time_as_the_next_value_date,
         rollbacks::withdrawal_request_from_a_halt_ends_no_payment_of_a_later_journal,
         upgrade::known_issue_a_pending_payment_keeps_the_reading_of_an_earlier_release,
+        rollbacks::new_journal_finds_a_withdrawal_from_before_the_longest_hold,
         rollbacks::copy_pays_exactly_the_payments_that_were_not_withdrawn,
         rollbacks::copy_learns_of_a_withdrawal_that_is_older_than_the_index,
         rollbacks::withdrawal_revokes_a_signature_that_the_journal_lacks,

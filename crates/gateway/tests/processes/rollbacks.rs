@@ -152,3 +152,12 @@ pub fn withdrawal_request_from_a_halt_ends_no_payment_of_a_later_journal() {
     );
     assert_eq!(gateway.get_path("/v1/payments/rent").status, 202);
 }
+
+pub fn new_journal_finds_a_withdrawal_from_before_the_longest_hold() {
+    let (mut cluster, message) = (Cluster::start_at_noon(), build_dated("rent", 1, 900, 366));
+    assert_eq!(cluster.start_gateway(0).post_xml("", &message).status, 202);
+    assert_eq!(cluster.start_gateway(0).confirm_withdrawal("rent"), 200);
+    cluster.delete_journal();
+    cluster.advance_clock(366 * DAY_S);
+    assert_eq!(cluster.start_gateway(0).post_until_available(&message).list_codes(), ["DS02"]);
+}
