@@ -470,3 +470,43 @@ impl Queue {
         Some(slot.due_since.map_or(Duration::ZERO, |start| start.elapsed()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meridel_iso20022::OriginalMessage;
+    use meridel_types::testing::TestConsortium;
+
+    use super::*;
+    use crate::journal::StoredPayment;
+
+    /// Returns the links that a new process gives to the same three payments.
+    fn build_links() -> [ChainLink; 3] {
+        let mut queue = Queue::default();
+        [0, 1, 2]
+            .map(|sequence: u64| {
+                let batch = TestConsortium::new(4, 1).build_batch(0, &format!("p{sequence}"), &[(1, 1)]);
+                let original = OriginalMessage::from_batch(&batch);
+                let payment = Arc::new(Payment::from_message(batch, original, Default::default()));
+                let pending = PendingPayment {
+                    stored: StoredPayment { sequence, payment, result: None },
+                    has_expiry: true,
+                    may_be_signed: true,
+                    is_suspended: false,
+                    has_withdrawal_request: false,
+                };
+                queue.insert_payment(pending, None, 0);
+                queue.start_submission(sequence);
+                sequence
+            })
+            .map(|sequence| queue.start_submission(sequence).link.unwrap())
+    }
+
+    /// A node may hold both copies of each payment, and places them by their ids alone.
+    #[test]
+    #[should_panic(expected = "the earlier copy does not release the successor")]
+    fn known_issue_chain_links_from_before_a_restart_release_no_later_ones() {
+        let ([_, previous, _], [_, _, link]) = (build_links(), build_links());
+        let is_released = (link.min_previous.unwrap()..link.number).contains(&previous.number);
+        assert!(is_released, "the earlier copy does not release the successor");
+    }
+}

@@ -45,3 +45,13 @@ fn a_batch_waits_for_its_not_before_time() {
     fixture.time_ms += 1;
     assert_eq!(fixture.submit_batch(batch), Ok(BatchResult::Executed(vec![Outcome::Settled])));
 }
+
+/// So no node queues a chain of expired batches, and each link costs its sender a round trip.
+#[test]
+#[should_panic(expected = "the expired batch is refused")]
+fn known_issue_an_expired_batch_does_not_wait_for_its_predecessor() {
+    let mut fixture = Fixture::new(4, 1);
+    let batch = fixture.build_batch(0, "second", &[(1, 1, 0)]);
+    let result = fixture.submit_batch(Batch { predecessor: Some("first".into()), expires_at_ms: 0, ..batch });
+    assert!(matches!(result, Err(Unorderable::Waiting(_))), "the expired batch is refused: {result:?}");
+}
