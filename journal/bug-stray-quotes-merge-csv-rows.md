@@ -20,7 +20,8 @@ closing mark stays part of its cell, where it makes a value invalid. Both tests 
 
 A third tester put ditto marks in adjacent columns. They form a quoted delimiter, so that line had a cell too few and was skipped. A row with a line break is now also
 read with every such cell split, except a number. `ditto_marks_in_three_columns_change_no_payment` tries all 512 patterns in three rows, and failed before that.
-A correctly quoted cell in the same row then hid the merge, since both readings split it. Every combination of the first four such cells is now read.
+A correctly quoted cell in the same row then hid the merge, since both readings split it. Every combination of the first four such cells is now read. A tab no longer counts
+as padding of a number: `number_before_a_tab_hides_no_merged_rows`, which failed before.
 
 **Cost.** The two readings cannot always be told apart. A real reference with a line that is itself a row, such as `1,2,3,4` in a file of four
 columns, can be refused. Two merged rows can pass if two or more of their required cells are invalid.

@@ -90,7 +90,7 @@ impl Row {
 }
 
 fn is_ambiguous(cell: &str, delimiter: char) -> bool {
-    cell.contains('\n') || (cell.contains(delimiter) && !is_number(cell.trim()))
+    cell.contains('\n') || (cell.contains(delimiter) && !is_number(cell.trim_matches(' ')))
 }
 
 /// Returns the length of `cell` as it is written at the start of `text`, or `None` if `text` is not

@@ -192,3 +192,11 @@ fn ditto_marks_in_three_columns_change_no_payment() {
     }
     assert!(accepted_count >= 24, "a file without a quotation mark is refused");
 }
+
+#[test]
+fn number_before_a_tab_hides_no_merged_rows() {
+    let text = "reference|note|fee|creditor|currency|amount\n\"5|\"|\"|B002ZZT0|USD|2.00\nRent|\"|Rent|B003ZZT0|USD|90.00\n";
+    for result in parse_csv(&text.replace('|', "\t")) {
+        assert_rejected(result, Reason::Malformed, CAUSE);
+    }
+}
