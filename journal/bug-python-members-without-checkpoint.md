@@ -8,3 +8,4 @@ epoch, and any list from that epoch on could replace it. Python also wrote witho
 **Fix.** Python stores the epoch links and the checkpoint before the list, under the lock, and leaves a directory alone whose checkpoint is newer or damaged.
 
 **Test.** `test_the_rust_client_starts_from_the_epochs_that_python_has_stored` compares its files with those of the Rust client. It fails without the fix.
+At first it compared the links too, and failed now and then, since two nodes can hold different quorums of signatures. It now verifies them.

@@ -5,6 +5,9 @@ import subprocess
 from test_devnet import BANKS, find_binary, open_client, pass_motion, run_command, run_devnet
 
 import meridel
+from meridel.codec import decode
+from meridel.formats import EpochLink
+from meridel.primitives import U8
 
 
 def test_the_rust_client_starts_from_the_epochs_that_python_has_stored(tmp_path):
@@ -16,14 +19,20 @@ def test_the_rust_client_starts_from_the_epochs_that_python_has_stored(tmp_path)
 
     with run_devnet(directory):
         python_config, rust_config = (directory / "banks" / bank / "client.toml" for bank in BANKS[1:3])
+        chain = open_client(directory).epoch_chain
         for epoch in range(2):
             pass_motion(
                 directory, *build_rotation(tmp_path, directory, BANKS[3], ("access", "payment")[epoch])
             )
             meridel.Client.from_config_file(python_config).get_members()
             run_command("members", "--config", rust_config)
-            for name in ("members.bin", "epoch-checkpoint.bin", f"epoch-links-{epoch:010}.bin"):
+            for name in ("members.bin", "epoch-checkpoint.bin"):
                 assert read_state_file(BANKS[1], name) == read_state_file(BANKS[2], name)
+            # Each node has its own quorum of signatures on a link, so links are verified instead of compared.
+            page = read_state_file(BANKS[1], f"epoch-links-{epoch:010}.bin")
+            version, links = decode(tuple[U8, tuple[EpochLink, ...]], page)
+            chain.add_links(links)
+            assert (version, len(links), chain.get_newest().epoch) == (1, 1, epoch + 1)
         assert run_command("status", "--config", python_config)["epoch"] == 2
 
 
