@@ -17,3 +17,6 @@ the copies outlast it. A liar still gets one origin's turn at the leader, of up 
 
 **Also.** The new order exposed a voter that downloaded from its relay, got that relay's blocks late, and asked the same peer for catch-up. It now asks another.
 `the_largest_batch_through_every_node_commits_on_10_mbit_s_and_delays_no_small_one` failed without that.
+
+**A fault of the timer,** found by a model tester of the replica: an origin on 1 Mbit/s requested a handover during its own upload, and each next leader began again. The upload now stops the timer,
+for up to 10 µs a byte, which a censoring leader can add to its delay. `an_origin_does_not_blame_the_leader_for_its_own_slow_upload` failed without that.

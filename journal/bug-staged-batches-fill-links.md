@@ -14,3 +14,8 @@
 In the one failed run whose logs I read, several nodes had led and downloaded at once, and TCP connections timed out. The likely cause: a leader adds downloads while they stay below 500 kB/s, each keeps a fragment
 of 16 KiB in transit even after the view, and the link's queue holds 30 kB. One strict window for all sources would let slow liars take the credit, so I did not build it.
 `known_issue_concurrent_downloads_overflow_a_link_of_2_mbit_s` shows the concurrent downloads.
+
+**A fault of the credit,** found by a model tester of the replica: the fragments of an origin 250 ms away counted as late, and its file took 10 s instead of 2.5. They are now judged by that source's
+round trip. `the_distance_of_an_origin_does_not_count_as_a_queue` failed without that.
+
+The test on slow links then showed an origin that gave up its own offer as `unavailable`, because it lagged behind the ledger. A node that lags now keeps its offers, so their clients move on only by their own timers.

@@ -133,7 +133,10 @@ impl<S: Store> Replica<S> {
         let claimed_size =
             select_reached_value(sizes, usize::from(self.epoch.membership.get_fault_bound()) + 1);
         if self.catch_up.lag.record_sizes(self.chain.ledger.get_size(), claimed_size, now_us) {
-            for id in self.outbox.list_entries() {
+            let mut ids = self.outbox.list_entries();
+            // One missed staged batch causes such a lag, and a withdrawn offer wastes every copy of its batch.
+            ids.retain(|id| !self.staging.has_offer(id));
+            for id in ids {
                 let error = ErrorCode::Unavailable.with("the node is over a second behind the ledger, and the batch may still commit; repeat it through another node");
                 self.outbox.remove_entry(id, now_us);
                 self.answer_waiters(id, error.into());

@@ -39,7 +39,7 @@ pub(crate) struct Peer {
     /// The lower of the last two samples, so that one stall does not count.
     pub round_trip_us: Option<u64>,
     last_sample_us: Option<u64>,
-    min_round_trip_us: Option<u64>,
+    pub min_round_trip_us: Option<u64>,
     last_pong_id: u64,
     pub muted_until_us: u64,
     /// The peer has said that it is starting and far behind, so it cannot follow a view or lead.

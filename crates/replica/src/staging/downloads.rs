@@ -11,6 +11,8 @@ use crate::{Channel, Fallible, Fragment, Replica, StagingMessage, Store, lanes::
 /// One more level of the tree may download after a view timeout and this long for each byte, in case
 /// the voters above it are faulty.
 const LEVEL_US_PER_BYTE: u64 = 4;
+/// A source can feign its round trip, and all sources share the window that depends on it.
+const MAX_SOURCE_DISTANCE_US: u64 = 400_000;
 
 impl<S: Store> Replica<S> {
     /// Starts the next download, unless one is awaited. Returns true if one is awaited or will be due.
@@ -70,11 +72,10 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn record_staged_fragment(&mut self, sender: BankId, fragment: &Fragment) {
         if self.staging.sources.record_fragment(sender, fragment.bytes.len()) {
-            self.staging.credits.record_fragment(
-                sender,
-                self.peers.quorum_distance_us,
-                self.now.monotonic_us,
-            );
+            let distance_us =
+                self.peers.by_bank.get(&sender).and_then(|peer| peer.min_round_trip_us).unwrap_or(0);
+            let round_trip_us = distance_us.min(MAX_SOURCE_DISTANCE_US).max(self.peers.quorum_distance_us);
+            self.staging.credits.record_fragment(sender, round_trip_us, self.now.monotonic_us);
             if !fragment.is_last {
                 self.send_credit(sender);
             }

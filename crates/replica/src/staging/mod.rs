@@ -64,6 +64,10 @@ impl Staging {
         self.offers.iter().take(MAX_OFFERED_COUNT).map(|(hash, ..)| *hash).collect()
     }
 
+    pub fn has_offer(&self, id: &EntryId) -> bool {
+        self.offers.iter().any(|(_, other, _)| other == id)
+    }
+
     fn schedule_review(&mut self) {
         self.next_review_us.get_or_insert(0);
     }

@@ -6,6 +6,8 @@ use crate::{Replica, Store, lanes::MAX_LARGE_BATCH_BYTES, outbox::EntryId};
 const MIN_ALLOWANCE_US: u64 = 2_000_000;
 /// One level of the tree on links of 4 Mbit/s.
 const ALLOWANCE_US_PER_BYTE: u64 = 4;
+/// The own upload to the leader stops the timer. The leader can slow that too, so only down to 0.8 Mbit/s.
+const MAX_UPLOAD_US_PER_BYTE: u64 = 10;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct BatchTimer {
@@ -13,6 +15,7 @@ pub(super) struct BatchTimer {
     /// The greatest binary logarithm that the number of its holders has reached. Each increase restarts the timer.
     level: u32,
     started_us: u64,
+    first_started_us: u64,
     /// `Peers::committed_bytes` at the first start.
     committed_bytes: u64,
     /// The most bytes that have been ahead of it or its own.
@@ -32,7 +35,14 @@ impl<S: Store> Replica<S> {
         staging.timer =
             staging.timer.filter(|timer| self.outbox.find_batch(&timer.id).is_some()).or_else(|| {
                 let id = self.outbox.find_oldest_large_entry()?;
-                Some(BatchTimer { id, level: 0, started_us: now_us, committed_bytes, backlog_bytes: 0 })
+                Some(BatchTimer {
+                    id,
+                    level: 0,
+                    started_us: now_us,
+                    first_started_us: now_us,
+                    committed_bytes,
+                    backlog_bytes: 0,
+                })
             });
         let Some(timer) = &mut staging.timer else { return 0 };
         if let Some((hash, ..)) = staging.offers.iter().find(|(_, id, _)| *id == timer.id) {
@@ -45,6 +55,9 @@ impl<S: Store> Replica<S> {
         }
         let own_bytes =
             self.outbox.find_batch(&timer.id).map_or(0, |batch| batch.get_encoded_length() as u64);
+        if timer.level == 0 && self.bulk.has_queued(self.view.leader) {
+            timer.started_us = now_us.min(timer.first_started_us + MAX_UPLOAD_US_PER_BYTE * own_bytes);
+        }
         let listed_bytes: u64 = staging
             .sources
             .get_holdings(self.view.leader)

@@ -1,6 +1,10 @@
 //! Large batches without lanes, which spread ahead of their block.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+};
 
 use meridel_adversary::Behavior;
 use meridel_replica::{Fragment, Inventory, Message, StagingMessage, VoteRouting, compute_batch_hash};
@@ -420,4 +424,39 @@ fn known_issue_concurrent_downloads_overflow_a_link_of_2_mbit_s() {
     cluster.run_for(SECOND_US).unwrap();
     let source_count = fragment_counts.iter().filter(|count| count.get() > 0).count();
     assert!(source_count <= 2, "{source_count} sources share a full downlink");
+}
+
+#[test]
+fn an_origin_does_not_blame_the_leader_for_its_own_slow_upload() -> TestResult {
+    let vote_routing = Some(VoteRouting::Relays);
+    let options =
+        LoadOptions { vote_routing, slow_nodes: vec![12], slow_link_mbit_s: 1, ..build_options(100) };
+    let mut cluster = options.build_cluster();
+    cluster.start_and_warm_up()?;
+    let view = cluster.get_status(0).view;
+    let operation = cluster.submit_once(12, build_padding_batch(&cluster, 12, "large", MAX_TRANSFER_COUNT));
+    cluster.wait_for_receipts(&[operation], 25 * SECOND_US)?;
+    assert_eq!(cluster.get_status(0).view, view);
+    Ok(())
+}
+
+#[test]
+fn the_distance_of_an_origin_does_not_count_as_a_queue() -> TestResult {
+    const STEP_US: u64 = 10 * MILLISECOND_US;
+    let mut cluster = start_relayed_cluster(1_000)?;
+    // The messages of node 12 take 250 ms. The pings have 8 s to show that, and the batch has 4 s.
+    let (mut in_transit, mut operations) = (VecDeque::from(vec![Vec::new(); 25]), Vec::new());
+    for step in 0..1_200 {
+        if step == 800 {
+            operations.push(
+                cluster.submit_once(12, build_padding_batch(&cluster, 12, "large", MAX_TRANSFER_COUNT)),
+            );
+        }
+        let rule = cluster.add_rule(RuleAction::Hold, |envelope| envelope.sender == 12);
+        cluster.run_for(STEP_US)?;
+        in_transit.push_back(cluster.take_rule(rule));
+        in_transit.pop_front().into_iter().flatten().for_each(|envelope| cluster.inject_message(envelope));
+    }
+    cluster.get_receipt(operations[0]);
+    Ok(())
 }
