@@ -342,7 +342,14 @@ impl<S: Store> Replica<S> {
         match item {
             Item::Proof(_) => Ok(()),
             Item::Motion(signed) if valid_expiries_ms.contains(&signed.motion.expires_at_ms) => Ok(()),
-            _ => self.remove_if_unorderable(item),
+            _ => {
+                let item_count = self.inline_work.get_count();
+                self.remove_if_unorderable(item)?;
+                // Items expire together, and without lanes each watched one would first wait for its turn.
+                self.admission.is_governance_check_due |=
+                    !self.has_lanes() && self.inline_work.get_count() < item_count;
+                Ok(())
+            }
         }
     }
 
