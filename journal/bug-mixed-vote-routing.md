@@ -10,5 +10,5 @@ If every node followed its leader, one liar could turn off the lanes of a defaul
 **Cost.** One byte in each health report. While more than f voters prefer each path, a view change can change the path, and every origin then repeats its open batches.
 With a liar, the views of the smaller group's leaders can fail. A lost report is repeated after 10 s. The counter `data_path_changes` replaces `vote_routing_mismatches`.
 
-**Tests.** `crates/sim/tests/scenarios/mixed_routing.rs`. Its first test includes the case that was expected to fail before. A patched campaign that drew the setting
+**Tests.** `crates/sim/tests/scenarios/mixed_routing.rs`. The first three fail without the fix, and the first includes the case that was expected to fail. A patched campaign that drew the setting
 for each node passed 5,000 seeds of up to 13 voters, without the overload check, with 111,147 changes of the path.

@@ -8,4 +8,4 @@
 
 **Cost.** One sync for each convicted key at each voter. The log has a new kind of record, which release 0.3.0 cannot read. A proof that only a lost disk held is still lost.
 
-**Test.** `a_proven_flag_survives_a_power_loss_before_it_is_ordered`.
+**Test.** `a_proven_flag_survives_a_power_loss_before_it_is_ordered` fails if a start ignores the record.
