@@ -24,6 +24,11 @@ In 7359 and 19495, a faulty leader ignored a large batch that nobody timed. They
 
 **Cost.** A debtor that was overloaded just before an outage is refused during it, instead of being queued. While most lanes are full, a starved batch becomes inline work after 2.5 s instead of about 1 s.
 
+## Open: seed 30858
+
+It passes at 6fe2036 and fails at 86bf401. It has `collector`, one relay, terms of 100 ms and blocks of one item. At its end the relay is faulty, views take about a second, and the backoff is at its maximum.
+Blocks still commit. I did not trace it further or try a fix. `known_issue_a_faulty_single_relay_slows_recovery_with_short_terms` is expected to fail.
+
 ## Open: batches of 8 kB on 31 links of 10 Mbit/s
 
 One lane then carries two or three batches a second, and those admitted in the first 300 ms wait up to 6 to 8 s (three runs). The campaign's batches have 4 kB, and its longest wait was 4.9 s at 74d763c, so other

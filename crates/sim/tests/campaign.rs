@@ -66,3 +66,9 @@ fn known_issue_a_batch_waits_over_5_s_under_overload_on_slow_links() {
 fn schedules_with_backlogs_of_large_batches_proofs_and_motions_recover_in_time() {
     require_passing_seeds(&[58_312, 59_602, 52_658, 21_106, 19_495, 7_359]);
 }
+
+#[test]
+#[should_panic(expected = "fails the check Progress")]
+fn known_issue_a_faulty_single_relay_slows_recovery_with_short_terms() {
+    require_passing_seeds(&[30_858]);
+}
