@@ -1,6 +1,6 @@
 //! Nodes without lanes that wait for a processor, as many do on one machine.
 
-use meridel_replica::VoteRouting;
+use meridel_replica::{Settings, VoteRouting};
 use meridel_sim::{LoadOptions, MILLISECOND_US, Violation};
 
 use crate::support::*;
@@ -10,7 +10,7 @@ const VOTER_COUNT: usize = 13;
 const MIN_COMMIT_COUNT: usize = 700;
 
 /// From the start of the load, each node runs for 4 ms in about 60. Returns the commits of each second.
-fn measure_commits(ping_interval_ms: u64) -> Result<Vec<usize>, Violation> {
+fn measure_commits(ping_interval_ms: u64, leader_term_ms: u64) -> Result<Vec<usize>, Violation> {
     let options = LoadOptions {
         voter_count: VOTER_COUNT,
         vote_routing: Some(VoteRouting::Relays),
@@ -21,6 +21,7 @@ fn measure_commits(ping_interval_ms: u64) -> Result<Vec<usize>, Violation> {
     };
     let mut config = options.build_config();
     config.settings.ping_interval_ms = ping_interval_ms;
+    config.settings.leader_term_ms = leader_term_ms;
     let mut cluster = options.build_cluster_from(config);
     cluster.start_and_warm_up()?;
     let mut counts = Vec::new();
@@ -44,7 +45,7 @@ fn measure_commits(ping_interval_ms: u64) -> Result<Vec<usize>, Violation> {
 
 #[test]
 fn the_ledger_adapts_to_scheduling_delays_that_pings_reveal_quickly() -> TestResult {
-    let counts = measure_commits(50)?;
+    let counts = measure_commits(50, Settings::default().leader_term_ms)?;
     assert!(counts[7] >= MIN_COMMIT_COUNT, "{counts:?}");
     Ok(())
 }
@@ -52,6 +53,13 @@ fn the_ledger_adapts_to_scheduling_delays_that_pings_reveal_quickly() -> TestRes
 /// A round of pings takes as long as with 151 voters. See journal/bug-scheduling-delays.md.
 #[test]
 fn a_large_cluster_adapts_to_scheduling_delays() {
-    let counts = measure_commits(600).unwrap();
+    let counts = measure_commits(600, Settings::default().leader_term_ms).unwrap();
     assert!(counts[7] >= MIN_COMMIT_COUNT, "the ledger stays far below its load: {counts:?}");
+}
+
+#[test]
+fn handovers_keep_the_rate_under_scheduling_delays() -> TestResult {
+    let counts = measure_commits(50, 100)?;
+    assert!(counts[1..4].iter().sum::<usize>() >= 3 * MIN_COMMIT_COUNT, "{counts:?}");
+    Ok(())
 }
