@@ -10,7 +10,7 @@
 | Every voter repeated its forwards each two timeouts, and origins their overdue motions, which filled the leader's downlink. | Both pause in proportion to the bytes of all copies. |
 | A collector sent 28 copies of each block. | It uses relays for large messages. |
 
-With `--voters 29`, 18 of the first 6,000 seeds failed without lanes. Of the first 12,000 I then ran those with slow links and either short timeouts or bursts: at 1099278 only seed 3433 fails, and I have not fixed it.
+With `--voters 29`, 18 of the first 6,000 seeds failed without lanes. Of the first 12,000 I then ran those with slow links and either short timeouts or bursts: only seed 3433 failed. It passes after the later changes, perhaps only because they alter its run.
 None of the first 60,000 ordinary schedules without lanes fails.
 
 Seeds 7359 and 19495 were [an untimed large batch](bug-liars-stop-staged-batches.md). A later run of 19495 had it at a member without a vote, which cannot complain. Its handover request now starts the leader's term.

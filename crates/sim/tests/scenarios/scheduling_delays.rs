@@ -1,6 +1,6 @@
 //! Nodes without lanes that wait for a processor, as many do on one machine.
 
-use meridel_replica::{Settings, VoteRouting};
+use meridel_replica::VoteRouting;
 use meridel_sim::{LoadOptions, MILLISECOND_US, Violation};
 
 use crate::support::*;
@@ -9,8 +9,20 @@ const VOTER_COUNT: usize = 13;
 /// Of the 1,000 batches that are submitted in each second.
 const MIN_COMMIT_COUNT: usize = 700;
 
+struct Scenario {
+    ping_interval_ms: u64,
+    leader_term_ms: u64,
+    sender_count: usize,
+    /// The leader crashes at the start of each of these seconds.
+    crash_seconds: &'static [usize],
+}
+
+const DEFAULT_SCENARIO: Scenario =
+    Scenario { ping_interval_ms: 50, leader_term_ms: 30_000, sender_count: VOTER_COUNT, crash_seconds: &[] };
+
 /// From the start of the load, each node runs for 4 ms in about 60. Returns the commits of each second.
-fn measure_commits(ping_interval_ms: u64, leader_term_ms: u64) -> Result<Vec<usize>, Violation> {
+fn measure_commits(scenario: Scenario) -> Result<Vec<usize>, Violation> {
+    let Scenario { ping_interval_ms, leader_term_ms, sender_count, crash_seconds } = scenario;
     let options = LoadOptions {
         voter_count: VOTER_COUNT,
         vote_routing: Some(VoteRouting::Relays),
@@ -26,6 +38,9 @@ fn measure_commits(ping_interval_ms: u64, leader_term_ms: u64) -> Result<Vec<usi
     cluster.start_and_warm_up()?;
     let mut counts = Vec::new();
     for second in 0..8 {
+        if crash_seconds.contains(&second) {
+            cluster.crash_node(cluster.get_leader());
+        }
         let start_size = cluster.get_ledger_size();
         for time_ms in 1_000 * second..1_000 * (second + 1) {
             for node in 0..VOTER_COUNT {
@@ -35,7 +50,7 @@ fn measure_commits(ping_interval_ms: u64, leader_term_ms: u64) -> Result<Vec<usi
                     _ => {}
                 }
             }
-            cluster.submit_load_batch(time_ms % VOTER_COUNT, 10);
+            cluster.submit_load_batch(time_ms % sender_count, 10);
             cluster.run_for(MILLISECOND_US)?;
         }
         counts.push(cluster.get_ledger_size() - start_size);
@@ -45,7 +60,7 @@ fn measure_commits(ping_interval_ms: u64, leader_term_ms: u64) -> Result<Vec<usi
 
 #[test]
 fn the_ledger_adapts_to_scheduling_delays_that_pings_reveal_quickly() -> TestResult {
-    let counts = measure_commits(50, Settings::default().leader_term_ms)?;
+    let counts = measure_commits(DEFAULT_SCENARIO)?;
     assert!(counts[7] >= MIN_COMMIT_COUNT, "{counts:?}");
     Ok(())
 }
@@ -53,13 +68,24 @@ fn the_ledger_adapts_to_scheduling_delays_that_pings_reveal_quickly() -> TestRes
 /// A round of pings takes as long as with 151 voters. See journal/bug-scheduling-delays.md.
 #[test]
 fn a_large_cluster_adapts_to_scheduling_delays() {
-    let counts = measure_commits(600, Settings::default().leader_term_ms).unwrap();
+    let counts = measure_commits(Scenario { ping_interval_ms: 600, ..DEFAULT_SCENARIO }).unwrap();
     assert!(counts[7] >= MIN_COMMIT_COUNT, "the ledger stays far below its load: {counts:?}");
 }
 
 #[test]
 fn handovers_keep_the_rate_under_scheduling_delays() -> TestResult {
-    let counts = measure_commits(50, 100)?;
+    let counts = measure_commits(Scenario { leader_term_ms: 100, ..DEFAULT_SCENARIO })?;
     assert!(counts[1..4].iter().sum::<usize>() >= 3 * MIN_COMMIT_COUNT, "{counts:?}");
     Ok(())
+}
+
+/// Each failed view shrinks the handoff window of the only bank that sends.
+#[test]
+#[should_panic(expected = "the bank stays far below its load")]
+fn known_issue_a_busy_bank_recovers_slowly_from_failed_views() {
+    let [control_counts, counts] = [&[][..], &[1, 2, 3]].map(|crash_seconds| {
+        measure_commits(Scenario { sender_count: 1, crash_seconds, ..DEFAULT_SCENARIO }).unwrap()
+    });
+    assert!(control_counts[4] >= MIN_COMMIT_COUNT, "{control_counts:?}");
+    assert!(counts[4] >= MIN_COMMIT_COUNT, "the bank stays far below its load: {counts:?}");
 }
