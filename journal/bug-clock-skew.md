@@ -11,6 +11,21 @@
 
 **Tests.** `batches_commit_while_every_clock_is_30_s_from_the_true_time` fails without the fix. `a_leader_whose_clock_is_66_s_ahead_cannot_set_ledger_time` checks the other side.
 
+## That fix weakened the limit on a lying leader
+
+The documents of 0.3.0 promise both progress with clocks 60 s apart and a limit of 30 s from each voter's clock. No leader that uses its own clock can meet both,
+and the first fix gave up the second for every cluster, also one with exact clocks.
+
+The limit is 30 s again. Between 30 and 65 s, a voter accepts a block only if f + 1 other voters report a clock near its time, so a correct clock is.
+With clocks that agree, f liars move ledger time by at most 30 s, as in 0.3.0. Of 2f + 1 correct clocks within 60 s, f + 1 lie in one half of the range, so each of those can lead.
+A leader whose clock is alone loses its view, as in 0.3.0.
+
+Rejected: a leader that chooses a time which a quorum's reported clocks accept. Liars that report a clock and then do not vote make most leaders choose wrongly,
+and covering the most clocks lets one liar shift an honest leader's time.
+
+`f_voters_cannot_move_ledger_time_over_30_s_from_the_other_clocks` failed at 31 s before this change. `an_exact_quorum_commits_with_any_clocks_within_30_s_of_the_true_time`
+tries 64 combinations that the rule must let through.
+
 ## A voter with a wrong clock counted towards the quorum
 
 A model reviewer noted that the console and the metrics counted a voter that refuses every block. Only `doctor` compared clocks.

@@ -1,5 +1,5 @@
 //! Tracks which members can vote, and how long work has waited for a commit. The peers' reports are
-//! unverified, and no vote depends on them.
+//! unverified, and safety does not depend on them.
 
 use std::collections::BTreeMap;
 
@@ -108,6 +108,14 @@ impl<S: Store> Replica<S> {
 
     fn is_beyond_clock_skew(&self, offset_ms: i128) -> bool {
         offset_ms.abs_diff(self.compute_clock_offset_ms(self.now.unix_ms)) > MAX_CLOCK_SKEW_MS.into()
+    }
+
+    /// Counts the other voters whose reported clocks are within `limit_ms` of `time_ms`.
+    pub(crate) fn count_near_clocks(&self, time_ms: u64, limit_ms: u64) -> usize {
+        let expected_ms = self.compute_clock_offset_ms(time_ms);
+        let offsets_ms =
+            self.epoch.other_voters.iter().filter_map(|bank| self.health.peer_clock_offsets_ms.get(bank));
+        offsets_ms.filter(|offset_ms| offset_ms.abs_diff(expected_ms) <= limit_ms.into()).count()
     }
 
     /// Returns true if this node would refuse the blocks of more than f voters, and of half of the connected ones.

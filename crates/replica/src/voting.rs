@@ -14,9 +14,12 @@ use crate::{
     replica::Disposition,
 };
 
-/// How far a new block's time may be from a voter's clock. The leader's clock and the voter's may each be
-/// 30 s from the true time, and the block may take 5 s to arrive.
-pub(crate) const MAX_CLOCK_SKEW_MS: u64 = 65_000;
+/// How far a correct clock may be from the true time, and a new block's time from a correct clock.
+const MAX_CLOCK_ERROR_MS: u64 = 30_000;
+/// The transit time that is allowed for a block's time or a reported clock.
+const MAX_CLOCK_TRANSIT_MS: u64 = 5_000;
+/// How far two correct clocks can appear to be from each other.
+pub(crate) const MAX_CLOCK_SKEW_MS: u64 = 2 * MAX_CLOCK_ERROR_MS + MAX_CLOCK_TRANSIT_MS;
 /// Statements on this many committed blocks are kept, so that the monitor sees late double votes.
 const MONITORED_DEPTH: u64 = 16;
 
@@ -36,7 +39,7 @@ impl<S: Store> Replica<S> {
             let expected_ms = self.now.unix_ms.max(parent.get_ledger().time_ms);
             let is_timely = parent.get_ledger().is_closing()
                 || header.ledger.time_ms == expected_ms
-                || header.ledger.time_ms.abs_diff(self.now.unix_ms) <= MAX_CLOCK_SKEW_MS;
+                || self.is_near_correct_clock(header.ledger.time_ms);
             if is_timely
                 && ledger.is_under_current_rules(&block.proposal.payload.items)
                 && !block.executed.has_displaced_retry
@@ -47,6 +50,20 @@ impl<S: Store> Replica<S> {
             }
         }
         Ok(())
+    }
+
+    /// Correct clocks can be too far apart for any leader to satisfy a quorum of them, so a voter defers to
+    /// f + 1 others. Of 2f + 1 correct clocks, f + 1 are always within `MAX_CLOCK_ERROR_MS` of each other.
+    fn is_near_correct_clock(&self, time_ms: u64) -> bool {
+        let distance_ms = time_ms.abs_diff(self.now.unix_ms);
+        if distance_ms <= MAX_CLOCK_ERROR_MS {
+            return true;
+        }
+        // A clock that agrees with this node's gets no allowance for transit, which would widen the limit.
+        let limit_ms = (distance_ms - MAX_CLOCK_TRANSIT_MS)
+            .clamp(MAX_CLOCK_ERROR_MS, MAX_CLOCK_ERROR_MS + MAX_CLOCK_TRANSIT_MS);
+        distance_ms <= MAX_CLOCK_SKEW_MS
+            && self.count_near_clocks(time_ms, limit_ms) > self.epoch.membership.get_fault_bound().into()
     }
 
     pub(crate) fn cast_commit_votes(&mut self) -> Fallible {
