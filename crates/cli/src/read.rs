@@ -62,12 +62,13 @@ pub async fn show_status(arguments: ClientArguments, output: &Output) -> Result<
 pub struct MembersArguments {
     #[command(flatten)]
     client: ClientArguments,
-    /// Print the node.toml sections with which a new or emptied node reaches the current voters
+    /// Print the node.toml sections with which a new, restored or emptied node accepts only the members' current transport keys
     #[arg(long)]
     bootstrap: bool,
 }
 
-/// Returns the `[network.peers]` sections that pin the voters' addresses and keys until `epoch`.
+/// Returns the `[network.peers]` sections that pin the members' addresses and keys until `epoch`. A member
+/// without a vote can have replaced its key too, and can be a voter in the epoch of an old disk.
 fn format_bootstrap_sections(members: &[MemberRecord], epoch: u64) -> String {
     let format_section = |MemberRecord { member, .. }: &MemberRecord| {
         format!(
@@ -77,8 +78,7 @@ fn format_bootstrap_sections(members: &[MemberRecord], epoch: u64) -> String {
             member.transport_key.key
         )
     };
-    let voters = members.iter().filter(|record| record.status == MemberStatus::Voter);
-    voters.map(format_section).collect::<Vec<_>>().join("\n")
+    members.iter().map(format_section).collect::<Vec<_>>().join("\n")
 }
 
 pub async fn show_members(arguments: MembersArguments, output: &Output) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use crate::{
     governance::{install_key, restart_node, rotate_key},
-    harness::{READY_TIMEOUT, Workspace, get_bank, wait_until},
+    harness::{READY_TIMEOUT, Workspace, get_bank, get_config, wait_until},
 };
 
 #[test]
@@ -64,4 +64,29 @@ fn known_issue_an_emptied_node_connects_to_a_replaced_transport_key() {
         status.peers.iter().any(|peer| peer.bank == get_bank(2) && peer.is_connected)
     });
     assert!(connection.is_err(), "a replaced transport key is connected");
+}
+
+/// The holder of the old keys runs nodes 2 and 4. Node 1 is honest, and has no data either.
+#[test]
+fn bootstrap_sections_keep_out_the_replaced_transport_keys_of_voters_and_observers() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(5);
+    workspace.pass_motion("exclude B005ZZT0");
+    // Their nodes keep the old keys.
+    for index in [4, 2] {
+        workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, index, "transport")));
+    }
+    let sections = workspace.run_text(&format!("members {} --bootstrap", get_config(3)));
+    let path = "banks/B004ZZT0/node.toml";
+    workspace.write_file(path, workspace.read_file(path) + &sections);
+    devnet.get_nodes().iter().for_each(|node| node.wipe_disk().unwrap());
+    [3, 2, 4, 1].into_iter().for_each(|index| devnet.get_node(index).start().unwrap());
+    let list_connected_banks = |index: usize| {
+        let status = devnet.get_node(index).wait_for_status(READY_TIMEOUT, |_| true).unwrap();
+        Vec::from_iter(status.peers.iter().filter(|peer| peer.is_connected).map(|peer| peer.bank))
+    };
+    wait_until(|| [2, 3, 4].iter().all(|index| list_connected_banks(1).contains(&get_bank(*index))));
+    wait_until(|| list_connected_banks(3).contains(&get_bank(1)));
+    let banks = list_connected_banks(3);
+    assert!(!banks.contains(&get_bank(2)) && !banks.contains(&get_bank(4)), "{banks:?} are connected");
 }
