@@ -364,7 +364,7 @@ async fn check_client_keys(
         }
         ensure!(
             is_registered || is_standby_key,
-            "{} is not the registered {} key {}",
+            "{} is not the registered {} key {}; install that key, or pass the motion `replace-key` for this one",
             path.display(),
             get_role_name(role),
             registered.key

@@ -259,7 +259,13 @@ impl Connection {
                 (id, Response::Receipt(Receipt { position, entry, path, certificate }))
             }
             ServerFrame::Close(error) => {
-                return Err(io::Error::other(format!("closed by the node: {error}")));
+                let is_undecodable = error.message.contains("invalid binary encoding");
+                let advice = if is_undecodable {
+                    " (the node may run an earlier release; upgrade it first)"
+                } else {
+                    ""
+                };
+                return Err(io::Error::other(format!("closed by the node: {error}{advice}")));
             }
         };
         let waiter = self.lock_state().waiters.remove(&id);
