@@ -29,10 +29,24 @@ A model reviewer noted the following by reading. Each test failed with its fix t
 | At the first start or a restore, a mount point without its volume became the archive. | Nothing is created beneath a mount point of `/etc/fstab` that is not mounted. | `no_archive_is_created_beneath_a_configured_mount_point_without_its_volume` |
 | The scrubber repeated one failing read for ever, and found no other damage. | It records the range and goes on. | `a_lasting_read_error_does_not_hide_other_damage_from_the_scrubber` |
 
-**Still true.** A mount point that `/etc/fstab` lacks is an empty directory, which is a valid archive, also on the data directory's device; nothing tells them apart. A later mount hides
-its segments and loses none, and the node's error says where to look. After a reset, a node cannot execute without the window, so it answers but does not vote while its archive hangs
-(`known_issue_a_reset_of_time_waits_for_a_hung_archive`). Fetching the window from peers would end that, and was not tried.
-
 **Cost.** A thread start for each read of the archive and each step of a repair, and up to 32 MiB of cached pages.
 
 **Tests** of the first table: the first four in `crates/storage/src/tests/archive.rs`, each of which failed with its fix taken out.
+
+## A reset of time while the archive hangs
+
+A node could not execute without the duplicate window, so it did not vote until its archive answered. It now downloads each entry whose read times out, and verifies it against its own root: single
+entries for the search of the window's start, and then the window. Keeping the window out of the archive was rejected: it moves with the wrong time, and a full disk must be relieved.
+The cost is up to 7 days of entries from the peers. The tests are `nodes_whose_archives_hang_at_a_reset_get_the_window_from_their_peers`, which failed with the download taken out, and
+`a_reset_of_time_completes_with_fetched_entries_while_the_archive_hangs`.
+
+## Why a move loses no data
+
+**A damaged segment.** Its checksums cannot verify its copy, so the copy is synced, evicted from the page cache, read back and compared with every local byte before the local file is deleted.
+An intact copy that is already in the archive is kept. So each intact page exists at every moment. Not moving it leaves a node with a full disk unable to start, and so to repair it.
+`a_damaged_segment_leaves_a_full_disk_too_and_is_repaired_in_the_archive` now cuts the power at every operation of that start, and compares the repaired file with the original. That found one fault:
+a crash just after the move forgot the damage until the scrubber met it. The marker is now written first, if there is room for it.
+
+**A volume that `/etc/fstab` lacks, and that is absent at the first start.** Its mount point is an empty directory, and so is a valid archive, also on the data directory's device. Nothing tells them apart, so refusing
+one would refuse the other. Release 0.3.0 did the same at every start. The segments are verified and synced on the file system beneath. A later mount hides them and deletes none. From then on no segment moves, because each move
+requires all earlier ones, `backup` fails, and a start is refused with the advice to look beneath the mount point.

@@ -22,3 +22,6 @@ log of 0.2.0, and nobody has produced it with the real programs. The replay now 
 
 A model tester then showed that a suspended node reached no peer if all had replaced their transport keys since its checkpoint, and so did
 `suspended_replay_reaches_peers_whose_new_transport_keys_only_its_log_holds`. The node now finds those keys by executing the log's motions without its batches.
+
+That covered only blocks and pages, as a model reviewer noted. A node that had learnt of the rotations by a snapshot or a download still reached no peer. It now reads those records too.
+`suspended_replay_finds_transport_keys_in_snapshots` and `suspended_replay_finds_transport_keys_in_downloaded_entries` failed without that: the node was still recovering after 120 s.

@@ -12,11 +12,11 @@ use indicatif::{HumanBytes, ProgressBar};
 use meridel_keystore::read_genesis;
 use meridel_node::NodeConfig;
 use meridel_storage::{
-    BackupSummary, StoreOptions, StoreSummary, Verification, create_incremental_backup, read_store_summary,
-    verify_store,
+    BackupSummary, MAX_WRITE_DELAY, StoreOptions, StoreSummary, Verification, create_incremental_backup,
+    read_store_summary, verify_store,
 };
 
-use crate::output::{Output, create_progress_bar};
+use crate::output::{Output, create_progress_bar, print_note};
 
 /// A node is ready a moment before its log says so.
 const LOG_SYNC_TIMEOUT: Duration = Duration::from_secs(2);
@@ -117,6 +117,8 @@ pub fn create_backup(arguments: BackupArguments, output: &Output) -> Result<()> 
     let config = NodeConfig::read(&arguments.node_config)?;
     let (source, destination) = (&config.data_directory, &arguments.output_directory);
     let previous = arguments.previous_directory.as_deref();
+    // A running node holds its newest records in memory, and then needs time to write them.
+    thread::sleep(2 * MAX_WRITE_DELAY);
     wait_for_log_sync(source, &config.storage);
     let summary = show_byte_progress(|report| {
         create_incremental_backup(source, destination, previous, &config.storage, report)
@@ -149,5 +151,9 @@ pub fn restore_backup(arguments: RestoreArguments, output: &Output) -> Result<()
         meridel_storage::restore_backup(backup, &config.data_directory, &config.storage, report)
     })
     .with_context(|| format!("cannot copy {} to {}", backup.display(), config.data_directory.display()))?;
+    print_note(
+        "before the node starts, append the output of `meridel members --bootstrap` to node.toml; \
+         otherwise it trusts the transport keys of the backup until it has caught up",
+    );
     print_summary(&summary, &config.data_directory, None, output)
 }

@@ -78,6 +78,9 @@ impl Driver {
         let now = self.parts.clock.get_now();
         if self.deadline_us <= now.monotonic_us {
             self.deadline_us = self.parts.replica.poll(now)?;
+            if let Some(delay) = self.parts.replica.get_store_mut().write_overdue_records()? {
+                self.deadline_us = self.deadline_us.min(now.monotonic_us + delay.as_micros() as u64);
+            }
             self.apply_outputs(now);
         }
         self.parts.network.flush_queues();

@@ -1,5 +1,6 @@
 //! Downloads entries from several peers at once, against a root that this node has verified: those
-//! below a snapshot, those that a detached chain has yet to execute, and those of a gap in the history.
+//! below a snapshot, those that a detached chain has yet to execute, those of a gap in the history, and
+//! those of the duplicate window that the archive does not supply.
 
 use std::ops::Range;
 
@@ -59,6 +60,13 @@ impl<S: Store> Replica<S> {
     /// Returns the positions to download now, and points the fetcher at a root that covers them.
     fn select_missing_range(&mut self) -> Fallible<Option<Range<u64>>> {
         let (root, is_detached) = (*self.chain.root.get_ledger(), self.needs_newer_entries());
+        if let Some(missing) = self.find_missing_window_range() {
+            let target = Some((self.log.stored_size, self.chain.ledger.compute_commitment().history_root));
+            if self.fetcher.target != target {
+                self.fetcher.set_target(target, self.now.monotonic_us);
+            }
+            return Ok(Some(missing));
+        }
         let missing =
             if is_detached { Some(self.log.stored_size..root.size) } else { self.store.get_history_gap() };
         let Some(missing) = missing else {
@@ -93,25 +101,27 @@ impl<S: Store> Replica<S> {
         }
         self.fetcher.expire_requests(self.is_response_arriving(), now_us, self.compute_base_timeout_us());
         let window = if is_urgent { self.fetcher.get_window() } else { MAX_OPEN_GAP_REQUEST_COUNT };
-        while let Some((bank, standing, range)) = self.select_entry_source(&missing, window) {
-            let request = EntryRequest { start: range.start, end: range.end, size: missing.end };
+        let size = self.fetcher.target.map_or(missing.end, |(size, _)| size);
+        while let Some((bank, standing, range)) = self.select_entry_source(&missing, size, window) {
+            let request = EntryRequest { start: range.start, end: range.end, size };
             self.fetcher.record_request(bank, standing, range, now_us);
             self.send_to(bank, Message::EntryRequest(request));
         }
         Ok(Some(now_us + RETRY_INTERVAL_US))
     }
 
-    /// Draws a peer that claims all of `missing`, and its range. Every block waits for the leader, so it is
+    /// Draws a peer that claims `size` entries, and its range of `missing`. Every block waits for the leader, so it is
     /// not asked while another peer is expected to respond.
     fn select_entry_source(
         &mut self,
         missing: &Range<u64>,
+        size: u64,
         window: usize,
     ) -> Option<(BankId, Standing, Range<u64>)> {
         let (now_us, open_count) = (self.now.monotonic_us, self.fetcher.count_requests(Standing::Reliable));
         let peers = self.peers.by_bank.iter().filter(|&(&bank, peer)| {
             peer.is_connected
-                && peer.progress.ledger_size >= missing.end
+                && peer.progress.ledger_size >= size
                 && now_us >= peer.muted_until_us
                 && !self.is_receiving_from(bank)
                 && !(open_count > 0 && bank == self.epoch.find_leader(peer.progress.view))
@@ -166,6 +176,9 @@ impl<S: Store> Replica<S> {
     }
 
     fn store_fetched_entries(&mut self, entries: EncodedEntries) -> Fallible {
+        if self.find_missing_window_range().is_some() {
+            return self.store_window_entries(&entries);
+        }
         if self.needs_newer_entries() {
             self.add_to_counter("fetched_entries", entries.len() as u64);
             let record = Record::Entries(entries);

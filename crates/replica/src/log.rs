@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_consensus::{BlockRef, DurableState, Signer};
 use meridel_ledger::{BatchRecords, Execution, Ledger, LedgerSnapshot};
 use meridel_types::{
-    Certificate, EpochLink, EquivocationProof, Header, HistoryPage, Item, LedgerCommitment, Nonce,
+    Certificate, Entry, EpochLink, EquivocationProof, Header, HistoryPage, Item, LedgerCommitment, Nonce,
     TimeoutCertificate, Verified, VotingKey,
     api::{CopyDefect, find_copy_defect},
     decode, encode,
@@ -252,16 +252,26 @@ impl<S: Store> Replica<S> {
     /// peers' newest keys and addresses. The end of the replay announces the committed ones.
     fn announce_logged_members(&mut self) -> Fallible {
         let mut ledger = self.chain.ledger.clone();
+        // The log also holds the entries below a snapshot.
+        let mut first_epoch = ledger.get_membership().get_epoch();
         for bytes in self.log.suspended_replay.iter().flat_map(|replay| &replay.records) {
-            let items: Vec<_> = match decode_versioned(bytes)? {
+            let list_items = |entries: &[Entry]| {
+                let new_entries = entries.iter().filter(|entry| entry.epoch >= first_epoch);
+                Vec::from_iter(new_entries.map(|entry| (entry.time_ms, entry.to_item())))
+            };
+            let items = match decode_versioned(bytes)? {
                 Record::Block(block) => block
                     .payload
                     .items
                     .iter()
                     .map(|item| (block.header.ledger.time_ms, item.clone()))
                     .collect(),
-                Record::Page(page) => {
-                    page.entries.iter().map(|entry| (entry.time_ms, entry.to_item())).collect()
+                Record::Page(page) => list_items(&page.entries),
+                Record::Entries(entries) => list_items(&entries.decode_entries()?),
+                Record::Snapshot(snapshot) => {
+                    ledger = Ledger::from_snapshot(Arc::clone(&self.config.genesis), snapshot.ledger)?;
+                    first_epoch = ledger.get_membership().get_epoch();
+                    continue;
                 }
                 _ => continue,
             };

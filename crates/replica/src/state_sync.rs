@@ -14,7 +14,7 @@ use meridel_types::{
     merkle::{Frontier, hash_leaf},
 };
 
-use self::table_restore::TableRestore;
+use self::table_restore::{TableRestore, WindowDownload};
 use crate::{
     CertifiedSnapshot, EncodedEntries, EntryRequest, Fallible, FatalError, Progress, Replica, Store,
     SyncRequest, SyncResponse,
@@ -38,13 +38,14 @@ pub(crate) struct StateSync {
     /// The links of the snapshot that the log holds next, by epoch.
     logged_links: BTreeMap<u64, EpochLink>,
     table_restore: TableRestore,
+    window_download: WindowDownload,
 }
 
 /// A verified snapshot in the log.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SnapshotRecord {
     pub certificate: Arc<Certificate>,
-    ledger: LedgerSnapshot,
+    pub ledger: LedgerSnapshot,
     /// The history up to the end of the gap, if the snapshot opens one.
     pub gap_end: Option<Frontier>,
 }

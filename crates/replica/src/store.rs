@@ -200,6 +200,13 @@ pub trait Store: ProofSource<Error = StoreError> {
     /// the next checkpoint. After [`StoreError::Missing`], the table is unusable until a call succeeds.
     fn restore_records(&mut self, first_position: u64, time_ms: u64) -> Result<(), StoreError>;
 
+    /// Returns the entry at which the last [`Self::restore_records`] failed with [`StoreError::Missing`].
+    fn get_restore_position(&self) -> Option<u64>;
+
+    /// Advances that restore by verified `entries` that start there. A repeated call of [`Self::restore_records`]
+    /// continues after them.
+    fn restore_fetched_records(&mut self, entries: &EncodedEntries) -> Result<(), StoreError>;
+
     /// Appends the link that closes the next epoch, starting with epoch 0.
     fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError>;
 

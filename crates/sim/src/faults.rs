@@ -127,6 +127,11 @@ impl Cluster {
         self.nodes[node].store.0.borrow_mut().slow_positions = positions.collect();
     }
 
+    /// Makes every read of the stored `positions` fail, as with a hung archive.
+    pub fn set_hung_positions(&mut self, node: NodeIndex, positions: std::ops::Range<u64>) {
+        self.nodes[node].store.0.borrow_mut().disk.hung_positions = positions;
+    }
+
     /// Damages the duplicate table of a stopped node.
     pub fn damage_table(&mut self, node: NodeIndex) {
         self.nodes[node].store.0.borrow_mut().disk.is_table_damaged = true;

@@ -4,7 +4,9 @@ mod table;
 
 use std::{cell::RefCell, collections::BTreeSet, ops::Range, rc::Rc};
 
-use meridel_replica::{Checkpoint, Recovered, RepairStep, Store, StoreError, StoredRange, SyncId};
+use meridel_replica::{
+    Checkpoint, EncodedEntries, Recovered, RepairStep, Store, StoreError, StoredRange, SyncId,
+};
 use meridel_types::{
     BankId, BatchKey, BatchRecord, DAY_MS, Entry, EpochLink, ExecutedEntry, Hash, SignedBatch, Uetr,
     merkle::{self, Frontier, ProofSource, Tree},
@@ -65,6 +67,10 @@ pub struct Disk {
     is_repair_rejected: bool,
     /// Its rebuild waits until no entry is damaged.
     pub(crate) is_table_damaged: bool,
+    /// The entries in an archive that hangs.
+    pub(crate) hung_positions: Range<u64>,
+    /// The next entry of a restore that has met one of them.
+    restore_position: Option<u64>,
 }
 
 impl Disk {
@@ -175,6 +181,7 @@ impl Disk {
             .for_each(|position| self.entries[position as usize] = None);
         self.damaged.retain(|position| self.entries.get(*position as usize).is_some_and(Option::is_some));
         self.unverified_bytes.clear();
+        self.restore_position = None;
         self.extend_tree();
         self.has_had_gap = self.has_gap();
         self.table.recover(&self.entries);
@@ -345,6 +352,10 @@ impl Store for MemoryStore {
         self.0.borrow().timeout_count
     }
 
+    fn is_archive_hung(&self) -> bool {
+        !self.0.borrow().disk.hung_positions.is_empty()
+    }
+
     fn count_damaged_pages(&self) -> u64 {
         self.0.borrow().disk.damaged.len() as u64
     }
@@ -409,7 +420,12 @@ impl Store for MemoryStore {
         for position in start..end {
             let executed = disk
                 .find_entry(position)
-                .ok_or_else(|| StoreError::Missing(format!("entry {position} is damaged or in the gap")))?;
+                .filter(|_| !disk.hung_positions.contains(&position))
+                .ok_or_else(|| {
+                    StoreError::Missing(format!(
+                        "entry {position} is damaged, in the gap or in a hung archive"
+                    ))
+                })?;
             page.push(executed.entry.clone());
             page_bytes += executed.encoded.len();
             if page_bytes >= max_bytes {
@@ -467,13 +483,36 @@ impl Store for MemoryStore {
     }
 
     fn restore_records(&mut self, first_position: u64, time_ms: u64) -> Result<(), StoreError> {
-        let Disk { table, entries, damaged, .. } = &mut self.begin_write()?.disk;
+        let Disk { table, entries, damaged, hung_positions, restore_position, .. } =
+            &mut self.begin_write()?.disk;
         let is_readable = entries.iter().skip(first_position as usize).all(Option::is_some);
         check_contract(is_readable, || format!("the entries from {first_position} on meet the gap"))?;
-        if let Some(position) = damaged.range(first_position..).next() {
+        let next_position = restore_position.take().unwrap_or(first_position);
+        if next_position < hung_positions.end {
+            let position = restore_position.insert(next_position.max(hung_positions.start));
+            return Err(StoreError::Missing(format!("entry {position} is in a hung archive")));
+        }
+        if let Some(position) = damaged.range(next_position..).next() {
             return Err(StoreError::Missing(format!("entry {position} is damaged")));
         }
         table.restore_records(entries, first_position as usize, time_ms);
+        Ok(())
+    }
+
+    fn get_restore_position(&self) -> Option<u64> {
+        self.0.borrow().disk.restore_position
+    }
+
+    fn restore_fetched_records(&mut self, entries: &EncodedEntries) -> Result<(), StoreError> {
+        let disk = &mut self.begin_write()?.disk;
+        for encoded in entries.iter() {
+            let position = disk.restore_position;
+            let expected = position.and_then(|position| disk.entries.get(position as usize)?.as_ref());
+            check_contract(expected.is_some_and(|executed| executed.encoded == encoded), || {
+                format!("a fetched entry is not the one at restore_position {position:?}")
+            })?;
+            disk.restore_position = position.map(|position| position + 1);
+        }
         Ok(())
     }
 

@@ -25,6 +25,7 @@ mod verify;
 
 pub use backup::{BackupSummary, LOST_AND_FOUND, create_backup, create_incremental_backup, restore_backup};
 pub use clone::clone_store;
+pub use log::MAX_WRITE_DELAY;
 pub use options::StoreOptions;
 pub use snapshot::{StoreSummary, read_store_summary};
 pub use store::DiskStore;

@@ -29,7 +29,7 @@ use crate::{
     maintenance::{CheckpointJob, Job, Maintenance},
     manifest::{Identity, MANIFEST_NAME},
     recovery::{Recovery, initialize_store, recover_store},
-    table::{Table, get_day},
+    table::{Frozen, Table, get_day},
 };
 
 /// The history goes to its files in parts of about this size.
@@ -93,6 +93,14 @@ fn apply_jitter(limit: u64) -> u64 {
     limit - rand::random_range(0..=limit / 4)
 }
 
+/// Waits for the flush, which bounds the memory of a restore.
+fn flush_records(jobs: &mpsc::Sender<Job>, health: &Health, records: Frozen) -> Result<()> {
+    let (sender, receiver) = mpsc::channel();
+    let _ = jobs.send(Job::Flush(records, sender));
+    let _ = receiver.recv();
+    health.check().map_err(|error| Error::Failed(error.to_string()))
+}
+
 impl DiskStore {
     /// Writes the initial record of a new node. Fails if `directory` already holds a store.
     pub fn create(directory: impl AsRef<Path>, chain_id: Hash, bank: BankId) -> Result<(), StoreError> {
@@ -127,6 +135,12 @@ impl DiskStore {
         store.start_scrubber(&root, SCRUB_PAUSE)?;
         store.set_archive_timeout(ARCHIVE_READ_TIMEOUT);
         Ok((store, recovered))
+    }
+
+    /// Starts to write the log records that no sync has covered within [`crate::MAX_WRITE_DELAY`]. Returns the
+    /// time after which it must be called again.
+    pub fn write_overdue_records(&mut self) -> Result<Option<Duration>, StoreError> {
+        self.log.write_overdue_records()
     }
 
     pub(crate) fn start_scrubber(&self, root: &Directory, pause: Duration) -> Result<()> {
@@ -262,13 +276,8 @@ impl DiskStore {
         let read = WindowRead { first_position, history_size: self.history.get_size(), day };
         let interrupted_read = self.interrupted_read.take().filter(|(interrupted, _)| *interrupted == read);
         let mut next_position = interrupted_read.map_or(first_position, |(_, position)| position);
-        let result = self.table.restore_records(&self.history, &mut next_position, day, |records| {
-            // Waiting for each flush bounds the memory.
-            let (sender, receiver) = mpsc::channel();
-            let _ = self.jobs.send(Job::Flush(records, sender));
-            let _ = receiver.recv();
-            self.health.check().map_err(|error| Error::Failed(error.to_string()))
-        });
+        let flush = |records| flush_records(&self.jobs, &self.health, records);
+        let result = self.table.restore_records(&self.history, &mut next_position, day, flush);
         result.map_err(|error| match error {
             Error::Missing(_) if first_position >= self.history.get_complete_start() => {
                 self.interrupted_read = Some((read, next_position));
@@ -509,6 +518,20 @@ impl Store for DiskStore {
             );
         }
         self.index_entries(first_position, get_day(time_ms))
+    }
+
+    fn get_restore_position(&self) -> Option<u64> {
+        self.interrupted_read.map(|(_, position)| position)
+    }
+
+    fn restore_fetched_records(&mut self, entries: &EncodedEntries) -> Result<(), StoreError> {
+        self.health.check()?;
+        let Some((read, next_position)) = &mut self.interrupted_read else {
+            return Err(StoreError::Failed("no restore of the duplicate table waits for entries".into()));
+        };
+        let flush = |records| flush_records(&self.jobs, &self.health, records);
+        let restore_entry = |encoded| self.table.restore_entry(encoded, next_position, read.day, flush);
+        entries.iter().try_for_each(restore_entry).map_err(|error| self.health.fail(error))
     }
 
     fn append_epoch_link(&mut self, link: &EpochLink) -> Result<(), StoreError> {

@@ -8,7 +8,7 @@ use meridel_types::{DAY_MS, Date, api::NodePhase};
 
 use crate::{
     governance::{install_key, restart_node, rotate_key},
-    harness::{PROGRAM, READY_TIMEOUT, Workspace, get_config, wait_until},
+    harness::{PROGRAM, READY_TIMEOUT, Workspace, get_bank, get_config, wait_until},
 };
 
 const OLD_BATCH_COUNT: u64 = 8;
@@ -165,33 +165,116 @@ fn backup_fails_until_a_new_node_has_joined_the_ledger() {
     workspace.run_json(&format!("{backup} empty-ledger"));
 }
 
+/// The kind of log record from which a node learns of a motion.
+#[derive(Clone, Copy, PartialEq)]
+enum RecordKind {
+    Block,
+    Entries,
+    Snapshot,
+}
+
 #[test]
 fn suspended_replay_reaches_peers_whose_new_transport_keys_only_its_log_holds() {
+    suspend_replay_after_rotations(RecordKind::Block);
+}
+
+#[test]
+fn suspended_replay_finds_transport_keys_in_downloaded_entries() {
+    suspend_replay_after_rotations(RecordKind::Entries);
+}
+
+#[test]
+fn suspended_replay_finds_transport_keys_in_snapshots() {
+    suspend_replay_after_rotations(RecordKind::Snapshot);
+}
+
+fn suspend_replay_after_rotations(kind: RecordKind) {
     let workspace = Workspace::new();
-    let devnet = workspace.start_cluster(4);
+    let devnet = workspace.create_cluster(4);
+    for peer in &devnet.get_nodes()[1..] {
+        let update = peer.update_config(|config| match kind {
+            RecordKind::Block => {}
+            // A page then holds only the first entry of an epoch.
+            RecordKind::Entries => config.replica.target_block_bytes = 1024,
+            RecordKind::Snapshot => config.replica.snapshot_distance = 1,
+        });
+        update.unwrap();
+    }
+    devnet.start_all(PROGRAM.as_ref()).unwrap();
+    devnet.wait_until_ready(READY_TIMEOUT).unwrap();
     let node = devnet.get_node(0);
     node.update_config(|config| config.storage.checkpoint_interval_bytes = 4096).unwrap();
     restart_node(&workspace, &devnet, 0);
     let row = format!("B002ZZT0,EUR,0.01,{}\n", "r".repeat(100));
     workspace.write_file("large.csv", format!("creditor,currency,amount,reference\n{}", row.repeat(200)));
-    workspace.run_json(&format!(
-        "submit {} large.csv --batch-id large --date {}",
-        get_config(0),
-        workspace.date
-    ));
+    let submit_file = |index: usize, batch_id: &str| {
+        let (config, date) = (get_config(index), workspace.date);
+        workspace.run_json(&format!("submit {config} large.csv --batch-id {batch_id} --date {date}"))
+    };
+    submit_file(0, "large");
     wait_until(|| {
         read_store_summary(&node.get_data_directory(), &Default::default()).unwrap().ledger_size == 1
     });
     node.update_config(|config| config.storage = Default::default()).unwrap();
     restart_node(&workspace, &devnet, 0);
     for index in 1..4 {
+        if kind != RecordKind::Block {
+            node.stop().unwrap();
+            submit_file(2, &format!("missed-{index}"));
+        }
         workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, index, "transport")));
         install_key(&workspace, index, "transport");
         restart_node(&workspace, &devnet, index);
+        if kind != RecordKind::Block {
+            workspace.settle_payment(2, &format!("after-{index}"));
+            restart_node(&workspace, &devnet, 0);
+            let counters = node.fetch_status().unwrap().counters;
+            assert!(counters.contains_key("fetched_entries"), "{counters:?}");
+            assert_eq!(counters.contains_key("snapshots"), kind == RecordKind::Snapshot);
+        }
     }
     node.stop().unwrap();
     fs::remove_dir_all(node.get_data_directory().join("duplicates")).unwrap();
     flip_bit(node, 1);
     node.start().unwrap();
     node.wait_for_status(READY_TIMEOUT, |status| status.check_readiness().is_ok()).unwrap();
+}
+
+/// Node 4 observes, so no vote makes it sync.
+#[test]
+fn a_backup_holds_every_entry_that_its_node_had_committed() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(5);
+    workspace.pass_motion("exclude B005ZZT0");
+    let size = workspace.settle_payment(0, "last")["position"].as_u64().unwrap() + 1;
+    let format_option = |index| format!("--node-config banks/{}/node.toml", get_bank(index));
+    for index in [4, 0] {
+        devnet.get_node(index).wait_for_status(READY_TIMEOUT, |status| status.ledger_size == size).unwrap();
+        workspace.run_json(&format!("backup {} --output-directory backup-{index}", format_option(index)));
+    }
+    devnet.kill_all();
+    for index in [4, 0] {
+        let node = devnet.get_node(index);
+        node.wipe_disk().unwrap();
+        workspace.run_json(&format!("restore {} --backup-directory backup-{index}", format_option(index)));
+        node.start().unwrap();
+        assert_eq!(node.wait_for_status(READY_TIMEOUT, |_| true).unwrap().ledger_size, size, "node {index}");
+        node.kill();
+    }
+}
+
+/// Node 3 is down, and nodes 1 and 2 leave at the boundary, so node 0 neither votes nor times out in epoch 1.
+#[test]
+fn the_commit_that_closes_an_epoch_becomes_durable_without_a_quorum() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    let node = devnet.get_node(0);
+    devnet.get_node(3).kill();
+    workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, 2, "voting")));
+    node.wait_for_status(READY_TIMEOUT, |status| status.epoch == 1).unwrap();
+    (1..3).for_each(|index| devnet.get_node(index).kill());
+    workspace.run_json("backup --node-config banks/B001ZZT0/node.toml --output-directory backup");
+    node.kill();
+    node.start().unwrap();
+    assert_eq!(node.wait_for_status(READY_TIMEOUT, |_| true).unwrap().epoch, 1);
 }

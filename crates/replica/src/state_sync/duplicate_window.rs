@@ -35,15 +35,22 @@ impl<S: Store> Replica<S> {
     /// Returns the first position of the duplicate window, unless the history's gap hides it. The
     /// store must have the last entry of the ledger.
     pub(crate) fn find_window_start(&self) -> Fallible<Option<u64>> {
-        let last_entry = self.read_entry(self.log.stored_size - 1)?;
+        self.search_window_start(|position| Ok(self.read_entry(position)?.time_ms))
+    }
+
+    /// Like [`Self::find_window_start`], with `read_time_ms` as the source of the entries' times.
+    pub(crate) fn search_window_start(
+        &self,
+        mut read_time_ms: impl FnMut(u64) -> Fallible<u64>,
+    ) -> Fallible<Option<u64>> {
         let (window, gap_end) = (
-            self.chain.ledger.get_duplicate_window(last_entry.time_ms),
+            self.chain.ledger.get_duplicate_window(read_time_ms(self.log.stored_size - 1)?),
             self.store.get_history_gap().map_or(0, |gap| gap.end),
         );
         let (mut low, mut high) = (window.start_range.start.max(gap_end), window.start_range.end - 1);
         while low < high {
             let middle = low.midpoint(high);
-            if self.read_entry(middle)?.time_ms < window.start_ms { low = middle + 1 } else { high = middle }
+            if read_time_ms(middle)? < window.start_ms { low = middle + 1 } else { high = middle }
         }
         Ok((gap_end == 0 || low > gap_end).then_some(low))
     }

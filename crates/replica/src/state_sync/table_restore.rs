@@ -5,7 +5,9 @@
 //!
 //! Rule: docs/architecture.md#the-ledger. Test: crates/sim/tests/scenarios/time_resets.rs.
 
-use crate::{Fallible, Replica, Store, log::Record, store::ignore_missing_data};
+use std::{collections::BTreeMap, ops::Range};
+
+use crate::{EncodedEntries, Fallible, Replica, Store, log::Record, store::ignore_missing_data};
 
 const CHECKPOINT_POLL_INTERVAL_US: u64 = 2_000;
 
@@ -18,6 +20,23 @@ pub(crate) enum TableRestore {
     Blocked,
     CheckpointDue,
     CheckpointInProgress,
+}
+
+/// The read at which the last attempt of a restore has failed, with its position.
+#[derive(Clone, Copy, Debug)]
+enum FailedRead {
+    /// The search for the window's start needs the time of this entry.
+    Time(u64),
+    /// The store needs the entries from this one on.
+    Entries(u64),
+}
+
+/// Peers supply what a slow or hung archive does not.
+#[derive(Debug, Default)]
+pub(crate) struct WindowDownload {
+    /// The times that the search has read or downloaded, by position.
+    times_ms: BTreeMap<u64, u64>,
+    failed_read: Option<FailedRead>,
 }
 
 impl<S: Store> Replica<S> {
@@ -45,38 +64,85 @@ impl<S: Store> Replica<S> {
     }
 
     fn is_window_in_gap(&self) -> Fallible<bool> {
-        let is_hidden = || Ok(self.find_restore_time_ms()?.is_some() && self.find_window_start()?.is_none());
+        let is_hidden = || {
+            Ok(self.find_restore_time_ms(&mut WindowDownload::default())?.is_some()
+                && self.find_window_start()?.is_none())
+        };
         Ok(self.store.get_history_gap().is_some() && ignore_missing_data(is_hidden())? == Some(true))
     }
 
+    fn read_time_ms(&self, download: &mut WindowDownload, position: u64) -> Fallible<u64> {
+        if let Some(time_ms) = download.times_ms.get(&position) {
+            return Ok(*time_ms);
+        }
+        let entry = self
+            .read_entry(position)
+            .inspect_err(|_| download.failed_read = Some(FailedRead::Time(position)))?;
+        download.times_ms.insert(position, entry.time_ms);
+        Ok(entry.time_ms)
+    }
+
     /// Returns the time for the table, if the duplicate window reaches back over a reset of ledger time.
-    fn find_restore_time_ms(&self) -> Fallible<Option<u64>> {
+    fn find_restore_time_ms(&self, download: &mut WindowDownload) -> Fallible<Option<u64>> {
         let ledger = &self.chain.ledger;
         if !ledger.has_time_reset() {
             return Ok(None);
         }
-        let last_entry_ms = self.read_entry(self.log.stored_size - 1)?.time_ms;
+        let last_entry_ms = self.read_time_ms(download, self.log.stored_size - 1)?;
         let has_time_reset = ledger.get_duplicate_window(last_entry_ms).has_time_reset;
         Ok(has_time_reset.then_some(ledger.get_time_ms().min(last_entry_ms)))
     }
 
-    fn restore_window_records(&mut self) -> Fallible<TableRestore> {
-        let Some(time_ms) = self.find_restore_time_ms()? else { return Ok(TableRestore::Complete) };
-        let Some(first_position) = self.find_window_start()? else { return Ok(TableRestore::Blocked) };
-        self.store.restore_records(first_position, time_ms)?;
+    fn restore_window_records(&mut self, download: &mut WindowDownload) -> Fallible<TableRestore> {
+        download.failed_read = None;
+        let Some(time_ms) = self.find_restore_time_ms(download)? else { return Ok(TableRestore::Complete) };
+        let first_position = self.search_window_start(|position| self.read_time_ms(download, position))?;
+        let Some(first_position) = first_position else { return Ok(TableRestore::Blocked) };
+        let result = self.store.restore_records(first_position, time_ms);
+        download.failed_read = self.store.get_restore_position().map(FailedRead::Entries);
+        result?;
         Ok(TableRestore::CheckpointDue)
+    }
+
+    /// Returns the positions for which the restore waits on the archive.
+    pub(crate) fn find_missing_window_range(&self) -> Option<Range<u64>> {
+        let failed_read = self.state_sync.window_download.failed_read.filter(|_| self.is_awaiting_table())?;
+        Some(match failed_read {
+            FailedRead::Time(position) => position..position + 1,
+            FailedRead::Entries(position) => position..self.log.stored_size,
+        })
+        .filter(|range| !range.is_empty())
+    }
+
+    /// The verified `entries` start at [`Self::find_missing_window_range`]. The next attempt continues after them.
+    pub(crate) fn store_window_entries(&mut self, entries: &EncodedEntries) -> Fallible {
+        let download = &mut self.state_sync.window_download;
+        if let Some(FailedRead::Time(position)) = download.failed_read.take() {
+            download
+                .times_ms
+                .extend(entries.decode_entries()?.first().map(|entry| (position, entry.time_ms)));
+        } else {
+            self.store.restore_fetched_records(entries)?;
+            download.failed_read = self.store.get_restore_position().map(FailedRead::Entries);
+        }
+        self.add_to_counter("fetched_entries", entries.len() as u64);
+        Ok(())
     }
 
     /// Runs when a reset takes effect, when a state sync has stored its entries, and when the history has
     /// gained entries that a restore may lack. The store must have the last entry of the ledger.
     pub(crate) fn restore_duplicate_table(&mut self) -> Fallible {
         let earlier_timeout_count = self.store.count_archive_timeouts();
-        let state = ignore_missing_data(self.restore_window_records())?.unwrap_or_else(|| {
+        let mut download = std::mem::take(&mut self.state_sync.window_download);
+        let state = ignore_missing_data(self.restore_window_records(&mut download))?.unwrap_or_else(|| {
             // No event announces that the archive answers again.
             let has_timed_out =
                 self.store.count_archive_timeouts() > earlier_timeout_count || self.store.is_archive_hung();
             if has_timed_out || self.is_history_intact() { TableRestore::Due } else { TableRestore::Blocked }
         });
+        if state == TableRestore::Due {
+            self.state_sync.window_download = download;
+        }
         if state == TableRestore::Blocked {
             tracing::warn!("ledger time has been reset; this node votes again once its history is complete");
         }

@@ -390,3 +390,43 @@ fn a_replay_that_needs_a_damaged_entry_waits_for_its_repair_and_keeps_the_log() 
     }
     Ok(())
 }
+
+/// The quorum needs one of nodes 2 and 3. The window starts at entry 4.
+#[test]
+fn nodes_whose_archives_hang_at_a_reset_get_the_window_from_their_peers() -> TestResult {
+    for (hung_end, has_crash) in (1..=10).flat_map(|end| [(end, false), (end, true)]) {
+        let mut config = build_config(4, 1);
+        config.settings.target_block_bytes = 600;
+        let mut cluster = Cluster::new(config, hung_end);
+        cluster.start_and_settle()?;
+        (0..4).try_for_each(|index| cluster.commit_batch(0, &format!("old-{index}")).map(drop))?;
+        cluster.skip_time(8 * DAY_MS);
+        (1..=5)
+            .try_for_each(|uetr| commit_payment(&mut cluster, 0, &format!("early-{uetr}"), uetr).map(drop))?;
+        set_clock_offsets(&mut cluster, YEAR_MS);
+        let ahead = build_payment(&cluster, "ahead", 6, YEAR_MS);
+        commit_item(&mut cluster, 0, &ahead)?;
+        cluster.settle()?;
+        set_clock_offsets(&mut cluster, 0);
+        (2..4).for_each(|node| cluster.set_hung_positions(node, 0..hung_end));
+        let rule = cluster.add_rule(RuleAction::Drop, move |envelope| {
+            has_crash && matches!(&envelope.message, Message::EntryRequest(request) if request.start > 5)
+        });
+        let (from_ms, to_ms) = (cluster.get_status(0).ledger_time_ms, cluster.get_unix_ms());
+        cluster.submit_motion(0, MotionAction::ResetTime { from_ms, to_ms });
+        cluster.run_for(2 * SECOND_US)?;
+        if has_crash {
+            (2..4).for_each(|node| cluster.crash_node(node));
+            (2..4).try_for_each(|node| cluster.start_node(node))?;
+        }
+        cluster.take_rule(rule);
+        for uetr in 1..=5 {
+            assert_eq!(
+                commit_payment(&mut cluster, 0, &format!("copy-{uetr}"), uetr)?,
+                Outcome::DuplicateUetr
+            );
+        }
+        cluster.settle()?;
+    }
+    Ok(())
+}

@@ -122,6 +122,8 @@ pub fn archive_for_free_space(
         }
     }
     for (segment, error) in damage_errors {
+        // After a crash, only the marker tells that the archived copy is damaged. It may need the space too.
+        let _ = damage.schedule_repair(error.clone());
         // The repair needs a running node, and so the space.
         if root.get_free_bytes()? < MIN_START_BYTES + 4 * options.checkpoint_interval_bytes {
             move_damaged_segment(&files, archive, segment)?;

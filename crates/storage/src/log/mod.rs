@@ -15,7 +15,7 @@ pub use allocator::Releaser;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use scan::{LogScan, scan_log};
 pub use segments::Segments;
-pub use writer::{GroupWriter, Log};
+pub use writer::{GroupWriter, Log, MAX_WRITE_DELAY};
 
 use crate::{
     checksum::{CHECKSUM_BYTES, get_array, seal_block, verify_block},

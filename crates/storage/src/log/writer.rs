@@ -4,6 +4,7 @@ use std::{
     mem,
     ops::Range,
     sync::{Arc, mpsc},
+    time::{Duration, Instant},
 };
 
 use meridel_replica::{StoreError, SyncId};
@@ -18,6 +19,9 @@ use crate::{
 const MAX_RECORD_BYTES: usize = 16 << 20;
 /// Records are written without a sync request once this much is pending.
 const MAX_PENDING_BYTES: usize = 4 << 20;
+/// So they are once the oldest has waited this long. A backup sees only written records, and neither an
+/// observer nor an idle voter requests a sync.
+pub const MAX_WRITE_DELAY: Duration = Duration::from_millis(500);
 /// The most memory that the log's thread keeps after a large group.
 const RETAINED_PAYLOAD_BYTES: usize = 2 << 20;
 
@@ -130,6 +134,7 @@ pub struct Log {
     health: Arc<Health>,
     pending: Vec<Vec<u8>>,
     pending_bytes: usize,
+    write_deadline: Option<Instant>,
     last_sync_id: SyncId,
     bytes_since_cut: u64,
     // Declared before the threads, which stop when it is dropped.
@@ -159,6 +164,7 @@ impl Log {
             health: health.clone(),
             pending: Vec::new(),
             pending_bytes: 0,
+            write_deadline: None,
             last_sync_id: 0,
             bytes_since_cut: (positions.end - positions.start) * SECTOR_BYTES as u64,
             submissions,
@@ -181,7 +187,18 @@ impl Log {
         }
         self.pending_bytes += size_of::<u32>() + record.len();
         self.pending.push(record);
+        self.write_deadline.get_or_insert_with(|| Instant::now() + MAX_WRITE_DELAY);
         if self.pending_bytes >= MAX_PENDING_BYTES { self.submit(None, None) } else { Ok(()) }
+    }
+
+    /// Returns the time until the pending records are overdue, if any remain.
+    pub fn write_overdue_records(&mut self) -> Result<Option<Duration>, StoreError> {
+        let Some(deadline) = self.write_deadline else { return Ok(None) };
+        let delay = deadline.checked_duration_since(Instant::now());
+        if delay.is_none() {
+            self.submit(None, None)?;
+        }
+        Ok(delay)
     }
 
     pub fn request_sync(&mut self) -> Result<SyncId, StoreError> {
@@ -204,6 +221,7 @@ impl Log {
         cut: Option<mpsc::Sender<LogStart>>,
     ) -> Result<(), StoreError> {
         let byte_count = mem::take(&mut self.pending_bytes);
+        self.write_deadline = None;
         self.health.reserve_backlog(byte_count)?;
         self.bytes_since_cut += byte_count.next_multiple_of(BLOCK_BYTES) as u64;
         let submission = Submission { records: mem::take(&mut self.pending), byte_count, sync_id, cut };

@@ -316,27 +316,38 @@ impl Table {
         mut flush: impl FnMut(Frozen) -> Result<()>,
     ) -> Result<()> {
         self.window.starts.retain(|start| start.0 < *next_position);
-        history.scan_entries(*next_position..history.get_size(), |position, encoded| {
-            let entry = decode_entry(encoded)?;
-            self.window.record_entry(position, entry.time_ms, day.min(get_day(entry.time_ms)));
-            // Only a batch from after `day` can have displaced a record that is live on `day`.
-            let is_ahead = get_day(entry.time_ms) > day;
-            let previous = match &entry.body {
-                EntryBody::Batch { batch, result } if is_ahead || *result == BatchResult::Conflict => {
-                    self.find(&batch.get_id_key())?
-                }
-                _ => None,
-            };
-            self.insert_records([(&entry, &derive_index_updates(&entry, position, previous))].into_iter());
-            *next_position = position + 1;
-            if self.memtables.batches.count_records() + self.memtables.uetrs.count_records()
-                >= REBUILD_RECORD_COUNT
-            {
-                flush(self.freeze())?;
-            }
-            Ok(())
+        history.scan_entries(*next_position..history.get_size(), |_, encoded| {
+            self.restore_entry(encoded, next_position, day, &mut flush)
         })?;
         self.window.set_day(day);
+        Ok(())
+    }
+
+    /// Takes one step of [`Self::restore_records`], with the `encoded` entry at `next_position`.
+    pub fn restore_entry(
+        &mut self,
+        encoded: &[u8],
+        next_position: &mut u64,
+        day: u32,
+        mut flush: impl FnMut(Frozen) -> Result<()>,
+    ) -> Result<()> {
+        let (entry, position) = (decode_entry(encoded)?, *next_position);
+        self.window.record_entry(position, entry.time_ms, day.min(get_day(entry.time_ms)));
+        // Only a batch from after `day` can have displaced a record that is live on `day`.
+        let is_ahead = get_day(entry.time_ms) > day;
+        let previous = match &entry.body {
+            EntryBody::Batch { batch, result } if is_ahead || *result == BatchResult::Conflict => {
+                self.find(&batch.get_id_key())?
+            }
+            _ => None,
+        };
+        self.insert_records([(&entry, &derive_index_updates(&entry, position, previous))].into_iter());
+        *next_position = position + 1;
+        if self.memtables.batches.count_records() + self.memtables.uetrs.count_records()
+            >= REBUILD_RECORD_COUNT
+        {
+            flush(self.freeze())?;
+        }
         Ok(())
     }
 

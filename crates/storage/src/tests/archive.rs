@@ -1,13 +1,18 @@
 //! An archive that is not mounted, that hangs, or that must relieve the data directory.
 
-use std::{path::Path, sync::mpsc, thread, time::Duration};
+use std::{
+    path::Path,
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use meridel_replica::{RepairStep, Store, StoreError};
 use meridel_types::testing::TEST_TIME_MS;
 
 use super::{
     damage::assert_usable,
-    harness::{Harness, ROOT, Step::*, wait_until},
+    harness::{Harness, ROOT, Step::*, compare_uetrs, wait_until},
     repair::{damage_page, read_bytes, repair_until_readable, start_copy},
     simulated_disk::{Fault, ReadFault},
 };
@@ -168,6 +173,21 @@ fn a_hung_archive_delays_only_the_repair_of_its_segment() {
 }
 
 #[test]
+fn the_first_step_of_a_repair_in_a_hung_archive_returns_within_2_s() {
+    let mut harness = start_with_archived_segments();
+    let path = list_segments(&harness, "/archive").remove(0);
+    harness.get_store().set_archive_timeout(Duration::from_millis(1));
+    harness.disk.edit_file(&path, |content| content[9] ^= 1);
+    let store = harness.get_store();
+    wait_until(|| store.read_entries(0, 1, 1).is_err() && store.count_damaged_pages() > 0);
+    run_during_hang(&mut harness, &path, |harness| {
+        let start_time = Instant::now();
+        assert_eq!(harness.get_store().advance_repair().unwrap(), RepairStep::Working);
+        assert!(start_time.elapsed() < Duration::from_secs(2), "the repair waits for the archive");
+    });
+}
+
+#[test]
 fn a_reset_of_time_continues_after_each_hang_of_the_archive() {
     let mut harness = start_with_archived_segments();
     let paths = list_segments(&harness, "/archive");
@@ -188,15 +208,29 @@ fn a_reset_of_time_continues_after_each_hang_of_the_archive() {
 }
 
 #[test]
-#[should_panic(expected = "the duplicate window needs the archive")]
-fn known_issue_a_reset_of_time_waits_for_a_hung_archive() {
+fn a_reset_of_time_completes_with_fetched_entries_while_the_archive_hangs() {
     let mut harness = start_with_archived_segments();
-    let (path, mut result) = (list_segments(&harness, "/archive").remove(0), Ok(()));
+    harness
+        .run(&[AdvanceTime { hours: 365 * 24 }, AppendEntries { count: 10 }, Checkpoint, WaitForCheckpoint])
+        .unwrap();
+    harness.time_ms = TEST_TIME_MS;
+    let path = list_segments(&harness, "/archive").remove(0);
     harness.get_store().set_archive_timeout(Duration::from_millis(1));
     run_during_hang(&mut harness, &path, |harness| {
-        result = harness.get_store().restore_records(0, TEST_TIME_MS)
+        while let Err(error) = harness.get_store().restore_records(0, TEST_TIME_MS) {
+            assert!(matches!(error, StoreError::Missing(_)), "{error}");
+            let position = harness.get_store().get_restore_position().unwrap() as usize;
+            let entries =
+                harness.reference.entries[position..].iter().take(7).map(|entry| &entry.encoded).collect();
+            harness.get_store().restore_fetched_records(&entries).unwrap();
+        }
+        harness.run(&[AppendEntries { count: 20 }, Checkpoint, WaitForCheckpoint]).unwrap();
+        compare_uetrs(harness.store.as_ref().unwrap(), &harness.reference.entries).unwrap();
     });
-    assert!(result.is_ok(), "the duplicate window needs the archive");
+    harness.lose_power();
+    harness.restart_intact();
+    harness.close();
+    assert_eq!(harness.verify().unwrap().problems, [""; 0]);
 }
 
 #[test]
@@ -243,16 +277,37 @@ fn no_archive_is_created_beneath_a_configured_mount_point_without_its_volume() {
     assert!(list_segments(&harness, ROOT).len() <= 2);
 }
 
+/// Each run has a power loss at another operation of the opening, and the last has none.
 #[test]
 fn a_damaged_segment_leaves_a_full_disk_too_and_is_repaired_in_the_archive() {
-    let mut harness = Harness::start(2);
-    add_due_segments(&mut harness);
-    let peer = start_copy(&harness);
-    damage_page(&harness, "/data/history/entries-000000000000", 1);
-    harness.disk.set_low_on_space();
-    harness.options.archive_directory = Some("/archive".into());
-    assert!(!harness.restart().unwrap());
-    assert!(list_segments(&harness, ROOT).len() <= 2);
-    assert_eq!(harness.get_store().count_damaged_pages(), 1);
-    repair_until_readable(&mut harness, &peer).unwrap();
+    const DAMAGED_PATH: &str = "/data/history/entries-000000000000";
+    let mut original = Harness::start(2);
+    add_due_segments(&mut original);
+    let peer = start_copy(&original);
+    let intact_content = original.disk.edit_file(DAMAGED_PATH, |content| content.clone());
+    for index in 0.. {
+        let mut harness = original.fork(index as u64);
+        damage_page(&harness, DAMAGED_PATH, 1);
+        harness.disk.set_low_on_space();
+        harness.options.archive_directory = Some("/archive".into());
+        harness.disk.replace_fault(Some((Fault::Crash, index)));
+        let mut result = harness.restart();
+        let has_crashed = harness.disk.replace_fault(None);
+        if has_crashed {
+            harness.lose_power();
+            result = harness.restart();
+        }
+        assert!(!result.unwrap());
+        let local_paths = list_segments(&harness, ROOT);
+        assert!(local_paths.len() <= 2 && !local_paths.contains(&DAMAGED_PATH.into()), "{local_paths:?}");
+        assert_eq!(harness.get_store().count_damaged_pages(), 1, "after {index} operations");
+        repair_until_readable(&mut harness, &peer).unwrap();
+        let path = list_segments(&harness, "/archive").remove(0);
+        assert!(harness.disk.edit_file(&path, |content| *content == intact_content));
+        if !has_crashed {
+            assert!(index > 20, "the opening has only {index} operations");
+            assert_usable(&mut harness);
+            break;
+        }
+    }
 }
