@@ -247,6 +247,15 @@ components:
       properties:
         min_ledger_size: { type: integer, minimum: 0 }
         message: { type: string, pattern: "^[0-9a-f]*$" }
+        delegation: { $ref: "#/components/schemas/Delegation" }
+    Delegation:
+      type: object
+      additionalProperties: false
+      required: [key, last_date, signature]
+      properties:
+        key: { $ref: "#/components/schemas/Hex32" }
+        last_date: { $ref: "#/components/schemas/Date" }
+        signature: { $ref: "#/components/schemas/Hex64" }
     TransactionIds:
       type: object
       additionalProperties: false

@@ -81,10 +81,9 @@ pub(crate) async fn withdraw_payment(
             Ok(report.to_response(query.format))
         }
         (Withdrawal::Requested(_), _) => {
-            let cause = confirmation.err().map_or_else(
-                || "the ledger has not recorded it, for which the payment key must sign".into(),
-                |error| format!("{error:#}"),
-            );
+            let cause = confirmation
+                .err()
+                .map_or_else(|| "the ledger has not recorded it".into(), |error| format!("{error:#}"));
             let message = format!(
                 "this gateway will not send batch {batch_id:?}, but cannot confirm its withdrawal yet: {cause}"
             );

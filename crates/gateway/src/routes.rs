@@ -76,6 +76,7 @@ async fn authorize(
 /// Needs no token, so it gives no cause.
 async fn get_health(State(gateway): State<Arc<Gateway>>) -> (StatusCode, Json<Value>) {
     gateway.submitter.wait_for_first_round().await;
+    gateway.submitter.wait_for_payment_key().await;
     let (http_status, status) = if gateway.submitter.is_failing() {
         (StatusCode::SERVICE_UNAVAILABLE, "failing")
     } else {

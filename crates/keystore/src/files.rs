@@ -39,7 +39,16 @@ pub fn create_public_file(path: &Path, contents: &[u8]) -> Result<(), KeystoreEr
 
 /// Creates or replaces a file that anyone can read. A crash leaves the old or the new contents.
 pub fn replace_public_file(path: &Path, contents: &[u8]) -> Result<(), KeystoreError> {
-    write_temporary_file(path, contents, PUBLIC_MODE)
+    replace_file(path, contents, PUBLIC_MODE)
+}
+
+/// Like [`replace_public_file`], for a file that only its owner can read.
+pub fn replace_private_file(path: &Path, contents: &[u8]) -> Result<(), KeystoreError> {
+    replace_file(path, contents, PRIVATE_MODE)
+}
+
+fn replace_file(path: &Path, contents: &[u8], mode: u32) -> Result<(), KeystoreError> {
+    write_temporary_file(path, contents, mode)
         .and_then(|file| Ok(file.persist(path)?))
         .and_then(|_| sync_parent(path))
         .map_err(|cause| KeystoreError::from_io(path, cause))

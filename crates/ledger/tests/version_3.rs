@@ -190,7 +190,7 @@ fn an_observer_replaces_its_voting_key_and_gets_no_vote_by_it() {
 }
 
 fn build_withdrawal(fixture: &Fixture, min_ledger_size: u64, byte_count: usize) -> Batch {
-    let withdrawal = Some(Withdrawal { min_ledger_size, message: vec![1; byte_count] });
+    let withdrawal = Some(Withdrawal { min_ledger_size, message: vec![1; byte_count], delegation: None });
     Batch { withdrawal, ..fixture.build_batch(0, &fixture.ledger.get_size().to_string(), &[]) }
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use meridel_types::{BankId, BatchResult, DAY_MS, SignedBatch};
+use meridel_types::{BankId, BatchResult, DAY_MS, PublicKey, SignedBatch, compute_delegation_digest};
 
 use crate::{BatchSignature, Event, Findings, Key, KeyUse, Reference, keys::UseKind, require};
 
@@ -13,6 +13,17 @@ pub fn get_day(time_ms: u64) -> u32 {
 fn get_window_days(batch: &SignedBatch) -> Range<u32> {
     let day = u32::from(batch.date.0);
     day.saturating_sub(1)..day + 6
+}
+
+fn is_authorized(batch: &SignedBatch, payment_key: PublicKey) -> bool {
+    let delegation = batch.withdrawal.as_ref().and_then(|withdrawal| withdrawal.delegation.as_deref());
+    let signer = delegation.map_or(payment_key, |delegation| delegation.key);
+    signer.verify(&batch.compute_signing_digest(), batch.get_signature())
+        && delegation.is_none_or(|delegation| {
+            let digest =
+                compute_delegation_digest(batch.chain_id, batch.debtor, signer, delegation.last_date);
+            batch.transfers.is_empty() && payment_key.verify(&digest, &delegation.signature)
+        })
 }
 
 impl Reference {
@@ -53,8 +64,7 @@ impl Reference {
             "the batch at position {position} has a stale history check"
         );
         let is_signed = self.members.get(&debtor).is_some_and(|member| {
-            signature == BatchSignature::Skip
-                || member.payment_key.key.verify(&batch.compute_signing_digest(), batch.get_signature())
+            signature == BatchSignature::Skip || is_authorized(batch, member.payment_key.key)
         });
         require!(findings, is_signed, Admission, "{debtor} did not sign the batch at position {position}");
     }

@@ -142,10 +142,7 @@ impl<S: Store> Replica<S> {
 
     /// Returns the indexes of the batches that their debtor's payment key did not sign.
     pub(crate) fn find_forged_batches(&self, batches: &[&SignedBatch]) -> Vec<usize> {
-        find_forged_batches(
-            &self.chain.ledger,
-            batches.iter().map(|batch| (*batch, batch.compute_signing_digest())),
-        )
+        find_forged_batches(&self.chain.ledger, batches.iter().copied())
     }
 
     fn get_sender_role(&self, bank: BankId) -> SenderRole {

@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BankId, BatchKey, Currency, DAY_MS, Date, Error, Hash, KeyHandle, SecretKey, Signature, TableKey,
-    TableKeyHasher, TransactionDigest, Uetr, decode, encode,
+    BankId, BatchKey, Currency, DAY_MS, Date, Error, Hash, KeyHandle, PreparedKey, PublicKey, SecretKey,
+    Signature, SignatureCheck, TableKey, TableKeyHasher, TransactionDigest, Uetr, decode, encode,
 };
 
 pub const BATCH_VERSION: u8 = 1;
@@ -20,6 +20,8 @@ pub const MAX_BATCH_ID_CHARACTERS: usize = 35;
 pub const MAX_REFERENCE_BYTES: usize = 140;
 /// Holds an index and a UETR for each transfer of the largest batch.
 pub const MAX_WITHDRAWAL_BYTES: usize = 256 << 10;
+/// Keeps a delegated key from using up the id of a payment.
+pub const WITHDRAWAL_ID_PREFIX: &str = "W/";
 /// The largest amount in minor units: 18 digits, as in ISO 20022.
 pub const MAX_AMOUNT: u64 = 999_999_999_999_999_999;
 /// The default time from signing to `expires_at_ms`.
@@ -70,6 +72,18 @@ define_formats! {
         /// What the debtor's journals need to recognize the message. The ledger does not read it.
         #[serde(with = "crate::encoding::hex_text")]
         pub message: Vec<u8>,
+        /// If present, its key signs the batch in place of the payment key.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub delegation: Option<Box<Delegation>>,
+    }
+
+    /// The payment key's authorization of `key` to sign the debtor's withdrawals, and nothing else.
+    pub struct Delegation {
+        pub key: PublicKey,
+        /// The last `date` of a batch that `key` can sign.
+        pub last_date: Date,
+        /// The payment key's, on [`compute_delegation_digest`].
+        pub signature: Signature,
     }
 
     /// Numbers a batch in one of the debtor's two chains. Any copy of a predecessor satisfies `predecessor`,
@@ -213,6 +227,10 @@ impl BorshDeserialize for Batch {
     }
 }
 
+pub fn compute_delegation_digest(chain_id: Hash, debtor: BankId, key: PublicKey, last_date: Date) -> Hash {
+    Hash::digest_value("meridel/withdrawal-key/1", &(chain_id, debtor, key, last_date))
+}
+
 fn is_valid_batch_id(batch_id: &str) -> bool {
     (1..=MAX_BATCH_ID_CHARACTERS).contains(&batch_id.chars().count())
         && !batch_id.chars().any(char::is_control)
@@ -238,11 +256,19 @@ impl Batch {
             "predecessor must be the batch_id of another batch"
         );
         ensure!(!transfers.is_empty() || self.withdrawal.is_some(), EmptyBatch, "the batch has no transfer");
-        if let Some(Withdrawal { message, .. }) = &self.withdrawal {
+        if let Some(Withdrawal { message, delegation, .. }) = &self.withdrawal {
             ensure!(
                 transfers.is_empty() && message.len() <= MAX_WITHDRAWAL_BYTES,
                 Malformed,
                 "a batch with a withdrawal has no transfers, and a message of at most {MAX_WITHDRAWAL_BYTES} bytes"
+            );
+            ensure!(
+                delegation.as_ref().is_none_or(|delegation| self.date <= delegation.last_date
+                    && batch_id.starts_with(WITHDRAWAL_ID_PREFIX)
+                    && self.chain_link.is_none()),
+                Malformed,
+                "a batch with a delegation has a date up to its last_date, a batch_id that starts with \
+                 {WITHDRAWAL_ID_PREFIX}, and no chain_link"
             );
         }
         ensure!(
@@ -368,6 +394,26 @@ impl SignedBatch {
 
     pub fn get_signature(&self) -> &Signature {
         &self.0.signed.signature
+    }
+
+    /// Returns the check that shows whether `payment_key` has authorized the batch, or `None` if the
+    /// batch exceeds its delegation or lacks the signature of the delegated key.
+    pub fn build_signature_check<'a>(&'a self, payment_key: &'a PreparedKey) -> Option<SignatureCheck<'a>> {
+        let (digest, signature) = (self.compute_signing_digest(), self.get_signature());
+        let Some(delegation) = self.withdrawal.as_ref().and_then(|withdrawal| withdrawal.delegation.as_ref())
+        else {
+            return Some(SignatureCheck { key: payment_key, digest, signature });
+        };
+        (self.0.is_within_limits && delegation.key.verify(&digest, signature)).then(|| SignatureCheck {
+            key: payment_key,
+            digest: compute_delegation_digest(
+                self.chain_id,
+                self.debtor,
+                delegation.key,
+                delegation.last_date,
+            ),
+            signature: &delegation.signature,
+        })
     }
 
     /// Only the first call hashes.

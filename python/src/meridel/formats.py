@@ -179,11 +179,25 @@ class TransactionIds:
 
 
 @dataclass(frozen=True)
+class Delegation:
+    """The payment key's authorization of `key` to sign the debtor's withdrawals, and nothing else."""
+
+    key: PublicKey
+    last_date: Date
+    signature: Signature
+
+    def compute_digest(self, chain_id: Hash, debtor: BankId) -> bytes:
+        fields = chain_id, encode(BankId, debtor), self.key, encode(Date, self.last_date)
+        return compute_digest("meridel/withdrawal-key/1", *fields)
+
+
+@dataclass(frozen=True)
 class Withdrawal:
     """The record of a message that the debtor has withdrawn. Its batch has no transfers."""
 
     min_ledger_size: U64
     message: ByteString
+    delegation: Delegation | None = None
 
 
 @dataclass(frozen=True)

@@ -135,6 +135,10 @@ def validate_batch(batch: Batch) -> None:
         require(not batch.transfers, "malformed", "a batch with a withdrawal has no transfers")
         message = f"withdrawal.message exceeds {MAX_WITHDRAWAL_BYTES} bytes"
         require(len(batch.withdrawal.message) <= MAX_WITHDRAWAL_BYTES, "malformed", message)
+        if delegation := batch.withdrawal.delegation:
+            require(batch.date <= delegation.last_date, "malformed", "date exceeds delegation.last_date")
+            message = "a batch with a delegation has a batch_id that starts with W/, and no chain_link"
+            require(batch.batch_id.startswith("W/") and batch.chain_link is None, "malformed", message)
     message = f"the batch has {len(batch.transfers)} transfers; the limit is {MAX_TRANSFER_COUNT}"
     require(len(batch.transfers) <= MAX_TRANSFER_COUNT, "too_many_transfers", message)
     if batch.transaction_ids is not None:
@@ -160,5 +164,11 @@ def verify_batch(signed: SignedBatch, chain_id: bytes, members: Sequence[Member]
     require(batch.chain_id == chain_id, "wrong_chain", f"the batch is for chain {batch.chain_id.hex()}")
     keys = [Ed25519Key(member.payment_key.key) for member in members if member.bank == batch.debtor]
     require(keys, "unknown_debtor", f"the debtor {batch.debtor} is not a member")
-    is_valid = verify_vote(keys[0], batch.compute_digest(), Ed25519Signature(signed.signature))
-    require(is_valid, "invalid_signature", f"the batch is not signed with the payment key of {batch.debtor}")
+    key, message = keys[0], f"the batch is not signed with the payment key of {batch.debtor}"
+    if batch.withdrawal and (delegation := batch.withdrawal.delegation):
+        digest = delegation.compute_digest(batch.chain_id, batch.debtor)
+        is_valid = verify_vote(key, digest, Ed25519Signature(delegation.signature))
+        require(is_valid, "invalid_signature", message)
+        key = Ed25519Key(delegation.key)
+    is_valid = verify_vote(key, batch.compute_digest(), Ed25519Signature(signed.signature))
+    require(is_valid, "invalid_signature", message)

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use meridel_ledger::{BatchRecords, Execution, Ledger};
 use meridel_types::{
     Currency, DAY_MS, Decision, Entry, EntryBody, EpochLink, Genesis, HistoryPage, LedgerCommitment,
-    MotionAction, SignatureCheck, find_invalid_signatures,
+    MotionAction, find_invalid_signatures,
 };
 use serde::Serialize;
 
@@ -94,11 +94,11 @@ impl Replay {
             let EntryBody::Batch { batch, .. } = &entry.body else { continue };
             let key = self.ledger.find_payment_key(batch.debtor);
             let key = key.with_context(|| format!("the debtor at position {position} is not a member"))?;
-            checks.push(SignatureCheck {
-                key,
-                digest: batch.compute_signing_digest(),
-                signature: batch.get_signature(),
-            });
+            let check = batch.build_signature_check(key);
+            checks.push(
+                check
+                    .with_context(|| format!("the batch at position {position} has an invalid signature"))?,
+            );
             positions.push(position);
         }
         let thread_count = std::thread::available_parallelism().map_or(1, usize::from);

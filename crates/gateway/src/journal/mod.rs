@@ -38,7 +38,7 @@ pub(crate) use self::{
     listing::{PageCursor, PaymentKind},
     payments::{Admission, AdmissionTerms, PendingPayment, StoredPayment},
     restore::{LOST_CORRECTION_CAUSE, LedgerView},
-    withdrawals::{Withdrawal, WithdrawalMode, encode_withdrawal},
+    withdrawals::{Withdrawal, encode_withdrawal},
 };
 use self::{database::Database, keys::Table, records::Records};
 

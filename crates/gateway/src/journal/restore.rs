@@ -136,3 +136,64 @@ pub(super) fn may_be_lost_correction(
     }
     Ok(false)
 }
+
+#[cfg(test)]
+mod tests {
+    use meridel_iso20022::{OriginalMessage, SettlementWindow};
+    use meridel_types::{Batch, BatchResult, DAY_MS, HistoryCheck, testing::TestConsortium};
+
+    use super::*;
+
+    #[derive(Debug, PartialEq)]
+    enum JournalKind {
+        Restored,
+        Replacement,
+        First,
+    }
+
+    #[test]
+    fn lost_signature_is_excluded_only_if_none_can_settle() {
+        use JournalKind::*;
+        let consortium = TestConsortium::new(4, 1);
+        let batch = consortium.build_batch(0, "rent", &[(1, 5)]);
+        let build_view = |day_count: u64, key_index: usize| LedgerView {
+            time_ms: batch.date.get_start_ms() + day_count * DAY_MS + 1,
+            payment_key: consortium.secrets[key_index].payment_key.get_public_key(),
+        };
+        for (kind, is_held, day_count, key_index, expected) in [
+            (Restored, false, 0, 0, false),
+            (Restored, true, 0, 0, true),
+            (Restored, false, 1, 0, true),
+            (Restored, false, 0, 1, true),
+            (Replacement, false, 0, 0, false),
+            (Replacement, true, 0, 0, true),
+            (First, false, 0, 0, true),
+        ] {
+            let (connection, cache) = (rusqlite::Connection::open_in_memory().unwrap(), Default::default());
+            let records = Records(&connection, &cache);
+            records.create_tables().unwrap();
+            if kind == Restored { mark_backup(records) } else { mark_new_journal(records) }.unwrap();
+            if kind == Replacement {
+                let history_check = Some(HistoryCheck { ledger_size: 0, date: batch.date });
+                let batch = Batch { history_check, ..batch.clone() }.sign(&consortium.secrets[0].payment_key);
+                let body = EntryBody::Batch { batch, result: BatchResult::Expired };
+                detect_earlier_journal(records, 1, &[(0, Entry { epoch: 0, time_ms: 0, body })]).unwrap();
+            }
+            records.put_value(&Table::Restore.build_key(&[]), &Some(build_view(0, 0))).unwrap();
+            let window = is_held
+                .then(|| SettlementWindow::from_value_date(Date(batch.date.0 + 1), &Default::default()));
+            let payment = Payment::from_message(
+                batch.clone(),
+                OriginalMessage::from_batch(&batch),
+                window.unwrap_or_default(),
+            );
+            let LedgerView { time_ms, payment_key } = build_view(day_count, key_index);
+            assert_eq!(
+                !may_have_lost_signature(records, &payment, time_ms, Some(payment_key)).unwrap(),
+                expected,
+                "{:?}",
+                (kind, is_held, day_count, key_index)
+            );
+        }
+    }
+}

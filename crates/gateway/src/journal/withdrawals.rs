@@ -12,7 +12,6 @@ use super::{
     known::{KnownReader, is_retry},
     payments::{find_payment, list_payments, record_result},
     records::Records,
-    restore::{LedgerView, may_have_lost_signature},
 };
 use crate::{
     classification::{KnownBatch, Status},
@@ -37,29 +36,22 @@ pub(crate) enum Withdrawal {
     NotFound,
 }
 
-#[derive(Clone, Copy)]
-pub(crate) enum WithdrawalMode {
-    /// The scan of the published withdrawal confirms it. `ledger_time_ms` is that of any verified read.
-    Request { ledger_time_ms: Option<u64> },
-    /// Confirms it before it is published, since the payment key cannot sign. The view must be from a read
-    /// that began after the request, up to which the history is indexed, and have this gateway's key.
-    ConfirmUnpublished(LedgerView),
-}
-
 impl Journal {
     /// Stops a pending payment of which no copy was signed. `sequence` excludes a later payment with the same
-    /// id. `callback` runs even if the future is dropped.
+    /// id. `ledger_time_ms` is that of any verified read. `callback` runs even if the future is dropped.
+    /// Only the scan of the published withdrawal confirms it.
     pub(crate) async fn withdraw_payment<T: Send + 'static>(
         &self,
         batch_id: String,
         sequence: Option<u64>,
-        mode: WithdrawalMode,
+        ledger_time_ms: Option<u64>,
         callback: impl FnOnce(Withdrawal) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let withdraw = move |records: Records| {
             let stored = find_payment(records, &batch_id)?;
             let stored = stored.filter(|stored| sequence.is_none_or(|sequence| sequence == stored.sequence));
-            stored.map_or(Ok(Withdrawal::NotFound), |stored| withdraw_payment(records, stored, mode))
+            stored
+                .map_or(Ok(Withdrawal::NotFound), |stored| withdraw_payment(records, stored, ledger_time_ms))
         };
         self.database.run_with_callback(withdraw, callback).await
     }
@@ -76,7 +68,7 @@ impl Journal {
         self.database.run_with_callback(take, callback).await
     }
 
-    /// Returns some of the confirmed withdrawals that the ledger lacks, as [`encode_withdrawal`] does.
+    /// Returns some withdrawals of a converted journal that the ledger lacks, as [`encode_withdrawal`] does.
     pub(crate) async fn list_unpublished_withdrawals(&self) -> Result<Vec<Vec<u8>>, Error> {
         let list = |records: Records| {
             let table = Table::UnpublishedWithdrawals as u8;
@@ -96,26 +88,18 @@ fn compute_message_hash(message: &[u8]) -> Hash {
     Hash::digest_value("meridel/withdrawn-message/1", &message)
 }
 
-fn withdraw_payment(records: Records, stored: StoredPayment, mode: WithdrawalMode) -> Result<Withdrawal> {
+fn withdraw_payment(
+    records: Records,
+    stored: StoredPayment,
+    ledger_time_ms: Option<u64>,
+) -> Result<Withdrawal> {
     let (sequence, payment) = (stored.sequence, &stored.payment);
-    let ledger_time_ms = match mode {
-        WithdrawalMode::Request { ledger_time_ms } => ledger_time_ms,
-        WithdrawalMode::ConfirmUnpublished(view) => Some(view.time_ms),
-    };
     let mut reader = KnownReader::new(records, ledger_time_ms);
     if stored.is_withdrawn() && reader.find_ordered_copy(&payment.compute_identity())?.is_none() {
         return Ok(Withdrawal::Withdrawn(stored));
     }
     if stored.result.is_some() || reader.was_sent(payment)? {
         return Ok(Withdrawal::TooLate(stored));
-    }
-    if let WithdrawalMode::ConfirmUnpublished(view) = mode
-        && !may_have_lost_signature(records, payment, view.time_ms, Some(view.payment_key))?
-    {
-        let result = PaymentResult::Refused(Refusal::from_withdrawal());
-        record_result(records, sequence, payment, result.clone(), view.time_ms)?;
-        record_unpublished_withdrawal(records, payment)?;
-        return Ok(Withdrawal::Withdrawn(StoredPayment { result: Some(result), ..stored }));
     }
     if !has_withdrawal_request(records, sequence)? {
         records.put_value(&Table::WithdrawalRequests.build_number_key(sequence, &[]), &())?;
@@ -197,73 +181,4 @@ pub(super) fn is_withdrawn(records: Records, message: &Identity) -> Result<bool>
         }
     }
     Ok(false)
-}
-
-#[cfg(test)]
-mod tests {
-    use meridel_iso20022::{OriginalMessage, SettlementWindow};
-    use meridel_types::{
-        Batch, BatchResult, DAY_MS, Date, Entry, EntryBody, HistoryCheck, testing::TestConsortium,
-    };
-
-    use super::*;
-    use crate::journal::{
-        payments::{insert_payment, read_payment},
-        restore::{detect_earlier_journal, mark_backup, mark_new_journal},
-    };
-
-    #[derive(Debug, PartialEq)]
-    enum JournalKind {
-        Restored,
-        Replacement,
-        First,
-    }
-
-    #[test]
-    fn unpublished_withdrawal_is_confirmed_only_if_no_lost_signature_can_settle() {
-        use JournalKind::*;
-        let consortium = TestConsortium::new(4, 1);
-        let batch = consortium.build_batch(0, "rent", &[(1, 5)]);
-        let build_view = |day_count: u64, key_index: usize| LedgerView {
-            time_ms: batch.date.get_start_ms() + day_count * DAY_MS + 1,
-            payment_key: consortium.secrets[key_index].payment_key.get_public_key(),
-        };
-        for (kind, is_held, day_count, key_index, expected) in [
-            (Restored, false, 0, 0, false),
-            (Restored, true, 0, 0, true),
-            (Restored, false, 1, 0, true),
-            (Restored, false, 0, 1, true),
-            (Replacement, false, 0, 0, false),
-            (Replacement, true, 0, 0, true),
-            (First, false, 0, 0, true),
-        ] {
-            let (connection, cache) = (rusqlite::Connection::open_in_memory().unwrap(), Default::default());
-            let records = Records(&connection, &cache);
-            records.create_tables().unwrap();
-            if kind == Restored { mark_backup(records) } else { mark_new_journal(records) }.unwrap();
-            if kind == Replacement {
-                let history_check = Some(HistoryCheck { ledger_size: 0, date: batch.date });
-                let batch = Batch { history_check, ..batch.clone() }.sign(&consortium.secrets[0].payment_key);
-                let body = EntryBody::Batch { batch, result: BatchResult::Expired };
-                detect_earlier_journal(records, 1, &[(0, Entry { epoch: 0, time_ms: 0, body })]).unwrap();
-            }
-            records.put_value(&Table::Restore.build_key(&[]), &Some(build_view(0, 0))).unwrap();
-            let window = is_held
-                .then(|| SettlementWindow::from_value_date(Date(batch.date.0 + 1), &Default::default()));
-            let payment = Payment::from_message(
-                batch.clone(),
-                OriginalMessage::from_batch(&batch),
-                window.unwrap_or_default(),
-            );
-            insert_payment(records, &payment, &payment.compute_identity(), None).unwrap();
-            let mode = WithdrawalMode::ConfirmUnpublished(build_view(day_count, key_index));
-            let result = withdraw_payment(records, read_payment(records, "rent").unwrap(), mode).unwrap();
-            assert_eq!(
-                matches!(result, Withdrawal::Withdrawn(_)),
-                expected,
-                "{:?}",
-                (kind, is_held, day_count, key_index)
-            );
-        }
-    }
 }

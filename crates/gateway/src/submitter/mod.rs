@@ -4,6 +4,7 @@
 //! due, and signs them in the order of their acceptance. Each names the last earlier one without a
 //! result as its predecessor, so that the ledger keeps that order whichever nodes receive them.
 
+mod withdrawal_key;
 mod withdrawals;
 
 use std::{
@@ -17,12 +18,13 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meridel_client::{Client, ClientConfig, get_unix_ms};
-use meridel_types::{Batch, Error, ErrorCode, KeyHandle, LedgerCommitment, MemberRecord, SignedBatch};
+use meridel_types::{Batch, Date, Error, ErrorCode, KeyHandle, LedgerCommitment, MemberRecord, SignedBatch};
 use tokio::{
     sync::{Notify, oneshot, watch},
     time::{Instant, sleep, timeout, timeout_at},
 };
 
+use self::withdrawal_key::WithdrawalKeyStore;
 use crate::{
     driver::Driver,
     journal::{Attempt, Delay, LedgerView, PendingPayment, StoredPayment, Verdict},
@@ -54,6 +56,7 @@ const EXPIRY_TOLERANCE_MS: u64 = 250;
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// Until this long after the start, `/healthz` waits for the first round instead of failing.
 const FIRST_ROUND_TIMEOUT: Duration = Duration::from_secs(5);
+const KEY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The number of payments that are checked ahead of an HSM.
 const HSM_CHECK_COUNT: usize = 8;
 /// The time for which a round signs with an HSM, which bounds the wait of an urgent payment.
@@ -131,16 +134,13 @@ pub(crate) struct Submitter {
     /// The members, and the epoch in which they were read.
     members: Mutex<Option<(u64, Arc<[MemberRecord]>)>>,
     payment_key: watch::Sender<Arc<KeyHandle>>,
-    /// Keeps concurrent withdrawals from queueing at an HSM until its signatures time out.
-    withdrawal_signing: tokio::sync::Mutex<()>,
+    withdrawal_keys: WithdrawalKeyStore,
     is_fenced: AtomicBool,
     is_halted: AtomicBool,
     start: Instant,
     has_completed_round: watch::Sender<bool>,
     /// That of the first read. No earlier process has signed a history check with a later one.
     first_ledger: OnceLock<LedgerCommitment>,
-    /// Whether the ledger has ordered a batch that this process signed.
-    has_ordered_batch: AtomicBool,
     /// `None` before the first read, until which `is_fenced` is unknown.
     pub clock: watch::Sender<Option<LedgerClock>>,
 }
@@ -161,6 +161,7 @@ impl Submitter {
         }
         let submitter = Arc::new(Self {
             payment_key: watch::Sender::new(read_payment_key(&client, &client_config_path)?),
+            withdrawal_keys: WithdrawalKeyStore::new(&client)?,
             client,
             client_config_path,
             driver,
@@ -172,8 +173,6 @@ impl Submitter {
             start: Instant::now(),
             has_completed_round: watch::Sender::new(false),
             first_ledger: OnceLock::new(),
-            has_ordered_batch: AtomicBool::new(false),
-            withdrawal_signing: tokio::sync::Mutex::default(),
             is_fenced: AtomicBool::new(false),
             is_halted: AtomicBool::new(false),
             clock: watch::Sender::new(None),
@@ -189,7 +188,10 @@ impl Submitter {
     }
 
     pub fn is_failing(&self) -> bool {
-        !self.has_completed_round() || self.is_fenced() || self.lock_queue().is_failing()
+        !self.has_completed_round()
+            || self.is_fenced()
+            || self.lock_queue().is_failing()
+            || !self.payment_key.borrow().is_available()
     }
 
     pub fn has_completed_round(&self) -> bool {
@@ -202,6 +204,13 @@ impl Submitter {
         let _ =
             timeout_at(self.start + FIRST_ROUND_TIMEOUT, receiver.wait_for(|&has_completed| has_completed))
                 .await;
+    }
+
+    /// Waits only just after the start, when an HSM may still be connecting.
+    pub async fn wait_for_payment_key(&self) {
+        while self.start.elapsed() < FIRST_ROUND_TIMEOUT && !self.payment_key.borrow().is_available() {
+            sleep(KEY_POLL_INTERVAL).await;
+        }
     }
 
     /// Waits only just after the start, so that an outage delays no payment.
@@ -390,6 +399,10 @@ impl Submitter {
         self.store_expiries(clock).await?;
         self.index_history(ledger).await?;
         let payment_key = payment_key.filter(|_| !self.is_fenced()).context(FENCE_CAUSE)?;
+        if matches!(*payment_key, KeyHandle::External(_)) {
+            // The HSM logs its own failure, and the previous key stays in use.
+            let _ = self.withdrawal_keys.renew_key(&payment_key, Date::from_unix_ms(ledger.time_ms)).await;
+        }
         let candidates = self.lock_queue().list_candidates(ledger.time_ms, start);
         self.start_attempts(&candidates, ledger, &payment_key).await?;
         self.lock_queue().set_round_failure(None);
@@ -486,11 +499,7 @@ impl Submitter {
     ) -> Option<PaymentResult> {
         let (predecessor, predecessor_progress) = predecessor.unzip();
         let sign = |batch| turn.sign_batch(Batch { predecessor, chain_link: link, ..batch });
-        let send = |signed| async move {
-            let receipt = self.client.submit_batch(&signed).await?;
-            self.has_ordered_batch.fetch_or(receipt.entry.as_batch() == Some(&signed), Ordering::Relaxed);
-            Ok(receipt)
-        };
+        let send = |signed| async move { Ok(self.client.submit_batch(&signed).await?) };
         let error = match self.driver.complete_attempt(attempt, verdict, sign, send).await {
             Ok(result) => return result,
             Err(error) => error,

@@ -7,21 +7,20 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use meridel_types::{Batch, Date, Error, Hash, MAX_BATCH_ID_CHARACTERS};
+use meridel_types::{
+    Batch, Date, Error, Hash, KeyHandle, MAX_BATCH_ID_CHARACTERS, SecretKey, WITHDRAWAL_ID_PREFIX,
+};
 use tokio::time::{sleep, timeout};
 
-use super::{READ_TIMEOUT, Submitter, sign_batch};
+use super::{READ_TIMEOUT, Submitter, withdrawal_key::WithdrawalKey};
 use crate::{
-    journal::{LedgerView, StoredPayment, Withdrawal, WithdrawalMode, encode_withdrawal},
+    journal::{LedgerView, StoredPayment, Withdrawal, encode_withdrawal},
     message::Payment,
     result::{PaymentResult, Refusal},
 };
 
 /// The least time between two passes over the withdrawals.
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
-/// The wait for an HSM that may only be connecting.
-const KEY_TIMEOUT: Duration = Duration::from_secs(2);
-const KEY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Submitter {
     /// Keeps the payment from being signed, and returns the state of its withdrawal.
@@ -31,65 +30,6 @@ impl Submitter {
         sequence: Option<u64>,
     ) -> Result<Withdrawal, Error> {
         let ledger_time_ms = self.clock.borrow().map(|clock| clock.time_ms);
-        self.withdraw_payment(batch_id, sequence, WithdrawalMode::Request { ledger_time_ms }).await
-    }
-
-    /// Confirms a requested withdrawal. `view` must be from a [`Self::scan_history`] after the request.
-    async fn confirm_withdrawal(
-        self: &Arc<Self>,
-        sequence: u64,
-        payment: &Arc<Payment>,
-        view: LedgerView,
-        has_key: bool,
-    ) -> Result<()> {
-        let batch_id = payment.batch.batch_id.clone();
-        if let Some(position) = self.driver.journal.search_pruned_copy(payment).await? {
-            let result = PaymentResult::Ordered(self.client.get_committed_receipt(position).await?);
-            self.driver
-                .journal
-                .record_result(Some(sequence), Arc::clone(payment), result.clone(), view.time_ms)
-                .await?;
-            self.finish_payment(sequence, payment, result);
-        } else if !has_key {
-            if !self.may_have_earlier_signature(payment, view) {
-                self.withdraw_payment(batch_id, Some(sequence), WithdrawalMode::ConfirmUnpublished(view))
-                    .await?;
-            }
-        } else if let Withdrawal::Requested(_) = self.request_withdrawal(batch_id, Some(sequence)).await? {
-            self.publish_withdrawal(encode_withdrawal(payment), view).await?;
-        }
-        Ok(())
-    }
-
-    /// Whether nodes may hold a copy from before this process, whose journal may since have been rolled back.
-    fn may_have_earlier_signature(&self, payment: &Payment, view: LedgerView) -> bool {
-        let first_ms = self.first_ledger.get().expect("`view` is from a read").time_ms;
-        // Nodes that order this process's batches have had their turn for such a copy.
-        let is_new = self.has_ordered_batch.load(Ordering::Relaxed)
-            && payment.origin.as_ref().is_some_and(|origin| origin.accepted_at_ms >= first_ms);
-        !is_new
-            && payment.window.get_earliest_ms() <= first_ms
-            && Date::from_unix_ms(first_ms) == Date::from_unix_ms(view.time_ms)
-    }
-
-    /// Returns whether the payment key can sign.
-    async fn wait_for_key(&self) -> bool {
-        let payment_key = Arc::clone(&self.payment_key.borrow());
-        let wait = async {
-            while !payment_key.is_available() {
-                sleep(KEY_POLL_INTERVAL).await;
-            }
-        };
-        timeout(KEY_TIMEOUT, wait).await.is_ok()
-    }
-
-    /// Applies a withdrawal to the journal and the queue. See [`crate::journal::Journal::withdraw_payment`].
-    async fn withdraw_payment(
-        self: &Arc<Self>,
-        batch_id: String,
-        sequence: Option<u64>,
-        mode: WithdrawalMode,
-    ) -> Result<Withdrawal, Error> {
         let submitter = Arc::clone(self);
         let update_queue = move |withdrawal| {
             match &withdrawal {
@@ -108,7 +48,28 @@ impl Submitter {
             }
             withdrawal
         };
-        self.driver.journal.withdraw_payment(batch_id, sequence, mode, update_queue).await
+        self.driver.journal.withdraw_payment(batch_id, sequence, ledger_time_ms, update_queue).await
+    }
+
+    /// Confirms a requested withdrawal. `view` must be from a [`Self::scan_history`] after the request.
+    async fn confirm_withdrawal(
+        self: &Arc<Self>,
+        sequence: u64,
+        payment: &Arc<Payment>,
+        view: LedgerView,
+    ) -> Result<()> {
+        let batch_id = payment.batch.batch_id.clone();
+        if let Some(position) = self.driver.journal.search_pruned_copy(payment).await? {
+            let result = PaymentResult::Ordered(self.client.get_committed_receipt(position).await?);
+            self.driver
+                .journal
+                .record_result(Some(sequence), Arc::clone(payment), result.clone(), view.time_ms)
+                .await?;
+            self.finish_payment(sequence, payment, result);
+        } else if let Withdrawal::Requested(_) = self.request_withdrawal(batch_id, Some(sequence)).await? {
+            self.publish_withdrawal(encode_withdrawal(payment), view).await?;
+        }
+        Ok(())
     }
 
     /// Returns once the history is indexed up to the entry with `message`.
@@ -116,20 +77,29 @@ impl Submitter {
         // Nodes would keep the entry beyond this process, and it would not revoke the signatures of the next.
         ensure!(!self.is_halted.load(Ordering::Relaxed), "the ledger is halted");
         let min_ledger_size = self.first_ledger.get().expect("`view` is from a read").size + 1;
-        let (withdrawal, date) =
-            (meridel_types::Withdrawal { min_ledger_size, message }, Date::from_unix_ms(view.time_ms));
-        // The id covers every field, so a repetition gets the first entry's receipt.
-        let mut batch_id =
-            format!("W/{}", Hash::digest_value("meridel/withdrawal-id/1", &(&withdrawal, date)));
+        let (mut withdrawal, date) = (
+            meridel_types::Withdrawal { min_ledger_size, message, delegation: None },
+            Date::from_unix_ms(view.time_ms),
+        );
+        // The id covers every field but the delegation, so a repetition gets the first entry's receipt.
+        let mut batch_id = format!(
+            "{WITHDRAWAL_ID_PREFIX}{}",
+            Hash::digest_value("meridel/withdrawal-id/1", &(&withdrawal, date))
+        );
         batch_id.truncate(MAX_BATCH_ID_CHARACTERS);
+        let payment_key = Arc::clone(&self.payment_key.borrow());
+        let secret = match &*payment_key {
+            KeyHandle::Memory(secret) => SecretKey::clone(secret),
+            KeyHandle::External(_) => {
+                let WithdrawalKey { secret, delegation } =
+                    self.withdrawal_keys.obtain_key(&payment_key, date).await?;
+                withdrawal.delegation = Some(Box::new(delegation));
+                secret
+            }
+        };
         let batch = self.client.build_batch(&batch_id, date, false, Vec::new());
         let batch = Batch { withdrawal: Some(withdrawal), expires_at_ms: batch.get_window_ms().end, ..batch };
-        let payment_key = Arc::clone(&self.payment_key.borrow());
-        let signed = {
-            let _guard = self.withdrawal_signing.lock().await;
-            sign_batch(&payment_key, batch).await?
-        };
-        let receipt = self.client.submit_batch(&signed).await?;
+        let receipt = self.client.submit_batch(&batch.sign(&secret)).await?;
         self.driver.journal.index_history(receipt.certificate.header.ledger).await
     }
 
@@ -139,8 +109,7 @@ impl Submitter {
         stored: &StoredPayment,
         view: LedgerView,
     ) -> Result<()> {
-        let confirm =
-            self.confirm_withdrawal(stored.sequence, &stored.payment, view, self.wait_for_key().await);
+        let confirm = self.confirm_withdrawal(stored.sequence, &stored.payment, view);
         let result = timeout(READ_TIMEOUT, confirm).await.ok();
         result.with_context(|| format!("the ledger has not recorded it within {READ_TIMEOUT:?}"))?
     }
@@ -181,11 +150,11 @@ impl Submitter {
         if requests.is_empty() && messages.is_empty() {
             return Ok(());
         }
-        let (has_key, view) = (self.wait_for_key().await, self.scan_history().await?);
+        let view = self.scan_history().await?;
         for request in requests {
-            self.confirm_withdrawal(request.sequence, &request.payment, view, has_key).await?;
+            self.confirm_withdrawal(request.sequence, &request.payment, view).await?;
         }
-        for message in messages.into_iter().filter(|_| has_key) {
+        for message in messages {
             self.publish_withdrawal(message, view).await?;
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! Decodes, hashes and verifies lane data. A job needs nothing of the replica, so any thread can run it.
 
 use meridel_ledger::Ledger;
-use meridel_types::{Hash, SignatureCheck, SignedBatch, TableKeyHasher, find_invalid_signatures};
+use meridel_types::{Hash, SignedBatch, TableKeyHasher, find_invalid_signatures};
 
 use super::lane::extend_hash;
 use crate::{LaneId, SizeClass};
@@ -32,15 +32,17 @@ pub struct VerificationResult {
 /// Returns the ascending indexes of the batches that their debtor's payment key did not sign.
 pub(crate) fn find_forged_batches<'a>(
     ledger: &Ledger,
-    batches: impl Iterator<Item = (&'a SignedBatch, Hash)>,
+    batches: impl Iterator<Item = &'a SignedBatch>,
 ) -> Vec<usize> {
     let (mut checks, mut checked_indexes, mut forged) = (Vec::new(), Vec::new(), Vec::new());
-    for (index, (batch, digest)) in batches.enumerate() {
-        let Some(key) = ledger.find_payment_key(batch.debtor) else {
+    for (index, batch) in batches.enumerate() {
+        let Some(check) =
+            ledger.find_payment_key(batch.debtor).and_then(|key| batch.build_signature_check(key))
+        else {
             forged.push(index);
             continue;
         };
-        checks.push(SignatureCheck { key, digest, signature: batch.get_signature() });
+        checks.push(check);
         checked_indexes.push(index);
     }
     forged.extend(find_invalid_signatures(&checks).into_iter().map(|index| checked_indexes[index]));
@@ -71,10 +73,7 @@ impl VerificationJob {
         let decoded = Vec::from_iter(
             self.slices.iter().map(|slice| self.decode_batches(slice.lane.class, &slice.content.1)),
         );
-        let forged = find_forged_batches(
-            &self.ledger,
-            decoded.iter().flatten().map(|(batch, digest)| (batch, *digest)),
-        );
+        let forged = find_forged_batches(&self.ledger, decoded.iter().flatten().map(|(batch, _)| batch));
         let (mut slices, mut first_index) = (Vec::new(), 0);
         for (Slice { lane, generation, content: (mut hash, _) }, mut batches) in
             std::iter::zip(self.slices, decoded)

@@ -73,7 +73,10 @@ fn generate_valid_cases() -> Vec<Value> {
             }),
             ..plain.clone()
         },
-        Batch { withdrawal: Some(Withdrawal { min_ledger_size: 7, message: vec![1, 255] }), ..plain.clone() },
+        Batch {
+            withdrawal: Some(Withdrawal { min_ledger_size: 7, message: vec![1, 255], delegation: None }),
+            ..plain.clone()
+        },
         Batch {
             chain_link: Some(ChainLink { is_urgent: true, number: 9, min_previous: Some(7) }),
             ..plain.clone()

@@ -40,6 +40,11 @@ fn generate_valid_cases(ledger: &TestLedger) -> Vec<Value> {
     let cases = [
         ("genesis", "genesis", json!(ledger.consortium.genesis)),
         ("batch", "batch", json!(build_full_batch(&ledger.consortium))),
+        (
+            "delegated withdrawal",
+            "batch",
+            json!(build_delegated_withdrawal(&ledger.consortium).sign(&build_delegated_key())),
+        ),
         ("executed batch of epoch 0", "receipt_file", json!(ledger.build_receipt_file(1))),
         ("exclusion of epoch 0", "receipt_file", json!(ledger.build_receipt_file(2))),
         ("admission of epoch 1", "receipt_file", json!(ledger.build_receipt_file(4))),
@@ -109,6 +114,45 @@ fn damage_batch(ledger: &TestLedger, mut damages: Damages<'_>) {
     damages.add("removed predecessor", "/batch/predecessor", (), InvalidSignature);
     damages.add("removed not-before time", "/batch/not_before_ms", (), InvalidSignature);
     damages.add("changed amount", "/batch/transfers/1/amount", MAX_AMOUNT - 1, InvalidSignature);
+}
+
+fn build_delegated_key() -> SecretKey {
+    SecretKey::from_seed(hash_label("delegated key").0)
+}
+
+fn build_delegated_withdrawal(consortium: &TestConsortium) -> Batch {
+    let (batch, key) = (consortium.build_batch(1, "W/1", &[]), build_delegated_key().get_public_key());
+    let digest = compute_delegation_digest(batch.chain_id, batch.debtor, key, batch.date);
+    let signature = consortium.secrets[1].payment_key.sign(&digest);
+    let delegation = Some(Box::new(Delegation { key, last_date: batch.date, signature }));
+    Batch { withdrawal: Some(Withdrawal { min_ledger_size: 7, message: vec![1], delegation }), ..batch }
+}
+
+fn get_delegation(batch: &mut Batch) -> &mut Delegation {
+    batch.withdrawal.as_mut().unwrap().delegation.as_mut().unwrap()
+}
+
+fn damage_delegation(ledger: &TestLedger, mut damages: Damages<'_>) {
+    let valid = build_delegated_withdrawal(&ledger.consortium);
+    let mut add_signed = |name, change: &dyn Fn(&mut Batch), error| {
+        let mut batch = valid.clone();
+        change(&mut batch);
+        damages.add(name, "", batch.sign(&build_delegated_key()), error);
+    };
+    let transfers = &build_full_batch(&ledger.consortium).transfers;
+    let link = ChainLink { is_urgent: false, number: 1, min_previous: None };
+    add_signed("delegated transfers", &|batch| batch.transfers.clone_from(transfers), Malformed);
+    add_signed("delegated id of a payment", &|batch| batch.batch_id = "rent".into(), Malformed);
+    add_signed("delegated chain link", &|batch| batch.chain_link = Some(link), Malformed);
+    add_signed("date after the delegation", &|batch| batch.date.0 += 1, Malformed);
+    add_signed("extended delegation", &|batch| get_delegation(batch).last_date.0 += 1, InvalidSignature);
+    let other = &ledger.consortium.secrets[0];
+    add_signed("delegation of another debtor", &|batch| batch.debtor = other.bank, InvalidSignature);
+    damages.add("changed withdrawal", "/batch/withdrawal/message", "02", InvalidSignature);
+    let mut batch = valid.clone();
+    get_delegation(&mut batch).key = other.payment_key.get_public_key();
+    damages.add("replaced delegated key", "", batch.sign(&other.payment_key), InvalidSignature);
+    damages.add("copied delegation", "", valid.sign(&other.payment_key), InvalidSignature);
 }
 
 /// Damages the certificate of `epoch` at `pointer`. Most replacements carry valid signatures.
@@ -276,6 +320,7 @@ fn generate_vectors(scheme: SignatureScheme) -> Value {
     let cases = &mut Vec::new();
     damage_genesis(ledger, Damages { base: "genesis", cases });
     damage_batch(ledger, Damages { base: "batch", cases });
+    damage_delegation(ledger, Damages { base: "delegated withdrawal", cases });
     damage_receipt(ledger, Damages { base: "executed batch of epoch 3", cases });
     damage_page(ledger, Damages { base: "middle page", cases });
     damage_read(ledger, Damages { base: "balance", cases });
@@ -312,7 +357,9 @@ fn verify_batch(batch: &SignedBatch, genesis: &Genesis) -> Result<(), Error> {
     (batch.chain_id == genesis.compute_chain_id()).then_some(()).ok_or(WrongChain.with(""))?;
     let debtor =
         genesis.members.iter().find(|member| member.bank == batch.debtor).ok_or(UnknownDebtor.with(""))?;
-    let is_signed = debtor.payment_key.key.verify(&batch.compute_signing_digest(), batch.get_signature());
+    let key = PreparedKey::new(&debtor.payment_key.key)?;
+    let is_signed =
+        batch.build_signature_check(&key).is_some_and(|check| key.verify(&check.digest, check.signature));
     is_signed.then_some(()).ok_or(InvalidSignature.with(""))
 }
 

@@ -213,6 +213,20 @@ impl Gateway {
         request.header("authorization", format!("Bearer {GATEWAY_TOKEN}")).call().is_ok()
     }
 
+    pub fn is_healthy(&self) -> bool {
+        build_agent().get(format!("{}/healthz", self.url.split_once("/v1/").unwrap().0)).call().is_ok()
+    }
+
+    /// Sends a payment whose value date has passed, and returns the HTTP status.
+    pub fn post_late_payment(&self) -> u16 {
+        let request = build_agent().post(format!("{}&batch_id=late&wait_ms=5000", self.url));
+        let response = (request.config().http_status_as_error(false).build())
+            .header("authorization", format!("Bearer {GATEWAY_TOKEN}"))
+            .content_type("text/csv")
+            .send("creditor,currency,amount,value_date\nB002ZZT0,EUR,10.00,2020-01-02\n");
+        response.unwrap().status().as_u16()
+    }
+
     /// Pays 10.00 EUR to bank 1, and returns the payment's status.
     pub fn post_payment(&self, batch_id: &str, wait_ms: u64) -> Value {
         let mut response = build_agent()

@@ -2,8 +2,8 @@
 
 use std::{fs, process::Command};
 
-use super::consortium::HsmConsortium;
-use crate::harness::{get_config, wait_until};
+use super::consortium::{HsmConsortium, PIN};
+use crate::harness::{Workspace, get_config, wait_until};
 
 #[test]
 fn payment_that_the_hsm_has_not_signed_can_be_withdrawn() {
@@ -60,7 +60,7 @@ fn restarted_gateway_needs_its_hsm_to_confirm_the_withdrawal_of_a_due_payment() 
 }
 
 /// Withdraws a payment in an outage of the HSM, and then puts back an earlier copy of the journal.
-fn restore_copy_after_withdrawal(has_returned_token: bool) {
+fn restore_copy_after_withdrawal(has_returned_token: bool, has_restart: bool) {
     let mut consortium = HsmConsortium::create(4);
     (1..4).for_each(|index| consortium.start_node(index));
     let (workspace, gateway) = (&consortium.workspace, consortium.start_gateway());
@@ -69,10 +69,11 @@ fn restore_copy_after_withdrawal(has_returned_token: bool) {
     consortium.wait_for_log("gateway.log", "the HSM is unavailable");
     assert_eq!(gateway.post_payment("stuck", 0), "pending");
     consortium.wait_for_log("gateway.log", "cannot sign");
+    let gateway = (!has_restart).then_some(gateway);
     let [directory, copy] = ["banks/B001ZZT0/client-state", "copy"].map(|name| workspace.get_path(name));
     assert!(Command::new("cp").arg("-a").args([&directory, &copy]).status().unwrap().success());
     let read_size = || workspace.run_json(&format!("status {}", get_config(1)))["ledger_size"].as_u64();
-    let ledger_size = read_size();
+    let (gateway, ledger_size) = (gateway.unwrap_or_else(|| consortium.start_gateway()), read_size());
     wait_until(|| gateway.withdraw_payment("stuck"));
     if has_returned_token {
         workspace.write_file("fault", "");
@@ -85,17 +86,40 @@ fn restore_copy_after_withdrawal(has_returned_token: bool) {
     let gateway = consortium.start_gateway();
     wait_until(|| gateway.post_payment("next", 5000) == "settled");
     assert!(gateway.withdraw_payment("stuck"), "the copy paid a withdrawn payment");
+    workspace.run_json(&format!("audit {}", get_config(1)));
 }
 
 #[test]
-fn withdrawal_without_the_hsm_is_published_when_it_returns() {
-    restore_copy_after_withdrawal(true);
+fn withdrawal_without_the_hsm_outlasts_a_rollback_after_its_return() {
+    [false, true].into_iter().for_each(|has_restart| restore_copy_after_withdrawal(true, has_restart));
 }
 
 #[test]
-#[should_panic(expected = "the copy paid a withdrawn payment")]
-fn known_issue_a_rollback_within_an_hsm_outage_forgets_its_withdrawals() {
-    restore_copy_after_withdrawal(false);
+fn withdrawal_without_the_hsm_outlasts_a_rollback_within_the_outage() {
+    [false, true].into_iter().for_each(|has_restart| restore_copy_after_withdrawal(false, has_restart));
+}
+
+#[test]
+fn idle_gateway_is_healthy_only_while_its_hsm_can_sign() {
+    let mut consortium = HsmConsortium::create(4);
+    (1..4).for_each(|index| consortium.start_node(index));
+    let workspace = &consortium.workspace;
+    set_wrong_pin(workspace);
+    let gateway = consortium.start_gateway();
+    consortium.wait_for_log("gateway.log", "the PIN is incorrect");
+    // A round has ended once a payment has a result. This one needs no signature.
+    wait_until(|| gateway.post_late_payment() == 422);
+    assert!(!gateway.is_healthy());
+    workspace.write_file("other-pin", PIN);
+    wait_until(|| gateway.is_healthy());
+    workspace.write_file("fault", "removed");
+    wait_until(|| !gateway.is_healthy());
+}
+
+fn set_wrong_pin(workspace: &Workspace) {
+    let key_path = "banks/B001ZZT0/keys/payment.key";
+    meridel_keystore::create_private_file(&workspace.get_path("other-pin"), b"incorrect").unwrap();
+    workspace.write_file(key_path, workspace.read_file(key_path).replace("/pin\"", "/other-pin\""));
 }
 
 /// Together the signatures take longer than the timeout of one.
@@ -117,8 +141,7 @@ fn backlog_does_not_time_out_a_slow_hsm() {
 fn submit_with_a_wrong_pin_advises_to_correct_it() {
     let mut consortium = HsmConsortium::create(4);
     (1..4).for_each(|index| consortium.start_node(index));
-    let (workspace, key_path) = (&consortium.workspace, "banks/B001ZZT0/keys/payment.key");
-    meridel_keystore::create_private_file(&workspace.get_path("other-pin"), b"incorrect").unwrap();
-    workspace.write_file(key_path, workspace.read_file(key_path).replace("/pin\"", "/other-pin\""));
+    let workspace = &consortium.workspace;
+    set_wrong_pin(workspace);
     workspace.run_failing(&workspace.build_payment(&get_config(0), "first"), "correct the PIN before");
 }
