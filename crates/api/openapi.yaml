@@ -261,6 +261,7 @@ components:
       additionalProperties: false
       required: [value_date, digests]
       properties:
+        stated_times: { $ref: "#/components/schemas/Hex32" }
         value_date: { $ref: "#/components/schemas/Date" }
         digests: { type: array, items: { type: [string, "null"], pattern: "^[0-9a-f]{32}$" } }
     HistoryCheck:

@@ -205,6 +205,9 @@ def test_valid_ledger_case(ledger, case):
     if case["type"] == "batch":
         signed = parse_value(formats.SignedBatch, case["value"])
         index = [member["bank"] for member in ledger["genesis"]["members"]].index(signed.batch.debtor)
+        if signed.batch.withdrawal and (delegation := signed.batch.withdrawal.delegation):
+            keys = [member["payment_key"]["key"] for member in ledger["genesis"]["members"]]
+            index = keys.index(delegation.key.hex())
         key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(ledger["payment_seeds"][index]))
         assert validation.sign_batch(signed.batch, key) == signed
 

@@ -174,7 +174,7 @@ fn is_retry(message: &Identity, known: &KnownBatch) -> bool {
         && (is_same_without_dates || (has_same_date && (has_same_times || is_default_value_date)))
 }
 
-/// Whether `old` is known only from its entry, and starts with the value date of `new` in another time zone.
+/// Whether `old` is known only from an entry before 0.4.0, and starts with the value date of `new` in another time zone.
 fn is_entry_from_other_zone(message: &Identity, new: &BatchContent, old: &BatchContent) -> bool {
     const HOUR_MS: u64 = DAY_MS / 24;
     // A UETR that is derived from a transaction id covers the value date.
@@ -186,6 +186,7 @@ fn is_entry_from_other_zone(message: &Identity, new: &BatchContent, old: &BatchC
     let starts_on_batch_date =
         (start_ms.saturating_sub(12 * HOUR_MS) + 1..start_ms + 10 * HOUR_MS).contains(&old.earliest_ms);
     old.latest_ms.is_none()
+        && old.stated_times.is_none()
         && !message.has_time_of_day
         && new.has_time_limit()
         && new.date == old.date

@@ -4,7 +4,7 @@
 //! out. The gateway runs the attempts of many payments side by side; `meridel submit` repeats one.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
@@ -36,12 +36,43 @@ pub struct Driver {
     client: Client,
     pub(crate) genesis_directory: Arc<Directory>,
     pub(crate) journal: Journal,
+    /// Whether the nodes are from before 0.4.0. `None` until they are asked.
+    has_old_nodes: Arc<Mutex<Option<bool>>>,
 }
 
 impl Driver {
     pub fn new(client: Client, journal: Journal) -> Self {
         let genesis_directory = Arc::new(Directory::from_genesis(client.get_genesis(), client.get_bank()));
-        Self { client, genesis_directory, journal }
+        Self { client, genesis_directory, journal, has_old_nodes: Arc::default() }
+    }
+
+    fn lock_old_nodes(&self) -> std::sync::MutexGuard<'_, Option<bool>> {
+        self.has_old_nodes.lock().expect("no holder of the lock panics")
+    }
+
+    /// Asks the nodes until they have rules version 3.
+    pub(crate) async fn update_rules_version(&self) {
+        if *self.lock_old_nodes() != Some(false)
+            && let Some(has_version) = self.client.probe_rules_version(3).await
+        {
+            *self.lock_old_nodes() = Some(!has_version);
+        }
+    }
+
+    /// Removes the conditions that nodes from before 0.4.0 cannot decode, which leaves the batch of 0.3.0.
+    pub(crate) fn adapt_to_rules(&self, batch: Batch) -> Batch {
+        match *self.lock_old_nodes() {
+            Some(true) => Batch { transaction_ids: None, chain_link: None, ..batch },
+            _ => batch,
+        }
+    }
+
+    /// Signs for `meridel submit`.
+    pub async fn sign_batch(&self, batch: Batch) -> Result<SignedBatch, ClientError> {
+        if batch.transaction_ids.is_some() {
+            self.update_rules_version().await;
+        }
+        self.client.sign_batch(self.adapt_to_rules(batch))
     }
 
     pub fn into_journal(self) -> Journal {
@@ -90,14 +121,21 @@ impl Driver {
         Ok(copy.and_then(|(position, rejected_count)| (rejected_count == 0).then_some(position)))
     }
 
-    /// Returns the receipt of a copy in the index of which a transfer settled.
+    /// Returns the position of a copy in the index of which a transfer settled, and the number of such transfers.
+    pub(crate) async fn find_paid_position(&self, payment: &Payment) -> Result<Option<(u64, usize)>, Error> {
+        let (copy, transfer_count) = (
+            self.journal.find_ordered_copy(payment.compute_identity()).await?,
+            payment.batch.transfers.len(),
+        );
+        Ok(copy.and_then(|(position, rejected_count)| {
+            (rejected_count < transfer_count).then(|| (position, transfer_count - rejected_count))
+        }))
+    }
+
+    /// Returns the receipt of that copy.
     pub(crate) async fn find_paid_copy(&self, payment: &Payment) -> Result<Option<Receipt>> {
-        match self.journal.find_ordered_copy(payment.compute_identity()).await? {
-            Some((position, rejected_count)) if rejected_count < payment.batch.transfers.len() => {
-                Ok(Some(self.client.get_committed_receipt(position).await?))
-            }
-            _ => Ok(None),
-        }
+        let Some((position, _)) = self.find_paid_position(payment).await? else { return Ok(None) };
+        Ok(Some(self.client.get_committed_receipt(position).await?))
     }
 
     pub(crate) async fn read_ledger(&self) -> Result<VerifiedRead> {
@@ -178,7 +216,11 @@ impl Driver {
                 )
             }
             Verdict::Wait(
-                Delay::Withdrawn | Delay::Suspended | Delay::NoKey { .. } | Delay::BehindResumed { .. },
+                Delay::Withdrawn
+                | Delay::Suspended
+                | Delay::SuspectReading
+                | Delay::NoKey { .. }
+                | Delay::BehindResumed { .. },
             ) => return Ok(None),
         };
         self.journal.record_result(*sequence, Arc::clone(payment), result.clone(), ledger.time_ms).await?;
@@ -218,11 +260,9 @@ impl Driver {
             };
             let verdict = self.journal.check_payment(attempt.clone()).await?;
             // Nodes would keep a copy until the halt ends. If it has expired by then, it uses up the id.
-            let sign_batch = |batch| {
-                std::future::ready(match halt {
-                    Some(halt) => Err(HaltError(halt).into()),
-                    None => self.client.sign_batch(batch).map_err(Into::into),
-                })
+            let sign_batch = async |batch| match halt {
+                Some(halt) => Err(HaltError(halt).into()),
+                None => Ok(self.sign_batch(batch).await?),
             };
             match self.complete_attempt(&attempt, verdict, sign_batch, &send_batch).await {
                 Ok(Some(result)) => return Ok(result),
@@ -312,7 +352,7 @@ impl Driver {
         // The copy has expired, so it cannot settle.
         let batch =
             (ledger.time_ms < *end_ms && is_orderable).then(|| payment.build_checked_batch(&ledger, 0))?;
-        send_batch(self.client.sign_batch(batch).ok()?)
+        send_batch(self.sign_batch(batch).await.ok()?)
             .await
             .ok()
             .filter(|receipt| is_conflict(&receipt.entry))

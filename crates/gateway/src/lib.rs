@@ -145,6 +145,7 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
         config.client.clone(),
         Driver::new(client.clone(), journal.clone()),
         validity_ms,
+        business_time_zone.clone(),
         Arc::clone(&monitor),
     )
     .await

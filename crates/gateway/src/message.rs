@@ -112,11 +112,14 @@ impl Payment {
         BatchContent {
             value_date: Some(self.window.value_date.unwrap_or(self.batch.date)),
             latest_ms: Some(self.window.get_latest_ms()),
-            stated_times: (!self.window.is_unrestricted())
-                .then(|| self.compute_times_hash(self.window.list_stated_times())),
+            stated_times: self.compute_stated_times(),
             ..BatchContent::from_batch(&self.batch)
         }
         .with_policy(self.similar_policy)
+    }
+
+    fn compute_stated_times(&self) -> Option<Hash> {
+        (!self.window.is_unrestricted()).then(|| self.compute_times_hash(self.window.list_stated_times()))
     }
 
     fn compute_times_hash(&self, times: BTreeSet<&str>) -> Hash {
@@ -166,8 +169,9 @@ impl Payment {
             std::iter::zip(&self.batch.transfers, &self.original.transactions).map(compute_digest),
         );
         let value_date = self.window.value_date.unwrap_or(self.batch.date);
-        let transaction_ids =
-            digests.iter().any(Option::is_some).then_some(TransactionIds { value_date, digests });
+        let stated_times = self.compute_stated_times();
+        let transaction_ids = (stated_times.is_some() || digests.iter().any(Option::is_some))
+            .then_some(TransactionIds { value_date, digests, stated_times });
         Batch { expires_at_ms, history_check: Some(check), transaction_ids, ..self.batch.clone() }
     }
 
@@ -363,7 +367,7 @@ impl FileParser {
 }
 
 /// Whether the BIC or an alias of `member` matches a name that is an alias of an `earlier` member.
-fn overrides_alias(member: &Member, earlier: &[MemberRecord]) -> bool {
+pub(crate) fn overrides_alias(member: &Member, earlier: &[MemberRecord]) -> bool {
     earlier.iter().flat_map(|record| &record.member.aliases).any(|alias| {
         BankId::normalize(alias).is_ok_and(|bank| bank == member.bank)
             || member

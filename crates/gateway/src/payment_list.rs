@@ -13,7 +13,7 @@ use crate::{
     Gateway,
     journal::{PageCursor, PaymentKind, StoredPayment},
     message::{Payment, Priority, Totals, sum_amounts},
-    result::PaymentResult,
+    result::{PaymentResult, format_status},
     routes::HttpResult,
 };
 
@@ -82,6 +82,17 @@ pub(crate) async fn list_payments(
     }
     let since_ms = since.map_or(0, |date| gateway.business_time_zone.get_period_ms(date, date).start);
     let (payments, next_cursor) = gateway.driver.journal.list_page(status, since_ms, cursor, limit).await?;
-    let summarize = |stored: &StoredPayment| PaymentSummary::new(&stored.payment, stored.result.as_ref());
-    Ok(Json(PaymentPage { payments: payments.iter().map(summarize).collect(), next_cursor }))
+    let mut summaries = Vec::new();
+    for StoredPayment { payment, result, .. } in payments {
+        let mut summary = PaymentSummary::new(&payment, result.as_ref());
+        // Another client may have paid the batch since its refusal.
+        if matches!(result, Some(PaymentResult::Refused(_)))
+            && let Some((position, settled_count)) = gateway.driver.find_paid_position(&payment).await?
+        {
+            (summary.status, summary.position) =
+                (format_status(settled_count, summary.transfer_count), Some(position));
+        }
+        summaries.push(summary);
+    }
+    Ok(Json(PaymentPage { payments: summaries, next_cursor }))
 }

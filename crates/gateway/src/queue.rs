@@ -310,6 +310,10 @@ impl Queue {
         });
     }
 
+    pub fn start_suspension(&mut self, sequence: u64) {
+        self.update_slot(sequence, |slot| (slot.candidate.is_suspended, slot.due_since) = (true, None));
+    }
+
     pub fn end_suspension(&mut self, sequence: u64) {
         if self.slots.get_mut(&sequence).is_some_and(|slot| std::mem::take(&mut slot.candidate.is_suspended))
         {

@@ -89,11 +89,7 @@ impl PaymentResult {
 
     /// Returns the `status` of the report on a payment of `transfer_count` transfers.
     pub(crate) fn get_status_name(&self, transfer_count: usize) -> &'static str {
-        match self.count_settled_transfers() {
-            0 => "rejected",
-            settled_count if settled_count < transfer_count => "partially_settled",
-            _ => "settled",
-        }
+        format_status(self.count_settled_transfers(), transfer_count)
     }
 
     /// Whether the payment has used up its batch id.
@@ -158,6 +154,14 @@ impl PaymentResult {
             *reason = group_reason;
         }
         report
+    }
+}
+
+pub(crate) fn format_status(settled_count: usize, transfer_count: usize) -> &'static str {
+    match settled_count {
+        0 => "rejected",
+        _ if settled_count < transfer_count => "partially_settled",
+        _ => "settled",
     }
 }
 

@@ -37,6 +37,12 @@ struct Readings {
     last_ms: u64,
 }
 
+enum TimeOfDay {
+    Limit(Readings),
+    EndOfDay,
+    Ambiguous,
+}
+
 /// A date and time as written, and the zone in which it is read.
 struct StatedTime {
     date_time: DateTime,
@@ -65,6 +71,22 @@ impl StatedTime {
         let [first_ms, last_ms] =
             [time.earlier(), time.later()].map(|time| time.map_or(u64::MAX, convert_to_ms));
         Readings { first_ms, last_ms }
+    }
+
+    /// Reads a time that is stated for the business day `date`.
+    fn read_time_of_day(&self, date: Date, zone: &BusinessTimeZone, is_earliest: bool) -> TimeOfDay {
+        // The bank's midnight starts the day as an earliest time, and ends it as a latest one.
+        let (day_ms, shift_ms) = (zone.get_period_ms(date, date), u64::from(!is_earliest));
+        let (stated_ms, range_ms) =
+            (self.get_readings(0).last_ms, day_ms.start + shift_ms..day_ms.end + shift_ms);
+        if !is_earliest && stated_ms == day_ms.start && (zone.is_configured() || self.zone == zone.0) {
+            TimeOfDay::EndOfDay
+        } else if !zone.is_configured() && !range_ms.contains(&stated_ms) {
+            // Only the bank's zone can tell which of two instants, a day apart, is meant.
+            TimeOfDay::Ambiguous
+        } else {
+            TimeOfDay::Limit(self.find_in_day(range_ms, zone))
+        }
     }
 
     /// Returns the occurrences of this time of day in `day_ms`, a business day of `business_zone`. In
@@ -127,25 +149,19 @@ impl WindowBuilder<'_> {
             EarliestTimeOfDay | LatestTimeOfDay | LatestCentralEuropeanTime => {
                 let date = self.select_day()?;
                 source += &format!(" on {date} ({})", self.zone);
-                // The bank's midnight starts the day as an earliest time, and ends it as a latest one.
-                let (day_ms, shift_ms) = (self.zone.get_period_ms(date, date), u64::from(!is_earliest));
-                let time = parse_time(&format!("{date}T{text}"), TIME_FORM)?;
-                let stated_ms = time.get_readings(0).last_ms;
-                if !is_earliest
-                    && stated_ms == day_ms.start
-                    && (self.zone.is_configured() || time.zone == self.zone.0)
-                {
-                    return Ok(());
+                match parse_time(&format!("{date}T{text}"), TIME_FORM)?.read_time_of_day(
+                    date,
+                    self.zone,
+                    is_earliest,
+                ) {
+                    TimeOfDay::Limit(readings) => readings,
+                    TimeOfDay::EndOfDay => return Ok(()),
+                    TimeOfDay::Ambiguous => {
+                        return Err(Reason::InconsistentTimes.with(format!(
+                            "{source} can mean two instants that are a day apart; set business_time_zone"
+                        )));
+                    }
                 }
-                // Only the bank's zone can tell which of two instants, a day apart, is meant.
-                if !self.zone.is_configured()
-                    && !(day_ms.start + shift_ms..day_ms.end + shift_ms).contains(&stated_ms)
-                {
-                    return Err(Reason::InconsistentTimes.with(format!(
-                        "{source} can mean two instants that are a day apart; set business_time_zone"
-                    )));
-                }
-                time.find_in_day(day_ms.start + shift_ms..day_ms.end + shift_ms, self.zone)
             }
         };
         if is_earliest && readings.last_ms >= LAST_DATE.get_start_ms() + DAY_MS {
@@ -159,6 +175,31 @@ impl WindowBuilder<'_> {
             self.window.restrict_latest(readings.first_ms, source);
         }
         Ok(())
+    }
+}
+
+/// Whether the stored limit `time_ms` is from a time of day with its own UTC offset, and `source` now has another
+/// reading, or none. `default_date` applies to version 0.2.0, whose `source` has no date.
+pub(crate) fn is_misread_limit(
+    source: &str,
+    time_ms: u64,
+    default_date: Date,
+    zone: &BusinessTimeZone,
+) -> bool {
+    let words = Vec::from_iter(source.split(' '));
+    let [name @ ("FrTm" | "TillTm" | "RjctTm" | "CLSTm"), text, ..] = words[..] else { return false };
+    if name != "CLSTm" && !text.contains(['Z', '+', '-']) {
+        return false;
+    }
+    let date = words.get(3).and_then(|word| word.parse().ok()).unwrap_or(default_date);
+    let (default_zone, is_earliest) =
+        (TimeZone::posix(CENTRAL_EUROPEAN_TIME).expect("the rule is valid"), name == "FrTm");
+    let time = StatedTime::parse(&format!("{date}T{text}"), &default_zone);
+    match time.map(|time| time.read_time_of_day(date, zone, is_earliest)) {
+        Some(TimeOfDay::Limit(Readings { first_ms, last_ms })) => {
+            time_ms != if is_earliest { last_ms } else { first_ms }
+        }
+        _ => true,
     }
 }
 

@@ -77,7 +77,10 @@ fn transaction_ids_need_the_upgrade_and_are_not_content() {
     let plain = fixture.build_batch(0, "a", &[(1, 1, 0)]);
     let add_digests = |count| {
         let digests = vec![Some(TransactionDigest([1; 16])); count];
-        Batch { transaction_ids: Some(TransactionIds { value_date: plain.date, digests }), ..plain.clone() }
+        Batch {
+            transaction_ids: Some(TransactionIds { value_date: plain.date, digests, stated_times: None }),
+            ..plain.clone()
+        }
     };
     assert_eq!(get_error_code(fixture.submit_batch(add_digests(1))), ErrorCode::UnsupportedVersion);
     fixture.apply_item(fixture.ledger.list_due_upgrades().next().unwrap()).unwrap();
@@ -95,7 +98,7 @@ fn the_largest_batch_with_transaction_ids_fits_into_a_lane() {
     let reference = Some("r".repeat(MAX_REFERENCE_BYTES));
     batch.transfers = vec![Transfer { creditor: bank, reference, ..batch.transfers[0] }; MAX_TRANSFER_COUNT];
     let digests = vec![Some(TransactionDigest([1; 16])); MAX_TRANSFER_COUNT];
-    batch.transaction_ids = Some(TransactionIds { value_date: batch.date, digests });
+    batch.transaction_ids = Some(TransactionIds { value_date: batch.date, digests, stated_times: None });
     batch.validate().unwrap();
     // The margin covers the other conditions, the signature and a message's header.
     assert!(encode(&batch).len() + 4096 < 2 << 20);

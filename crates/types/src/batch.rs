@@ -62,6 +62,9 @@ define_formats! {
         pub value_date: Date,
         /// By transfer index. `None` for a transfer without a transaction id.
         pub digests: Vec<Option<TransactionDigest>>,
+        /// Covers the message's dates and times as they are written, which no time zone changes.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub stated_times: Option<Hash>,
     }
 
     /// The record of a message that the debtor has withdrawn. Its batch has no transfers.

@@ -176,6 +176,7 @@ class TransactionIds:
 
     value_date: Date
     digests: tuple[TransactionDigest | None, ...]
+    stated_times: Hash | None = None
 
 
 @dataclass(frozen=True)

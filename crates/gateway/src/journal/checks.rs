@@ -17,6 +17,7 @@ use super::{
         Claim, allocate_sequence, get_deletion_ms, insert_claim, is_pending, record_declaration,
         record_signature, update_expiry,
     },
+    earlier_readings::{has_suspect_reading, has_unconfirmed_reading},
     history::{list_ordered_batches, record_entries},
     keys::{Table, get_final_number},
     known::{IdClaim, KnownReader},
@@ -80,6 +81,8 @@ pub(crate) enum Delay {
     WithdrawalRequested,
     /// It comes from a backup, after which it may have been withdrawn, or from a journal without checksums.
     Suspended,
+    /// An earlier release may have misread its file.
+    SuspectReading,
     /// Nothing but `Attempt::has_key` keeps it from being signed.
     NoKey { expires_at_ms: u64 },
 }
@@ -183,6 +186,16 @@ impl Journal {
                 let message = form.compute_identity();
                 let known = KnownReader::new(records, Some(ledger_time_ms)).read_known(&message, true)?;
                 let classification = classify_message(&message, &known);
+                // An earlier release may have chosen that form wrongly, so it confirms nothing.
+                if let Classification::Retry(KnownBatch {
+                    status: Status::Open { sequence: Some(sequence), .. },
+                    ..
+                }) = classification
+                    && current_count.is_some()
+                    && has_unconfirmed_reading(records, *sequence)?
+                {
+                    continue;
+                }
                 if matches!(classification, Classification::Retry(_)) || is_withdrawn(records, &message)? {
                     return Ok((form.clone(), None));
                 }
@@ -322,7 +335,12 @@ fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
             }
             // The history check in the batch ends with the day.
             let day_start_ms = Date::from_unix_ms(ledger.time_ms).get_start_ms();
-            record_signature(records, payment, expires_at_ms.clamp(day_start_ms, day_start_ms + DAY_MS - 1))?;
+            record_signature(
+                records,
+                payment,
+                expires_at_ms.clamp(day_start_ms, day_start_ms + DAY_MS - 1),
+                ledger.size,
+            )?;
             Ok(Verdict::Sign { expires_at_ms })
         }
         // The expiry counts from the end of the hold.
@@ -402,6 +420,9 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Signatu
     if !is_decided {
         if accepted_sequence.map_or(Ok(false), |sequence| has_withdrawal_request(records, sequence))? {
             return wait(Delay::WithdrawalRequested);
+        }
+        if sequence.map_or(Ok(false), |sequence| has_suspect_reading(records, sequence))? {
+            return wait(Delay::SuspectReading);
         }
         if sequence.map_or(Ok(false), |sequence| is_suspended(records, sequence))? {
             return wait(Delay::Suspended);

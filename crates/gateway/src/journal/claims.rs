@@ -98,15 +98,42 @@ pub(super) fn remove_claim(records: Records, payment: &Payment, sequence: u64) -
     keys.iter().chain(transfer_keys.iter().map(|(key, _)| key)).try_for_each(|key| records.remove_key(key))
 }
 
-/// Notes that a copy of the payment may settle until `last_ms`.
-pub(super) fn record_signature(records: Records, payment: &Payment, last_ms: u64) -> Result<()> {
-    let (key, end_ms) = (
-        Table::Signed.build_key(&[&compute_signed_hash(&payment.batch).0]),
-        payment.batch.get_window_ms().end,
-    );
-    let last_ms = last_ms.min(end_ms - 1);
-    if records.find_value::<u64>(&key)? < Some(last_ms) {
-        records.put_value(&key, &last_ms)?;
+/// The last ledger time at which a signed copy can settle, and the greatest `ledger_size` of a copy's history check.
+type SignatureRecord = (u64, Trailing<u64>);
+
+/// Returns the fields of a [`SignatureRecord`]. An unknown size is `u64::MAX`.
+pub(super) fn find_signature(records: Records, signed_hash: Hash) -> Result<Option<(u64, u64)>> {
+    let record: Option<SignatureRecord> = records.find_value(&Table::Signed.build_key(&[&signed_hash.0]))?;
+    Ok(record.map(|(last_ms, Trailing(ledger_size))| (last_ms, ledger_size.unwrap_or(u64::MAX))))
+}
+
+/// Forgets the signed copies of the payment if `min_ledger_size` has made all of them stale.
+pub(super) fn remove_revoked_signature(
+    records: Records,
+    payment: &Payment,
+    min_ledger_size: u64,
+) -> Result<()> {
+    let signed_hash = compute_signed_hash(&payment.batch);
+    if find_signature(records, signed_hash)?.is_some_and(|(_, ledger_size)| ledger_size < min_ledger_size) {
+        records.remove_key(&Table::Signed.build_key(&[&signed_hash.0]))?;
+    }
+    Ok(())
+}
+
+/// Notes that a copy of the payment, checked against `ledger_size`, may settle until `last_ms`.
+pub(super) fn record_signature(
+    records: Records,
+    payment: &Payment,
+    last_ms: u64,
+    ledger_size: u64,
+) -> Result<()> {
+    let signed_hash = compute_signed_hash(&payment.batch);
+    let (key, end_ms) = (Table::Signed.build_key(&[&signed_hash.0]), payment.batch.get_window_ms().end);
+    let stored = find_signature(records, signed_hash)?;
+    let (stored_ms, stored_size) = stored.unwrap_or_default();
+    let record = (last_ms.min(end_ms - 1).max(stored_ms), ledger_size.max(stored_size));
+    if stored != Some(record) {
+        records.put_value(&key, &record)?;
         // The sequence number keeps the deletions of one commit on one page.
         let suffix = [&read_next_sequence(records)?.to_be_bytes(), &key[..]].concat();
         records.put_value(&Table::Deletions.build_number_key(end_ms, &suffix), &vec![key])?;

@@ -42,6 +42,7 @@ struct OrderedBatch {
     signed_hash: Hash,
     content: BatchContent,
     rejected_count: usize,
+    stated_times: Trailing<Hash>,
 }
 
 /// A settled transfer with a UETR.
@@ -132,16 +133,11 @@ impl Journal {
                         self.database.run_operation(move |records| record_entries(records, &entries)).await?;
                     }
                 }
-                if cursor.is_none() {
-                    self.read_old_withdrawals(ledger, start).await?;
-                }
+                self.read_old_withdrawals(ledger, start).await?;
                 start
             }
         };
-        let entry_count = ledger.size.saturating_sub(start);
-        if entry_count > LONG_SCAN_ENTRY_COUNT {
-            tracing::warn!(entry_count, "payments wait until the journal has read the history");
-        }
+        announce_scan(ledger.size.saturating_sub(start));
         let mut expected_root =
             progress.root.filter(|_| cursor.is_some_and(|cursor| cursor.position == start));
         if start == ledger.size {
@@ -183,6 +179,7 @@ impl Journal {
         }
         let start_ms = ledger.time_ms.saturating_sub(MAX_HOLD_DAYS * DAY_MS + DUPLICATE_WINDOW_MS);
         let start = self.client.find_position_by_time(start_ms, ledger.size).await?.min(end);
+        announce_scan(end - start);
         let mut reader = self.client.read_history(start, ledger).with_end(end);
         while let Some(entries) = self.read_own_entries(&mut reader).await? {
             let insert = move |records: Records| {
@@ -279,6 +276,12 @@ impl Journal {
     }
 }
 
+fn announce_scan(entry_count: u64) {
+    if entry_count > LONG_SCAN_ENTRY_COUNT {
+        tracing::warn!(entry_count, "payments wait until the journal has read the history");
+    }
+}
+
 /// How far the index reaches, and what ties it to one history.
 struct IndexProgress {
     cursor: Option<Cursor>,
@@ -329,7 +332,8 @@ pub(super) fn record_entry(records: Records, position: u64, entry: &Entry) -> Re
     }
     records.put_value(&entry_key, &compute_entry_time_ms(entry))?;
     if let Some(withdrawal) = &batch.withdrawal {
-        record_published_withdrawal(records, &withdrawal.message, entry.time_ms)?;
+        let min_ledger_size = withdrawal.min_ledger_size.min(position + 1);
+        record_published_withdrawal(records, &withdrawal.message, min_ledger_size, entry.time_ms)?;
     }
     let signed_hash = compute_signed_hash(batch);
     // Any other copy now only gets this entry's receipt.
@@ -338,16 +342,17 @@ pub(super) fn record_entry(records: Records, position: u64, entry: &Entry) -> Re
     if !is_conflict(entry) {
         let (batch_id, content) = (batch.batch_id.clone(), BatchContent::from_batch(batch));
         let rejected_count = batch.transfers.len() - list_settled_transfers(entry).count();
+        let stated_times = Trailing(batch.transaction_ids.as_ref().and_then(|ids| ids.stated_times));
         keys.push(Table::Batches.build_id_key(&batch_id, &position.to_be_bytes()));
         records.put_value(
             &keys[1],
-            &OrderedBatch { position, batch_id, signed_hash, content, rejected_count },
+            &OrderedBatch { position, batch_id, signed_hash, content, rejected_count, stated_times },
         )?;
     }
     let transfers = list_settled_transfers(entry).filter(|(_, transfer)| transfer.uetr.is_some());
     let transfer_keys = transfers.map(|(_, transfer)| TransferKey::from_transfer(transfer));
     keys.extend(record_settlements(records, position, batch, transfer_keys)?);
-    if let Some(TransactionIds { value_date, digests }) = &batch.transaction_ids {
+    if let Some(TransactionIds { value_date, digests, .. }) = &batch.transaction_ids {
         for (index, transfer) in list_settled_transfers(entry) {
             let Some(&Some(TransactionDigest(digest))) = digests.get(index) else { continue };
             let key = TransferKey {
@@ -404,9 +409,14 @@ fn record_settlements(
 
 /// Returns the batches that took any spelling of `batch_id`, oldest first, with their signed hashes.
 pub(super) fn list_ordered_batches(records: Records, batch_id: &str) -> Result<Vec<(Hash, KnownBatch)>> {
-    let convert = |(_, OrderedBatch { position, batch_id, signed_hash, content, rejected_count })| {
-        (signed_hash, KnownBatch { batch_id, content, status: Status::Ordered { position, rejected_count } })
-    };
+    let convert =
+        |(_, OrderedBatch { position, batch_id, signed_hash, content, rejected_count, stated_times })| {
+            let content = BatchContent { stated_times: stated_times.0, ..content };
+            (
+                signed_hash,
+                KnownBatch { batch_id, content, status: Status::Ordered { position, rejected_count } },
+            )
+        };
     Ok(records.list_prefix(&Table::Batches.build_id_key(batch_id, &[]))?.into_iter().map(convert).collect())
 }
 

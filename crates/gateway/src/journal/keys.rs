@@ -19,7 +19,7 @@ pub(super) enum Table {
     Finished = 6,
     /// Like `Deletions`, for records that the history cannot restore.
     DelayedDeletions = 7,
-    /// By content: the last ledger time at which a signed copy of a batch can settle.
+    /// By content: the `SignatureRecord` of a batch.
     Signed = 8,
     /// By batch id: a payment that the gateway accepted.
     Payments = 9,
@@ -76,6 +76,10 @@ pub(super) enum Table {
     ScannedWithdrawals = 37,
     /// By the hash of its transfers and its batch id: the batch id of a withdrawn message.
     WithdrawnTransfers = 38,
+    /// By sequence number: the batch id of a payment that was pending at a conversion, until its review.
+    UnreviewedReadings = 39,
+    /// Likewise, for one that its review has suspended.
+    SuspectReadings = 40,
 }
 
 impl Table {

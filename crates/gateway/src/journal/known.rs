@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use meridel_types::{DAY_MS, Date, Hash, Uetr, decode, encode};
 
 use super::{
-    claims::{Claim, StoredContent, is_pending},
+    claims::{Claim, StoredContent, find_signature, is_pending},
     history::{self, Settlement},
     keys::{Table, get_final_number},
     records::Records,
@@ -56,7 +56,7 @@ impl<'a> KnownReader<'a> {
 
     /// Returns the last ledger time at which a signed copy without an entry in the index can settle.
     pub fn find_signature_end_ms(&self, signed_hash: Hash) -> Result<Option<u64>> {
-        self.records.find_value(&Table::Signed.build_key(&[&signed_hash.0]))
+        Ok(find_signature(self.records, signed_hash)?.map(|(last_ms, _)| last_ms))
     }
 
     /// Whether a node may hold a signed copy that can still settle.

@@ -146,7 +146,11 @@ fn migrate_payment(records: Records, row: &Row) -> Result<()> {
                 }
                 let may_be_signed =
                     is_signed.unwrap_or(batch.transfers.iter().all(|transfer| transfer.uetr.is_none()));
-                if may_be_signed { record_signature(records, &payment, batch.expires_at_ms) } else { Ok(()) }
+                if may_be_signed {
+                    record_signature(records, &payment, batch.expires_at_ms, u64::MAX)
+                } else {
+                    Ok(())
+                }
             }
         }
     };

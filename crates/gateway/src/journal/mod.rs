@@ -6,6 +6,7 @@ mod checks;
 mod claims;
 mod commit_counter;
 mod database;
+mod earlier_readings;
 mod history;
 mod keys;
 mod known;
@@ -79,6 +80,9 @@ impl Journal {
                 2 => migration::migrate_version_2(records)?,
                 3 => migration::migrate_version_3(records)?,
                 _ => {}
+            }
+            if stored_version < JOURNAL_VERSION {
+                earlier_readings::mark_earlier_readings(records)?;
             }
             let owner: (String, String) = records.find_value(&key)?.context("it names no owner")?;
             let ((chain_id, bank), (expected_chain_id, expected_bank)) = (&owner, &expected);

@@ -13,6 +13,7 @@ use super::{
     Journal,
     checks::MAX_HOLD_DAYS,
     claims::{allocate_sequence, insert_claim, is_pending, remove_claim, update_expiry},
+    earlier_readings::{confirm_reading, has_suspect_reading, remove_reading_marks},
     history::{record_entry, record_transaction_ids},
     keys::{Table, get_final_number},
     known::KnownReader,
@@ -323,9 +324,14 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
         Classification::Retry(batch) => {
             let stored = others.into_iter().find(|stored| stored.payment.batch.batch_id == batch.batch_id);
             let stored = stored.expect("each known batch is from `others`");
-            if stored.result.is_none() && is_suspended(records, stored.sequence)? {
-                if !allows_resumption {
-                    return Ok(Admission::Declined);
+            let is_suspended = stored.result.is_none() && is_suspended(records, stored.sequence)?;
+            if is_suspended && !allows_resumption {
+                return Ok(Admission::Declined);
+            }
+            confirm_reading(records, &stored, &payment)?;
+            if is_suspended {
+                if has_suspect_reading(records, stored.sequence)? {
+                    return Ok(Admission::Refused(Refusal::from_conflict(batch)));
                 }
                 remove_suspension(records, stored.sequence)?;
                 update_expiry(records, stored.sequence, |_| expires_at_ms)?;
@@ -427,6 +433,7 @@ pub(super) fn record_result(
     };
     let batch_id = &payment.batch.batch_id;
     remove_suspension(records, sequence)?;
+    remove_reading_marks(records, sequence)?;
     for table in [Table::Pending, Table::WithdrawalRequests] {
         records.remove_key(&table.build_number_key(sequence, &[]))?;
     }

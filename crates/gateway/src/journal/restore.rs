@@ -4,7 +4,10 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{Date, Entry, EntryBody, Error, PublicKey};
 
-use super::{Journal, keys::Table, known::KnownReader, payments::read_payment, records::Records};
+use super::{
+    Journal, earlier_readings::has_suspect_reading, keys::Table, known::KnownReader, payments::read_payment,
+    records::Records,
+};
 use crate::{classification::Status, message::Payment};
 
 pub(crate) const LOST_CORRECTION_CAUSE: &str = "this message may have been signed before the journal was restored, so withdraw the suspended payment first";
@@ -48,7 +51,8 @@ pub(super) fn mark_unverified(records: Records, sequence: u64) -> Result<()> {
 
 pub(super) fn is_suspended(records: Records, sequence: u64) -> Result<bool> {
     let find_mark = |table: Table| records.find_value::<()>(&table.build_number_key(sequence, &[]));
-    Ok(find_mark(Table::Suspended)?.or(find_mark(Table::Unverified)?).is_some())
+    Ok(find_mark(Table::Suspended)?.or(find_mark(Table::Unverified)?).is_some()
+        || has_suspect_reading(records, sequence)?)
 }
 
 pub(super) fn remove_suspension(records: Records, sequence: u64) -> Result<()> {

@@ -7,7 +7,7 @@ use meridel_types::{Error, Hash, decode, encode};
 
 use super::{
     Journal, StoredPayment,
-    claims::StoredContent,
+    claims::{StoredContent, remove_revoked_signature},
     keys::{Table, get_final_number},
     known::{KnownReader, is_retry},
     payments::{find_payment, list_payments, record_result},
@@ -128,14 +128,21 @@ pub(super) fn insert_withdrawal(records: Records, message: &[u8]) -> Result<Opti
 }
 
 /// Applies the bank's entry with `message`, whose time is `time_ms`. The entries before it must be indexed.
-pub(super) fn record_published_withdrawal(records: Records, message: &[u8], time_ms: u64) -> Result<()> {
+pub(super) fn record_published_withdrawal(
+    records: Records,
+    message: &[u8],
+    min_ledger_size: u64,
+    time_ms: u64,
+) -> Result<()> {
     let Some(batch_id) = insert_withdrawal(records, message)? else { return Ok(()) };
     records.remove_key(&Table::UnpublishedWithdrawals.build_key(&[&compute_message_hash(message).0]))?;
     for StoredPayment { sequence, payment, result } in list_payments(records, &batch_id)? {
-        if result.is_none()
-            && is_withdrawn(records, &payment.compute_identity())?
-            && !KnownReader::new(records, Some(time_ms)).was_sent(&payment)?
-        {
+        if result.is_some() || !is_withdrawn(records, &payment.compute_identity())? {
+            continue;
+        }
+        // The journal that withdrew it may have been an older copy, without this one's signature.
+        remove_revoked_signature(records, &payment, min_ledger_size)?;
+        if !KnownReader::new(records, Some(time_ms)).was_sent(&payment)? {
             let result = PaymentResult::Refused(Refusal::from_withdrawal());
             record_result(records, sequence, &payment, result, time_ms)?;
             records.put_value(&Table::ScannedWithdrawals.build_number_key(sequence, &[]), &())?;

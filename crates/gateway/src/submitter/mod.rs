@@ -18,6 +18,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meridel_client::{Client, ClientConfig, get_unix_ms};
+use meridel_iso20022::BusinessTimeZone;
 use meridel_types::{Batch, Date, Error, ErrorCode, KeyHandle, LedgerCommitment, MemberRecord, SignedBatch};
 use tokio::{
     sync::{Notify, oneshot, watch},
@@ -48,6 +49,8 @@ pub(crate) const FENCE_CAUSE: &str = "this gateway does not have the bank's curr
     install that key, or use the gateway that has it";
 const SUSPENSION_CAUSE: &str = "it was pending in a restored backup, or in a journal of 0.1.0; \
     send it again, or withdraw it";
+const SUSPECT_READING_CAUSE: &str = "an earlier release may have misread its file; send it again, \
+    and if that gets 409, withdraw it and send it under a new id";
 const WITHDRAWAL_CAUSE: &str =
     "its withdrawal is requested, and is confirmed once the ledger has recorded it";
 /// An estimated expiry within this error is kept, which saves a sync.
@@ -107,6 +110,7 @@ fn find_hold<'a>(attempt: &Attempt, verdict: &'a Verdict) -> Option<(Hold, &'a s
             (time_ms + SUBMIT_POLL_INTERVAL_MS, None, Delay::TIME_AHEAD_CAUSE)
         }
         Verdict::Wait(Delay::Suspended) => (u64::MAX, None, SUSPENSION_CAUSE),
+        Verdict::Wait(Delay::SuspectReading) => (u64::MAX, None, SUSPECT_READING_CAUSE),
         Verdict::Wait(Delay::WithdrawalRequested) => (u64::MAX, None, WITHDRAWAL_CAUSE),
         _ => return None,
     };
@@ -128,6 +132,7 @@ pub(crate) struct Submitter {
     client_config_path: PathBuf,
     driver: Driver,
     validity_ms: u64,
+    business_time_zone: BusinessTimeZone,
     queue: Mutex<Queue>,
     queue_change: Notify,
     monitor: Arc<Monitor>,
@@ -152,6 +157,7 @@ impl Submitter {
         client_config_path: PathBuf,
         driver: Driver,
         validity_ms: u64,
+        business_time_zone: BusinessTimeZone,
         monitor: Arc<Monitor>,
     ) -> Result<Arc<Self>> {
         let mut queue = Queue::default();
@@ -166,6 +172,7 @@ impl Submitter {
             client_config_path,
             driver,
             validity_ms,
+            business_time_zone,
             queue: Mutex::new(queue),
             queue_change: Notify::new(),
             monitor,
@@ -391,11 +398,31 @@ impl Submitter {
         Ok(())
     }
 
+    async fn review_earlier_readings(self: &Arc<Self>, members: Arc<[MemberRecord]>) -> Result<(), Error> {
+        let (submitter, directory) = (Arc::clone(self), Arc::clone(&self.driver.genesis_directory));
+        let suspend = move |sequences: Vec<u64>| {
+            if !sequences.is_empty() {
+                tracing::warn!(
+                    payments = sequences.len(),
+                    "suspended payments that an earlier release may have misread"
+                );
+            }
+            sequences.into_iter().for_each(|sequence| submitter.lock_queue().start_suspension(sequence));
+        };
+        self.driver
+            .journal
+            .review_earlier_readings(members, directory, self.business_time_zone.clone(), suspend)
+            .await
+    }
+
     /// Returns the ledger time of the round.
     async fn run_round(self: &Arc<Self>) -> Result<u64> {
         // The read is fresh only for the payments that were accepted before it.
         let start = Instant::now();
-        let LedgerRead { ledger, clock, payment_key, .. } = self.read_ledger().await?;
+        let LedgerRead { ledger, clock, members, payment_key, .. } = self.read_ledger().await?;
+        if !self.has_completed_round() {
+            self.review_earlier_readings(members).await?;
+        }
         self.store_expiries(clock).await?;
         self.index_history(ledger).await?;
         let payment_key = payment_key.filter(|_| !self.is_fenced()).context(FENCE_CAUSE)?;
@@ -404,6 +431,9 @@ impl Submitter {
             let _ = self.withdrawal_keys.renew_key(&payment_key, Date::from_unix_ms(ledger.time_ms)).await;
         }
         let candidates = self.lock_queue().list_candidates(ledger.time_ms, start);
+        if !candidates.is_empty() {
+            self.driver.update_rules_version().await;
+        }
         self.start_attempts(&candidates, ledger, &payment_key).await?;
         self.lock_queue().set_round_failure(None);
         self.has_completed_round.send_replace(true);
@@ -442,6 +472,12 @@ impl Submitter {
                     }
                     (Verdict::Wait(Delay::Withdrawn), _) => {
                         self.finish_scanned_withdrawals().await?;
+                        continue;
+                    }
+                    // It was sent again during this round, which may already have held one that was sent before it.
+                    (Verdict::Sign { .. } | Verdict::Wait(Delay::NoKey { .. }), _)
+                        if candidate.is_suspended =>
+                    {
                         continue;
                     }
                     (Verdict::Wait(Delay::NoKey { .. }), _) if !has_key => {
@@ -498,7 +534,9 @@ impl Submitter {
         (sequence, failure_count): (u64, u32),
     ) -> Option<PaymentResult> {
         let (predecessor, predecessor_progress) = predecessor.unzip();
-        let sign = |batch| turn.sign_batch(Batch { predecessor, chain_link: link, ..batch });
+        let sign = |batch| {
+            turn.sign_batch(self.driver.adapt_to_rules(Batch { predecessor, chain_link: link, ..batch }))
+        };
         let send = |signed| async move { Ok(self.client.submit_batch(&signed).await?) };
         let error = match self.driver.complete_attempt(attempt, verdict, sign, send).await {
             Ok(result) => return result,

@@ -8,7 +8,7 @@ use meridel_types::{
 
 use crate::fixture::*;
 
-fn register_member(cluster: &Cluster, index: usize, aliases: &[&str]) {
+pub fn register_member(cluster: &Cluster, index: usize, aliases: &[&str]) {
     let member = build_test_member(&derive_secrets(index, 0, SignatureScheme::Ed25519));
     let member = Member { aliases: aliases.iter().map(|&alias| alias.into()).collect(), ..member };
     cluster.pass_motion(MotionAction::Register { member: member.into() });

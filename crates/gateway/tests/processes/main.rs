@@ -6,6 +6,7 @@ mod crashes;
 mod damage;
 mod delayed_copies;
 mod duplicates;
+mod earlier_readings;
 mod failover;
 mod fixture;
 mod held_payments;
@@ -164,6 +165,12 @@ fn list_tests() -> Vec<Trial> {
         rollbacks::withdrawal_request_from_a_halt_ends_no_payment_of_a_later_journal,
         upgrade::known_issue_a_pending_payment_keeps_the_reading_of_an_earlier_release,
         rollbacks::new_journal_finds_a_withdrawal_from_before_the_longest_hold,
+        earlier_readings::payment_with_merged_rows_is_suspended_by_the_conversion,
+        earlier_readings::payment_to_a_former_alias_owner_is_suspended_by_the_conversion,
+        earlier_readings::payment_with_a_moved_time_is_suspended_by_the_conversion,
+        rollbacks::copy_with_a_revoked_signature_reports_the_withdrawal,
+        rollbacks::new_journal_in_another_time_zone_recognizes_every_retry,
+        rollbacks::journal_from_a_jump_of_ledger_time_reads_old_withdrawals_after_the_reset,
         rollbacks::copy_pays_exactly_the_payments_that_were_not_withdrawn,
         rollbacks::copy_learns_of_a_withdrawal_that_is_older_than_the_index,
         rollbacks::withdrawal_revokes_a_signature_that_the_journal_lacks,

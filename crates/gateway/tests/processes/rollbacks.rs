@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf, process::Command};
 
 use meridel_gateway::journal::Journal;
-use meridel_types::{Batch, ErrorCode, HistoryCheck};
+use meridel_types::{Batch, ErrorCode, HistoryCheck, MotionAction};
 
 use crate::{
     fixture::*,
@@ -159,5 +159,76 @@ pub fn new_journal_finds_a_withdrawal_from_before_the_longest_hold() {
     assert_eq!(cluster.start_gateway(0).confirm_withdrawal("rent"), 200);
     cluster.delete_journal();
     cluster.advance_clock(366 * DAY_S);
+    assert_eq!(cluster.start_gateway(0).post_until_available(&message).list_codes(), ["DS02"]);
+}
+
+/// One copy of the journal has signed the payment, and an older one has then withdrawn it.
+pub fn copy_with_a_revoked_signature_reports_the_withdrawal() {
+    let cluster = Cluster::start_at_noon();
+    let change_allowance =
+        |daily_bytes| cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes });
+    let payment = build_json("rent", &[(1, 900)]);
+    change_allowance(0);
+    let gateway = cluster.start_gateway(0);
+    wait_until(|| gateway.post_json("wait_ms=100", &payment).text.contains("allowance"));
+    drop(gateway);
+    copy_journal(&cluster);
+    cluster.delete_journal();
+    cluster.devnet.stop_all().unwrap();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(
+        [gateway.post_json("wait_ms=0", &payment).status, gateway.withdraw_payment("rent").status],
+        [202, 503]
+    );
+    cluster.start_nodes();
+    change_allowance(1 << 20);
+    assert_eq!(gateway.confirm_withdrawal("rent"), 200);
+    drop(gateway);
+    restore_copy(&cluster);
+    assert_eq!(wait_for_codes(&cluster.start_gateway(0), "rent"), "DS02");
+}
+
+pub fn new_journal_in_another_time_zone_recognizes_every_retry() {
+    let cluster = Cluster::start_at_noon();
+    let add_time = |message: String, time: &str| {
+        message.replace("<InstgAgt>", &format!("<SttlmTmReq><FrTm>{time}</FrTm></SttlmTmReq><InstgAgt>"))
+    };
+    let messages = [
+        build_dated("day", 1, 1, 0),
+        change_creation_date(&build_dated("created-earlier", 2, 1, 0), -1),
+        add_time(build_dated("time", 3, 1, 0), "05:30:00"),
+        add_time(build_pacs("pacs.009", "undated", &[(4, 1)]), "05:30:00"),
+    ];
+    let post_all = |gateway: &Caller| {
+        messages.each_ref().map(|message| gateway.post_until_available(message).list_codes().concat())
+    };
+    assert_eq!(post_all(&cluster.start_gateway(0)), ["ACSC"; 4]);
+    for zone in ["America/New_York", "Pacific/Auckland"] {
+        cluster.delete_journal();
+        let gateway =
+            cluster.try_start_gateway(0, &format!("{CONFIG}business_time_zone = '{zone}'")).unwrap();
+        for other in [build_dated("time", 3, 1, 0), add_time(build_dated("time", 3, 1, 0), "06:00:00")] {
+            assert_eq!(gateway.post_until_available(&other).list_codes(), ["DU01"], "{zone}");
+        }
+        assert_eq!(post_all(&gateway), ["ACSC"; 4], "{zone}");
+        assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 400);
+    }
+}
+
+pub fn journal_from_a_jump_of_ledger_time_reads_old_withdrawals_after_the_reset() {
+    let (mut cluster, message) = (Cluster::start_at_noon(), build_dated("rent", 1, 900, 120));
+    assert_eq!(cluster.start_gateway(0).post_xml("", &message).status, 202);
+    assert_eq!(cluster.start_gateway(0).confirm_withdrawal("rent"), 200);
+    cluster.delete_journal();
+    cluster.advance_clock((120 + 365) * DAY_S);
+    let gateway = cluster.start_gateway(0);
+    // The scan for the second payment stores a cursor.
+    for number in [2, 3] {
+        let payment = build_dated(&format!("ahead-{number}"), number, 1, 120 + 365);
+        assert_eq!(gateway.post_until_available(&payment).list_codes(), ["ACSC"]);
+    }
+    cluster.advance_clock(-365 * DAY_S);
+    cluster.reset_time(&gateway);
+    drop(gateway);
     assert_eq!(cluster.start_gateway(0).post_until_available(&message).list_codes(), ["DS02"]);
 }

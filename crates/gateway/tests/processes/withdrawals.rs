@@ -85,6 +85,9 @@ pub fn withdrawn_batch_that_another_client_pays_is_reported_as_settled() {
     cluster.submit_batch(Batch { not_before_ms, ..cluster.build_batch("rent", &[(0, 100)]) });
     assert_eq!(gateway.post_json("", &build_json("later", &[(0, 1)])).to_json()["status"], "settled");
     assert_eq!(wait_for_codes(&gateway, "rent"), "ACSC");
+    let listed = gateway.get_path("/v1/payments").to_json()["payments"][0].take();
+    assert_eq!([&listed["batch_id"], &listed["status"]], ["rent", "settled"]);
+    assert_eq!(listed["position"], gateway.get_path("/v1/payments/rent").to_json()["position"]);
     assert_eq!([post().status, gateway.withdraw_payment("rent").status], [200, 409]);
 }
 

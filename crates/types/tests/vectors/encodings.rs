@@ -70,6 +70,7 @@ fn generate_valid_cases() -> Vec<Value> {
             transaction_ids: Some(TransactionIds {
                 value_date: batch.date,
                 digests: vec![Some(TransactionDigest([7; 16])), None, None],
+                stated_times: Some(Hash([9; 32])),
             }),
             ..plain.clone()
         },

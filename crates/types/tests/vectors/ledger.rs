@@ -43,7 +43,7 @@ fn generate_valid_cases(ledger: &TestLedger) -> Vec<Value> {
         (
             "delegated withdrawal",
             "batch",
-            json!(build_delegated_withdrawal(&ledger.consortium).sign(&build_delegated_key())),
+            json!(build_delegated_withdrawal(&ledger.consortium).sign(get_delegated_key(&ledger.consortium))),
         ),
         ("executed batch of epoch 0", "receipt_file", json!(ledger.build_receipt_file(1))),
         ("exclusion of epoch 0", "receipt_file", json!(ledger.build_receipt_file(2))),
@@ -116,12 +116,14 @@ fn damage_batch(ledger: &TestLedger, mut damages: Damages<'_>) {
     damages.add("changed amount", "/batch/transfers/1/amount", MAX_AMOUNT - 1, InvalidSignature);
 }
 
-fn build_delegated_key() -> SecretKey {
-    SecretKey::from_seed(hash_label("delegated key").0)
+/// The vectors hold its seed.
+fn get_delegated_key(consortium: &TestConsortium) -> &SecretKey {
+    &consortium.secrets[2].payment_key
 }
 
 fn build_delegated_withdrawal(consortium: &TestConsortium) -> Batch {
-    let (batch, key) = (consortium.build_batch(1, "W/1", &[]), build_delegated_key().get_public_key());
+    let (batch, key) =
+        (consortium.build_batch(1, "W/1", &[]), get_delegated_key(consortium).get_public_key());
     let digest = compute_delegation_digest(batch.chain_id, batch.debtor, key, batch.date);
     let signature = consortium.secrets[1].payment_key.sign(&digest);
     let delegation = Some(Box::new(Delegation { key, last_date: batch.date, signature }));
@@ -137,7 +139,7 @@ fn damage_delegation(ledger: &TestLedger, mut damages: Damages<'_>) {
     let mut add_signed = |name, change: &dyn Fn(&mut Batch), error| {
         let mut batch = valid.clone();
         change(&mut batch);
-        damages.add(name, "", batch.sign(&build_delegated_key()), error);
+        damages.add(name, "", batch.sign(get_delegated_key(&ledger.consortium)), error);
     };
     let transfers = &build_full_batch(&ledger.consortium).transfers;
     let link = ChainLink { is_urgent: false, number: 1, min_previous: None };

@@ -213,6 +213,12 @@ impl Gateway {
         request.header("authorization", format!("Bearer {GATEWAY_TOKEN}")).call().is_ok()
     }
 
+    pub fn get_json(&self, path: &str) -> Value {
+        let request = build_agent().get(format!("{}{path}", self.url.split_once("/v1/").unwrap().0));
+        let mut response = request.header("authorization", format!("Bearer {GATEWAY_TOKEN}")).call().unwrap();
+        serde_json::from_str(&response.body_mut().read_to_string().unwrap()).unwrap()
+    }
+
     pub fn is_healthy(&self) -> bool {
         build_agent().get(format!("{}/healthz", self.url.split_once("/v1/").unwrap().0)).call().is_ok()
     }

@@ -122,6 +122,31 @@ fn set_wrong_pin(workspace: &Workspace) {
     workspace.write_file(key_path, workspace.read_file(key_path).replace("/pin\"", "/other-pin\""));
 }
 
+/// The round has found the first few suspended, and checks the others only after the signature of `p0`.
+#[test]
+fn payments_that_are_resumed_during_a_round_keep_their_order() {
+    let mut consortium = HsmConsortium::create(4);
+    let batch_ids = Vec::from_iter((0..9).map(|index| format!("p{index}")));
+    let gateway = consortium.start_gateway();
+    batch_ids.iter().for_each(|batch_id| assert_eq!(gateway.post_payment(batch_id, 0), "pending"));
+    drop(gateway);
+    consortium.workspace.run_text("gateway --config banks/B001ZZT0/gateway.toml backup copy");
+    let [directory, copy] =
+        ["banks/B001ZZT0/client-state", "copy"].map(|name| consortium.workspace.get_path(name));
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(copy, directory).unwrap();
+    consortium.workspace.write_file("fault", "400000");
+    let gateway = consortium.start_gateway();
+    assert_eq!(gateway.post_payment("p0", 0), "pending");
+    (1..4).for_each(|index| consortium.start_node(index));
+    wait_until(|| gateway.get_json("/v1/backlog")["held_payments"] == batch_ids.len() - 1);
+    batch_ids[1..].iter().for_each(|batch_id| drop(gateway.post_payment(batch_id, 0)));
+    wait_until(|| gateway.get_json("/v1/backlog")["pending_payments"] == 0);
+    for (position, batch_id) in batch_ids.iter().enumerate() {
+        assert_eq!(gateway.get_json(&format!("/v1/payments/{batch_id}"))["position"], position);
+    }
+}
+
 /// Together the signatures take longer than the timeout of one.
 #[test]
 fn backlog_does_not_time_out_a_slow_hsm() {

@@ -7,8 +7,10 @@ use std::{
 };
 
 use lzma_rust2::{XzOptions, XzReader, XzWriter};
+use meridel_client::Client;
+use meridel_gateway::{driver::Driver, journal::Journal};
 use meridel_storage::{StoreOptions, verify_store};
-use meridel_types::{DAY_MS, Date};
+use meridel_types::{Batch, DAY_MS, Date, TransactionIds, Transfer, testing::get_euro};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -19,7 +21,7 @@ use super::{
 };
 use crate::{
     fixtures::{FIXTURE_ROOT, move_listeners},
-    harness::{OPENING_BALANCE, PROGRAM, Workspace},
+    harness::{OPENING_BALANCE, PROGRAM, READY_TIMEOUT, Workspace, wait_until},
 };
 
 const FIRST_VERSION: &str = "0.1.0";
@@ -316,13 +318,19 @@ fn check_retries(session: &mut Session, record: &Record, is_in_window: bool) {
 }
 
 /// Starts this version on the release's data, `downtime_ms` after the release was stopped.
-fn check_upgrade(workspace: Workspace, version: &str, downtime_ms: u64) {
+/// Starts no node. The last value reserves the ports.
+fn open_fixture(workspace: Workspace, downtime_ms: u64) -> (Record, Bank, impl Sized) {
     let record: Record = serde_json::from_str(&workspace.read_file("record.json")).unwrap();
     let bank = Bank::open(workspace, Path::new(PROGRAM), record.stopped_at_ms + downtime_ms);
     let port_workspace = Workspace::new();
     let port_owner = port_workspace.create_cluster(VOTER_COUNT);
     move_listeners(&bank.devnet, &port_owner);
     bank.write_client_configs();
+    (record, bank, (port_owner, port_workspace))
+}
+
+fn check_upgrade(workspace: Workspace, version: &str, downtime_ms: u64) {
+    let (record, bank, _ports) = open_fixture(workspace, downtime_ms);
     check_stored_data(&bank, &record);
     bank.start_nodes();
     let gateway = bank.start_gateway(0).unwrap();
@@ -375,6 +383,35 @@ fn run_configured_release() -> (Workspace, String) {
     let read_variable = |name| std::env::var(name).unwrap_or_else(|_| panic!("{name} is not set"));
     let version = read_variable("MERIDEL_RELEASE_VERSION");
     (run_release(read_variable("MERIDEL_RELEASE_PROGRAM").as_ref(), &version), version)
+}
+
+/// Without a quorum, the fixture's nodes keep the rules of 0.3.0, and so report what that release does.
+#[test]
+fn submit_signs_transaction_ids_only_for_nodes_that_decode_them() {
+    let (_, bank, _ports) = open_fixture(unpack_fixture("0.3.0"), 1000);
+    let (runtime, nodes) = (tokio::runtime::Runtime::new().unwrap(), bank.devnet.get_nodes());
+    let client =
+        Client::from_config_file(&nodes[0].get_client_config_path()).unwrap().with_timeout(READY_TIMEOUT);
+    let (journal, _exit) = Journal::open(&client, &Journal::get_path(&client).unwrap(), None).unwrap();
+    let (driver, value_date) = (Driver::new(client.clone(), journal), bank.get_date());
+    let transfer = Transfer {
+        creditor: client.get_bank(),
+        currency: get_euro(),
+        amount: 1,
+        reference: None,
+        uetr: None,
+    };
+    let transaction_ids = Some(TransactionIds { value_date, digests: vec![None], stated_times: None });
+    let batch = Batch { transaction_ids, ..client.build_batch("new", value_date, false, vec![transfer]) };
+    let sign_batch = || runtime.block_on(driver.sign_batch(batch.clone())).unwrap();
+    for node in &nodes[..2] {
+        node.set_program(PROGRAM);
+        node.set_clock(&bank.clock);
+        node.start().unwrap();
+    }
+    assert_eq!(sign_batch().transaction_ids, None);
+    bank.start_nodes();
+    wait_until(|| *sign_batch() == batch);
 }
 
 #[test]

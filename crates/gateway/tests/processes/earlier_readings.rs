@@ -1,0 +1,87 @@
+//! Payments that were pending at a conversion, and that an earlier release may have misread.
+
+use crate::{aliases::register_member, fixture::*, held_payments::wait_for_codes};
+
+/// Makes the next start convert the journal, and the payments of the next day due.
+fn prepare_conversion(cluster: &mut Cluster) {
+    let connection = rusqlite::Connection::open(cluster.get_journal_path(0)).unwrap();
+    connection.pragma_update(None, "user_version", 3).unwrap();
+    cluster.advance_clock(DAY_S);
+}
+
+/// The payment `last` was accepted after the others, so they have been checked once it has settled.
+#[track_caller]
+fn assert_suspended(gateway: &Caller, expected: &[&str]) {
+    assert_eq!(wait_for_codes(gateway, "last"), "ACSC");
+    let held = gateway.get_path("/v1/held").to_json();
+    let held = held["payments"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(held.iter().map(|payment| payment["batch_id"].as_str().unwrap())), expected);
+    assert!(held.iter().all(|payment| payment["suspended"] == true), "{held:?}");
+}
+
+pub fn payment_with_merged_rows_is_suspended_by_the_conversion() {
+    let mut cluster = Cluster::start_at_noon();
+    let mut merged = build_json("merged", &[(0, 900_000)]);
+    merged["transfers"][0]["reference"] = ",EUR,2.00\nB003ZZT0,".into();
+    let (mut intended, mut last) = (merged.clone(), build_json("last", &[(0, 1)]));
+    intended["batch_id"] = "intended".into();
+    last["transfers"][0]["reference"] = "Invoice\nVia Verdi 17, Milano, Italy".into();
+    cluster.devnet.stop_all().unwrap();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(
+        [&merged, &intended, &last].map(|payment| gateway.post_json("wait_ms=0", payment).status),
+        [202; 3]
+    );
+    drop(gateway);
+    prepare_conversion(&mut cluster);
+    assert_suspended(&cluster.start_gateway(0), &["merged", "intended"]);
+
+    let gateway = cluster.start_gateway(0);
+    let file = "creditor,reference,currency,amount\nB002ZZT0,\",EUR,2.00\nB003ZZT0,\",EUR,9000.00\n";
+    assert_eq!(
+        gateway.post_payment(&format!("batch_id=merged&date={}", get_date()), "text/csv", file).status,
+        409
+    );
+    assert_eq!(gateway.post_json("", &intended).to_json()["status"], "settled");
+    assert_eq!(gateway.confirm_withdrawal("merged"), 200);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 900_001);
+}
+
+pub fn payment_to_a_former_alias_owner_is_suspended_by_the_conversion() {
+    let mut cluster = Cluster::start_at_noon();
+    register_member(&cluster, 4, &["B006ZZT0"]);
+    let messages = [("alias", 1, "B006ZZT0"), ("owner", 2, "B005ZZT0"), ("last", 3, "B002ZZT0")]
+        .map(|(message_id, number, name)| build_dated(message_id, number, 1, 1).replace("B002ZZT0", name));
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(messages.each_ref().map(|message| gateway.post_xml("", message).status), [202; 3]);
+    drop(gateway);
+    register_member(&cluster, 5, &[]);
+    prepare_conversion(&mut cluster);
+    let gateway = cluster.start_gateway(0);
+    assert_suspended(&gateway, &["alias", "owner"]);
+    let codes =
+        messages.each_ref().map(|message| gateway.post_until_available(message).list_codes().concat());
+    assert_eq!(codes, ["DU01", "ACSC", "ACSC"]);
+    assert_eq!(gateway.confirm_withdrawal("alias"), 200);
+    let report = gateway.post_xml("format=json", &messages[0].replace("alias", "again")).to_json();
+    assert_eq!([&report["status"], &report["transfers"][0]["creditor"]], ["settled", "B006ZZT0"]);
+}
+
+/// Without a zone, 0.3.0 read times as this release does in a configured UTC.
+pub fn payment_with_a_moved_time_is_suspended_by_the_conversion() {
+    let mut cluster = Cluster::start_at_noon();
+    let messages = [("moved", 1, "23:00:00-05:00"), ("local", 2, "03:00:00"), ("last", 3, "03:00:00-05:00")]
+        .map(|(message_id, number, time)| {
+            let elements = format!("<SttlmTmReq><FrTm>{time}</FrTm></SttlmTmReq><InstgAgt>");
+            build_dated(message_id, number, 1, 1).replace("<InstgAgt>", &elements)
+        });
+    let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}business_time_zone = 'UTC'")).unwrap();
+    assert_eq!(messages.each_ref().map(|message| gateway.post_xml("", message).status), [202; 3]);
+    drop(gateway);
+    prepare_conversion(&mut cluster);
+    assert_suspended(&cluster.start_gateway(0), &["moved"]);
+    let gateway =
+        cluster.try_start_gateway(0, &format!("{CONFIG}business_time_zone = 'America/Bogota'")).unwrap();
+    assert_eq!(gateway.post_until_available(&messages[0]).list_codes(), ["DU01"]);
+    assert_eq!(gateway.confirm_withdrawal("moved"), 200);
+}
