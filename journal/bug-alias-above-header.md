@@ -12,4 +12,4 @@ It now uses the list that it reads in each epoch, and only a refusal needs a fre
 
 **Cost.** A file with such a reference, or a title such as `Total,EUR,900.00`, is parsed twice, and costs `submit` a fresh read.
 
-**Test.** The CSV rows of `payment_under_an_overridden_alias_is_recognized_and_new_ones_reach_the_new_member`, which fails without the fix.
+**Test.** The CSV rows of `payment_under_an_overridden_alias_is_recognized_and_new_ones_reach_the_new_member`, which fails without the fix. With only the first attempt, its last row gets 503.

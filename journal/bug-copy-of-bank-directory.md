@@ -15,8 +15,7 @@ The size of the latest read would also make the gateway's batches in flight stal
 A second model tester broke the first form of this fix in four ways:
 
 - `message` was a JSON array of numbers, so two large withdrawals exceeded the Python client's limit on values. It is now hexadecimal.
-- Without the HSM, a rolled-back journal confirmed a payment that it had signed. Each start now counts as a possible rollback there. A payment that this process accepted
-  is exempt once one of its batches is ordered, which makes a surviving older copy unlikely, but does not exclude it.
+- Without the HSM, a rolled-back journal confirmed a payment that it had signed. A [withdrawal key](bug-withdrawal-without-hsm.md) now signs the entry there too.
 - A restored journal gave a withdrawn message an earlier generated id. Withdrawals are now also found by their transfers.
 - Nodes kept an entry through a halt, in which a later process signed the payment. None is sent in a halt.
 
@@ -24,12 +23,9 @@ A backup over 90 days old also confirmed the withdrawal of a settled payment, wh
 A new journal read only 90 days of history, and paid a message that was withdrawn before that. It now reads withdrawals for the longest hold and its date window,
 so its first scan of a ledger over a year old downloads about four times as much.
 
-**Still open.** Without its HSM the gateway cannot sign the entry, and a payment that is stuck for that reason must be withdrawable. The access key must only read.
-So that withdrawal is confirmed first and recorded later: `known_issue_a_rollback_within_an_hsm_outage_forgets_its_withdrawals`.
-
 **Cost.** One entry and one commit for each withdrawal, which shows other members its id and times. In a halt, or past the allowance, `DELETE` stops the payment but
 gets 503, and a correction must wait. Three tests in `failover.rs` had a 200 in a halt, and now expect it after the halt. Rules 3 gain a condition and a number for each bank.
 
 **Tests.** `file_copy_of_the_journal_pays_no_withdrawn_payment`, those in `rollbacks.rs`, `restarted_gateway_needs_its_hsm_to_confirm_the_withdrawal_of_a_due_payment`,
-and `withdrawal_without_the_hsm_is_published_when_it_returns`.
+and `withdrawal_without_the_hsm_outlasts_a_rollback_after_its_return`.
 Each failed on the gateway before the fix. The rule has two tests in `version_3.rs`.

@@ -4,8 +4,14 @@
 
 **Cause.** The journal holds the parsed batch, and not the file.
 
-**No general fix is possible.** If the marks were in an ignored column, or the unread part was a foreign element or a second body, the record equals that of a correct file. Suspending
-every pending payment at the upgrade would make correct ones miss their value dates. A merged reference or a moved time leaves a trace, but nothing checks for those.
-The upgrade steps ask for a review of the held payments.
+**Fix.** The first round after a conversion reviews the pending payments, with the current members and zone. Three errors leave a trace. A merged reference holds a line break and a
+currency cell. A creditor has an alias that a later member overrides. A time of day is stored with its text, so it is read again. Such a payment is suspended until this release reads
+its file alike. A retry that matches only by the times as written, or under the earlier alias, confirms nothing and gets DU01.
 
-**Test.** `known_issue_a_pending_payment_keeps_the_reading_of_an_earlier_release`.
+**What cannot be fixed.** If the marks were in an ignored column, or the unread part was a row above the header, a foreign element or a second body, the record is byte for byte that of a
+correct file. So is one of 0.1.0 whose value date was ignored. The only remedy is to suspend every pending payment. Correct ones would then miss their value dates, which
+`payments_continue_after_an_upgrade` forbids. The upgrade steps ask for a review of the held payments.
+
+**Cost.** A correct payment with such a trace, such as one that names a former owner of an alias by its own BIC, must be sent again.
+
+**Tests.** The three in `earlier_readings.rs` fail without the review. `known_issue_a_pending_payment_keeps_the_reading_of_an_earlier_release` has no trace.

@@ -12,12 +12,12 @@ backup of 0.3.0 is recognized because it is not in WAL mode; only that tester's 
 correction that may have been signed.
 
 A third tester showed that a bank's first payment leaves no such batch. A withdrawal now [revokes lost signatures on the ledger](bug-copy-of-bank-directory.md), and the
-rule above applies only while the HSM is unavailable. `meridel submit` still gave the final conflict to a correction, and now exits 5:
+rule above applies only to corrections. `meridel submit` still gave the final conflict to a correction, and now exits 5:
 `submit_refuses_no_correction_that_a_restored_journal_may_have_signed`.
 
-**Cost.** Without the HSM, on the day of a restore, such a payment is stopped but keeps its identifiers until midnight.
+**Cost.** On the day of a restore, a correction waits until the suspended payment is withdrawn.
 
-**Tests.** `unpublished_withdrawal_is_confirmed_only_if_no_lost_signature_can_settle` covers each condition of the rule without the HSM.
+**Tests.** `lost_signature_is_excluded_only_if_none_can_settle` covers each condition of the rule.
 `restored_gateway_confirms_a_withdrawal_once_a_lost_signature_has_expired`,
 `new_journal_confirms_no_withdrawal_that_its_predecessor_may_have_signed`, `suspended_payment_refuses_no_correction_that_may_have_been_signed`. Each failed on
 the code before the fix.

@@ -8,6 +8,9 @@
 and the entry starts at one of its midnights. Accepting any midnight of the value date took 11:00 today for tomorrow in New Zealand, which a second model tester showed:
 `new_journal_takes_no_earliest_time_as_the_next_value_date`.
 
-**Cost.** Such an entry with an earliest time on a quarter hour counts as a copy too, as it does for the ledger. Another journal in another zone still gives DU01, which names the settled batch, in the other cases.
+That left DU01 for a time of day, and for a value date other than the batch's date. A batch now carries the digest of its times as written, which claims already had, so the rule above
+applies only to entries from before 0.4.0. Those hold one instant and no zone, and `FrTm` 10:00 in one zone is 11:00 in the next, so nothing can tell their retry from a correction.
 
-**Tests.** `submit_in_another_time_zone_keeps_the_times_of_the_gateway`, `message_is_unchanged_in_another_time_zone`. Each failed on the code before the fix.
+**Cost.** Up to 39 bytes, and one for each transfer, in a batch with a value date or time. An old entry with an earliest time on a quarter hour counts as a copy too, as it does for the ledger.
+
+**Tests.** `new_journal_in_another_time_zone_recognizes_every_retry`, `submit_in_another_time_zone_keeps_the_times_of_the_gateway`, `message_is_unchanged_in_another_time_zone`. Each failed on the code before the fix.

@@ -12,8 +12,10 @@ A retry through a library or another journal still released the payments behind 
 refused, and the gateway signs it again with the right predecessor. Naming two predecessors would fail after two retries. The journal's sequence numbers would let
 an old link satisfy a released held payment, so each process counts from a random number.
 
-**What cannot be fixed.** The retried payment itself can still pass. The earlier one may exist only on the disk of a stopped gateway, and to the library and the ledger that
-run equals one without it, in which the retry must settle. `known_issue_a_retry_through_a_library_passes_an_earlier_payment` is that run.
+**What cannot be fixed.** The retried payment itself can still pass. In one run, a gateway that reaches no node accepts A and B, as it must, and stays cut off. In another, it has accepted only B.
+A library on another host then sends B. No message from the gateway has reached that host or a node, so both runs are the same to them. In the second, B must settle, since progress may not depend on a gateway.
+So it settles in the first, before A. Only an answer to A that waits for the ledger, or a ledger that refuses the bank's other clients, would separate the runs.
+`known_issue_a_retry_through_a_library_passes_an_earlier_payment` is the first.
 
 **Cost.** A retry through `submit` must be repeated. A link adds up to 18 bytes to a batch, and verifiers before 0.4.0 cannot read it. After a foreign copy, or a restart with
 batches in flight, a successor may need a second attempt.

@@ -12,6 +12,9 @@ and only a batch with UETRs has a content hash. But the frames of SQLite's write
 A payment is now paid unattended if it was inserted after the start of that log: the log holds the journal's creation, or the intact main file lacks the row. That its page is in the
 log proves nothing, since SQLite copies a damaged page there when it adds a row.
 
+**What cannot be fixed.** Without the log, an intact journal with 42,843.05 and a damaged one with 900.01 are the same bytes, and the ledger has seen neither payment. Whatever pays the
+first unattended pays the second too.
+
 **Cost.** The conversion copies the log, of up to about 128 MiB, and may read the main file twice. A payment that has been checkpointed after the log's first restart, or whose log is gone, is still suspended.
 
 **Test.** `version_1_payment_without_a_checksum_is_paid_only_as_it_is_sent_again`. It failed on the code before the fix, as did
