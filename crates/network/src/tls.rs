@@ -155,10 +155,6 @@ macro_rules! implement_signature_checks {
                 &PROVIDER.signature_verification_algorithms,
             )
         }
-
-        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-            vec![SignatureScheme::ED25519]
-        }
     };
 }
 
@@ -183,6 +179,10 @@ impl ServerCertVerifier for PinnedServerVerifier {
         Ok(ServerCertVerified::assertion())
     }
 
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ED25519]
+    }
+
     implement_signature_checks!();
 }
 
@@ -204,7 +204,22 @@ impl ClientCertVerifier for ClientKeyVerifier {
         _intermediates: &[CertificateDer<'_>],
         _now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        extract_key(certificate).map(|_| ClientCertVerified::assertion())
+        // Otherwise a key of another type counts as none.
+        if self.client_auth_mandatory() {
+            extract_key(certificate)?;
+        }
+        Ok(ClientCertVerified::assertion())
+    }
+
+    /// Firefox lacks Ed25519, and aborts unless it knows a scheme, even if it has no certificate. Few
+    /// personal certificates have P-384, so browsers rarely ask their users to choose one.
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        match self.0 {
+            ClientAuthentication::Required => vec![SignatureScheme::ED25519],
+            ClientAuthentication::Optional => {
+                vec![SignatureScheme::ED25519, SignatureScheme::ECDSA_NISTP384_SHA384]
+            }
+        }
     }
 
     implement_signature_checks!();
@@ -242,13 +257,18 @@ mod tests {
 
     /// Returns the client's key as the server sees it.
     fn run_handshake(client: ClientConfig, server: ServerConfig) -> Result<Option<PublicKey>, Error> {
+        connect_server(client, server).map(|server| get_peer_key(&server))
+    }
+
+    /// Returns the server's side of the connection.
+    fn connect_server(client: ClientConfig, server: ServerConfig) -> Result<Connection, Error> {
         let mut client = ClientConnection::new(Arc::new(client), get_server_name())?.into();
         let mut server = ServerConnection::new(Arc::new(server))?.into();
         transfer_records(&mut client, &mut server)?;
         transfer_records(&mut server, &mut client)?;
         transfer_records(&mut client, &mut server)?;
         assert!(!client.is_handshaking() && !server.is_handshaking());
-        Ok(get_peer_key(&server))
+        Ok(server)
     }
 
     #[test]
@@ -268,6 +288,22 @@ mod tests {
             |mode| run_handshake(build_client_config(None, server_key), build_server_config(&server, mode));
         assert_eq!(connect(ClientAuthentication::Optional), Ok(None));
         assert_eq!(connect(ClientAuthentication::Required), Err(Error::NoCertificatesPresented));
+    }
+
+    /// A client presents its certificate only if the server has named a scheme for it.
+    #[test]
+    fn optional_authentication_names_a_scheme_of_browsers_whose_key_counts_as_none() {
+        let key_pair = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap();
+        let certificate = rcgen::CertificateParams::default().self_signed(&key_pair).unwrap();
+        let pkcs8 = PrivatePkcs8KeyDer::from(key_pair.serialize_der());
+        let key = CertifiedKey::from_der(vec![certificate.into()], pkcs8.into(), &PROVIDER).unwrap();
+        let (identity, server_key) = generate_identity();
+        let config = build_client_config(Some(&Identity(Arc::new(key))), server_key);
+        let connect = |mode| connect_server(config.clone(), build_server_config(&identity, mode));
+        let server = connect(ClientAuthentication::Optional).unwrap();
+        assert!(server.peer_certificates().is_some());
+        assert_eq!(get_peer_key(&server), None);
+        assert!(connect(ClientAuthentication::Required).is_err());
     }
 
     #[test]
