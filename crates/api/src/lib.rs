@@ -177,16 +177,25 @@ fn build_http_tls(
         .or_else(|| build_pinned_tls(config, config.http_listen, transport_key))
 }
 
+fn load_start_policy(config: &ApiConfig, genesis: &Genesis, bank: BankId) -> anyhow::Result<AccessPolicy> {
+    config.limits.validate()?;
+    let mut failures = Vec::new();
+    let policy = AccessPolicy::load(config, genesis, bank, &mut failures);
+    access::TokenDigest::check_start_failures(failures).map(|()| policy)
+}
+
+/// Fails if [`start_api`] would refuse the limits or the tokens of `config`.
+pub fn check_api_config(config: &ApiConfig, genesis: &Genesis, bank: BankId) -> anyhow::Result<()> {
+    load_start_policy(config, genesis, bank).map(drop)
+}
+
 /// Binds both listeners and starts to serve them. No access key is accepted before the first
 /// call of [`ApiHandle::set_members`].
 pub async fn start_api(config: ApiConfig, context: ApiContext) -> anyhow::Result<ApiHandle> {
     let limits = config.limits;
-    limits.validate()?;
     let ApiContext { genesis, bank, transport_key, commands } = context;
+    let policy = load_start_policy(&config, &genesis, bank)?;
     let budgets = Budgets::new(&limits, genesis.fault_bound);
-    let mut failures = Vec::new();
-    let policy = AccessPolicy::load(&config, &genesis, bank, &mut failures);
-    access::TokenDigest::check_start_failures(failures)?;
     let shared = Arc::new(Shared {
         response_sizes: ResponseSizes::new(&genesis),
         genesis,

@@ -2,15 +2,18 @@
 
 use std::{
     io::Write,
+    net::TcpListener,
     ops::RangeInclusive,
     path::{Path, PathBuf},
+    sync::mpsc,
+    thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use futures_util::{StreamExt, stream};
-use meridel_api::{DiskSpace, web::load_certificate};
+use meridel_api::{DiskSpace, check_api_config, web::load_certificate};
 use meridel_client::{Client, ClientConfig, get_unix_ms};
 use meridel_keystore::{
     CLIENT_HSM_TIMEOUT, NodeKeys, StoredKey, get_key_path, get_role_name, read_genesis, read_node_keys,
@@ -106,6 +109,11 @@ pub async fn run_doctor(arguments: DoctorArguments, output: &Output) -> Result<(
     let mut checks = Checks::default();
     let opened = ClientConfig::read(&arguments.client.config)
         .map_err(Into::into)
+        // The node that runs for the bank of a standby has another token.
+        .map(|config| ClientConfig {
+            operator_token: config.operator_token.filter(|_| !arguments.standby),
+            ..config
+        })
         .and_then(|config| Ok((arguments.client.call.open_client(&config)?, config)));
     let describe_client = |(client, config): &(Client, ClientConfig)| {
         let detail = format!("{} on chain {}", config.bank, client.get_verifier().get_chain_id());
@@ -390,6 +398,7 @@ async fn check_node(
         |config: &NodeConfig| check_node_config(config, client, member.filter(|_| !arguments.standby));
     let Some(config) = checks.add_step("node_config", NodeConfig::read(path), describe) else { return };
     let keys = if arguments.standby {
+        checks.add_check("listeners", check_standby_listeners(&config));
         check_standby_keys(&config, client, member).await
     } else {
         check_node_keys(&config, member)
@@ -399,6 +408,9 @@ async fn check_node(
     let directory =
         config.data_directory.ancestors().find(|directory| !arguments.standby || directory.exists());
     checks.add_check("disk", check_disk(directory.unwrap_or(Path::new("."))));
+    if let Some(directory) = &config.storage.archive_directory {
+        checks.add_check("archive", check_archive(directory));
+    }
     let has_no_files = match std::fs::read_dir(&config.data_directory) {
         Ok(mut entries) => {
             entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == meridel_storage::LOST_AND_FOUND))
@@ -424,7 +436,8 @@ async fn check_node(
 }
 
 fn check_node_config(config: &NodeConfig, client: &Client, member: Option<&Member>) -> Result<Finding> {
-    let chain_id = read_genesis(&config.genesis)?.compute_chain_id();
+    let genesis = read_genesis(&config.genesis)?;
+    let chain_id = genesis.compute_chain_id();
     let expected = (client.get_bank(), client.get_verifier().get_chain_id());
     ensure!(
         (config.bank, chain_id) == expected,
@@ -435,6 +448,7 @@ fn check_node_config(config: &NodeConfig, client: &Client, member: Option<&Membe
     for path in config.api.operator_token.iter().chain(&config.api.client_tokens) {
         read_token(path)?;
     }
+    check_api_config(&config.api, &genesis, config.bank)?;
     config.api.http_certificate.as_ref().map(load_certificate).transpose()?;
     let listeners = [config.network.listen, config.api.stream_listen, config.api.http_listen];
     let registered =
@@ -445,6 +459,32 @@ fn check_node_config(config: &NodeConfig, client: &Client, member: Option<&Membe
         }
     }
     Ok((Level::Ok, format!("listens on {}", listeners.map(|listener| listener.to_string()).join(", "))))
+}
+
+/// A failover cannot be taken back, so the standby must be able to start. It may run already, and hold its ports.
+fn check_standby_listeners(config: &NodeConfig) -> Result<Finding> {
+    let listeners = [config.network.listen, config.api.stream_listen, config.api.http_listen];
+    for (index, listener) in listeners.iter().enumerate() {
+        TcpListener::bind((listener.ip(), 0))
+            .with_context(|| format!("this host cannot listen on {listener}"))?;
+        ensure!(
+            listener.port() == 0 || !listeners[..index].contains(listener),
+            "two listeners use {listener}"
+        );
+    }
+    Ok((Level::Ok, "this host has the listeners' addresses".into()))
+}
+
+/// The node runs without its archive, so a failure is a warning.
+fn check_archive(directory: &Path) -> Result<Finding> {
+    let ((sender, receiver), directory) = (mpsc::channel(), directory.to_owned());
+    // The volume may hang. The node creates a missing directory.
+    thread::spawn(move || {
+        sender.send(check_disk(directory.ancestors().find(|path| path.exists()).unwrap_or(Path::new("."))))
+    });
+    let result =
+        receiver.recv_timeout(PROBE_TIMEOUT).with_context(|| format!("no answer within {PROBE_TIMEOUT:?}"));
+    result.flatten().or_else(|error| warn_if(true, format!("{error:#}")))
 }
 
 fn has_voting_key(keys: &NodeKeys, member: &Member) -> bool {

@@ -412,3 +412,34 @@ fn doctor_does_not_count_a_voter_with_a_wrong_clock_as_margin() {
         assert!(report.contains(expected), "{report}");
     }
 }
+
+#[test]
+fn doctor_refuses_a_standby_whose_configuration_cannot_start() {
+    let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
+    let (_devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
+    prepare_site(&workspace, STANDBY, port_owner.get_node(0), "");
+    let (path, doctor) =
+        (workspace.get_path(&format!("{STANDBY}/node.toml")), format!("{STANDBY_DOCTOR} --standby"));
+    let original = NodeConfig::read_unresolved(&path).unwrap();
+    let write_config = |update: fn(&mut NodeConfig)| {
+        let mut config = original.clone();
+        update(&mut config);
+        config.write(&path).unwrap();
+    };
+    let expect_error = |update, cause| {
+        write_config(update);
+        let report = workspace.run_failing(&doctor, "1 of ").json.to_string();
+        assert!(report.contains(cause), "{report}");
+    };
+    // No host can listen on a multicast address of IPv6.
+    expect_error(|config| config.api.http_listen = "[ff05::1]:7402".parse().unwrap(), "cannot listen");
+    expect_error(|config| config.api.http_listen = config.api.stream_listen, "two listeners");
+    expect_error(
+        |config| config.api.client_tokens.extend(config.api.operator_token.clone()),
+        "operator token",
+    );
+    expect_error(|config| config.api.limits.remote_thread_percent = 0, "remote_thread_percent");
+    write_config(|config| config.storage.archive_directory = Some("node.toml/archive".into()));
+    let report = workspace.run_text(&doctor);
+    assert!(report.contains("warning archive") && report.contains("ok      peers"), "{report}");
+}
