@@ -183,9 +183,7 @@ impl Ledger {
         if let Some(key) = batch.get_predecessor_key()
             && find_live_record(key)?.is_none()
         {
-            let wait = Wait::Predecessor(key);
-            let is_expired = time_ms > batch.expires_at_ms;
-            return Ok(Err(if is_expired { wait.to_error().into() } else { Unorderable::Waiting(wait) }));
+            return Ok(Err(Unorderable::Waiting(Wait::Predecessor(key))));
         }
         if let Some(Err(error)) = self.rules.get_state().map(|state| state.check_chain_link(batch)) {
             return Ok(Err(error.into()));

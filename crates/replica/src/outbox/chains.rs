@@ -2,13 +2,16 @@
 //!
 //! A batch leaves only if its predecessor has committed, or has left before it in the same size class and to the
 //! same carrier. An owner of a lane may also split a chain of small batches over lanes, because only it learns
-//! which batches a block has skipped.
+//! which batches a block has skipped. A batch with `chain_link.min_previous` follows only the copy with that number.
 //!
 //! Rule: docs/protocol.md#chains. Test: crates/sim/tests/scenarios/chains.rs.
 
 use meridel_types::{BankId, BatchKey, SignedBatch};
 
-use super::{Entry, EntryId, Outbox, State};
+use super::{
+    Entry, EntryId, Outbox, State,
+    entries::{find_awaited_number, list_satisfied_numbers},
+};
 use crate::SizeClass;
 
 /// A debtor's chains stay in one lane for this long after a split one has wasted a placement.
@@ -49,8 +52,10 @@ impl Outbox {
             if needs_own_lane { AllowedCarriers::Only(self.own_bank) } else { AllowedCarriers::Any };
         let Some(key) = entry.awaited_key else { return unrestricted };
         let class = SizeClass::from_batch(&entry.batch);
-        let predecessor =
-            self.entries.find_last_placed(&key).filter(|other| SizeClass::from_batch(&other.batch) == class);
+        let predecessor = self
+            .entries
+            .find_last_placed(key, find_awaited_number(&entry.batch))
+            .filter(|other| SizeClass::from_batch(&other.batch) == class);
         let is_first = || {
             let first = self.classes[class as usize].backlog.find_first(entry.batch.debtor);
             first.is_none_or(|id| *id == EntryId::from_batch(&entry.batch))
@@ -79,23 +84,37 @@ impl Outbox {
         // What has followed a lost batch on its route is lost too. The rest of a split chain is parked instead.
         let is_chain_lost = entry.attempt_count > 0 && !self.can_split_chain(&entry.batch, now_us);
         if let Some(batch) = self.set_state(id, Some(state), now_us).filter(|_| is_chain_lost) {
-            self.block_successors(batch.get_id_key(), now_us);
+            self.block_successors(batch, now_us);
         }
     }
 
     /// Runs after `batch` has been placed.
     pub(super) fn release_successors(&mut self, batch: &SignedBatch, now_us: u64) {
-        for id in self.entries.list_blocked_successors(batch.get_id_key(), SizeClass::from_batch(batch)) {
+        for id in self.entries.list_blocked_successors(batch) {
             self.set_state(id, Some(State::Queued { clock_us: self.clock_us }), now_us);
         }
     }
 
-    /// Blocks the entries that follow `key`, directly or through each other. Each is visited once.
-    pub(super) fn block_successors(&mut self, key: BatchKey, now_us: u64) {
-        let mut keys = vec![key];
-        while let Some(key) = keys.pop() {
-            for id in self.entries.list_released_successors(key) {
-                keys.extend(self.set_state(id, Some(State::Blocked), now_us).map(|batch| batch.get_id_key()));
+    /// Blocks the entries that follow `batch`, directly or through each other. Each is visited once.
+    pub(super) fn block_successors(&mut self, batch: SignedBatch, now_us: u64) {
+        let mut batches = vec![batch];
+        while let Some(batch) = batches.pop() {
+            for id in self.entries.list_released_successors(&batch) {
+                batches.extend(self.set_state(id, Some(State::Blocked), now_us));
+            }
+        }
+    }
+
+    /// Runs after `batch` has committed. A successor of another copy is probably stale, and its chain would fill
+    /// the window ahead of the valid one, so it is not queued before the ledger has checked it.
+    pub(super) fn resolve_successors(&mut self, batch: &SignedBatch, now_us: u64) {
+        for id in Vec::from_iter(self.entries.list_successors(batch.get_id_key())) {
+            let awaited_number = self.find_batch(&id).and_then(find_awaited_number);
+            if list_satisfied_numbers(batch).any(|number| number == awaited_number) {
+                self.update_predecessor(id, false, now_us);
+            } else {
+                self.entries.set_lacks_predecessor(id, false);
+                self.unchecked_links.insert(id);
             }
         }
     }

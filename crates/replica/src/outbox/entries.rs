@@ -84,13 +84,23 @@ struct IdRecord {
     last_placed: Option<EntryId>,
 }
 
-/// An entry's `awaited_key`, its size class if it is blocked, and its id.
-type Dependency = (BatchKey, Option<SizeClass>, EntryId);
+/// An entry's `awaited_key`, its awaited link number, its size class if it is blocked, and its id.
+type Dependency = (BatchKey, Option<u64>, Option<SizeClass>, EntryId);
+
+/// Returns the link number of the predecessor's copy that `batch` follows, or `None` if it follows any copy.
+pub(super) fn find_awaited_number(batch: &SignedBatch) -> Option<u64> {
+    batch.chain_link?.min_previous
+}
+
+/// Returns the results of [`find_awaited_number`] that this copy of a predecessor satisfies.
+pub(super) fn list_satisfied_numbers(batch: &SignedBatch) -> impl Iterator<Item = Option<u64>> {
+    std::iter::once(None).chain(batch.chain_link.map(|link| Some(link.number)))
+}
 
 impl Entry {
     fn build_dependency(&self, id: EntryId) -> Option<Dependency> {
         let class = (self.state == State::Blocked).then(|| SizeClass::from_batch(&self.batch));
-        Some((self.awaited_key?, class, id))
+        Some((self.awaited_key?, find_awaited_number(&self.batch), class, id))
     }
 }
 
@@ -99,6 +109,8 @@ pub(super) struct Entries {
     entries: BTreeMap<EntryId, Entry>,
     debtors: BTreeMap<BankId, Debtor>,
     id_records: HashMap<BatchKey, IdRecord>,
+    /// The entry that was placed last, by id key and link number.
+    placed_links: HashMap<(BatchKey, u64), EntryId>,
     dependencies: BTreeSet<Dependency>,
     next_sequence: u64,
     /// Where the next scan for old entries starts. `None` is the lowest id.
@@ -140,38 +152,39 @@ impl Entries {
         self.id_records.contains_key(key)
     }
 
-    /// Returns the entry with an id key that was placed last, in whichever state it is now.
-    pub fn find_last_placed(&self, key: &BatchKey) -> Option<&Entry> {
-        self.entries.get(self.id_records.get(key)?.last_placed.as_ref()?)
-    }
-
-    /// Returns the dependencies on `key`, from those with `first_class` on.
-    fn list_dependencies(
-        &self,
-        key: BatchKey,
-        first_class: Option<SizeClass>,
-    ) -> impl Iterator<Item = &Dependency> {
-        let dependencies = self.dependencies.range((key, first_class, EntryId::build_lowest(Hash::ZERO))..);
-        dependencies.take_while(move |(other, ..)| *other == key)
+    /// Returns the entry with `key`, and with `link_number` if that is given, that was placed last. It may have
+    /// another state by now.
+    pub fn find_last_placed(&self, key: BatchKey, link_number: Option<u64>) -> Option<&Entry> {
+        self.entries.get(match link_number {
+            Some(number) => self.placed_links.get(&(key, number))?,
+            None => self.id_records.get(&key)?.last_placed.as_ref()?,
+        })
     }
 
     /// Returns the entries that wait for the commit of `key`.
     pub fn list_successors(&self, key: BatchKey) -> impl Iterator<Item = EntryId> {
-        self.list_dependencies(key, None).map(|(.., id)| *id)
+        let dependencies = self.dependencies.range((key, None, None, EntryId::build_lowest(Hash::ZERO))..);
+        dependencies.take_while(move |(other, ..)| *other == key).map(|(.., id)| *id)
     }
 
-    fn collect_successors(&self, key: BatchKey, class: Option<SizeClass>) -> Vec<EntryId> {
-        let dependencies = self.list_dependencies(key, class).take_while(|(_, other, _)| *other == class);
-        dependencies.map(|(.., id)| *id).collect()
+    /// Returns the successors that follow this copy of `batch`. `class` is that of a [`Dependency`].
+    fn collect_successors(&self, batch: &SignedBatch, class: Option<SizeClass>) -> Vec<EntryId> {
+        let key = batch.get_id_key();
+        let list_dependencies = |number| {
+            let dependencies =
+                self.dependencies.range((key, number, class, EntryId::build_lowest(Hash::ZERO))..);
+            dependencies.take_while(move |other| (other.0, other.1, other.2) == (key, number, class))
+        };
+        list_satisfied_numbers(batch).flat_map(list_dependencies).map(|(.., id)| *id).collect()
     }
 
-    pub fn list_blocked_successors(&self, key: BatchKey, class: SizeClass) -> Vec<EntryId> {
-        self.collect_successors(key, Some(class))
+    pub fn list_blocked_successors(&self, batch: &SignedBatch) -> Vec<EntryId> {
+        self.collect_successors(batch, Some(SizeClass::from_batch(batch)))
     }
 
-    /// Returns the successors of `key` that are not blocked.
-    pub fn list_released_successors(&self, key: BatchKey) -> Vec<EntryId> {
-        self.collect_successors(key, None)
+    /// Returns the successors of `batch` that are not blocked.
+    pub fn list_released_successors(&self, batch: &SignedBatch) -> Vec<EntryId> {
+        self.collect_successors(batch, None)
     }
 
     /// Returns the entries, inserted by `time_us`, that follow no orderable entry. That includes cycles.
@@ -256,11 +269,13 @@ impl Entries {
         }
         debtor.active_counts[class] += usize::from(is_active);
         debtor.active_counts[class] -= usize::from(previous.is_active());
+        let link_key = batch.chain_link.map(|link| (key, link.number));
         if let Some(state) = state {
             entry.state = state;
             self.dependencies.extend(entry.build_dependency(id));
             if let State::Placed { carrier, .. } = state {
                 (record.last_placed, entry.last_carrier) = (Some(id), Some(carrier));
+                self.placed_links.extend(link_key.map(|link_key| (link_key, id)));
             }
         } else {
             debtor.byte_counts[class] -= batch.get_encoded_length() + OVERHEAD_BYTES;
@@ -268,6 +283,9 @@ impl Entries {
             record.orderable_count -= usize::from(entry.awaited_key.is_none());
             if record.entry_count == 0 {
                 self.id_records.remove(&key);
+            }
+            if let Some(link_key) = link_key.filter(|link_key| self.placed_links.get(link_key) == Some(&id)) {
+                self.placed_links.remove(&link_key);
             }
             self.entries.remove(&id);
         }

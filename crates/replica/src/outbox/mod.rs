@@ -81,6 +81,8 @@ pub(crate) struct Outbox {
     /// The last result of [`Self::count_recent_handoff_bytes`], and its time.
     recent_handoffs: (u64, u64),
     split_backoffs: BTreeMap<BankId, Backoff>,
+    /// The entries that follow another copy of their predecessor than the committed one.
+    unchecked_links: BTreeSet<EntryId>,
     abandoned: AbandonedBatches,
     has_lanes: bool,
     owns_lane: bool,
@@ -114,6 +116,7 @@ impl Outbox {
             recent_handoffs: (0, 0),
             view_timeout_us: None,
             split_backoffs: BTreeMap::new(),
+            unchecked_links: BTreeSet::new(),
             abandoned: AbandonedBatches::default(),
             has_lanes: true,
             owns_lane: false,
@@ -250,7 +253,8 @@ impl Outbox {
                 placements.push_back((placed_us, id));
                 self.carriers.record_placement(carrier, class, byte_count as u64, placed_us);
             }
-            Some(State::Blocked | State::Parked) | None => {}
+            Some(State::Blocked | State::Parked) => {}
+            None => _ = self.unchecked_links.remove(&id),
         }
         Some(batch)
     }
@@ -261,7 +265,7 @@ impl Outbox {
             self.abandoned.insert_hash(id.content_hash);
         }
         if let Some(batch) = self.set_state(id, None, now_us) {
-            self.block_successors(batch.get_id_key(), now_us);
+            self.block_successors(batch, now_us);
         }
     }
 
@@ -322,11 +326,7 @@ impl Outbox {
                 self.set_state(id, None, now_us);
             }
         }
-        for batch in batches {
-            for id in Vec::from_iter(self.entries.list_successors(batch.get_id_key())) {
-                self.update_predecessor(id, false, now_us);
-            }
-        }
+        batches.for_each(|batch| self.resolve_successors(batch, now_us));
     }
 
     pub fn record_status(&mut self, carrier: BankId, lanes: [LaneStatus; 2], echo_us: u64, now_us: u64) {
@@ -680,10 +680,11 @@ impl Outbox {
         own.into_iter().chain(other).filter_map(find_oldest).collect()
     }
 
-    /// Returns a few of the entries that are older than `timeout_us`, and others in the next call.
+    /// Returns `unchecked_links`, and a few of the entries that are older than `timeout_us`: others in each call.
     pub fn scan_old_entries(&mut self, timeout_us: u64, now_us: u64) -> Vec<EntryId> {
         const SCANNED_COUNT: usize = 32;
-        self.entries.scan_old_entries(SCANNED_COUNT, now_us.saturating_sub(timeout_us))
+        let old_ids = self.entries.scan_old_entries(SCANNED_COUNT, now_us.saturating_sub(timeout_us));
+        std::mem::take(&mut self.unchecked_links).into_iter().chain(old_ids).collect()
     }
 
     /// Runs before an entry leaves this node other than by a placement.

@@ -5,7 +5,7 @@ use meridel_sim::{
     Cluster, ClusterConfig, LoadOptions, MILLISECOND_US, NodeIndex, OperationId, Retry, RuleAction,
     SECOND_US, Violation,
 };
-use meridel_types::{Batch, ErrorCode, Item, api::Request};
+use meridel_types::{Batch, ChainLink, ErrorCode, Item, api::Request};
 
 use crate::{forgery::*, support::*};
 
@@ -255,6 +255,66 @@ fn staged_successors_do_not_hide_a_predecessor_that_is_staged_after_them() -> Te
         cluster.run_for(3 * SECOND_US)?;
         cluster.resume_node(leader)?;
         cluster.wait_for_receipts(&operations, 6 * SECOND_US)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_expired_chain_commits_together_and_its_orphan_is_refused() -> TestResult {
+    let [without_lanes, excluded] = ORIGIN_KINDS.map(start_with_origin);
+    for mut cluster in [start_cluster(4, 1)?, without_lanes?, excluded?] {
+        let mut submit_expired_link = |index| {
+            let Item::Batch(link) = build_link(&cluster, index, true) else { unreachable!() };
+            cluster.submit_once(ORIGIN, cluster.sign_batch(Batch { expires_at_ms: 0, ..(*link).clone() }))
+        };
+        let operations = Vec::from_iter((0..300).map(&mut submit_expired_link));
+        let orphan = submit_expired_link(301);
+        cluster.run_for(SECOND_US)?;
+        assert_order(&cluster, &operations);
+        assert_eq!(cluster.find_error_code(orphan), Some(ErrorCode::PredecessorMissing));
+        assert_eq!(cluster.get_status(ORIGIN).mempool_count, 0);
+    }
+    Ok(())
+}
+
+/// Returns a link as a gateway signs it whose chain starts at `first_index`, and whose link 0 has `base_number`.
+fn build_numbered_link(cluster: &Cluster, index: usize, first_index: usize, base_number: u64) -> Item {
+    let Item::Batch(link) = build_link(cluster, index, index > first_index) else { unreachable!() };
+    let number = base_number + index as u64;
+    let min_previous = (index > first_index + 1).then(|| number - 1);
+    let chain_link = Some(ChainLink { is_urgent: false, number, min_previous });
+    cluster.sign_batch(Batch { chain_link, ..(*link).clone() })
+}
+
+/// Each start of a gateway numbers the same payments anew, and only one of the two chains can commit.
+#[test]
+fn a_stale_copy_of_a_chain_does_not_slow_the_valid_one() -> TestResult {
+    const BASE_NUMBERS: [u64; 2] = [1_000, 5_000];
+    for kind in [None, Some(OriginKind::WithoutLanes), Some(OriginKind::Excluded)] {
+        let measure_drain_us = |base_numbers: &[u64], valid_number| -> Result<u64, Violation> {
+            let mut cluster = kind.map_or_else(|| start_cluster(4, 1), start_with_origin)?;
+            let mut operations = Vec::new();
+            for &base_number in base_numbers {
+                for index in 2..600 {
+                    let link = build_numbered_link(&cluster, index, 0, base_number);
+                    let operation = cluster.submit_once(ORIGIN, link);
+                    operations.extend((base_number == valid_number).then_some(operation));
+                }
+            }
+            let start_us = cluster.get_time_us();
+            cluster.submit_once(ORIGIN, build_numbered_link(&cluster, 1, 1, valid_number));
+            cluster.wait_for_receipts(&operations, 60 * SECOND_US)?;
+            assert_order(&cluster, &operations);
+            Ok(cluster.get_time_us() - start_us)
+        };
+        for valid_number in BASE_NUMBERS {
+            let single_us = measure_drain_us(&[valid_number], valid_number)?;
+            let double_us = measure_drain_us(&BASE_NUMBERS, valid_number)?;
+            assert!(
+                double_us < 2 * single_us,
+                "{kind:?}: {double_us} us with a stale copy, {single_us} us without"
+            );
+        }
     }
     Ok(())
 }
