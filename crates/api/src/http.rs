@@ -66,6 +66,7 @@ type Body = LimitedBody<MAX_BODY_BYTES>;
 struct Caller {
     shared: Arc<Shared>,
     connection: ConnectionInfo,
+    credentials: Credentials,
 }
 
 type Authorized = Extension<Caller>;
@@ -134,7 +135,7 @@ async fn authorize(
     let credentials =
         Credentials { is_tls: connection.is_tls, is_forwarded, key: connection.client_key, token };
     shared.authorize_connection(&connection.permit, &credentials, required_role)?;
-    request.extensions_mut().insert(Caller { shared, connection });
+    request.extensions_mut().insert(Caller { shared, connection, credentials });
     Ok(next.run(request).await)
 }
 
@@ -192,6 +193,8 @@ async fn post_json<T: DeserializeOwned>(
         let message = format!("the binary form of the request exceeds {MAX_REQUEST_BYTES} bytes");
         return Err(ErrorCode::TooLarge.with(message).into());
     }
+    // A revocation may have happened while the body arrived.
+    caller.shared.check_credentials(&caller.credentials, Role::get_required(&request))?;
     caller.forward(request).await
 }
 

@@ -5,7 +5,7 @@ use meridel_types::{
     Accusation, ErrorCode, Hash, KeyRole, ProvenKey, RecoveryOrder, SecretKey, SignedRecoveryOrder,
     api::{ClientFrame, Request, STREAM_PREAMBLE},
 };
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::fixture::*;
 
@@ -197,5 +197,37 @@ async fn start_is_refused_with_an_unsafe_configuration() {
     for (configure, expected) in cases {
         let message = format!("{:#}", TestApi::try_start(configure).await.err().unwrap());
         assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn a_revocation_applies_to_a_request_whose_body_arrives_after_it() {
+    for (is_revoked, expected) in [(false, REACHED_NODE), (true, UNAUTHORIZED)] {
+        let mut api = TestApi::start(|_| {}).await;
+        let accusation = Accusation::from(&api.consortium.build_proof(1));
+        let mut open_requests = Vec::new();
+        for (line, token, body) in [
+            ("POST /v1/flags", &api.operator_token, serde_json::to_vec(&accusation).unwrap()),
+            ("POST /v1/batches", &api.client_token, serde_json::to_vec(&api.build_submission(1)).unwrap()),
+        ] {
+            let (authorization, length) =
+                (format!("authorization: Bearer {token}"), format!("content-length: {}", body.len()));
+            let mut socket = api.open_http().await;
+            send_http(&mut socket, line, &[&authorization, &length, "expect: 100-continue"], b"").await;
+            // The server sends this once it has accepted the headers.
+            let mut interim_response = [0; 25];
+            wait_for(socket.read_exact(&mut interim_response)).await.unwrap();
+            assert_eq!(&interim_response, b"HTTP/1.1 100 Continue\r\n\r\n");
+            open_requests.push((socket, body));
+        }
+        for path in api.config.client_tokens.iter().chain(&api.config.operator_token).filter(|_| is_revoked) {
+            std::fs::remove_file(path).unwrap();
+            meridel_keystore::generate_token(path).unwrap();
+        }
+        assert!(api.handle.reloader.reload_credentials(Ok(api.config.clone())).is_empty());
+        for (mut socket, body) in open_requests {
+            socket.write_all(&body).await.unwrap();
+            assert_eq!(api.refuse_calls_during(receive_http(&mut socket)).await.to_error(), expected);
+        }
     }
 }
