@@ -372,3 +372,36 @@ def test_reads_only_private_key_files_of_the_right_role(tmp_path):
     assert meridel.read_secret_key(path, formats.KeyRole.PAYMENT).public_key() == key.public_key()
     with pytest.raises(meridel.InvalidDataError, match="access key"):
         meridel.read_secret_key(path, formats.KeyRole.ACCESS)
+
+
+@pytest.mark.parametrize(
+    ("transfer_count", "withdrawal_byte_count", "later_entry_count", "is_closing", "changes_node"),
+    [
+        (499, None, 0, False, True),
+        (500, None, 0, False, False),
+        (1, None, 0, True, False),
+        (1, None, 1, True, True),
+        (0, 1000, 0, False, True),
+        (0, 128_000, 0, False, False),
+    ],
+)
+def test_history_changes_its_node_only_after_a_short_page(
+    ledger, monkeypatch, transfer_count, withdrawal_byte_count, later_entry_count, is_closing, changes_node
+):
+    receipt, batch = parse_value(formats.Receipt, ledger.receipt), ledger.batch.batch
+    withdrawal = withdrawal_byte_count and formats.Withdrawal(0, bytes(withdrawal_byte_count))
+    batch = replace(batch, transfers=batch.transfers[:1] * transfer_count, withdrawal=withdrawal)
+    entry = replace(receipt.entry, body=replace(receipt.entry.body, batch=replace(ledger.batch, batch=batch)))
+    header, node_offsets = receipt.certificate.header, []
+
+    def fetch_page(position, limit, node_offset):
+        node_offsets.append(node_offset)
+        size, next_membership = position + 1 + later_entry_count, bytes(32) if is_closing else None
+        commitment = replace(header.ledger, size=size, next_membership=next_membership)
+        certificate = replace(receipt.certificate, header=replace(header, ledger=commitment))
+        return formats.HistoryPage(formats.Frontier(position, ()), (entry,), (), certificate)
+
+    client = ledger.build_client(None)
+    monkeypatch.setattr(client, "_fetch_page", fetch_page)
+    assert [position for position, _ in client.read_entries(0, 3)] == [0, 1, 2]
+    assert node_offsets == ([0, 1, 2] if changes_node else [0, 0, 0])

@@ -1,7 +1,10 @@
 """A payment key in SoftHSM."""
 
 import gc
+import multiprocessing
+import os
 import subprocess
+from multiprocessing.connection import Connection
 
 import pkcs11
 import pytest
@@ -41,7 +44,11 @@ def hsm(tmp_path, monkeypatch):
         *options,
     )
     keys = [read_payment_key(tmp_path / "bank" / "keys" / "payment.key") for _ in range(2)]
-    expected = [key.sign(bytes(32)) for key in keys * 2]
+
+    def sign_digests():
+        return [key.sign(bytes([index]) * 32) for index, key in enumerate(keys * 2)]
+
+    expected = sign_digests()
 
     def fail_while_token_is_absent():
         (token,) = set(tokens.iterdir()) - earlier_tokens
@@ -51,7 +58,7 @@ def hsm(tmp_path, monkeypatch):
         hidden.rename(token)
 
     def check_signatures():
-        assert [key.sign(bytes(32)) for key in keys * 2] == expected
+        assert sign_digests() == expected
 
     gc.collect()
     yield check_signatures, fail_while_token_is_absent, pkcs11.lib(str(module)).get_token(token_label="other")
@@ -71,3 +78,38 @@ def test_keys_sign_again_while_the_application_session_stays_open(hsm):
             fail_while_token_is_absent()
             check_signatures()
             assert len(session.generate_random(64)) == 8
+
+
+@pytest.mark.filterwarnings("ignore:.*multi-threaded:DeprecationWarning")
+def test_forked_process_shares_no_child_session(hsm):
+    check_signatures, fail_while_token_is_absent, other_token = hsm
+
+    def exit_before_reply():
+        Connection.recv = lambda _: os._exit(0)
+        check_signatures()
+
+    with other_token.open(user_pin="12345678"):
+        fail_while_token_is_absent()
+        check_signatures()
+        for target in (exit_before_reply, check_signatures):
+            process = multiprocessing.get_context("fork").Process(target=target)
+            process.start()
+            process.join()
+            assert process.exitcode == 0
+            check_signatures()
+
+
+def test_refused_pin_is_tried_again_once_its_file_is_rewritten(hsm, tmp_path):
+    key, pin_path = read_payment_key(tmp_path / "bank" / "keys" / "payment.key"), tmp_path / "pin"
+    library = pkcs11.lib(str(tmp_path / "link.so"))
+    library.reinitialize()
+    pin_path.write_text("87654321\n")
+    os.utime(pin_path, (0, 0))
+    with pytest.raises(meridel.InvalidDataError, match="PinIncorrect"):
+        key.sign(bytes(32))
+    with library.get_token(token_label="pay").open(rw=True, user_pin="12345678") as session:
+        session.set_pin("12345678", "87654321")
+    with pytest.raises(meridel.InvalidDataError, match="PinIncorrect"):
+        key.sign(bytes(32))
+    pin_path.write_text("87654321\n")
+    assert len(key.sign(bytes(32))) == 64

@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import os
 import threading
 import weakref
 from collections.abc import Callable
@@ -20,24 +21,48 @@ class _Module:
 
     lock: threading.Lock = field(default_factory=threading.Lock)
     finalization_count: int = 0
+    # The process that has initialized the library. A fork must not use the state that it inherits.
+    process_id: int | None = None
     sessions: weakref.WeakSet[LocalSession] = field(default_factory=weakref.WeakSet)
 
 
 _modules: dict[Path, _Module] = {}
 
 
+def _replace_locks() -> None:
+    """A fork lacks the thread that may hold a lock."""
+    for module in _modules.values():
+        module.lock = threading.Lock()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_replace_locks)
+
+
+@dataclass(frozen=True)
+class PinFile:
+    pin: str = field(repr=False)
+    modified_ns: int
+
+
 class HsmKey:
     """Logs in at the first signature, and again after a failure. A call blocks as long as the HSM does."""
 
     def __init__(
-        self, module: Path, token_label: str, key_id: bytes, public_key: bytes, read_pin: Callable[[], str]
+        self,
+        module: Path,
+        token_label: str,
+        key_id: bytes,
+        public_key: bytes,
+        read_pin: Callable[[], PinFile],
     ) -> None:
         self._module, self._token_label, self._key_id = module, token_label, key_id
         self._public_key, self._read_pin = public_key, read_pin
         self._shared, self._finalization_count = _modules.setdefault(module.resolve(), _Module()), 0
         self._session: LocalSession | ChildSession | None = None
         self._has_lost_token = False
-        self._refused_pin: str | None = None
+        self._refused_pin_file: PinFile | None = None
+        self._process_id = os.getpid()
 
     def sign(self, digest: bytes, /) -> bytes:
         """Returns a verified signature."""
@@ -53,15 +78,21 @@ class HsmKey:
             except (pkcs11.PKCS11Error, EOFError, OSError) as error:
                 message = f"the HSM token {self._token_label!r} cannot sign: {error!r}"
                 raise InvalidDataError("unavailable", message) from error
-        is_valid = ed25519.verify_signature(self._public_key, digest, signature)
+            is_valid = ed25519.verify_signature(self._public_key, digest, signature)
+            if not is_valid:
+                self._close_session()
         require(
             is_valid, "invalid_signature", f"the HSM token {self._token_label!r} made an invalid signature"
         )
         return signature
 
     def _sign_digest(self, pkcs11: Any, digest: bytes) -> bytes:
-        had_lost_token = self._has_lost_token
-        needs_child = had_lost_token and not self._reinitialize_module(pkcs11)
+        if self._process_id != os.getpid():
+            # Closing the session would close it for the parent.
+            self._process_id, self._session = os.getpid(), None
+        self._shared.process_id = self._shared.process_id or self._process_id
+        had_lost_token, is_fork = self._has_lost_token, self._shared.process_id != self._process_id
+        needs_child = is_fork or (had_lost_token and not self._reinitialize_module(pkcs11))
         if self._finalization_count != self._shared.finalization_count:
             self._finalization_count = self._shared.finalization_count
             if isinstance(self._session, LocalSession):
@@ -83,16 +114,16 @@ class HsmKey:
         return self._sign_digest(pkcs11, digest)
 
     def _open_session(self, pkcs11: Any, needs_child: bool) -> LocalSession | ChildSession:
-        pin = self._read_pin()
+        pin_file = self._read_pin()
         # A token locks itself after a few wrong PINs.
-        if pin == self._refused_pin:
+        if pin_file == self._refused_pin_file:
             raise pkcs11.PinIncorrect
         try:
             if needs_child:
-                return ChildSession(str(self._module), self._token_label, pin)
-            session = LocalSession(str(self._module), self._token_label, pin)
+                return ChildSession(str(self._module), self._token_label, pin_file.pin)
+            session = LocalSession(str(self._module), self._token_label, pin_file.pin)
         except pkcs11.PinIncorrect:
-            self._refused_pin = pin
+            self._refused_pin_file = pin_file
             raise
         self._shared.sessions.add(session)
         return session

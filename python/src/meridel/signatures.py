@@ -21,7 +21,7 @@ from .formats import (
     VoteSignature,
     VotingKey,
 )
-from .hsm import HsmKey
+from .hsm import HsmKey, PinFile
 
 
 class PaymentKey(Protocol):
@@ -82,6 +82,10 @@ def _read_key_file(path: str | os.PathLike[str], role: KeyRole) -> Any:
     return content
 
 
+def _read_pin_file(path: Path) -> PinFile:
+    return PinFile(_read_private_file(path).partition("\n")[0].removesuffix("\r"), path.stat().st_mtime_ns)
+
+
 def read_payment_key(path: str | os.PathLike[str]) -> PaymentKey:
     """Reads a payment key file, which holds a seed or names a key in an HSM."""
     content, directory = _read_key_file(path, KeyRole.PAYMENT), Path(path).absolute().parent
@@ -95,7 +99,7 @@ def read_payment_key(path: str | os.PathLike[str]) -> PaymentKey:
             token["label"],
             key_id,
             bytes.fromhex(content["public_key"]),
-            lambda: _read_private_file(pin_path).partition("\n")[0].removesuffix("\r"),
+            lambda: _read_pin_file(pin_path),
         )
 
 
