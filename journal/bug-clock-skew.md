@@ -33,7 +33,7 @@ A model reviewer noted that the console and the metrics counted a voter that ref
 A health report now carries the sender's clock, at 8 bytes. A node reports `lagging` while its own is beyond the limit from more than f voters, so that liars cannot cause it, and from most that it reaches.
 A new state would have broken the released clients' decoding. The node stays ready, because it still serves its clients. Judging by refused blocks would show nothing while the clocks prevent every commit.
 
-`a_voter_counts_only_while_its_clock_lets_it_vote` tests both sides of the limit. `doctor_does_not_count_a_voter_with_a_wrong_clock_as_margin` counted 4 of 4 on real nodes before the fix, and now 3.
+`a_voter_counts_only_while_its_clock_lets_it_vote` tests both sides of the limit. `doctor_does_not_count_a_voter_with_a_wrong_clock_as_margin` counts 3 of 4 on real nodes. Both fail if a node never judges its clock.
 
 A model tester also passed `doctor` with clocks at -15, 0, 0 and -70 s, each within 60 s of the median. It and `failover submit` now take the largest group whose clocks are within 60 s of each other
-(`a_clock_near_the_median_can_disagree_with_the_others`). The tester's script failed before that, and passes.
+(`a_clock_near_the_median_can_disagree_with_the_others`). That test fails with the range around the median. The tester's script failed before the fix, and passes.

@@ -6,4 +6,4 @@
 
 **Fix.** It watches the new metric `member_excluded`, at one series for each member.
 
-**Test.** `deploy/alerts-test.yml` has that case. The tester's script failed before the fix, and passes.
+**Test.** `deploy/alerts-test.yml` has that case, and fails with the earlier expression. The tester's script failed before the fix, and passes.

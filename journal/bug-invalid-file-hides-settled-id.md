@@ -10,4 +10,4 @@ A second tester found that this covered only an invalid CSV row. It now covers e
 
 **Cost.** A refused file's transfers are read twice.
 
-**Test.** `invalid_file_names_its_settled_transaction_id`. It failed for CSV before that half of the fix; the tester's script showed the XML half. Its later CSV cases fail without the second fix, and the second tester's script showed the JSON one.
+**Test.** `invalid_file_names_its_settled_transaction_id`. It failed for CSV before that half of the fix; the tester's script showed the XML half. Its later CSV and JSON cases each fail without their part of the second fix.

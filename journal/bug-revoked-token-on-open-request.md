@@ -9,3 +9,6 @@
 **Cost.** Up to two more lookups for a request.
 
 **Tests.** `reload_applies_to_open_requests`, `blocked_file_in_a_reload_stops_no_request`. Each failed on the code before the fix.
+
+**The node** had the same mistake, found by reading: a flag, a recovery order or a submission whose body arrived after the revocation of its token or access key was accepted.
+It now checks the credentials again after the body. `a_revocation_applies_to_a_request_whose_body_arrives_after_it` failed before that.

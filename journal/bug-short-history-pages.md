@@ -11,3 +11,5 @@ verification takes too long to judge a node by time. A page that ends an epoch i
 **Cost.** If every node is that slow, a scan uses them in turn.
 
 **Tests.** `history_reader_leaves_a_node_that_serves_single_entries` and `test_a_scan_leaves_a_node_that_serves_single_entries` failed before the fix.
+
+Python's `test_history_changes_its_node_only_after_a_short_page` fails without the change of node, without the exception for the end of an epoch, and if withdrawals do not count.

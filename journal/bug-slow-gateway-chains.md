@@ -1,23 +1,36 @@
-# Two ways in which a gateway's backlog drains one payment at a time
+# Two ways in which a gateway's backlog drained one payment at a time
 
-Both are open, and no fix has been tried. Order and amounts stay right.
+Order and amounts stayed right.
 
 ## Expired payments
 
 **Found by** a model tester of the replica. Payments expired in flight while the bank's node was cut off, and 6 of over 800 had a result 25 s after the quorum returned.
 
-**Cause.** `check_batch` refuses an expired batch whose predecessor is missing, so no node queues the chain.
+**Cause.** `check_batch` refused an expired batch whose predecessor was missing, so no node queued the chain.
 
-**Proposed fix.** Let it wait like any other. Block validity would not change. Signing expired copies without a predecessor would change the order of their entries.
+**Fix.** It waits like any other, and the node refuses it if the predecessor does not arrive. Block validity is unchanged. Signing expired copies without a predecessor would change the order of their entries.
 
-**Test.** `known_issue_an_expired_batch_does_not_wait_for_its_predecessor` shows the cause, and not the delay.
+**Cost.** An expired batch without its predecessor gets `predecessor_missing` after about two view timeouts instead of at once.
+
+**Test.** `an_expired_chain_commits_together_and_its_orphan_is_refused` failed before the fix. It also takes over the refusal that a test of the ledger asserted.
 
 ## A restart and a foreign retry
 
 **Found by** a model tester of the chains. Without lanes, 600 payments took 34 s instead of about 1 s, in three of six rounds. It came with `chain_link`.
 
-**Cause,** by reading only. Each process numbers its links anew. The node holds both copies of each payment, and places a mix of them.
+**Cause.** Each process numbers its links anew, so a node holds two chains of the same payments, of which one can commit. The outbox knew predecessors only by id.
+Each valid link therefore released the older, stale chain, which filled the window, and each removal of a stale link blocked the valid chain.
 
-**Proposed fix.** Store the link numbers in the journal. `chain_link` stays, since without it such a retry [reorders other payments](bug-submit-reorders-gateway.md).
+**Fix.** A batch with `min_previous` is released and blocked only by the copy with that number. If another copy commits, the ledger checks the batch before it is queued.
 
-**Test.** `known_issue_chain_links_from_before_a_restart_release_no_later_ones` shows that cause, and not the delay.
+**Not chosen.** Link numbers in the journal would repeat after a restore, and would not help with two journals.
+
+**Cost.** A sender whose `min_previous` is below its predecessor's number gets one link for each commit. The gateway always names that number.
+
+**Test.** `a_stale_copy_of_a_chain_does_not_slow_the_valid_one` failed before the fix. Its simulated times for 600 links behind a stale chain:
+
+| Origin | Before | After | Without the stale chain |
+|---|---|---|---|
+| With lanes | 19 ms | 19 ms | 14 ms |
+| Without lanes | 34 s | 25 ms | 24 ms |
+| An excluded bank, with lanes | over 60 s | 75 ms | 53 ms |
