@@ -6,7 +6,7 @@ use std::{
         atomic::{AtomicUsize, Ordering},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use meridel_replica::{StoreError, SyncId};
@@ -114,6 +114,15 @@ impl<T: Send + 'static> Worker<T> {
 
     pub fn is_finished(&self) -> bool {
         self.0.as_ref().is_none_or(thread::JoinHandle::is_finished)
+    }
+
+    /// Detaches the thread unless it ends within `timeout`.
+    pub fn join_within(mut self, timeout: Duration) {
+        let deadline = Instant::now() + timeout;
+        while !self.is_finished() && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(1));
+        }
+        self.0.take_if(|handle| !handle.is_finished());
     }
 
     pub fn join(mut self) -> Result<T> {

@@ -6,6 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Duration,
 };
 
 use super::{Damage, StreamFiles, StreamKind};
@@ -23,6 +24,8 @@ const PATH_FILE_NAME: &str = "archive-path";
 const MIN_FREE_BYTES: u64 = 2 << 30;
 /// Room for the history that arrives during a repair.
 const MIN_START_BYTES: u64 = 128 << 20;
+/// A move can hang with its archive. It may be abandoned at any point, as in a crash.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Archiver {
     root: Directory,
@@ -89,6 +92,9 @@ impl Archiver {
 impl Drop for Archiver {
     fn drop(&mut self) {
         self.is_stopping.store(true, Ordering::Relaxed);
+        if let Some(worker) = self.worker.take() {
+            worker.join_within(STOP_TIMEOUT);
+        }
     }
 }
 

@@ -311,3 +311,15 @@ fn a_damaged_segment_leaves_a_full_disk_too_and_is_repaired_in_the_archive() {
         }
     }
 }
+
+#[test]
+fn the_store_closes_while_a_move_hangs() {
+    let mut harness = Harness::start(0);
+    add_due_segments(&mut harness);
+    run_during_hang(&mut harness, "/data/history/entries-000000000000", |harness| {
+        harness.open().unwrap();
+        harness.close();
+    });
+    let mut harness = harness.fork(0);
+    harness.restart_intact();
+}
