@@ -7,6 +7,7 @@
 **Fix.** Beside a message that is known to have no limit, a time of day is DU01. Stating the default value date is still a retry, and converted records of 0.1.0
 count as unknown.
 
-**Cost.** None.
+**Cost.** In an outage the answer is 503, since 409 could be false. Another host, or this journal before a restore, may have paid the message with the time. The entry then has
+that time, so this message is ACSC, and the pending one is DU01. That the time is still to come is no proof either, without a fresh read of ledger time.
 
 **Test.** `added_time_of_day_is_no_retry`. It failed on the code before the fix.
