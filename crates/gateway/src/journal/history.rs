@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_client::{HistoryReader, VerifiedRead};
 use meridel_types::{
     Batch, DAY_MS, DUPLICATE_WINDOW_MS, Date, Entry, EntryBody, Error, Hash, HistoryPage, LedgerCommitment,
-    Receipt, TransactionDigest, TransactionIds, Uetr, encode,
+    Receipt, TransactionDigest, TransactionIds, Uetr, Withdrawal, encode,
 };
 
 use super::{
@@ -183,8 +183,7 @@ impl Journal {
         let mut reader = self.client.read_history(start, ledger).with_end(end);
         while let Some(entries) = self.read_own_entries(&mut reader).await? {
             let insert = move |records: Records| {
-                let mut withdrawals =
-                    entries.iter().filter_map(|(_, entry)| entry.as_batch()?.withdrawal.as_ref());
+                let mut withdrawals = entries.iter().filter_map(|(_, entry)| find_withdrawal(entry));
                 withdrawals
                     .try_for_each(|withdrawal| insert_withdrawal(records, &withdrawal.message).map(drop))
             };
@@ -305,6 +304,11 @@ fn read_progress(records: Records) -> Result<IndexProgress> {
     Ok(IndexProgress { cursor, root, later_entries, sample })
 }
 
+/// Ignores an expired withdrawal, whose payment may have been signed since it became due.
+fn find_withdrawal(entry: &Entry) -> Option<&Withdrawal> {
+    entry.as_batch().filter(|batch| entry.time_ms <= batch.expires_at_ms)?.withdrawal.as_ref()
+}
+
 fn compute_entry_time_ms(entry: &Entry) -> u64 {
     match &entry.body {
         EntryBody::Batch { batch, .. } => entry.time_ms.min(batch.expires_at_ms),
@@ -331,7 +335,7 @@ pub(super) fn record_entry(records: Records, position: u64, entry: &Entry) -> Re
         return Ok(());
     }
     records.put_value(&entry_key, &compute_entry_time_ms(entry))?;
-    if let Some(withdrawal) = &batch.withdrawal {
+    if let Some(withdrawal) = find_withdrawal(entry) {
         let min_ledger_size = withdrawal.min_ledger_size.min(position + 1);
         record_published_withdrawal(records, &withdrawal.message, min_ledger_size, entry.time_ms)?;
     }

@@ -21,6 +21,10 @@ use crate::{
 
 /// The least time between two passes over the withdrawals.
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
+/// The least time for which the entry of a withdrawal can be ordered.
+const MIN_VALIDITY_MS: u64 = 60_000;
+/// Counts as the size after the entry, and so revokes every earlier signature. Every JSON parser reads it exactly.
+const MAX_LEDGER_SIZE: u64 = 1 << 52;
 
 impl Submitter {
     /// Keeps the payment from being signed, and returns the state of its withdrawal.
@@ -67,16 +71,22 @@ impl Submitter {
                 .await?;
             self.finish_payment(sequence, payment, result);
         } else if let Withdrawal::Requested(_) = self.request_withdrawal(batch_id, Some(sequence)).await? {
-            self.publish_withdrawal(encode_withdrawal(payment), view).await?;
+            self.publish_withdrawal(encode_withdrawal(payment), payment.window.get_earliest_ms(), view)
+                .await?;
         }
         Ok(())
     }
 
-    /// Returns once the history is indexed up to the entry with `message`.
-    async fn publish_withdrawal(&self, message: Vec<u8>, view: LedgerView) -> Result<()> {
-        // Nodes would keep the entry beyond this process, and it would not revoke the signatures of the next.
+    /// Returns once the history is indexed up to the entry with `message`. No journal signs the payment before `due_ms`.
+    async fn publish_withdrawal(&self, message: Vec<u8>, due_ms: u64, view: LedgerView) -> Result<()> {
+        // Nodes would keep the entry for the whole halt, in which the journal may be replaced.
         ensure!(!self.is_halted.load(Ordering::Relaxed), "the ledger is halted");
-        let min_ledger_size = self.first_ledger.get().expect("`view` is from a read").size + 1;
+        // Revoking every signature makes the payments in flight start again, so that is left to a due payment.
+        let (min_ledger_size, expires_at_ms) = if due_ms > view.time_ms + MIN_VALIDITY_MS {
+            (self.first_ledger.get().expect("`view` is from a read").size + 1, due_ms - 1)
+        } else {
+            (MAX_LEDGER_SIZE, u64::MAX)
+        };
         let (mut withdrawal, date) = (
             meridel_types::Withdrawal { min_ledger_size, message, delegation: None },
             Date::from_unix_ms(view.time_ms),
@@ -98,7 +108,11 @@ impl Submitter {
             }
         };
         let batch = self.client.build_batch(&batch_id, date, false, Vec::new());
-        let batch = Batch { withdrawal: Some(withdrawal), expires_at_ms: batch.get_window_ms().end, ..batch };
+        let batch = Batch {
+            withdrawal: Some(withdrawal),
+            expires_at_ms: expires_at_ms.min(batch.get_window_ms().end),
+            ..batch
+        };
         let receipt = self.client.submit_batch(&batch.sign(&secret)).await?;
         self.driver.journal.index_history(receipt.certificate.header.ledger).await
     }
@@ -155,7 +169,7 @@ impl Submitter {
             self.confirm_withdrawal(request.sequence, &request.payment, view).await?;
         }
         for message in messages {
-            self.publish_withdrawal(message, view).await?;
+            self.publish_withdrawal(message, u64::MAX, view).await?;
         }
         Ok(())
     }

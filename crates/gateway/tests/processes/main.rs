@@ -171,6 +171,8 @@ fn list_tests() -> Vec<Trial> {
         rollbacks::copy_with_a_revoked_signature_reports_the_withdrawal,
         rollbacks::new_journal_in_another_time_zone_recognizes_every_retry,
         rollbacks::journal_from_a_jump_of_ledger_time_reads_old_withdrawals_after_the_reset,
+        rollbacks::withdrawal_revokes_a_recent_signature_of_another_journal,
+        rollbacks::withdrawal_that_is_delayed_until_the_payment_is_due_confirms_nothing,
         rollbacks::copy_pays_exactly_the_payments_that_were_not_withdrawn,
         rollbacks::copy_learns_of_a_withdrawal_that_is_older_than_the_index,
         rollbacks::withdrawal_revokes_a_signature_that_the_journal_lacks,

@@ -232,3 +232,41 @@ pub fn journal_from_a_jump_of_ledger_time_reads_old_withdrawals_after_the_reset(
     drop(gateway);
     assert_eq!(cluster.start_gateway(0).post_until_available(&message).list_codes(), ["DS02"]);
 }
+
+pub fn withdrawal_revokes_a_recent_signature_of_another_journal() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    for message in [build_dated("held", 1, 900, 1), build_pacs("pacs.009", "due", &[(1, 900)])] {
+        assert_eq!(gateway.post_xml("", &message).status, 202);
+    }
+    assert_eq!(gateway.post_json("", &build_json("first", &[(0, 1)])).status, 200);
+    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    // No journal signs a payment that is not due, so its withdrawal must disturb no batch in flight.
+    for (batch_id, expected) in [("due", Err(Some(ErrorCode::StaleHistoryCheck))), ("held", Ok(()))] {
+        let ledger_size = runtime.block_on(client.read_state(None, false)).unwrap().ledger.size;
+        let history_check = Some(HistoryCheck { ledger_size, date: get_date() });
+        let signed =
+            client.sign_batch(Batch { history_check, ..cluster.build_batch("in-flight", &[(0, 1)]) });
+        assert_eq!(gateway.confirm_withdrawal(batch_id), 200);
+        let result = runtime.block_on(client.submit_batch(&signed.unwrap()));
+        assert_eq!(result.map(drop).map_err(|error| error.get_code()), expected, "{batch_id}");
+    }
+}
+
+/// A later journal may have signed the payment by then, and the entry does not revoke that.
+pub fn withdrawal_that_is_delayed_until_the_payment_is_due_confirms_nothing() {
+    let (mut cluster, message) = (Cluster::start_at_noon(), build_dated("rent", 1, 900, 1));
+    cluster.devnet.stop_all().unwrap();
+    cluster.copy_node_data("", "before");
+    cluster.start_nodes();
+    assert_eq!(cluster.start_gateway(0).post_xml("", &message).status, 202);
+    assert_eq!(cluster.start_gateway(0).confirm_withdrawal("rent"), 200);
+    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    let entry = runtime.block_on(client.get_committed_receipt(0)).unwrap().entry;
+    cluster.devnet.stop_all().unwrap();
+    cluster.copy_node_data("before", "");
+    cluster.delete_journal();
+    cluster.advance_clock(DAY_S);
+    cluster.submit_batch(Batch::clone(entry.as_batch().unwrap()));
+    assert_eq!(cluster.start_gateway(0).post_until_available(&message).list_codes(), ["ACSC"]);
+}
