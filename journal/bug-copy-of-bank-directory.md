@@ -7,8 +7,7 @@
 **Fix.** A rolled-back disk can learn only from outside, so the gateway records each withdrawal on the ledger, as a batch without transfers under an id of its own.
 The history scan before each signature ends the payment. That scan is also what confirms a withdrawal, so there is one path.
 
-A rollback loses signatures too. The entry therefore makes every history check of the bank stale that is not newer than the gateway's first read since its start.
-The size of the latest read would also make the gateway's batches in flight stale, at each withdrawal.
+A rollback loses signatures too. The entry therefore makes the bank's [earlier history checks stale](bug-recent-signature-outlasts-withdrawal.md).
 
 **Failed attempts.** The first fix changed only the manual. The file's inode misses snapshots, and an expired copy of the payment uses up its id.
 

@@ -359,7 +359,7 @@ impl Driver {
     }
 }
 
-fn is_stale_check(error: &anyhow::Error) -> bool {
+pub(crate) fn is_stale_check(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(error @ ClientError::Refused { .. })
         if error.get_code() == Some(ErrorCode::StaleHistoryCheck))
 }

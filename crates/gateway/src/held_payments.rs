@@ -60,19 +60,22 @@ pub(crate) async fn withdraw_payment(
     tracing::info!(token = token.name, batch_id = truncate_batch_id(&batch_id), "received a withdrawal");
     // The request comes first, so that the payment is not signed while this waits, or after it fails.
     let requested = match submitter.request_withdrawal(batch_id.clone(), None).await? {
-        Withdrawal::Requested(stored) => Some(stored),
+        Withdrawal::Requested(stored) | Withdrawal::Withdrawn(stored) => Some(stored),
         _ => None,
     };
     // Another client may have sent the same batch, and the gateway with the current key may hold it too.
-    let confirmation = match (submitter.scan_history().await, &requested) {
+    let scan = submitter.scan_history().await;
+    let view = scan.as_ref().ok().copied();
+    let confirmation = match (scan, &requested) {
         (Ok(view), Some(stored)) => submitter.confirm_withdrawal_with_timeout(stored, view).await,
         (scan, _) => scan.map(drop).map_err(|error| anyhow::anyhow!(error.message)),
     };
     check_fence(submitter.is_fenced())?;
+    let is_final = !submitter.may_have_lost_signature(view).await?;
     let sequence = requested.as_ref().map(|stored| stored.sequence);
     match (submitter.request_withdrawal(batch_id.clone(), sequence).await?, requested) {
         // In the second case, the payment has ended, and a correction has replaced it.
-        (Withdrawal::Withdrawn(stored), _) | (Withdrawal::NotFound, Some(stored)) => {
+        (Withdrawal::Withdrawn(stored), _) | (Withdrawal::NotFound, Some(stored)) if is_final => {
             let (payment, result) = (stored.payment, PaymentResult::Refused(Refusal::from_withdrawal()));
             tracing::info!(token = token.name, batch_id = payment.batch.batch_id, "withdrew a payment");
             let mut report =
@@ -80,7 +83,7 @@ pub(crate) async fn withdraw_payment(
             report.http_status = StatusCode::OK;
             Ok(report.to_response(query.format))
         }
-        (Withdrawal::Requested(_), _) => {
+        (Withdrawal::Requested(_) | Withdrawal::Withdrawn(_), _) | (Withdrawal::NotFound, Some(_)) => {
             let cause = confirmation
                 .err()
                 .map_or_else(|| "the ledger has not recorded it".into(), |error| format!("{error:#}"));

@@ -123,7 +123,9 @@ impl Payment {
     }
 
     fn compute_times_hash(&self, times: BTreeSet<&str>) -> Hash {
-        Hash::digest_value("meridel/stated-times/1", &(self.window.value_date.ok_or(self.batch.date), times))
+        // A window without a start is bound to no day, so it is the same under another `CreDtTm`.
+        let batch_date = (self.window.get_earliest_ms() > 0).then_some(self.batch.date);
+        Hash::digest_value("meridel/stated-times/1", &(self.window.value_date.ok_or(batch_date), times))
     }
 
     pub(crate) fn compute_identity(&self) -> Identity {

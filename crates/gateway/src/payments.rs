@@ -11,7 +11,7 @@ use axum::{
 use bytes::Bytes;
 use meridel_api::web::{HttpError, LimitedBody};
 use meridel_client::get_unix_ms;
-use meridel_iso20022::{MAX_FILE_BYTES, ParseOptions, Rejection};
+use meridel_iso20022::{MAX_FILE_BYTES, ParseOptions, Reason, Rejection};
 use meridel_types::{Date, Error, ErrorCode, ReceiptFile};
 use mime::Mime;
 use serde::Deserialize;
@@ -137,13 +137,21 @@ async fn get_tracked_payment(gateway: &Gateway, batch_id: String) -> Result<Trac
         progress: submitter.track_payment(stored, None),
     };
     let tracked = gateway.driver.journal.find_payment(batch_id, track).await?.ok_or(error)?;
+    let Progress::Finished(PaymentResult::Refused(refusal)) = tracked.progress.borrow().clone() else {
+        return Ok(tracked);
+    };
     // Another client may have paid the batch since its refusal.
-    let is_refused = matches!(*tracked.progress.borrow(), Progress::Finished(PaymentResult::Refused(_)));
-    if is_refused
-        && let Some(receipt) =
-            gateway.driver.find_paid_copy(&tracked.payment).await.map_err(convert_driver_error)?
+    if let Some(receipt) =
+        gateway.driver.find_paid_copy(&tracked.payment).await.map_err(convert_driver_error)?
     {
         return Ok(TrackedPayment::from_result(tracked.payment, PaymentResult::Ordered(receipt)));
+    }
+    // Or a correction of it. The other reasons would say that nothing under this id has moved money.
+    if !matches!(refusal.reason, Reason::DuplicateTransfer | Reason::DuplicateMessage)
+        && let Some(conflict) =
+            gateway.driver.journal.find_ordered_conflict(tracked.payment.compute_identity()).await?
+    {
+        return Ok(TrackedPayment::from_result(tracked.payment, PaymentResult::Refused(conflict)));
     }
     Ok(tracked)
 }

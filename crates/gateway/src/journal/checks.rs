@@ -28,7 +28,9 @@ use super::{
     withdrawals::{find_withdrawn_generated_id, has_withdrawal_request, is_withdrawn},
 };
 use crate::{
-    classification::{Classification, Duplicate, KnownBatch, Status, classify_message, list_duplicates},
+    classification::{
+        Classification, Duplicate, Known, KnownBatch, Status, classify_message, list_duplicates,
+    },
     identity::{BatchContent, Identity, SimilarPolicy, compute_signed_hash, normalize_batch_id},
     message::Payment,
     result::Refusal,
@@ -215,6 +217,19 @@ impl Journal {
     /// Returns the position of a copy in the index, and its number of rejected transfers.
     pub(crate) async fn find_ordered_copy(&self, message: Identity) -> Result<Option<(u64, usize)>, Error> {
         let find = move |records: Records| KnownReader::new(records, None).find_ordered_copy(&message);
+        self.database.run_operation(find).await
+    }
+
+    /// Returns the refusal of `message` if the index has other content under its id.
+    pub(crate) async fn find_ordered_conflict(&self, message: Identity) -> Result<Option<Refusal>, Error> {
+        let find = move |records: Records| {
+            let mut batches = KnownReader::new(records, None).read_batches(&message)?;
+            batches.retain(|batch| matches!(batch.status, Status::Ordered { .. }));
+            Ok(match classify_message(&message, &Known { batches, ..Known::default() }) {
+                Classification::Conflict(batch) => Some(Refusal::from_conflict(batch)),
+                _ => None,
+            })
+        };
         self.database.run_operation(find).await
     }
 

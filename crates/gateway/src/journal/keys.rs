@@ -80,6 +80,8 @@ pub(super) enum Table {
     UnreviewedReadings = 39,
     /// Likewise, for one that its review has suspended.
     SuspectReadings = 40,
+    /// The ledger size below which the indexed withdrawals have made every history check stale.
+    MinCheckSize = 41,
 }
 
 impl Table {

@@ -56,6 +56,11 @@ impl Journal {
         self.database.run_with_callback(withdraw, callback).await
     }
 
+    /// Whether an indexed withdrawal has revoked the signatures that were checked against at most `ledger_size`.
+    pub(crate) async fn has_revoked_signatures(&self, ledger_size: u64) -> Result<bool, Error> {
+        Ok(self.database.run_operation(read_min_check_size).await? > ledger_size)
+    }
+
     /// Passes the sequence numbers of the payments that scans have withdrawn since the last call to `callback`.
     pub(crate) async fn take_scanned_withdrawals(
         &self,
@@ -84,6 +89,10 @@ pub(crate) fn encode_withdrawal(payment: &Payment) -> Vec<u8> {
     encode(&(&payment.batch.batch_id, StoredContent::new(payment.compute_content())))
 }
 
+fn read_min_check_size(records: Records) -> Result<u64> {
+    Ok(records.find_value(&Table::MinCheckSize.build_key(&[]))?.unwrap_or(0))
+}
+
 fn compute_message_hash(message: &[u8]) -> Hash {
     Hash::digest_value("meridel/withdrawn-message/1", &message)
 }
@@ -95,7 +104,11 @@ fn withdraw_payment(
 ) -> Result<Withdrawal> {
     let (sequence, payment) = (stored.sequence, &stored.payment);
     let mut reader = KnownReader::new(records, ledger_time_ms);
-    if stored.is_withdrawn() && reader.find_ordered_copy(&payment.compute_identity())?.is_none() {
+    // The request names only the id, which a correction from another journal or `meridel submit` may have taken.
+    if stored.is_withdrawn()
+        && reader.read_batches(&Identity { placeholder_id: None, ..payment.compute_identity() })?.is_empty()
+        && reader.find_ordered_copy(&payment.compute_identity())?.is_none()
+    {
         return Ok(Withdrawal::Withdrawn(stored));
     }
     if stored.result.is_some() || reader.was_sent(payment)? {
@@ -134,6 +147,8 @@ pub(super) fn record_published_withdrawal(
     min_ledger_size: u64,
     time_ms: u64,
 ) -> Result<()> {
+    let min_check_size = read_min_check_size(records)?.max(min_ledger_size);
+    records.put_value(&Table::MinCheckSize.build_key(&[]), &min_check_size)?;
     let Some(batch_id) = insert_withdrawal(records, message)? else { return Ok(()) };
     records.remove_key(&Table::UnpublishedWithdrawals.build_key(&[&compute_message_hash(message).0]))?;
     for StoredPayment { sequence, payment, result } in list_payments(records, &batch_id)? {

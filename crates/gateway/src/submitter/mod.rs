@@ -27,7 +27,7 @@ use tokio::{
 
 use self::withdrawal_key::WithdrawalKeyStore;
 use crate::{
-    driver::Driver,
+    driver::{Driver, is_stale_check},
     journal::{Attempt, Delay, LedgerView, PendingPayment, StoredPayment, Verdict},
     message::Payment,
     monitoring::Monitor,
@@ -37,6 +37,7 @@ use crate::{
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+const STALE_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A standby gateway stays fenced for months.
 const FENCED_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Bounds the history that a payment must scan before it is signed.
@@ -542,10 +543,15 @@ impl Submitter {
             Ok(result) => return result,
             Err(error) => error,
         };
-        let (batch_id, reason) = (&attempt.payment.batch.batch_id, format!("{error:#}"));
-        tracing::warn!(?batch_id, ?reason, "the payment is still pending");
-        self.lock_queue().record_failure(sequence, reason);
-        let delay = MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << failure_count.min(8)));
+        // Midnight or a withdrawal has outdated the check, which the next round repeats.
+        let delay = if is_stale_check(&error) {
+            STALE_RETRY_DELAY
+        } else {
+            let (batch_id, reason) = (&attempt.payment.batch.batch_id, format!("{error:#}"));
+            tracing::warn!(?batch_id, ?reason, "the payment is still pending");
+            self.lock_queue().record_failure(sequence, reason);
+            MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << failure_count.min(8)))
+        };
         match predecessor_progress {
             // Nodes may have had no room for a batch that waits, and later payments wait for this one.
             Some(mut progress) => drop(timeout(delay, progress.wait_for(Progress::is_finished)).await),

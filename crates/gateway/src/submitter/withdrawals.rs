@@ -55,7 +55,7 @@ impl Submitter {
         self.driver.journal.withdraw_payment(batch_id, sequence, ledger_time_ms, update_queue).await
     }
 
-    /// Confirms a requested withdrawal. `view` must be from a [`Self::scan_history`] after the request.
+    /// Confirms a requested or repeated withdrawal. `view` must be from a [`Self::scan_history`] after the request.
     async fn confirm_withdrawal(
         self: &Arc<Self>,
         sequence: u64,
@@ -70,11 +70,22 @@ impl Submitter {
                 .record_result(Some(sequence), Arc::clone(payment), result.clone(), view.time_ms)
                 .await?;
             self.finish_payment(sequence, payment, result);
-        } else if let Withdrawal::Requested(_) = self.request_withdrawal(batch_id, Some(sequence)).await? {
-            self.publish_withdrawal(encode_withdrawal(payment), payment.window.get_earliest_ms(), view)
-                .await?;
+            return Ok(());
         }
-        Ok(())
+        let due_ms = match self.request_withdrawal(batch_id, Some(sequence)).await? {
+            Withdrawal::Requested(_) => payment.window.get_earliest_ms(),
+            Withdrawal::Withdrawn(_) if self.may_have_lost_signature(Some(view)).await? => u64::MAX,
+            _ => return Ok(()),
+        };
+        self.publish_withdrawal(encode_withdrawal(payment), due_ms, view).await
+    }
+
+    /// Whether a batch from before this process can still settle without an entry in the index. It may be the
+    /// correction of a withdrawn payment, which a rollback has lost. The history must be indexed up to `view`.
+    pub async fn may_have_lost_signature(&self, view: Option<LedgerView>) -> Result<bool, Error> {
+        let Some(first) = self.first_ledger.get() else { return Ok(true) };
+        Ok(view.is_none_or(|view| Date::from_unix_ms(view.time_ms) == Date::from_unix_ms(first.time_ms))
+            && !self.driver.journal.has_revoked_signatures(first.size).await?)
     }
 
     /// Returns once the history is indexed up to the entry with `message`. No journal signs the payment before `due_ms`.

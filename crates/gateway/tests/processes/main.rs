@@ -173,6 +173,8 @@ fn list_tests() -> Vec<Trial> {
         rollbacks::journal_from_a_jump_of_ledger_time_reads_old_withdrawals_after_the_reset,
         rollbacks::withdrawal_revokes_a_recent_signature_of_another_journal,
         rollbacks::withdrawal_that_is_delayed_until_the_payment_is_due_confirms_nothing,
+        rollbacks::repeated_withdrawal_covers_a_correction_that_the_journal_lacks,
+        rollbacks::new_journal_recognizes_a_deadline_under_a_new_creation_date,
         rollbacks::copy_pays_exactly_the_payments_that_were_not_withdrawn,
         rollbacks::copy_learns_of_a_withdrawal_that_is_older_than_the_index,
         rollbacks::withdrawal_revokes_a_signature_that_the_journal_lacks,

@@ -270,3 +270,39 @@ pub fn withdrawal_that_is_delayed_until_the_payment_is_due_confirms_nothing() {
     cluster.submit_batch(Batch::clone(entry.as_batch().unwrap()));
     assert_eq!(cluster.start_gateway(0).post_until_available(&message).list_codes(), ["ACSC"]);
 }
+
+pub fn repeated_withdrawal_covers_a_correction_that_the_journal_lacks() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    for (number, batch_id) in [(1, "paid"), (2, "delayed")] {
+        assert_eq!(gateway.post_xml("", &build_dated(batch_id, number, 900, 7)).status, 202);
+        assert_eq!(gateway.confirm_withdrawal(batch_id), 200);
+    }
+    drop(gateway);
+    let ledger_size = cluster.submit_batch(cluster.build_batch("paid", &[(1, 90_000)])).position + 1;
+    let history_check = Some(HistoryCheck { ledger_size, date: get_date() });
+    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    let delayed =
+        client.sign_batch(Batch { history_check, ..cluster.build_batch("delayed", &[(2, 90_000)]) });
+
+    let gateway = cluster.start_gateway(0);
+    assert_eq!((gateway.confirm_withdrawal("paid"), wait_for_codes(&gateway, "paid")), (409, "DU01".into()));
+    assert_eq!([(); 2].map(|()| gateway.confirm_withdrawal("delayed")), [200; 2]);
+    let error = runtime.block_on(client.submit_batch(&delayed.unwrap())).unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::StaleHistoryCheck));
+    assert_eq!(runtime.block_on(client.read_state(None, false)).unwrap().ledger.size, ledger_size + 1);
+}
+
+pub fn new_journal_recognizes_a_deadline_under_a_new_creation_date() {
+    let cluster = Cluster::start_at_noon();
+    let [message, other] = [2, 3].map(|day_count| {
+        let deadline = format!("<XpryDtTm>{}T12:00:00Z</XpryDtTm><NbOfTxs>", get_later_date(day_count));
+        build_pacs("pacs.009", "rent", &[(1, 9)]).replace("<NbOfTxs>", &deadline)
+    });
+    assert_eq!(cluster.start_gateway(0).post_xml("", &message).list_codes(), ["ACSC"]);
+    cluster.delete_journal();
+    let gateway = cluster.start_gateway(0);
+    for (message, expected) in [(other, "DU01"), (message, "ACSC")] {
+        assert_eq!(gateway.post_until_available(&change_creation_date(&message, 1)).list_codes(), [expected]);
+    }
+}
