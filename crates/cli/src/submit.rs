@@ -225,7 +225,7 @@ async fn parse_for_ledger(
     bytes: &[u8],
     options: &ParseOptions,
 ) -> Result<Result<Message, Rejection>> {
-    let parser = FileParser::new(client.clone()).without_current_members();
+    let parser = FileParser::new(client.clone());
     if let Some(result) = parser.parse_without_members(bytes, options) {
         return Ok(result);
     }

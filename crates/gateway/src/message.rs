@@ -276,7 +276,6 @@ pub struct FileParser {
     client: Client,
     /// The members of genesis without their aliases, which a later member's BIC or alias can override.
     directory: Directory,
-    has_current_members: bool,
 }
 
 impl FileParser {
@@ -288,20 +287,18 @@ impl FileParser {
         let records = Vec::from_iter(client.get_genesis().members.iter().map(build_record));
         let directory =
             Directory::from_genesis(client.get_genesis(), client.get_bank()).with_members(&records);
-        Self { client, directory, has_current_members: true }
+        Self { client, directory }
     }
 
-    /// For a client that does not read the members in each epoch, as a gateway does.
-    #[must_use]
-    pub fn without_current_members(self) -> Self {
-        Self { has_current_members: false, ..self }
-    }
-
-    /// Whether no known alias makes a transfer of a title, or of a line within a cell. It needs no quorum.
-    fn is_valid_with_aliases(&self, bytes: &[u8], options: &ParseOptions) -> bool {
+    /// For an outage. Returns the message if it names only members of genesis, and no known alias makes a
+    /// transfer of a title or of a line within a cell.
+    pub(crate) fn parse_with_known_members(&self, bytes: &[u8], options: &ParseOptions) -> Option<Message> {
         let directory =
             self.directory.clone().with_members(&self.client.get_verifier().get_member_list().members);
-        self.has_current_members && parse_payment_file(bytes, options, &directory).is_ok()
+        parse_payment_file(bytes, options, &directory).ok()?;
+        parse_file_message(&self.client, bytes, options, &self.directory.clone())
+            .ok()
+            .filter(|message| !message.has_unknown_bank)
     }
 
     /// Returns `None` unless the file names each bank by the own BIC of a member of genesis.
@@ -312,7 +309,7 @@ impl FileParser {
     ) -> Option<Result<Message, Rejection>> {
         let directory = self.directory.clone();
         Some(parse_file_message(&self.client, bytes, options, &directory)).filter(|result| match result {
-            Ok(_) if directory.has_looked_up_alias() && !self.is_valid_with_aliases(bytes, options) => false,
+            Ok(_) if directory.has_looked_up_alias() => false,
             Ok(message) => !message.has_unknown_bank,
             Err(Rejection { reason, file, original, .. }) => {
                 !matches!(reason, Reason::UnknownCreditor | Reason::UnknownDebtor)

@@ -225,8 +225,22 @@ async fn parse_message(
     {
         return Ok(result);
     }
-    let (parser, members) = (Arc::clone(&gateway.file_parser), gateway.submitter.read_members().await?);
-    run_parser(gateway, body, move |body| parser.parse_with_members(body, &options, &members)).await
+    let parser = Arc::clone(&gateway.file_parser);
+    let parse_in_outage = || {
+        let (parser, options) = (Arc::clone(&parser), options.clone());
+        run_parser(gateway, body, move |body| parser.parse_with_known_members(body, &options))
+    };
+    if gateway.submitter.has_failed_member_read()
+        && let Some(message) = parse_in_outage().await?
+    {
+        return Ok(Ok(message));
+    }
+    match gateway.submitter.read_members().await {
+        Ok(members) => {
+            run_parser(gateway, body, move |body| parser.parse_with_members(body, &options, &members)).await
+        }
+        Err(error) => parse_in_outage().await?.map(Ok).ok_or(error),
+    }
 }
 
 async fn run_parser<T: Send + 'static>(

@@ -143,6 +143,7 @@ pub(crate) struct Submitter {
     withdrawal_keys: WithdrawalKeyStore,
     is_fenced: AtomicBool,
     is_halted: AtomicBool,
+    has_failed_member_read: AtomicBool,
     start: Instant,
     has_completed_round: watch::Sender<bool>,
     /// That of the first read. No earlier process has signed a history check with a later one.
@@ -183,6 +184,7 @@ impl Submitter {
             first_ledger: OnceLock::new(),
             is_fenced: AtomicBool::new(false),
             is_halted: AtomicBool::new(false),
+            has_failed_member_read: AtomicBool::new(false),
             clock: watch::Sender::new(None),
         });
         tokio::spawn(Arc::clone(&submitter).run_rounds());
@@ -278,7 +280,13 @@ impl Submitter {
 
     /// Returns the members of a fresh read.
     pub async fn read_members(&self) -> Result<Arc<[MemberRecord]>, Error> {
-        Ok(limit_read_time(self.read_ledger()).await?.members)
+        let read = limit_read_time(self.read_ledger()).await;
+        Ok(read.inspect_err(|_| self.has_failed_member_read.store(true, Ordering::Relaxed))?.members)
+    }
+
+    /// Whether no read has succeeded since [`Self::read_members`] last failed.
+    pub fn has_failed_member_read(&self) -> bool {
+        self.has_failed_member_read.load(Ordering::Relaxed)
     }
 
     /// Indexes the history up to a fresh read, and fails if the gateway is fenced. Every answer that says
@@ -308,6 +316,7 @@ impl Submitter {
             self.driver.journal.record_first_read(view).await?;
         }
         self.clock.send_replace(Some(clock));
+        self.has_failed_member_read.store(false, Ordering::Relaxed);
         Ok(LedgerRead { ledger, clock, members, view, payment_key })
     }
 

@@ -21,8 +21,9 @@ pub fn register_member(cluster: &Cluster, index: usize, aliases: &[&str]) {
 
 pub fn payment_under_an_overridden_alias_is_recognized_and_new_ones_reach_the_new_member() {
     let cluster = Cluster::start_at_noon();
-    register_member(&cluster, 4, &["B006ZZT0", "123"]);
     let gateway = cluster.start_gateway(0);
+    wait_until(|| gateway.get_path("/healthz").status == 200);
+    register_member(&cluster, 4, &["B006ZZT0", "123"]);
     // Only the aliases show that these files have a transfer above the header, or inside a cell.
     let query = format!("batch_id=csv&date={}", get_date());
     for (text, expected) in [
