@@ -59,8 +59,9 @@ impl Checker {
                     page.frontier.get_size() == position && page.entries.len() <= limit as usize;
                 expect(is_requested, "the page is not the requested one")
             }
-            (Request::GetMemberProof, Response::MemberProof(proof)) if proof.verify_members().is_ok() => {
-                Ok(())
+            (Request::GetMemberProof, Response::MemberProof(proof)) => {
+                self.verify_commit(&proof.certificate)?;
+                proof.verify_members()
             }
             (&Request::GetEpochLinks { first_epoch }, Response::EpochLinks(links)) => {
                 expect(

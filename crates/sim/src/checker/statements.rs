@@ -164,6 +164,15 @@ impl Checker {
             BlockRecord::new(header)
         });
         block.is_justified |= is_justified;
+        // A voter may combine a liar's certificate with timeouts of its own. With lanes, no other message need carry it.
+        if !is_justified
+            && let Some(parent) = proposal.justification.as_ref().and_then(|basis| basis.parent.as_ref())
+            && self.check_quorum(parent.header.epoch, parent.votes.signers.count()).is_ok()
+            && self.memberships[parent.header.epoch as usize].verify_certificate(parent).is_ok()
+            && let Some(block) = self.blocks.get_mut(&parent.header.compute_hash())
+        {
+            block.is_certified = true;
+        }
         hash
     }
 

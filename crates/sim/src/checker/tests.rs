@@ -1,9 +1,11 @@
 //! Planted violations, each of which the checker must report.
 
-use meridel_replica::{Message, Timeout, Vote};
+use std::sync::Arc;
+
+use meridel_replica::{Justification, Message, Proposal, Timeout, Vote, VoteRouting};
 use meridel_types::{
-    BatchResult, Decision, Entry, EntryBody, ExecutedEntry, Item, Outcome, Rank, Statement, StatementKind,
-    TimeoutStatement,
+    BatchResult, Certificate, Decision, Entry, EntryBody, ExecutedEntry, Hash, Header, Item,
+    LedgerCommitment, Outcome, Payload, Rank, Statement, StatementKind, TimeoutCertificate, TimeoutStatement,
 };
 
 use crate::{Check, Cluster, ClusterConfig, Violation, get_bank};
@@ -114,4 +116,61 @@ fn broken_voting_rules_are_reported() {
 
     let mut cluster = start_cluster(Statement { kind: StatementKind::Commit, ..first });
     assert_eq!(send_timeout(&mut cluster), Some(Check::HighestCertificate));
+}
+
+/// Node 0 votes for the first block of view 1, whose attached timeouts rank above its parent.
+fn vote_on_low_parent(signers: &[usize], timeout_height: u64) -> Option<Check> {
+    let mut cluster = create_cluster();
+    let (zero, kind) = (Hash::ZERO, StatementKind::Prepare);
+    let parent = Header {
+        epoch: 0,
+        view: 0,
+        height: 1,
+        parent_hash: zero,
+        payload_hash: zero,
+        read_root: zero,
+        read_count: 0,
+        ledger: LedgerCommitment {
+            size: 0,
+            history_root: zero,
+            state_root: zero,
+            time_ms: 0,
+            next_membership: None,
+        },
+    };
+    let child = Header { view: 1, height: 2, parent_hash: parent.compute_hash(), ..parent };
+    let statement = parent.build_statement(cluster.chain_id, kind);
+    let sign = |signer| cluster.sign_statement(signer, statement).signature;
+    let (membership, signature) = (cluster.checker.get_membership(), sign(0));
+    let votes = signers.iter().map(|&signer| (signer as _, sign(signer))).collect();
+    let votes = membership.aggregate_votes(&statement.compute_digest(), votes).unwrap();
+    let groups = vec![(Rank { view: 0, height: 2 }, votes.clone())];
+    let justification = Justification {
+        timeouts: Arc::new(TimeoutCertificate { epoch: 0, view: 0, groups }),
+        parent: Some(Arc::new(Certificate { kind, header: parent, votes })),
+    };
+    for (header, justification) in [(parent, None), (child, Some(justification))] {
+        let proposal = Proposal {
+            header,
+            signature,
+            routing: VoteRouting::All,
+            justification,
+            payload: Payload::default(),
+        };
+        cluster.checker.observe_blocks(&Message::Proposal(Arc::new(proposal)));
+    }
+    let statement =
+        TimeoutStatement { epoch: 0, view: 0, highest_rank: Rank { view: 0, height: timeout_height } };
+    for voter in 0..3 {
+        cluster.checker.observe_message(voter, &Message::Timeout(Timeout { statement, signature })).unwrap();
+    }
+    let vote = child.build_statement(cluster.chain_id, kind);
+    send_vote(&mut cluster, vote)
+}
+
+#[test]
+fn own_timeouts_justify_a_vote_only_on_a_certified_parent_of_their_rank() {
+    assert_eq!(vote_on_low_parent(&[0, 1, 2], 1), None);
+    assert_eq!(vote_on_low_parent(&[0, 1], 1), Some(Check::Justification));
+    assert_eq!(vote_on_low_parent(&[0, 1, 2], 2), Some(Check::Justification));
 }
