@@ -342,9 +342,8 @@ impl<S: Store> Replica<S> {
             _ => {
                 let item_count = self.inline_work.get_count();
                 self.remove_if_unorderable(item)?;
-                // Items expire together, and without lanes each watched one would first wait for its turn.
-                self.admission.is_governance_check_due |=
-                    !self.has_lanes() && self.inline_work.get_count() < item_count;
+                // Items expire together, and each watched one would first wait for its turn.
+                self.admission.is_governance_check_due |= self.inline_work.get_count() < item_count;
                 Ok(())
             }
         }

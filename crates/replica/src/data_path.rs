@@ -236,7 +236,9 @@ impl<S: Store> Replica<S> {
             routes.push(self.outbox.build_own_route(class, grant_bytes, is_saturated));
         }
         let handicap_bytes = if self.peers.is_wide_area() { 0 } else { LOCAL_HANDICAP_BYTES };
-        for voter in 0..self.epoch.membership.get_voter_count() {
+        // The first of equal routes is chosen, and all origins start to hand off small batches at the same time.
+        let first_index = self.find_voter(own_bank).filter(|_| class == SizeClass::Small).unwrap_or(0);
+        for voter in (first_index..self.epoch.membership.get_voter_count()).chain(0..first_index) {
             let bank = self.epoch.get_bank(voter as _);
             if self.peers.is_connected(bank) {
                 let lane_bytes =

@@ -75,7 +75,7 @@ pub(crate) struct InlineWork {
     byte_count: usize,
     voter_count: usize,
     is_without_lanes: bool,
-    /// Without lanes, only these watched items are forwarded and timed: one proof or motion, and one batch. A stall
+    /// Only these watched items are forwarded and timed: one proof or motion and, without lanes, one batch. A stall
     /// makes every member's work overdue, and n copies from each of n voters would end the next view too.
     watched_sequences: [Option<u64>; 2],
     timers_started_us: u64,
@@ -135,15 +135,17 @@ impl InlineWork {
 
     /// Returns a predicate for the elements, by sequence number, that do not wait for their turn to be watched.
     fn build_turn_filter(&self) -> impl Fn(u64, &Element) -> bool + use<> {
-        let (is_serial, sequences) = (self.is_without_lanes, self.watched_sequences);
+        let (has_lanes, sequences) = (!self.is_without_lanes, self.watched_sequences);
         move |sequence, element| {
-            !is_serial || !element.is_watched_item() || sequences.contains(&Some(sequence))
+            (has_lanes && element.is_batch())
+                || !element.is_watched_item()
+                || sequences.contains(&Some(sequence))
         }
     }
 
     /// Starts the timer of the oldest watched item of each kind when its turn begins.
     fn advance_watched_items(&mut self, now_us: u64) {
-        for is_batch in [false, true].into_iter().filter(|_| self.is_without_lanes) {
+        for is_batch in [false, true].into_iter().filter(|is_batch| self.is_without_lanes || !is_batch) {
             let mut watched = self.elements.iter_mut().filter(|(_, element)| element.is_watched_item());
             if let Some((&sequence, element)) = watched.find(|(_, element)| element.is_batch() == is_batch)
                 && self.watched_sequences[usize::from(is_batch)].replace(sequence) != Some(sequence)
@@ -315,6 +317,7 @@ impl InlineWork {
         for element in self.elements.values_mut().filter(|element| element.is_batch()) {
             element.due_us = now_us + compute_delay_us(&element.work, self.voter_count);
         }
+        self.advance_watched_items(now_us);
         self.timers_started_us = now_us;
     }
 

@@ -17,6 +17,8 @@ use crate::{
 /// On a local network without lanes, overlapping blocks cost more processor time than a smaller backlog justifies.
 const LOCAL_BACKLOG_BYTES: usize = 192 << 10;
 const MAX_SKIP_ALLOWANCE_BYTES: usize = 16 << 10;
+/// The inline items in all copies of a cut after a failed view. The same backlog could otherwise end each next view.
+const RECOVERY_INLINE_BYTES: usize = 32 << 10;
 
 /// What a block is assembled from.
 #[derive(Debug, Default)]
@@ -107,6 +109,9 @@ impl<S: Store> Replica<S> {
             return Ok(selection);
         }
         let budget_bytes = match self.has_lanes() {
+            true if self.pacemaker.has_recent_failure() => {
+                2 * RECOVERY_INLINE_BYTES / self.epoch.membership.get_voter_count()
+            }
             true => usize::MAX,
             false => {
                 (self.view.block_budget.get_byte_count() / self.pacemaker.commit_backoff.get_factor())

@@ -13,6 +13,12 @@ const RESTART_TIMEOUT_COUNT: u64 = 3;
 const MIN_CONGESTED_STARVATION_US: u64 = 2_500_000;
 /// A batch waits this many view timeouts for a predecessor that this node has not seen.
 const PREDECESSOR_TIMEOUT_COUNT: u64 = 2;
+/// A backoff does not fall while the ledger is idle.
+const MAX_PREDECESSOR_TIMEOUT_US: u64 = 3_000_000;
+
+fn compute_predecessor_timeout_us(timeout_us: u64) -> u64 {
+    MAX_PREDECESSOR_TIMEOUT_US.min(PREDECESSOR_TIMEOUT_COUNT * timeout_us)
+}
 
 impl<S: Store> Replica<S> {
     /// Returns the time that the leader may take to propose work, without the backoff.
@@ -81,7 +87,7 @@ impl<S: Store> Replica<S> {
 
     fn refuse_overdue_entries(&mut self, timeout_us: u64) {
         let now_us = self.now.monotonic_us;
-        for (id, error) in self.outbox.take_refusals(PREDECESSOR_TIMEOUT_COUNT * timeout_us, now_us) {
+        for (id, error) in self.outbox.take_refusals(compute_predecessor_timeout_us(timeout_us), now_us) {
             self.add_to_counter("overload_refusals", (error.code == ErrorCode::Overloaded).into());
             self.answer_waiters(id, error.into());
         }
@@ -97,7 +103,7 @@ impl<S: Store> Replica<S> {
             }
         }
         // A state sync commits entries that the outbox does not see.
-        for id in self.outbox.list_orphans(PREDECESSOR_TIMEOUT_COUNT * timeout_us, now_us) {
+        for id in self.outbox.list_orphans(compute_predecessor_timeout_us(timeout_us), now_us) {
             self.check_entry(id)?;
         }
         self.refuse_overdue_entries(timeout_us);

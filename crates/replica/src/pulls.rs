@@ -24,6 +24,8 @@ const RESPONSE_BYTES_PER_US: u64 = 12;
 const MAX_DOUBLING_COUNT: u32 = 5;
 /// The blocks of several round trips, so that one slow source does not hold up the requests for later ones.
 const MAX_PULLED_BLOCK_COUNT: usize = 32;
+/// For a block above one that is being pulled. On a full link each further request would only add a copy.
+const MAX_EARLY_ATTEMPT_COUNT: u32 = 2;
 /// A source may have committed a block by the time that the request arrives.
 const KEPT_BLOCK_COUNT: usize = 64;
 const KEPT_BYTES: usize = 16 << 20;
@@ -283,6 +285,10 @@ impl Pulls {
                 .filter(|range| !block.needs_whole && !lanes.is_verifying(range));
             let ranges = Vec::from_iter(absent.copied());
             if ranges.is_empty() && !block.needs_whole {
+                continue;
+            }
+            let is_early = deadline_us < u64::MAX;
+            if is_early && block.attempt_count >= MAX_EARLY_ATTEMPT_COUNT {
                 continue;
             }
             if let Some((source, _)) = block.request {

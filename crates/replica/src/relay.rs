@@ -165,12 +165,17 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// The votes that a muted relay collects would be ignored.
+    fn can_relay(&self, bank: BankId) -> bool {
+        self.epoch.membership.find_index(bank).is_some()
+            && !self.view.relaying.banned_relays.contains(&bank)
+            && self.peers.by_bank.get(&bank).is_some_and(|peer| self.now.monotonic_us >= peer.muted_until_us)
+    }
+
     /// Rotates among the voters of `group` that have lost the fewest votes.
     fn choose_relay(&self, group: &[BankId], height: u64) -> Option<BankId> {
         let relaying = &self.view.relaying;
-        let candidates = group.iter().copied().filter(|bank| {
-            self.epoch.membership.find_index(*bank).is_some() && !relaying.banned_relays.contains(bank)
-        });
+        let candidates = group.iter().copied().filter(|bank| self.can_relay(*bank));
         // Pings show a slow member before it has failed in this view.
         let get_round_trip_us = |bank: BankId| self.peers.by_bank.get(&bank)?.round_trip_us;
         let nearest_us = candidates.clone().filter_map(get_round_trip_us).min().unwrap_or(0);
@@ -242,7 +247,9 @@ impl<S: Store> Replica<S> {
                 Some(answered_us) => answered_us + (answered_us - delivery.sent_us) * 3 / 2,
                 None => delivery.sent_us + timeout_us * 3 / 5,
             });
-            if self.now.monotonic_us >= deadline_us {
+            if self.now.monotonic_us >= deadline_us
+                || !delivery.groups.iter().any(|(relay, _)| self.can_relay(*relay))
+            {
                 self.repair_delivery(delivery, rank, kind);
             } else {
                 deadlines.push(deadline_us);

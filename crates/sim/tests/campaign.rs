@@ -1,6 +1,7 @@
 //! A slice of the campaign, with real signatures.
 
 use meridel_sim::{CampaignOptions, LoadOptions, Mark, ScheduleOptions, run_campaign, run_schedule};
+use rayon::prelude::*;
 
 fn build_options() -> ScheduleOptions {
     ScheduleOptions { max_voter_count: 10, allows_bls: false, ..ScheduleOptions::default() }
@@ -56,10 +57,11 @@ fn a_collector_with_short_timeouts_recovers_on_10_mbit_s() {
 }
 
 #[test]
-#[should_panic(expected = "ms under overload")]
-fn known_issue_a_batch_waits_over_5_s_under_overload_on_slow_links() {
-    let options = LoadOptions { site_count: 1, link_mbit_s: Some(10), ..LoadOptions::default() };
-    options.build_cluster().check_overload(190).unwrap();
+fn batches_of_8_kb_are_answered_in_time_under_overload_on_slow_links() {
+    (0..3).into_par_iter().for_each(|seed| {
+        let options = LoadOptions { site_count: 1, link_mbit_s: Some(10), seed, ..LoadOptions::default() };
+        options.build_cluster().check_overload(190).unwrap();
+    });
 }
 
 #[test]
@@ -68,7 +70,6 @@ fn schedules_with_backlogs_of_large_batches_proofs_and_motions_recover_in_time()
 }
 
 #[test]
-#[should_panic(expected = "fails the check Progress")]
-fn known_issue_a_faulty_single_relay_slows_recovery_with_short_terms() {
+fn a_faulty_single_relay_does_not_slow_recovery_with_short_terms() {
     require_passing_seeds(&[30_858]);
 }

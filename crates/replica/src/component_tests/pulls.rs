@@ -200,3 +200,18 @@ fn skipped_batches_count_against_the_16_mib_of_kept_blocks() {
     let kinds = [1, 2].map(|height| serve_request(&mut pulls, 1, height, &[content.range], 0).0);
     assert_eq!(kinds, ["refusal", "ranges"]);
 }
+
+#[test]
+fn without_responses_only_the_first_missing_block_is_requested_again_and_again() {
+    let mut pulls = Pulls::new(QUORUMS);
+    let cut = Arc::new(Cut {
+        proposal: build_proposal(),
+        ranges: vec![build_content(2, 1).range],
+        credit_bytes: 0,
+    });
+    (1..=8).for_each(|height| pulls.insert_cut((height, Hash::ZERO), Arc::clone(&cut), None, 0));
+    let count_requests = |pulls: &mut Pulls, step| take_requests(pulls, build_timing(step * STEP_US)).len();
+    assert_eq!([1, 2, 3, 4].map(|step| count_requests(&mut pulls, step)), [8, 8, 1, 1]);
+    pulls.remove_block(KEY);
+    assert_eq!(count_requests(&mut pulls, 4), 1);
+}

@@ -13,9 +13,9 @@ use crate::{
 const TARGET_QUEUE_US: [u64; 2] = [14_000, 10_000];
 const USUAL_INTERVAL_US: u64 = 20_000;
 const MIN_WINDOW_BYTES: u64 = 1 << 10;
-/// The least windows of all lanes of a class together. The controller shares a link unevenly, and a lane
-/// with less would take seconds for a few batches.
-const MIN_TOTAL_BYTES: [u64; 2] = [30 << 10, 0];
+/// The least windows of all lanes of a class together. The controller shares a link unevenly and takes
+/// jitter for a queue, and a lane with less would take seconds for a few batches.
+const MIN_TOTAL_BYTES: u64 = 30 << 10;
 /// By class, the first windows of all lanes together, so that a link gets the same burst however many voters there are.
 const INITIAL_TOTAL_BYTES: [u64; 2] = [128 << 10, 32 << 10];
 /// Beyond its window, a slow peer gets what blocks have named, up to this many windows.
@@ -65,8 +65,8 @@ pub(super) struct Sender {
 
 impl Sender {
     pub fn new(class: SizeClass, start: u64, own_index: usize, quorums: Quorums) -> Self {
-        let [min_bytes, initial_bytes] = [MIN_TOTAL_BYTES, INITIAL_TOTAL_BYTES]
-            .map(|totals| MIN_WINDOW_BYTES.max(totals[class as usize] / quorums.voter_count as u64));
+        let [min_bytes, initial_bytes] = [MIN_TOTAL_BYTES, INITIAL_TOTAL_BYTES[class as usize]]
+            .map(|total_bytes| MIN_WINDOW_BYTES.max(total_bytes / quorums.voter_count as u64));
         Self {
             class,
             bytes: Vec::new(),

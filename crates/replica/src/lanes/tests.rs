@@ -473,3 +473,21 @@ fn skipped_successors_can_be_named_again_until_they_expire() {
         assert_eq!(join_cut_ids(&Vec::from_iter(found)), expected);
     }
 }
+
+/// Busy processors or a longer route cause such a delay on an empty link.
+#[test]
+fn a_lasting_delay_leaves_each_lane_of_four_voters_a_window_of_several_packets() {
+    let quorums = super::Quorums { voter_count: 4, quorum: 3, fault_bound: 1 };
+    for class in SizeClass::ALL {
+        let (mut sender, lane) =
+            (super::Sender::new(class, 1, 0, quorums), super::Lane::new(1, Hash::ZERO, 0));
+        for step in 0..100 {
+            sender.adjust_window(
+                &lane,
+                0,
+                &Timing { outbound_queue_us: 50_000, ..build_timing(step * 100_000) },
+            );
+        }
+        assert!(sender.get_window_bytes() >= 7 << 10, "{class:?}: {}", sender.get_window_bytes());
+    }
+}

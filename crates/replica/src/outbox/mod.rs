@@ -20,7 +20,10 @@ use entries::{Debtor, Entries, Entry, State};
 use meridel_ledger::Wait;
 use meridel_types::{BankId, Error, ErrorCode, Hash, SignedBatch};
 
-use crate::{LaneStatus, SizeClass, fair_queue::FairQueue, leader_budgets::HandoffWindow, peers::Backoff};
+use crate::{
+    LaneStatus, SizeClass, carrier::MIN_SHARE_BYTES, fair_queue::FairQueue, leader_budgets::HandoffWindow,
+    peers::Backoff,
+};
 
 /// By class: what the own bank may have open, and what any other may.
 const MAX_OWN_BYTES: [usize; 2] = [16 << 20, 6 << 20];
@@ -436,6 +439,7 @@ impl Outbox {
             && (!self.carriers.is_avoided(self.own_bank, now_us)
                 || now_us < self.own_lane_resolved_us + MAX_HANDOFF_AGE_US);
         let has_alternative = routes.len() > self.fault_bound + 1;
+        let are_grants_strict = class == SizeClass::Small && is_own_lane_timely && self.is_congested(now_us);
         // A handoff cannot be refused any more, so all carriers together get only what commits in time.
         let mut free_bytes = match class {
             SizeClass::Small => self
@@ -468,10 +472,19 @@ impl Outbox {
                 Some(entry) => !has_alternative || entry.last_carrier != Some(route.carrier),
                 None => true,
             };
+            // Every origin has the least grant of each carrier, and all would exceed it at the few with a free lane.
+            let batch_bytes = entry.map_or(0, |entry| entry.batch.get_encoded_length() as u64);
+            let has_capacity = |route: &&mut Route| {
+                !are_grants_strict
+                    || route.carrier == self.own_bank
+                    || batch_bytes.saturating_sub(MIN_SHARE_BYTES) <= route.grant_bytes
+            };
             let route = match entry.map(|entry| self.find_allowed_carriers(entry, now_us)) {
-                Some(AllowedCarriers::Any) => {
-                    routes.iter_mut().filter(is_eligible).min_by_key(|route| route.cost_bytes)
-                }
+                Some(AllowedCarriers::Any) => routes
+                    .iter_mut()
+                    .filter(is_eligible)
+                    .filter(has_capacity)
+                    .min_by_key(|route| route.cost_bytes),
                 Some(AllowedCarriers::Only(bank)) => routes.iter_mut().find(|route| route.carrier == bank),
                 Some(AllowedCarriers::None) => {
                     self.schedule_entry(id, now_us);

@@ -248,3 +248,29 @@ fn a_node_that_missed_many_epochs_catches_up_past_a_lying_server() -> TestResult
     assert!(cluster.commit_batch(4, "after")?.certificate.votes.signers.contains(4));
     Ok(())
 }
+
+#[test]
+fn a_leader_relays_nothing_through_a_peer_that_it_ignores() -> TestResult {
+    let mut config = meridel_sim::ClusterConfig::new(7, 2);
+    (config.settings.vote_routing, config.settings.relay_count) = (Some(VoteRouting::Relays), Some(1));
+    let mut cluster = Cluster::new(config, 1);
+    cluster.start_and_settle()?;
+    let (leader, relay) = (cluster.get_leader(), cluster.list_followers()[0]);
+    cluster.declare_faulty(relay);
+    let opener = meridel_types::TimeoutCertificate {
+        epoch: 0,
+        view: cluster.get_status(leader).view,
+        groups: Vec::new(),
+    };
+    cluster.inject_copies(relay, &[leader], &Message::ViewOpener(opener.into()));
+    cluster.wait_until("the leader ignores the relay", |cluster| {
+        cluster.get_counter(leader, "peers_muted") > 0
+    })?;
+    let relayed_count = cluster.count_messages(move |envelope| {
+        envelope.recipient == relay && matches!(envelope.message, Message::Relay(_))
+    });
+    cluster.commit_batch(leader, "batch")?;
+    assert!(cluster.sum_counter("relayed_blocks") > 0);
+    assert_eq!(relayed_count.get(), 0);
+    Ok(())
+}

@@ -1,9 +1,10 @@
 //! Production settings under open-loop load, on links and processors that limit it.
 
 use meridel_adversary::Behavior;
-use meridel_sim::{LoadOptions, LoadReport, MILLISECOND_US, PROGRESS_TIMEOUT_US, run_load};
+use meridel_sim::{LoadOptions, LoadReport, MILLISECOND_US, PROGRESS_TIMEOUT_US, get_bank, run_load};
+use meridel_types::{MotionAction, testing::get_euro};
 
-use crate::support::TestResult;
+use crate::support::*;
 
 /// Peak load on 31 voters at five sites, with 100 Mbit/s for each.
 fn build_options() -> LoadOptions {
@@ -138,4 +139,17 @@ fn overload_is_refused_in_time_although_commits_pause() -> TestResult {
     assert!(busiest_bank.max_refusal_us < 1_000 * MILLISECOND_US, "{busiest_bank}");
     assert_eq!(report.total.unanswered_count, 0, "{report}");
     Ok(())
+}
+
+#[test]
+fn a_backlog_of_motions_does_not_end_one_view_after_another_on_10_mbit_s() -> TestResult {
+    let options = LoadOptions { site_count: 1, link_mbit_s: Some(10), ..build_options() };
+    let mut cluster = options.build_cluster();
+    cluster.start_and_warm_up()?;
+    cluster.crash_node(cluster.get_leader());
+    let operations = Vec::from_iter((10..31).map(|node| {
+        cluster
+            .submit_motion(node, MotionAction::Fund { bank: get_bank(node), currency: get_euro(), amount: 1 })
+    }));
+    cluster.wait_for_receipts(&operations, PROGRESS_TIMEOUT_US)
 }

@@ -65,3 +65,17 @@ fn content_that_has_left_a_node_is_not_refused_there_as_overloaded() -> TestResu
     }
     Ok(())
 }
+
+#[test]
+fn a_long_view_timeout_does_not_delay_the_refusal_for_a_missing_predecessor() -> TestResult {
+    let mut config = build_config(4, 1);
+    config.settings.min_view_timeout_ms = 4_000;
+    let mut cluster = meridel_sim::Cluster::new(config, 1);
+    cluster.start_and_settle()?;
+    let mut batch = cluster.build_batch(0, "orphan", 1);
+    batch.predecessor = Some("missing".into());
+    let operation = cluster.submit_once(0, cluster.sign_batch(batch));
+    cluster.run_for(meridel_sim::PROGRESS_TIMEOUT_US)?;
+    assert_eq!(cluster.find_error_code(operation), Some(ErrorCode::PredecessorMissing));
+    Ok(())
+}
