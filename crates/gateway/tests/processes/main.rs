@@ -155,6 +155,7 @@ fn list_tests() -> Vec<Trial> {
         times::payment_from_while_ledger_time_was_ahead_is_found_after_the_reset,
         tokens::daily_amount_outlasts_a_wrong_clock_and_a_reset_of_ledger_time,
         upgrade::version_1_payment_without_a_checksum_is_paid_only_as_it_is_sent_again,
+        upgrade::failed_conversion_and_backup_keep_the_write_ahead_log,
         upgrade::journal_is_not_converted_under_a_running_gateway,
         held_payments::payment_whose_date_is_unorderable_when_it_is_due_is_not_held,
         ordering::retry_through_a_library_releases_no_later_payment,

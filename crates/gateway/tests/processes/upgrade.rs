@@ -258,6 +258,25 @@ pub fn version_1_payments_in_the_write_ahead_log_are_paid_unattended() {
     }
 }
 
+pub fn failed_conversion_and_backup_keep_the_write_ahead_log() {
+    let cluster = Cluster::start();
+    let (journal, path) = (OldJournal::create(&cluster), cluster.get_journal_path(0));
+    journal.add_payment(&cluster.build_batch("intact", &[(0, 5)]), None);
+    journal.close_without_checkpoint();
+    let lock = fs::File::create(path.with_extension("lock")).unwrap();
+    lock.lock().unwrap();
+    assert!(meridel_gateway::journal::Journal::open(&cluster.open_client(0), &path, None).is_err());
+    lock.unlock().unwrap();
+    let config_path = cluster.devnet.get_node(0).get_directory().join("gateway.toml");
+    fs::write(&config_path, CONFIG).unwrap();
+    let error =
+        meridel_gateway::create_backup(&config_path, &config_path.with_extension("backup")).err().unwrap();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("", &build_json("next", &[(0, 10)])).status, 200);
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 15);
+    assert!(format!("{error:#}").contains("its version is 1"), "{error:#}");
+}
+
 pub fn write_ahead_log_authenticates_no_payment_that_it_copied_from_the_main_file() {
     let cluster = Cluster::start();
     let journal = OldJournal::create(&cluster);
