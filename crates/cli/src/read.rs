@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use clap::Args;
 use meridel_client::{LedgerStatus, MemberList};
 use meridel_types::{BankId, Currency, Halt, MemberRecord, MemberStatus, api::NodeStatus};
@@ -86,9 +86,11 @@ pub async fn show_members(arguments: MembersArguments, output: &Output) -> Resul
     let MemberList { epoch, members } = match client.read_state(None, true).await {
         Ok(read) => MemberList { epoch: read.membership.get_epoch(), members: read.members },
         Err(error) if arguments.bootstrap => {
-            let list = client.with_timeout(MEMBER_PROOF_TIMEOUT).fetch_certified_members().await;
-            // Every node knows the members of genesis.
-            ensure!(list.epoch > 0, error);
+            let Some(list) = client.with_timeout(MEMBER_PROOF_TIMEOUT).fetch_confirmed_members().await else {
+                return Err(anyhow::Error::new(error).context(
+                    "no node confirms the stored members; start one with an intact disk, or copy members.bin from another bank's state directory",
+                ));
+            };
             print_note(&format!(
                 "warning: {error}; these are the verified members of epoch {}, which may not be the newest",
                 list.epoch

@@ -134,22 +134,30 @@ impl Client {
     /// Asks every known node once for the members of its newest commit, and returns the newest verified list.
     /// Unlike a read it needs no quorum, and is not fresh.
     pub async fn fetch_certified_members(&self) -> Arc<MemberList> {
+        self.fetch_confirmed_members().await.unwrap_or_else(|| self.inner.verifier.get_member_list())
+    }
+
+    /// Like [`Self::fetch_certified_members`], but returns `None` if no node has shown the epoch of that list.
+    pub async fn fetch_confirmed_members(&self) -> Option<Arc<MemberList>> {
+        let mut shown_epoch = None;
         loop {
             let epoch = self.inner.verifier.get_member_list().epoch;
             let clients = std::iter::once(self).chain(&self.inner.discovery_client);
             let nodes: Vec<_> = clients.flat_map(|client| client.inner.nodes.get_nodes().to_vec()).collect();
             let calls =
                 nodes.iter().map(|node| tokio::time::timeout(self.timeout, self.adopt_member_proof(node)));
-            futures_util::future::join_all(calls).await;
+            let results = futures_util::future::join_all(calls).await;
+            shown_epoch = results.into_iter().flatten().flatten().max().max(shown_epoch);
             // A newer list can lead to further nodes.
             let list = self.inner.verifier.get_member_list();
             if list.epoch == epoch {
-                return list;
+                return (shown_epoch >= Some(epoch)).then_some(list);
             }
         }
     }
 
-    async fn adopt_member_proof(&self, node: &Node) -> Result<(), NodeFailure> {
+    /// Returns the epoch of the proof's members.
+    async fn adopt_member_proof(&self, node: &Node) -> Result<u64, NodeFailure> {
         let Response::MemberProof(proof) = node.call(&Request::GetMemberProof).await? else {
             return Err(NodeFailure::from_unexpected_response());
         };
@@ -161,7 +169,7 @@ impl Client {
             self.fetch_epoch_links(node, epoch).await?;
             self.update_members(epoch, proof.members).await;
         }
-        Ok(())
+        Ok(epoch)
     }
 
     /// Takes new transport keys from verified entries. A node whose key is replaced loses its peers, so

@@ -90,3 +90,19 @@ fn bootstrap_sections_keep_out_the_replaced_transport_keys_of_voters_and_observe
     let banks = list_connected_banks(3);
     assert!(!banks.contains(&get_bank(2)) && !banks.contains(&get_bank(4)), "{banks:?} are connected");
 }
+
+#[test]
+fn no_bootstrap_sections_are_printed_unless_a_node_confirms_the_stored_members() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, 2, "access")));
+    let command = format!("members {} --bootstrap", get_config(0));
+    let sections = workspace.run_text(&command);
+    devnet.get_node(3).wait_for_status(READY_TIMEOUT, |status| status.epoch == 1).unwrap();
+    (0..3).for_each(|index| devnet.get_node(index).kill());
+    let command = format!("{command} --timeout-s 1");
+    assert_eq!(workspace.run_text(&command), sections);
+    devnet.get_node(3).kill();
+    let output = workspace.run_command(&command);
+    assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
+}
