@@ -11,7 +11,7 @@ next epoch follows a sync, which covers the boundary. A prepare vote does not, b
 
 **Fix.** The store writes each record within 500 ms, and `backup` waits 1 s before it reads the log. A sync at the boundary alone would have left the observers, and one at every commit would double the syncs.
 
-**Still true.** If all nodes crash within those 500 ms, committing the boundary again needs a quorum of the old epoch. A node whose disk stalls gives a backup of what it has written.
+**Still true.** If all nodes crash within those 500 ms, committing the boundary again needs a quorum of the old epoch, and until then the nodes refuse an access key that it installs; any other bank can write a recovery order. A node whose disk stalls gives a backup of what it has written.
 
 **Cost.** Up to two writes a second on an observer, and 1 s for each backup.
 

@@ -159,7 +159,7 @@ fn describe_node_status(status: &NodeStatus) -> String {
     if let Some(stall) = status.find_stall() {
         text += &format!("\nSTALLED: {}", stall.reason);
     }
-    text += &format!("\nvoters with the whole history: {}", status.full_copy_count);
+    text += &format!("\nvoters that report the whole history: {}", status.full_copy_count);
     if status.missing_entry_count > 0 {
         text += &format!("\nmissing entries, which the node is fetching: {}", status.missing_entry_count);
     }
