@@ -4,7 +4,7 @@
 
 **Cause.** The entry has no deadline, and the digest of the stated times covered the batch's date.
 
-**Fix.** It covers that date only if the window has a start.
+**Fix.** The digest covers no date. Dates must agree only if the window starts on the day of `CreDtTm`.
 
 **Cost.** None.
 

@@ -15,6 +15,9 @@ The first fix deleted the record like a claim, after which the message settled u
 became free when its entry was pruned, so the message returned to it; the number of skipped ids is now stored. And a record of 0.3.0 has only the limiting times, so a
 message with two deadlines no longer matched in another zone; those are now compared too.
 
+A third showed that a time of day without a value date follows `CreDtTm`, so a retry on the next day was a correction. If every transfer has a UETR, a withdrawal now matches by the
+times as written: `withdrawal_with_a_time_of_day_outlasts_a_new_creation_date`, which fails without that.
+
 **Cost.** Each withdrawal stays in the journal for good. One more lookup for each check. The conversion reads every stored payment.
 
 **Tests.** `withdrawal_outlasts_corrections_under_its_id`, `submit_refuses_a_withdrawn_payment`,

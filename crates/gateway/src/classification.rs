@@ -149,6 +149,7 @@ fn is_retry(message: &Identity, known: &KnownBatch) -> bool {
         key.uetr == Some(uetr) || is_derived_alike
     });
     let has_same_times = if old.stated_times.is_some()
+        && (!message.has_dated_window || new.date == old.date)
         && [new.stated_times, message.limiting_times].contains(&old.stated_times)
     {
         true
@@ -162,7 +163,7 @@ fn is_retry(message: &Identity, known: &KnownBatch) -> bool {
         new.value_date == old.value_date || (new.date == old.date && new.value_date < old.value_date)
     };
     // Without a stated value date, only UETRs tell a message that is sent again from the next day's.
-    let has_only_own_uetrs = message.transfers.iter().all(|(key, _)| has_stated_uetr(key));
+    let has_only_own_uetrs = message.has_only_stated_uetrs();
     let is_same_without_dates =
         message.has_creation_date && has_only_own_uetrs && !new.has_time_limit() && !old.has_time_limit();
     // A batch that is dated by its value date keeps that value date under another `CreDtTm`.

@@ -192,6 +192,8 @@ pub(crate) struct Identity {
     pub has_creation_date: bool,
     /// Whether it limits its settlement by more than a value date.
     pub has_time_of_day: bool,
+    /// Whether its stated times mean other instants under another date, since it has no value date.
+    pub has_dated_window: bool,
     /// Its [`BatchContent::stated_times`] in a journal from before 0.4.0, which kept only the limiting times.
     pub limiting_times: Option<Hash>,
     /// The UETRs that it states and that look like derived ones, by transfer index.
@@ -201,6 +203,10 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
+    pub fn has_only_stated_uetrs(&self) -> bool {
+        self.transfers.iter().all(|(key, _)| key.uetr.is_some_and(|uetr| !uetr.is_derived()))
+    }
+
     /// For a message of which only the identifiers are readable.
     pub fn from_original(original: &OriginalMessage) -> Self {
         let build_key = |original: &OriginalTransaction| {
@@ -214,6 +220,7 @@ impl Identity {
             placeholder_id: original.placeholder_id.clone(),
             content: None,
             has_time_of_day: false,
+            has_dated_window: false,
             limiting_times: None,
             version_8_uetrs: (0..)
                 .zip(&original.transactions)

@@ -123,9 +123,7 @@ impl Payment {
     }
 
     fn compute_times_hash(&self, times: BTreeSet<&str>) -> Hash {
-        // A window without a start is bound to no day, so it is the same under another `CreDtTm`.
-        let batch_date = (self.window.get_earliest_ms() > 0).then_some(self.batch.date);
-        Hash::digest_value("meridel/stated-times/1", &(self.window.value_date.ok_or(batch_date), times))
+        Hash::digest_value("meridel/stated-times/1", &(self.window.value_date, times))
     }
 
     pub(crate) fn compute_identity(&self) -> Identity {
@@ -135,6 +133,7 @@ impl Payment {
         Identity {
             content: Some(content),
             similar_policy: self.similar_policy,
+            has_dated_window: self.window.value_date.is_none() && self.window.get_earliest_ms() > 0,
             has_time_of_day: self.window.has_time_of_day(),
             limiting_times: limiting_times.map(|times| self.compute_times_hash(times)),
             ..identity

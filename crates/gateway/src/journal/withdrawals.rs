@@ -194,8 +194,10 @@ pub(super) fn is_withdrawn(records: Records, message: &Identity) -> Result<bool>
             records.list_prefix(&Table::Withdrawals.build_id_key(batch_id, &[]))?
         {
             let status = Status::Open { sequence: None, is_held: false };
+            // A sender that retries by itself renews `CreDtTm`, which must not move the payment to another day.
+            let has_dated_window = message.has_dated_window && !message.has_only_stated_uetrs();
             if is_retry(
-                message,
+                &Identity { has_dated_window, ..message.clone() },
                 vec![KnownBatch { batch_id, content: StoredContent::into_content(content), status }],
             ) {
                 return Ok(true);

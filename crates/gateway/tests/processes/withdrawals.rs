@@ -207,3 +207,22 @@ pub fn expired_signature_prevents_no_withdrawal_of_a_correction() {
     assert_eq!(gateway.post_xml("", &build_dated("rent", 1, 900, 2)).status, 202);
     assert_eq!(gateway.confirm_withdrawal("rent"), 200);
 }
+
+pub fn withdrawal_with_a_time_of_day_outlasts_a_new_creation_date() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    // Without a UETR, it is the next day's payment.
+    for (batch_id, message, expected) in [
+        ("uetr", build_pacs("pacs.009", "uetr", &[(1, 9)]), "DS02"),
+        ("daily", build_pacs_without_uetrs("daily", &[(2, 9)]), "PDNG"),
+    ] {
+        let message =
+            message.replace("<InstgAgt>", "<SttlmTmReq><FrTm>18:00:00</FrTm></SttlmTmReq><InstgAgt>");
+        assert_eq!([gateway.post_xml("", &message).status, gateway.confirm_withdrawal(batch_id)], [202, 200]);
+        let retry = change_creation_date(&message, 1);
+        assert_eq!(gateway.post_xml("", &retry).list_codes(), [expected]);
+        if expected == "DS02" {
+            assert_eq!(gateway.post_xml("", &retry.replace("18:00", "19:00")).list_codes(), ["PDNG"]);
+        }
+    }
+}
