@@ -168,6 +168,8 @@ pub(crate) struct Queue {
     expiry_starts: BTreeMap<u64, ExpiryStart>,
     /// The payments whose withdrawal is requested.
     withdrawal_requests: BTreeSet<u64>,
+    /// The payments that are signed again because a history check was stale.
+    stale: BTreeSet<u64>,
     round_failure: Option<String>,
 }
 
@@ -421,6 +423,7 @@ impl Queue {
         let blocker_ms = blocker.flatten().map_or(0, |slot| slot.progress.borrow().get_earliest_ms());
         let earliest_ms = blocker_ms.max(checked.payment.window.get_earliest_ms());
         self.set_signed(checked.sequence, false);
+        self.stale.remove(&checked.sequence);
         if !is_outdated {
             if hold.restarts_expiry {
                 self.remove_expiry_start(checked.sequence);
@@ -438,7 +441,17 @@ impl Queue {
         }
     }
 
+    pub fn record_stale_check(&mut self, sequence: u64) {
+        self.stale.extend(self.slots.contains_key(&sequence).then_some(sequence));
+    }
+
+    /// Whether a payment with a stale check is making its next attempt.
+    pub fn is_repeating_stale_check(&self) -> bool {
+        !self.stale.is_empty() && !self.is_failing()
+    }
+
     pub fn record_failure(&mut self, sequence: u64, reason: String) {
+        self.stale.remove(&sequence);
         self.slots.entry(sequence).and_modify(|slot| slot.candidate.failure_count += 1);
         self.set_reason(sequence, reason, 0);
     }
@@ -467,6 +480,7 @@ impl Queue {
         self.index_slot(sequence, false);
         self.remove_expiry_start(sequence);
         self.remove_withdrawal_request(sequence);
+        self.stale.remove(&sequence);
         let slot = self.slots.remove(&sequence)?;
         slot.progress.send_replace(Progress::Finished(result));
         let blocked = Vec::from_iter(self.blockers.range((sequence, 0)..=(sequence, u64::MAX)).copied());

@@ -554,6 +554,7 @@ impl Submitter {
         };
         // Midnight or a withdrawal has outdated the check, which the next round repeats.
         let delay = if is_stale_check(&error) {
+            self.lock_queue().record_stale_check(sequence);
             STALE_RETRY_DELAY
         } else {
             let (batch_id, reason) = (&attempt.payment.batch.batch_id, format!("{error:#}"));

@@ -10,7 +10,10 @@ use anyhow::{Context, Result, ensure};
 use meridel_types::{
     Batch, Date, Error, Hash, KeyHandle, MAX_BATCH_ID_CHARACTERS, SecretKey, WITHDRAWAL_ID_PREFIX,
 };
-use tokio::time::{sleep, timeout};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 
 use super::{READ_TIMEOUT, Submitter, withdrawal_key::WithdrawalKey};
 use crate::{
@@ -21,6 +24,9 @@ use crate::{
 
 /// The least time between two passes over the withdrawals.
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
+const STALE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The withdrawals of a pass that are published together, and so share their commits.
+const MAX_CONCURRENT_COUNT: usize = 64;
 /// The least time for which the entry of a withdrawal can be ordered.
 const MIN_VALIDITY_MS: u64 = 60_000;
 /// Counts as the size after the entry, and so revokes every earlier signature. Every JSON parser reads it exactly.
@@ -96,6 +102,10 @@ impl Submitter {
         let (min_ledger_size, expires_at_ms) = if due_ms > view.time_ms + MIN_VALIDITY_MS {
             (self.first_ledger.get().expect("`view` is from a read").size + 1, due_ms - 1)
         } else {
+            // A series of such entries would otherwise make every attempt of a payment stale.
+            while self.lock_queue().is_repeating_stale_check() {
+                sleep(STALE_POLL_INTERVAL).await;
+            }
             (MAX_LEDGER_SIZE, u64::MAX)
         };
         let (mut withdrawal, date) = (
@@ -176,8 +186,13 @@ impl Submitter {
             return Ok(());
         }
         let view = self.scan_history().await?;
-        for request in requests {
-            self.confirm_withdrawal(request.sequence, &request.payment, view).await?;
+        for chunk in requests.chunks(MAX_CONCURRENT_COUNT) {
+            let tasks = JoinSet::from_iter(chunk.iter().cloned().map(|request| {
+                let submitter = Arc::clone(self);
+                async move { submitter.confirm_withdrawal(request.sequence, &request.payment, view).await }
+            }));
+            tasks.join_all().await.into_iter().collect::<Result<()>>()?;
+            self.finish_scanned_withdrawals().await?;
         }
         for message in messages {
             self.publish_withdrawal(message, u64::MAX, view).await?;

@@ -21,7 +21,7 @@ pub fn register_member(cluster: &Cluster, index: usize, aliases: &[&str]) {
 
 pub fn payment_under_an_overridden_alias_is_recognized_and_new_ones_reach_the_new_member() {
     let cluster = Cluster::start_at_noon();
-    let gateway = cluster.start_gateway(0);
+    let mut gateway = cluster.start_gateway(0);
     wait_until(|| gateway.get_path("/healthz").status == 200);
     register_member(&cluster, 4, &["B006ZZT0", "123"]);
     // Only the aliases show that these files have a transfer above the header, or inside a cell.
@@ -31,6 +31,11 @@ pub fn payment_under_an_overridden_alias_is_recognized_and_new_ones_reach_the_ne
         ("reference,creditor,currency,amount\n\",123,,\n\",B002ZZT0,EUR,1.00\n", 422),
         ("Total,EUR,1.00\ncreditor,currency,amount\nB002ZZT0,EUR,1.00\n", 200),
     ] {
+        assert_eq!(gateway.post_payment(&query, "text/csv", text).status, expected, "{text}");
+        // This request can come before the first read.
+        drop(gateway);
+        cluster.delete_journal();
+        gateway = cluster.start_gateway(0);
         assert_eq!(gateway.post_payment(&query, "text/csv", text).status, expected, "{text}");
     }
     let clearing_id = "<ClrSysMmbId><ClrSysId><Cd>USABA</Cd></ClrSysId><MmbId>123</MmbId></ClrSysMmbId>";

@@ -75,9 +75,10 @@ fn restore_copy_after_withdrawal(has_returned_token: bool, has_restart: bool) {
     let read_size = || workspace.run_json(&format!("status {}", get_config(1)))["ledger_size"].as_u64();
     let (gateway, ledger_size) = (gateway.unwrap_or_else(|| consortium.start_gateway()), read_size());
     wait_until(|| gateway.withdraw_payment("stuck"));
+    assert!(read_size() > ledger_size);
     if has_returned_token {
         workspace.write_file("fault", "");
-        wait_until(|| read_size() > ledger_size);
+        wait_until(|| gateway.is_healthy());
     }
     drop(gateway);
     workspace.write_file("fault", "");
