@@ -1,18 +1,13 @@
 //! Every drill, on a few voters under a light load.
 
 mod common;
+#[path = "common/drill.rs"]
+mod drill;
 
 fn run_drill(name: &str, options: &str) {
     let name = name.replace('_', "-");
     let duration_s = if name == "flaky-links" { 6.0 } else { 0.5 };
-    assert_drill_passes(&format!("{name} --rate 100 --duration-s {duration_s} {options}"));
-}
-
-fn assert_drill_passes(arguments: &str) {
-    let (directory, arguments) = (tempfile::tempdir().unwrap(), format!("drill {arguments} --warmup-s 0"));
-    let report = common::parse_report(&common::run_lab(directory.path(), &arguments));
-    assert_eq!(report["passed"], true);
-    assert!(report["check"]["entry_count"].as_u64().unwrap() > 0);
+    drill::assert_drill_passes(&format!("{name} --rate 100 --duration-s {duration_s} {options}"));
 }
 
 const STORM: &str = "--voters 7 --in-flight 5 --link-delay-ms 30 --storm-window-s 120";
@@ -57,15 +52,4 @@ define_tests! {
     relay_dropper: "--voters 7",
     lying_server: "--voters 4",
     extreme_values: "--voters 5",
-}
-
-/// The load is more than the links carry even with one copy for each node.
-#[test]
-fn saturated_links() {
-    assert_drill_passes("saturated-links --voters 7 --rate 800 --transfers-per-batch 50 --duration-s 5");
-}
-
-#[test]
-fn slow_site() {
-    assert_drill_passes("slow-site --voters 7 --link-mbit-s 20 --rate 300 --duration-s 4");
 }

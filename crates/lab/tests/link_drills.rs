@@ -1,0 +1,35 @@
+//! The drills on limited links. Their conditions are on wall-clock time, so they have their own test program,
+//! and run one at a time instead of beside 30 other clusters.
+
+mod common;
+#[path = "common/drill.rs"]
+mod drill;
+
+use std::sync::{Mutex, PoisonError};
+
+fn assert_drill_passes(arguments: &str) {
+    static DRILL_LOCK: Mutex<()> = Mutex::new(());
+    let _guard = DRILL_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+    drill::assert_drill_passes(arguments);
+}
+
+#[test]
+fn limited_links() {
+    assert_drill_passes("limited-links --voters 7 --link-mbit-s 10 --rate 400 --duration-s 5");
+}
+
+#[test]
+fn saturated_links_of_4_mbit_s() {
+    assert_drill_passes("saturated-links --voters 7 --link-mbit-s 4 --rate 1000 --duration-s 5");
+}
+
+/// The load is more than the links carry even with one copy for each node.
+#[test]
+fn saturated_links() {
+    assert_drill_passes("saturated-links --voters 7 --rate 800 --transfers-per-batch 50 --duration-s 5");
+}
+
+#[test]
+fn slow_site() {
+    assert_drill_passes("slow-site --voters 7 --link-mbit-s 20 --rate 300 --duration-s 4");
+}
