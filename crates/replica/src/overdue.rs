@@ -96,6 +96,7 @@ impl<S: Store> Replica<S> {
     fn review_outbox(&mut self, timeout_us: u64) -> Fallible {
         let now_us = self.now.monotonic_us;
         self.remove_unorderable_entries(self.compute_proposal_limit_us())?;
+        self.outbox.record_own_large_progress(self.lanes.get_large_progress_us());
         for id in self.outbox.collect_late_entries(timeout_us, now_us) {
             if self.recheck_entry(id, true)? {
                 self.count_event("late_placements");

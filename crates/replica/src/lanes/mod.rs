@@ -300,6 +300,11 @@ impl Lanes {
         self.replaced.retain(|_, (_, time_us)| timing.now_us < *time_us + RETENTION_US);
     }
 
+    /// Returns when a quorum last received more of the own large lane.
+    pub fn get_large_progress_us(&self) -> u64 {
+        self.senders.get(SizeClass::Large as usize).map_or(0, |sender| sender.progress_us)
+    }
+
     pub fn get_window_bytes(&self, class: SizeClass) -> u64 {
         self.senders.get(class as usize).map_or(0, Sender::get_window_bytes)
     }

@@ -57,6 +57,8 @@ pub(super) struct Sender {
     quorum_end: u64,
     /// Its value when the window was last adjusted.
     counted_end: u64,
+    /// When it last rose.
+    pub progress_us: u64,
     /// The end of what cuts have named, which every voter needs now.
     named_end: u64,
     /// A position that the leader must order next, and since when.
@@ -76,6 +78,7 @@ impl Sender {
             window: Window::new(min_bytes, initial_bytes, quorums.compute_max_credit_bytes()),
             quorum_end: start,
             counted_end: start,
+            progress_us: 0,
             named_end: start,
             expectation: None,
         }
@@ -97,6 +100,9 @@ impl Sender {
         // Only acknowledged bytes say anything about the delay at this size.
         let quorum_end = self.get_quorum_end(lane);
         let acknowledged_bytes = quorum_end - std::mem::replace(&mut self.counted_end, quorum_end);
+        if acknowledged_bytes > 0 {
+            self.progress_us = timing.now_us;
+        }
         if 2 * (self.get_end() - quorum_end + acknowledged_bytes) >= self.window.get_size() {
             self.window.allow_growth(acknowledged_bytes);
         }

@@ -92,6 +92,10 @@ impl Carriers {
         self.0.entry(bank).or_default().large_growth_bytes += byte_count;
     }
 
+    pub fn get_count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn get_large_growth_bytes(&self, bank: BankId) -> u64 {
         self.0.get(&bank).map_or(0, |state| state.large_growth_bytes)
     }

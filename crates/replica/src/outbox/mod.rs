@@ -50,6 +50,8 @@ const TIMEOUT_COUNT: u64 = 2;
 const QUEUED_TIMEOUT_US: u64 = 2_500_000;
 const BYTES_PER_TIMEOUT: u64 = 64 << 10;
 const HANDOFF_BYTES_PER_TIMEOUT: u64 = 1 << 20;
+/// While the own lane advances, a large batch there may take the time of its copies on 0.5 Mbit/s.
+const MAX_UPLOAD_US_PER_BYTE: u64 = 16;
 const MIN_GROWTH_BYTES: u64 = 16 << 10;
 const MAX_DOUBLING_COUNT: u32 = 4;
 /// A scan visits every entry that lacks its predecessor.
@@ -97,6 +99,8 @@ pub(crate) struct Outbox {
     last_commit_us: u64,
     /// When a small batch of this node last left its own lane through a commit.
     own_lane_resolved_us: u64,
+    /// When a quorum last received more of the own large lane.
+    own_large_progress_us: u64,
     backlog_reviewed_us: u64,
     timers_started_us: u64,
     next_orphan_scan_us: u64,
@@ -127,6 +131,7 @@ impl Outbox {
             clock_us: 0,
             last_commit_us: 0,
             own_lane_resolved_us: 0,
+            own_large_progress_us: 0,
             backlog_reviewed_us: 0,
             timers_started_us: 0,
             next_orphan_scan_us: 0,
@@ -338,6 +343,10 @@ impl Outbox {
 
     pub fn record_large_lane_growth(&mut self, carrier: BankId, byte_count: u64) {
         self.carriers.record_large_growth(carrier, byte_count);
+    }
+
+    pub fn record_own_large_progress(&mut self, time_us: u64) {
+        self.own_large_progress_us = time_us;
     }
 
     /// Returns true if most lanes have a queue, which no f voters can feign.
@@ -593,6 +602,14 @@ impl Outbox {
                     if is_queued { (false, QUEUED_TIMEOUT_US) } else { (is_overtaken, 0) };
                 // A large batch gets more time only while its carrier's lane grows.
                 let byte_count = entry.batch.get_encoded_length() as u64;
+                // A handoff would share the full uplink, and then fill another.
+                if (carrier, class) == (self.own_bank, SizeClass::Large)
+                    && self.has_lanes
+                    && now_us < self.own_large_progress_us + QUEUED_TIMEOUT_US
+                    && age_us < byte_count * self.carriers.get_count() as u64 * MAX_UPLOAD_US_PER_BYTE
+                {
+                    continue;
+                }
                 let grown_bytes = if carrier == self.own_bank {
                     u64::MAX
                 } else {

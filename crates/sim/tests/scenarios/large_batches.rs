@@ -224,3 +224,15 @@ fn an_outage_does_not_delay_later_large_batches() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn a_large_batch_is_not_repeated_while_a_slow_uplink_sends_it() -> TestResult {
+    let mut cluster = start_default_cluster(ClusterConfig::new(7, 2), &[])?;
+    let node = cluster.list_followers()[0];
+    cluster.set_capacity(node, Capacity { uplink_mbit_s: Some(1), ..cluster.get_capacity(node) });
+    let operation = cluster.submit_load_batch(node, MAX_TRANSFER_COUNT / 2);
+    // Its six copies take 10 s.
+    cluster.wait_for_receipts(&[operation], 20 * SECOND_US)?;
+    assert_eq!(cluster.get_counter(node, "handoffs"), 0);
+    Ok(())
+}
