@@ -26,6 +26,8 @@ pub(crate) struct Peer {
     /// A connection has closed since the peer last withdrew a complete large batch from its lane.
     pub was_disconnected: bool,
     pub progress: Progress,
+    /// `progress` lacked more blocks than votes can supply, and the peer has cast no current vote since.
+    pub needs_catch_up: bool,
     /// Whether `progress` was behind this node when it arrived.
     pub is_lagging: bool,
     pub reported_state: Option<MemberState>,
@@ -201,7 +203,11 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn record_progress(&mut self, sender: BankId, progress: Progress) {
+        let own = self.get_progress();
         if let Some(peer) = self.peers.by_bank.get_mut(&sender) {
+            let height = if progress.epoch < own.epoch { 0 } else { progress.committed_rank.height };
+            peer.needs_catch_up = progress.epoch <= own.epoch
+                && own.committed_rank.height.saturating_sub(height) > 2 * crate::chain::MAX_VIEW_DEPTH as u64;
             (peer.progress, peer.is_lagging) = (progress, self.health.is_lagging(&progress));
         }
         self.record_claim(sender, progress);

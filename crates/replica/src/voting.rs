@@ -99,7 +99,9 @@ impl<S: Store> Replica<S> {
             self.send_message(recipients, message);
             return Ok(());
         }
-        let (voters, now_us) = (self.epoch.other_voters.clone(), self.now.monotonic_us);
+        let (mut voters, now_us) = (self.epoch.other_voters.clone(), self.now.monotonic_us);
+        // The votes of a fast quorum can fill a slow downlink, and leave none of it for catch-up.
+        voters.retain(|bank| !self.peers.by_bank.get(bank).is_some_and(|peer| peer.needs_catch_up));
         if statement.kind == StatementKind::Prepare {
             voters.iter().for_each(|bank| self.packets.schedule_packet(*bank, now_us));
             self.send_message(voters, message);
@@ -149,6 +151,7 @@ impl<S: Store> Replica<S> {
         if rank.view > self.view.number || rank.height > max_height {
             return Ok(Disposition::Deferred);
         }
+        self.peers.by_bank.entry(sender).and_modify(|peer| peer.needs_catch_up = false);
         let signed = SignedStatement { statement, signature: vote.signature };
         let recorded = self.epoch.tally.record_statement(membership, voter, signed);
         self.collect_vote(voter, &statement);

@@ -119,7 +119,7 @@ fn broken_voting_rules_are_reported() {
 }
 
 /// Node 0 votes for the first block of view 1, whose attached timeouts rank above its parent.
-fn vote_on_low_parent(signers: &[usize], timeout_height: u64) -> Option<Check> {
+fn vote_on_low_parent(signers: &[usize], signed_height: u64, timeout_height: u64) -> Option<Check> {
     let mut cluster = create_cluster();
     let (zero, kind) = (Hash::ZERO, StatementKind::Prepare);
     let parent = Header {
@@ -139,7 +139,7 @@ fn vote_on_low_parent(signers: &[usize], timeout_height: u64) -> Option<Check> {
         },
     };
     let child = Header { view: 1, height: 2, parent_hash: parent.compute_hash(), ..parent };
-    let statement = parent.build_statement(cluster.chain_id, kind);
+    let statement = Header { height: signed_height, ..parent }.build_statement(cluster.chain_id, kind);
     let sign = |signer| cluster.sign_statement(signer, statement).signature;
     let (membership, signature) = (cluster.checker.get_membership(), sign(0));
     let votes = signers.iter().map(|&signer| (signer as _, sign(signer))).collect();
@@ -170,7 +170,8 @@ fn vote_on_low_parent(signers: &[usize], timeout_height: u64) -> Option<Check> {
 
 #[test]
 fn own_timeouts_justify_a_vote_only_on_a_certified_parent_of_their_rank() {
-    assert_eq!(vote_on_low_parent(&[0, 1, 2], 1), None);
-    assert_eq!(vote_on_low_parent(&[0, 1], 1), Some(Check::Justification));
-    assert_eq!(vote_on_low_parent(&[0, 1, 2], 2), Some(Check::Justification));
+    assert_eq!(vote_on_low_parent(&[0, 1, 2], 1, 1), None);
+    assert_eq!(vote_on_low_parent(&[0, 1, 2], 9, 1), Some(Check::Justification));
+    assert_eq!(vote_on_low_parent(&[0, 1], 1, 1), Some(Check::Justification));
+    assert_eq!(vote_on_low_parent(&[0, 1, 2], 1, 2), Some(Check::Justification));
 }

@@ -236,3 +236,23 @@ fn a_large_batch_is_not_repeated_while_a_slow_uplink_sends_it() -> TestResult {
     assert_eq!(cluster.get_counter(node, "handoffs"), 0);
     Ok(())
 }
+
+/// A client asks further nodes after at most 4 s. See journal/bug-large-batch-copies.md.
+#[test]
+#[should_panic(expected = "copies of one batch")]
+fn known_issue_each_node_that_a_client_asks_sends_a_large_batch_again() {
+    let config = ClusterConfig { capacity: Capacity::new(Some(1)), ..ClusterConfig::new(7, 2) };
+    let mut cluster = start_default_cluster(config, &[]).unwrap();
+    let (leader, followers) = (cluster.get_leader(), cluster.list_followers());
+    let item = build_padding_batch(&cluster, followers[0], "large", MAX_TRANSFER_COUNT / 4);
+    let received_bytes = cluster.sum_messages(move |envelope| match &envelope.message {
+        Message::LaneData(data) if envelope.recipient == leader => data.bytes.len(),
+        _ => 0,
+    });
+    let operation = cluster.submit_item(followers[0], item.clone());
+    cluster.run_for(4 * SECOND_US).unwrap();
+    followers[1..3].iter().for_each(|&node| _ = cluster.submit_item(node, item.clone()));
+    cluster.wait_for_receipts(&[operation], 200 * SECOND_US).unwrap();
+    let copy_count = received_bytes.get() / item.compute_encoded_length();
+    assert!(copy_count < 2, "the leader has received {copy_count} copies of one batch");
+}

@@ -153,3 +153,28 @@ fn a_backlog_of_motions_does_not_end_one_view_after_another_on_10_mbit_s() -> Te
     }));
     cluster.wait_for_receipts(&operations, PROGRESS_TIMEOUT_US)
 }
+
+#[test]
+fn a_voter_whose_downlink_cannot_carry_the_votes_keeps_up_by_catch_up() -> TestResult {
+    let options = LoadOptions {
+        voter_count: 13,
+        site_count: 1,
+        link_mbit_s: Some(1_000),
+        slow_nodes: vec![9],
+        slow_link_mbit_s: 4,
+        processor_cost_percent: 25,
+        batches_per_s: 330,
+        transfer_count: 1,
+        duration_s: 8,
+        ..build_options()
+    };
+    let measure_lag = |cluster: &mut meridel_sim::Cluster, second| {
+        let [size, slow_size] = [0, 9].map(|node| cluster.get_status(node).ledger_size);
+        assert!(
+            size < slow_size + 4 * options.batches_per_s,
+            "{slow_size} of {size} entries after {second} s"
+        );
+        Ok(())
+    };
+    options.build_cluster().run_load(&options, measure_lag).map(drop)
+}
