@@ -5,12 +5,14 @@ import multiprocessing
 import os
 import subprocess
 from multiprocessing.connection import Connection
+from unittest.mock import Mock
 
 import pkcs11
 import pytest
 from test_devnet import BANKS, run_command
 
 import meridel
+from meridel.hsm_session import LocalSession
 from meridel.signatures import read_payment_key
 
 
@@ -113,3 +115,11 @@ def test_refused_pin_is_tried_again_once_its_file_is_rewritten(hsm, tmp_path):
         key.sign(bytes(32))
     pin_path.write_text("87654321\n")
     assert len(key.sign(bytes(32))) == 64
+
+
+def test_discarded_keys_leave_no_sessions(hsm, tmp_path, monkeypatch):
+    open_session = Mock(wraps=LocalSession)
+    monkeypatch.setattr("meridel.hsm.LocalSession", open_session)
+    for _ in range(20):
+        read_payment_key(tmp_path / "bank" / "keys" / "payment.key").sign(bytes(32))
+    assert open_session.call_count == 0

@@ -1,6 +1,8 @@
 """Clients across rotations of transport and access keys, against real nodes with TLS."""
 
+import ssl
 import subprocess
+from dataclasses import replace
 
 from test_devnet import BANKS, find_binary, open_client, pass_motion, run_command, run_devnet
 
@@ -81,5 +83,33 @@ def test_old_and_new_clients_outlast_the_rotation_of_every_key(tmp_path):
         assert idle_client.get_status().epoch == len(BANKS) + 1
     finally:
         for process in processes.values():
+            process.terminate()
+            process.wait()
+
+
+def test_a_context_of_the_caller_presents_the_current_access_key(tmp_path):
+    directory, processes = tmp_path / "devnet", []
+    with run_devnet(directory):
+        pass
+    try:
+        for bank in BANKS:
+            config = directory / "banks" / bank / "node.toml"
+            config.write_text(
+                config.read_text().replace("protect_loopback = false", "protect_loopback = true")
+            )
+            processes.append(subprocess.Popen([find_binary(), "node", "--config", config]))
+        context = ssl.create_default_context()
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        config = directory / "banks" / BANKS[0] / "client.toml"
+        config.write_text("protect_loopback = true\n" + config.read_text())
+        nodes = [replace(node, ssl_context=context) for node in open_client(directory).nodes]
+        client = open_client(directory, nodes=nodes)
+        assert client.get_status().epoch == 0
+        pass_motion(directory, *build_rotation(tmp_path, directory, BANKS[0], "access"))
+        (tmp_path / f"{BANKS[0]}-access.key").replace(config.parent / "keys" / "access.key")
+        assert run_command("status", "--config", config)["epoch"] == 1
+        assert client.get_status().epoch == 1
+    finally:
+        for process in processes:
             process.terminate()
             process.wait()

@@ -49,7 +49,7 @@ from .membership import EpochChain, Membership
 from .primitives import U64, BankId
 from .proofs import check_proof, verify_history_page, verify_read, verify_receipt
 from .signatures import PaymentKey, read_payment_key, read_secret_key
-from .transport import Node, Session, build_pinning_context, is_loopback
+from .transport import Node, Session, build_pinning_context, is_loopback, load_identity
 from .validation import read_genesis, sign_batch
 
 T = TypeVar("T")
@@ -169,7 +169,7 @@ class Client:
         self._payment_key, self._protect_loopback = payment_key, protect_loopback
         self._batch_latency, self._other_latency = (LatencyEstimate(len(genesis.members)) for _ in range(2))
         self._window = FailoverWindow(self._batch_latency.compute_hedge_delay())
-        self._access_key, self._context = access_key, build_pinning_context(access_key)
+        self._load_access_key(access_key)
         self._access_key_path: Path | None = None
         chain_id = self.epoch_chain.get_newest().chain_id
         self._member_file = None if state_directory is None else MemberFile(Path(state_directory), chain_id)
@@ -217,13 +217,19 @@ class Client:
         client._access_key_path = access_key_path
         return client
 
+    def _load_access_key(self, key: Ed25519PrivateKey | None) -> None:
+        for context in {node.ssl_context for node in self.nodes if node.bearer_token is None}:
+            if context is not None and key is not None:
+                load_identity(context, key)
+        self._context, self._access_key = build_pinning_context(key), key
+
     def _reload_access_key(self) -> ssl.SSLContext:
         """Follows a rotation of the key. An unreadable file leaves the previous key."""
         if self._access_key_path and self._access_key:
             with contextlib.suppress(OSError, InvalidDataError):
                 key = read_secret_key(self._access_key_path, KeyRole.ACCESS)
                 if key.public_key() != self._access_key.public_key():
-                    self._context, self._access_key = build_pinning_context(key), key
+                    self._load_access_key(key)
         return self._context
 
     def _set_default_nodes(self, records: Iterable[MemberRecord]) -> None:

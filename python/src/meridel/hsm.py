@@ -4,7 +4,6 @@ import contextlib
 import gc
 import os
 import threading
-import weakref
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -20,10 +19,10 @@ class _Module:
     """What the keys of one library share. Finalizing it closes the sessions of all of them."""
 
     lock: threading.Lock = field(default_factory=threading.Lock)
-    finalization_count: int = 0
     # The process that has initialized the library. A fork must not use the state that it inherits.
     process_id: int | None = None
-    sessions: weakref.WeakSet[LocalSession] = field(default_factory=weakref.WeakSet)
+    # By token label. Closing a session logs out of its token, so it outlasts the keys that use it.
+    sessions: dict[str, LocalSession] = field(default_factory=dict)
 
 
 _modules: dict[Path, _Module] = {}
@@ -58,8 +57,8 @@ class HsmKey:
     ) -> None:
         self._module, self._token_label, self._key_id = module, token_label, key_id
         self._public_key, self._read_pin = public_key, read_pin
-        self._shared, self._finalization_count = _modules.setdefault(module.resolve(), _Module()), 0
-        self._session: LocalSession | ChildSession | None = None
+        self._shared = _modules.setdefault(module.resolve(), _Module())
+        self._child_session: ChildSession | None = None
         self._has_lost_token = False
         self._refused_pin_file: PinFile | None = None
         self._process_id = os.getpid()
@@ -89,17 +88,15 @@ class HsmKey:
     def _sign_digest(self, pkcs11: Any, digest: bytes) -> bytes:
         if self._process_id != os.getpid():
             # Closing the session would close it for the parent.
-            self._process_id, self._session = os.getpid(), None
+            self._process_id, self._child_session = os.getpid(), None
         self._shared.process_id = self._shared.process_id or self._process_id
         had_lost_token, is_fork = self._has_lost_token, self._shared.process_id != self._process_id
         needs_child = is_fork or (had_lost_token and not self._reinitialize_module(pkcs11))
-        if self._finalization_count != self._shared.finalization_count:
-            self._finalization_count = self._shared.finalization_count
-            if isinstance(self._session, LocalSession):
-                self._session = None
         try:
-            self._session = self._session or self._open_session(pkcs11, needs_child)
-            signature = self._session.sign_digest(self._key_id, digest)
+            session = self._child_session or (
+                None if needs_child else self._shared.sessions.get(self._token_label)
+            )
+            signature = (session or self._open_session(pkcs11, needs_child)).sign_digest(self._key_id, digest)
         except pkcs11.PinIncorrect:
             raise
         except (pkcs11.PKCS11Error, EOFError, OSError):
@@ -120,26 +117,29 @@ class HsmKey:
             raise pkcs11.PinIncorrect
         try:
             if needs_child:
-                return ChildSession(str(self._module), self._token_label, pin_file.pin)
+                self._child_session = ChildSession(str(self._module), self._token_label, pin_file.pin)
+                return self._child_session
             session = LocalSession(str(self._module), self._token_label, pin_file.pin)
         except pkcs11.PinIncorrect:
             self._refused_pin_file = pin_file
             raise
-        self._shared.sessions.add(session)
+        self._shared.sessions[self._token_label] = session
         return session
 
     def _close_session(self) -> None:
-        session, self._session = self._session, None
-        if session is not None:
-            session.close()
+        child_session, self._child_session = self._child_session, None
+        if child_session is not None:
+            child_session.close()
+        elif self._shared.process_id == self._process_id and self._token_label in self._shared.sessions:
+            self._shared.sessions.pop(self._token_label).close()
 
     def _reinitialize_module(self, pkcs11: Any) -> bool:
         """Some modules find a returned token only then. Returns False if the application has a session."""
         # Modules need not count their sessions, and python-pkcs11 does not list them.
         handles = {id(value) for value in gc.get_objects() if issubclass(type(value), pkcs11.Session)}
-        if handles - {id(session.handle) for session in self._shared.sessions}:
+        if handles - {id(session.handle) for session in self._shared.sessions.values()}:
             return False
-        self._shared.finalization_count += 1
+        self._shared.sessions.clear()
         with contextlib.suppress(pkcs11.PKCS11Error):
             pkcs11.lib(str(self._module)).reinitialize()
         return True

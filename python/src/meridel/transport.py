@@ -52,7 +52,10 @@ class Node:
     force_tls: bool = False
     """Uses TLS on loopback too, as for a forwarded port."""
     ssl_context: ssl.SSLContext | None = None
-    """For a node with an operator's certificate: this context verifies it instead of `transport_key`."""
+    """For a node with an operator's certificate: this context verifies it instead of `transport_key`.
+
+    Without `bearer_token`, the client loads its access key into the context, so share it only within a bank.
+    """
 
     @classmethod
     def from_member(cls, member: Member) -> "Node":
