@@ -1,4 +1,4 @@
-# A batch that was refused as late settles after a reset of time (partly open)
+# A batch that was refused as late settles after a reset of time
 
 **Found by** a model tester of suspected wrong answers, once on real processes. [time-reset.md](time-reset.md) had listed it as a limit.
 
@@ -14,16 +14,20 @@ node to answer. `submit` exits 5, and the gateway holds the payment and pays it 
 **First attempt.** The local clock alone also covered the time before the voters' clocks are corrected. But a gateway whose clock is a year behind sees the same,
 and must refuse: `local_clock_decides_no_result_and_no_deletion` failed.
 
-**What stays open.** While either clock is ahead too, the refusal is given, and the ledger cannot enforce it. A library that signs the same batch after the reset produces the same bytes, and that batch must settle. So no rule of the ledger can
-separate the two. These options were considered, and none was built:
+**Second fix.** While either clock was ahead too, the refusal was still given. Now `submit` and the gateway first record it on the ledger, in a batch without transfers
+whose id derives from the refused id and date. After a reset, the ledger orders no batch with that id and date unless it has a `history_check`, which shows that it was
+signed after the reset. So a library's copy cannot settle, and the runbook's deliberate resubmission can. The duplicate table holds the record, so the state has no new field.
 
 | Option | Why not |
 |---|---|
 | After a reset, require `history_check` of every batch that the wrong time made late | It refuses every batch of a library, of any release, until real time has reached the wrong one. |
 | Refuse the batches that expire within the default validity of the reset | A longer validity passes, and a shorter one is refused wrongly. |
 | Let the libraries set `history_check` | Signing would need a fresh read, a batch would end at midnight, and one repeated UETR would reject all its transfers. |
+| Order the late batch itself as expired | It would use up the id, which a sender keeps when it corrects the date. |
 
-A sender is safe if it keeps the batch id and date after the reset, or the UETRs, or if it sets `history_check`.
+**Cost.** Each refusal of a date that is over five days old adds an entry and takes a commit, since nothing shows whether the clocks are right. In a halt, past the allowance
+or without the payment key, that payment stays pending. A window that ended before 2026, and a ledger before rules version 3, get no record.
 
-**Tests.** `ledger_time_that_is_ahead_causes_no_final_date_refusal`, and the exit code in `the_runbook_recovers_from_a_ledger_time_that_is_a_year_ahead`, fail without the fix.
-`known_issue_a_batch_refused_under_wrong_clocks_settles_after_the_reset` shows the rest on real processes.
+**Tests.** `ledger_time_that_is_ahead_causes_no_final_date_refusal`, and the exit code in `the_runbook_recovers_from_a_ledger_time_that_is_a_year_ahead`, fail without the first fix.
+`a_batch_refused_under_wrong_clocks_does_not_settle_after_the_reset` was the known issue's test, in which the copy settled. The rule has
+`a_late_refusal_blocks_only_its_id_and_date_without_a_new_history_check` and, in the reference, `a_late_refusal_outlasts_a_reset`.

@@ -22,6 +22,13 @@ clock, a period must now have ended by that clock as well.
 **Cost.** A local clock that is over 130 s behind delays a final statement by as much. If the bank's own clock is ahead with the voters', nothing can tell, and a third tester
 showed that the index keeps that confirmation until it reads the reset (`known_issue_a_statement_is_final_too_early_if_the_local_clock_is_ahead_too`).
 
+**A failed attempt at that.** A period ended at the first entry past its end, for good, in the index and the client. The known issue's test then passed. But every bank, also one with
+a correct clock, got final statements without the day's payments until real time had reached the wrong one, which can be a year.
+`node_that_lacks_a_past_reset_makes_no_incomplete_statement_final` showed a final statement with 5 of its 15 units, and `statements_and_since_follow_resets_of_ledger_time` failed too.
+
+**Why it stays.** To a host whose clock is ahead with the voters', that day equals one that has really ended, whose statement must be final. So either the reset reopens the day, or the day's
+later payments are missing from it. Keeping it closed only for a bank that has written it would need a signed entry for each statement, and a reader has no payment key.
+
 **Tests.** `entry_from_the_future_makes_no_stale_statement_final` and the end of python/tests/test_history.py failed before the fix.
 `node_that_lacks_a_past_reset_makes_no_incomplete_statement_final`, `stored_confirmation_makes_a_statement_final_without_a_quorum` and
 `ledger_time_that_is_ahead_makes_no_fresh_statement_final` fail without the confirmation.

@@ -62,7 +62,7 @@ function summarizeBatch(body) {
     subject: `Batch of ${debtor}`,
     userText: batch_id,
     verdict: body.batch.batch.withdrawal
-      ? "records a withdrawal"
+      ? `records a ${body.batch.batch.withdrawal.message ? "withdrawal" : "late refusal"}`
       : `${prefix}${formatNumber(settledCount)} of ${formatNumber(outcomes.length)} settled`,
     tone: settledCount === outcomes.length ? "good" : "danger",
     banks: [debtor],

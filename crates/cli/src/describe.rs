@@ -139,6 +139,9 @@ pub fn summarize_entry(genesis: &Genesis, position: u64, entry: &Entry) -> Strin
     let body = match &entry.body {
         EntryBody::Batch { batch, result } => {
             let result = match result {
+                _ if batch.withdrawal.as_ref().is_some_and(|withdrawal| withdrawal.message.is_empty()) => {
+                    "records a late refusal".into()
+                }
                 _ if batch.withdrawal.is_some() => "records a withdrawal".into(),
                 BatchResult::Executed(outcomes) => {
                     let settled_count =

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use meridel_client::{Client, ClientError, VerifiedRead};
 use meridel_iso20022::{Directory, OriginalMessage, Reason, Rejection, StatusReport};
-use meridel_types::{Batch, EntryBody, Error, ErrorCode, Halt, Receipt, SignedBatch};
+use meridel_types::{Batch, Date, EntryBody, Error, ErrorCode, Halt, HistoryCheck, Receipt, SignedBatch};
 
 use crate::{
     identity::{BatchContent, Identity},
@@ -25,6 +25,8 @@ const SHORT_READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// A check is repeated if the day ends before the batch is ordered. The delay outlasts the skew of clocks.
 const STALE_CHECK_DELAY: Duration = Duration::from_secs(1);
 const MAX_STALE_CHECK_COUNT: u32 = 3;
+/// 2026-01-01, which precedes the first release. No correction of the clocks reopens an earlier date window.
+const MIN_CORRECT_TIME_MS: u64 = 1_767_225_600_000;
 
 /// A verified read has shown a halt while the payment had no receipt.
 #[derive(Debug, thiserror::Error)]
@@ -161,6 +163,7 @@ impl Driver {
         send_batch: impl FnOnce(SignedBatch) -> F,
     ) -> Result<Option<PaymentResult>> {
         let (Attempt { payment, sequence, ledger, .. }, mut signed) = (attempt, None);
+        let mut unused_signer = None;
         if let Verdict::Sign { expires_at_ms } | Verdict::Wait(Delay::NoKey { expires_at_ms }) = verdict {
             signed = Some(sign_batch(payment.build_checked_batch(ledger, expires_at_ms)).await?);
             // The journal records a signature only once there is one, so a failed HSM blocks no withdrawal.
@@ -170,6 +173,8 @@ impl Driver {
                     .check_payment(Attempt { has_key: true, expires_at_ms, ..attempt.clone() })
                     .await?;
             }
+        } else {
+            unused_signer = Some(sign_batch);
         }
         if matches!(verdict, Verdict::Refuse(_) | Verdict::Wait(Delay::TimeAhead(_))) {
             let entries = self.journal.search_date_window(payment, *ledger).await?;
@@ -201,7 +206,16 @@ impl Driver {
             Verdict::Retry { position } => {
                 PaymentResult::Ordered(self.client.get_committed_receipt(position).await?)
             }
-            Verdict::Refuse(refusal) => PaymentResult::Refused(refusal),
+            Verdict::Refuse(refusal) => {
+                if let Some(record) = self.build_refusal_record(attempt, &refusal).await {
+                    let Some(sign_batch) = unused_signer else { return Ok(None) };
+                    let publish = async { send_batch(sign_batch(record).await?).await };
+                    publish.await.context(
+                        "the date window has ended, and the ledger has not recorded the refusal yet",
+                    )?;
+                }
+                PaymentResult::Refused(refusal)
+            }
             Verdict::Wait(Delay::Early(rejection)) => {
                 let message =
                     format!("{rejection}; submit it then, or send it to the gateway, which holds it");
@@ -225,6 +239,20 @@ impl Driver {
         };
         self.journal.record_result(*sequence, Arc::clone(payment), result.clone(), ledger.time_ms).await?;
         Ok(Some(result))
+    }
+
+    /// Returns the batch that must be ordered before `refusal` is final. A reset of ledger time can reopen
+    /// a date window for a copy that a library has signed.
+    async fn build_refusal_record(&self, attempt: &Attempt, refusal: &Refusal) -> Option<Batch> {
+        let Attempt { payment, ledger, .. } = attempt;
+        if !matches!(refusal.reason, Reason::Expired | Reason::PastSettlementDate)
+            || !(MIN_CORRECT_TIME_MS..=ledger.time_ms).contains(&payment.batch.get_window_ms().end)
+        {
+            return None;
+        }
+        self.update_rules_version().await;
+        let check = HistoryCheck { ledger_size: ledger.size, date: Date::from_unix_ms(ledger.time_ms) };
+        (*self.lock_old_nodes() != Some(true)).then(|| payment.batch.build_late_refusal(check))
     }
 
     /// Repeats attempts until the payment has a result. It expires `validity_ms` after `start`.

@@ -179,6 +179,16 @@ impl Ledger {
         if let Err(reason) = self.check_new_batch(batch, time_ms) {
             return Ok(Err(reason));
         }
+        if self.needs_late_refusal_check(batch)
+            && find_live_record(BatchKey::from_batch_id(batch.debtor, &batch.compute_late_refusal_id()))?
+                .is_some()
+        {
+            let error = ErrorCode::OutsideDateWindow.with(format!(
+                "the debtor refused this batch_id with date {} while ledger time was ahead; use another id or date",
+                batch.date
+            ));
+            return Ok(Err(error.into()));
+        }
         // An expired batch needs its predecessor too, or its own successor could overtake that.
         if let Some(key) = batch.get_predecessor_key()
             && find_live_record(key)?.is_none()
@@ -189,6 +199,13 @@ impl Ledger {
             return Ok(Err(error.into()));
         }
         Ok(Ok(NewBatch { previous, is_displaced_retry: displaced.is_some() }))
+    }
+
+    /// Whether a reset of time has reopened the date window, and `batch` may have been signed before it.
+    fn needs_late_refusal_check(&self, batch: &SignedBatch) -> bool {
+        self.get_rules_version() >= 3
+            && batch.history_check.is_none()
+            && self.rules.get_time_resets().iter().any(|reset| reset.from_ms >= batch.get_window_ms().end)
     }
 
     fn check_new_batch(&self, batch: &SignedBatch, time_ms: u64) -> Result<(), Unorderable> {

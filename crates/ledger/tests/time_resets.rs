@@ -212,3 +212,32 @@ fn a_batch_without_a_history_check_can_be_retried_after_a_reset() {
     turn_time_back(&mut fixture, TEST_TIME_MS);
     assert_eq!(fixture.submit_batch(batch), Ok(BatchResult::Executed(vec![Outcome::Settled])));
 }
+
+#[test]
+fn a_late_refusal_blocks_only_its_id_and_date_without_a_new_history_check() {
+    let mut fixture = Fixture::new(4, 1);
+    let [late, redated, settled] =
+        ["late", "redated", "settled"].map(|id| fixture.build_batch(0, id, &[(2, 1, 0)]));
+    fixture.submit_batch(settled.clone()).unwrap();
+    fixture.time_ms = AHEAD_MS;
+    let check = HistoryCheck { ledger_size: 1, date: Date::from_unix_ms(AHEAD_MS) };
+    for batch in [&late, &redated, &settled] {
+        fixture.submit_batch(batch.build_late_refusal(check)).unwrap();
+    }
+    reset_time(&mut fixture);
+    assert_eq!(get_error_code(fixture.submit_batch(late.clone())), ErrorCode::OutsideDateWindow);
+    assert_eq!(fixture.submit_batch(settled), Err(Unorderable::Duplicate { position: 0 }));
+    let position = fixture.ledger.get_size();
+    for batch in [
+        Batch {
+            history_check: Some(HistoryCheck { ledger_size: position, date: late.date }),
+            ..late.clone()
+        },
+        Batch { date: Date(late.date.0 + 1), ..redated },
+        fixture.build_batch(1, "late", &[(2, 1, 0)]),
+        fixture.build_batch(0, "other", &[(2, 1, 0)]),
+    ] {
+        assert_eq!(fixture.submit_batch(batch), Ok(BatchResult::Executed(vec![Outcome::Settled])));
+    }
+    assert_eq!(fixture.submit_batch(late), Err(Unorderable::Duplicate { position }));
+}

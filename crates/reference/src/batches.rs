@@ -154,6 +154,17 @@ impl Reference {
                 "position {position} does not follow its chain's last link"
             );
         }
+        if self.rules_version >= 3
+            && batch.history_check.is_none()
+            && get_window_days(batch).end <= self.max_reset_day
+        {
+            let key = Key::from_batch_id(debtor, &batch.compute_late_refusal_id());
+            findings.key_uses.push(KeyUse {
+                key,
+                position,
+                kind: UseKind::Unrefused { day: get_day(time_ms) },
+            });
+        }
         findings.key_uses.extend(batch.predecessor.as_deref().map(|batch_id| KeyUse {
             key: Key::from_batch_id(debtor, batch_id),
             position,

@@ -39,6 +39,8 @@ pub(crate) enum UseKind {
     Item,
     /// The entry of `day` names the batch id as its predecessor.
     Predecessor { day: u32 },
+    /// A record of a late refusal with the batch id would exclude the entry of `day`.
+    Unrefused { day: u32 },
     /// The entry of `day` bears the batch id, and its date window ends with the start of `end_day`.
     BatchId { is_conflict: bool, day: u32, end_day: u32 },
     /// A transfer with the UETR did not settle on `day`. `is_duplicate` names an earlier entry as the cause.
@@ -105,6 +107,12 @@ impl KeyState {
                 );
                 findings.events.push(Event::PredecessorFollowed);
             }
+            UseKind::Unrefused { day } => require!(
+                findings,
+                !self.is_live(day),
+                Admission,
+                "position {position} holds a batch that position {holder:?} has refused as late"
+            ),
             UseKind::UnsettledUetr { is_duplicate, day } => require!(
                 findings,
                 is_duplicate == (day < self.end_day),

@@ -62,6 +62,8 @@ pub struct Reference {
     reset_time_ms: Option<u64>,
     /// The size at the last boundary that turned ledger time back.
     reset_size: u64,
+    /// The latest day from which a reset has turned ledger time back.
+    max_reset_day: u32,
     /// The least `ledger_size` of each bank's history checks, which its withdrawals raise.
     min_check_sizes: BTreeMap<BankId, u64>,
     /// By debtor and `ChainLink::is_urgent`.
@@ -98,6 +100,7 @@ impl Reference {
             exclusion_count: 0,
             reset_time_ms: None,
             reset_size: 0,
+            max_reset_day: 0,
             min_check_sizes: BTreeMap::new(),
             last_link_numbers: BTreeMap::new(),
             upgrade_time_ms: 0,
@@ -136,6 +139,7 @@ impl Reference {
         self.voters_in_force =
             self.next_voters.iter().map(|bank| (*bank, self.members[bank].voting_key.key)).collect();
         if let Some(time_ms) = self.reset_time_ms.take() {
+            self.max_reset_day = self.max_reset_day.max(get_day(self.time_ms));
             (self.time_ms, self.reset_size) = (time_ms, self.size);
         }
         (self.epoch, self.closing_time_ms, self.exclusion_count) = (self.epoch + 1, None, 0);

@@ -272,3 +272,19 @@ fn a_motion_that_is_limited_to_an_epoch_needs_rules_3_and_that_epoch() {
         assert_eq!(History::new(rules_version).pass(action), expected);
     }
 }
+
+#[test]
+fn a_late_refusal_outlasts_a_reset() {
+    let (mut history, from_ms) = (History::new(3), TEST_TIME_MS + 6 * DAY_MS);
+    let late = history.consortium.build_batch(0, "late", &[(4, 1)]);
+    let check = HistoryCheck { ledger_size: 0, date: Date::from_unix_ms(from_ms) };
+    history.time_ms = from_ms;
+    assert_eq!(history.pay_with(0, &[], |batch| *batch = late.build_late_refusal(check)), []);
+    assert_eq!(history.pass(MotionAction::ResetTime { from_ms, to_ms: TEST_TIME_MS }), []);
+    history.time_ms = TEST_TIME_MS;
+    assert_eq!(history.pay(Settled), []);
+    assert_eq!(
+        history.pay_with(0, &[(1, DuplicateUetr)], |batch| batch.batch_id = "late".into()),
+        [Rule::Admission]
+    );
+}

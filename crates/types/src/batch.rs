@@ -309,6 +309,34 @@ impl Batch {
         start_ms.saturating_sub(DAY_MS)..start_ms + 6 * DAY_MS
     }
 
+    /// Returns the `batch_id` of [`Self::build_late_refusal`].
+    pub fn compute_late_refusal_id(&self) -> String {
+        let hash = Hash::digest_value("meridel/late-refusal-id/1", &(&self.batch_id, self.date));
+        format!("{WITHDRAWAL_ID_PREFIX}{hash}")[..MAX_BATCH_ID_CHARACTERS].into()
+    }
+
+    /// Returns the record that the debtor has refused this id and date, whose window had ended at `check`.
+    /// After a reset of ledger time, it keeps each such batch without a history check from being ordered.
+    pub fn build_late_refusal(&self, check: HistoryCheck) -> Self {
+        Self {
+            version: BATCH_VERSION,
+            chain_id: self.chain_id,
+            debtor: self.debtor,
+            batch_id: self.compute_late_refusal_id(),
+            date: check.date,
+            atomic: false,
+            transfers: Vec::new(),
+            expires_at_ms: check.date.get_start_ms() + DAY_MS,
+            uetr_check: None,
+            predecessor: None,
+            not_before_ms: None,
+            history_check: Some(check),
+            transaction_ids: None,
+            withdrawal: Some(Withdrawal { min_ledger_size: 0, message: Vec::new(), delegation: None }),
+            chain_link: None,
+        }
+    }
+
     /// Returns the encoded length of the signed fields that follow the content.
     fn compute_conditions_length(&self) -> usize {
         borsh::object_length(&Conditions(self)).expect("encoding fails only above 2^32 elements")

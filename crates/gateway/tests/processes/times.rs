@@ -301,15 +301,19 @@ pub fn ledger_time_that_is_ahead_causes_no_final_date_refusal() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 2);
 }
 
-/// See journal/bug-late-batch-after-reset.md.
-pub fn known_issue_a_batch_refused_under_wrong_clocks_settles_after_the_reset() {
+pub fn a_batch_refused_under_wrong_clocks_does_not_settle_after_the_reset() {
     let mut cluster = Cluster::start_at_noon();
     cluster.advance_clock(10 * DAY_S);
-    let gateway = cluster.start_gateway(0);
-    let is_refused = gateway.post_json("", &build_json("late", &[(0, 1)])).status == 422;
+    let (gateway, payment) = (cluster.start_gateway(0), build_json("late", &[(0, 1)]));
+    assert_eq!(gateway.post_json("", &payment).to_error(), (422, "expired".into()));
     cluster.advance_clock(-10 * DAY_S);
     cluster.reset_time(&gateway);
-    cluster.submit_batch(cluster.build_batch("late", &[(0, 1)]));
-    let has_settled = gateway.get_euro_balance() < OPENING_BALANCE;
-    assert!(is_refused && has_settled, "the known issue is fixed: a refused batch has not settled");
+    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    let copy = client.sign_batch(cluster.build_batch("late", &[(0, 1)])).unwrap();
+    let error = runtime.block_on(client.submit_batch(&copy)).unwrap_err();
+    assert_eq!(error.get_code(), Some(meridel_types::ErrorCode::OutsideDateWindow));
+    cluster.submit_batch(cluster.build_batch("other", &[(0, 10)]));
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 10);
+    assert_eq!(gateway.post_json("", &payment).to_json()["status"], "settled");
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 11);
 }
