@@ -101,7 +101,8 @@ def test_forked_process_shares_no_child_session(hsm):
             check_signatures()
 
 
-def test_refused_pin_is_tried_again_once_its_file_is_rewritten(hsm, tmp_path):
+def test_refused_pin_is_tried_again_once_its_file_is_rewritten(hsm, tmp_path, monkeypatch):
+    monkeypatch.setattr("meridel.hsm._modules", {})
     key, pin_path = read_payment_key(tmp_path / "bank" / "keys" / "payment.key"), tmp_path / "pin"
     library = pkcs11.lib(str(tmp_path / "link.so"))
     library.reinitialize()

@@ -130,16 +130,32 @@ impl EpochStore {
         Ok(())
     }
 
+    /// Returns the last page from `min_epoch` on that holds the link of `epoch`, with its first epoch.
+    /// The pages of different processes can overlap.
+    fn find_page(&self, min_epoch: u64, epoch: u64) -> StoreResult<Option<(u64, Vec<EpochLink>)>> {
+        for first_epoch in (min_epoch..=epoch).rev() {
+            if let Some(links) =
+                self.read_page(first_epoch)?.filter(|links| first_epoch + links.len() as u64 > epoch)
+            {
+                return Ok(Some((first_epoch, links)));
+            }
+        }
+        Ok(None)
+    }
+
     /// Verifies and appends the stored links that follow `chain`, up to `end_epoch`.
     pub fn load_links(&self, chain: &mut EpochChain, end_epoch: u64) -> StoreResult<()> {
-        loop {
-            let first_epoch = chain.get_newest().get_epoch();
-            let Some(mut links) = self.read_page(first_epoch)?.filter(|_| first_epoch < end_epoch) else {
-                return Ok(());
-            };
+        let start_epoch = chain.get_newest().get_epoch();
+        while let epoch = chain.get_newest().get_epoch()
+            && epoch < end_epoch
+            && let Some((first_epoch, mut links)) = self.find_page(start_epoch, epoch)?
+        {
             links.truncate((end_epoch - first_epoch) as usize);
-            chain.extend(&links).map_err(|error| describe_error(&self.get_page_path(first_epoch), error))?;
+            chain
+                .extend(&links[(epoch - first_epoch) as usize..])
+                .map_err(|error| describe_error(&self.get_page_path(first_epoch), error))?;
         }
+        Ok(())
     }
 
     /// Stores verified links, of which the first closes `first_epoch`. Another process may have
@@ -154,10 +170,13 @@ impl EpochStore {
                 Ok(Some(page)) if remaining.starts_with(&page) || page.starts_with(remaining) => {
                     stored_count += page.len()
                 }
-                _ => {
+                // The page is damaged or has other signers. It must not shrink, since the next starts at its end.
+                result => {
+                    let page = result.ok().flatten().unwrap_or_default();
+                    let page = [remaining, page.get(remaining.len()..).unwrap_or_default()].concat();
                     return Ok(replace_public_file(
                         &self.get_page_path(epoch),
-                        &encode(&(FILE_VERSION, remaining)),
+                        &encode(&(FILE_VERSION, page)),
                     )?);
                 }
             }

@@ -180,3 +180,44 @@ async fn stopped_process_with_the_directory_lock_blocks_no_call() {
     assert_eq!(client.get_status().await.unwrap().epoch, 2);
     assert_eq!(open_client(&cluster, directory.path()).unwrap().get_verifier().get_newest_epoch(), 2);
 }
+
+/// Gives each link the votes of the last quorum of its voters, as another node could have them.
+fn replace_link_signers(cluster: &MockCluster) {
+    let (consortium, mut state) = (&cluster.consortium, cluster.lock_state());
+    let mut chain = EpochChain::new(&consortium.genesis).unwrap();
+    for link in &mut state.ledger.links {
+        let (membership, Certificate { kind, header, .. }) = (chain.get_newest(), &*link.certificate);
+        let digest = header.build_statement(consortium.chain_id, *kind).compute_digest();
+        let sign = |bank| {
+            consortium.secrets.iter().find(|secrets| secrets.bank == bank).unwrap().voting_key.sign(&digest)
+        };
+        let voters = std::iter::zip(0.., membership.get_voters()).skip(membership.get_fault_bound().into());
+        let votes = voters.map(|(index, voter)| (index, sign(voter.bank))).collect();
+        let votes = membership.aggregate_votes(&digest, votes).unwrap();
+        link.certificate = Arc::new(Certificate { kind: *kind, header: *header, votes });
+        chain.extend(std::slice::from_ref(link)).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_process_behind_a_lagging_node_leaves_no_gap_in_the_stored_links() {
+    for has_other_signers in [true, false] {
+        let (cluster, directory) = (MockCluster::start(11).await, tempfile::tempdir().unwrap());
+        let [leading, lagging] = [(); 2].map(|()| open_client(&cluster, directory.path()).unwrap());
+        let count_links = |epoch| {
+            open_client(&cluster, directory.path()).unwrap().get_verifier().get_links_before(epoch).len()
+        };
+        exclude_banks(&cluster, 4..6);
+        leading.get_status().await.unwrap();
+        if has_other_signers {
+            replace_link_signers(&cluster);
+        }
+        let last_link = cluster.lock_state().ledger.links.pop();
+        lagging.get_receipt(1).await.unwrap();
+        assert_eq!(count_links(2), 2);
+        cluster.lock_state().ledger.links.extend(last_link);
+        exclude_banks(&cluster, 6..7);
+        lagging.get_status().await.unwrap();
+        assert_eq!(count_links(3), 3);
+    }
+}
