@@ -1,4 +1,4 @@
-# Open: staged batches can stop all receipts on links of 2 Mbit/s
+# Staged batches stopped all receipts on links of 2 Mbit/s
 
 **Found** by a model tester of the core, on real nodes: with seven voters on 2 Mbit/s and no lanes, four files of 10,000 rows left small batches without a receipt for 9 to 14 s.
 
@@ -10,12 +10,25 @@
 
 **Test.** `staged_batches_on_slow_links_leave_room_for_blocks`: the slowest small batch takes 0.8 s. With unlimited credit it took 3.3 s, and the test failed.
 
-**Still open.** With credit, the tester's case failed in two of seven runs on real nodes, with gaps of 19 and 30 s; the other five had gaps of at most 2 s. Before, it failed in six of seven, with gaps of up to 14 s.
+**Credit was not enough.** With credit, the tester's case failed in two of seven runs on real nodes, with gaps of 19 and 30 s; the other five had gaps of at most 2 s. Before, it failed in six of seven, with gaps of up to 14 s.
 In the one failed run whose logs I read, several nodes had led and downloaded at once, and TCP connections timed out. The likely cause: a leader adds downloads while they stay below 500 kB/s, each keeps a fragment
 of 16 KiB in transit even after the view, and the link's queue holds 30 kB. One strict window for all sources would let slow liars take the credit, so I did not build it.
-`known_issue_concurrent_downloads_overflow_a_link_of_2_mbit_s` shows the concurrent downloads.
 
 **A fault of the credit,** found by a model tester of the replica: the fragments of an origin 250 ms away counted as late, and its file took 10 s instead of 2.5. They are now judged by that source's
 round trip. `the_distance_of_an_origin_does_not_count_as_a_queue` failed without that.
 
 The test on slow links then showed an origin that gave up its own offer as `unavailable`, because it lagged behind the ledger. A node that lags now keeps its offers, so their clients move on only by their own timers.
+
+## Concurrent downloads
+
+The kernel's counters showed the drops mostly on one or two downlinks in each run, up to 2,500 packets. The rate of a download cannot tell a slow source from a full link, so a node now probes the median queue
+from the voters before it adds a download, which no f of them can feign. `concurrent_downloads_do_not_overflow_a_link_of_2_mbit_s` was the expected failure.
+
+With this fix and the next, the tester's case passed 8 of 8 runs on real nodes, with gaps of 0.6 to 3.0 s. Just before, it failed 2 of 6, with 6 and 14 s. One passing run still dropped 1,300 packets on one downlink,
+and the runs had 3 to 14 view changes. **Cost:** up to 200 probes a second while another download waits. On a full link, a slow origin holds up the others again, down to 50 kB/s.
+
+## Refusals of small batches
+
+The test on slow links allowed 10% refusals. They were no overload: a trace showed each new leader proposing at once what voters were still downloading, because the wait for them followed the time since
+the view began. Those voters then lagged, and answered `unavailable`. The wait now follows the times of the claims, and is as long as the quorum took. That alone made the sixth batch miss the test's 30 s,
+so voters also download the rarest batch first. The test now requires every receipt; before, it got 227 of 240. **Cost:** a connected voter that downloads nothing doubles a batch's time, instead of adding half.

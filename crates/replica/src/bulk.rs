@@ -73,14 +73,15 @@ impl Bulk {
         true
     }
 
-    /// A recipient owes no credit while its parts wait for the pace.
-    pub fn drop_expired_messages(&mut self, now_us: u64) {
-        self.withheld.retain(|bank, withheld| {
+    /// Returns their recipients. A recipient owes no credit while its parts wait for the pace.
+    pub fn drop_expired_messages(&mut self, now_us: u64) -> Vec<BankId> {
+        let expired = self.withheld.extract_if(.., |bank, withheld| {
             if self.queue.find_first(*bank).is_some() {
                 withheld.expiry_us = now_us + CREDIT_TIMEOUT_US;
             }
-            now_us < withheld.expiry_us
+            now_us >= withheld.expiry_us
         });
+        expired.map(|(bank, _)| bank).collect()
     }
 
     fn enqueue_parts(&mut self, recipient: BankId, parts: Vec<Message>) {

@@ -224,7 +224,8 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn set_cut(&mut self, node: NodeIndex, peer: NodeIndex, is_cut: bool) {
+    /// Closes the connection between two nodes, or undoes one such call.
+    pub fn set_cut(&mut self, node: NodeIndex, peer: NodeIndex, is_cut: bool) {
         let link = &mut self.network.links[node.min(peer)][node.max(peer)];
         link.cut_count = if is_cut { link.cut_count + 1 } else { link.cut_count - 1 };
         self.update_connection(node, peer, 0);

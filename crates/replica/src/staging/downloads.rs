@@ -13,6 +13,9 @@ use crate::{Channel, Fallible, Fragment, Replica, StagingMessage, Store, lanes::
 const LEVEL_US_PER_BYTE: u64 = 4;
 /// A source can feign its round trip, and all sources share the window that depends on it.
 const MAX_SOURCE_DISTANCE_US: u64 = 400_000;
+/// This node's link counts as full for `FULL_LINK_MEMORY_US` after most voters' messages have queued this long.
+const FULL_LINK_QUEUE_US: u64 = 10_000;
+const FULL_LINK_MEMORY_US: u64 = 2_000_000;
 
 impl<S: Store> Replica<S> {
     /// Starts the next download, unless one is awaited. Returns true if one is awaited or will be due.
@@ -27,7 +30,7 @@ impl<S: Store> Replica<S> {
                 || is_leader
                 || sources.get_holdings(leader).iter().any(|holding| holding.hash == *hash)
         };
-        let hedge_us = self.find_download_hedge_us();
+        let hedge_us = self.find_download_hedge_us().filter(|_| !self.probe_full_downlink());
         if self.staging.sources.review_download(is_needed, hedge_us, timeout_us, now_us) {
             return true;
         }
@@ -42,12 +45,15 @@ impl<S: Store> Replica<S> {
             let offer = sources.select_offer(|bank, hash| is_missing(hash) && !self.is_receiving_from(bank));
             offer.map(|(bank, hash)| (bank, hash, usize::MAX))
         } else {
-            let mut missing =
-                sources.get_holdings(leader).iter().filter(|holding| is_missing(&holding.hash)).peekable();
-            if missing.peek().is_none() || self.find_voter(self.config.bank).is_none() {
+            let mut missing = Vec::from_iter(
+                sources.get_holdings(leader).iter().filter(|holding| is_missing(&holding.hash)),
+            );
+            if missing.is_empty() || self.find_voter(self.config.bank).is_none() {
                 return false;
             }
-            missing.find_map(|holding| {
+            // The rarest first, because the voters below this one in that batch's tree are idle meanwhile.
+            missing.sort_by_cached_key(|holding| sources.list_holders(&holding.hash).len());
+            missing.into_iter().find_map(|holding| {
                 Some((self.choose_holder(holding, timeout_us)?, holding.hash, holding.byte_count as usize))
             })
         };
@@ -80,6 +86,17 @@ impl<S: Store> Replica<S> {
                 self.send_credit(sender);
             }
         }
+    }
+
+    /// Returns true if another download would only overflow this node's link. The rate of a download cannot tell
+    /// that from a slow or lying source, but the median queue from the voters can.
+    fn probe_full_downlink(&mut self) -> bool {
+        let now_us = self.now.monotonic_us;
+        self.packets.probe_next_voter(now_us);
+        if self.get_timing().inbound_queue_us >= FULL_LINK_QUEUE_US {
+            self.staging.downlink_full_until_us = now_us + FULL_LINK_MEMORY_US;
+        }
+        now_us < self.staging.downlink_full_until_us
     }
 
     fn find_download_hedge_us(&self) -> Option<u64> {
@@ -138,6 +155,25 @@ impl<S: Store> Replica<S> {
             );
         } else {
             self.send_to(requester, StagingMessage::Refusal(hash).into());
+        }
+    }
+
+    /// Their requesters would otherwise wait in proportion to the bytes that have arrived.
+    pub(super) fn refuse_expired_responses(&mut self) {
+        for requester in self.bulk.drop_expired_messages(self.now.monotonic_us) {
+            if let Some(hash) = self.staging.sources.find_last_service(requester) {
+                self.send_to(requester, StagingMessage::Refusal(hash).into());
+            }
+        }
+    }
+
+    pub(super) fn handle_refusal(&mut self, sender: BankId, hash: Hash) {
+        if self.staging.sources.record_refusal(sender, hash)
+            && !self.is_receiving_from(sender)
+            && let Some(peer) = self.peers.by_bank.get_mut(&sender)
+            && let byte_count @ 1.. = std::mem::take(&mut peer.assembler).get_byte_count()
+        {
+            self.charge_discarded_bytes(sender, Channel::Payload, byte_count);
         }
     }
 

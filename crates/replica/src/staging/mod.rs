@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 pub(crate) use blocks::omit_staged_batches;
 pub use cache::compute_batch_hash;
-use cache::{Cache, MAX_STAGED_COUNT, State};
+use cache::{Cache, CachedBatch, MAX_STAGED_COUNT, State};
 use credit::Credits;
 use meridel_ledger::{Unorderable, Wait};
 use meridel_types::{BankId, Hash, Item, SignedBatch};
@@ -31,6 +31,8 @@ const NEW_VIEW_TIMEOUT_COUNT: u64 = 4;
 const MAX_REPEATED_BYTES: usize = 128 << 10;
 /// Of one origin, so that it cannot fill the leader's cache.
 const MAX_OFFERED_COUNT: usize = MAX_STAGED_COUNT / 2;
+/// The last voters delay a batch by at most two downloads on links of 2 Mbit/s.
+const MAX_DELAY_US_PER_BYTE: u64 = 8;
 const REVIEW_INTERVAL_US: u64 = 5_000;
 /// Inventories to and from the leader are repeated at this interval, in case one was lost.
 const REPEAT_INTERVAL_US: u64 = 500_000;
@@ -46,6 +48,10 @@ pub(crate) struct Staging {
     sources: Sources,
     credits: Credits,
     timer: Option<BatchTimer>,
+    /// Since when a large batch has had no route, for lack of a connection to the leader.
+    unroutable_since_us: Option<u64>,
+    /// Until then a slow download is explained by this node's own link.
+    downlink_full_until_us: u64,
     sent_inventory: Inventory,
     next_repetition_us: u64,
     /// Until then every large batch is staged.
@@ -117,7 +123,7 @@ impl<S: Store> Replica<S> {
             }
             StagingMessage::Request(hash) => self.serve_staged_batch(sender, *hash),
             StagingMessage::Response(batch) => self.receive_staged_batch(sender, batch)?,
-            StagingMessage::Refusal(hash) => self.staging.sources.record_refusal(sender, *hash),
+            StagingMessage::Refusal(hash) => self.handle_refusal(sender, *hash),
             StagingMessage::Credit(count) => {
                 if self.bulk.add_credit(sender, (*count).into(), now_us) {
                     self.refund_peer(sender, Channel::Control, 0);
@@ -163,26 +169,26 @@ impl<S: Store> Replica<S> {
             State::Proposed { height } if height <= self.chain.root.get_rank().height => {
                 State::Inactive { until_us: now_us + RECHECK_DELAY_US }
             }
-            State::Spreading { since_us, due_us } => {
-                let voters = self.epoch.other_voters.iter().filter(|bank| self.peers.is_connected(**bank));
-                let has_batch = |bank: &&BankId| {
-                    self.staging
-                        .sources
-                        .get_holdings(**bank)
-                        .iter()
-                        .any(|holding| holding.hash == cached.hash)
-                };
-                let holder_count = voters.clone().filter(has_batch).count();
-                // A voter that lacks the batch must fetch the whole block, so the last ones get some more time.
-                let delay_us =
-                    self.compute_base_timeout_us().clamp((now_us - since_us) / 2, now_us - since_us);
-                let due_us =
-                    if holder_count == voters.count() { now_us } else { due_us.unwrap_or(now_us + delay_us) };
-                let has_quorum = holder_count + 1 >= self.epoch.membership.get_quorum();
-                State::Spreading { since_us, due_us: has_quorum.then_some(due_us) }
+            State::Spreading { since_us, .. } => {
+                State::Spreading { since_us, due_us: self.find_proposal_time_us(cached, since_us) }
             }
             state => state,
         })
+    }
+
+    /// Returns `None` until a quorum holds the batch. A voter that lacks it misses every block until it has caught up,
+    /// so the last ones get as long again. Unlike `listed_us`, the times of the claims outlast a view.
+    fn find_proposal_time_us(&self, cached: &CachedBatch, listed_us: u64) -> Option<u64> {
+        let voters = self.epoch.other_voters.iter().copied().filter(|bank| self.peers.is_connected(*bank));
+        let claims_us = self.staging.sources.list_claim_times_us(&cached.hash, voters.clone());
+        let quorum_us = *claims_us.get(self.epoch.membership.get_quorum().saturating_sub(2))?;
+        if claims_us.len() == voters.count() {
+            return Some(quorum_us);
+        }
+        let max_delay_us = self
+            .compute_base_timeout_us()
+            .max(MAX_DELAY_US_PER_BYTE * cached.batch.get_encoded_length() as u64);
+        Some(quorum_us + max_delay_us.min(quorum_us - listed_us.min(claims_us[0])))
     }
 
     /// Only the first offers reach the leader, so those whose chain starts at an orderable offer go first.
@@ -252,7 +258,7 @@ impl<S: Store> Replica<S> {
     /// Does the work that is due, and returns when more is.
     pub(crate) fn review_staging(&mut self) -> Fallible<Option<u64>> {
         let now_us = self.now.monotonic_us;
-        self.bulk.drop_expired_messages(now_us);
+        self.refuse_expired_responses();
         if self.staging.next_review_us.take_if(|next_us| now_us >= *next_us).is_none() {
             return Ok(self.staging.next_review_us);
         }

@@ -95,6 +95,17 @@ impl Sources {
         self.by_bank.get(&bank).map_or(&[], |source| &source.held)
     }
 
+    fn find_claim_us(&self, bank: BankId, hash: &Hash) -> Option<u64> {
+        Some(self.get_holdings(bank).iter().find(|holding| holding.hash == *hash)?.since_us)
+    }
+
+    /// Returns since when those of `banks` that claim to hold a batch have done so, the earliest first.
+    pub fn list_claim_times_us(&self, hash: &Hash, banks: impl Iterator<Item = BankId>) -> Vec<u64> {
+        let mut claims_us = Vec::from_iter(banks.filter_map(|bank| self.find_claim_us(bank, hash)));
+        claims_us.sort_unstable();
+        claims_us
+    }
+
     /// Returns the peers that claim to hold a batch, in the order of their claims.
     pub fn list_holders(&self, hash: &Hash) -> Vec<BankId> {
         let mut holders = Vec::from_iter(self.by_bank.iter().filter_map(|(bank, source)| {
@@ -149,11 +160,8 @@ impl Sources {
         is_sending: impl Fn(BankId) -> bool,
     ) -> Option<u64> {
         let hash = self.download?.hash;
-        let find_claim_us =
-            |bank| Some(self.get_holdings(bank).iter().find(|held| held.hash == hash)?.since_us);
-        let mut claims_us = Vec::from_iter(followers.filter_map(find_claim_us));
-        claims_us.sort_unstable();
-        let duration_us = claims_us.get(fault_bound)?.saturating_sub(find_claim_us(leader)?);
+        let claims_us = self.list_claim_times_us(&hash, followers);
+        let duration_us = claims_us.get(fault_bound)?.saturating_sub(self.find_claim_us(leader, &hash)?);
         // The cause may be this node's link, which each further copy slows.
         (duration_us > 0).then(|| HEDGE_FACTOR * duration_us * self.count_senders(is_sending).max(1) as u64)
     }
@@ -221,11 +229,17 @@ impl Sources {
         is_requested
     }
 
-    pub fn record_refusal(&mut self, sender: BankId, hash: Hash) {
-        self.by_bank.entry(sender).or_default().requested.take_if(|requested| *requested == hash);
+    /// Returns true if `sender` was asked for the batch.
+    pub fn record_refusal(&mut self, sender: BankId, hash: Hash) -> bool {
         if let Some(download) = &mut self.download {
             download.is_refused |= (download.source, download.hash) == (sender, hash);
         }
+        self.by_bank.entry(sender).or_default().requested.take_if(|requested| *requested == hash).is_some()
+    }
+
+    /// Returns the batch that `requester` was served last.
+    pub fn find_last_service(&self, requester: BankId) -> Option<Hash> {
+        self.by_bank.get(&requester)?.served.last().map(|(hash, _)| *hash)
     }
 
     /// Returns false if `requester` has just been served the batch.

@@ -1,6 +1,6 @@
 //! Times this node's oldest large batch, so that a leader which leaves it out is replaced.
 
-use crate::{Replica, Store, lanes::MAX_LARGE_BATCH_BYTES, outbox::EntryId};
+use crate::{Replica, SizeClass, Store, lanes::MAX_LARGE_BATCH_BYTES, outbox::EntryId};
 
 /// Covers the leader's download of another origin's batch, of which this node sees nothing.
 const MIN_ALLOWANCE_US: u64 = 2_000_000;
@@ -24,14 +24,20 @@ pub(super) struct BatchTimer {
 
 impl<S: Store> Replica<S> {
     pub(crate) fn restart_large_batch_timer(&mut self) {
-        self.staging.timer = None;
+        (self.staging.timer, self.staging.unroutable_since_us) = (None, None);
     }
 
     /// Returns how long the oldest large batch has made no progress, beyond the time that its bytes and those ahead
     /// of it explain. The leader chooses the latter, so they count only up to the size of one batch.
     pub(crate) fn measure_large_batch_wait_us(&mut self) -> u64 {
+        let has_route = self.is_leader() || self.peers.is_connected(self.view.leader);
         let (now_us, committed_bytes, staging) =
             (self.now.monotonic_us, self.peers.committed_bytes, &mut self.staging);
+        // No transfer explains this wait, and the other voters watch only small batches.
+        if !has_route && self.outbox.has_backlog(SizeClass::Large) {
+            return now_us - *staging.unroutable_since_us.get_or_insert(now_us);
+        }
+        staging.unroutable_since_us = None;
         staging.timer =
             staging.timer.filter(|timer| self.outbox.find_batch(&timer.id).is_some()).or_else(|| {
                 let id = self.outbox.find_oldest_large_entry()?;

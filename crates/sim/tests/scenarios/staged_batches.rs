@@ -396,9 +396,7 @@ fn staged_batches_on_slow_links_leave_room_for_blocks() -> TestResult {
             cluster.submit_once(node, build_padding_batch(&cluster, node, "large", MAX_TRANSFER_COUNT))
         }));
         let report = cluster.run_load(&options, |_, _| Ok(()))?;
-        // A voter that lacks a committed batch refers its clients to another node while it catches up.
-        assert!(10 * report.total.receipt_count >= 9 * report.total.submitted_count, "{report}");
-        assert_eq!(report.total.unanswered_count, 0, "{report}");
+        assert_eq!(report.total.receipt_count, report.total.submitted_count, "{report}");
         assert!(report.total.latencies.max_us < 2 * SECOND_US, "{report}");
         cluster.wait_for_receipts(&operations, 300 * SECOND_US / link_mbit_s)?;
     }
@@ -408,8 +406,7 @@ fn staged_batches_on_slow_links_leave_room_for_blocks() -> TestResult {
 /// Each source may have one fragment in transit. Simulated links drop no packet, so this checks the cause.
 /// See journal/bug-staged-batches-fill-links.md.
 #[test]
-#[should_panic(expected = "sources share a full downlink")]
-fn known_issue_concurrent_downloads_overflow_a_link_of_2_mbit_s() {
+fn concurrent_downloads_do_not_overflow_a_link_of_2_mbit_s() {
     let mut cluster = start_relayed_cluster(2).unwrap();
     let leader = cluster.get_leader();
     for node in 8..12 {
@@ -424,6 +421,44 @@ fn known_issue_concurrent_downloads_overflow_a_link_of_2_mbit_s() {
     cluster.run_for(SECOND_US).unwrap();
     let source_count = fragment_counts.iter().filter(|count| count.get() > 0).count();
     assert!(source_count <= 2, "{source_count} sources share a full downlink");
+}
+
+#[test]
+fn a_download_restarts_after_a_pause_has_outlasted_its_credit() -> TestResult {
+    for is_origin_paused in [true, false] {
+        let mut cluster = start_relayed_cluster(10)?;
+        let view = cluster.get_status(0).view;
+        let operation =
+            cluster.submit_once(12, build_padding_batch(&cluster, 12, "large", MAX_TRANSFER_COUNT));
+        cluster.run_for(1_500 * MILLISECOND_US)?;
+        // A resumed process can run its timers before it reads the credit.
+        let rule = cluster.add_rule(RuleAction::Drop, |envelope| {
+            envelope.recipient == 12 && matches!(envelope.message, Message::Staging(_))
+        });
+        if is_origin_paused {
+            cluster.pause_node(12);
+        }
+        cluster.run_for(3_500 * MILLISECOND_US)?;
+        cluster.take_rule(rule);
+        cluster.resume_node(12)?;
+        cluster.wait_for_receipts(&[operation], 25 * SECOND_US)?;
+        assert_eq!((cluster.get_status(0).view, cluster.sum_counter("throttled_peers")), (view, 0));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_without_a_connection_to_the_origin_of_a_large_batch_is_replaced() -> TestResult {
+    for transfer_count in [200, 1_000] {
+        let mut cluster = start_relayed_cluster(100)?;
+        cluster.set_cut(12, cluster.get_leader(), true);
+        cluster.run_for(3 * SECOND_US)?;
+        let operation = cluster.submit_once(12, build_padding_batch(&cluster, 12, "large", transfer_count));
+        let options = LoadOptions { batches_per_s: 20, duration_s: 5, ..build_options(100) };
+        cluster.run_load(&options, |_, _| Ok(()))?;
+        cluster.wait_for_receipts(&[operation], 5 * SECOND_US)?;
+    }
+    Ok(())
 }
 
 #[test]
