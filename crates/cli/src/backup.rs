@@ -12,14 +12,15 @@ use indicatif::{HumanBytes, ProgressBar};
 use meridel_keystore::read_genesis;
 use meridel_node::NodeConfig;
 use meridel_storage::{
-    BackupSummary, MAX_WRITE_DELAY, StoreOptions, StoreSummary, Verification, create_incremental_backup,
-    read_store_summary, verify_store,
+    BackupSummary, StoreOptions, StoreSummary, Verification, create_incremental_backup, read_store_summary,
+    verify_store, wait_for_log_writes,
 };
 
 use crate::output::{Output, create_progress_bar, print_note};
 
 /// A node is ready a moment before its log says so.
 const LOG_SYNC_TIMEOUT: Duration = Duration::from_secs(2);
+const LOG_WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
@@ -117,14 +118,18 @@ pub fn create_backup(arguments: BackupArguments, output: &Output) -> Result<()> 
     let config = NodeConfig::read(&arguments.node_config)?;
     let (source, destination) = (&config.data_directory, &arguments.output_directory);
     let previous = arguments.previous_directory.as_deref();
-    // A running node holds its newest records in memory, and then needs time to write them.
-    thread::sleep(2 * MAX_WRITE_DELAY);
+    let is_written = wait_for_log_writes(source, LOG_WRITE_TIMEOUT)?;
     wait_for_log_sync(source, &config.storage);
     let summary = show_byte_progress(|report| {
         create_incremental_backup(source, destination, previous, &config.storage, report)
     })
     .with_context(|| format!("cannot copy {} to {}", source.display(), destination.display()))?;
     print_summary(&summary, destination, previous, output)?;
+    ensure!(
+        is_written,
+        "{} may lack the newest entries: the node has not written its log within {LOG_WRITE_TIMEOUT:?}",
+        destination.display()
+    );
     check_completeness(destination, &summary.store)
 }
 

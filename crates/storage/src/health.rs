@@ -88,6 +88,10 @@ impl Health {
         Ok(())
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.backlog_bytes.load(Ordering::Relaxed) > 0
+    }
+
     pub fn release_backlog(&self, byte_count: usize) {
         self.backlog_bytes.fetch_sub(byte_count, Ordering::Relaxed);
     }

@@ -22,14 +22,15 @@ mod store;
 mod table;
 mod upgrade;
 mod verify;
+mod write_barrier;
 
 pub use backup::{BackupSummary, LOST_AND_FOUND, create_backup, create_incremental_backup, restore_backup};
 pub use clone::clone_store;
-pub use log::MAX_WRITE_DELAY;
 pub use options::StoreOptions;
 pub use snapshot::{StoreSummary, read_store_summary};
 pub use store::DiskStore;
 pub use verify::{Verification, verify_store};
+pub use write_barrier::wait_for_log_writes;
 
 #[cfg(test)]
 mod tests;

@@ -25,11 +25,12 @@ use crate::{
         ArchiveReader, Archiver, Damage, HISTORY_DIRECTORY, History, Repair, Scrubber, StreamKind,
         StreamWriter, decode_entry,
     },
-    log::{Log, Segments},
+    log::{Log, MAX_WRITE_DELAY, Segments},
     maintenance::{CheckpointJob, Job, Maintenance},
     manifest::{Identity, MANIFEST_NAME},
     recovery::{Recovery, initialize_store, recover_store},
     table::{Frozen, Table, get_day},
+    write_barrier::WriteBarrier,
 };
 
 /// The history goes to its files in parts of about this size.
@@ -80,6 +81,8 @@ pub struct DiskStore {
     fill_token: Option<Arc<()>>,
     fill_observer: Weak<()>,
     chunk_threshold: usize,
+    /// `None` on a simulated disk.
+    write_barrier: Option<WriteBarrier>,
     // The rest is dropped in this order: each thread stops after those that send to it.
     jobs: mpsc::Sender<Job>,
     _maintenance: Worker<()>,
@@ -134,13 +137,19 @@ impl DiskStore {
             Self::open_in(&root, Identity::new(chain_id, bank), &options, Box::new(on_synced))?;
         store.start_scrubber(&root, SCRUB_PAUSE)?;
         store.set_archive_timeout(ARCHIVE_READ_TIMEOUT);
+        store.write_barrier = Some(WriteBarrier::open(&root.path)?);
         Ok((store, recovered))
     }
 
-    /// Starts to write the log records that no sync has covered within [`crate::MAX_WRITE_DELAY`]. Returns the
-    /// time after which it must be called again.
+    /// Starts to write the log records that no sync has covered within 500 ms, and makes a backup wait for all
+    /// unwritten ones. Returns the time after which it must be called again.
     pub fn write_overdue_records(&mut self) -> Result<Option<Duration>, StoreError> {
-        self.log.write_overdue_records()
+        let delay =
+            self.log.write_overdue_records()?.or(self.health.has_backlog().then_some(MAX_WRITE_DELAY));
+        if let Some(barrier) = &mut self.write_barrier {
+            barrier.set_locked(delay.is_some());
+        }
+        Ok(delay)
     }
 
     pub(crate) fn start_scrubber(&self, root: &Directory, pause: Duration) -> Result<()> {
@@ -225,6 +234,7 @@ impl DiskStore {
             history,
             damage,
             interrupted_read: None,
+            write_barrier: None,
             repair: Repair::default(),
             scrubber,
             history_read_time: Cell::default(),

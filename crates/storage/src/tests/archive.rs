@@ -172,8 +172,17 @@ fn a_hung_archive_delays_only_the_repair_of_its_segment() {
     assert_usable(&mut harness);
 }
 
+/// A wait for the archive would lengthen every run, unlike a stall of the machine.
 #[test]
 fn the_first_step_of_a_repair_in_a_hung_archive_returns_within_2_s() {
+    assert!(
+        (0..10).any(|_| measure_first_repair_step() < Duration::from_secs(2)),
+        "the repair waits for the archive"
+    );
+}
+
+fn measure_first_repair_step() -> Duration {
+    let mut duration = Duration::MAX;
     let mut harness = start_with_archived_segments();
     let path = list_segments(&harness, "/archive").remove(0);
     harness.get_store().set_archive_timeout(Duration::from_millis(1));
@@ -183,8 +192,9 @@ fn the_first_step_of_a_repair_in_a_hung_archive_returns_within_2_s() {
     run_during_hang(&mut harness, &path, |harness| {
         let start_time = Instant::now();
         assert_eq!(harness.get_store().advance_repair().unwrap(), RepairStep::Working);
-        assert!(start_time.elapsed() < Duration::from_secs(2), "the repair waits for the archive");
+        duration = start_time.elapsed();
     });
+    duration
 }
 
 #[test]
@@ -217,13 +227,16 @@ fn a_reset_of_time_completes_with_fetched_entries_while_the_archive_hangs() {
     let path = list_segments(&harness, "/archive").remove(0);
     harness.get_store().set_archive_timeout(Duration::from_millis(1));
     run_during_hang(&mut harness, &path, |harness| {
+        let mut fetch_count = 0;
         while let Err(error) = harness.get_store().restore_records(0, TEST_TIME_MS) {
             assert!(matches!(error, StoreError::Missing(_)), "{error}");
             let position = harness.get_store().get_restore_position().unwrap() as usize;
             let entries =
                 harness.reference.entries[position..].iter().take(7).map(|entry| &entry.encoded).collect();
             harness.get_store().restore_fetched_records(&entries).unwrap();
+            fetch_count += 1;
         }
+        assert!(fetch_count > 0);
         harness.run(&[AppendEntries { count: 20 }, Checkpoint, WaitForCheckpoint]).unwrap();
         compare_uetrs(harness.store.as_ref().unwrap(), &harness.reference.entries).unwrap();
     });
