@@ -137,7 +137,7 @@ impl Client {
         self.fetch_confirmed_members().await.unwrap_or_else(|| self.inner.verifier.get_member_list())
     }
 
-    /// Like [`Self::fetch_certified_members`], but returns `None` if no node has shown the epoch of that list.
+    /// Like [`Self::fetch_certified_members`], but returns `None` if no node has shown that list's epoch or the one before.
     pub async fn fetch_confirmed_members(&self) -> Option<Arc<MemberList>> {
         let mut shown_epoch = None;
         loop {
@@ -151,7 +151,8 @@ impl Client {
             // A newer list can lead to further nodes.
             let list = self.inner.verifier.get_member_list();
             if list.epoch == epoch {
-                return (shown_epoch >= Some(epoch)).then_some(list);
+                // A crash can take back a node's last boundary.
+                return (shown_epoch >= Some(epoch.saturating_sub(1))).then_some(list);
             }
         }
     }

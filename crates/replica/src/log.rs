@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_consensus::{BlockRef, DurableState, Signer};
 use meridel_ledger::{BatchRecords, Execution, Ledger, LedgerSnapshot};
 use meridel_types::{
-    Certificate, Entry, EpochLink, EquivocationProof, Header, HistoryPage, Item, LedgerCommitment, Nonce,
-    TimeoutCertificate, Verified, VotingKey,
+    Certificate, Entry, EpochLink, EquivocationProof, Header, HistoryPage, Item, LedgerCommitment,
+    MemberProof, Nonce, TimeoutCertificate, Verified, VotingKey,
     api::{CopyDefect, find_copy_defect},
     decode, encode,
 };
@@ -51,6 +51,8 @@ pub(crate) enum Record {
     TableRestored,
     /// The evidence of a proven flag, and the key that it convicts. A checkpoint keeps it until it is decided.
     Proof(VotingKey, Box<EquivocationProof>),
+    /// Only in a checkpoint whose epoch has no commit: the proof of its members by the previous epoch.
+    MemberProof(Box<MemberProof>),
 }
 
 impl Record {
@@ -199,12 +201,15 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn write_checkpoint(&mut self) -> Fallible {
         let logged_blocks = self.chain.get_blocks().filter(|block| block.is_logged);
+        let member_proof =
+            self.recovery.closing_member_proof.as_ref().filter(|_| self.chain.commit.is_none());
         let records = logged_blocks
             .map(|block| Record::Block(Arc::clone(&block.proposal)))
             .chain(self.epoch.highest.as_ref().map(|certificate| Record::Highest(certificate.to_arc())))
             .chain(self.epoch.opener.as_ref().map(|certificate| Record::Opener(certificate.to_arc())))
             .chain(self.epoch.signer.get_state().timed_out_view.map(|view| Record::Timeout { view }))
             .chain(self.build_table_record())
+            .chain(member_proof.map(|proof| Record::MemberProof(Box::new(proof.clone()))))
             .chain(self.monitor.build_records())
             .chain([
                 Record::DataLoss(self.recovery.data_loss_id),
@@ -412,6 +417,7 @@ impl<S: Store> Replica<S> {
             Record::Entries(entries) if self.chain.is_restoring => self.restore_entries(&entries)?,
             Record::Entries(entries) => self.execute_certified_entries(&entries.decode_entries()?)?,
             Record::TableRestored => {}
+            Record::MemberProof(proof) => self.recovery.closing_member_proof = Some(*proof),
             Record::Proof(key, proof) => self.restore_logged_proof(key, *proof),
         }
         Ok(())

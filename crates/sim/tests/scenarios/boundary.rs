@@ -2,9 +2,13 @@
 
 use meridel_replica::Settings;
 use meridel_sim::{
-    Cluster, ClusterConfig, MILLISECOND_US, Mark, MessageKind, RuleAction, SECOND_US, Trigger, get_bank,
+    Cluster, ClusterConfig, MILLISECOND_US, Mark, MessageKind, Retry, RuleAction, SECOND_US, Trigger,
+    get_bank,
 };
-use meridel_types::{MotionAction, SignatureScheme, api::NodePhase};
+use meridel_types::{
+    MotionAction, SignatureScheme,
+    api::{NodePhase, Request, Response},
+};
 
 use crate::support::*;
 
@@ -161,5 +165,24 @@ fn a_registered_observer_catches_up_before_it_is_admitted() -> TestResult {
     cluster.settle()?;
     cluster.crash_node(1);
     assert!(cluster.commit_batch(0, "after")?.certificate.votes.signers.contains(4));
+    Ok(())
+}
+
+#[test]
+fn a_node_proves_its_members_after_a_restart_from_a_checkpoint_at_the_boundary() -> TestResult {
+    let mut cluster = Cluster::new(ClusterConfig { checkpoint_record_count: 1, ..build_config(5, 1) }, 1);
+    cluster.start_and_settle()?;
+    cluster.block_kinds(RuleAction::Drop, COMMIT_MESSAGES, &[1, 2, 3, 4]);
+    cluster.submit_proof(0, 4);
+    cluster.wait_until("node 0 has closed the epoch", |cluster| cluster.get_status(0).epoch == 1)?;
+    (1..5).for_each(|node| cluster.crash_node(node));
+    cluster.run_for(SECOND_US)?;
+    cluster.crash_node(0);
+    cluster.start_node(0)?;
+    let operation = cluster.send_request(0, Request::GetMemberProof, Retry::Never);
+    cluster.wait_until("the node responds", |cluster| cluster.find_response(operation).is_some())?;
+    let response = cluster.find_response(operation);
+    let Some(Response::MemberProof(proof)) = response else { panic!("{response:?} is no member proof") };
+    assert!(proof.verify_members().is_ok() && proof.certificate.header.ledger.is_closing());
     Ok(())
 }
