@@ -25,7 +25,7 @@ likewise keeps the old key until it hears of it.
 **The documented restore supplies that information.** It had three gaps. The runbook added the bootstrap sections only if the operator knew of a replacement, and the steps in the operations guide not at all. Both now always do, and `restore` says so.
 The sections also covered only voters, so the replaced key of an excluded bank still connected, and counted as a voter of the old epoch. They now cover every member.
 `bootstrap_sections_keep_out_the_replaced_transport_keys_of_voters_and_observers` failed without that.
-A model tester then showed that the command printed its stored, outdated list if it reached no node. It now fails unless a node shows that list's epoch or a later one.
+A model tester then showed that the command printed its stored, outdated list if it reached no node. It now fails unless a node proves members that are at most one epoch older.
 `no_bootstrap_sections_are_printed_unless_a_node_confirms_the_stored_members` failed without that.
 
 **Cost.** With fewer than f + 1 intact voters running, a marked node answers only holders of its tokens.
