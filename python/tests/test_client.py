@@ -405,3 +405,32 @@ def test_history_changes_its_node_only_after_a_short_page(
     monkeypatch.setattr(client, "_fetch_page", fetch_page)
     assert [position for position, _ in client.read_entries(0, 3)] == [0, 1, 2]
     assert node_offsets == ([0, 1, 2] if changes_node else [0, 0, 0])
+
+
+def test_a_shared_context_is_not_used_while_a_key_is_loaded_into_it(ledger, start_node):
+    """OpenSSL crashes in that case."""
+    loading_lock, overlaps = threading.Lock(), []
+
+    class CheckedContext(ssl.SSLContext):
+        def load_cert_chain(self, *arguments, **options):
+            overlaps.append(loading_lock.locked())
+            with loading_lock:
+                time.sleep(0.02)
+
+        def wrap_socket(self, *arguments, **options):
+            overlaps.append(loading_lock.locked())
+            return super().wrap_socket(*arguments, **options)
+
+    context, key = CheckedContext(ssl.PROTOCOL_TLS_CLIENT), Ed25519PrivateKey.generate()
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    nodes = [replace(start_node(ledger.answer_honestly, key), ssl_context=context)]
+
+    def submit_with_new_client(_):
+        client = meridel.Client(
+            ledger.genesis, ledger.batch.batch.debtor, access_key=key, nodes=nodes, timeout=60
+        )
+        return client.submit_batch(ledger.batch).receipt.position
+
+    with ThreadPoolExecutor(4) as executor:
+        assert set(executor.map(submit_with_new_client, range(4))) == {ledger.receipt["position"]}
+    assert set(overlaps) == {False}

@@ -25,6 +25,7 @@ def hsm(tmp_path, monkeypatch):
     pin.touch(0o600)
     pin.write_text("12345678\n")
     monkeypatch.setenv("SOFTHSM2_CONF", str(config))
+    monkeypatch.setattr("meridel.hsm._modules", {})
     pin_options = "--pin", "12345678", "--so-pin", "00000000"
     for label in ("other", "pay"):
         earlier_tokens = set(tokens.iterdir())

@@ -49,7 +49,7 @@ from .membership import EpochChain, Membership
 from .primitives import U64, BankId
 from .proofs import check_proof, verify_history_page, verify_read, verify_receipt
 from .signatures import PaymentKey, read_payment_key, read_secret_key
-from .transport import Node, Session, build_pinning_context, is_loopback, load_identity
+from .transport import Node, Session, build_pinning_context, identity_lock, is_loopback, load_identity
 from .validation import read_genesis, sign_batch
 
 T = TypeVar("T")
@@ -218,10 +218,11 @@ class Client:
         return client
 
     def _load_access_key(self, key: Ed25519PrivateKey | None) -> None:
-        for context in {node.ssl_context for node in self.nodes if node.bearer_token is None}:
-            if context is not None and key is not None:
-                load_identity(context, key)
-        self._context, self._access_key = build_pinning_context(key), key
+        with identity_lock:
+            for context in {node.ssl_context for node in self.nodes if node.bearer_token is None}:
+                if context is not None and key is not None:
+                    load_identity(context, key)
+            self._context, self._access_key = build_pinning_context(key), key
 
     def _reload_access_key(self) -> ssl.SSLContext:
         """Follows a rotation of the key. An unreadable file leaves the previous key."""

@@ -5,6 +5,7 @@ import datetime
 import http.client
 import ipaddress
 import json
+import os
 import secrets
 import socket
 import ssl
@@ -37,6 +38,15 @@ ADDRESS_TIMEOUT_SECONDS = 1.0
 
 # By `Node.address`. Each request has its own connection, so it starts at the address that worked last.
 _working_addresses: dict[str, str] = {}
+
+# OpenSSL crashes if a thread uses a context while another loads a key into it. Clients can share a context.
+identity_lock = threading.RLock()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(
+        before=identity_lock.acquire,
+        after_in_parent=identity_lock.release,
+        after_in_child=identity_lock.release,
+    )
 
 
 @dataclass(frozen=True)
@@ -190,7 +200,12 @@ class Session:
             self._socket = connection.dup()
         stack.callback(self._release_socket)
         if self.node.ssl_context is not None:
-            return stack.enter_context(self.node.ssl_context.wrap_socket(connection, server_hostname=host))
+            with identity_lock:
+                encrypted = self.node.ssl_context.wrap_socket(
+                    connection, server_hostname=host, do_handshake_on_connect=False
+                )
+            stack.enter_context(encrypted).do_handshake()
+            return encrypted
         if is_loopback(host) and not self.node.force_tls:
             return connection
         encrypted = stack.enter_context(self._pinning_context.wrap_socket(connection))
