@@ -13,6 +13,7 @@ Order and amounts stayed right.
 **Cost.** An expired batch without its predecessor gets `predecessor_missing` after about two view timeouts instead of at once.
 
 **Test.** `an_expired_chain_commits_together_and_its_orphan_is_refused` failed before the fix. It also takes over the refusal that a test of the ledger asserted.
+The tester's script left 830 payments pending before the fix, and none in two runs after it.
 
 ## A restart and a foreign retry
 
@@ -34,3 +35,5 @@ Each valid link therefore released the older, stale chain, which filled the wind
 | With lanes | 19 ms | 19 ms | 14 ms |
 | Without lanes | 34 s | 25 ms | 24 ms |
 | An excluded bank, with lanes | over 60 s | 75 ms | 53 ms |
+
+On real processes, the tester's script failed in one of three runs before the fix. After it, each of 18 rounds took under 1 s.

@@ -288,3 +288,27 @@ fn a_late_refusal_outlasts_a_reset() {
         [Rule::Admission]
     );
 }
+
+#[test]
+fn a_delegated_withdrawal_needs_the_signatures_of_both_keys() {
+    for (authorizer_index, signer_index, expected) in
+        [(0, 1, &[][..]), (2, 1, &[Rule::Admission]), (0, 2, &[Rule::Admission])]
+    {
+        let mut history = History::new(3);
+        let get_key = |index: usize| &history.consortium.secrets[index].payment_key;
+        let (batch, key) = (history.consortium.build_batch(0, "W/1", &[]), get_key(1).get_public_key());
+        let signature = get_key(authorizer_index).sign(&compute_delegation_digest(
+            batch.chain_id,
+            batch.debtor,
+            key,
+            batch.date,
+        ));
+        let delegation = Some(Box::new(Delegation { key, last_date: batch.date, signature }));
+        let withdrawal = Some(Withdrawal { min_ledger_size: 0, message: vec![1], delegation });
+        let batch = Batch { withdrawal, ..batch }.sign(get_key(signer_index));
+        assert_eq!(
+            history.append(EntryBody::Batch { batch, result: BatchResult::Executed(Vec::new()) }),
+            expected
+        );
+    }
+}

@@ -1,7 +1,10 @@
 //! A refusal is true of the request that gets it, whatever other copies of its content a node has held.
 
 use meridel_sim::{Cluster, MILLISECOND_US, NodeIndex, RuleAction, SECOND_US};
-use meridel_types::{Batch, DAY_MS, Date, ErrorCode, HistoryCheck};
+use meridel_types::{
+    Batch, DAY_MS, Date, Delegation, ErrorCode, HistoryCheck, Item, Withdrawal, compute_delegation_digest,
+    testing::derive_secrets,
+};
 
 use crate::support::*;
 
@@ -77,5 +80,29 @@ fn a_long_view_timeout_does_not_delay_the_refusal_for_a_missing_predecessor() ->
     let operation = cluster.submit_once(0, cluster.sign_batch(batch));
     cluster.run_for(meridel_sim::PROGRESS_TIMEOUT_US)?;
     assert_eq!(cluster.find_error_code(operation), Some(ErrorCode::PredecessorMissing));
+    Ok(())
+}
+
+#[test]
+fn a_delegated_withdrawal_needs_the_signatures_of_both_keys() -> TestResult {
+    let mut cluster = start_cluster(4, 1)?;
+    let [payment_key, delegated_key, other_key] =
+        [DEBTOR, 1, 2].map(|index| derive_secrets(index, 0, cluster.genesis.signature_scheme).payment_key);
+    for (authorizer, signer, expected) in [
+        (&other_key, &delegated_key, Some(ErrorCode::InvalidSignature)),
+        (&payment_key, &other_key, Some(ErrorCode::InvalidSignature)),
+        (&payment_key, &delegated_key, None),
+    ] {
+        let (batch, key) = (cluster.build_batch(DEBTOR, "W/1", 1), delegated_key.get_public_key());
+        let signature =
+            authorizer.sign(&compute_delegation_digest(batch.chain_id, batch.debtor, key, batch.date));
+        let delegation = Some(Box::new(Delegation { key, last_date: batch.date, signature }));
+        let withdrawal = Some(Withdrawal { min_ledger_size: 0, message: vec![1], delegation });
+        let batch = Batch { transfers: Vec::new(), withdrawal, ..batch }.sign(signer);
+        let operation = cluster.submit_once(NODE, Item::Batch(batch));
+        cluster.run_for(SECOND_US)?;
+        assert_eq!(cluster.find_error_code(operation), expected);
+        assert_eq!(cluster.list_batch_ids().len(), usize::from(expected.is_none()));
+    }
     Ok(())
 }
