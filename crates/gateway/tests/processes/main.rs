@@ -180,7 +180,6 @@ fn list_tests() -> Vec<Trial> {
         rollbacks::copy_learns_of_a_withdrawal_that_is_older_than_the_index,
         rollbacks::withdrawal_revokes_a_signature_that_the_journal_lacks,
         withdrawals::withdrawal_with_a_time_of_day_outlasts_a_new_creation_date,
-        withdrawals::series_of_withdrawals_starves_no_payment,
         withdrawals::withdrawal_outlasts_the_deletion_of_claims,
         withdrawals::withdrawal_outlasts_the_entry_of_an_earlier_generated_id,
         withdrawals::expired_signature_prevents_no_withdrawal_of_a_correction,

@@ -226,29 +226,3 @@ pub fn withdrawal_with_a_time_of_day_outlasts_a_new_creation_date() {
         }
     }
 }
-
-/// Each withdrawal of a due payment revokes the signature of the large one, whose attempt takes longer.
-pub fn series_of_withdrawals_starves_no_payment() {
-    const SENDER_COUNT: u64 = 4;
-    const MAX_WITHDRAWAL_COUNT: u64 = 150;
-    let cluster = Cluster::start_at_noon();
-    let gateway = &*cluster.start_gateway(0);
-    let large = build_json("large", &Vec::from_iter((100..10_100).map(|number| (number, 1))));
-    let withdraw_until_settled = |number| {
-        assert_eq!(gateway.post_xml("", &build_dated(&format!("held-{number}"), number, 1, 1)).status, 202);
-        (0..MAX_WITHDRAWAL_COUNT).any(|index| {
-            let batch_id = format!("copy-{number}-{index}");
-            assert_eq!(gateway.post_json("wait_ms=0", &build_json(&batch_id, &[(number, 100)])).status, 202);
-            assert_eq!(gateway.confirm_withdrawal(&batch_id), 200);
-            if (number, index) == (1, 3) {
-                gateway.post_json("wait_ms=0", &large);
-            }
-            gateway.get_euro_balance() < OPENING_BALANCE
-        })
-    };
-    std::thread::scope(|scope| {
-        for number in 1..=SENDER_COUNT {
-            scope.spawn(move || assert!(withdraw_until_settled(number), "the payment is starved"));
-        }
-    });
-}

@@ -148,6 +148,25 @@ fn payments_that_are_resumed_during_a_round_keep_their_order() {
     }
 }
 
+/// Each withdrawal of a due payment makes the check of `slow` stale, and takes less time than its signature.
+#[test]
+fn series_of_withdrawals_starves_no_payment() {
+    let mut consortium = HsmConsortium::create(4);
+    (1..4).for_each(|index| consortium.start_node(index));
+    let gateway = consortium.start_gateway();
+    wait_until(|| gateway.post_payment("first", 5000) == "settled");
+    consortium.workspace.write_file("fault", "900000");
+    gateway.post_payment("slow", 0);
+    let (mut request_count, mut withdrawal_count) = (0, 0);
+    wait_until(|| {
+        request_count += 1;
+        let batch_id = format!("p{request_count}");
+        gateway.post_payment(&batch_id, 0);
+        withdrawal_count += u32::from(gateway.withdraw_payment(&batch_id));
+        withdrawal_count > 1 && gateway.post_payment("slow", 0) == "settled"
+    });
+}
+
 /// Together the signatures take longer than the timeout of one.
 #[test]
 fn backlog_does_not_time_out_a_slow_hsm() {
