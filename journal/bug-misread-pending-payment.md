@@ -8,6 +8,9 @@
 currency cell. A creditor has an alias that a later member overrides. A time of day is stored with its text, so it is read again. Such a payment is suspended until this release reads
 its file alike. A retry that matches only by the times as written, or under the earlier alias, confirms nothing and gets DU01.
 
+A model tester of that fix showed that a suspended payment with a signature could be neither withdrawn nor corrected. Its withdrawal now revokes the signature, and gets 409 only if
+the copy is ordered first. The signed half of the test with merged rows fails without that.
+
 **What cannot be fixed.** If the marks were in an ignored column, or the unread part was a row above the header, a foreign element or a second body, the record is byte for byte that of a
 correct file. So is one of 0.1.0 whose value date was ignored. The only remedy is to suspend every pending payment. Correct ones would then miss their value dates, which
 `payments_continue_after_an_upgrade` forbids. The upgrade steps ask for a review of the held payments.

@@ -148,10 +148,17 @@ fn is_retry(message: &Identity, known: &KnownBatch) -> bool {
             derived.map_or(!has_stated_uetr(&key), |derived| derived.to_array().contains(&uetr));
         key.uetr == Some(uetr) || is_derived_alike
     });
-    let has_same_times = if old.stated_times.is_some()
+    let has_same_text = old.stated_times.is_some()
         && (!message.has_dated_window || new.date == old.date)
-        && [new.stated_times, message.limiting_times].contains(&old.stated_times)
-    {
+        && [new.stated_times, message.limiting_times].contains(&old.stated_times);
+    // The upgrade to 0.4.0 may have set the first zone. An older record lacks the times that were no limit in UTC.
+    let has_same_utc_reading = message.utc_reading.is_some_and(|(earliest_ms, latest_ms, times)| {
+        old.has_time_limit()
+            && old.earliest_ms == earliest_ms
+            && old.latest_ms.is_none_or(|time_ms| time_ms == latest_ms)
+            && old.stated_times.is_none_or(|stated_times| stated_times == times)
+    });
+    let has_same_times = if has_same_text || has_same_utc_reading {
         true
     } else if old.has_time_limit() {
         (new.earliest_ms == old.earliest_ms || is_entry_from_other_zone(message, new, old))

@@ -196,6 +196,8 @@ pub(crate) struct Identity {
     pub has_dated_window: bool,
     /// Its [`BatchContent::stated_times`] in a journal from before 0.4.0, which kept only the limiting times.
     pub limiting_times: Option<Hash>,
+    /// Its earliest and latest time, and its `limiting_times`, in such a journal without a time zone.
+    pub utc_reading: Option<(u64, u64, Hash)>,
     /// The UETRs that it states and that look like derived ones, by transfer index.
     pub version_8_uetrs: Vec<(usize, Uetr)>,
     pub transfers: Vec<(TransferKey, Option<DerivedUetrs>)>,
@@ -222,6 +224,7 @@ impl Identity {
             has_time_of_day: false,
             has_dated_window: false,
             limiting_times: None,
+            utc_reading: None,
             version_8_uetrs: (0..)
                 .zip(&original.transactions)
                 .filter_map(|(index, transaction)| Some((index, transaction.uetr.filter(Uetr::is_derived)?)))

@@ -136,6 +136,13 @@ impl Payment {
             has_dated_window: self.window.value_date.is_none() && self.window.get_earliest_ms() > 0,
             has_time_of_day: self.window.has_time_of_day(),
             limiting_times: limiting_times.map(|times| self.compute_times_hash(times)),
+            utc_reading: self.window.find_utc_reading().map(|window| {
+                (
+                    window.get_earliest_ms(),
+                    window.get_latest_ms(),
+                    self.compute_times_hash(window.list_limiting_times()),
+                )
+            }),
             ..identity
         }
     }

@@ -208,6 +208,19 @@ pub(crate) fn build_window(
     zone: &BusinessTimeZone,
     group_header: Element,
 ) -> Result<SettlementWindow, Rejection> {
+    let mut window = read_window(time_fields, zone, group_header)?;
+    if zone.is_configured() && !window.stated_times.is_empty() {
+        window.utc_reading =
+            read_window(time_fields, &BusinessTimeZone(TimeZone::UTC), group_header).ok().map(Box::new);
+    }
+    Ok(window)
+}
+
+fn read_window(
+    time_fields: &[(TimeField, Element)],
+    zone: &BusinessTimeZone,
+    group_header: Element,
+) -> Result<SettlementWindow, Rejection> {
     let mut builder =
         WindowBuilder { window: SettlementWindow::default(), zone, group_header, creation_date: None };
     for &(_, element) in time_fields.iter().filter(|(field, _)| *field == TimeField::ValueDate) {

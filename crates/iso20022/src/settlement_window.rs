@@ -26,6 +26,9 @@ pub struct SettlementWindow {
     /// Each stated time with its field, whether or not it is the limit.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) stated_times: BTreeSet<String>,
+    /// The window of the same times in UTC, if the file states any and was read in a configured zone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) utc_reading: Option<Box<Self>>,
     /// Whether it stands in for the invalid dates or times of a refused file.
     #[serde(skip)]
     pub is_unreadable: bool,
@@ -36,6 +39,13 @@ impl SettlementWindow {
         let mut window = Self::default();
         window.add_value_date(date, zone, "value_date");
         window
+    }
+
+    /// Returns the window that an earlier release without a configured zone gave to the same file.
+    pub fn find_utc_reading(&self) -> Option<Self> {
+        let whole_day = self.value_date.filter(|_| self.list_stated_times().is_empty());
+        (self.utc_reading.as_deref().cloned())
+            .or_else(|| Some(Self::from_value_date(whole_day?, &BusinessTimeZone::default())))
     }
 
     pub fn is_unrestricted(&self) -> bool {

@@ -1,4 +1,6 @@
-use meridel_iso20022::{BusinessTimeZone, OriginalMessage, SettlementWindow};
+use meridel_iso20022::{
+    BusinessTimeZone, Directory, OriginalMessage, ParseOptions, SettlementWindow, parse_payment_file,
+};
 use meridel_types::{BankId, Batch, Date, Uetr, testing::TestConsortium};
 
 use super::*;
@@ -209,4 +211,35 @@ fn window_of_an_older_journal_is_the_same_in_another_time_zone() {
     let results = ["TillTm 17:00:00Z", "TillTm 16:00:00"]
         .map(|limit| is_retry(&build_identity(3_600_000, &[limit, "RjctTm 18:00:00Z"]), &old));
     assert_eq!(results, [true, false]);
+}
+
+#[test]
+fn time_that_was_no_limit_in_an_older_journal_makes_no_other_message() {
+    let build_identity = |times: &str, zone: &str, is_old: bool| {
+        let text = format!(
+            "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.009.001.08'><FICdtTrf><GrpHdr><MsgId>rent</MsgId>\
+             <CreDtTm>{TODAY}T09:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs></GrpHdr><CdtTrfTxInf>\
+             <PmtId><EndToEndId>E</EndToEndId></PmtId><IntrBkSttlmAmt Ccy='EUR'>1.00</IntrBkSttlmAmt>\
+             <IntrBkSttlmDt>{TOMORROW}</IntrBkSttlmDt><SttlmTmReq>{times}</SttlmTmReq>\
+             <InstdAgt><FinInstnId><BICFI>B002ZZT0</BICFI></FinInstnId></InstdAgt></CdtTrfTxInf></FICdtTrf></Document>"
+        );
+        let options = ParseOptions { business_time_zone: zone.parse().unwrap(), ..Default::default() };
+        let file = parse_payment_file(text.as_bytes(), &options, &Directory::without_ledger()).unwrap();
+        let batch =
+            file.build_batch(meridel_types::Hash::ZERO, BankId::from_devnet_index(0), u64::MAX).unwrap();
+        let mut window = serde_json::to_value(&file.window).unwrap();
+        window
+            .as_object_mut()
+            .unwrap()
+            .retain(|key, _| !is_old || !["stated_times", "utc_reading"].contains(&key.as_str()));
+        Payment::from_message(batch, file.original, serde_json::from_value(window).unwrap())
+            .compute_identity()
+    };
+    for times in ["<FrTm>09:00:00+09:00</FrTm>", "<FrTm>00:00:00</FrTm>", "<RjctTm>24:00:00</RjctTm>"] {
+        let content = build_identity(times, "UTC", true).content.unwrap();
+        let old = KnownBatch { batch_id: "rent".into(), content, status: HELD };
+        let results = [times, "<FrTm>09:01:00+09:00</FrTm>"]
+            .map(|times| is_retry(&build_identity(times, "Asia/Tokyo", false), &old));
+        assert_eq!(results, [true, false], "{times}");
+    }
 }

@@ -101,20 +101,23 @@ pub(super) fn remove_claim(records: Records, payment: &Payment, sequence: u64) -
 /// The last ledger time at which a signed copy can settle, and the greatest `ledger_size` of a copy's history check.
 type SignatureRecord = (u64, Trailing<u64>);
 
-/// Returns the fields of a [`SignatureRecord`]. An unknown size is `u64::MAX`.
+/// Returns the fields of a [`SignatureRecord`]. Versions 2 and 3 stored no size, and signed before any withdrawal.
 pub(super) fn find_signature(records: Records, signed_hash: Hash) -> Result<Option<(u64, u64)>> {
     let record: Option<SignatureRecord> = records.find_value(&Table::Signed.build_key(&[&signed_hash.0]))?;
-    Ok(record.map(|(last_ms, Trailing(ledger_size))| (last_ms, ledger_size.unwrap_or(u64::MAX))))
+    Ok(record.map(|(last_ms, Trailing(ledger_size))| (last_ms, ledger_size.unwrap_or(0))))
 }
 
-/// Forgets the signed copies of the payment if `min_ledger_size` has made all of them stale.
+/// Forgets the signed copies of the payment if `min_ledger_size` has made all of them stale, or `time_ms` late.
 pub(super) fn remove_revoked_signature(
     records: Records,
     payment: &Payment,
     min_ledger_size: u64,
+    time_ms: u64,
 ) -> Result<()> {
     let signed_hash = compute_signed_hash(&payment.batch);
-    if find_signature(records, signed_hash)?.is_some_and(|(_, ledger_size)| ledger_size < min_ledger_size) {
+    if find_signature(records, signed_hash)?
+        .is_some_and(|(last_ms, ledger_size)| ledger_size < min_ledger_size || last_ms < time_ms)
+    {
         records.remove_key(&Table::Signed.build_key(&[&signed_hash.0]))?;
     }
     Ok(())

@@ -7,7 +7,8 @@ use meridel_types::{Error, Hash, decode, encode};
 
 use super::{
     Journal, StoredPayment,
-    claims::{StoredContent, remove_revoked_signature},
+    claims::{StoredContent, find_signature, remove_revoked_signature},
+    earlier_readings::has_suspect_reading,
     keys::{Table, get_final_number},
     known::{KnownReader, is_retry},
     payments::{find_payment, list_payments, record_result},
@@ -15,7 +16,7 @@ use super::{
 };
 use crate::{
     classification::{KnownBatch, Status},
-    identity::Identity,
+    identity::{Identity, compute_signed_hash},
     message::Payment,
     result::{PaymentResult, Refusal},
 };
@@ -111,13 +112,25 @@ fn withdraw_payment(
     {
         return Ok(Withdrawal::Withdrawn(stored));
     }
-    if stored.result.is_some() || reader.was_sent(payment)? {
+    if stored.result.is_some() || (reader.was_sent(payment)? && !is_revocable(records, &stored, &mut reader)?)
+    {
         return Ok(Withdrawal::TooLate(stored));
     }
     if !has_withdrawal_request(records, sequence)? {
         records.put_value(&Table::WithdrawalRequests.build_number_key(sequence, &[]), &())?;
     }
     Ok(Withdrawal::Requested(stored))
+}
+
+/// Whether a signed payment can be withdrawn all the same. One that may be misread has no other way to a result.
+fn is_revocable(records: Records, stored: &StoredPayment, reader: &mut KnownReader) -> Result<bool> {
+    let signed_hash = compute_signed_hash(&stored.payment.batch);
+    // A signature of version 1 has no history check, so only its expiry ends it.
+    let has_check =
+        find_signature(records, signed_hash)?.is_some_and(|(_, ledger_size)| ledger_size < u64::MAX);
+    Ok(has_suspect_reading(records, stored.sequence)?
+        && (has_check || !reader.may_settle(signed_hash)?)
+        && reader.find_ordered_copy(&stored.payment.compute_identity())?.is_none())
 }
 
 pub(super) fn has_withdrawal_request(records: Records, sequence: u64) -> Result<bool> {
@@ -156,7 +169,7 @@ pub(super) fn record_published_withdrawal(
             continue;
         }
         // The journal that withdrew it may have been an older copy, without this one's signature.
-        remove_revoked_signature(records, &payment, min_ledger_size)?;
+        remove_revoked_signature(records, &payment, min_ledger_size, time_ms)?;
         if !KnownReader::new(records, Some(time_ms)).was_sent(&payment)? {
             let result = PaymentResult::Refused(Refusal::from_withdrawal());
             record_result(records, sequence, &payment, result, time_ms)?;

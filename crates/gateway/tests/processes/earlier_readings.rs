@@ -1,5 +1,7 @@
 //! Payments that were pending at a conversion, and that an earlier release may have misread.
 
+use meridel_types::MotionAction;
+
 use crate::{aliases::register_member, fixture::*, held_payments::wait_for_codes};
 
 /// Makes the next start convert the journal, and the payments of the next day due.
@@ -20,20 +22,30 @@ fn assert_suspended(gateway: &Caller, expected: &[&str]) {
 }
 
 pub fn payment_with_merged_rows_is_suspended_by_the_conversion() {
+    [false, true].into_iter().for_each(convert_merged_rows);
+}
+
+fn convert_merged_rows(is_signed: bool) {
     let mut cluster = Cluster::start_at_noon();
     let mut merged = build_json("merged", &[(0, 900_000)]);
     merged["transfers"][0]["reference"] = ",EUR,2.00\nB003ZZT0,".into();
     let (mut intended, mut last) = (merged.clone(), build_json("last", &[(0, 1)]));
     intended["batch_id"] = "intended".into();
     last["transfers"][0]["reference"] = "Invoice\nVia Verdi 17, Milano, Italy".into();
-    cluster.devnet.stop_all().unwrap();
-    let gateway = cluster.start_gateway(0);
+    let change_allowance = |daily_bytes| MotionAction::ChangeAllowance { bank: None, daily_bytes };
+    cluster.pass_motion(change_allowance(0));
+    if !is_signed {
+        cluster.devnet.stop_all().unwrap();
+    }
+    let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}expires_in_s = {}", 2 * DAY_S)).unwrap();
     assert_eq!(
         [&merged, &intended, &last].map(|payment| gateway.post_json("wait_ms=0", payment).status),
         [202; 3]
     );
+    wait_until(|| !is_signed || gateway.get_path("/v1/payments/merged").text.contains("allowance"));
     drop(gateway);
     prepare_conversion(&mut cluster);
+    cluster.pass_motion(change_allowance(1 << 20));
     assert_suspended(&cluster.start_gateway(0), &["merged", "intended"]);
 
     let gateway = cluster.start_gateway(0);
