@@ -4,8 +4,8 @@
 
 **Cause.** The journal holds the parsed batch, and not the file.
 
-**Fix.** The first round after a conversion reviews the pending payments, with the current members and zone. Three errors leave a trace. A merged reference holds a line break and a
-currency cell. A creditor has an alias that a later member overrides. A time of day is stored with its text, so it is read again. Such a payment is suspended until this release reads
+**Fix.** The first round after a conversion reviews the pending payments, with the current members and zone. Three errors leave a trace. A merged reference holds a line break, a
+currency and a bank; without the last, a list of invoices was suspended. A creditor has an alias that a later member overrides. A time of day is stored with its text, so it is read again. Such a payment is suspended until this release reads
 its file alike. A retry that matches only by the times as written, or under the earlier alias, confirms nothing and gets DU01.
 
 A model tester of that fix showed that a suspended payment with a signature could be neither withdrawn nor corrected. Its withdrawal now revokes the signature, and gets 409 only if
@@ -15,6 +15,6 @@ the copy is ordered first. The signed half of the test with merged rows fails wi
 correct file. So is one of 0.1.0 whose value date was ignored. The only remedy is to suspend every pending payment. Correct ones would then miss their value dates, which
 `payments_continue_after_an_upgrade` forbids. The upgrade steps ask for a review of the held payments.
 
-**Cost.** A correct payment with such a trace, such as one that names a former owner of an alias by its own BIC, must be sent again.
+**Cost.** A correct payment with such a trace, such as one that names a former owner of an alias by its own BIC, must be sent again. Like any held payment, it delays no later one.
 
 **Tests.** The three in `earlier_readings.rs` fail without the review. `known_issue_a_pending_payment_keeps_the_reading_of_an_earlier_release` has no trace.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use meridel_client::{Client, ClientError, VerifiedRead};
+use meridel_client::{Client, ClientError, NodeFailure, VerifiedRead};
 use meridel_iso20022::{Directory, OriginalMessage, Reason, Rejection, StatusReport};
 use meridel_types::{Batch, Date, EntryBody, Error, ErrorCode, Halt, HistoryCheck, Receipt, SignedBatch};
 
@@ -387,7 +387,30 @@ impl Driver {
     }
 }
 
+/// A new check is always safe, so a client with fewer than f + 1 nodes needs no confirmation.
 pub(crate) fn is_stale_check(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(error @ ClientError::Refused { .. })
-        if error.get_code() == Some(ErrorCode::StaleHistoryCheck))
+    match error.downcast_ref() {
+        Some(ClientError::Refused { error, .. }) => error.code == ErrorCode::StaleHistoryCheck,
+        Some(ClientError::Unknown { failures }) if !failures.is_empty() => failures.iter().all(
+            |(_, failure)| matches!(failure, NodeFailure::Refusal(error) if error.code == ErrorCode::StaleHistoryCheck),
+        ),
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridel_types::BankId;
+
+    use super::*;
+
+    #[test]
+    fn stale_check_needs_only_the_refusal_of_every_known_node() {
+        let stale = NodeFailure::Refusal(ErrorCode::StaleHistoryCheck.with("stale"));
+        for (failures, expected) in [(vec![stale.clone()], true), (vec![stale, NodeFailure::Timeout], false)]
+        {
+            let failures = (0..).map(BankId::from_devnet_index).zip(failures).collect();
+            assert_eq!(is_stale_check(&ClientError::Unknown { failures }.into()), expected);
+        }
+    }
 }

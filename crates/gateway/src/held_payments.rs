@@ -71,7 +71,7 @@ pub(crate) async fn withdraw_payment(
         (scan, _) => scan.map(drop).map_err(|error| anyhow::anyhow!(error.message)),
     };
     check_fence(submitter.is_fenced())?;
-    let is_final = !submitter.may_have_lost_signature(view).await?;
+    let is_final = view.is_some() && !submitter.may_have_lost_signature(view).await?;
     let sequence = requested.as_ref().map(|stored| stored.sequence);
     match (submitter.request_withdrawal(batch_id.clone(), sequence).await?, requested) {
         // In the second case, the payment has ended, and a correction has replaced it.

@@ -221,6 +221,7 @@ fn time_that_was_no_limit_in_an_older_journal_makes_no_other_message() {
              <CreDtTm>{TODAY}T09:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs></GrpHdr><CdtTrfTxInf>\
              <PmtId><EndToEndId>E</EndToEndId></PmtId><IntrBkSttlmAmt Ccy='EUR'>1.00</IntrBkSttlmAmt>\
              <IntrBkSttlmDt>{TOMORROW}</IntrBkSttlmDt><SttlmTmReq>{times}</SttlmTmReq>\
+             <InstgAgt><FinInstnId><BICFI>B001ZZT0</BICFI></FinInstnId></InstgAgt>\
              <InstdAgt><FinInstnId><BICFI>B002ZZT0</BICFI></FinInstnId></InstdAgt></CdtTrfTxInf></FICdtTrf></Document>"
         );
         let options = ParseOptions { business_time_zone: zone.parse().unwrap(), ..Default::default() };

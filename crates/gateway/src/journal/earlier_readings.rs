@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use meridel_iso20022::{BusinessTimeZone, Directory};
-use meridel_types::{Error, MemberRecord};
+use meridel_types::{BankId, Error, MemberRecord};
 
 use super::{
     Journal, StoredPayment,
@@ -31,7 +31,7 @@ impl Journal {
                 let (sequence, payment) = (get_final_number(&key), read_payment(records, &batch_id)?.payment);
                 records.remove_key(&key)?;
                 if payment.window.has_misread_time(payment.batch.date, &zone)
-                    || has_merged_rows(&payment, &directory)
+                    || has_merged_rows(&payment, &directory, &members)
                     || pays_former_alias_owner(&payment, &members)
                 {
                     records.put_value(&Table::SuspectReadings.build_number_key(sequence, &[]), &batch_id)?;
@@ -44,16 +44,22 @@ impl Journal {
     }
 }
 
-/// A CSV cell that has merged two rows holds a line break, and the currency cell of one of them.
-fn has_merged_rows(payment: &Payment, directory: &Directory) -> bool {
+/// A CSV cell that has merged two rows holds a line break, a currency cell and a creditor cell.
+fn has_merged_rows(payment: &Payment, directory: &Directory, members: &[MemberRecord]) -> bool {
     let is_currency = |cell: &str| {
-        let code = cell.trim_matches(|character: char| character.is_whitespace() || character == '"');
-        code.to_ascii_uppercase().parse().is_ok_and(|currency| directory.find_exponent(currency).is_some())
+        cell.to_ascii_uppercase().parse().is_ok_and(|currency| directory.find_exponent(currency).is_some())
+    };
+    let is_bank = |cell: &str| {
+        BankId::normalize(&String::from_iter(cell.split_whitespace())).is_ok()
+            || members.iter().flat_map(|record| &record.member.aliases).any(|alias| alias == cell)
     };
     let is_merged = |text: &String| {
+        let cells = (text.split(['\n', '\r', ',', ';', '\t']))
+            .map(|cell| cell.trim_matches(|character: char| character.is_whitespace() || character == '"'));
         text.contains(['\n', '\r'])
             && text.matches([',', ';', '\t']).count() >= 2
-            && text.split(['\n', '\r', ',', ';', '\t']).any(is_currency)
+            && cells.clone().any(is_currency)
+            && cells.clone().any(is_bank)
     };
     let mut texts = (payment.original.transactions.iter())
         .flat_map(|transaction| [&transaction.end_to_end_id, &transaction.transaction_id])

@@ -27,6 +27,8 @@ const PASS_INTERVAL: Duration = Duration::from_secs(1);
 const STALE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The withdrawals of a pass that are published together, and so share their commits.
 const MAX_CONCURRENT_COUNT: usize = 64;
+/// A journal in another time zone can find a payment due this much earlier.
+const MAX_ZONE_DIFFERENCE_MS: u64 = 26 * 3_600_000;
 /// The least time for which the entry of a withdrawal can be ordered.
 const MIN_VALIDITY_MS: u64 = 60_000;
 /// Counts as the size after the entry, and so revokes every earlier signature. Every JSON parser reads it exactly.
@@ -79,7 +81,9 @@ impl Submitter {
             return Ok(());
         }
         let due_ms = match self.request_withdrawal(batch_id, Some(sequence)).await? {
-            Withdrawal::Requested(_) => payment.window.get_earliest_ms(),
+            Withdrawal::Requested(_) => {
+                payment.window.get_earliest_ms().saturating_sub(MAX_ZONE_DIFFERENCE_MS)
+            }
             Withdrawal::Withdrawn(_) if self.may_have_lost_signature(Some(view)).await? => u64::MAX,
             _ => return Ok(()),
         };

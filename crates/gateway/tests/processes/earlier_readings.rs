@@ -31,7 +31,7 @@ fn convert_merged_rows(is_signed: bool) {
     merged["transfers"][0]["reference"] = ",EUR,2.00\nB003ZZT0,".into();
     let (mut intended, mut last) = (merged.clone(), build_json("last", &[(0, 1)]));
     intended["batch_id"] = "intended".into();
-    last["transfers"][0]["reference"] = "Invoice\nVia Verdi 17, Milano, Italy".into();
+    last["transfers"][0]["reference"] = "Invoice\nVia Verdi 17, Milano, Italy\nINV-17;EUR;0.01".into();
     let change_allowance = |daily_bytes| MotionAction::ChangeAllowance { bank: None, daily_bytes };
     cluster.pass_motion(change_allowance(0));
     if !is_signed {

@@ -236,13 +236,18 @@ pub fn journal_from_a_jump_of_ledger_time_reads_old_withdrawals_after_the_reset(
 pub fn withdrawal_revokes_a_recent_signature_of_another_journal() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
-    for message in [build_dated("held", 1, 900, 1), build_pacs("pacs.009", "due", &[(1, 900)])] {
+    for message in [
+        build_dated("held", 1, 900, 2),
+        build_dated("due-in-other-zones", 2, 900, 1),
+        build_pacs("pacs.009", "due", &[(1, 900)]),
+    ] {
         assert_eq!(gateway.post_xml("", &message).status, 202);
     }
     assert_eq!(gateway.post_json("", &build_json("first", &[(0, 1)])).status, 200);
     let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    let stale = Err(Some(ErrorCode::StaleHistoryCheck));
     // No journal signs a payment that is not due, so its withdrawal must disturb no batch in flight.
-    for (batch_id, expected) in [("due", Err(Some(ErrorCode::StaleHistoryCheck))), ("held", Ok(()))] {
+    for (batch_id, expected) in [("due", stale), ("due-in-other-zones", stale), ("held", Ok(()))] {
         let ledger_size = runtime.block_on(client.read_state(None, false)).unwrap().ledger.size;
         let history_check = Some(HistoryCheck { ledger_size, date: get_date() });
         let signed =
@@ -255,7 +260,7 @@ pub fn withdrawal_revokes_a_recent_signature_of_another_journal() {
 
 /// A later journal may have signed the payment by then, and the entry does not revoke that.
 pub fn withdrawal_that_is_delayed_until_the_payment_is_due_confirms_nothing() {
-    let (mut cluster, message) = (Cluster::start_at_noon(), build_dated("rent", 1, 900, 1));
+    let (mut cluster, message) = (Cluster::start_at_noon(), build_dated("rent", 1, 900, 2));
     cluster.devnet.stop_all().unwrap();
     cluster.copy_node_data("", "before");
     cluster.start_nodes();
@@ -266,7 +271,7 @@ pub fn withdrawal_that_is_delayed_until_the_payment_is_due_confirms_nothing() {
     cluster.devnet.stop_all().unwrap();
     cluster.copy_node_data("before", "");
     cluster.delete_journal();
-    cluster.advance_clock(DAY_S);
+    cluster.advance_clock(2 * DAY_S);
     cluster.submit_batch(Batch::clone(entry.as_batch().unwrap()));
     assert_eq!(cluster.start_gateway(0).post_until_available(&message).list_codes(), ["ACSC"]);
 }
@@ -291,6 +296,8 @@ pub fn repeated_withdrawal_covers_a_correction_that_the_journal_lacks() {
     let error = runtime.block_on(client.submit_batch(&delayed.unwrap())).unwrap_err();
     assert_eq!(error.get_code(), Some(ErrorCode::StaleHistoryCheck));
     assert_eq!(runtime.block_on(client.read_state(None, false)).unwrap().ledger.size, ledger_size + 1);
+    cluster.devnet.stop_all().unwrap();
+    assert_eq!(gateway.withdraw_payment("delayed").status, 503);
 }
 
 pub fn new_journal_recognizes_a_deadline_under_a_new_creation_date() {
