@@ -1,6 +1,6 @@
 //! A slice of the campaign, with real signatures.
 
-use meridel_sim::{CampaignOptions, LoadOptions, Mark, ScheduleOptions, run_campaign, run_schedule};
+use meridel_sim::{CampaignOptions, Check, LoadOptions, Mark, ScheduleOptions, run_campaign, run_schedule};
 use rayon::prelude::*;
 
 fn build_options() -> ScheduleOptions {
@@ -72,4 +72,15 @@ fn schedules_with_backlogs_of_large_batches_proofs_and_motions_recover_in_time()
 #[test]
 fn a_faulty_single_relay_does_not_slow_recovery_with_short_terms() {
     require_passing_seeds(&[30_858]);
+}
+
+/// journal/bug-campaign-limits.md has the cause of each.
+#[test]
+#[should_panic(expected = "misses a limit")]
+fn known_issue_rare_schedules_miss_a_limit_on_progress() {
+    for seed in [224_250, 428_326, 466_238, 106_200, 412_068, 468_767, 416_908, 419_437] {
+        let Some(violation) = run_schedule(seed, &ScheduleOptions::default()).violation else { continue };
+        assert!(matches!(violation.check, Check::Progress | Check::Throughput), "seed {seed}: {violation}");
+        panic!("seed {seed} misses a limit: {violation}");
+    }
 }
