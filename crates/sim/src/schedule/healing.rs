@@ -34,8 +34,14 @@ impl Schedule {
             self.cluster.set_load(None);
         }
         self.end_halts()?;
+        let needs_reset = self.is_ledger_time_ahead();
         self.reset_ledger_time()?;
         self.restore_allowances()?;
+        // A block from before the clocks were corrected may have committed only now.
+        if !needs_reset {
+            self.reset_ledger_time()?;
+            self.cluster.wait_for_responses()?;
+        }
         require!(!self.is_ledger_time_ahead(), Progress, "ledger time is still ahead after a reset");
         let node = self.choose_voter();
         let batch = self.cluster.build_batch(node, "after-healing", 1);
