@@ -24,26 +24,43 @@ In 7359 and 19495, a faulty leader ignored a large batch that nobody timed. They
 
 **Cost.** A debtor that was overloaded just before an outage is refused during it, instead of being queued. While most lanes are full, a starved batch becomes inline work after 2.5 s instead of about 1 s.
 
-## Open: seed 30858
+## Beyond the first 60,000
 
-It passes at 6fe2036 and fails at 86bf401. It has `collector`, one relay, terms of 100 ms and blocks of one item. At its end the relay is faulty, views take about a second, and the backoff is at its maximum.
-Blocks still commit. I did not trace it further or try a fix. `known_issue_a_faulty_single_relay_slows_recovery_with_short_terms` is expected to fail.
+| Seeds that ran | Commit | Failures |
+|---|---|---|
+| 0 to 59,999 | 7c1d41d, with drafts of 600c390 and of a further change without lanes | 4849 |
+| 60,000 to 299,999 | 7b5972a | 72379, 81249, 90183, 106200, 120273, 126239, 145529, 155218, 172809, 177261, 197375, 199524, 201203, 201250, 213581, 224250, 225717, 229828, 235062, 238656, 260669, 264963, 297305 |
+| 300,000 to 344,999 | A draft of 91aa3dd | None |
+| 345,000 to 484,999 | ef9d665 | 349144, 412068, 416908, 419437, 428326, 466238, 468767 |
+| 485,000 to 559,999 | The replica of 9eff226 | 486279, 492555, 542548, 548393 |
+| 560,000 to 564,999 | 7c1d41d, with drafts of 600c390 and of a further change without lanes | 563391 |
 
-## Open: batches of 8 kB on 31 links of 10 Mbit/s
+Seeds 72379, 145529 and 238656 failed a safety check [by a fault of the checker](bug-checker-missed-certificate.md). All other failures are limits on progress. These causes are fixed, though a seed that passes afterwards may only have shifted:
 
-One lane then carries two or three batches a second, and those admitted in the first 300 ms wait up to 6 to 8 s (three runs). The campaign's batches have 4 kB, and its longest wait was 4.9 s at 74d763c, so other
-seeds will exceed 5 s. `known_issue_a_batch_waits_over_5_s_under_overload_on_slow_links` is expected to fail. These attempts were dropped:
-
-| Attempt | Longest wait in three runs |
+| Seeds | Cause |
 |---|---|
-| Each origin breaks ties between lanes in another order | 5.2 to 6.3 s, and `handoff-flood` missed its limit |
-| A carrier with a queue grants voters nothing | 5.0 to 5.7 s |
-| That, with 4 s for the own lane and a least window of 2 KiB | 5.3 to 5.5 s |
+| 30858 | [A muted relay](bug-muted-relay.md) |
+| 81249, 349144 | [Votes fill a slow downlink](bug-votes-fill-slow-downlink.md) |
+| 120273 | [Repeated pulls](bug-repeated-pulls.md) |
+| 126239, and probably 177261 and 225717 | [A backlog of motions](bug-motions-end-views.md) |
+| 155218, 201203 | [The least window of a large lane](bug-large-window-collapse.md) |
+| 172809, 197375, 199524 | [A late `predecessor_missing`](bug-orphan-outlasts-backoff.md) |
+| 264963 | The schedule looked for a ledger time that is ahead before a block in flight had committed, and so submitted no reset. It now looks again. |
 
-Answering `unavailable` after 4 s would pass the check, but would settle no batch sooner.
+## Open
 
-## The two small drills
+`known_issue_rare_schedules_miss_a_limit_on_progress` is expected to fail. I had no time to try a fix for these, except as noted.
 
-[limited-links.md](limited-links.md) left two drills on seven voters out of the tests, because they failed now and then. Each passed 24 of 24 runs in one series, at load averages of 45 and more. In an earlier series,
-`limited-links` failed 9 of 24 and `saturated-links` 2. All nine fell into the minutes in which 151 other nodes starved the machine. Their conditions are on wall-clock time, so they stay outside the tests, and
-`seven_voters_meet_the_conditions_of_the_link_drills_from_a_cold_start` checks them in the simulator.
+| Seeds | What the trace shows |
+|---|---|
+| 4849 | Without lanes, with one block of 2 kB at a time on 10 Mbit/s, the load is twice what commits. An origin's backlog of large batches then drains at one a second. It has drawn that load since 600c390. |
+| 224250, 486279 | Without lanes, a faulty leader ignores the batches over 8 KiB of a member without a vote. It may do so for one term. |
+| 428326 | A leader that delays its messages by 120 ms keeps its view, while 4% of the allowed rate commits. |
+| 416908 | After 62 batches of a member without a vote were refused for their allowance, every carrier grants it nothing, probably as the penalty for junk. |
+| 90183 | With lanes, one owner sends 28 copies of a batch of over 200 kB on 10 Mbit/s. |
+| 106200 | With `relay_count = 1` on 10 Mbit/s, seven of 22 voters delay messages. It passed with [another relay in each view](bug-muted-relay.md), which failed other tests. |
+| 229828, 466238 | Faulty voters and short terms on 10 Mbit/s delay governance items, or large batches without lanes. |
+| 412068, 492555 | A voter with a slow processor does not catch up under load, with BLS and small blocks. |
+| 419437, 468767, 542548, 548393 | Under overload, with a twin or a slower link, a batch waits 5.1 to 5.8 s, or 23% of the allowed rate commits. |
+
+I did not trace the other failed seeds.

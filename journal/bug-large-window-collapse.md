@@ -12,4 +12,4 @@ in four rounds, which still exceeds that tester's limit of 10 s. On three cores 
 
 **Cost.** In a small cluster, large batches yield less of a very slow link to small ones.
 
-**Test.** `a_lasting_delay_leaves_each_lane_of_four_voters_a_window_of_several_packets`.
+**Test.** `a_lasting_delay_leaves_each_lane_of_four_voters_a_window_of_several_packets`, which failed without the fix.
