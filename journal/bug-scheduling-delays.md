@@ -1,4 +1,4 @@
-# Partly open: 151 voters that are short of processor time fell far below their load
+# 151 voters that are short of processor time fell far below their load
 
 **Found** by a model tester of progress. On one saturated machine, `meridel-lab bench --voters 151` committed 120 to 1,300 of 2,000 batches/s for its first 4 to 12 s, and `drill churn` failed.
 
@@ -27,5 +27,17 @@ drill by entering epoch 1. I found that by reading, after runs with `--epochs 2`
 **On real processes,** with 32 cores, `drill churn` left 35,473 operations unanswered at 7866809, just before these fixes. It passed one run after them, but with p99 21 s. On a host that withheld a quarter to half of the
 processor time, neither commit finished it in 170 s.
 
-**Still open.** Each failed view quarters a bank's handoff window, which regrows by at most half in each commit latency. With little spare capacity, the backlog of the first seconds took 39 s to drain in that run.
-`known_issue_a_busy_bank_recovers_slowly_from_failed_views` shows the mechanism on 13 voters, where it lasts only two seconds.
+## Failed views, and the recovery from them
+
+I then logged blocks, windows and complaints on 151 real voters. The benchmark uses about two thirds of what 32 cores can order, so a host that is slower for a second overloads it.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Busy processors delayed pings by 18 ms, which counted as distance beside an idle wait of 35 ms. Blocks overlapped and shrank to 8 to 40 kB, and the rate fell to a quarter. From 192 KiB on they overlapped anyway, took up to 650 ms, and ended the view. | Only a distance and a wait from the same time allow overlap, at any size. | `blocks_overlap_only_as_far_as_distance_explains_their_wait` |
+| One late round shrank the busiest bank's window from 68 to 1 KiB, and one failed view from 130 to 16. | It keeps what the bank has been committing in 1.5 timeouts. | `a_handoff_window_keeps_its_proven_bytes` |
+| Under overload, 150 quartered windows still held seconds of work, so views failed in a row, each with small blocks at first. | A view that ends while blocks commit cuts each window to that size at once, and passes its block budget on. | The same, for the window. No test isolates the budget. |
+| A window grew by a quarter in each commit latency. | It grows twice as fast while the latency is within half of its target. | `a_busy_bank_recovers_quickly_from_failed_views`: 594 commits a second without it, against a limit of 700 |
+
+**Tried and dropped.** A larger timeout for each voter did not help `drill churn`. Regrowth to the size before a stall, at three times the pace, left 4 MB at an overloaded leader.
+
+**Cost.** Large blocks no longer overlap on a local network, which can lower the highest rate without lanes on separate machines. I did not measure that.

@@ -86,11 +86,7 @@ impl<S: Store> Replica<S> {
             && self.config.settings.window.is_none()
             && self.carrier.get_byte_count() as u64 >= self.view.block_budget.get_byte_count()
             && (self.peers.is_wide_area() || self.carrier.get_byte_count() >= LOCAL_BACKLOG_BYTES);
-        if has_full_block {
-            depth.max(self.view.block_budget.choose_depth(self.peers.distance_us))
-        } else {
-            depth
-        }
+        if has_full_block { depth.max(self.view.block_budget.get_depth()) } else { depth }
     }
 
     /// The leader stays well below the limits of voters, whose commits may lag behind its own.

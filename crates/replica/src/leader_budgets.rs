@@ -7,8 +7,6 @@ const INITIAL_BLOCK_BYTES: u64 = 16 << 10;
 const MAX_BLOCK_BYTES: u64 = 4 << 20;
 /// Full blocks overlap, so that the leader's link is busy while the relays send and the voters vote.
 const MAX_DEPTH: u64 = 4;
-/// From this size on, a block's batches cost a voter far more than its certificates.
-const EFFICIENT_BLOCK_BYTES: u64 = 192 << 10;
 /// One batch may exceed a window, so each origin can always have one at the leader.
 const MIN_WINDOW_BYTES: u64 = 512;
 const INITIAL_WINDOW_BYTES: u64 = 64 << 10;
@@ -24,6 +22,9 @@ pub(crate) struct BlockBudget {
     last_block_bytes: u64,
     /// How many full blocks may lack their certificate.
     depth: u64,
+    /// Overlap hides distance, but the processing of each block delays the others, and so shrinks the budget or ends
+    /// the view. This follows the greatest part of any wait that the distance at that time has explained.
+    max_depth: u64,
 }
 
 impl Default for BlockBudget {
@@ -34,6 +35,7 @@ impl Default for BlockBudget {
             last_wait_us: 0,
             last_block_bytes: 0,
             depth: 1,
+            max_depth: 1,
         }
     }
 }
@@ -48,13 +50,8 @@ impl BlockBudget {
         self.byte_count
     }
 
-    /// Overlap hides `distance_us`, but the processing of each block delays the others. With small blocks, that
-    /// would shrink the budget further, down to its minimum.
-    pub fn choose_depth(&self, distance_us: u64) -> u64 {
-        if self.byte_count >= EFFICIENT_BLOCK_BYTES {
-            return self.depth;
-        }
-        (2 * MAX_DEPTH * distance_us / self.min_wait_us).clamp(1, self.depth)
+    pub fn get_depth(&self) -> u64 {
+        self.depth.min(self.max_depth)
     }
 
     /// Returns the time that a block of `block_bytes` takes to be prepared if bytes are the bottleneck.
@@ -62,8 +59,15 @@ impl BlockBudget {
         self.last_wait_us * (block_bytes + MIN_BLOCK_BYTES) / (self.last_block_bytes + MIN_BLOCK_BYTES)
     }
 
-    pub fn record_prepared_block(&mut self, block_bytes: u64, wait_us: u64, timeout_us: u64) {
+    pub fn record_prepared_block(
+        &mut self,
+        block_bytes: u64,
+        wait_us: u64,
+        distance_us: u64,
+        timeout_us: u64,
+    ) {
         let wait_us = wait_us.max(1);
+        self.max_depth = self.max_depth.max(2 * MAX_DEPTH * distance_us / wait_us);
         (self.min_wait_us, self.last_wait_us) = (self.min_wait_us.min(wait_us), wait_us);
         // A batch takes three block times, which must be within the target of `HandoffWindow`.
         let target_us = (timeout_us * 3 / 5).max(self.min_wait_us * 5 / 4);
@@ -98,26 +102,38 @@ impl HandoffWindow {
         self.byte_count
     }
 
-    /// `open_bytes` include the `batch_bytes` that have committed after `latency_us`.
-    pub fn record_commit(&mut self, batch_bytes: u64, open_bytes: u64, latency_us: u64, timeout_us: u64) {
+    /// `open_bytes` include the `batch_bytes` that have committed after `latency_us`. All batches of a window are
+    /// late together, so it shrinks only to `proven_bytes`, which would commit in time at this origin's recent rate.
+    pub fn record_commit(
+        &mut self,
+        batch_bytes: u64,
+        open_bytes: u64,
+        proven_bytes: u64,
+        latency_us: u64,
+        timeout_us: u64,
+    ) {
         // An origin complains after three timeouts.
         let target_us = (2 * timeout_us).max(1);
         let change_bytes = batch_bytes * target_us.abs_diff(latency_us).min(target_us) / target_us;
         if latency_us > target_us {
-            self.byte_count = self.byte_count.min(2 * open_bytes).saturating_sub(change_bytes);
+            let reduced_bytes = self.byte_count.min(2 * open_bytes).saturating_sub(change_bytes);
+            self.byte_count = proven_bytes.clamp(reduced_bytes, self.byte_count);
         } else if 2 * open_bytes >= self.byte_count || self.byte_count < INITIAL_WINDOW_BYTES {
             // The latency shows a queue one round trip late, so doubling would overshoot into a complaint.
-            self.byte_count += change_bytes / 2;
+            let has_headroom = latency_us <= target_us / 2 && 2 * proven_bytes >= self.byte_count;
+            self.byte_count += if has_headroom { change_bytes } else { change_bytes / 2 };
         }
         self.byte_count = self.byte_count.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     }
 
     /// Runs when a view has ended with old work of this origin, because all origins now send at once.
-    /// Together they may still send one initial window.
-    pub fn record_stall(&mut self, origin_count: usize) {
-        let share_bytes =
-            (INITIAL_WINDOW_BYTES / origin_count.max(1) as u64).clamp(MIN_WINDOW_BYTES, self.byte_count);
-        self.byte_count = share_bytes.max(self.byte_count.min(INITIAL_WINDOW_BYTES) / 4);
+    /// Together they may still send one initial window, and each its `proven_bytes`.
+    /// If `is_ledger_running`, the work has waited in a queue, and any more would do so again.
+    pub fn record_stall(&mut self, origin_count: usize, proven_bytes: u64, is_ledger_running: bool) {
+        let share_bytes = MIN_WINDOW_BYTES.max(INITIAL_WINDOW_BYTES / origin_count.max(1) as u64);
+        let unproven_bytes =
+            if is_ledger_running { 0 } else { self.byte_count.min(INITIAL_WINDOW_BYTES) / 4 };
+        self.byte_count = self.byte_count.min(share_bytes.max(unproven_bytes).max(proven_bytes));
     }
 }
 
@@ -136,8 +152,8 @@ mod tests {
             (1_000, 900_000, INITIAL_BLOCK_BYTES / 2),
         ] {
             let mut budget = BlockBudget::default();
-            budget.record_prepared_block(0, 40_000, 166_667);
-            budget.record_prepared_block(block_bytes, wait_us, 166_667);
+            budget.record_prepared_block(0, 40_000, 0, 166_667);
+            budget.record_prepared_block(block_bytes, wait_us, 0, 166_667);
             assert_eq!(budget.get_byte_count(), expected, "{block_bytes} {wait_us}");
         }
     }
@@ -145,11 +161,11 @@ mod tests {
     /// Returns the bytes a second of a backlogged leader, if a block waits for the processing of all that overlap.
     fn measure_rate(distance_us: u64, processing_us: u64) -> u64 {
         let (mut budget, mut rate) = (BlockBudget::default(), 0);
-        budget.record_prepared_block(0, 2 * distance_us + processing_us, 450_000);
+        budget.record_prepared_block(0, 2 * distance_us + processing_us, distance_us, 450_000);
         for _ in 0..100 {
-            let (depth, block_bytes) = (budget.choose_depth(distance_us), budget.get_byte_count());
+            let (depth, block_bytes) = (budget.get_depth(), budget.get_byte_count());
             let wait_us = 2 * distance_us + depth * (processing_us + block_bytes);
-            budget.record_prepared_block(block_bytes, wait_us, 450_000);
+            budget.record_prepared_block(block_bytes, wait_us, distance_us, 450_000);
             rate = (7 * rate + depth * block_bytes * 1_000_000 / wait_us) / 8;
         }
         rate
@@ -164,6 +180,40 @@ mod tests {
     }
 
     #[test]
+    fn blocks_overlap_only_as_far_as_distance_explains_their_wait() {
+        // The distance before a load and under it, and the expected depth. Busy processors delay pings too.
+        for (idle_distance_us, distance_us, expected) in
+            [(500, 18_000, 1), (500, 500, 1), (18_000, 18_000, 4)]
+        {
+            let mut budget = BlockBudget::default();
+            budget.record_prepared_block(0, 36_000, idle_distance_us, 450_000);
+            for round in 1..=8 {
+                budget.record_prepared_block(budget.get_byte_count(), 150_000, distance_us, 450_000);
+                assert_eq!(budget.get_depth(), expected.min(round + 1), "{distance_us} us: {budget:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_handoff_window_keeps_its_proven_bytes() {
+        let mut window = HandoffWindow::default();
+        for open_count in (1..=64).rev() {
+            window.record_commit(1_000, 1_000 * open_count, 24_000, 800_000, 200_000);
+        }
+        assert_eq!(window.get_byte_count(), 24_000);
+        for (proven_bytes, is_ledger_running, expected) in [
+            (40_000, false, 40_000),
+            (3_000, false, 16 << 10),
+            (3_000, true, 3_000),
+            (90_000, true, 64 << 10),
+        ] {
+            let mut window = HandoffWindow::default();
+            window.record_stall(151, proven_bytes, is_ledger_running);
+            assert_eq!(window.get_byte_count(), expected, "{proven_bytes} {is_ledger_running}");
+        }
+    }
+
+    #[test]
     fn a_handoff_window_follows_the_latency_and_shrinks_after_a_stall() {
         // The open bytes and the latency of a batch of 1,000 bytes, and the expected window.
         for (open_bytes, latency_us, expected) in [
@@ -173,9 +223,9 @@ mod tests {
             (5_000, 9_000_000, 9_000),
         ] {
             let mut window = HandoffWindow::default();
-            window.record_commit(1_000, open_bytes, latency_us, 200_000);
+            window.record_commit(1_000, open_bytes, 0, latency_us, 200_000);
             assert_eq!(window.get_byte_count(), expected, "{open_bytes} {latency_us}");
-            (0..4).for_each(|_| window.record_stall(151));
+            (0..4).for_each(|_| window.record_stall(151, 0, false));
             assert_eq!(window.get_byte_count(), MIN_WINDOW_BYTES);
         }
     }

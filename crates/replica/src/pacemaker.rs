@@ -442,9 +442,13 @@ impl<S: Store> Replica<S> {
         self.count_event(if opener.is_some() { "view_changes" } else { "views_entered_by_certificate" });
         self.epoch.opener = opener.cloned();
         let block_budget = self.view.block_budget.build_successor();
+        // If only a backlog has ended the view, smaller blocks would end the next one too.
+        let had_timely_blocks = !self.view.has_commit_timer_expired
+            && self.compute_commit_age_us(self.now.monotonic_us) < self.compute_base_timeout_us();
         self.view = ViewState::new(&self.epoch, self.now.monotonic_us);
-        if self.pacemaker.failed_view_count == 0 {
-            (self.view.block_budget, self.view.follows_timely_view) = (block_budget, true);
+        self.view.follows_timely_view = self.pacemaker.failed_view_count == 0;
+        if self.view.follows_timely_view || had_timely_blocks {
+            self.view.block_budget = block_budget;
         }
         self.epoch.tally.prune_below(self.compute_tally_floor());
         self.epoch.timeouts.prune_below(self.view.number);

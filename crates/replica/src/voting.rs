@@ -265,7 +265,12 @@ impl<S: Store> Replica<S> {
             self.pacing.adjust_credit(0, &timing);
             let sent_bytes =
                 block.byte_count.saturating_sub(self.staging.count_proposed_bytes(certificate.header.height));
-            self.view.block_budget.record_prepared_block(sent_bytes as u64, wait_us, timing.timeout_us);
+            self.view.block_budget.record_prepared_block(
+                sent_bytes as u64,
+                wait_us,
+                self.peers.distance_us,
+                timing.timeout_us,
+            );
             self.add_to_counter("prepare_wait_us", wait_us);
             self.count_event("prepare_certificates");
         }

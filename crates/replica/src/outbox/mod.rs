@@ -54,6 +54,8 @@ const HANDOFF_BYTES_PER_TIMEOUT: u64 = 1 << 20;
 const MAX_UPLOAD_US_PER_BYTE: u64 = 16;
 const MIN_GROWTH_BYTES: u64 = 16 << 10;
 const MAX_DOUBLING_COUNT: u32 = 4;
+/// Longer than the failure of one leader lasts.
+const TIMEOUTS_PER_HALVING: u64 = 4;
 /// A scan visits every entry that lacks its predecessor.
 const ORPHAN_SCANS_PER_TIMEOUT: u64 = 4;
 /// Ranks an avoided route behind all others.
@@ -303,8 +305,10 @@ impl Outbox {
                 self.carriers.get_open_bytes(*carrier, class)
             };
             let batch_bytes = batch.get_encoded_length() as u64;
-            self.handoff_window.record_commit(batch_bytes, open_bytes, now_us - placed_us, timeout_us);
             self.recent_handoffs = (self.count_recent_handoff_bytes(now_us) + batch_bytes, now_us);
+            let proven_bytes = if self.has_lanes { 0 } else { self.compute_proven_bytes(timeout_us, now_us) };
+            let latency_us = now_us - placed_us;
+            self.handoff_window.record_commit(batch_bytes, open_bytes, proven_bytes, latency_us, timeout_us);
         }
         if (*carrier, class) == (self.own_bank, SizeClass::Small) {
             self.own_lane_resolved_us = now_us;
@@ -392,8 +396,15 @@ impl Outbox {
             self.classes[0].placements.iter().find(|placement| self.find_placed(placement).is_some());
         let since_us =
             oldest.map(|(placed_us, _)| *placed_us).into_iter().chain(self.find_unserved_since_us()).min();
-        if since_us.is_some_and(|since_us| now_us >= since_us + timeout_us) {
-            self.handoff_window.record_stall(member_count);
+        if let Some(since_us) = since_us.filter(|since_us| now_us >= since_us + timeout_us) {
+            // The rate before the stall. It fades while the stall lasts, in case the links have become slower.
+            let proven_bytes = self.compute_proven_bytes(timeout_us, since_us.max(self.recent_handoffs.1))
+                >> ((now_us - since_us) / (TIMEOUTS_PER_HALVING * timeout_us).max(1)).min(63);
+            self.handoff_window.record_stall(
+                member_count,
+                proven_bytes,
+                now_us < self.last_commit_us + timeout_us,
+            );
         }
         self.repeat_placements(|_| true, now_us);
     }
@@ -425,6 +436,11 @@ impl Outbox {
     fn count_recent_handoff_bytes(&self, now_us: u64) -> u64 {
         let (byte_count, counted_us) = self.recent_handoffs;
         byte_count * (counted_us + MAX_HANDOFF_AGE_US).saturating_sub(now_us) / MAX_HANDOFF_AGE_US
+    }
+
+    /// Returns what commits in 1.5 timeouts at the rate before `time_us`. That is within the handoff window's target.
+    fn compute_proven_bytes(&self, timeout_us: u64, time_us: u64) -> u64 {
+        self.count_recent_handoff_bytes(time_us).saturating_mul(timeout_us * 3 / 2) / MAX_HANDOFF_AGE_US
     }
 
     /// The window shrinks only with commits. By then, the windows of all origins hold many seconds of a slow link.

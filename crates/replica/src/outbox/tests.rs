@@ -335,7 +335,7 @@ fn large_batches_restore_the_handoff_window_after_a_stall_without_lanes() {
     let mut outbox = build_outbox(&batches);
     outbox.enter_epoch(false, QUORUMS.fault_bound);
     outbox.set_conditions(false, TIMEOUT_US);
-    (0..4).for_each(|_| outbox.handoff_window.record_stall(151));
+    (0..4).for_each(|_| outbox.handoff_window.record_stall(151, 0, false));
     let placed_counts = Vec::from_iter((0..6).map(|round| {
         let route = outbox.build_leader_route(get_bank(1), SizeClass::Large);
         let placed = outbox.place_batches(SizeClass::Large, vec![route], round * 50_000);

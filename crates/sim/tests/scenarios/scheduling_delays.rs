@@ -79,10 +79,9 @@ fn handovers_keep_the_rate_under_scheduling_delays() -> TestResult {
     Ok(())
 }
 
-/// Each failed view shrinks the handoff window of the only bank that sends.
+/// The only bank that sends needs most of its handoff window again after each failed view.
 #[test]
-#[should_panic(expected = "the bank stays far below its load")]
-fn known_issue_a_busy_bank_recovers_slowly_from_failed_views() {
+fn a_busy_bank_recovers_quickly_from_failed_views() {
     let [control_counts, counts] = [&[][..], &[1, 2, 3]].map(|crash_seconds| {
         measure_commits(Scenario { sender_count: 1, crash_seconds, ..DEFAULT_SCENARIO }).unwrap()
     });
