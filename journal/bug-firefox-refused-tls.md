@@ -10,3 +10,6 @@
 offer their users' personal certificates. Peers still require Ed25519. There is no cost.
 
 **Test.** `optional_authentication_names_a_scheme_of_browsers_whose_key_counts_as_none` failed without the fix. Firefox now loads the console of a real node.
+
+A model tester then showed that a client with a P-384 certificate that the library cannot parse, such as X.509 version 1, failed the handshake despite a valid token. Such a client is now anonymous too.
+The same test covers it, and failed without that.

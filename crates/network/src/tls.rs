@@ -130,9 +130,10 @@ fn extract_key(certificate: &CertificateDer<'_>) -> Result<PublicKey, Error> {
     key.map(PublicKey).ok_or_else(|| CertificateError::BadEncoding.into())
 }
 
-/// Implements the handshake signature methods that both verifier traits declare.
+/// Implements the handshake signature methods that both verifier traits declare. A certificate that satisfies
+/// `$is_exempt` need not prove its key.
 macro_rules! implement_signature_checks {
-    () => {
+    ($is_exempt:expr) => {
         fn verify_tls12_signature(
             &self,
             _message: &[u8],
@@ -148,6 +149,9 @@ macro_rules! implement_signature_checks {
             certificate: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
+            if $is_exempt(self, certificate) {
+                return Ok(HandshakeSignatureValid::assertion());
+            }
             verify_tls13_signature(
                 message,
                 certificate,
@@ -183,7 +187,7 @@ impl ServerCertVerifier for PinnedServerVerifier {
         vec![SignatureScheme::ED25519]
     }
 
-    implement_signature_checks!();
+    implement_signature_checks!(|_, _| false);
 }
 
 #[derive(Debug)]
@@ -222,7 +226,10 @@ impl ClientCertVerifier for ClientKeyVerifier {
         }
     }
 
-    implement_signature_checks!();
+    // `get_peer_key` yields no key for such a certificate, so its client is anonymous.
+    implement_signature_checks!(
+        |verifier: &Self, certificate| !verifier.client_auth_mandatory() && extract_key(certificate).is_err()
+    );
 }
 
 #[cfg(test)]
@@ -297,13 +304,16 @@ mod tests {
         let certificate = rcgen::CertificateParams::default().self_signed(&key_pair).unwrap();
         let pkcs8 = PrivatePkcs8KeyDer::from(key_pair.serialize_der());
         let key = CertifiedKey::from_der(vec![certificate.into()], pkcs8.into(), &PROVIDER).unwrap();
+        let unparsable_key = CertifiedKey::new(vec![vec![0x30, 0].into()], Arc::clone(&key.key));
         let (identity, server_key) = generate_identity();
-        let config = build_client_config(Some(&Identity(Arc::new(key))), server_key);
-        let connect = |mode| connect_server(config.clone(), build_server_config(&identity, mode));
-        let server = connect(ClientAuthentication::Optional).unwrap();
-        assert!(server.peer_certificates().is_some());
-        assert_eq!(get_peer_key(&server), None);
-        assert!(connect(ClientAuthentication::Required).is_err());
+        for key in [key, unparsable_key] {
+            let config = build_client_config(Some(&Identity(Arc::new(key))), server_key);
+            let connect = |mode| connect_server(config.clone(), build_server_config(&identity, mode));
+            let server = connect(ClientAuthentication::Optional).unwrap();
+            assert!(server.peer_certificates().is_some());
+            assert_eq!(get_peer_key(&server), None);
+            assert!(connect(ClientAuthentication::Required).is_err());
+        }
     }
 
     #[test]
