@@ -45,6 +45,8 @@ On four real nodes with 300 MB of history, of which two had a hung archive, paym
 
 Closing the store joined the thread of the move, so SIGTERM or a disk error did not end the process. It now waits 10 s at most. This was found by reading, and
 `the_store_closes_while_a_move_hangs` failed without the fix.
+A model tester showed that a start on a hung archive ignored signals too, and logged nothing. Another thread now opens the store, after a line that names its directories.
+`sigterm_stops_a_node_whose_start_hangs` failed without that.
 
 ## Why a move loses no data
 

@@ -13,7 +13,7 @@ use meridel_storage::DiskStore;
 use meridel_types::KeyHandle;
 use tokio::{
     signal::unix::{SignalKind, signal},
-    sync::mpsc,
+    sync::{mpsc, oneshot},
 };
 use tracing::{error, info, warn};
 
@@ -80,7 +80,17 @@ async fn run_until_signal(
 ) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut reloads = listen_for_reloads()?;
-    let (mut driver, mut reloader) = start_driver(config, interceptor).await?;
+    let mut wait_for_signal = async || {
+        let signal_name = tokio::select! {
+            _ = terminate.recv() => "SIGTERM",
+            _ = interrupt.recv() => "SIGINT",
+        };
+        info!(signal = signal_name, "node stopping");
+    };
+    let (mut driver, mut reloader) = tokio::select! {
+        () = wait_for_signal() => return Ok(()),
+        result = start_driver(config, interceptor) => result?,
+    };
     let (runtime, config_path) = (tokio::runtime::Handle::current(), config_path.to_owned());
     // A credential file may be on a volume that hangs.
     let serve_reloads = move || {
@@ -94,14 +104,11 @@ async fn run_until_signal(
         .name("reload".into())
         .spawn(serve_reloads)
         .context("cannot start the reload thread")?;
-    let signal_name = tokio::select! {
+    tokio::select! {
         biased;
-        _ = terminate.recv() => "SIGTERM",
-        _ = interrupt.recv() => "SIGINT",
-        error = driver.run_until_failure() => return Err(error),
-    };
-    info!(signal = signal_name, "node stopping");
-    Ok(())
+        () = wait_for_signal() => Ok(()),
+        error = driver.run_until_failure() => Err(error),
+    }
 }
 
 async fn start_driver(
@@ -125,7 +132,17 @@ async fn start_driver(
     let (sync_sender, syncs) = mpsc::unbounded_channel();
     let on_synced = move |result| _ = sync_sender.send(result);
     let archive_directory = config.storage.archive_directory.clone();
-    let (store, recovered) = DiskStore::open(data_directory, chain_id, bank, config.storage, on_synced)
+    info!(?data_directory, ?archive_directory, "opening the store");
+    // A volume can hang. A signal then ends the process, which the opening survives like a crash.
+    let ((store_sender, opened_store), directory) = (oneshot::channel(), data_directory.clone());
+    std::thread::Builder::new()
+        .name("store-open".into())
+        .spawn(move || {
+            _ = store_sender.send(DiskStore::open(directory, chain_id, bank, config.storage, on_synced))
+        })
+        .context("cannot start the thread that opens the store")?;
+    let (store, recovered) = opened_store
+        .await?
         .with_context(|| format!("cannot open the data directory {}", data_directory.display()))?;
     let clock = Clock::new()?;
     let replica_config = ReplicaConfig {

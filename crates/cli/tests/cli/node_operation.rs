@@ -100,3 +100,22 @@ fn doctor_names_a_node_of_the_first_release_and_still_fails_for_an_absent_one() 
         "{text}"
     );
 }
+
+#[test]
+fn sigterm_stops_a_node_whose_start_hangs() {
+    let workspace = Workspace::new();
+    let devnet = workspace.create_cluster(4);
+    let node = devnet.get_node(0);
+    // Opening a FIFO blocks, like a file on a hung volume.
+    let manifest = node.get_data_directory().join("manifest");
+    std::fs::remove_file(&manifest).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(manifest).status().unwrap().success());
+    node.set_program(crate::harness::PROGRAM);
+    node.start().unwrap();
+    let is_store_open = || {
+        let descriptors = std::fs::read_dir(format!("/proc/{}/fd", node.get_pid().unwrap())).unwrap();
+        descriptors.flatten().any(|entry| entry.path().read_link().is_ok_and(|path| path.ends_with("data")))
+    };
+    crate::harness::wait_until(is_store_open);
+    assert!(node.stop().unwrap().unwrap().success());
+}
