@@ -62,19 +62,14 @@ impl Database {
         lock: Option<&GatewayLock>,
         initialize: impl FnOnce(Records, u32) -> Result<()>,
     ) -> Result<(Self, DatabaseExit)> {
-        let context = format!("cannot use the journal {} ({RECOVERY_STEP})", path.display());
-        let (connection, counter) = open_files(path, version, lock, initialize).map_err(|error| {
-            let is_in_use = error.is::<LockTimeout>() || error.is::<ConversionRefusal>();
-            error.context(if is_in_use {
-                format!("cannot use the journal {}", path.display())
-            } else {
-                context.clone()
-            })
-        })?;
+        let (connection, counter) =
+            open_files(path, version, lock, initialize).map_err(|error| describe_failure(path, error))?;
+        let path = path.to_owned();
         let (operation_sender, operations) = mpsc::channel();
         let (exit_sender, exit) = oneshot::channel();
         let run = move || {
-            let result = run_groups(&connection, &counter, &operations).context(context);
+            let result = run_groups(&connection, &counter, &operations)
+                .map_err(|error| describe_failure(&path, error));
             drop(connection);
             let _ = exit_sender.send(result);
         };
@@ -109,6 +104,21 @@ impl Database {
         let message = "the journal is locked by another process or has failed; send the same request again";
         async move { receiver.await.map_err(|_| ErrorCode::Unavailable.with(message)) }
     }
+}
+
+/// `RECOVERY_STEP` discards the held payments, so it is left out for a cause that leaves the journal intact.
+fn describe_failure(path: &Path, error: anyhow::Error) -> anyhow::Error {
+    use std::io::ErrorKind::{PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+
+    use rusqlite::ErrorCode::{CannotOpen, DatabaseBusy, DiskFull, ReadOnly, SystemIoFailure};
+    let sqlite_code = error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
+    let io_kind = error.downcast_ref().map(std::io::Error::kind);
+    let may_be_intact = error.is::<LockTimeout>()
+        || error.is::<ConversionRefusal>()
+        || matches!(sqlite_code, Some(CannotOpen | DatabaseBusy | DiskFull | ReadOnly | SystemIoFailure))
+        || matches!(io_kind, Some(PermissionDenied | QuotaExceeded | ReadOnlyFilesystem | StorageFull));
+    let advice = if may_be_intact { String::new() } else { format!(" ({RECOVERY_STEP})") };
+    error.context(format!("cannot use the journal {}{advice}", path.display()))
 }
 
 fn open_files(
@@ -218,4 +228,25 @@ fn run_groups(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use rusqlite::ffi;
+
+    use super::*;
+
+    #[test]
+    fn full_disk_gets_no_advice_to_discard_the_journal() {
+        let build_error =
+            |code| anyhow::Error::from(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None));
+        for (error, expected) in [
+            (build_error(ffi::SQLITE_FULL), false),
+            (anyhow::Error::from(std::io::Error::from(std::io::ErrorKind::StorageFull)), false),
+            (build_error(ffi::SQLITE_CORRUPT), true),
+        ] {
+            let message = describe_failure(Path::new("journal"), error.context("cannot write")).to_string();
+            assert_eq!(message.contains(RECOVERY_STEP), expected, "{message}");
+        }
+    }
 }

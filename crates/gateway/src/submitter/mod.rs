@@ -141,6 +141,8 @@ pub(crate) struct Submitter {
     members: Mutex<Option<(u64, Arc<[MemberRecord]>)>>,
     payment_key: watch::Sender<Arc<KeyHandle>>,
     withdrawal_keys: WithdrawalKeyStore,
+    /// No round waits for the record of a refusal, so this admits one at a time to an HSM.
+    refusal_signing: Arc<tokio::sync::Mutex<()>>,
     is_fenced: AtomicBool,
     is_halted: AtomicBool,
     has_failed_member_read: AtomicBool,
@@ -182,6 +184,7 @@ impl Submitter {
             start: Instant::now(),
             has_completed_round: watch::Sender::new(false),
             first_ledger: OnceLock::new(),
+            refusal_signing: Arc::default(),
             is_fenced: AtomicBool::new(false),
             is_halted: AtomicBool::new(false),
             has_failed_member_read: AtomicBool::new(false),
@@ -513,8 +516,9 @@ impl Submitter {
                     _ => self.lock_queue().start_resolution(sequence),
                 }
                 let (turn_end_sender, turn_end) = oneshot::channel();
-                let turn = SigningTurn { payment_key: Arc::clone(payment_key), _end: turn_end_sender };
                 let is_awaited = matches!(verdict, Verdict::Wait(Delay::NoKey { .. }));
+                let lock = (is_external && !is_awaited).then(|| Arc::clone(&self.refusal_signing));
+                let turn = SigningTurn { payment_key: Arc::clone(payment_key), lock, _end: turn_end_sender };
                 let (submitter, counts) = (Arc::clone(self), (sequence, candidate.failure_count));
                 tokio::spawn(async move {
                     match submitter.run_attempt(&attempt, verdict, turn, conditions, counts).await {
@@ -578,11 +582,16 @@ impl Submitter {
 /// One use of the payment key. Dropping it tells the round that the key is free.
 struct SigningTurn {
     payment_key: Arc<KeyHandle>,
+    lock: Option<Arc<tokio::sync::Mutex<()>>>,
     _end: oneshot::Sender<()>,
 }
 
 impl SigningTurn {
     async fn sign_batch(self, batch: Batch) -> Result<SignedBatch> {
+        let _guard = match &self.lock {
+            Some(lock) => Some(lock.lock().await),
+            None => None,
+        };
         sign_batch(&self.payment_key, batch).await
     }
 }

@@ -235,8 +235,13 @@ impl Gateway {
 
     /// Pays 10.00 EUR to bank 1, and returns the payment's status.
     pub fn post_payment(&self, batch_id: &str, wait_ms: u64) -> Value {
+        self.post_dated_payment(batch_id, self.url.split_once("date=").unwrap().1, wait_ms)
+    }
+
+    pub fn post_dated_payment(&self, batch_id: &str, date: &str, wait_ms: u64) -> Value {
+        let url = self.url.split_once('?').unwrap().0;
         let mut response = build_agent()
-            .post(format!("{}&batch_id={batch_id}&wait_ms={wait_ms}", self.url))
+            .post(format!("{url}?date={date}&batch_id={batch_id}&wait_ms={wait_ms}"))
             .header("authorization", format!("Bearer {GATEWAY_TOKEN}"))
             .content_type("text/csv")
             .send("creditor,currency,amount\nB002ZZT0,EUR,10.00\n")

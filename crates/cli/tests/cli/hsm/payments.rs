@@ -2,6 +2,8 @@
 
 use std::{fs, process::Command};
 
+use meridel_types::{DAY_MS, Date};
+
 use super::consortium::{HsmConsortium, PIN};
 use crate::harness::{Workspace, get_config, wait_until};
 
@@ -165,6 +167,21 @@ fn series_of_withdrawals_starves_no_payment() {
         withdrawal_count += u32::from(gateway.withdraw_payment(&batch_id));
         withdrawal_count > 1 && gateway.post_payment("slow", 0) == "settled"
     });
+}
+
+/// Each refusal needs a signed record, and together those take longer than the timeout of one.
+#[test]
+fn late_files_do_not_time_out_a_slow_hsm() {
+    let mut consortium = HsmConsortium::create(4);
+    consortium.workspace.write_file("fault", "500000");
+    let gateway = consortium.start_gateway();
+    let date = Date::from_unix_ms(meridel_client::get_unix_ms() - 7 * DAY_MS).to_string();
+    (0..24)
+        .for_each(|index| assert_eq!(gateway.post_dated_payment(&format!("p{index}"), &date, 0), "pending"));
+    (1..4).for_each(|index| consortium.start_node(index));
+    wait_until(|| gateway.get_json("/v1/backlog")["pending_payments"] == 0);
+    let log = consortium.workspace.read_file("gateway.log");
+    assert!(!log.contains("no signature within"), "{log}");
 }
 
 /// Together the signatures take longer than the timeout of one.

@@ -1,0 +1,11 @@
+# Late files flooded the HSM
+
+**Found by** a model tester of the gateway. Behind 1,000 of them, an urgent payment waited over 9 s.
+
+**Cause.** A round waits for the signature of each payment, but not for that of a refusal's record, so all of those queued at the HSM at once.
+
+**Fix.** They queue in the gateway, so a signature waits for at most one of them.
+
+**Cost.** None.
+
+**Test.** `late_files_do_not_time_out_a_slow_hsm` fails without the fix.
