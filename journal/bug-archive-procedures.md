@@ -32,6 +32,7 @@ A model reviewer noted the following by reading. Each test failed with its fix t
 **Cost.** A thread start for each read of the archive and each step of a repair, and up to 32 MiB of cached pages.
 
 **Tests** of the first table: the first four in `crates/storage/src/tests/archive.rs`, each of which failed with its fix taken out.
+`the_first_step_of_a_repair_in_a_hung_archive_returns_within_2_s` keeps the single attempt and the limit of the test that first showed that fault. Taking the best of ten attempts was tried, and a model reviewer rejected it as weaker.
 
 ## A reset of time while the archive hangs
 

@@ -172,17 +172,8 @@ fn a_hung_archive_delays_only_the_repair_of_its_segment() {
     assert_usable(&mut harness);
 }
 
-/// A wait for the archive would lengthen every run, unlike a stall of the machine.
 #[test]
 fn the_first_step_of_a_repair_in_a_hung_archive_returns_within_2_s() {
-    assert!(
-        (0..10).any(|_| measure_first_repair_step() < Duration::from_secs(2)),
-        "the repair waits for the archive"
-    );
-}
-
-fn measure_first_repair_step() -> Duration {
-    let mut duration = Duration::MAX;
     let mut harness = start_with_archived_segments();
     let path = list_segments(&harness, "/archive").remove(0);
     harness.get_store().set_archive_timeout(Duration::from_millis(1));
@@ -192,9 +183,8 @@ fn measure_first_repair_step() -> Duration {
     run_during_hang(&mut harness, &path, |harness| {
         let start_time = Instant::now();
         assert_eq!(harness.get_store().advance_repair().unwrap(), RepairStep::Working);
-        duration = start_time.elapsed();
+        assert!(start_time.elapsed() < Duration::from_secs(2), "the repair waits for the archive");
     });
-    duration
 }
 
 #[test]
