@@ -171,6 +171,7 @@ pub(crate) struct Queue {
     /// The payments that are signed again because a history check was stale.
     stale: BTreeSet<u64>,
     round_failure: Option<String>,
+    last_ledger_time_ms: u64,
 }
 
 impl Backlog {
@@ -353,9 +354,10 @@ impl Queue {
     /// Returns the payments to check at `ledger_time_ms` that were accepted by `deadline`: the urgent ones
     /// first, and otherwise in order.
     pub fn list_candidates(&mut self, ledger_time_ms: u64, deadline: Instant) -> Vec<Candidate> {
-        // A hold that ends days later began before a reset of ledger time.
-        let stale = self.hold_ends.range((ledger_time_ms + 2 * MAX_HOLD_STEP_MS + 1, 0)..);
-        let ended = Vec::from_iter(self.hold_ends.range(..(ledger_time_ms + 1, 0)).chain(stale).copied());
+        // After a reset of ledger time, the end of any hold may rest on the wrong time.
+        let is_reset = ledger_time_ms < std::mem::replace(&mut self.last_ledger_time_ms, ledger_time_ms);
+        let ended = self.hold_ends.iter().take_while(|(until_ms, _)| is_reset || *until_ms <= ledger_time_ms);
+        let ended = Vec::from_iter(ended.copied());
         ended.into_iter().for_each(|(_, sequence)| self.end_hold(sequence));
         let mut candidates = Vec::new();
         for Lane { chain, chain_load, ready } in &self.lanes {

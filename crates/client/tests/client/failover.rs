@@ -259,3 +259,19 @@ async fn nodes_that_lack_a_committed_entry_are_asked_again() {
     assert_eq!(client.get_committed_receipt(0).await.unwrap().position, 0);
     client.poll_history(1).await.unwrap();
 }
+
+#[tokio::test]
+async fn older_rules_are_confirmed_by_every_listed_node() {
+    let cluster = MockCluster::start(4).await;
+    for (index, code) in [(0, ErrorCode::UnsupportedVersion), (1, ErrorCode::Malformed)] {
+        cluster.set_behavior(index, move |_, _| Reply::Respond(Response::Error(code.with("refused"))));
+    }
+    for (node_count, expected) in [(1, Some(false)), (2, None)] {
+        let mut options = cluster.build_options();
+        options.nodes.truncate(node_count);
+        assert_eq!(
+            meridel_client::Client::new(options).unwrap().probe_rules_version(u8::MAX).await,
+            expected
+        );
+    }
+}

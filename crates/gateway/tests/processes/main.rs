@@ -113,6 +113,7 @@ fn list_tests() -> Vec<Trial> {
         times::payment_settles_only_inside_its_times,
         times::ledger_time_that_is_ahead_causes_no_final_date_refusal,
         times::a_batch_refused_under_wrong_clocks_does_not_settle_after_the_reset,
+        times::a_reset_by_one_day_releases_the_payment_that_it_reopens,
         times::ledger_time_releases_a_held_payment_whatever_the_local_clock,
         times::local_clock_decides_no_result_and_no_deletion,
         times::payment_expires_during_an_outage,

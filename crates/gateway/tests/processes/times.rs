@@ -317,3 +317,16 @@ pub fn a_batch_refused_under_wrong_clocks_does_not_settle_after_the_reset() {
     assert_eq!(gateway.post_json("", &payment).to_json()["status"], "settled");
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 11);
 }
+
+pub fn a_reset_by_one_day_releases_the_payment_that_it_reopens() {
+    let mut cluster = Cluster::start_at_noon();
+    cluster.advance_clock(DAY_S);
+    cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 << 30 });
+    cluster.advance_clock(-DAY_S);
+    let (gateway, mut payment) = (cluster.start_gateway(0), build_json("held", &[(0, 1)]));
+    payment["date"] = json!(get_later_date(-5));
+    assert_eq!(gateway.post_json("wait_ms=0", &payment).status, 202);
+    wait_until(|| gateway.get_path("/v1/backlog").to_json()["held_payments"] == 1);
+    cluster.reset_time(&gateway);
+    wait_until(|| gateway.get_path("/v1/payments/held").to_json()["status"] == "settled");
+}
