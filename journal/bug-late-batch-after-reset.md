@@ -25,6 +25,9 @@ signed after the reset. So a library's copy cannot settle, and the runbook's del
 | Let the libraries set `history_check` | Signing would need a fresh read, a batch would end at midnight, and one repeated UETR would reject all its transfers. |
 | Order the late batch itself as expired | It would use up the id, which a sender keeps when it corrects the date. |
 
+**A regression.** A model tester of late payments resubmitted the file, which settled with derived UETRs. A library's retry was then refused with the advice to use another id, and paid twice.
+The rule now skips a batch whose id is taken, since it can only be a conflict, from which the libraries find the receipt. The rule's test failed before that.
+
 **Cost.** Each refusal of a date that is over five days old adds an entry and takes a commit, since nothing shows whether the clocks are right. In a halt, past the allowance
 or without the payment key, that payment stays pending. A window that ended before 2026, and a ledger before rules version 3, get no record.
 

@@ -26,7 +26,7 @@ impl Client {
 
     /// Returns whether the ledger has at least rules `version`, or `None` if too few voters answer. No read
     /// proves that. One node's word suffices for true, but false needs f + 1 voters, of which one is honest,
-    /// or every node that this client lists.
+    /// or every node that this client lists, including its bank's own.
     pub async fn probe_rules_version(&self, version: u8) -> Option<bool> {
         if self.get_genesis().version >= version {
             return Some(true);
@@ -44,7 +44,9 @@ impl Client {
             Err(ClientError::Unknown { failures }) => {
                 let refusals =
                     failures.iter().filter(|(_, failure)| failure.has_code(ErrorCode::UnsupportedVersion));
-                (refusals.count() == self.inner.nodes.get_nodes().len()).then_some(false)
+                (refusals.clone().any(|(bank, _)| *bank == self.get_bank())
+                    && refusals.count() == self.inner.nodes.get_nodes().len())
+                .then_some(false)
             }
             Err(error) => (error.get_code() == Some(ErrorCode::UnsupportedVersion)).then_some(false),
         }

@@ -179,12 +179,14 @@ impl Ledger {
         if let Err(reason) = self.check_new_batch(batch, time_ms) {
             return Ok(Err(reason));
         }
+        // A conflict settles nothing, and leads its sender to the batch that has the id.
         if self.needs_late_refusal_check(batch)
+            && previous.is_none_or(|record| !record.is_live(time_ms))
             && find_live_record(BatchKey::from_batch_id(batch.debtor, &batch.compute_late_refusal_id()))?
                 .is_some()
         {
             let error = ErrorCode::OutsideDateWindow.with(format!(
-                "the debtor refused this batch_id with date {} while ledger time was ahead; use another id or date",
+                "the debtor refused this batch_id with date {} while ledger time was ahead, and no batch has this id yet",
                 batch.date
             ));
             return Ok(Err(error.into()));

@@ -239,5 +239,7 @@ fn a_late_refusal_blocks_only_its_id_and_date_without_a_new_history_check() {
     ] {
         assert_eq!(fixture.submit_batch(batch), Ok(BatchResult::Executed(vec![Outcome::Settled])));
     }
+    // The libraries recognize a copy with derived UETRs through its conflict.
+    assert_eq!(fixture.submit_batch(fixture.build_batch(0, "late", &[(2, 2, 0)])), Ok(BatchResult::Conflict));
     assert_eq!(fixture.submit_batch(late), Err(Unorderable::Duplicate { position }));
 }

@@ -156,6 +156,7 @@ impl Reference {
         }
         if self.rules_version >= 3
             && batch.history_check.is_none()
+            && *result != BatchResult::Conflict
             && get_window_days(batch).end <= self.max_reset_day
         {
             let key = Key::from_batch_id(debtor, &batch.compute_late_refusal_id());
