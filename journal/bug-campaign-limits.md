@@ -17,9 +17,9 @@ Any change to the replica alters each run, so a seed applies only to its commit.
 | 59602 | Without lanes, large batches never grew the window after a stall, so one left in each round trip. | They do. | `large_batches_restore_the_handoff_window_after_a_stall_without_lanes` |
 | 58312 | One slow sync kept an idle node's view timeout at 2 s. | The estimate decays. | `the_estimated_sync_time_decays_while_no_sync_runs` |
 | 231554, 250122, during these fixes | With blocks of one item, each copy of a committed batch took a block. | A block after skipped copies may be larger. | `copies_of_committed_batches_do_not_take_a_small_block_each` |
-| 4849, at 86bf401 | Without lanes, expired watched batches were dropped one in each turn of 0.4 s. No request waited. | The first one makes the node check all. | None but that seed with simulated signatures, which fails without the fix |
+| 4849, at 86bf401 | Without lanes, expired watched batches were dropped one in each turn of 0.4 s. No request waited. | The first one makes the node check all. | None. That seed was the only one, and with simulated signatures it now [fails for another reason](#open). |
 
-In 7359 and 19495, a faulty leader ignored a large batch that nobody timed. They, 4849, 11758 and 50455 pass since the fixes for [faulty leaders](bug-faulty-leaders-without-lanes.md) and
+In 7359 and 19495, a faulty leader ignored a large batch that nobody timed. They, 11758 and 50455 pass since the fixes for [faulty leaders](bug-faulty-leaders-without-lanes.md) and
 [large batches](bug-large-batch-without-lanes.md) without lanes.
 
 **Cost.** A debtor that was overloaded just before an outage is refused during it, instead of being queued. While most lanes are full, a starved batch becomes inline work after 2.5 s instead of about 1 s.
@@ -49,12 +49,12 @@ Seeds 72379, 145529 and 238656 failed a safety check [by a fault of the checker]
 
 ## Open
 
-`known_issue_rare_schedules_miss_a_limit_on_progress` is expected to fail. I had no time to try a fix for these, except as noted.
+`known_issue_rare_schedules_miss_a_limit_on_progress` is expected to fail. It ends at its first failing seed, and a change to the replica can shift them all. I had no time to try a fix for these, except as noted.
 
 | Seeds | What the trace shows |
 |---|---|
 | 4849 | Without lanes, with one block of 2 kB at a time on 10 Mbit/s, the load is twice what commits. An origin's backlog of large batches then drains at one a second. It has drawn that load since 600c390. |
-| 224250, 486279 | Without lanes, a faulty leader ignores the batches over 8 KiB of a member without a vote. It may do so for one term. |
+| 224250, 486279 | Without lanes, a faulty leader ignores the batches over 8 KiB of a member without a vote. It may do so for one term: `known_issue_an_observers_large_batch_waits_a_term_for_a_censoring_leader`. |
 | 428326 | A leader that delays its messages by 120 ms keeps its view, while 4% of the allowed rate commits. |
 | 416908 | After 62 batches of a member without a vote were refused for their allowance, every carrier grants it nothing, probably as the penalty for junk. |
 | 90183 | With lanes, one owner sends 28 copies of a batch of over 200 kB on 10 Mbit/s. |

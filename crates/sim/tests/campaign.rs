@@ -78,7 +78,7 @@ fn a_faulty_single_relay_does_not_slow_recovery_with_short_terms() {
 #[test]
 #[should_panic(expected = "misses a limit")]
 fn known_issue_rare_schedules_miss_a_limit_on_progress() {
-    for seed in [224_250, 4_849, 428_326, 466_238, 106_200, 412_068, 468_767, 416_908, 419_437] {
+    for seed in [224_250, 428_326, 466_238, 106_200, 412_068, 468_767, 416_908, 419_437] {
         let Some(violation) = run_schedule(seed, &ScheduleOptions::default()).violation else { continue };
         assert!(matches!(violation.check, Check::Progress | Check::Throughput), "seed {seed}: {violation}");
         panic!("seed {seed} misses a limit: {violation}");

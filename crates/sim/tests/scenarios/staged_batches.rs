@@ -369,14 +369,25 @@ fn false_inventories_and_staged_proposals_stop_no_batch() -> TestResult {
     Ok(())
 }
 
+/// See journal/bug-campaign-limits.md.
+#[test]
+#[should_panic(expected = "waits over")]
+fn known_issue_an_observers_large_batch_waits_a_term_for_a_censoring_leader() {
+    check_censored_observer(meridel_sim::PROGRESS_TIMEOUT_US).unwrap();
+}
+
 #[test]
 fn a_leader_that_censors_an_observers_large_batch_on_an_idle_ledger_has_one_term() -> TestResult {
+    check_censored_observer(1000 * meridel_replica::Settings::default().leader_term_ms + 10 * SECOND_US)
+}
+
+fn check_censored_observer(limit_us: u64) -> TestResult {
     let mut cluster = start_relayed_cluster(100)?;
     cluster.exclude_members(&[12])?;
     let leader = cluster.get_leader();
     cluster.add_rule(RuleAction::Drop, move |envelope| envelope.sender == 12 && envelope.recipient == leader);
     let operation = cluster.submit_once(12, build_padding_batch(&cluster, 12, "large", 1_000));
-    cluster.wait_for_receipts(&[operation], 1000 * cluster.config.settings.leader_term_ms + 10 * SECOND_US)
+    cluster.wait_for_receipts(&[operation], limit_us)
 }
 
 #[test]
