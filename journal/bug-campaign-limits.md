@@ -28,12 +28,14 @@ In 7359 and 19495, a faulty leader ignored a large batch that nobody timed. They
 
 | Seeds that ran | Commit | Failures |
 |---|---|---|
-| 0 to 59,999 | 7c1d41d, with drafts of 600c390 and of a further change without lanes | 4849 |
+| 0 to 59,999 | 22f08dc, and again ce048ba | 4849, both times |
 | 60,000 to 299,999 | 7b5972a | 72379, 81249, 90183, 106200, 120273, 126239, 145529, 155218, 172809, 177261, 197375, 199524, 201203, 201250, 213581, 224250, 225717, 229828, 235062, 238656, 260669, 264963, 297305 |
 | 300,000 to 344,999 | A draft of 91aa3dd | None |
 | 345,000 to 484,999 | ef9d665 | 349144, 412068, 416908, 419437, 428326, 466238, 468767 |
 | 485,000 to 559,999 | The replica of 9eff226 | 486279, 492555, 542548, 548393 |
 | 560,000 to 564,999 | 7c1d41d, with drafts of 600c390 and of a further change without lanes | 563391 |
+| 565,000 to 574,999 | 22f08dc | 566694 |
+| 575,000 to 624,999 | ce048ba | 597186, 609662 |
 
 Seeds 72379, 145529 and 238656 failed a safety check [by a fault of the checker](bug-checker-missed-certificate.md). All other failures are limits on progress. These causes are fixed, though a seed that passes afterwards may only have shifted:
 
