@@ -1,6 +1,6 @@
 //! Payments that were pending at a conversion, and that an earlier release may have misread.
 
-use meridel_types::MotionAction;
+use meridel_types::{Batch, MotionAction};
 
 use crate::{aliases::register_member, fixture::*, held_payments::wait_for_codes};
 
@@ -96,4 +96,46 @@ pub fn payment_with_a_moved_time_is_suspended_by_the_conversion() {
         cluster.try_start_gateway(0, &format!("{CONFIG}business_time_zone = 'America/Bogota'")).unwrap();
     assert_eq!(gateway.post_until_available(&messages[0]).list_codes(), ["DU01"]);
     assert_eq!(gateway.confirm_withdrawal("moved"), 200);
+}
+
+pub fn known_issue_later_payments_pass_one_that_the_conversion_suspends() {
+    let mut cluster = Cluster::start_at_noon();
+    register_member(&cluster, 4, &["B006ZZT0"]);
+    let messages = [("owner", 1, "B005ZZT0"), ("last", 2, "B002ZZT0")]
+        .map(|(message_id, number, name)| build_dated(message_id, number, 1, 1).replace("B002ZZT0", name));
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(messages.each_ref().map(|message| gateway.post_xml("", message).status), [202; 2]);
+    drop(gateway);
+    register_member(&cluster, 5, &[]);
+    prepare_conversion(&mut cluster);
+    let gateway = cluster.start_gateway(0);
+    gateway.get_path("/v1/payments/last?wait_ms=30000");
+    let [first_position, last_position] = messages.each_ref().map(|message| {
+        wait_until(|| gateway.post_until_available(message).list_codes() == ["ACSC"]);
+        gateway.post_xml("format=json", message).to_json()["position"].as_u64().unwrap()
+    });
+    let result =
+        std::panic::catch_unwind(|| assert!(first_position < last_position, "the order has changed"));
+    assert!(result.is_err(), "the known issue is fixed");
+}
+
+pub fn known_issue_an_old_entry_with_an_earliest_time_is_a_conflict_in_another_zone() {
+    let cluster = Cluster::start_at_noon();
+    let message = build_dated("time", 1, 1, 0)
+        .replace("<InstgAgt>", "<SttlmTmReq><FrTm>14:00:00</FrTm></SttlmTmReq><InstgAgt>");
+    // As 0.3.0 signed that message in Tokyo.
+    let not_before_ms = Some(get_date().get_start_ms() + 5 * 3_600_000);
+    let mut batch = Batch { not_before_ms, ..cluster.build_batch("time", &[(1, 100)]) };
+    batch.transfers[0].reference = Some("E&1".into());
+    cluster.submit_batch(batch);
+    let [same_zone, other_zone] = ["Asia/Tokyo", "Asia/Shanghai"].map(|zone| {
+        let gateway =
+            cluster.try_start_gateway(0, &format!("{CONFIG}business_time_zone = '{zone}'")).unwrap();
+        let codes = gateway.post_until_available(&message).list_codes().concat();
+        drop(gateway);
+        cluster.delete_journal();
+        codes
+    });
+    assert_eq!(same_zone, "ACSC");
+    assert_eq!(other_zone, "DU01", "the known issue is fixed if the code is ACSC");
 }

@@ -170,6 +170,8 @@ fn list_tests() -> Vec<Trial> {
         earlier_readings::payment_with_merged_rows_is_suspended_by_the_conversion,
         earlier_readings::payment_to_a_former_alias_owner_is_suspended_by_the_conversion,
         earlier_readings::payment_with_a_moved_time_is_suspended_by_the_conversion,
+        earlier_readings::known_issue_later_payments_pass_one_that_the_conversion_suspends,
+        earlier_readings::known_issue_an_old_entry_with_an_earliest_time_is_a_conflict_in_another_zone,
         rollbacks::copy_with_a_revoked_signature_reports_the_withdrawal,
         rollbacks::new_journal_in_another_time_zone_recognizes_every_retry,
         rollbacks::journal_from_a_jump_of_ledger_time_reads_old_withdrawals_after_the_reset,
