@@ -9,3 +9,8 @@
 **Cost.** None.
 
 **Test.** `late_files_do_not_time_out_a_slow_hsm` fails without the fix.
+
+## The queue delayed withdrawals
+
+The same tester then saw a withdrawal stay unconfirmed for 45 s behind 1,000 late files. The previous withdrawal had made every queued record stale, and a withdrawal waits until
+each stale batch is signed again. Only payments count now. `withdrawals_wait_for_a_stale_payment_but_not_for_a_stale_refusal` fails without that.

@@ -443,8 +443,11 @@ impl Queue {
         }
     }
 
+    /// Ignores the record of a refusal, which has no deadline and may have a long queue for an HSM.
     pub fn record_stale_check(&mut self, sequence: u64) {
-        self.stale.extend(self.slots.contains_key(&sequence).then_some(sequence));
+        if self.lanes.iter().any(|lane| lane.chain.contains(&sequence)) {
+            self.stale.insert(sequence);
+        }
     }
 
     /// Whether a payment with a stale check is making its next attempt.
@@ -488,5 +491,44 @@ impl Queue {
         let blocked = Vec::from_iter(self.blockers.range((sequence, 0)..=(sequence, u64::MAX)).copied());
         blocked.into_iter().for_each(|(_, other)| self.end_hold(other));
         Some(slot.due_since.map_or(Duration::ZERO, |start| start.elapsed()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridel_iso20022::OriginalMessage;
+    use meridel_types::testing::TestConsortium;
+
+    use super::*;
+    use crate::journal::StoredPayment;
+
+    #[test]
+    fn withdrawals_wait_for_a_stale_payment_but_not_for_a_stale_refusal() {
+        for is_submitted in [false, true] {
+            let batch = TestConsortium::new(4, 1).build_batch(0, "id", &[(1, 5)]);
+            let payment = Arc::new(Payment {
+                original: OriginalMessage::from_batch(&batch),
+                batch,
+                window: Default::default(),
+                similar_policy: Default::default(),
+                priority: Priority::Normal,
+                origin: None,
+            });
+            let pending = PendingPayment {
+                stored: StoredPayment { sequence: 1, payment, result: None },
+                has_expiry: true,
+                may_be_signed: false,
+                is_suspended: false,
+                has_withdrawal_request: false,
+            };
+            let mut queue = Queue::default();
+            queue.insert_payment(pending, None, 0);
+            match is_submitted {
+                true => drop(queue.start_submission(1)),
+                false => queue.start_resolution(1),
+            }
+            queue.record_stale_check(1);
+            assert_eq!(queue.is_repeating_stale_check(), is_submitted);
+        }
     }
 }
