@@ -14,3 +14,5 @@ applies only to entries from before 0.4.0. Those hold one instant and no zone, a
 **Cost.** Up to 39 bytes, and one for each transfer, in a batch with a value date or time. An old entry with an earliest time on a quarter hour counts as a copy too, as it does for the ledger.
 
 **Tests.** `new_journal_in_another_time_zone_recognizes_every_retry`, `submit_in_another_time_zone_keeps_the_times_of_the_gateway`, `message_is_unchanged_in_another_time_zone`. Each failed on the code before the fix.
+
+`known_issue_an_old_entry_with_an_earliest_time_is_a_conflict_in_another_zone` shows that remainder.
