@@ -41,3 +41,6 @@ I then logged blocks, windows and complaints on 151 real voters. The benchmark u
 **Tried and dropped.** A larger timeout for each voter did not help `drill churn`. Regrowth to the size before a stall, at three times the pace, left 4 MB at an overloaded leader.
 
 **Cost.** Large blocks no longer overlap on a local network, which can lower the highest rate without lanes on separate machines. I did not measure that.
+
+**Measured.** In six alternating runs with 151 voters, 0964a02 had a p99 of 369 to 427 ms and no refusal. Its parent had 384 to 435 ms in five, and 7.8 s with 5,265 refusals in the first.
+A machine's first run is often its worst, so these runs do not prove a gain.
