@@ -3,7 +3,10 @@
 mod support;
 
 use meridel_ledger::{DEFAULT_DAILY_BYTES, Unorderable};
-use meridel_types::{Batch, BatchResult, DAY_MS, Decision, ErrorCode, MotionAction, MotionRejection};
+use meridel_types::{
+    Batch, BatchResult, DAY_MS, Decision, Delegation, ErrorCode, MotionAction, MotionRejection, SecretKey,
+    Withdrawal, compute_delegation_digest,
+};
 use support::{Fixture, get_bank, get_error_code};
 
 fn set_allowance(fixture: &mut Fixture, index: Option<usize>, daily_bytes: u64) -> Decision {
@@ -38,6 +41,29 @@ fn a_used_allowance_refuses_one_bank_until_midnight_or_a_motion() {
     fixture.time_ms += 1;
     submit_payment(&mut fixture, 0, 1).unwrap();
     assert_eq!(set_allowance(&mut fixture, Some(9), 1), Decision::Rejected(MotionRejection::UnknownBank));
+}
+
+#[test]
+#[should_panic(expected = "a key other than the payment key has used up the allowance")]
+fn known_issue_a_withdrawal_key_can_use_up_the_allowance() {
+    let mut fixture = Fixture::new(4, 1);
+    submit_payment(&mut fixture, 0, 1).unwrap();
+    let length = get_used_bytes(&fixture)[0];
+    set_allowance(&mut fixture, Some(0), 2 * length);
+    let (batch, withdrawal_key) = (fixture.build_batch(0, "W/1", &[]), SecretKey::from_seed([7; 32]));
+    let key = withdrawal_key.get_public_key();
+    let digest = compute_delegation_digest(batch.chain_id, batch.debtor, key, batch.date);
+    let signature = fixture.consortium.secrets[0].payment_key.sign(&digest);
+    let delegation = Some(Box::new(Delegation { key, last_date: batch.date, signature }));
+    let withdrawal = Some(Withdrawal { min_ledger_size: 0, message: vec![1; 100], delegation });
+    fixture.apply_batch(Batch { withdrawal, ..batch }.sign(&withdrawal_key)).unwrap();
+    if let Err(Unorderable::Invalid(error)) = submit_payment(&mut fixture, 0, 1) {
+        assert_ne!(
+            error.code,
+            ErrorCode::AllowanceExceeded,
+            "a key other than the payment key has used up the allowance"
+        );
+    }
 }
 
 #[test]

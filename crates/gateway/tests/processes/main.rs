@@ -189,6 +189,7 @@ fn list_tests() -> Vec<Trial> {
         withdrawals::withdrawal_outlasts_corrections_under_its_id,
         withdrawals::withdrawal_outlasts_a_correction_that_uses_up_its_generated_id,
         withdrawals::withdrawal_and_transaction_id_outlast_two_jumps_of_ledger_time,
+        withdrawals::known_issue_a_withdrawal_is_not_confirmed_in_a_halt,
         withdrawals::withdrawal_in_an_outage_stops_the_payment_and_is_confirmed_afterwards,
         withdrawals::withdrawn_batch_that_another_client_pays_is_reported_as_settled
     ];

@@ -52,6 +52,16 @@ pub fn withdrawal_and_transaction_id_outlast_two_jumps_of_ledger_time() {
     assert_eq!(retries.map(|message| gateway.post_xml("", &message).list_codes().concat()), ["DS02", "AM05"]);
 }
 
+pub fn known_issue_a_withdrawal_is_not_confirmed_in_a_halt() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_xml("", &build_dated("rent", 1, 900, 1)).status, 202);
+    cluster.start_halt();
+    assert_eq!(gateway.withdraw_payment("rent").status, 503, "the known issue is fixed if the status is 200");
+    cluster.end_halt();
+    assert_eq!(gateway.confirm_withdrawal("rent"), 200);
+}
+
 pub fn withdrawal_in_an_outage_stops_the_payment_and_is_confirmed_afterwards() {
     let cluster = Cluster::create();
     let gateway = cluster.start_gateway(0);
