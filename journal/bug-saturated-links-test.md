@@ -14,4 +14,7 @@
 committed. An earlier series lost 9 of 24 `limited-links` runs, all while 151 other nodes ran. The one failure's cause cannot be proven without its output.
 
 **Fix.** The tests themselves added such load, since they started these drills beside 30 other clusters. `crates/lab/tests/link_drills.rs` now runs them one at a time, after those have ended.
-It has the two drills that were left out, `limited_links` and `saturated_links_of_4_mbit_s`. No condition or load has changed. A machine that others starve can still fail them.
+It has the two drills that were left out, `limited_links` and `saturated_links_of_4_mbit_s`. No condition or load has changed.
+
+They also run at nice value -20, so that other processes cannot starve them. On one core with 60 busy loops, `saturated_links` then passed 3 of 3 runs, and without it 0 of 3.
+Only root may raise a priority, so for another user a starved machine can still fail them. So can a saturated disk.

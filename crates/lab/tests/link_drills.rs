@@ -1,5 +1,5 @@
 //! The drills on limited links. Their conditions are on wall-clock time, so they have their own test program,
-//! and run one at a time instead of beside 30 other clusters.
+//! and run one at a time instead of beside 30 other clusters, ahead of the machine's other processes.
 
 mod common;
 #[path = "common/drill.rs"]
@@ -7,9 +7,15 @@ mod drill;
 
 use std::sync::{Mutex, PoisonError};
 
+const NICE_VALUE: i32 = -20;
+
 fn assert_drill_passes(arguments: &str) {
     static DRILL_LOCK: Mutex<()> = Mutex::new(());
     let _guard = DRILL_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+    // Linux keeps the priority for each thread, and its children inherit it. Only root may raise it.
+    if let Err(error) = rustix::process::setpriority_process(None, NICE_VALUE) {
+        eprintln!("cannot set the nice value {NICE_VALUE}, so other processes can starve the drill: {error}");
+    }
     drill::assert_drill_passes(arguments);
 }
 

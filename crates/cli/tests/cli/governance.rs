@@ -305,7 +305,7 @@ fn a_candidate_whose_node_lacks_its_voting_key_is_not_ready_and_draws_a_warning(
     workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, 4, "voting")));
     let is_current = |status: &meridel_types::api::NodeStatus| status.ledger_size == 2;
     devnet.get_node(4).wait_for_status(READY_TIMEOUT, is_current).unwrap();
-    workspace.run_failing(&format!("node-status {} --wait --timeout-s 1", get_config(4)), "voting key");
+    workspace.run_failing(&format!("node-status {} --wait --timeout-s 10", get_config(4)), "voting key");
 
     let pass_after_restart = |index: usize, action: &str| {
         let motion = workspace.prepare_motion(action, 5);

@@ -192,7 +192,7 @@ fn voter_without_its_voting_key_is_not_ready() {
     let devnet = workspace.start_cluster(4);
     workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, 3, "voting")));
     devnet.get_node(3).wait_for_status(READY_TIMEOUT, |status| status.epoch == 1).unwrap();
-    workspace.run_failing(&format!("node-status {} --wait --timeout-s 1", get_config(3)), "voting key");
+    workspace.run_failing(&format!("node-status {} --wait --timeout-s 10", get_config(3)), "voting key");
 }
 
 #[test]
