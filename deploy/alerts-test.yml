@@ -137,7 +137,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: "Only 7 voters report the whole history, fewer than f + 1. Replace no disk."
+              summary: "Only 7 voters report the whole history, fewer than f + 1. Starting nodes cannot tell without a quorum. Replace no disk that still works."
   - interval: 1m
     input_series:
       - { series: 'meridel_missing_entries', values: 0x19 900-10x29 600x19 }

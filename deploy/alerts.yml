@@ -77,7 +77,7 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "Only {{ $value }} voters report the whole history, fewer than f + 1. Replace no disk."
+          summary: "Only {{ $value }} voters report the whole history, fewer than f + 1. Starting nodes cannot tell without a quorum. Replace no disk that still works."
       - alert: MeridelHistoryIncomplete
         expr: meridel_missing_entries > 0 and delta(meridel_missing_entries[5m]) >= 0
         for: 10m

@@ -278,9 +278,18 @@ fn check_quorum(status: &NodeStatus, offsets: &[(BankId, Result<i128>)]) -> Resu
 }
 
 fn check_history_copies(status: &NodeStatus) -> Result<Finding> {
-    let detail =
+    let mut detail =
         format!("{} of {} voters report the whole history", status.full_copy_count, status.voter_count);
-    ensure!(status.full_copy_count > status.fault_bound, "{detail}, fewer than f + 1; replace no disk");
+    let peer_states = status.peers.iter().filter(|peer| peer.is_voter).map(|peer| peer.state);
+    let states = peer_states.chain(status.is_voter.then_some(status.state));
+    let starting_count = states.filter(|state| *state == MemberState::Recovering).count();
+    if starting_count > 0 {
+        detail += &format!(", and {starting_count} cannot tell until a quorum has answered them");
+    }
+    ensure!(
+        status.full_copy_count > status.fault_bound,
+        "{detail}; replace no disk that still works until f + 1 report it"
+    );
     Ok((Level::Ok, detail))
 }
 

@@ -4,7 +4,10 @@ use std::{fs, os::unix::fs::FileExt};
 
 use meridel_devnet::{Devnet, Node, ShiftedClock};
 use meridel_storage::read_store_summary;
-use meridel_types::{DAY_MS, Date, api::NodePhase};
+use meridel_types::{
+    DAY_MS, Date,
+    api::{MemberState, NodePhase, NodeStatus},
+};
 
 use crate::{
     governance::{install_key, restart_node, rotate_key},
@@ -83,7 +86,7 @@ fn no_command_or_probe_passes_before_a_replaced_disk_is_a_full_copy() {
         (status.phase, status.data_loss_id, status.full_copy_count) == (NodePhase::Voting, None, 0)
     });
     assert!(status.unwrap().missing_entry_count > 0);
-    workspace.run_failing(&format!("node-status {config} --wait --timeout-s 1"), "no full copy");
+    workspace.run_failing(&format!("node-status {config} --wait --timeout-s 10"), "no full copy");
     assert!(!is_probe_passing(node));
     let doctor = format!("doctor {config} {node_config} --verify-data");
     wait_until(|| {
@@ -104,6 +107,28 @@ fn no_command_or_probe_passes_before_a_replaced_disk_is_a_full_copy() {
     }
     assert_eq!(workspace.run_json(&doctor)["healthy"], true);
     assert_eq!(workspace.run_json(&format!("audit {config}"))["counts"]["batch_count"], OLD_BATCH_COUNT + 1);
+}
+
+#[test]
+fn intact_nodes_that_restart_without_a_quorum_are_backed_up_and_not_called_incomplete() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    let node_config = "--node-config banks/B001ZZT0/node.toml";
+    workspace.settle_payment(0, "before");
+    devnet.get_node(0).wait_for_status(READY_TIMEOUT, |status| status.ledger_size == 1).unwrap();
+    (0..4).for_each(|index| _ = devnet.get_node(index).stop().unwrap());
+    (0..2).for_each(|index| devnet.get_node(index).start().unwrap());
+    let is_peer_starting = |status: &NodeStatus| status.peers[0].state == MemberState::Recovering;
+    devnet.get_node(0).wait_for_status(READY_TIMEOUT, is_peer_starting).unwrap();
+    workspace.run_json(&format!("backup {node_config} --output-directory backup"));
+
+    let doctor = format!("doctor {} {node_config} --verify-data", get_config(0));
+    let checks = workspace.run_failing(&doctor, "checks failed").json["checks"].take();
+    let find_check =
+        |name: &str| checks.as_array().unwrap().iter().find(|check| check["name"] == name).unwrap();
+    assert_eq!(find_check("data")["level"], "ok");
+    assert!(find_check("history_copies").to_string().contains("2 cannot tell"), "{checks}");
+    assert!(!checks.to_string().contains("no full copy"), "{checks}");
 }
 
 #[test]
