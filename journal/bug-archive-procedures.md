@@ -17,7 +17,7 @@ A model tester of these fixes suspected the first fault below, and showed the ot
 |---|---|---|
 | An archive just slower than the timeout gave a catching-up peer only empty responses, each of which sent it to another node. Seen in the simulator only. | A peer repeats the request itself, and answers late. | `a_peer_with_a_slow_archive_answers_late_instead_of_without_entries` |
 | A failed copy also removed files that somebody else had put into its directory meanwhile. | It removes only its own names. | `a_failed_backup_removes_only_its_own_files` |
-| One damaged page kept a segment on the full disk, and its repair needs a running node. | A newer sealed segment moves instead. If that leaves no room to start, the damaged one moves too, after its copy has been read back and compared. Never moving it was tried, and a model tester showed the first fault again. | `a_damaged_segment_leaves_a_full_disk_too_and_is_repaired_in_the_archive`, `a_damaged_segment_stays_on_a_full_disk_until_its_repair_and_a_newer_one_leaves` |
+| One damaged page kept a segment on the full disk, and its repair needs a running node. | A newer sealed segment moves instead. If all are damaged, see [the damaged segment](bug-damaged-segment-archived.md). | `a_damaged_segment_stays_on_a_full_disk_until_its_repair_and_a_newer_one_leaves` |
 | A node whose archive hung counted as a full copy. | A read that lasts 10 s counts as failed. | `a_hung_archive_fails_only_the_reads_that_need_it` |
 
 A model reviewer noted the following by reading. Each test failed with its fix taken out.
@@ -33,6 +33,7 @@ A model reviewer noted the following by reading. Each test failed with its fix t
 
 **Tests** of the first table: the first four in `crates/storage/src/tests/archive.rs`, each of which failed with its fix taken out.
 `the_first_step_of_a_repair_in_a_hung_archive_returns_within_2_s` keeps the single attempt and the limit of the test that first showed that fault. Taking the best of ten attempts was tried, and a model reviewer rejected it as weaker.
+It now leaves out only the time for which the kernel reports that the thread waited for a processor.
 
 ## A reset of time while the archive hangs
 
@@ -49,13 +50,11 @@ Closing the store joined the thread of the move, so SIGTERM or a disk error did 
 A model tester showed that a start on a hung archive ignored signals too, and logged nothing. Another thread now opens the store, after a line that names its directories.
 `sigterm_stops_a_node_whose_start_hangs` failed without that.
 
-## Why a move loses no data
-
-**A damaged segment.** Its checksums cannot verify its copy, so the copy is synced, evicted from the page cache, read back and compared with every local byte before the local file is deleted.
-An intact copy that is already in the archive is kept. So each intact page exists at every moment. Not moving it leaves a node with a full disk unable to start, and so to repair it.
-`a_damaged_segment_leaves_a_full_disk_too_and_is_repaired_in_the_archive` now cuts the power at every operation of that start, and compares the repaired file with the original. That found one fault:
-a crash just after the move forgot the damage until the scrubber met it. The marker is now written first, if there is room for it.
+## Still open
 
 **A volume that `/etc/fstab` lacks, and that is absent at the first start.** Its mount point is an empty directory, and so is a valid archive, also on the data directory's device. Nothing tells them apart, so refusing
 one would refuse the other. Release 0.3.0 did the same at every start. The segments are verified and synced on the file system beneath. A later mount hides them and deletes none. From then on no segment moves, because each move
 requires all earlier ones, `backup` fails, and a start is refused with the advice to look beneath the mount point.
+
+Two rules were tried on paper. Refusing an archive on the root's or the data directory's file system refuses valid archives, and still misses a mount point on a third volume. Requiring the operator to create
+the node's directory stops the archiving of every new node that follows the released docs. `known_issue_the_first_start_archives_beneath_a_mount_point_that_fstab_lacks` shows the fault.

@@ -13,7 +13,7 @@ use super::{Damage, StreamFiles, StreamKind};
 use crate::{
     StoreOptions,
     error::{Error, Result},
-    file_system::{Directory, File, Mode},
+    file_system::{Directory, Mode},
     health::{Health, Worker},
     manifest::Manifest,
 };
@@ -22,8 +22,6 @@ use crate::{
 const PATH_FILE_NAME: &str = "archive-path";
 /// Room for a merge of the duplicate table.
 const MIN_FREE_BYTES: u64 = 2 << 30;
-/// Room for the history that arrives during a repair.
-const MIN_START_BYTES: u64 = 128 << 20;
 /// A move can hang with its archive. It may be abandoned at any point, as in a crash.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -127,50 +125,33 @@ pub fn archive_for_free_space(
             result => result?,
         }
     }
+    let mut errors = Vec::new();
     for (segment, error) in damage_errors {
-        // After a crash, only the marker tells that the archived copy is damaged. It may need the space too.
-        let _ = damage.schedule_repair(error.clone());
-        // The repair needs a running node, and so the space.
-        if root.get_free_bytes()? < MIN_START_BYTES + 4 * options.checkpoint_interval_bytes {
-            move_damaged_segment(&files, archive, segment)?;
+        if !replace_with_archived_copy(&files, archive, segment)? {
+            tracing::warn!(
+                %error,
+                archive = %archive.path.display(),
+                "a damaged segment stays until its repair; if the node has no room to start, put the file of \
+                 that name from a backup or another member into the archive"
+            );
+            errors.push(error);
         }
-        damage.schedule_repair(error)?;
     }
-    Ok(())
+    // The markers need space, so they come last.
+    errors.into_iter().try_for_each(|error| damage.schedule_repair(error))
 }
 
-/// Verifies the copy against the local bytes, since their checksums cannot.
-fn move_damaged_segment(files: &StreamFiles, archive: &Directory, segment: u64) -> Result<()> {
-    const STEP_BYTES: u64 = 1 << 20;
-    let name = files.format_name(segment);
-    let file = files.directory.open(&name, Mode::Read)?;
-    let length = file.get_length()?;
-    let offsets = (0..length).step_by(STEP_BYTES as usize);
-    let read_step = |file: &File, offset: u64| -> Result<Vec<u8>> {
-        let mut bytes = vec![0; STEP_BYTES.min(length - offset) as usize];
-        let is_complete = file.try_read(offset, &mut bytes)?;
-        is_complete.then_some(bytes).ok_or_else(|| Error::Io(format!("{} is truncated", file.path.display())))
-    };
-    let copy_file = |copy: &File| {
-        offsets.clone().try_for_each(|offset| copy.write_through(offset, &read_step(&file, offset)?))?;
-        copy.sync()?;
-        copy.evict_range(0, length);
-        for offset in offsets.clone() {
-            if read_step(copy, offset)? != read_step(&file, offset)? {
-                return Err(Error::Io(format!(
-                    "{} differs from {name} after offset {offset}",
-                    copy.path.display()
-                )));
-            }
-        }
-        Ok(())
-    };
-    // An interrupted move may have left an intact copy.
-    let archived = StreamFiles { directory: archive.clone(), ..files.clone() };
+/// Deletes the local file of a damaged `segment` and returns true if the archive has an intact copy.
+fn replace_with_archived_copy(files: &StreamFiles, archive: &Directory, segment: u64) -> Result<bool> {
+    let (name, archived) =
+        (files.format_name(segment), StreamFiles { directory: archive.clone(), ..files.clone() });
     if archived.scan_segment(segment, (segment + 1) * files.segment_pages, |_, _| Ok(())).is_err() {
-        archive.replace_file(&name, copy_file)?;
+        return Ok(false);
     }
-    files.directory.remove(&name)
+    // An operator may have copied it.
+    archive.open(&name, Mode::Read)?.sync()?;
+    archive.sync()?;
+    files.directory.remove(&name).map(|()| true)
 }
 
 /// Creates the archive at its first use, and never again: without its volume, the path leads to an empty mount point.

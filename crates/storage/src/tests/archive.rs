@@ -172,6 +172,12 @@ fn a_hung_archive_delays_only_the_repair_of_its_segment() {
     assert_usable(&mut harness);
 }
 
+/// Returns how long this thread has been runnable without a processor, or zero if the kernel does not tell.
+fn read_scheduling_delay() -> Duration {
+    let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    Duration::from_nanos(text.split(' ').nth(1).map_or(0, |field| field.parse().unwrap()))
+}
+
 #[test]
 fn the_first_step_of_a_repair_in_a_hung_archive_returns_within_2_s() {
     let mut harness = start_with_archived_segments();
@@ -181,9 +187,10 @@ fn the_first_step_of_a_repair_in_a_hung_archive_returns_within_2_s() {
     let store = harness.get_store();
     wait_until(|| store.read_entries(0, 1, 1).is_err() && store.count_damaged_pages() > 0);
     run_during_hang(&mut harness, &path, |harness| {
-        let start_time = Instant::now();
+        let (start_delay, start_time) = (read_scheduling_delay(), Instant::now());
         assert_eq!(harness.get_store().advance_repair().unwrap(), RepairStep::Working);
-        assert!(start_time.elapsed() < Duration::from_secs(2), "the repair waits for the archive");
+        let duration = start_time.elapsed().saturating_sub(read_scheduling_delay() - start_delay);
+        assert!(duration < Duration::from_secs(2), "the repair waits for the archive");
     });
 }
 
@@ -280,35 +287,64 @@ fn no_archive_is_created_beneath_a_configured_mount_point_without_its_volume() {
     assert!(list_segments(&harness, ROOT).len() <= 2);
 }
 
+/// The mount point is an empty directory, and so is a new archive.
+#[test]
+#[should_panic(expected = "the mount hides archived segments")]
+fn known_issue_the_first_start_archives_beneath_a_mount_point_that_fstab_lacks() {
+    let mut harness = Harness::start(2);
+    add_due_segments(&mut harness);
+    harness.disk.create_directory(Path::new("/archive")).unwrap();
+    harness.disk.set_low_on_space();
+    harness.options.archive_directory = Some("/archive".into());
+    harness.restart_intact();
+    harness.close();
+    harness.disk.rename(Path::new("/archive"), Path::new("/hidden")).unwrap();
+    harness.disk.create_directory(Path::new("/archive")).unwrap();
+    let is_missing = harness.restart().is_err_and(|error| error.to_string().contains("is missing from"));
+    assert!(!is_missing, "the mount hides archived segments");
+}
+
 /// Each run has a power loss at another operation of the opening, and the last has none.
 #[test]
-fn a_damaged_segment_leaves_a_full_disk_too_and_is_repaired_in_the_archive() {
-    const DAMAGED_PATH: &str = "/data/history/entries-000000000000";
+fn a_damaged_segment_leaves_a_full_disk_only_once_the_archive_has_an_intact_copy() {
+    const NAME: &str = "entries-000000000000";
     let mut original = Harness::start(2);
     add_due_segments(&mut original);
-    let peer = start_copy(&original);
-    let intact_content = original.disk.edit_file(DAMAGED_PATH, |content| content.clone());
+    let local_path = format!("/data/history/{NAME}");
+    let intact_content = original.disk.edit_file(&local_path, |content| content.clone());
+    damage_page(&original, &local_path, 1);
+    original.disk.set_low_on_space();
+    original.options.archive_directory = Some("/archive".into());
+    let assert_segment_stays = |harness: &mut Harness| {
+        assert!(!harness.restart().unwrap());
+        harness.close();
+        assert!(list_segments(harness, ROOT).contains(&local_path), "the damaged segment is deleted");
+    };
+    assert_segment_stays(&mut original);
+    let archived_path = list_segments(&original, "/archive").remove(0);
+    let archive = original.disk.get_directory(archived_path.rsplit_once('/').unwrap().0);
+    archive.create_file(NAME).unwrap().write(0, &intact_content[..intact_content.len() - 1]).unwrap();
+    assert_segment_stays(&mut original);
+
+    // Like `cp`, this syncs nothing.
+    archive.create_file(NAME).unwrap().write(0, &intact_content).unwrap();
     for index in 0.. {
         let mut harness = original.fork(index as u64);
-        damage_page(&harness, DAMAGED_PATH, 1);
-        harness.disk.set_low_on_space();
-        harness.options.archive_directory = Some("/archive".into());
         harness.disk.replace_fault(Some((Fault::Crash, index)));
-        let mut result = harness.restart();
+        let result = harness.restart();
         let has_crashed = harness.disk.replace_fault(None);
-        if has_crashed {
-            harness.lose_power();
-            result = harness.restart();
+        harness.lose_power();
+        let is_local = list_segments(&harness, ROOT).contains(&local_path);
+        if !is_local {
+            let archive = harness.disk.get_directory(archive.path.to_str().unwrap());
+            assert!(
+                archive.read_file(NAME).unwrap().as_ref() == Some(&intact_content),
+                "after {index} operations"
+            );
         }
-        assert!(!result.unwrap());
-        let local_paths = list_segments(&harness, ROOT);
-        assert!(local_paths.len() <= 2 && !local_paths.contains(&DAMAGED_PATH.into()), "{local_paths:?}");
-        assert_eq!(harness.get_store().count_damaged_pages(), 1, "after {index} operations");
-        repair_until_readable(&mut harness, &peer).unwrap();
-        let path = list_segments(&harness, "/archive").remove(0);
-        assert!(harness.disk.edit_file(&path, |content| *content == intact_content));
         if !has_crashed {
-            assert!(index > 20, "the opening has only {index} operations");
+            assert!(!result.unwrap() && !is_local && index > 3, "after {index} operations");
+            harness.restart_intact();
             assert_usable(&mut harness);
             break;
         }
