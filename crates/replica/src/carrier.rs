@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
-use meridel_types::{BankId, Hash, SignedBatch};
+use meridel_ledger::{Unorderable, Wait};
+use meridel_types::{BankId, ErrorCode, Hash, SignedBatch};
 
 use crate::{SizeClass, fair_queue::FairQueue};
 
@@ -90,6 +91,28 @@ pub(crate) enum SenderRole {
     Observer,
 }
 
+/// Why a block has skipped a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SkipCause {
+    MissingPredecessor,
+    /// Batches that were in flight with it have used up the debtor's daily or per-minute bytes. Carriers then take
+    /// none of that debtor's, so a sender can cause this only once a minute.
+    DebtorAllowance,
+    Other,
+}
+
+impl From<&Unorderable> for SkipCause {
+    fn from(reason: &Unorderable) -> Self {
+        match reason {
+            Unorderable::Waiting(Wait::Predecessor(_)) => Self::MissingPredecessor,
+            Unorderable::Invalid(error) if error.code == ErrorCode::AllowanceExceeded => {
+                Self::DebtorAllowance
+            }
+            _ => Self::Other,
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Carrier {
     queues: [FairQueue<BankId, SignedBatch>; 2],
@@ -167,15 +190,18 @@ impl Carrier {
     }
 
     /// Runs for a batch of the own lane that a committed block has skipped.
-    pub fn record_skip(&mut self, content_hash: Hash, is_parked: bool, now_us: u64) {
+    pub fn record_skip(&mut self, content_hash: Hash, cause: SkipCause, now_us: u64) {
         match self.carried.get(&content_hash) {
             Some(&Carried { state: State::Committed, sender, class, byte_count, .. }) => {
                 self.set_state(content_hash, None, 0, now_us);
                 self.accounts.entry(sender).or_default().copy_debt_bytes[class as usize] +=
                     COPY_COST * byte_count as i64;
             }
-            _ if is_parked => self.set_state(content_hash, Some(State::Parked), 0, now_us),
-            _ => self.set_state(content_hash, None, -JUNK_COST, now_us),
+            _ => match cause {
+                SkipCause::MissingPredecessor => self.set_state(content_hash, Some(State::Parked), 0, now_us),
+                SkipCause::DebtorAllowance => self.set_state(content_hash, None, 0, now_us),
+                SkipCause::Other => self.set_state(content_hash, None, -JUNK_COST, now_us),
+            },
         }
     }
 

@@ -6,7 +6,7 @@ use meridel_consensus::{Basis, BlockRef};
 use meridel_ledger::{BatchIndex, BatchRecords, ExecutedBlock, Ledger};
 use meridel_types::{BankId, BatchKey, BatchRecord, Certificate, Hash, Header, SignedBatch, Uetr, Verified};
 
-use crate::{LaneId, LaneRange, Proposal, Store, StoreError};
+use crate::{LaneId, LaneRange, Proposal, Store, StoreError, carrier::SkipCause};
 
 /// The limits of one branch. An empty first block of a view always fits, so a view can always commit.
 pub(crate) const MAX_VIEW_DEPTH: usize = 64;
@@ -48,8 +48,7 @@ pub(crate) struct Block {
 pub(crate) struct BlockLanes {
     /// The ranges of its cut that this node has held itself.
     pub held_ranges: Vec<LaneRange>,
-    /// Each with its lane, and whether it only lacked its predecessor.
-    pub skipped: Vec<(SignedBatch, LaneId, bool)>,
+    pub skipped: Vec<(SignedBatch, LaneId, SkipCause)>,
     pub skipped_bytes: usize,
 }
 

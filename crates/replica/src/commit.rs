@@ -7,6 +7,7 @@ use meridel_types::{Certificate, Decision, EntryBody, EpochLink, ExecutedEntry, 
 
 use crate::{
     Fallible, FatalError, MarkedBlock, Message, Output, Replica, Store,
+    carrier::SkipCause,
     chain::Chain,
     inline_work::compute_debtor_key,
     log::Record,
@@ -28,9 +29,9 @@ impl<S: Store> Replica<S> {
         for block in &blocks {
             // A carrier then knows which skipped batches are copies of this block's entries.
             self.append_entries(&block.executed.entries)?;
-            for (batch, lane, is_parked) in block.lanes.iter().flat_map(|lanes| &lanes.skipped) {
+            for (batch, lane, cause) in block.lanes.iter().flat_map(|lanes| &lanes.skipped) {
                 if Some(lane.owner.into()) == own_index {
-                    self.carrier.record_skip(batch.get_content_hash(), *is_parked, self.now.monotonic_us);
+                    self.carrier.record_skip(batch.get_content_hash(), *cause, self.now.monotonic_us);
                 }
             }
             for marker in &block.proposal.payload.read_markers {
@@ -47,13 +48,12 @@ impl<S: Store> Replica<S> {
                 self.add_to_counter("live_entries", block.executed.entries.len() as u64);
             }
         }
-        for (batch, _, is_parked) in
-            blocks.iter().flat_map(|block| &block.lanes).flat_map(|lanes| &lanes.skipped)
+        for (batch, _, cause) in blocks.iter().flat_map(|block| &block.lanes).flat_map(|lanes| &lanes.skipped)
         {
             self.count_event("skipped_batches");
             let id = EntryId::from_batch(batch);
             if self.outbox.record_resolution(id, self.now.monotonic_us) && self.recheck_entry(id, false)? {
-                if *is_parked {
+                if *cause == SkipCause::MissingPredecessor {
                     self.outbox.suspend_splitting(batch.debtor, self.now.monotonic_us);
                 }
                 self.outbox.repeat_entry(id, self.now.monotonic_us);

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use meridel_consensus::Basis;
-use meridel_ledger::{Unorderable, Wait};
 use meridel_types::{BankId, Header, Item, Payload, SignedBatch};
 
 use crate::{
     Channel, Cut, Fallible, Message, Proposal, PullRequest, PullResponse, Replica, Store,
+    carrier::SkipCause,
     chain::{BlockKey, BlockLanes, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
     inline_work::compute_debtor_key,
     lanes::{Assembly, RangeContent, Skip, assemble_block},
@@ -143,11 +143,7 @@ impl<S: Store> Replica<S> {
         let skipped =
             Vec::from_iter(assembly.skips.into_iter().filter_map(|Skip { item, location, reason }| {
                 let (Item::Batch(batch), (range_index, _)) = (item, location?) else { return None };
-                Some((
-                    batch,
-                    contents[range_index].range.lane,
-                    matches!(reason, Unorderable::Waiting(Wait::Predecessor(_))),
-                ))
+                Some((batch, contents[range_index].range.lane, SkipCause::from(&reason)))
             }));
         let skipped_bytes = skipped.iter().map(|(batch, ..)| batch.get_encoded_length()).sum();
         self.store_block(

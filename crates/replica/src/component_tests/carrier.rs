@@ -4,6 +4,7 @@ use crate::{
     carrier::{
         Carrier, MIN_SHARE_BYTES,
         SenderRole::{self, *},
+        SkipCause,
     },
 };
 
@@ -71,15 +72,18 @@ fn fill_carrier(senders: std::ops::Range<usize>, role: SenderRole) -> Carrier {
 
 #[test]
 fn skipped_batches_cost_their_sender_its_grant_unless_they_commit_after_all() {
-    // Whether the batches wait for a predecessor, whether they commit, and whether the sender keeps its grant.
-    for (is_parked, is_committed, expected) in
-        [(false, false, false), (true, false, false), (true, true, true)]
-    {
+    // Why the batches are skipped, whether they commit, and whether the sender keeps its grant.
+    for (cause, is_committed, expected) in [
+        (SkipCause::Other, false, false),
+        (SkipCause::MissingPredecessor, false, false),
+        (SkipCause::MissingPredecessor, true, true),
+        (SkipCause::DebtorAllowance, false, true),
+    ] {
         let mut carrier = Carrier::default();
         for batch in (0..40).map(|index| build_batch(0, &index.to_string(), 200)) {
             carrier.accept_handoff(get_bank(0), Voter, batch.clone(), 0);
             carrier.pop_batch(SizeClass::Small).unwrap();
-            carrier.record_skip(batch.get_content_hash(), is_parked, 0);
+            carrier.record_skip(batch.get_content_hash(), cause, 0);
             if is_committed {
                 carrier.record_commit(batch.get_content_hash(), 0);
             }
@@ -88,7 +92,7 @@ fn skipped_batches_cost_their_sender_its_grant_unless_they_commit_after_all() {
         let has_grant = |index| {
             carrier.compute_grant_bytes(get_bank(index), SizeClass::Small, WINDOW_BYTES, 3_000_000) > 0
         };
-        assert_eq!([0, 1].map(has_grant), [expected, true], "{is_parked} {is_committed}");
+        assert_eq!([0, 1].map(has_grant), [expected, true], "{cause:?} {is_committed}");
     }
 }
 
@@ -121,7 +125,7 @@ fn an_allowance_grows_with_commits_and_falls_with_copies() {
             for &hash in &hashes {
                 carrier.record_commit(hash, 0);
                 if is_copy {
-                    carrier.record_skip(hash, false, 0);
+                    carrier.record_skip(hash, SkipCause::Other, 0);
                 }
             }
             hashes.len()
@@ -140,7 +144,7 @@ fn a_carrier_takes_copies_at_its_share_of_a_fixed_rate() {
             carrier.accept_handoff(get_bank(0), Observer, batch.clone(), now_us);
             byte_count += carrier.pop_batch(SizeClass::Large).unwrap().get_encoded_length();
             carrier.record_commit(batch.get_content_hash(), now_us);
-            carrier.record_skip(batch.get_content_hash(), false, now_us);
+            carrier.record_skip(batch.get_content_hash(), SkipCause::Other, now_us);
         }
     }
     assert!((1_500_000..1_800_000).contains(&byte_count), "{byte_count} bytes in 100 s");

@@ -2,9 +2,9 @@
 
 use meridel_replica::{Message, SizeClass};
 use meridel_sim::{
-    Capacity, Cluster, MILLISECOND_US, MessageKind, NodeIndex, RuleAction, SECOND_US, Violation,
+    Capacity, Cluster, MILLISECOND_US, MessageKind, NodeIndex, RuleAction, SECOND_US, Violation, get_bank,
 };
-use meridel_types::Batch;
+use meridel_types::{Batch, MotionAction};
 
 use crate::{forgery::*, support::*};
 
@@ -168,4 +168,30 @@ fn retries_through_other_nodes_do_not_keep_an_observer_out_of_the_lanes() -> Tes
         assert!(cluster.get_time_us() < start_us + 3 * SECOND_US, "{transfer_count} {voter_count}");
     }
     Ok(())
+}
+
+#[test]
+fn batches_that_an_allowance_refuses_do_not_keep_an_observer_out_of_the_lanes() -> TestResult {
+    let mut cluster = start_with_observers(1)?;
+    // The first batch that settles nothing uses up the debtor's allowance for the minute.
+    let debtor = 0;
+    let action = MotionAction::ChangeAllowance { bank: Some(get_bank(debtor)), daily_bytes: 100_000 };
+    cluster.submit_motion(0, action);
+    cluster.settle()?;
+    // The carriers accept all of their batches before the first commits.
+    let rule = cluster.block_kinds(RuleAction::Hold, COMMIT_MESSAGES, &[0, 1, 2, 3]);
+    for index in 0..20 {
+        let item = build_padding_batch(&cluster, debtor, &format!("excess-{index}"), 40);
+        cluster.submit_once(OBSERVER, item);
+    }
+    cluster.run_for(50 * MILLISECOND_US)?;
+    cluster.remove_rule(rule);
+    cluster.wait_for_responses()?;
+    cluster.run_for(200 * MILLISECOND_US)?;
+    assert!(cluster.get_counter(0, "skipped_batches") >= 3, "too few batches have reached a lane");
+    let operations = Vec::from_iter((0..4).map(|index| {
+        let item = build_padding_batch(&cluster, OBSERVER, &format!("large-{index}"), 100);
+        cluster.submit_once(OBSERVER, item)
+    }));
+    cluster.wait_for_receipts(&operations, SECOND_US)
 }
