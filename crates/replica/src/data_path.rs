@@ -224,7 +224,11 @@ impl<S: Store> Replica<S> {
         let (own_bank, leader) = (self.config.bank, self.view.leader);
         if !self.has_lanes() {
             let is_reachable = self.is_leader() || self.peers.is_connected(leader);
-            return Vec::from_iter(is_reachable.then(|| self.outbox.build_leader_route(leader, class)));
+            let block_bytes = self.config.settings.target_block_bytes as u64;
+            return Vec::from_iter(
+                is_reachable
+                    .then(|| self.outbox.build_leader_route(leader, class, block_bytes, timing.now_us)),
+            );
         }
         let mut routes = Vec::with_capacity(self.epoch.membership.get_voter_count());
         if self.lanes.is_active() {

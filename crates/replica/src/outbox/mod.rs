@@ -40,6 +40,8 @@ const OVERLOAD_MEMORY_US: u64 = 3_000_000;
 /// Without a timely own lane, it changes its carrier.
 const MAX_HANDOFF_AGE_US: u64 = 1_000_000;
 const MIN_CONGESTED_HANDOFF_BYTES: u64 = 4 << 10;
+/// Without lanes, the blocks of small batches that an origin without recent commits may have at the leader.
+const UNPROVEN_BLOCK_COUNT: u64 = 2;
 /// A placement is late once one that is this much younger, beyond the usual latency, has committed.
 const OVERTAKING_MARGIN_US: u64 = 40_000;
 /// That is no evidence while a backlog is this old: lanes then have queues, and a copy would lengthen them.
@@ -383,10 +385,21 @@ impl Outbox {
         self.carriers.build_route(carrier, class, lane_bytes, is_near, now_us)
     }
 
-    /// Returns the only route of an epoch without lanes.
-    pub fn build_leader_route(&mut self, leader: BankId, class: SizeClass) -> Route {
-        let open_bytes = self.carriers.get_open_bytes(leader, class);
-        let grant_bytes = self.handoff_window.get_byte_count().saturating_sub(open_bytes);
+    /// Returns the only route of an epoch without lanes. The window is sized for blocks that grow. If `block_bytes`
+    /// keeps them small, it would hold a minute of this node's share under overload, none of which can be refused.
+    pub fn build_leader_route(
+        &mut self,
+        leader: BankId,
+        class: SizeClass,
+        block_bytes: u64,
+        now_us: u64,
+    ) -> Route {
+        let mut limit_bytes = self.handoff_window.get_byte_count();
+        if class == SizeClass::Small {
+            let unproven_bytes = UNPROVEN_BLOCK_COUNT * block_bytes.clamp(1, limit_bytes);
+            limit_bytes = limit_bytes.min(unproven_bytes + self.count_recent_handoff_bytes(now_us));
+        }
+        let grant_bytes = limit_bytes.saturating_sub(self.carriers.get_open_bytes(leader, class));
         Route { carrier: leader, cost_bytes: 0, grant_bytes }
     }
 

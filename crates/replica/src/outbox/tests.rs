@@ -337,7 +337,7 @@ fn large_batches_restore_the_handoff_window_after_a_stall_without_lanes() {
     outbox.set_conditions(false, TIMEOUT_US);
     (0..4).for_each(|_| outbox.handoff_window.record_stall(151, 0, false));
     let placed_counts = Vec::from_iter((0..6).map(|round| {
-        let route = outbox.build_leader_route(get_bank(1), SizeClass::Large);
+        let route = outbox.build_leader_route(get_bank(1), SizeClass::Large, 1, 0);
         let placed = outbox.place_batches(SizeClass::Large, vec![route], round * 50_000);
         outbox.record_commit(placed.iter().map(|(_, batch)| batch), (round + 1) * 50_000);
         placed.len()
