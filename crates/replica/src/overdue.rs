@@ -74,7 +74,21 @@ impl<S: Store> Replica<S> {
                 }
                 wait_us
             });
-        waits_us[0].max(waits_us[1])
+        waits_us[0].max(waits_us[1]).max(self.measure_credit_wait_us())
+    }
+
+    /// Returns how long the leader has withheld the credit that this node's backlog needs. The least credit keeps
+    /// every timer quiet, and leaves the links of a small cluster idle.
+    fn measure_credit_wait_us(&mut self) -> u64 {
+        let timing = self.get_timing();
+        let is_withheld = !self.is_leader()
+            && self.lanes.is_active()
+            && self.outbox.has_backlog(SizeClass::Small)
+            && self.pacing.is_credit_withheld(&timing);
+        let since_us = &mut self.view.credit_withheld_since_us;
+        *since_us = is_withheld.then(|| since_us.unwrap_or(timing.now_us));
+        // A correct leader needs a few round trips to restore its credit after a pause.
+        since_us.map_or(0, |since_us| (timing.now_us - since_us).saturating_sub(timing.timeout_us))
     }
 
     /// A backlog that has expired, or has committed elsewhere, would otherwise cost a timeout for each window of it.
@@ -140,13 +154,14 @@ impl<S: Store> Replica<S> {
         let claimed_size =
             select_reached_value(sizes, usize::from(self.epoch.membership.get_fault_bound()) + 1);
         if self.catch_up.lag.record_sizes(self.chain.ledger.get_size(), claimed_size, now_us) {
+            let error = ErrorCode::Unavailable.with("the node is over a second behind the ledger, and the request may still take effect; repeat it through another node");
+            self.refuse_waiting_receipts(&error);
             let mut ids = self.outbox.list_entries();
             // One missed staged batch causes such a lag, and a withdrawn offer wastes every copy of its batch.
             ids.retain(|id| !self.staging.has_offer(id));
             for id in ids {
-                let error = ErrorCode::Unavailable.with("the node is over a second behind the ledger, and the batch may still commit; repeat it through another node");
                 self.outbox.remove_entry(id, now_us);
-                self.answer_waiters(id, error.into());
+                self.answer_waiters(id, error.clone().into());
             }
         }
     }

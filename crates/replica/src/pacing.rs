@@ -10,6 +10,10 @@ use crate::{
 
 /// The credit stops growing when a prepare certificate takes this much longer than a round trip.
 const TARGET_QUEUE_US: u64 = 40_000;
+/// A voter whose own credit is this many times the least one expects more than the least from the leader.
+const WITHHELD_CREDIT_COUNT: u64 = 16;
+/// With more lanes, the least credit can fill a slow link, and a correct leader may stay there.
+const MAX_SMALL_VOTER_COUNT: u64 = 12;
 /// From this round trip on, waiting for each certificate costs more than overlapping blocks does.
 pub(crate) const WIDE_AREA_ROUND_TRIP_US: u64 = 8_000;
 /// A block costs each node time in proportion to the voters. See journal/routing.md.
@@ -77,6 +81,15 @@ impl Pacing {
 
     pub fn get_granted_bytes(&self) -> u64 {
         self.granted_bytes
+    }
+
+    /// Returns true if the leader grants about the least credit, although neither this node's certificates nor most
+    /// of its links show a queue. The leader then delays its own cuts, or has the slowest link.
+    pub fn is_credit_withheld(&self, timing: &Timing) -> bool {
+        self.voter_count <= MAX_SMALL_VOTER_COUNT
+            && self.granted_bytes <= 2 * MIN_CREDIT_BYTES
+            && self.credit.get_size() >= WITHHELD_CREDIT_COUNT * MIN_CREDIT_BYTES
+            && timing.inbound_queue_us + timing.outbound_queue_us < TARGET_QUEUE_US / 4
     }
 
     pub fn set_congested(&mut self, is_congested: bool) {

@@ -203,6 +203,15 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
+    /// Answers the requests whose receipts wait until this node is attached.
+    pub(crate) fn refuse_waiting_receipts(&mut self, error: &Error) {
+        if self.chain.is_detached() {
+            for (id, ..) in std::mem::take(&mut self.requests.ready) {
+                self.respond(id, Response::Error(error.clone()));
+            }
+        }
+    }
+
     /// Returns the newest commit certificate of `epoch`, which is at most the current one.
     pub(crate) fn find_commit_certificate(&self, epoch: u64) -> Fallible<Option<Arc<Certificate>>> {
         if epoch < self.epoch.membership.get_epoch() {

@@ -100,6 +100,8 @@ pub(crate) struct ViewState {
     /// When a member without a vote first reported overdue work.
     pub first_observer_request_us: Option<u64>,
     pub needs_handover: bool,
+    /// Since when this node has had a backlog while the leader withholds credit.
+    pub credit_withheld_since_us: Option<u64>,
     pub omissions: crate::omissions::Omissions,
     pub next_starvation_check_us: u64,
     pub next_recheck_us: u64,
@@ -137,6 +139,7 @@ impl ViewState {
             first_entry_us: None,
             first_observer_request_us: None,
             needs_handover: false,
+            credit_withheld_since_us: None,
             omissions: Default::default(),
             next_starvation_check_us: 0,
             next_recheck_us: 0,

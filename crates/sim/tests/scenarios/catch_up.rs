@@ -19,7 +19,7 @@ use meridel_types::{
     encode,
 };
 
-use crate::support::*;
+use crate::{forgery::*, support::*};
 
 const NODE: NodeIndex = 0;
 
@@ -310,4 +310,31 @@ fn a_detached_node_admits_batches_only_while_its_ledger_is_recent() -> TestResul
     cluster.remove_rule(rule);
     // The limit counts from the submission, which is over 2 s ago.
     cluster.wait_for_receipts(&[early], cluster.get_wait_us(early) + SECOND_US)
+}
+
+#[test]
+fn a_node_that_stays_detached_answers_the_batches_whose_entries_it_holds() -> TestResult {
+    let mut cluster = start_default_cluster(build_config(4, 1), &[])?;
+    let (leader, node) = (cluster.get_leader(), cluster.list_followers()[0]);
+    let rule = cluster.add_rule(RuleAction::Drop, move |envelope| envelope.recipient == node);
+    let operation = cluster.submit_once(node, build_padding_batch(&cluster, node, "first", 1));
+    cluster.wait_until("the batch has committed", |cluster| !cluster.list_batch_ids().is_empty())?;
+    let size = cluster.get_ledger_size() as u64;
+    // More than the page of a sync response, whose rest never arrives.
+    for index in 0..30 {
+        let item = build_padding_batch(&cluster, leader, &format!("large-{index}"), 1_000);
+        let large_operation = cluster.submit_once(leader, item);
+        cluster.wait_for_receipts(&[large_operation], SECOND_US)?;
+    }
+    cluster.remove_rule(rule);
+    cluster.add_rule(RuleAction::Drop, |envelope| matches!(envelope.message, Message::EntryRequest(_)));
+    cluster.wait_until("the node holds the entry", |cluster| cluster.get_status(node).ledger_size >= size)?;
+    assert_eq!(cluster.find_response(operation), None);
+    for index in 0..15 {
+        cluster.submit_batch(leader, &format!("later-{index}"));
+        cluster.run_for(100 * MILLISECOND_US)?;
+    }
+    assert_eq!(cluster.get_status(node).phase, NodePhase::CatchingUp);
+    assert_eq!(cluster.find_error_code(operation), Some(ErrorCode::Unavailable));
+    Ok(())
 }

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_replica::{LaneData, Message, Relay, Relayed, SizeClass, VoteRouting, Work};
 use meridel_sim::{
-    Capacity, Cluster, ClusterConfig, Envelope, MILLISECOND_US, MessageKind, NodeIndex, Retry, RuleAction,
-    SECOND_US, get_bank,
+    Capacity, Cluster, ClusterConfig, Envelope, LoadOptions, MILLISECOND_US, MessageKind, NodeIndex, Retry,
+    RuleAction, SECOND_US, get_bank,
 };
 use meridel_types::{Header, Payload, api::Request};
 
@@ -190,5 +190,28 @@ fn a_leader_that_orders_only_its_own_large_batches_is_replaced() -> TestResult {
     }
     assert!(cluster.get_receipt(operation).position > 0, "the leader ordered none of its own batches first");
     assert_ne!(cluster.get_leader(), LEADER);
+    Ok(())
+}
+
+/// Its own delay makes its credit fall to the least, and stays within the timeouts of a distant cluster.
+#[test]
+fn a_leader_that_grants_the_least_credit_on_idle_links_is_replaced() -> TestResult {
+    for behavior in [Some("slow-leader:120"), None] {
+        let options = LoadOptions { voter_count: 4, link_mbit_s: Some(10), ..LoadOptions::default() };
+        let latency_us = 20 * MILLISECOND_US;
+        let config = ClusterConfig {
+            max_latency_us: latency_us,
+            max_sync_latency_us: latency_us,
+            ..options.build_config()
+        };
+        let mut cluster = options.build_cluster_from(config);
+        if let Some(behavior) = behavior {
+            cluster.set_behavior(LEADER, behavior.parse().unwrap());
+        }
+        cluster.start_and_warm_up()?;
+        assert_eq!(cluster.get_leader(), LEADER);
+        cluster.check_overload(10)?;
+        assert_eq!(cluster.get_leader() == LEADER, behavior.is_none());
+    }
     Ok(())
 }
