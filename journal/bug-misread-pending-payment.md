@@ -15,7 +15,7 @@ the copy is ordered first. The signed half of the test with merged rows fails wi
 correct file. So is one of 0.1.0 whose value date was ignored. The only remedy is to suspend every pending payment. Correct ones would then miss their value dates, which
 `payments_continue_after_an_upgrade` forbids. The upgrade steps ask for a review of the held payments.
 
-**Cost.** A correct payment with such a trace, such as one that names a former owner of an alias by its own BIC, must be sent again. Like any held payment, it delays no later one,
-so the accepted order changes: `known_issue_later_payments_pass_one_that_the_conversion_suspends`. Suspending the later ones too, as for a journal of 0.1.0, has not been tried.
+**Cost.** A correct payment with such a trace, such as one that names a former owner of an alias by its own BIC, must be sent again. So must
+[those that would pass it](bug-later-payments-pass-suspended-one.md).
 
 **Tests.** The three in `earlier_readings.rs` fail without the review. `known_issue_a_pending_payment_keeps_the_reading_of_an_earlier_release` has no trace.

@@ -207,7 +207,10 @@ impl Driver {
                 PaymentResult::Ordered(self.client.get_committed_receipt(position).await?)
             }
             Verdict::Refuse(refusal) => {
-                if let Some(record) = self.build_refusal_record(attempt, &refusal).await {
+                if matches!(refusal.reason, Reason::Expired | Reason::PastSettlementDate)
+                    && let Some(record) =
+                        self.build_refusal_record(payment, ledger.size, ledger.time_ms).await?
+                {
                     let Some(sign_batch) = unused_signer else { return Ok(None) };
                     let publish = async { send_batch(sign_batch(record).await?).await };
                     publish.await.context(
@@ -241,18 +244,22 @@ impl Driver {
         Ok(Some(result))
     }
 
-    /// Returns the batch that must be ordered before `refusal` is final. A reset of ledger time can reopen
-    /// a date window for a copy that a library has signed.
-    async fn build_refusal_record(&self, attempt: &Attempt, refusal: &Refusal) -> Option<Batch> {
-        let Attempt { payment, ledger, .. } = attempt;
-        if !matches!(refusal.reason, Reason::Expired | Reason::PastSettlementDate)
-            || !(MIN_CORRECT_TIME_MS..=ledger.time_ms).contains(&payment.batch.get_window_ms().end)
+    /// Returns the batch that must be ordered before a refusal or withdrawal of `payment` is final, unless the
+    /// index has it. A reset of ledger time can reopen a date window for a copy that a library has signed.
+    pub(crate) async fn build_refusal_record(
+        &self,
+        payment: &Payment,
+        ledger_size: u64,
+        time_ms: u64,
+    ) -> Result<Option<Batch>> {
+        if !(MIN_CORRECT_TIME_MS..=time_ms).contains(&payment.batch.get_window_ms().end)
+            || self.journal.has_batch_id(payment.batch.compute_late_refusal_id()).await?
         {
-            return None;
+            return Ok(None);
         }
         self.update_rules_version().await;
-        let check = HistoryCheck { ledger_size: ledger.size, date: Date::from_unix_ms(ledger.time_ms) };
-        (*self.lock_old_nodes() != Some(true)).then(|| payment.batch.build_late_refusal(check))
+        let check = HistoryCheck { ledger_size, date: Date::from_unix_ms(time_ms) };
+        Ok((*self.lock_old_nodes() != Some(true)).then(|| payment.batch.build_late_refusal(check)))
     }
 
     /// Repeats attempts until the payment has a result. It expires `validity_ms` after `start`.

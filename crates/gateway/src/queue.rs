@@ -152,6 +152,8 @@ struct Lane {
     chain_load: Load,
     /// Those in `Stage::Ready`.
     ready: BTreeSet<u64>,
+    /// Those whose running attempt began before a reset of ledger time. Later payments wait for their next check.
+    outdated: BTreeSet<u64>,
 }
 
 #[derive(Default)]
@@ -356,17 +358,21 @@ impl Queue {
     pub fn list_candidates(&mut self, ledger_time_ms: u64, deadline: Instant) -> Vec<Candidate> {
         // After a reset of ledger time, the end of any hold may rest on the wrong time.
         let is_reset = ledger_time_ms < std::mem::replace(&mut self.last_ledger_time_ms, ledger_time_ms);
+        if is_reset {
+            self.clear_chains();
+        }
         let ended = self.hold_ends.iter().take_while(|(until_ms, _)| is_reset || *until_ms <= ledger_time_ms);
         let ended = Vec::from_iter(ended.copied());
         ended.into_iter().for_each(|(_, sequence)| self.end_hold(sequence));
         let mut candidates = Vec::new();
-        for Lane { chain, chain_load, ready } in &self.lanes {
+        for Lane { chain, chain_load, ready, outdated } in &self.lanes {
             let (mut active, mut is_blocked) = (*chain_load, false);
             for sequence in ready {
                 let (candidate, is_signed) = (&self.slots[sequence].candidate, chain.contains(sequence));
                 // A payment that was held joins the chain once the later payments in it have their results.
                 is_blocked |= !is_signed
                     && (Some(sequence) < chain.last()
+                        || outdated.first().is_some_and(|first| first < sequence)
                         || candidate.acceptance > deadline
                         || !active.is_below(MAX_ACTIVE_PAYMENT_COUNT, MAX_ACTIVE_TRANSFER_COUNT));
                 if is_blocked && Some(sequence) > chain.last() {
@@ -381,6 +387,22 @@ impl Queue {
             }
         }
         candidates
+    }
+
+    /// A reset of ledger time makes every signature stale, and can make any payment due, also one whose refusal
+    /// is being recorded. So all join their chains again in the order of their acceptance.
+    fn clear_chains(&mut self) {
+        self.stale.clear();
+        for lane in &mut self.lanes {
+            (lane.chain, lane.chain_load) = Default::default();
+        }
+        for (&sequence, slot) in self.slots.iter().filter(|(_, slot)| slot.stage == Stage::Running) {
+            self.lanes[slot.candidate.payment.priority as usize].outdated.insert(sequence);
+        }
+    }
+
+    fn end_attempt(&mut self, sequence: u64) {
+        self.lanes.iter_mut().for_each(|lane| _ = lane.outdated.remove(&sequence));
     }
 
     /// Starts an attempt that sends nothing.
@@ -475,12 +497,14 @@ impl Queue {
 
     /// Returns a payment without a result to the next round.
     pub fn repeat_attempt(&mut self, sequence: u64) {
+        self.end_attempt(sequence);
         self.update_slot(sequence, |slot| slot.stage = Stage::Ready);
     }
 
     /// Returns for how long the payment was due, or `None` if it was removed before.
     pub fn remove_payment(&mut self, sequence: u64, result: PaymentResult) -> Option<Duration> {
         self.slots.get(&sequence)?;
+        self.end_attempt(sequence);
         self.set_signed(sequence, false);
         self.index_slot(sequence, false);
         self.remove_expiry_start(sequence);
@@ -500,35 +524,79 @@ mod tests {
     use meridel_types::testing::TestConsortium;
 
     use super::*;
-    use crate::journal::StoredPayment;
+    use crate::{journal::StoredPayment, result::Refusal};
 
-    #[test]
-    fn withdrawals_wait_for_a_stale_payment_but_not_for_a_stale_refusal() {
-        for is_submitted in [false, true] {
-            let batch = TestConsortium::new(4, 1).build_batch(0, "id", &[(1, 5)]);
+    /// Returns a queue with a payment of each priority, whose sequence number is its index.
+    fn build_queue(priorities: &[Priority]) -> Queue {
+        let mut queue = Queue::default();
+        for (sequence, &priority) in (0..).zip(priorities) {
+            let batch = TestConsortium::new(4, 1).build_batch(0, &format!("p{sequence}"), &[(1, 5)]);
             let payment = Arc::new(Payment {
                 original: OriginalMessage::from_batch(&batch),
                 batch,
                 window: Default::default(),
                 similar_policy: Default::default(),
-                priority: Priority::Normal,
+                priority,
                 origin: None,
             });
             let pending = PendingPayment {
-                stored: StoredPayment { sequence: 1, payment, result: None },
+                stored: StoredPayment { sequence, payment, result: None },
                 has_expiry: true,
                 may_be_signed: false,
                 is_suspended: false,
                 has_withdrawal_request: false,
             };
-            let mut queue = Queue::default();
             queue.insert_payment(pending, None, 0);
+        }
+        queue
+    }
+
+    fn list_sequences(queue: &mut Queue, ledger_time_ms: u64) -> Vec<u64> {
+        let candidates = queue.list_candidates(ledger_time_ms, Instant::now());
+        candidates.iter().map(|candidate| candidate.sequence).collect()
+    }
+
+    #[test]
+    fn withdrawals_wait_for_a_stale_payment_but_not_for_a_stale_refusal() {
+        for is_submitted in [false, true] {
+            let mut queue = build_queue(&[Priority::Normal]);
             match is_submitted {
-                true => drop(queue.start_submission(1)),
-                false => queue.start_resolution(1),
+                true => drop(queue.start_submission(0)),
+                false => queue.start_resolution(0),
             }
-            queue.record_stale_check(1);
+            queue.record_stale_check(0);
             assert_eq!(queue.is_repeating_stale_check(), is_submitted);
+        }
+    }
+
+    #[test]
+    fn signed_payment_passes_no_held_one_that_a_reset_releases() {
+        let mut queue = build_queue(&[Priority::Normal; 2]);
+        let candidates = queue.list_candidates(10, Instant::now());
+        queue.hold_payment(&candidates[0], Hold { until_ms: 11, blocker: None, restarts_expiry: true }, "");
+        queue.start_submission(1);
+        assert_eq!(list_sequences(&mut queue, 5), [0]);
+        queue.start_submission(0);
+        queue.repeat_attempt(1);
+        assert_eq!(list_sequences(&mut queue, 5), [1]);
+        assert_eq!(queue.start_submission(1).predecessor.unwrap().0, "p0");
+    }
+
+    #[test]
+    fn running_refusal_delays_only_later_payments_of_its_priority_after_a_reset() {
+        for has_result in [false, true] {
+            let mut queue =
+                build_queue(&[Priority::Normal, Priority::Normal, Priority::Normal, Priority::Urgent]);
+            queue.start_resolution(1);
+            assert_eq!(list_sequences(&mut queue, 10), [3, 0, 2]);
+            assert_eq!(list_sequences(&mut queue, 5), [3, 0]);
+            if has_result {
+                queue.remove_payment(1, PaymentResult::Refused(Refusal::from_withdrawal()));
+                assert_eq!(list_sequences(&mut queue, 5), [3, 0, 2]);
+            } else {
+                queue.repeat_attempt(1);
+                assert_eq!(list_sequences(&mut queue, 5), [3, 0, 1, 2]);
+            }
         }
     }
 }

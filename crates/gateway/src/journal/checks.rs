@@ -83,7 +83,7 @@ pub(crate) enum Delay {
     WithdrawalRequested,
     /// It comes from a backup, after which it may have been withdrawn, or from a journal without checksums.
     Suspended,
-    /// An earlier release may have misread its file.
+    /// An earlier release may have misread its file, or that of a payment before it.
     SuspectReading,
     /// Nothing but `Attempt::has_key` keeps it from being signed.
     NoKey { expires_at_ms: u64 },

@@ -1,7 +1,8 @@
 //! Pending payments whose files an earlier release has parsed. The journal holds no file, so one that shows
 //! a trace of a known error of those parsers is suspended until this release reads its file alike.
+//! So are the payments that would otherwise pass it.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::Result;
 use meridel_iso20022::{BusinessTimeZone, Directory};
@@ -17,25 +18,35 @@ use crate::message::{Payment, overrides_alias};
 
 impl Journal {
     /// Reviews each such payment once, and passes the sequence numbers of the newly suspended ones to `callback`.
-    /// `members` must be from a fresh read.
+    /// `members` and `ledger_time_ms` must be from a fresh read.
     pub(crate) async fn review_earlier_readings(
         &self,
         members: Arc<[MemberRecord]>,
+        ledger_time_ms: u64,
         directory: Arc<Directory>,
         zone: BusinessTimeZone,
         callback: impl FnOnce(Vec<u64>) + Send + 'static,
     ) -> Result<(), Error> {
         let review = move |records: Records| {
             let mut suspended = Vec::new();
+            // By `Priority`: the first and the last time of each suspended payment.
+            let mut periods_ms = [BTreeSet::new(), BTreeSet::new()];
             for (key, batch_id) in records.list_prefix::<String>(&Table::UnreviewedReadings.build_key(&[]))? {
                 let (sequence, payment) = (get_final_number(&key), read_payment(records, &batch_id)?.payment);
                 records.remove_key(&key)?;
-                if payment.window.has_misread_time(payment.batch.date, &zone)
+                let periods_ms = &mut periods_ms[payment.priority as usize];
+                let (due_ms, last_ms) =
+                    (payment.window.get_earliest_ms().max(ledger_time_ms), payment.get_last_ms());
+                let follows_suspended = due_ms <= last_ms
+                    && periods_ms.range(..=(due_ms, u64::MAX)).any(|&(_, other_ms)| due_ms <= other_ms);
+                if follows_suspended
+                    || payment.window.has_misread_time(payment.batch.date, &zone)
                     || has_merged_rows(&payment, &directory, &members)
                     || pays_former_alias_owner(&payment, &members)
                 {
                     records.put_value(&Table::SuspectReadings.build_number_key(sequence, &[]), &batch_id)?;
                     suspended.push(sequence);
+                    periods_ms.insert((due_ms, last_ms));
                 }
             }
             Ok(suspended)

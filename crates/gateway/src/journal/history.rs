@@ -172,20 +172,28 @@ impl Journal {
         Ok(())
     }
 
-    /// Stores the withdrawals before the position `end` whose payments may still become due.
+    /// Stores the withdrawals before the position `end` whose payments may still become due. It resumes
+    /// an interrupted scan, since no stored withdrawal is ever deleted.
     async fn read_old_withdrawals(&self, ledger: LedgerCommitment, end: u64) -> Result<()> {
         if end == 0 {
             return Ok(());
         }
         let start_ms = ledger.time_ms.saturating_sub(MAX_HOLD_DAYS * DAY_MS + DUPLICATE_WINDOW_MS);
         let start = self.client.find_position_by_time(start_ms, ledger.size).await?.min(end);
-        announce_scan(end - start);
-        let mut reader = self.client.read_history(start, ledger).with_end(end);
+        let key = Table::WithdrawalScan.build_key(&[]);
+        let find = move |records: Records| records.find_value::<(u64, u64)>(&key);
+        let scanned = self.database.run_operation(find).await?;
+        let (start, position) =
+            scanned.filter(|&(first, next)| (first..=next).contains(&start)).unwrap_or((start, start));
+        announce_scan(end.saturating_sub(position));
+        let mut reader = self.client.read_history(position, ledger).with_end(end);
         while let Some(entries) = self.read_own_entries(&mut reader).await? {
+            let scanned = (start, reader.get_position());
             let insert = move |records: Records| {
-                let mut withdrawals = entries.iter().filter_map(|(_, entry)| find_withdrawal(entry));
-                withdrawals
-                    .try_for_each(|withdrawal| insert_withdrawal(records, &withdrawal.message).map(drop))
+                for withdrawal in entries.iter().filter_map(|(_, entry)| find_withdrawal(entry)) {
+                    insert_withdrawal(records, &withdrawal.message)?;
+                }
+                records.put_value(&Table::WithdrawalScan.build_key(&[]), &scanned)
             };
             self.database.run_operation(insert).await?;
         }
@@ -198,6 +206,14 @@ impl Journal {
             (Status::Ordered { position, rejected_count: 0 }, compute_entry_time_ms(entry));
         let time_ms = self.database.run_operation(move |records| find_entry_time_ms(records, status)).await?;
         Ok(time_ms.is_none_or(|time_ms| time_ms == expected_ms))
+    }
+
+    /// Whether the index has an entry that took `batch_id`.
+    pub(crate) async fn has_batch_id(&self, batch_id: String) -> Result<bool, Error> {
+        let find = move |records: Records| {
+            Ok(list_ordered_batches(records, &batch_id)?.iter().any(|(_, batch)| batch.batch_id == batch_id))
+        };
+        self.database.run_operation(find).await
     }
 
     /// Fails the journal if it has indexed an entry that the ledger lacks.

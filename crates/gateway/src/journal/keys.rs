@@ -82,6 +82,8 @@ pub(super) enum Table {
     SuspectReadings = 40,
     /// The ledger size below which the indexed withdrawals have made every history check stale.
     MinCheckSize = 41,
+    /// The start and the end of the positions before the index whose withdrawals are stored.
+    WithdrawalScan = 42,
 }
 
 impl Table {

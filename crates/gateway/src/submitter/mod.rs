@@ -50,8 +50,8 @@ pub(crate) const FENCE_CAUSE: &str = "this gateway does not have the bank's curr
     install that key, or use the gateway that has it";
 const SUSPENSION_CAUSE: &str = "it was pending in a restored backup, or in a journal of 0.1.0; \
     send it again, or withdraw it";
-const SUSPECT_READING_CAUSE: &str = "an earlier release may have misread its file; send it again, \
-    and if that gets 409, withdraw it and send it under a new id";
+const SUSPECT_READING_CAUSE: &str = "an earlier release may have misread its file, or that of a payment before it; \
+    send them again in their order, and if one gets 409, withdraw it and send it under a new id";
 const WITHDRAWAL_CAUSE: &str =
     "its withdrawal is requested, and is confirmed once the ledger has recorded it";
 /// An estimated expiry within this error is kept, which saves a sync.
@@ -411,20 +411,30 @@ impl Submitter {
         Ok(())
     }
 
-    async fn review_earlier_readings(self: &Arc<Self>, members: Arc<[MemberRecord]>) -> Result<(), Error> {
+    async fn review_earlier_readings(
+        self: &Arc<Self>,
+        members: Arc<[MemberRecord]>,
+        ledger_time_ms: u64,
+    ) -> Result<(), Error> {
         let (submitter, directory) = (Arc::clone(self), Arc::clone(&self.driver.genesis_directory));
         let suspend = move |sequences: Vec<u64>| {
             if !sequences.is_empty() {
                 tracing::warn!(
                     payments = sequences.len(),
-                    "suspended payments that an earlier release may have misread"
+                    "suspended payments that an earlier release may have misread, and those that follow them"
                 );
             }
             sequences.into_iter().for_each(|sequence| submitter.lock_queue().start_suspension(sequence));
         };
         self.driver
             .journal
-            .review_earlier_readings(members, directory, self.business_time_zone.clone(), suspend)
+            .review_earlier_readings(
+                members,
+                ledger_time_ms,
+                directory,
+                self.business_time_zone.clone(),
+                suspend,
+            )
             .await
     }
 
@@ -434,7 +444,7 @@ impl Submitter {
         let start = Instant::now();
         let LedgerRead { ledger, clock, members, payment_key, .. } = self.read_ledger().await?;
         if !self.has_completed_round() {
-            self.review_earlier_readings(members).await?;
+            self.review_earlier_readings(members, ledger.time_ms).await?;
         }
         self.store_expiries(clock).await?;
         self.index_history(ledger).await?;

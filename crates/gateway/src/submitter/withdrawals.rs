@@ -82,6 +82,10 @@ impl Submitter {
         }
         let due_ms = match self.request_withdrawal(batch_id, Some(sequence)).await? {
             Withdrawal::Requested(_) => {
+                if let Some(record) = self.driver.build_refusal_record(payment, 0, view.time_ms).await? {
+                    // The withdrawals of other payments would make a history check stale.
+                    self.publish_record(Batch { history_check: None, ..record }).await?;
+                }
                 payment.window.get_earliest_ms().saturating_sub(MAX_ZONE_DIFFERENCE_MS)
             }
             Withdrawal::Withdrawn(_) if self.may_have_lost_signature(Some(view)).await? => u64::MAX,
@@ -98,10 +102,15 @@ impl Submitter {
             && !self.driver.journal.has_revoked_signatures(first.size).await?)
     }
 
+    /// Nodes would keep a record for the whole halt, in which the journal may be replaced.
+    fn check_halt(&self) -> Result<()> {
+        ensure!(!self.is_halted.load(Ordering::Relaxed), "the ledger is halted");
+        Ok(())
+    }
+
     /// Returns once the history is indexed up to the entry with `message`. No journal signs the payment before `due_ms`.
     async fn publish_withdrawal(&self, message: Vec<u8>, due_ms: u64, view: LedgerView) -> Result<()> {
-        // Nodes would keep the entry for the whole halt, in which the journal may be replaced.
-        ensure!(!self.is_halted.load(Ordering::Relaxed), "the ledger is halted");
+        self.check_halt()?;
         // Revoking every signature makes the payments in flight start again, so that is left to a due payment.
         let (min_ledger_size, expires_at_ms) = if due_ms > view.time_ms + MIN_VALIDITY_MS {
             (self.first_ledger.get().expect("`view` is from a read").size + 1, due_ms - 1)
@@ -112,7 +121,7 @@ impl Submitter {
             }
             (MAX_LEDGER_SIZE, u64::MAX)
         };
-        let (mut withdrawal, date) = (
+        let (withdrawal, date) = (
             meridel_types::Withdrawal { min_ledger_size, message, delegation: None },
             Date::from_unix_ms(view.time_ms),
         );
@@ -122,21 +131,24 @@ impl Submitter {
             Hash::digest_value("meridel/withdrawal-id/1", &(&withdrawal, date))
         );
         batch_id.truncate(MAX_BATCH_ID_CHARACTERS);
+        let batch = self.client.build_batch(&batch_id, date, false, Vec::new());
+        let expires_at_ms = expires_at_ms.min(batch.get_window_ms().end);
+        self.publish_record(Batch { withdrawal: Some(withdrawal), expires_at_ms, ..batch }).await
+    }
+
+    /// Signs a batch with a `withdrawal` without the HSM, and returns once the history is indexed up to its entry.
+    async fn publish_record(&self, mut batch: Batch) -> Result<()> {
+        self.check_halt()?;
         let payment_key = Arc::clone(&self.payment_key.borrow());
         let secret = match &*payment_key {
             KeyHandle::Memory(secret) => SecretKey::clone(secret),
             KeyHandle::External(_) => {
                 let WithdrawalKey { secret, delegation } =
-                    self.withdrawal_keys.obtain_key(&payment_key, date).await?;
-                withdrawal.delegation = Some(Box::new(delegation));
+                    self.withdrawal_keys.obtain_key(&payment_key, batch.date).await?;
+                batch.withdrawal.as_mut().expect("a record has a withdrawal").delegation =
+                    Some(Box::new(delegation));
                 secret
             }
-        };
-        let batch = self.client.build_batch(&batch_id, date, false, Vec::new());
-        let batch = Batch {
-            withdrawal: Some(withdrawal),
-            expires_at_ms: expires_at_ms.min(batch.get_window_ms().end),
-            ..batch
         };
         let receipt = self.client.submit_batch(&batch.sign(&secret)).await?;
         self.driver.journal.index_history(receipt.certificate.header.ledger).await

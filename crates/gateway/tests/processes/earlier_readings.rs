@@ -11,10 +11,10 @@ fn prepare_conversion(cluster: &mut Cluster) {
     cluster.advance_clock(DAY_S);
 }
 
-/// The payment `last` was accepted after the others, so they have been checked once it has settled.
+/// The review precedes every signature, so it has ended once the payment `first` has settled.
 #[track_caller]
 fn assert_suspended(gateway: &Caller, expected: &[&str]) {
-    assert_eq!(wait_for_codes(gateway, "last"), "ACSC");
+    assert_eq!(wait_for_codes(gateway, "first"), "ACSC");
     let held = gateway.get_path("/v1/held").to_json();
     let held = held["payments"].as_array().unwrap();
     assert_eq!(Vec::from_iter(held.iter().map(|payment| payment["batch_id"].as_str().unwrap())), expected);
@@ -29,9 +29,9 @@ fn convert_merged_rows(is_signed: bool) {
     let mut cluster = Cluster::start_at_noon();
     let mut merged = build_json("merged", &[(0, 900_000)]);
     merged["transfers"][0]["reference"] = ",EUR,2.00\nB003ZZT0,".into();
-    let (mut intended, mut last) = (merged.clone(), build_json("last", &[(0, 1)]));
+    let (mut intended, mut first) = (merged.clone(), build_json("first", &[(0, 1)]));
     intended["batch_id"] = "intended".into();
-    last["transfers"][0]["reference"] = "Invoice\nVia Verdi 17, Milano, Italy\nINV-17;EUR;0.01".into();
+    first["transfers"][0]["reference"] = "Invoice\nVia Verdi 17, Milano, Italy\nINV-17;EUR;0.01".into();
     let change_allowance = |daily_bytes| MotionAction::ChangeAllowance { bank: None, daily_bytes };
     cluster.pass_motion(change_allowance(0));
     if !is_signed {
@@ -39,7 +39,7 @@ fn convert_merged_rows(is_signed: bool) {
     }
     let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}expires_in_s = {}", 2 * DAY_S)).unwrap();
     assert_eq!(
-        [&merged, &intended, &last].map(|payment| gateway.post_json("wait_ms=0", payment).status),
+        [&first, &merged, &intended].map(|payment| gateway.post_json("wait_ms=0", payment).status),
         [202; 3]
     );
     wait_until(|| !is_signed || gateway.get_path("/v1/payments/merged").text.contains("allowance"));
@@ -62,7 +62,7 @@ fn convert_merged_rows(is_signed: bool) {
 pub fn payment_to_a_former_alias_owner_is_suspended_by_the_conversion() {
     let mut cluster = Cluster::start_at_noon();
     register_member(&cluster, 4, &["B006ZZT0"]);
-    let messages = [("alias", 1, "B006ZZT0"), ("owner", 2, "B005ZZT0"), ("last", 3, "B002ZZT0")]
+    let messages = [("first", 3, "B002ZZT0"), ("alias", 1, "B006ZZT0"), ("owner", 2, "B005ZZT0")]
         .map(|(message_id, number, name)| build_dated(message_id, number, 1, 1).replace("B002ZZT0", name));
     let gateway = cluster.start_gateway(0);
     assert_eq!(messages.each_ref().map(|message| gateway.post_xml("", message).status), [202; 3]);
@@ -73,16 +73,16 @@ pub fn payment_to_a_former_alias_owner_is_suspended_by_the_conversion() {
     assert_suspended(&gateway, &["alias", "owner"]);
     let codes =
         messages.each_ref().map(|message| gateway.post_until_available(message).list_codes().concat());
-    assert_eq!(codes, ["DU01", "ACSC", "ACSC"]);
+    assert_eq!(codes, ["ACSC", "DU01", "ACSC"]);
     assert_eq!(gateway.confirm_withdrawal("alias"), 200);
-    let report = gateway.post_xml("format=json", &messages[0].replace("alias", "again")).to_json();
+    let report = gateway.post_xml("format=json", &messages[1].replace("alias", "again")).to_json();
     assert_eq!([&report["status"], &report["transfers"][0]["creditor"]], ["settled", "B006ZZT0"]);
 }
 
 /// Without a zone, 0.3.0 read times as this release does in a configured UTC.
 pub fn payment_with_a_moved_time_is_suspended_by_the_conversion() {
     let mut cluster = Cluster::start_at_noon();
-    let messages = [("moved", 1, "23:00:00-05:00"), ("local", 2, "03:00:00"), ("last", 3, "03:00:00-05:00")]
+    let messages = [("local", 2, "03:00:00"), ("first", 3, "03:00:00-05:00"), ("moved", 1, "23:00:00-05:00")]
         .map(|(message_id, number, time)| {
             let elements = format!("<SttlmTmReq><FrTm>{time}</FrTm></SttlmTmReq><InstgAgt>");
             build_dated(message_id, number, 1, 1).replace("<InstgAgt>", &elements)
@@ -94,29 +94,46 @@ pub fn payment_with_a_moved_time_is_suspended_by_the_conversion() {
     assert_suspended(&cluster.start_gateway(0), &["moved"]);
     let gateway =
         cluster.try_start_gateway(0, &format!("{CONFIG}business_time_zone = 'America/Bogota'")).unwrap();
-    assert_eq!(gateway.post_until_available(&messages[0]).list_codes(), ["DU01"]);
+    assert_eq!(gateway.post_until_available(&messages[2]).list_codes(), ["DU01"]);
     assert_eq!(gateway.confirm_withdrawal("moved"), 200);
 }
 
-pub fn known_issue_later_payments_pass_one_that_the_conversion_suspends() {
+pub fn later_payments_keep_their_order_behind_one_that_the_conversion_suspends() {
     let mut cluster = Cluster::start_at_noon();
     register_member(&cluster, 4, &["B006ZZT0"]);
-    let messages = [("owner", 1, "B005ZZT0"), ("last", 2, "B002ZZT0")]
-        .map(|(message_id, number, name)| build_dated(message_id, number, 1, 1).replace("B002ZZT0", name));
+    // `future` is suspect too, but not due before `first`. `next-day` is due after the last time of `owner`.
+    let [future, first, owner, later, urgent, next_day] = [
+        ("future", 1, 9, "B005ZZT0"),
+        ("first", 2, 1, "B002ZZT0"),
+        ("owner", 3, 1, "B005ZZT0"),
+        ("later", 4, 1, "B002ZZT0"),
+        ("urgent", 5, 1, "B002ZZT0"),
+        ("next-day", 6, 2, "B002ZZT0"),
+    ]
+    .map(|(message_id, number, day_count, name)| {
+        build_dated(message_id, number, 1, day_count).replace("B002ZZT0", name)
+    });
     let gateway = cluster.start_gateway(0);
-    assert_eq!(messages.each_ref().map(|message| gateway.post_xml("", message).status), [202; 2]);
+    for message in [&future, &first, &owner, &later, &next_day] {
+        assert_eq!(gateway.post_xml("", message).status, 202);
+    }
+    assert_eq!(gateway.post_xml("priority=urgent", &urgent).status, 202);
     drop(gateway);
     register_member(&cluster, 5, &[]);
     prepare_conversion(&mut cluster);
     let gateway = cluster.start_gateway(0);
-    gateway.get_path("/v1/payments/last?wait_ms=30000");
-    let [first_position, last_position] = messages.each_ref().map(|message| {
+    assert_eq!(["first", "urgent"].map(|batch_id| wait_for_codes(&gateway, batch_id)), ["ACSC"; 2]);
+    assert_eq!(gateway.get_metric("suspended_payments"), 3.0);
+    drop(gateway);
+
+    let gateway = cluster.start_gateway(0);
+    let positions = [&owner, &later].map(|message| {
         wait_until(|| gateway.post_until_available(message).list_codes() == ["ACSC"]);
         gateway.post_xml("format=json", message).to_json()["position"].as_u64().unwrap()
     });
-    let result =
-        std::panic::catch_unwind(|| assert!(first_position < last_position, "the order has changed"));
-    assert!(result.is_err(), "the known issue is fixed");
+    assert!(positions.is_sorted(), "{positions:?}");
+    cluster.advance_clock(DAY_S);
+    assert_eq!(wait_for_codes(&gateway, "next-day"), "ACSC");
 }
 
 pub fn known_issue_an_old_entry_with_an_earliest_time_is_a_conflict_in_another_zone() {

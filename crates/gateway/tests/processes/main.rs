@@ -8,9 +8,11 @@ mod delayed_copies;
 mod duplicates;
 mod earlier_readings;
 mod failover;
+mod first_scan;
 mod fixture;
 mod held_payments;
 mod history;
+mod late_files;
 mod openapi;
 mod operations;
 mod ordering;
@@ -170,7 +172,12 @@ fn list_tests() -> Vec<Trial> {
         earlier_readings::payment_with_merged_rows_is_suspended_by_the_conversion,
         earlier_readings::payment_to_a_former_alias_owner_is_suspended_by_the_conversion,
         earlier_readings::payment_with_a_moved_time_is_suspended_by_the_conversion,
-        earlier_readings::known_issue_later_payments_pass_one_that_the_conversion_suspends,
+        earlier_readings::later_payments_keep_their_order_behind_one_that_the_conversion_suspends,
+        late_files::late_payments_that_a_reset_reopens_keep_their_order,
+        late_files::withdrawal_under_a_wrong_ledger_time_stops_a_library_copy_after_the_reset,
+        late_files::recorded_refusal_is_repeated_in_a_halt,
+        first_scan::scan_for_old_withdrawals_resumes_after_a_kill_and_misses_none,
+        late_files::correction_of_a_pending_late_file_is_paid_once_that_is_refused,
         earlier_readings::known_issue_an_old_entry_with_an_earliest_time_is_a_conflict_in_another_zone,
         rollbacks::copy_with_a_revoked_signature_reports_the_withdrawal,
         rollbacks::new_journal_in_another_time_zone_recognizes_every_retry,

@@ -184,6 +184,21 @@ fn late_files_do_not_time_out_a_slow_hsm() {
     assert!(!log.contains("no signature within"), "{log}");
 }
 
+#[test]
+fn late_file_keeps_its_refusal_or_is_withdrawn_without_the_hsm() {
+    let mut consortium = HsmConsortium::create(4);
+    (1..4).for_each(|index| consortium.start_node(index));
+    let gateway = consortium.start_gateway();
+    let date = Date::from_unix_ms(meridel_client::get_unix_ms() - 7 * DAY_MS).to_string();
+    wait_until(|| gateway.post_payment("first", 5000) == "settled");
+    assert_eq!(gateway.post_dated_payment("refused", &date, 60_000), "rejected");
+    consortium.workspace.write_file("fault", "removed");
+    consortium.wait_for_log("gateway.log", "the HSM is unavailable");
+    assert_eq!(gateway.post_dated_payment("refused", &date, 30_000), "rejected");
+    assert_eq!(gateway.post_dated_payment("new", &date, 1000), "pending");
+    wait_until(|| gateway.withdraw_payment("new"));
+}
+
 /// Together the signatures take longer than the timeout of one.
 #[test]
 fn backlog_does_not_time_out_a_slow_hsm() {
