@@ -1,11 +1,13 @@
 # Payments that a reset of time made due settled out of order
 
-**Found by** a model tester's history check, which did not compare priorities, and whose run is not kept. Two payments of one priority reproduce the symptom on real processes.
+**Found by** a model tester's history check, which did not compare priorities, and whose run is not kept. Two payments of one priority reproduce the symptom on real processes, and a second model tester of the history saw 30 shuffled.
 
 **Cause.** A reset ended all holds, but not the running attempts. A payment whose late refusal was being recorded is in no chain, and came back only after its retry delay of up to 10 s, when later ones were signed.
 Likewise, a later payment that still was in its chain kept an earlier held one out of it, and was signed again first.
 
 **Fix.** At a reset the queue empties its chains, whose signatures are all stale. A payment then waits until each earlier one of its priority has ended its attempt from before the reset.
+
+**What stays.** Until the reset, a later payment whose date window is open passes one that is held for its date, like any held payment. Making it wait would stop the gateway for the whole incident.
 
 **Cost.** After a reset, payments wait for those attempts: one call to the nodes and one retry delay, and with an HSM its queue of late refusals.
 

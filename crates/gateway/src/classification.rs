@@ -299,4 +299,4 @@ impl fmt::Display for Status {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

@@ -2,7 +2,7 @@
 //!
 //! These digests are in the ledger or in journals, so no computation here may change.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_iso20022::{OriginalMessage, OriginalTransaction, find_whole_number};
@@ -148,6 +148,13 @@ fn compute_transfers_hash(batch: &Batch, includes_derived: bool) -> Hash {
     Hash::digest_value("meridel/fingerprint/1", &(batch.atomic, transfers))
 }
 
+pub(crate) fn compute_times_hash(
+    value_date: Option<Date>,
+    times: &BTreeSet<impl BorshSerialize + Ord>,
+) -> Hash {
+    Hash::digest_value("meridel/stated-times/1", &(value_date, times))
+}
+
 /// Is equal for the copies of a batch that the ledger answers with one receipt.
 pub(crate) fn compute_signed_hash(batch: &Batch) -> Hash {
     let fields = (&batch.batch_id, batch.date, compute_transfers_hash(batch, true));
@@ -194,6 +201,8 @@ pub(crate) struct Identity {
     pub has_time_of_day: bool,
     /// Whether its stated times mean other instants under another date, since it has no value date.
     pub has_dated_window: bool,
+    /// The value date and the times that [`BatchContent::stated_times`] covers.
+    pub stated_times: (Option<Date>, BTreeSet<String>),
     /// Its [`BatchContent::stated_times`] in a journal from before 0.4.0, which kept only the limiting times.
     pub limiting_times: Option<Hash>,
     /// Its earliest and latest time, and its `limiting_times`, in such a journal without a time zone.
@@ -223,6 +232,7 @@ impl Identity {
             content: None,
             has_time_of_day: false,
             has_dated_window: false,
+            stated_times: Default::default(),
             limiting_times: None,
             utc_reading: None,
             version_8_uetrs: (0..)

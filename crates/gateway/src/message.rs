@@ -17,7 +17,9 @@ use meridel_types::{
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use crate::identity::SimilarPolicy;
-use crate::identity::{BatchContent, Identity, RowUetrs, compute_transaction_digest, derive_uetr, get_terms};
+use crate::identity::{
+    BatchContent, Identity, RowUetrs, compute_times_hash, compute_transaction_digest, derive_uetr, get_terms,
+};
 
 /// One message of the core banking system.
 #[derive(Clone, Debug)]
@@ -123,7 +125,7 @@ impl Payment {
     }
 
     fn compute_times_hash(&self, times: BTreeSet<&str>) -> Hash {
-        Hash::digest_value("meridel/stated-times/1", &(self.window.value_date, times))
+        compute_times_hash(self.window.value_date, &times)
     }
 
     pub(crate) fn compute_identity(&self) -> Identity {
@@ -135,6 +137,10 @@ impl Payment {
             similar_policy: self.similar_policy,
             has_dated_window: self.window.value_date.is_none() && self.window.get_earliest_ms() > 0,
             has_time_of_day: self.window.has_time_of_day(),
+            stated_times: (
+                self.window.value_date,
+                self.window.list_stated_times().into_iter().map(String::from).collect(),
+            ),
             limiting_times: limiting_times.map(|times| self.compute_times_hash(times)),
             utc_reading: self.window.find_utc_reading().map(|window| {
                 (

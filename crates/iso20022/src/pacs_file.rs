@@ -10,7 +10,7 @@ use crate::{
     directory::reject_unknown_bank,
     format_amount,
     pacs_elements::{Instructions, check_single_body},
-    pacs_times::{build_window, read_value_date},
+    pacs_times::{build_window, read_utc_window, read_value_date},
     parse_amount,
     payment_file::{
         TransferList, check_batch_id, check_transfer_count, generate_batch_id, is_placeholder, merge_value,
@@ -349,7 +349,15 @@ impl<'a> Message<'a> {
             original: original.clone(),
         };
         let (instructions, check) = Instructions::collect(self.document, self.application_header);
-        let window = build_window(&instructions.time_fields, &options.business_time_zone, self.group_header);
+        let (time_fields, zone) = (&instructions.time_fields, &options.business_time_zone);
+        let window = build_window(time_fields, zone, self.group_header);
+        // An earlier release may have paid a file whose times now need a zone, so its refusal keeps that reading.
+        if window.is_err()
+            && !zone.is_configured()
+            && let Some(utc_window) = read_utc_window(time_fields, self.group_header)
+        {
+            return file.apply_instructions(totals.and(check).and(window.map(drop)), Ok(utc_window));
+        }
         file.apply_instructions(totals.and(check), window)
     }
 }

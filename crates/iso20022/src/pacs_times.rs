@@ -142,7 +142,10 @@ impl WindowBuilder<'_> {
             StatedTime::parse(date_time, &zone).ok_or_else(|| reject_value(element, &text, form))
         };
         let mut source = format!("{} {text}", element.get_name());
-        self.window.stated_times.extend((!matches!(field, ValueDate)).then(|| source.clone()));
+        self.window
+            .stated_times
+            .get_or_insert_default()
+            .extend((!matches!(field, ValueDate)).then(|| source.clone()));
         let readings = match field {
             ValueDate => return Ok(()),
             Earliest | Latest => parse_time(&text, DATE_TIME_FORM)?.get_readings(0),
@@ -209,11 +212,18 @@ pub(crate) fn build_window(
     group_header: Element,
 ) -> Result<SettlementWindow, Rejection> {
     let mut window = read_window(time_fields, zone, group_header)?;
-    if zone.is_configured() && !window.stated_times.is_empty() {
-        window.utc_reading =
-            read_window(time_fields, &BusinessTimeZone(TimeZone::UTC), group_header).ok().map(Box::new);
+    if zone.is_configured() && !window.list_stated_times().is_empty() {
+        window.utc_reading = read_utc_window(time_fields, group_header).map(Box::new);
     }
     Ok(window)
+}
+
+/// Returns the window that an earlier release without a configured zone gave to these fields.
+pub(crate) fn read_utc_window(
+    time_fields: &[(TimeField, Element)],
+    group_header: Element,
+) -> Option<SettlementWindow> {
+    read_window(time_fields, &BusinessTimeZone(TimeZone::UTC), group_header).ok()
 }
 
 fn read_window(

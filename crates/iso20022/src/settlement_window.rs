@@ -23,9 +23,10 @@ pub struct SettlementWindow {
     latest: Option<TimeLimit>,
     /// Whether `latest` is the end of a day, and not a time of day.
     ends_with_day: bool,
-    /// Each stated time with its field, whether or not it is the limit.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub(crate) stated_times: BTreeSet<String>,
+    /// Each stated time with its field, whether or not it is the limit. `None` if the window is unrestricted,
+    /// or from before 0.4.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) stated_times: Option<BTreeSet<String>>,
     /// The window of the same times in UTC, if the file states any and was read in a configured zone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) utc_reading: Option<Box<Self>>,
@@ -60,7 +61,13 @@ impl SettlementWindow {
 
     /// Returns the times as the file states them, which are the same in every time zone.
     pub fn list_stated_times(&self) -> BTreeSet<&str> {
-        self.list_limiting_times().into_iter().chain(self.stated_times.iter().map(String::as_str)).collect()
+        let stated_times = self.stated_times.iter().flatten().map(String::as_str);
+        self.list_limiting_times().into_iter().chain(stated_times).collect()
+    }
+
+    /// Whether its file may state further times, which a release before 0.4.0 did not store.
+    pub fn may_lack_times(&self) -> bool {
+        self.stated_times.is_none() && !self.is_unrestricted()
     }
 
     /// Returns the stated times that are its limits. A window from before 0.4.0 has no others.
@@ -158,6 +165,7 @@ impl SettlementWindow {
         self.restrict_earliest(first_ms, format_args!("{field_name} {date} ({zone})"));
         self.restrict_latest(last_ms, format_args!("{field_name} {date} ({zone})"));
         self.ends_with_day = ends_with_day;
+        self.stated_times.get_or_insert_default();
     }
 
     pub(crate) fn add_value_date(&mut self, date: Date, zone: &BusinessTimeZone, field_name: &str) {

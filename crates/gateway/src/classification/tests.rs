@@ -213,29 +213,30 @@ fn window_of_an_older_journal_is_the_same_in_another_time_zone() {
     assert_eq!(results, [true, false]);
 }
 
-#[test]
-fn time_that_was_no_limit_in_an_older_journal_makes_no_other_message() {
-    let build_identity = |times: &str, zone: &str, is_old: bool| {
-        let text = format!(
-            "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.009.001.08'><FICdtTrf><GrpHdr><MsgId>rent</MsgId>\
+/// Parses a message for tomorrow with the elements `times`. If `is_old`, its window is as 0.3.0 stored it.
+pub(crate) fn parse_timed_payment(times: &str, zone: &str, is_old: bool) -> Payment {
+    let text = format!(
+        "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.009.001.08'><FICdtTrf><GrpHdr><MsgId>rent</MsgId>\
              <CreDtTm>{TODAY}T09:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs></GrpHdr><CdtTrfTxInf>\
              <PmtId><EndToEndId>E</EndToEndId></PmtId><IntrBkSttlmAmt Ccy='EUR'>1.00</IntrBkSttlmAmt>\
              <IntrBkSttlmDt>{TOMORROW}</IntrBkSttlmDt><SttlmTmReq>{times}</SttlmTmReq>\
              <InstgAgt><FinInstnId><BICFI>B001ZZT0</BICFI></FinInstnId></InstgAgt>\
              <InstdAgt><FinInstnId><BICFI>B002ZZT0</BICFI></FinInstnId></InstdAgt></CdtTrfTxInf></FICdtTrf></Document>"
-        );
-        let options = ParseOptions { business_time_zone: zone.parse().unwrap(), ..Default::default() };
-        let file = parse_payment_file(text.as_bytes(), &options, &Directory::without_ledger()).unwrap();
-        let batch =
-            file.build_batch(meridel_types::Hash::ZERO, BankId::from_devnet_index(0), u64::MAX).unwrap();
-        let mut window = serde_json::to_value(&file.window).unwrap();
-        window
-            .as_object_mut()
-            .unwrap()
-            .retain(|key, _| !is_old || !["stated_times", "utc_reading"].contains(&key.as_str()));
-        Payment::from_message(batch, file.original, serde_json::from_value(window).unwrap())
-            .compute_identity()
-    };
+    );
+    let options = ParseOptions { business_time_zone: zone.parse().unwrap(), ..Default::default() };
+    let file = parse_payment_file(text.as_bytes(), &options, &Directory::without_ledger()).unwrap();
+    let batch = file.build_batch(meridel_types::Hash::ZERO, BankId::from_devnet_index(0), u64::MAX).unwrap();
+    let mut window = serde_json::to_value(&file.window).unwrap();
+    window
+        .as_object_mut()
+        .unwrap()
+        .retain(|key, _| !is_old || !["stated_times", "utc_reading"].contains(&key.as_str()));
+    Payment::from_message(batch, file.original, serde_json::from_value(window).unwrap())
+}
+
+#[test]
+fn time_that_was_no_limit_in_an_older_journal_makes_no_other_message() {
+    let build_identity = |times, zone, is_old| parse_timed_payment(times, zone, is_old).compute_identity();
     for times in ["<FrTm>09:00:00+09:00</FrTm>", "<FrTm>00:00:00</FrTm>", "<RjctTm>24:00:00</RjctTm>"] {
         let content = build_identity(times, "UTC", true).content.unwrap();
         let old = KnownBatch { batch_id: "rent".into(), content, status: HELD };

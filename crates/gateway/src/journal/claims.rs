@@ -24,7 +24,7 @@ pub(super) struct Claim {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct StoredContent(pub BatchContent, Trailing<Hash>);
+pub(super) struct StoredContent(BatchContent, Trailing<Hash>);
 
 impl StoredContent {
     pub fn new(content: BatchContent) -> Self {

@@ -1,22 +1,25 @@
 //! Withdrawals. Each is a record of its own that is never deleted. It is published on the ledger, from which
 //! a journal that was rolled back, or replaced, reads it before its next signature.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_iso20022::generate_batch_id;
 use meridel_types::{Error, Hash, decode, encode};
 
 use super::{
     Journal, StoredPayment,
-    claims::{StoredContent, find_signature, remove_revoked_signature},
+    claims::{find_signature, remove_revoked_signature},
     earlier_readings::has_suspect_reading,
     keys::{Table, get_final_number},
     known::{KnownReader, is_retry},
     payments::{find_payment, list_payments, record_result},
-    records::Records,
+    records::{Records, Trailing},
 };
 use crate::{
     classification::{KnownBatch, Status},
-    identity::{Identity, compute_signed_hash},
+    identity::{BatchContent, Identity, compute_signed_hash, compute_times_hash},
     message::Payment,
     result::{PaymentResult, Refusal},
 };
@@ -35,6 +38,42 @@ pub(crate) enum Withdrawal {
     /// The payment has another result, or a node may hold it.
     TooLate(StoredPayment),
     NotFound,
+}
+
+/// After the content come its `stated_times`, and those times themselves if the file may have stated more.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct WithdrawnContent(BatchContent, Trailing<(Hash, Trailing<BTreeSet<String>>)>);
+
+impl WithdrawnContent {
+    fn new(payment: &Payment) -> Self {
+        let (content, window) = (payment.compute_content(), &payment.window);
+        let known_times = window
+            .may_lack_times()
+            .then(|| window.list_stated_times().into_iter().map(String::from).collect());
+        let times = content.stated_times.map(|hash| (hash, Trailing(known_times)));
+        Self(content, Trailing(times))
+    }
+
+    /// Returns the contents to compare with `message`. A release before 0.4.0 kept only the times that were
+    /// limits in its zone and by its rules, so any message with all of those may be the withdrawn one.
+    fn list_contents(self, message: &Identity) -> Vec<BatchContent> {
+        let (Self(content, Trailing(stored)), (value_date, times)) = (self, &message.stated_times);
+        let mut hashes = vec![stored.as_ref().map(|&(hash, _)| hash)];
+        let may_state_more = match stored {
+            Some((hash, Trailing(known_times))) => known_times.is_some_and(|known| {
+                known.is_subset(times) && compute_times_hash(*value_date, &known) == hash
+            }),
+            // Version 0.1.0 kept not even the value date.
+            None => {
+                content.latest_ms.is_none()
+                    && message.content.as_ref().is_some_and(|new| new.date == content.date)
+            }
+        };
+        if may_state_more {
+            hashes.push(Some(compute_times_hash(*value_date, times)));
+        }
+        hashes.into_iter().map(|stated_times| BatchContent { stated_times, ..content.clone() }).collect()
+    }
 }
 
 impl Journal {
@@ -87,7 +126,7 @@ impl Journal {
 
 /// Returns the `message` of the payment's [`meridel_types::Withdrawal`]. Ledgers hold this encoding.
 pub(crate) fn encode_withdrawal(payment: &Payment) -> Vec<u8> {
-    encode(&(&payment.batch.batch_id, StoredContent::new(payment.compute_content())))
+    encode(&(&payment.batch.batch_id, WithdrawnContent::new(payment)))
 }
 
 fn read_min_check_size(records: Records) -> Result<u64> {
@@ -146,7 +185,7 @@ pub(super) fn record_unpublished_withdrawal(records: Records, payment: &Payment)
 
 /// Returns the withdrawn batch id, or `None` for a `message` that no gateway has encoded.
 pub(super) fn insert_withdrawal(records: Records, message: &[u8]) -> Result<Option<String>> {
-    let Ok((batch_id, content)) = decode::<(String, StoredContent)>(message) else { return Ok(None) };
+    let Ok((batch_id, content)) = decode::<(String, WithdrawnContent)>(message) else { return Ok(None) };
     let key = Table::WithdrawnTransfers.build_key(&[&content.0.transfers_hash.0, batch_id.as_bytes()]);
     records.put_value(&key, &batch_id)?;
     let key = Table::Withdrawals.build_id_key(&batch_id, &compute_message_hash(message).0);
@@ -203,19 +242,77 @@ pub(super) fn find_withdrawn_generated_id(
 /// Whether `message` is a retry of a withdrawn payment.
 pub(super) fn is_withdrawn(records: Records, message: &Identity) -> Result<bool> {
     for batch_id in [&message.batch_id].into_iter().chain(&message.placeholder_id) {
-        for (_, (batch_id, content)) in
-            records.list_prefix(&Table::Withdrawals.build_id_key(batch_id, &[]))?
+        for (_, (batch_id, content)) in records
+            .list_prefix::<(String, WithdrawnContent)>(&Table::Withdrawals.build_id_key(batch_id, &[]))?
         {
             let status = Status::Open { sequence: None, is_held: false };
+            let build_batch = |content| KnownBatch { batch_id: batch_id.clone(), content, status };
             // A sender that retries by itself renews `CreDtTm`, which must not move the payment to another day.
             let has_dated_window = message.has_dated_window && !message.has_only_stated_uetrs();
             if is_retry(
                 &Identity { has_dated_window, ..message.clone() },
-                vec![KnownBatch { batch_id, content: StoredContent::into_content(content), status }],
+                content.list_contents(message).into_iter().map(build_batch).collect(),
             ) {
                 return Ok(true);
             }
         }
     }
     Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use meridel_types::Date;
+
+    use super::*;
+    use crate::{classification::tests::parse_timed_payment, identity::SimilarPolicy};
+
+    fn is_covered(withdrawn: &Payment, message: &Payment) -> bool {
+        let (connection, cache) = (rusqlite::Connection::open_in_memory().unwrap(), Default::default());
+        let records = Records(&connection, &cache);
+        records.create_tables().unwrap();
+        insert_withdrawal(records, &encode_withdrawal(withdrawn)).unwrap();
+        is_withdrawn(records, &message.compute_identity()).unwrap()
+    }
+
+    #[test]
+    fn withdrawal_of_a_version_1_payment_covers_the_value_date_that_it_ignored() {
+        let message = parse_timed_payment("", "UTC", false);
+        let mut next_day = message.clone();
+        next_day.batch.date.0 += 1;
+        for (similar_policy, expected) in
+            [(SimilarPolicy::RefuseOnSameDate, true), (SimilarPolicy::Refuse, false)]
+        {
+            let withdrawn = Payment { window: Default::default(), similar_policy, ..message.clone() };
+            assert_eq!(
+                [&message, &next_day].map(|message| is_covered(&withdrawn, message)),
+                [expected, false]
+            );
+        }
+    }
+
+    #[test]
+    fn withdrawal_of_an_older_release_covers_the_times_that_it_did_not_store() {
+        const DEADLINES: &str = "<TillTm>22:00:00</TillTm><RjctTm>22:30:00Z</RjctTm>";
+        for (withdrawn, is_old, sent, expected) in [
+            (DEADLINES, true, DEADLINES, true),
+            ("<FrTm>00:00:00</FrTm>", true, "<FrTm>00:00:00</FrTm>", true),
+            (DEADLINES, false, DEADLINES, true),
+            (DEADLINES, true, "<TillTm>21:00:00</TillTm><RjctTm>22:30:00Z</RjctTm>", false),
+            ("<TillTm>22:00:00</TillTm>", false, DEADLINES, false),
+            ("", false, DEADLINES, false),
+        ] {
+            let payment = parse_timed_payment(withdrawn, "Europe/Berlin", is_old);
+            assert!(is_covered(&payment, &payment));
+            let message = parse_timed_payment(sent, "America/New_York", false);
+            let mut next_day = message.clone();
+            next_day.window.value_date = message.window.value_date.map(|date| Date(date.0 + 1));
+            assert_eq!(
+                [message, next_day].map(|message| is_covered(&payment, &message)),
+                [expected, false],
+                "{:?}",
+                (withdrawn, is_old, sent)
+            );
+        }
+    }
 }

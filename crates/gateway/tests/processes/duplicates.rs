@@ -326,6 +326,26 @@ pub fn refused_file_is_a_retry_only_with_the_same_value_date() {
     }
 }
 
+/// Without a zone, 0.3.0 read times as this release does in a configured UTC.
+pub fn settled_file_whose_time_now_needs_a_zone_keeps_its_receipt() {
+    let cluster = Cluster::start_at_noon();
+    let build_message = |message_id, time| {
+        let elements = format!("<SttlmTmReq><RjctTm>{time}</RjctTm></SttlmTmReq><InstgAgt>");
+        build_dated(message_id, 1, 1, 0).replace("<InstgAgt>", &elements)
+    };
+    let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}business_time_zone = 'UTC'")).unwrap();
+    assert_eq!(gateway.post_xml("", &build_message("paid", "08:00:00+09:00")).list_codes(), ["ACSC"]);
+    drop(gateway);
+    let gateway = cluster.start_gateway(0);
+    for (message, expected) in [
+        (build_message("paid", "08:00:00+09:00"), "ACSC"),
+        (build_message("paid", "07:00:00+09:00"), "DU01"),
+        (build_message("new", "08:00:00+09:00").replace("000000000001", "000000000002"), "DT01"),
+    ] {
+        assert_eq!(gateway.post_until_available(&message).list_codes(), [expected]);
+    }
+}
+
 pub fn invalid_file_names_its_settled_transaction_id() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway(0);

@@ -130,6 +130,7 @@ fn list_tests() -> Vec<Trial> {
         upgrade::known_issue_a_checkpointed_version_1_payment_without_a_uetr_is_not_paid_unattended,
         similar_payments::later_declaration_hides_no_settled_payment,
         duplicates::refused_file_is_a_retry_only_with_the_same_value_date,
+        duplicates::settled_file_whose_time_now_needs_a_zone_keeps_its_receipt,
         duplicates::invalid_file_names_its_settled_transaction_id,
         withdrawals::withdrawal_outlasts_a_refusal_under_the_next_generated_id,
         withdrawals::message_is_unchanged_in_another_time_zone,
