@@ -10,7 +10,10 @@ use std::{
 };
 
 use meridel_types::{ChainLink, Nonce};
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::{oneshot, watch},
+    time::Instant,
+};
 
 use crate::{
     journal::PendingPayment,
@@ -124,6 +127,15 @@ struct Slot {
     progress: watch::Sender<Progress>,
     /// Is set when it joins its chain.
     link_number: u64,
+    /// Ends the wait for the receipt of its last signature.
+    cancellation: Option<oneshot::Sender<()>>,
+}
+
+impl Slot {
+    /// Returns false if the attempt has ended, or was cancelled before.
+    fn cancel_attempt(&mut self) -> bool {
+        self.cancellation.take().is_some_and(|sender| sender.send(()).is_ok())
+    }
 }
 
 /// The conditions that keep a batch behind the earlier ones of its chain.
@@ -132,6 +144,8 @@ pub(crate) struct ChainConditions {
     /// A batch id and its progress.
     pub predecessor: Option<(String, watch::Receiver<Progress>)>,
     pub link: Option<ChainLink>,
+    /// Gets a value once the batch must be signed again.
+    pub cancellation: Option<oneshot::Receiver<()>>,
 }
 
 /// The last link number. It starts at random, so that no link of an earlier process satisfies one of this.
@@ -239,6 +253,7 @@ impl Queue {
                 due_since: (!is_held).then_some(acceptance),
                 progress: watch::Sender::new(Progress::Pending { reason, earliest_ms: 0 }),
                 link_number: 0,
+                cancellation: None,
             };
             self.expiry_starts.extend(expiry_start.map(|start| (sequence, start)));
             self.withdrawal_requests.extend(has_withdrawal_request.then_some(sequence));
@@ -396,7 +411,8 @@ impl Queue {
         for lane in &mut self.lanes {
             (lane.chain, lane.chain_load) = Default::default();
         }
-        for (&sequence, slot) in self.slots.iter().filter(|(_, slot)| slot.stage == Stage::Running) {
+        for (&sequence, slot) in self.slots.iter_mut().filter(|(_, slot)| slot.stage == Stage::Running) {
+            slot.cancel_attempt();
             self.lanes[slot.candidate.payment.priority as usize].outdated.insert(sequence);
         }
     }
@@ -422,7 +438,8 @@ impl Queue {
             self.link_counter.0 += 1;
             slot.link_number = self.link_counter.0;
         }
-        slot.candidate.may_be_signed = true;
+        let (sender, cancellation) = oneshot::channel();
+        (slot.candidate.may_be_signed, slot.cancellation) = (true, Some(sender));
         self.start_resolution(sequence);
         self.set_signed(sequence, true);
         let chain = &self.lanes[priority as usize].chain;
@@ -435,6 +452,7 @@ impl Queue {
             predecessor: predecessor
                 .map(|slot| (slot.candidate.payment.batch.batch_id.clone(), slot.progress.subscribe())),
             link: (chain.len() > 1).then_some(ChainLink { is_urgent, number, min_previous }),
+            cancellation: Some(cancellation),
         }
     }
 
@@ -466,10 +484,16 @@ impl Queue {
     }
 
     /// Ignores the record of a refusal, which has no deadline and may have a long queue for an HSM.
+    /// Cancels the attempts of the payment's successors, since a batch that follows another is sent to too few
+    /// nodes for a refusal. They would become stale one at a time.
     pub fn record_stale_check(&mut self, sequence: u64) {
-        if self.lanes.iter().any(|lane| lane.chain.contains(&sequence)) {
-            self.stale.insert(sequence);
-        }
+        let Some(lane) = self.lanes.iter().find(|lane| lane.chain.contains(&sequence)) else { return };
+        self.stale.insert(sequence);
+        let successors = lane.chain.range(sequence + 1..);
+        self.stale.extend(
+            successors
+                .take_while(|successor| self.slots.get_mut(successor).is_some_and(Slot::cancel_attempt)),
+        );
     }
 
     /// Whether a payment with a stale check is making its next attempt.

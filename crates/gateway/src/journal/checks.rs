@@ -426,7 +426,12 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Signatu
     let classification = classify_message(&message, &known);
     // A copy at a node can still settle, so only the ledger can reject the payment, unless it has the id.
     let is_decided = match classification {
-        Classification::Retry(batch) => matches!(batch.status, Status::Ordered { .. }),
+        // To the ledger another spelling is another id, and only a settled transfer keeps this copy from paying.
+        Classification::Retry(&KnownBatch {
+            ref batch_id,
+            status: Status::Ordered { rejected_count, .. },
+            ..
+        }) => !may_settle || *batch_id == message.batch_id || rejected_count < message.transfers.len(),
         Classification::Conflict(batch) => {
             matches!(batch.status, Status::Ordered { .. }) && batch.batch_id == message.batch_id
         }
@@ -452,7 +457,7 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Signatu
         _ if is_withdrawn(records, &message)? => match may_settle {
             true => {
                 let cause = format!(
-                    "batch {:?} was withdrawn, and a correction with its transfers is pending",
+                    "batch {:?} was withdrawn, but a signed copy or correction with its transfers may still settle",
                     message.batch_id
                 );
                 Verdict::Wait(Delay::Behind { cause, sequence: None })

@@ -249,8 +249,10 @@ pub(super) fn is_withdrawn(records: Records, message: &Identity) -> Result<bool>
             let build_batch = |content| KnownBatch { batch_id: batch_id.clone(), content, status };
             // A sender that retries by itself renews `CreDtTm`, which must not move the payment to another day.
             let has_dated_window = message.has_dated_window && !message.has_only_stated_uetrs();
+            // Nor must a new batch date beside the same value date.
+            let has_creation_date = message.has_creation_date || message.stated_times.0.is_some();
             if is_retry(
-                &Identity { has_dated_window, ..message.clone() },
+                &Identity { has_dated_window, has_creation_date, ..message.clone() },
                 content.list_contents(message).into_iter().map(build_batch).collect(),
             ) {
                 return Ok(true);
@@ -283,7 +285,8 @@ mod tests {
         for (similar_policy, expected) in
             [(SimilarPolicy::RefuseOnSameDate, true), (SimilarPolicy::Refuse, false)]
         {
-            let withdrawn = Payment { window: Default::default(), similar_policy, ..message.clone() };
+            let mut withdrawn = Payment { window: Default::default(), similar_policy, ..message.clone() };
+            withdrawn.batch.not_before_ms = None;
             assert_eq!(
                 [&message, &next_day].map(|message| is_covered(&withdrawn, message)),
                 [expected, false]
@@ -293,12 +296,12 @@ mod tests {
 
     #[test]
     fn withdrawal_of_an_older_release_covers_the_times_that_it_did_not_store() {
-        const DEADLINES: &str = "<TillTm>22:00:00</TillTm><RjctTm>22:30:00Z</RjctTm>";
+        const DEADLINES: &str = "<TillTm>22:00:00</TillTm><RjctTm>21:30:00Z</RjctTm>";
         for (withdrawn, is_old, sent, expected) in [
             (DEADLINES, true, DEADLINES, true),
             ("<FrTm>00:00:00</FrTm>", true, "<FrTm>00:00:00</FrTm>", true),
             (DEADLINES, false, DEADLINES, true),
-            (DEADLINES, true, "<TillTm>21:00:00</TillTm><RjctTm>22:30:00Z</RjctTm>", false),
+            (DEADLINES, true, "<TillTm>21:00:00</TillTm><RjctTm>21:30:00Z</RjctTm>", false),
             ("<TillTm>22:00:00</TillTm>", false, DEADLINES, false),
             ("", false, DEADLINES, false),
         ] {

@@ -66,6 +66,10 @@ const HSM_CHECK_COUNT: usize = 8;
 /// The time for which a round signs with an HSM, which bounds the wait of an urgent payment.
 const HSM_ROUND_DURATION: Duration = Duration::from_secs(1);
 
+#[derive(Debug, thiserror::Error)]
+#[error("the batch must be signed again")]
+struct CancellationError;
+
 /// A fresh read of the ledger.
 struct LedgerRead {
     ledger: LedgerCommitment,
@@ -554,20 +558,28 @@ impl Submitter {
         attempt: &Attempt,
         verdict: Verdict,
         turn: SigningTurn,
-        ChainConditions { predecessor, link }: ChainConditions,
+        ChainConditions { predecessor, link, cancellation }: ChainConditions,
         (sequence, failure_count): (u64, u32),
     ) -> Option<PaymentResult> {
         let (predecessor, predecessor_progress) = predecessor.unzip();
         let sign = |batch| {
             turn.sign_batch(self.driver.adapt_to_rules(Batch { predecessor, chain_link: link, ..batch }))
         };
-        let send = |signed| async move { Ok(self.client.submit_batch(&signed).await?) };
+        let send = |signed| async move {
+            tokio::select! {
+                biased;
+                result = self.client.submit_batch(&signed) => Ok(result?),
+                Some(()) = async { cancellation?.await.ok() } => Err(CancellationError.into()),
+            }
+        };
         let error = match self.driver.complete_attempt(attempt, verdict, sign, send).await {
             Ok(result) => return result,
             Err(error) => error,
         };
         // Midnight or a withdrawal has outdated the check, which the next round repeats.
-        let delay = if is_stale_check(&error) {
+        let delay = if error.is::<CancellationError>() {
+            STALE_RETRY_DELAY
+        } else if is_stale_check(&error) {
             self.lock_queue().record_stale_check(sequence);
             STALE_RETRY_DELAY
         } else {

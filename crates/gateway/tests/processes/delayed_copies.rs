@@ -1,11 +1,21 @@
 //! Batches that a gateway has signed, and that a node keeps and proposes much later.
 
-use std::{fs, process::Command};
+use std::{
+    fs,
+    process::Command,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
-use meridel_types::{BankId, Batch, EntryBody, ErrorCode, MotionAction, ReceiptFile, SignedBatch};
+use meridel_devnet::Node;
+use meridel_types::{
+    BankId, Batch, EntryBody, ErrorCode, MotionAction, ReceiptFile, SignedBatch, Withdrawal,
+};
 use serde_json::{Value, json};
 
-use crate::fixture::*;
+use crate::{fixture::*, proxy::start_proxy};
 
 /// Returns the batch that a gateway signs for `payment`, which stays pending in its journal. A copy of
 /// the cluster orders the batch, and is then discarded. The nodes are stopped afterwards.
@@ -110,4 +120,71 @@ pub fn payments_in_flight_at_midnight_are_signed_again_in_their_order() {
         assert_eq!((&report["status"], &report["position"]), (&json!("settled"), &json!(position)));
     }
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 300);
+}
+
+/// The gateway's own node never answers a batch, so only the head of the chain gets enough refusals.
+pub fn revoked_chain_is_signed_again_as_a_whole_beside_a_cut_off_node() {
+    const PAYMENT_COUNT: u64 = 100;
+    let cluster = Cluster::create();
+    let gateway = cluster.start_gateway(0);
+    for index in 0..PAYMENT_COUNT {
+        assert_eq!(gateway.post_json("wait_ms=0", &build_json(&format!("p{index}"), &[(0, 1)])).status, 202);
+    }
+    drop(gateway);
+    let (nodes, is_cut_off) = (cluster.devnet.get_nodes(), Arc::new(AtomicBool::new(false)));
+    let start_link = |peer: &Node| {
+        let is_cut_off = Arc::clone(&is_cut_off);
+        let address = peer.get_member().addresses.peer.clone();
+        (peer.get_bank(), start_proxy(address, move |_| is_cut_off.load(Ordering::Relaxed)))
+    };
+    for (index, node) in nodes.iter().enumerate() {
+        let peers = if index == 0 { &nodes[1..] } else { &nodes[..1] };
+        node.set_peer_addresses(peers.iter().map(start_link)).unwrap();
+    }
+    cluster.start_nodes();
+    is_cut_off.store(true, Ordering::Relaxed);
+    let withdrawal = Some(Withdrawal { min_ledger_size: 1 << 20, message: vec![1], delegation: None });
+    let revocation =
+        cluster.open_client(0).sign_batch(Batch { withdrawal, ..cluster.build_batch("W/1", &[]) }).unwrap();
+    let (client, runtime) = (cluster.open_client(1), tokio::runtime::Runtime::new().unwrap());
+    let gateway = cluster.start_gateway(0);
+    // The first round has signed all of them.
+    wait_until(|| gateway.get_path("/healthz").status == 200);
+    runtime.block_on(client.submit_batch(&revocation)).unwrap();
+    gateway.wait_for_empty_backlog();
+    let (mut positions, mut head_count) = (Vec::new(), 0);
+    for index in 0..PAYMENT_COUNT {
+        let answer = gateway.get_path(&format!("/v1/payments/p{index}/receipt"));
+        let ReceiptFile { receipt, .. } = serde_json::from_str(&answer.text).unwrap();
+        positions.push(receipt.position);
+        head_count += u64::from(receipt.entry.as_batch().unwrap().predecessor.is_none());
+    }
+    assert!(positions.is_sorted(), "{positions:?}");
+    assert!(head_count < PAYMENT_COUNT / 10, "{head_count} payments had none in flight before them");
+}
+
+/// The payment's own entry shows that no delayed copy of it can settle.
+pub fn rejection_of_another_spelling_is_final_only_for_an_unsigned_payment() {
+    let cluster = Cluster::start_at_noon();
+    let change_allowance =
+        |daily_bytes| cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes });
+    let transfers = [(0, 2 * OPENING_BALANCE as u64)];
+    change_allowance(0);
+    let gateway = cluster.start_gateway(0);
+    wait_until(|| {
+        gateway.post_json("wait_ms=100", &build_json("0042", &transfers)).text.contains("allowance")
+    });
+    drop(gateway);
+    change_allowance(1 << 20);
+    for batch_id in ["42", "43"] {
+        cluster.submit_batch(cluster.build_batch(batch_id, &transfers));
+    }
+    let gateway = cluster.start_gateway(0);
+    for (batch_id, expected) in [("0042", "0042"), ("0043", "43")] {
+        let report = gateway.post_json("wait_ms=90000", &build_json(batch_id, &transfers)).to_json();
+        assert_eq!(report["status"], "rejected");
+        let answer = gateway.get_path(&format!("/v1/payments/{batch_id}/receipt"));
+        let ReceiptFile { receipt, .. } = serde_json::from_str(&answer.text).unwrap();
+        assert_eq!(receipt.entry.as_batch().unwrap().batch_id, expected);
+    }
 }

@@ -2,45 +2,29 @@
 
 use std::{
     fs,
-    io::{self, Read},
-    net::{TcpListener, TcpStream},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    thread,
 };
 
 use meridel_client::{ClientConfig, NodeEndpoint};
 
-use crate::fixture::*;
+use crate::{fixture::*, proxy::start_proxy};
 
 /// Over half of the history, and several times what a start reads besides.
-const MAX_FORWARDED_BYTES: u64 = 5 << 20;
+const MAX_FORWARDED_BYTES: usize = 5 << 20;
 const MAX_START_COUNT: usize = 20;
 
-/// Starts a gateway behind a proxy that stalls a connection after `MAX_FORWARDED_BYTES` from the node,
-/// and then sets `is_stalled`.
+/// Starts a gateway behind a proxy that stalls and sets `is_stalled` once a connection has carried `MAX_FORWARDED_BYTES`.
 fn start_behind_proxy(cluster: &Cluster, is_stalled: Arc<AtomicBool>) -> Gateway {
-    let (listener, client) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.open_client(0));
-    let path = cluster.devnet.get_node(0).get_client_config_path();
-    let nodes =
-        vec![NodeEndpoint { bank: client.get_bank(), stream: listener.local_addr().unwrap().to_string() }];
+    let node = cluster.devnet.get_node(0);
+    let stream = start_proxy(node.get_member().addresses.stream.clone(), move |byte_count| {
+        is_stalled.fetch_or(byte_count > MAX_FORWARDED_BYTES, Ordering::Relaxed)
+    });
+    let (path, nodes) = (node.get_client_config_path(), vec![NodeEndpoint { bank: node.get_bank(), stream }]);
     let config = ClientConfig { nodes, ..ClientConfig::read(&path).unwrap() };
     fs::write(path.with_file_name("proxied.toml"), toml::to_string(&config).unwrap()).unwrap();
-    let address = client.get_genesis().members[0].addresses.stream.clone();
-    thread::spawn(move || {
-        for downstream in listener.incoming().map(|stream| Arc::new(stream.unwrap())) {
-            let (upstream, is_stalled) =
-                (Arc::new(TcpStream::connect(&address).unwrap()), Arc::clone(&is_stalled));
-            let (source, target) = (Arc::clone(&downstream), Arc::clone(&upstream));
-            thread::spawn(move || io::copy(&mut &*source, &mut &*target));
-            thread::spawn(move || {
-                let result = io::copy(&mut (&*upstream).take(MAX_FORWARDED_BYTES), &mut &*downstream);
-                is_stalled.fetch_or(result.ok() == Some(MAX_FORWARDED_BYTES), Ordering::Relaxed);
-            });
-        }
-    });
     cluster.try_start_gateway(0, &format!("{CONFIG}client = 'proxied.toml'")).unwrap()
 }
 

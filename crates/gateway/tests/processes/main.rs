@@ -16,6 +16,7 @@ mod late_files;
 mod openapi;
 mod operations;
 mod ordering;
+mod proxy;
 mod requests;
 mod rollbacks;
 mod similar_payments;
@@ -73,6 +74,9 @@ fn list_tests() -> Vec<Trial> {
         delayed_copies::rejected_payment_never_settles_after_ledger_time_is_reset,
         delayed_copies::delayed_batch_pays_nothing_if_another_client_has_paid_a_transfer,
         delayed_copies::payments_in_flight_at_midnight_are_signed_again_in_their_order,
+        delayed_copies::revoked_chain_is_signed_again_as_a_whole_beside_a_cut_off_node,
+        delayed_copies::rejection_of_another_spelling_is_final_only_for_an_unsigned_payment,
+        withdrawals::withdrawn_file_with_a_value_date_outlasts_a_new_batch_date,
         duplicates::transaction_id_settles_once_under_any_message_id,
         duplicates::transaction_id_settles_once_with_and_without_a_uetr,
         duplicates::spreadsheet_changes_no_identifier,

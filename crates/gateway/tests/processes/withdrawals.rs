@@ -236,3 +236,18 @@ pub fn withdrawal_with_a_time_of_day_outlasts_a_new_creation_date() {
         }
     }
 }
+
+pub fn withdrawn_file_with_a_value_date_outlasts_a_new_batch_date() {
+    let cluster = Cluster::start_at_noon();
+    let gateway = cluster.start_gateway(0);
+    let post = |day_count, value_day_count| {
+        let text = format!(
+            "creditor,currency,amount,value_date\nB002ZZT0,EUR,1.00,{}\n",
+            get_later_date(value_day_count)
+        );
+        gateway.post_payment(&format!("batch_id=rent&date={}", get_later_date(day_count)), "text/csv", &text)
+    };
+    assert_eq!([post(0, 2).status, gateway.confirm_withdrawal("rent")], [202, 200]);
+    assert_eq!(post(1, 2).to_error(), (422, "withdrawn".into()));
+    assert_eq!(post(1, 3).status, 202);
+}

@@ -242,6 +242,9 @@ impl Gateway {
         let url = self.url.split_once('?').unwrap().0;
         let mut response = build_agent()
             .post(format!("{url}?date={date}&batch_id={batch_id}&wait_ms={wait_ms}"))
+            .config()
+            .http_status_as_error(false)
+            .build()
             .header("authorization", format!("Bearer {GATEWAY_TOKEN}"))
             .content_type("text/csv")
             .send("creditor,currency,amount\nB002ZZT0,EUR,10.00\n")

@@ -1,0 +1,11 @@
+# A payment was reported as rejected while its signed copy could settle
+
+**Found by** a model tester of the gateway. The gateway had signed `0042`, and the ledger rejected another journal's `42` for lack of funds. The gateway gave that result as final, and its delayed copy then settled.
+
+**Cause.** Any entry of which the payment is a retry decided it. To the ledger another spelling is another id, and only a settled transfer's UETR stops the copy.
+
+**Fix.** If such an entry has settled nothing and a signed copy can still settle, the payment is signed again, and its own entry decides.
+
+**Cost.** That entry. It can settle if funds have arrived since, as the delayed copy could.
+
+**Test.** `rejection_of_another_spelling_is_final_only_for_an_unsigned_payment` fails without the fix.
