@@ -200,7 +200,7 @@ pub fn copy_changes(
         let _ = [MANIFEST_NAME, TEMPORARY_NAME].map(|name| output.remove(name));
         let _ =
             [HISTORY_DIRECTORY, TABLE_DIRECTORY, LOG_DIRECTORY].map(|name| output.join(name).remove_tree());
-        return Err(error);
+        return Err(error.add_remedy());
     }
     add_progress(summary.byte_count);
     Ok(BackupSummary {

@@ -30,6 +30,21 @@ pub enum Error {
     Damaged(Location, String),
 }
 
+impl Error {
+    /// For a reader beside the node, which schedules no repair. No command makes the node read a whole run.
+    pub fn add_remedy(self) -> Self {
+        match self {
+            Self::Damaged(Location::Table, message) => Self::Damaged(
+                Location::Table,
+                format!(
+                    "{message}; a node rebuilds its duplicate table if that file is deleted while it is stopped"
+                ),
+            ),
+            error => error,
+        }
+    }
+}
+
 impl From<Error> for StoreError {
     fn from(error: Error) -> Self {
         match error {

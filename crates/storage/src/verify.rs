@@ -53,7 +53,8 @@ pub fn verify_directory(
         errors.extend(verify_indexes(&snapshot, options, &mut add_progress).err());
     }
     add_progress(total_bytes);
-    let mut problems: Vec<_> = errors.iter().map(Error::to_string).chain(snapshot.log.damage).collect();
+    let mut problems: Vec<_> =
+        errors.into_iter().map(|error| error.add_remedy().to_string()).chain(snapshot.log.damage).collect();
     if !snapshot.is_manifest_intact {
         problems.push("one of the two copies in the manifest is damaged".into());
     }

@@ -17,6 +17,23 @@ fn create_backup(harness: &Harness) -> Result<u64> {
 }
 
 #[test]
+fn a_backup_that_meets_a_damaged_run_names_a_remedy_that_works() {
+    let mut harness = Harness::start(2);
+    harness.run(&[AppendEntries { count: 300 }, Checkpoint, WaitForCheckpoint]).unwrap();
+    harness.close();
+    let (path, length) = harness.disk.list_files("/data/duplicates").remove(0);
+    harness.disk.edit_file(&path, |content| content[length - 1] ^= 1);
+    for message in
+        [create_backup(&harness).unwrap_err().to_string(), harness.verify().unwrap().problems.concat()]
+    {
+        assert!(message.contains(&path) && message.contains("if that file is deleted"), "{message}");
+    }
+    harness.disk.remove(Path::new(&path)).unwrap();
+    harness.restart_intact();
+    assert_eq!(create_backup(&harness).unwrap(), 300);
+}
+
+#[test]
 fn a_backup_of_an_open_store_has_every_synced_record_and_needs_no_archive() {
     for seed in 0..24 {
         let mut harness = Harness::start(seed);

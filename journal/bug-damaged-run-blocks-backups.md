@@ -1,0 +1,10 @@
+# A damaged run failed every backup, and no remedy was named
+
+**Found by** a model tester of the operator's tools, who flipped one bit in the records of a run.
+
+**Cause.** The node reads those records only for a duplicate or a merge. The documented `audit --node` reads only entries, and a start only filters.
+
+**Fix.** The errors of `backup` and `doctor --verify-data`, and the docs, name the remedy: a start rebuilds the table if the file is missing. Those commands promise to write nothing to the data directory,
+so they leave no marker. Scrubbing the runs was not tried: its only repair stops the node, for damage that no request may ever meet.
+
+**Test.** `a_backup_that_meets_a_damaged_run_names_a_remedy_that_works` failed without the fix.
