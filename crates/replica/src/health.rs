@@ -247,7 +247,8 @@ impl<S: Store> Replica<S> {
         let is_catching_up = self.chain.is_detached() || self.is_recovering();
         let was_catching_up = std::mem::replace(&mut self.health.was_catching_up, is_catching_up);
         self.log.is_sync_needed |= was_catching_up && !is_catching_up;
-        let is_stalled = self.log.compute_sync_wait_us(now_us) >= SYNC_TIMEOUT_US;
+        let disk_wait_us = self.log.compute_sync_wait_us(now_us).max(self.store.measure_log_write_us());
+        let is_stalled = disk_wait_us >= SYNC_TIMEOUT_US;
         if std::mem::replace(&mut self.health.is_disk_stalled, is_stalled) != is_stalled {
             self.count_event(if is_stalled { DISK_STALL_COUNTER } else { ENDED_DISK_STALL_COUNTER });
         }

@@ -135,6 +135,11 @@ pub trait Store: ProofSource<Error = StoreError> {
         false
     }
 
+    /// Returns the age of the log's write in progress, or 0. That write may be one that no sync has requested.
+    fn measure_log_write_us(&self) -> u64 {
+        0
+    }
+
     /// Works on the repair of damaged pages for a few milliseconds.
     fn advance_repair(&mut self) -> Result<RepairStep, StoreError>;
 

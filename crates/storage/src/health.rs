@@ -1,8 +1,8 @@
-//! The state that all threads of a store share: its first failure, and the backlog of writes.
+//! The state that all threads of a store share: its first failure, and the backlog and age of writes.
 
 use std::{
     sync::{
-        Arc, OnceLock,
+        Arc, Mutex, OnceLock, PoisonError,
         atomic::{AtomicUsize, Ordering},
     },
     thread,
@@ -27,11 +27,18 @@ pub struct Health {
     on_synced: SyncCallback,
     failure: OnceLock<StoreError>,
     backlog_bytes: AtomicUsize,
+    log_write_start: Mutex<Option<Instant>>,
 }
 
 impl Health {
     pub fn new(root: Directory, on_synced: SyncCallback) -> Arc<Self> {
-        Arc::new(Self { root, on_synced, failure: OnceLock::new(), backlog_bytes: AtomicUsize::new(0) })
+        Arc::new(Self {
+            root,
+            on_synced,
+            failure: OnceLock::new(),
+            backlog_bytes: AtomicUsize::new(0),
+            log_write_start: Mutex::default(),
+        })
     }
 
     pub fn check(&self) -> Result<(), StoreError> {
@@ -86,6 +93,16 @@ impl Health {
         }
         self.backlog_bytes.fetch_add(byte_count, Ordering::Relaxed);
         Ok(())
+    }
+
+    pub fn set_log_write_start(&self, start_time: Option<Instant>) {
+        *self.log_write_start.lock().unwrap_or_else(PoisonError::into_inner) = start_time;
+    }
+
+    /// Returns the age of the log's write in progress, or zero.
+    pub fn measure_log_write(&self) -> Duration {
+        let start_time = *self.log_write_start.lock().unwrap_or_else(PoisonError::into_inner);
+        start_time.map_or(Duration::ZERO, |start_time| start_time.elapsed())
     }
 
     pub fn has_backlog(&self) -> bool {

@@ -425,6 +425,10 @@ impl Store for DiskStore {
         self.scrubber.has_read_failure() || self.is_archive_hung()
     }
 
+    fn measure_log_write_us(&self) -> u64 {
+        self.health.measure_log_write().as_micros() as u64
+    }
+
     fn is_archive_hung(&self) -> bool {
         self.get_archive_reader().is_some_and(|reader| reader.watchdog.is_hung())
     }

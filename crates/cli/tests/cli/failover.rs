@@ -10,10 +10,11 @@ use std::{
 use meridel_devnet::{Node, ShiftedClock};
 use meridel_keystore::generate_token;
 use meridel_node::NodeConfig;
+use meridel_types::api::{NodeStatus, STARTED_SYNC_COUNTER, SYNC_COUNTER};
 use serde_json::json;
 
 use crate::{
-    harness::{OPENING_BALANCE, Workspace, get_bank, get_config, wait_until},
+    harness::{OPENING_BALANCE, READY_TIMEOUT, Workspace, get_bank, get_config, wait_until},
     lifecycle::ChildGuard,
 };
 
@@ -337,12 +338,7 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, long offset) {
 }
 "#;
 
-#[test]
-fn failover_does_not_count_a_voter_whose_disk_hung_while_the_ledger_was_idle() {
-    let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
-    let (devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
-    prepare_site(&workspace, STANDBY, port_owner.get_node(0), "");
-    let dry_run = format!("{} --dry-run", approve_failover(&workspace, STANDBY));
+fn start_with_hang_library(workspace: &Workspace, index: usize) -> ChildGuard {
     workspace.write_file("hang.c", HANG_LIBRARY_SOURCE);
     let [library, source] = ["hang.so", "hang.c"].map(|name| workspace.get_path(name));
     assert!(
@@ -353,11 +349,39 @@ fn failover_does_not_count_a_voter_whose_disk_hung_while_the_ledger_was_idle() {
             .unwrap()
             .success()
     );
+    let mut command = workspace.build_command(&format!("node --config banks/{}/node.toml", get_bank(index)));
+    ChildGuard(command.env("LD_PRELOAD", library).stderr(Stdio::null()).spawn().unwrap())
+}
+
+#[test]
+fn a_registered_bank_whose_disk_hangs_is_not_ready() {
+    let workspace = Workspace::new();
+    let mut devnet = workspace.start_cluster(4);
+    let node = devnet.add_bank(None).unwrap();
+    let _node = start_with_hang_library(&workspace, 4);
+    workspace.pass_motion("register banks/B005ZZT0/member.json");
+    node.wait_for_status(READY_TIMEOUT, |status| status.check_readiness().is_ok()).unwrap();
+    workspace.settle_payment(0, "before");
+    // A sync that the end of its catch-up has requested must not meet the hang.
+    let is_synced =
+        |status: &NodeStatus| status.counters.get(SYNC_COUNTER) == status.counters.get(STARTED_SYNC_COUNTER);
+    node.wait_for_status(READY_TIMEOUT, |status| status.ledger_size == 2 && is_synced(status)).unwrap();
+    workspace.write_file("hang", "");
+    workspace.settle_payment(0, "during");
+    let status = node.wait_for_status(READY_TIMEOUT, NodeStatus::is_disk_stalled).unwrap();
+    assert!(status.check_readiness().unwrap_err().message.contains("disk"));
+    fs::remove_file(workspace.get_path("hang")).unwrap();
+    node.wait_for_status(READY_TIMEOUT, |status| status.check_readiness().is_ok()).unwrap();
+}
+
+#[test]
+fn failover_does_not_count_a_voter_whose_disk_hung_while_the_ledger_was_idle() {
+    let (workspace, port_workspace) = (Workspace::new(), Workspace::new());
+    let (devnet, port_owner) = (workspace.start_cluster(4), port_workspace.create_cluster(4));
+    prepare_site(&workspace, STANDBY, port_owner.get_node(0), "");
+    let dry_run = format!("{} --dry-run", approve_failover(&workspace, STANDBY));
     devnet.get_node(3).stop().unwrap();
-    let mut command = workspace.build_command("node --config banks/B004ZZT0/node.toml");
-    let _node = crate::lifecycle::ChildGuard(
-        command.env("LD_PRELOAD", library).stderr(std::process::Stdio::null()).spawn().unwrap(),
-    );
+    let _node = start_with_hang_library(&workspace, 3);
     wait_until(|| workspace.run_command(&dry_run).status.success());
     workspace.write_file("hang", "");
     workspace.run_failing(&dry_run, "2 other voters report");

@@ -104,6 +104,7 @@ impl Committer {
                 byte_count += submission.byte_count;
             }
             let position = self.writer.end;
+            self.health.set_log_write_start(Some(Instant::now()));
             if !records.is_empty()
                 && let Err(error) =
                     self.writer.write_group(&records, |end| self.allocator.wait_for_segments(end))
@@ -112,6 +113,7 @@ impl Committer {
                 self.health.fail(error);
                 break;
             }
+            self.health.set_log_write_start(None);
             if let Some(id) = sync_id {
                 self.health.report_synced(id);
             }
