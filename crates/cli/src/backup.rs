@@ -70,6 +70,19 @@ pub fn check_store(directory: &Path, options: &StoreOptions) -> Result<StoreSumm
     Ok(summary)
 }
 
+/// Fails unless the store in `directory` is of the bank and chain of `config`.
+pub fn check_identity(directory: &Path, summary: &StoreSummary, config: &NodeConfig) -> Result<()> {
+    let StoreSummary { bank, chain_id, .. } = *summary;
+    let expected_chain_id = read_genesis(&config.genesis)?.compute_chain_id();
+    ensure!(
+        (bank, chain_id) == (config.bank, expected_chain_id),
+        "{} holds the data of {bank} on chain {chain_id}, expected {} on chain {expected_chain_id}",
+        directory.display(),
+        config.bank
+    );
+    Ok(())
+}
+
 /// A restore accepts a store with a gap, but nothing may report it as a full copy.
 pub fn check_completeness(directory: &Path, summary: &StoreSummary) -> Result<()> {
     let Some(defect) = summary.recovered.find_copy_defect(summary.missing_entry_count)? else {
@@ -144,14 +157,7 @@ pub fn restore_backup(arguments: RestoreArguments, output: &Output) -> Result<()
         config.data_directory.display()
     );
     // A backup includes the archived segments, so it is read without `archive_directory`.
-    let StoreSummary { bank, chain_id, .. } = check_store(backup, &StoreOptions::default())?;
-    let expected_chain_id = read_genesis(&config.genesis)?.compute_chain_id();
-    ensure!(
-        (bank, chain_id) == (config.bank, expected_chain_id),
-        "{} is a backup of {bank} on chain {chain_id}, expected {} on chain {expected_chain_id}",
-        backup.display(),
-        config.bank
-    );
+    check_identity(backup, &check_store(backup, &StoreOptions::default())?, &config)?;
     let summary = show_byte_progress(|report| {
         meridel_storage::restore_backup(backup, &config.data_directory, &config.storage, report)
     })

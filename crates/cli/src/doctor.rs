@@ -2,7 +2,7 @@
 
 use std::{
     io::Write,
-    net::TcpListener,
+    net::{SocketAddr, TcpListener},
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::mpsc,
@@ -30,7 +30,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::{
-    backup::{check_completeness, check_store},
+    backup::{check_completeness, check_identity, check_store},
     connect::ClientArguments,
     describe::{describe_halt, describe_membership, format_banks, format_name, format_time},
     key_history::UsedKeys,
@@ -438,8 +438,10 @@ async fn check_node(
                 format!("{ledger_size} checkpointed entries and {log_record_count} log records are intact"),
             )
         };
-        let summary = check_store(&config.data_directory, &config.storage)
-            .and_then(|summary| check_completeness(&config.data_directory, &summary).map(|()| summary));
+        let summary = check_store(&config.data_directory, &config.storage).and_then(|summary| {
+            check_identity(&config.data_directory, &summary, &config)?;
+            check_completeness(&config.data_directory, &summary).map(|()| summary)
+        });
         checks.add_check("data", summary.map(describe));
     }
 }
@@ -477,23 +479,36 @@ fn check_standby_listeners(config: &NodeConfig) -> Result<Finding> {
         TcpListener::bind((listener.ip(), 0))
             .with_context(|| format!("this host cannot listen on {listener}"))?;
         ensure!(
-            listener.port() == 0 || !listeners[..index].contains(listener),
-            "two listeners use {listener}"
+            !listeners[..index]
+                .iter()
+                .any(|other| is_covered(listener, other) || is_covered(other, listener)),
+            "two listeners use port {}",
+            listener.port()
         );
     }
     Ok((Level::Ok, "this host has the listeners' addresses".into()))
 }
 
-/// The node runs without its archive, so a failure is a warning.
+/// Returns true if a listener on `other` also takes `address`. `[::]` takes the addresses of IPv4 too.
+fn is_covered(address: &SocketAddr, other: &SocketAddr) -> bool {
+    let is_wildcard = other.ip().is_unspecified() && (other.is_ipv6() || address.is_ipv4());
+    address.port() != 0 && address.port() == other.port() && (is_wildcard || address.ip() == other.ip())
+}
+
+/// The node runs with an archive that is missing or unwritable, but does not start with one that it cannot enter.
 fn check_archive(directory: &Path) -> Result<Finding> {
     let ((sender, receiver), directory) = (mpsc::channel(), directory.to_owned());
     // The volume may hang. The node creates a missing directory.
     thread::spawn(move || {
-        sender.send(check_disk(directory.ancestors().find(|path| path.exists()).unwrap_or(Path::new("."))))
+        sender.send(match directory.join(".").try_exists() {
+            Ok(_) => check_disk(directory.ancestors().find(|path| path.exists()).unwrap_or(Path::new(".")))
+                .or_else(|error| warn_if(true, format!("{error:#}"))),
+            Err(error) => Err(anyhow!("cannot enter {}: {error}", directory.display())),
+        })
     });
-    let result =
-        receiver.recv_timeout(PROBE_TIMEOUT).with_context(|| format!("no answer within {PROBE_TIMEOUT:?}"));
-    result.flatten().or_else(|error| warn_if(true, format!("{error:#}")))
+    receiver
+        .recv_timeout(PROBE_TIMEOUT)
+        .unwrap_or_else(|_| warn_if(true, format!("no answer within {PROBE_TIMEOUT:?}")))
 }
 
 fn has_voting_key(keys: &NodeKeys, member: &Member) -> bool {
@@ -586,4 +601,23 @@ fn clock_check_ignores_a_minority_of_wrong_clocks() {
 fn a_clock_near_the_median_can_disagree_with_the_others() {
     assert_eq!(find_agreeing_clocks([15_000, 0, 0, 70_000].into_iter()), 0..=60_000);
     assert_eq!(find_agreeing_clocks([30_000, -30_000, 30_000, -30_000].into_iter()), -30_000..=30_000);
+}
+
+#[test]
+fn a_wildcard_covers_only_its_port_and_families() {
+    let cases = [
+        ("10.0.0.1:1", "0.0.0.0:1", true),
+        ("10.0.0.1:1", "[::]:1", true),
+        ("[::1]:1", "0.0.0.0:1", false),
+        ("10.0.0.1:1", "10.0.0.2:1", false),
+        ("10.0.0.1:1", "0.0.0.0:2", false),
+        ("10.0.0.1:0", "10.0.0.1:0", false),
+    ];
+    for (address, other, expected) in cases {
+        assert_eq!(
+            is_covered(&address.parse().unwrap(), &other.parse().unwrap()),
+            expected,
+            "{address}, {other}"
+        );
+    }
 }

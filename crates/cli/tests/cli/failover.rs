@@ -202,7 +202,7 @@ fn incremental_backup_accepts_only_a_backup_of_the_same_node() {
     workspace.run_json("backup --node-config banks/B002ZZT0/node.toml --output-directory other");
     fs::create_dir(workspace.get_path("interrupted")).unwrap();
     for (previous, cause) in [
-        ("other", "is a backup of B002ZZT0"),
+        ("other", "holds the data of B002ZZT0"),
         ("banks/B001ZZT0/data", "expected a backup"),
         ("interrupted", "holds no store"),
     ] {
@@ -463,7 +463,16 @@ fn doctor_refuses_a_standby_whose_configuration_cannot_start() {
         "operator token",
     );
     expect_error(|config| config.api.limits.remote_thread_percent = 0, "remote_thread_percent");
-    write_config(|config| config.storage.archive_directory = Some("node.toml/archive".into()));
+    expect_error(
+        |config| config.api.http_listen = ([0; 4], config.api.stream_listen.port()).into(),
+        "two listeners",
+    );
+    expect_error(|config| config.storage.archive_directory = Some("node.toml".into()), "cannot enter");
+    write_config(|config| config.data_directory = "../B002ZZT0/data".into());
+    let report = workspace.run_failing(&format!("{doctor} --verify-data"), "1 of ").json.to_string();
+    assert!(report.contains("holds the data of B002ZZT0"), "{report}");
+    // Nobody can write there.
+    write_config(|config| config.storage.archive_directory = Some("/proc/archive".into()));
     let report = workspace.run_text(&doctor);
     assert!(report.contains("warning archive") && report.contains("ok      peers"), "{report}");
 }
