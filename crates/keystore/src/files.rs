@@ -37,7 +37,7 @@ pub fn create_public_file(path: &Path, contents: &[u8]) -> Result<(), KeystoreEr
     create_file(path, contents, PUBLIC_MODE)
 }
 
-/// Creates or replaces a file that anyone can read. A crash leaves the old or the new contents.
+/// Creates or replaces a file that anyone can read, whatever the umask. A crash leaves the old or the new contents.
 pub fn replace_public_file(path: &Path, contents: &[u8]) -> Result<(), KeystoreError> {
     replace_file(path, contents, PUBLIC_MODE)
 }
@@ -49,6 +49,8 @@ pub fn replace_private_file(path: &Path, contents: &[u8]) -> Result<(), Keystore
 
 fn replace_file(path: &Path, contents: &[u8], mode: u32) -> Result<(), KeystoreError> {
     write_temporary_file(path, contents, mode)
+        // Root's umask must not lock out the owner of the directory.
+        .and_then(|file| file.as_file().set_permissions(Permissions::from_mode(mode)).map(|()| file))
         .and_then(|file| Ok(file.persist(path)?))
         .and_then(|_| sync_parent(path))
         .map_err(|cause| KeystoreError::from_io(path, cause))

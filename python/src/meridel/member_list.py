@@ -61,6 +61,8 @@ def _replace_file(path: Path, content: bytes) -> None:
             file.write(content)
             file.flush()
             os.fsync(file.fileno())
+        # Root's umask must not lock out the owner of the directory.
+        temporary_path.chmod(0o644)
         temporary_path.replace(path)
     finally:
         temporary_path.unlink(missing_ok=True)

@@ -92,6 +92,24 @@ fn bootstrap_sections_keep_out_the_replaced_transport_keys_of_voters_and_observe
 }
 
 #[test]
+fn doctor_leaves_the_stored_members_readable_under_any_umask() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_cluster(4);
+    workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, 2, "access")));
+    let script = format!(
+        "umask 077; {} doctor {} >&2; stat --format %a banks/B002ZZT0/client-state/*/members.bin",
+        workspace.program.display(),
+        get_config(1)
+    );
+    let output = std::process::Command::new("sh")
+        .args(["-c", &script])
+        .current_dir(workspace.get_path("."))
+        .output()
+        .unwrap();
+    assert_eq!(output.stdout, b"644\n", "{output:?}");
+}
+
+#[test]
 fn no_bootstrap_sections_are_printed_unless_a_node_confirms_the_stored_members() {
     let workspace = Workspace::new();
     let devnet = workspace.start_cluster(4);
