@@ -5,6 +5,7 @@ import http.client
 import http.server
 import io
 import json
+import multiprocessing
 import socket
 import ssl
 import threading
@@ -434,3 +435,21 @@ def test_a_shared_context_is_not_used_while_a_key_is_loaded_into_it(ledger, star
     with ThreadPoolExecutor(4) as executor:
         assert set(executor.map(submit_with_new_client, range(4))) == {ledger.receipt["position"]}
     assert set(overlaps) == {False}
+
+
+@pytest.mark.filterwarnings("ignore:.*multi-threaded:DeprecationWarning")
+def test_forked_process_inherits_no_lock_or_permit(ledger, start_node):
+    client = ledger.build_client([start_node(ledger.answer_honestly)])
+
+    def submit_batch():
+        assert client._window.request_permit()
+        client.submit_batch(ledger.batch)
+
+    while client._window.request_permit():
+        pass
+    process = multiprocessing.get_context("fork").Process(target=submit_batch)
+    with client._member_lock, client.epoch_chain._lock, client._batch_latency._lock, client._window._lock:
+        process.start()
+    process.join(60)
+    process.kill()
+    assert process.exitcode == 0

@@ -21,6 +21,7 @@ from .codec import encode, format_json, report_malformed
 from .derived_copy import compute_window_ms, is_copy_with_derived_uetrs, search_derived_copy
 from .errors import InvalidDataError, NoAnswerError, NodeError, UnknownResultError, require
 from .failover import Call
+from .forks import register_fork_reset
 from .formats import (
     Batch,
     BatchEntry,
@@ -167,16 +168,22 @@ class Client:
         )
         require(self.nodes, "malformed", "nodes is empty")
         self._payment_key, self._protect_loopback = payment_key, protect_loopback
-        self._batch_latency, self._other_latency = (LatencyEstimate(len(genesis.members)) for _ in range(2))
-        self._window = FailoverWindow(self._batch_latency.compute_hedge_delay())
+        self._reset_thread_state()
+        register_fork_reset(self)
         self._load_access_key(access_key)
         self._access_key_path: Path | None = None
         chain_id = self.epoch_chain.get_newest().chain_id
         self._member_file = None if state_directory is None else MemberFile(Path(state_directory), chain_id)
         # `nodes` follows the members only while it is this object, and not one of the caller.
         self._default_nodes = self.nodes if nodes is None else None
-        self._member_lock, self._member_epoch, self._member_refresh_time = threading.Lock(), 0, 0.0
+        self._member_epoch, self._member_refresh_time = 0, 0.0
         self._reload_members()
+
+    def _reset_thread_state(self) -> None:
+        voter_count = len(self.genesis.members)
+        self._batch_latency, self._other_latency = (LatencyEstimate(voter_count) for _ in range(2))
+        self._window = FailoverWindow(self._batch_latency.compute_hedge_delay())
+        self._member_lock = threading.Lock()
 
     @classmethod
     def from_config_file(

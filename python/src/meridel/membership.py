@@ -7,6 +7,7 @@ from dataclasses import dataclass, replace
 
 from .codec import compute_digest, encode
 from .errors import InvalidDataError, require
+from .forks import register_fork_reset
 from .formats import Certificate, EpochLink, Genesis, Statement, StatementKind, Voter
 from .primitives import U16, U64, Hash
 from .signatures import is_curve_point, verify_votes
@@ -80,6 +81,12 @@ class EpochChain:
         self._memberships = [Membership(genesis.compute_chain_id(), 0, genesis.fault_bound, voters)]
         self._links: list[EpochLink] = []
         self._lock = threading.Lock()
+        register_fork_reset(self)
+
+    def _reset_thread_state(self) -> None:
+        self._lock = threading.Lock()
+        # The fork may have come between the two appends of `add_links`.
+        del self._links[len(self._memberships) - 1 :]
 
     def get_newest(self) -> Membership:
         return self._memberships[-1]
