@@ -125,3 +125,14 @@ def test_discarded_keys_leave_no_sessions(hsm, tmp_path, monkeypatch):
     for _ in range(20):
         read_payment_key(tmp_path / "bank" / "keys" / "payment.key").sign(bytes(32))
     assert open_session.call_count == 0
+
+
+@pytest.mark.parametrize("error", [pkcs11.PinIncorrect, pkcs11.PinInvalid, pkcs11.PinLenRange])
+def test_all_keys_of_a_process_try_a_refused_pin_once(hsm, tmp_path, monkeypatch, error):
+    open_session = Mock(side_effect=error)
+    monkeypatch.setattr("meridel.hsm._modules", {})
+    monkeypatch.setattr("meridel.hsm.LocalSession", open_session)
+    for _ in range(3):
+        with pytest.raises(meridel.InvalidDataError, match="cannot sign"):
+            read_payment_key(tmp_path / "bank" / "keys" / "payment.key").sign(bytes(32))
+    assert open_session.call_count == 1

@@ -14,6 +14,12 @@ from .errors import InvalidDataError, require
 from .hsm_session import ChildSession, LocalSession
 
 
+@dataclass(frozen=True)
+class PinFile:
+    pin: str = field(repr=False)
+    modified_ns: int
+
+
 @dataclass
 class _Module:
     """What the keys of one library share. Finalizing it closes the sessions of all of them."""
@@ -23,6 +29,8 @@ class _Module:
     process_id: int | None = None
     # By token label. Closing a session logs out of its token, so it outlasts the keys that use it.
     sessions: dict[str, LocalSession] = field(default_factory=dict)
+    # With the token label. A token locks itself after a few wrong PINs.
+    refused_logins: set[tuple[str, PinFile]] = field(default_factory=set)
 
 
 _modules: dict[Path, _Module] = {}
@@ -36,12 +44,6 @@ def _replace_locks() -> None:
 
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_replace_locks)
-
-
-@dataclass(frozen=True)
-class PinFile:
-    pin: str = field(repr=False)
-    modified_ns: int
 
 
 class HsmKey:
@@ -60,7 +62,6 @@ class HsmKey:
         self._shared = _modules.setdefault(module.resolve(), _Module())
         self._child_session: ChildSession | None = None
         self._has_lost_token = False
-        self._refused_pin_file: PinFile | None = None
         self._process_id = os.getpid()
 
     def sign(self, digest: bytes, /) -> bytes:
@@ -112,17 +113,16 @@ class HsmKey:
 
     def _open_session(self, pkcs11: Any, needs_child: bool) -> LocalSession | ChildSession:
         pin_file = self._read_pin()
-        # A token locks itself after a few wrong PINs.
-        if pin_file == self._refused_pin_file:
+        if (self._token_label, pin_file) in self._shared.refused_logins:
             raise pkcs11.PinIncorrect
         try:
             if needs_child:
                 self._child_session = ChildSession(str(self._module), self._token_label, pin_file.pin)
                 return self._child_session
             session = LocalSession(str(self._module), self._token_label, pin_file.pin)
-        except pkcs11.PinIncorrect:
-            self._refused_pin_file = pin_file
-            raise
+        except (pkcs11.PinIncorrect, pkcs11.PinInvalid, pkcs11.PinLenRange) as error:
+            self._shared.refused_logins.add((self._token_label, pin_file))
+            raise pkcs11.PinIncorrect from error
         self._shared.sessions[self._token_label] = session
         return session
 
