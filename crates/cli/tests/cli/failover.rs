@@ -202,7 +202,7 @@ fn incremental_backup_accepts_only_a_backup_of_the_same_node() {
     workspace.run_json("backup --node-config banks/B002ZZT0/node.toml --output-directory other");
     fs::create_dir(workspace.get_path("interrupted")).unwrap();
     for (previous, cause) in [
-        ("other", "holds the data of B002ZZT0"),
+        ("other", "is a backup of B002ZZT0"),
         ("banks/B001ZZT0/data", "expected a backup"),
         ("interrupted", "holds no store"),
     ] {

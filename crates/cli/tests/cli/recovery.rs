@@ -21,7 +21,7 @@ fn node_is_restored_from_an_online_backup() {
     devnet.get_node(2).wipe_disk().unwrap();
     workspace.run_failing(
         "restore --node-config banks/B003ZZT0/node.toml --backup-directory backup",
-        "backup of B004ZZT0",
+        "data of B004ZZT0",
     );
     devnet.get_node(2).start().unwrap();
     devnet.get_node(2).wait_for_status(READY_TIMEOUT, |status| status.data_loss_id.is_none()).unwrap();
