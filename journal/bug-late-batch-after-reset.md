@@ -34,3 +34,4 @@ or without the payment key, that payment stays pending. A window that ended befo
 **Tests.** `ledger_time_that_is_ahead_causes_no_final_date_refusal`, and the exit code in `the_runbook_recovers_from_a_ledger_time_that_is_a_year_ahead`, fail without the first fix.
 `a_batch_refused_under_wrong_clocks_does_not_settle_after_the_reset` was the known issue's test, in which the copy settled. The rule has
 `a_late_refusal_blocks_only_its_id_and_date_without_a_new_history_check` and, in the reference, `a_late_refusal_outlasts_a_reset`.
+Each was later run with its part disabled, and failed: the gateway's test without the hold, the record or the rule, the rule's test without the rule or its exception for a taken id, and the reference's without its check.

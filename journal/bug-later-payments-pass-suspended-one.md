@@ -8,7 +8,7 @@
 stop today's. They get the same mark as the suspect one, so one with a signature can be withdrawn too.
 
 **Not chosen.** Holding every later payment, new ones included, behind a suspect one would keep the order whatever the sender does. But one wrong suspicion would stop an unattended gateway, and let its
-payments expire. So, as after a restore, the sender repeats the suspended payments in their order before it sends new ones.
+payments expire. So, as after a restore, the sender repeats the suspended payments in their order before it sends new ones: `known_issue_a_new_payment_passes_a_suspended_one`.
 
 **Cost.** Correct payments behind a suspect one must be sent again.
 

@@ -15,4 +15,5 @@ applies only to entries from before 0.4.0. Those hold one instant and no zone, a
 
 **Tests.** `new_journal_in_another_time_zone_recognizes_every_retry`, `submit_in_another_time_zone_keeps_the_times_of_the_gateway`, `message_is_unchanged_in_another_time_zone`. Each failed on the code before the fix.
 
-`known_issue_an_old_entry_with_an_earliest_time_is_a_conflict_in_another_zone` shows that remainder.
+`known_issue_an_old_entry_with_an_earliest_time_is_a_conflict_in_another_zone` shows that remainder. A converted journal has it too if the zone changes, since 0.3.0 kept only the limiting times:
+from Berlin to New York, 44 of 160 settled test messages got DU01 this way.

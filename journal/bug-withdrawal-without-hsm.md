@@ -16,3 +16,7 @@ A gateway that has never reached its HSM answers 503, where it used to confirm t
 
 **Tests.** `withdrawal_without_the_hsm_outlasts_a_rollback_within_the_outage` was the known issue's test, and failed before. It and `..._after_its_return` run with and without a restart in the outage.
 The ledger vectors with the base "delegated withdrawal" bound what the key can sign, in Rust and Python.
+
+Both HSM tests were later seen to fail if the gateway confirms from its journal alone, needs the HSM for the entry, or does not read the stored key. With either signature check of a delegation disabled, the vectors fail in Rust
+and Python, and so does `a_delegated_withdrawal_needs_the_signatures_of_both_keys` in the simulator and the reference. The vectors also fail without the limits on date, id and chain link. No test noticed a signature check that
+ignores those limits, since every caller also validates the batch. `a_delegated_key_authorizes_no_transfer` now does.

@@ -1,10 +1,17 @@
-use std::time::Duration;
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use meridel_client::{Client, ClientError, ClientOptions, NodeFailure};
 use meridel_types::{
     ErrorCode,
-    api::{ClientFrame, Response, ServerFrame},
+    api::{ClientFrame, Response, STREAM_PREAMBLE, ServerFrame},
     encode,
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpListener,
 };
 
 use crate::mock_node::{MockCluster, Reply, encode_frame, get_bank, wait_until};
@@ -276,4 +283,29 @@ async fn older_rules_are_confirmed_by_every_listed_node() {
             expected
         );
     }
+}
+
+/// The other nodes read only the start of each upload, as on a slow link that the first node needs too.
+#[tokio::test]
+#[should_panic(expected = "uploads of one batch are unfinished")]
+async fn known_issue_hedges_of_a_large_batch_share_a_slow_link() {
+    let (cluster, uploads) = (MockCluster::start(7).await, Arc::new(Mutex::new(Vec::new())));
+    cluster.set_behavior(0, |_, _| Reply::Ignore);
+    let mut options = ClientOptions { hedge_delay: Duration::from_millis(20), ..cluster.build_options() };
+    for node in &mut options.nodes[1..] {
+        let (listener, uploads) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::clone(&uploads));
+        node.stream = listener.local_addr().unwrap().to_string();
+        tokio::spawn(async move {
+            let mut socket = listener.accept().await.unwrap().0;
+            socket.write_all(&STREAM_PREAMBLE).await.unwrap();
+            socket.read_exact(&mut vec![0; 16 << 10]).await.unwrap();
+            uploads.lock().unwrap().push(socket);
+        });
+    }
+    let (client, batch) =
+        (Client::new(options).unwrap(), cluster.consortium.sign_batch(0, "b", &[(1, 1); 10_000]));
+    tokio::spawn(async move { client.submit_batch(&batch).await });
+    let count_uploads = || uploads.lock().unwrap().len();
+    wait_until(|| count_uploads() > 2).await;
+    assert!(count_uploads() <= 2, "{} uploads of one batch are unfinished", count_uploads());
 }

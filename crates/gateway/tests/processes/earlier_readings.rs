@@ -156,3 +156,19 @@ pub fn known_issue_an_old_entry_with_an_earliest_time_is_a_conflict_in_another_z
     assert_eq!(same_zone, "ACSC");
     assert_eq!(other_zone, "DU01", "the known issue is fixed if the code is ACSC");
 }
+
+pub fn known_issue_a_new_payment_passes_a_suspended_one() {
+    let mut cluster = Cluster::start_at_noon();
+    register_member(&cluster, 4, &["B006ZZT0"]);
+    let suspect = build_dated("suspect", 1, 1, 1).replace("B002ZZT0", "B005ZZT0");
+    assert_eq!(cluster.start_gateway(0).post_xml("", &suspect).status, 202);
+    register_member(&cluster, 5, &[]);
+    prepare_conversion(&mut cluster);
+    let (gateway, new) = (cluster.start_gateway(0), build_dated("new", 2, 1, 1));
+    gateway.post_until_available(&new);
+    let positions = [&suspect, &new].map(|message| {
+        wait_until(|| gateway.post_until_available(message).list_codes() == ["ACSC"]);
+        gateway.post_xml("format=json", message).to_json()["position"].as_u64().unwrap()
+    });
+    assert!(!positions.is_sorted(), "the known issue is fixed");
+}

@@ -80,3 +80,20 @@ pub fn correction_of_a_pending_late_file_is_paid_once_that_is_refused() {
     assert_eq!(gateway.post_json("", &correction).to_json()["status"], "settled");
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 1);
 }
+
+pub fn known_issue_later_payments_pass_one_that_a_wrong_ledger_time_holds() {
+    let mut cluster = Cluster::start_at_noon();
+    cluster.advance_clock(DAY_S);
+    cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 << 30 });
+    cluster.advance_clock(-DAY_S);
+    let (gateway, mut held) = (cluster.start_gateway(0), build_json("held", &[(0, 1)]));
+    held["date"] = json!(get_later_date(-5));
+    assert_eq!(gateway.post_json("wait_ms=0", &held).status, 202);
+    gateway.post_json("", &build_json("later", &[(0, 1)]));
+    cluster.reset_time(&gateway);
+    gateway.wait_for_empty_backlog();
+    let positions = ["held", "later"].map(|batch_id| {
+        gateway.get_path(&format!("/v1/payments/{batch_id}")).to_json()["position"].as_u64().unwrap()
+    });
+    assert!(!positions.is_sorted(), "the known issue is fixed");
+}

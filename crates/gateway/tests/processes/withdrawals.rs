@@ -251,3 +251,15 @@ pub fn withdrawn_file_with_a_value_date_outlasts_a_new_batch_date() {
     assert_eq!(post(1, 2).to_error(), (422, "withdrawn".into()));
     assert_eq!(post(1, 3).status, 202);
 }
+
+pub fn known_issue_a_library_copy_settles_after_a_withdrawal() {
+    let cluster = Cluster::create();
+    let (gateway, client) = (cluster.start_gateway(0), cluster.open_client(0));
+    let copy = client.sign_batch(cluster.build_batch("rent", &[(0, 100)])).unwrap();
+    assert_eq!(gateway.post_json("wait_ms=0", &build_json("rent", &[(0, 100)])).status, 202);
+    assert_eq!(gateway.withdraw_payment("rent").status, 503);
+    cluster.start_nodes();
+    assert_eq!(gateway.confirm_withdrawal("rent"), 200);
+    let result = tokio::runtime::Runtime::new().unwrap().block_on(client.submit_batch(&copy));
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100, "the known issue is fixed: {result:?}");
+}

@@ -485,3 +485,16 @@ fn a_change_to_any_field_of_a_receipt_or_page_is_refused() {
         }
     }
 }
+
+/// A signature check must not rely on its caller to have validated the batch.
+#[test]
+fn a_delegated_key_authorizes_no_transfer() {
+    let consortium = TestConsortium::new(4, 1);
+    let payment_key = PreparedKey::new(&consortium.secrets[1].payment_key.get_public_key()).unwrap();
+    for (payments, expected) in [(&[][..], true), (&[(0, 5)], false)] {
+        let transfers = consortium.build_batch(1, "W/1", payments).transfers;
+        let batch = Batch { transfers, ..build_delegated_withdrawal(&consortium) }
+            .sign(get_delegated_key(&consortium));
+        assert_eq!(batch.build_signature_check(&payment_key).is_some(), expected);
+    }
+}
