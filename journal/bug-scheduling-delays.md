@@ -35,7 +35,7 @@ I then logged blocks, windows and complaints on 151 real voters. The benchmark u
 |---|---|---|
 | Busy processors delayed pings by 18 ms, which counted as distance beside an idle wait of 35 ms. Blocks overlapped and shrank to 8 to 40 kB, and the rate fell to a quarter. From 192 KiB on they overlapped anyway, took up to 650 ms, and ended the view. | Only a distance and a wait from the same time allow overlap, at any size. | `blocks_overlap_only_as_far_as_distance_explains_their_wait` |
 | One late round shrank the busiest bank's window from 68 to 1 KiB, and one failed view from 130 to 16. | It keeps what the bank has been committing in 1.5 timeouts. | `a_handoff_window_keeps_its_proven_bytes` |
-| Under overload, 150 quartered windows still held seconds of work, so views failed in a row, each with small blocks at first. | A view that ends while blocks commit cuts each window to that size at once, and passes its block budget on. | The same, for the window. No test isolates the budget. |
+| Under overload, 150 quartered windows still held seconds of work, so views failed in a row, each with small blocks at first. | A view that ends while blocks commit cuts each window to that size at once, and passes its block budget on. | The same, for the window. `a_failed_view_passes_on_its_block_budget_only_if_its_blocks_were_timely`: a first block of 18 kB without it |
 | A window grew by a quarter in each commit latency. | It grows twice as fast while the latency is within half of its target. | `a_busy_bank_recovers_quickly_from_failed_views`: 594 commits a second without it, against a limit of 700 |
 
 **Tried and dropped.** A larger timeout for each voter did not help `drill churn`. Regrowth to the size before a stall, at three times the pace, left 4 MB at an overloaded leader.

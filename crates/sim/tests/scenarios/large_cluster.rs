@@ -1,11 +1,13 @@
 //! The data path without lanes, which large clusters take, and which `vote_routing` selects at any size.
 
-use meridel_replica::{Message, VoteRouting};
+use std::{cell::Cell, rc::Rc};
+
+use meridel_replica::{Message, VoteRouting, Work};
 use meridel_sim::{
     Capacity, Cluster, ClusterConfig, LoadOptions, MILLISECOND_US, PROGRESS_TIMEOUT_US, RuleAction,
     Violation, get_bank,
 };
-use meridel_types::{MotionAction, SignatureScheme, testing::get_euro};
+use meridel_types::{Item, MotionAction, SignatureScheme, testing::get_euro};
 
 use crate::support::*;
 
@@ -161,6 +163,75 @@ fn overdue_motions_of_many_voters_commit_on_10_mbit_s() -> TestResult {
     cluster.run_for(2_000 * MILLISECOND_US)?;
     (0..10).try_for_each(|node| cluster.resume_node(node))?;
     cluster.wait_for_receipts(&operations, 2_000 * MILLISECOND_US + PROGRESS_TIMEOUT_US)
+}
+
+#[test]
+fn watched_batches_that_expire_together_are_dropped_together() -> TestResult {
+    const DEBTOR_COUNT: usize = 20;
+    let mut cluster = start_relayed_cluster(SignatureScheme::Ed25519)?;
+    let followers = cluster.list_followers();
+    cluster.add_rule(RuleAction::Drop, |envelope| matches!(envelope.message, Message::Forward { .. }));
+    let build_work = |debtor| Work::Item(cluster.sign_batch(cluster.build_batch(debtor, "watched", 1)));
+    let forward = Message::Forward { work: (0..DEBTOR_COUNT).map(build_work).collect(), is_overdue: true };
+    cluster.inject_copies(followers[1], &[followers[0]], &forward);
+    cluster.run_for(MILLISECOND_US)?;
+    assert_eq!(cluster.get_status(followers[0]).mempool_count, DEBTOR_COUNT as u64);
+    // Their date window closes.
+    cluster.skip_time(7 * 86_400_000);
+    cluster.run_for(1_000 * MILLISECOND_US)?;
+    assert_eq!(cluster.get_status(followers[0]).mempool_count, 0);
+    Ok(())
+}
+
+#[test]
+fn a_failed_view_passes_on_its_block_budget_only_if_its_blocks_were_timely() -> TestResult {
+    /// The budget of 16 KiB, and one batch.
+    const MAX_INITIAL_BYTES: usize = 24 << 10;
+    for are_blocks_timely in [true, false] {
+        let mut config = ClusterConfig { capacity: Capacity::new(Some(100)), ..ClusterConfig::new(7, 2) };
+        config.settings.vote_routing = Some(VoteRouting::Relays);
+        let mut cluster = crate::forgery::start_default_cluster(config, &[])?;
+        let (leader, view) = (cluster.get_leader(), cluster.get_status(0).view);
+        // The view fails for the next leader, whose own batch is left out.
+        let (next_leader, busy_node) = ((leader + 1) % 7, (leader + 2) % 7);
+        let first_block_bytes = Rc::new(Cell::new(0));
+        let shared_bytes = Rc::clone(&first_block_bytes);
+        cluster.sum_messages(move |envelope| {
+            if let Some(proposal) = crate::forgery::find_proposal(&envelope.message)
+                && proposal.header.view > view
+                && proposal.payload.items.len() > 1
+                && shared_bytes.get() == 0
+            {
+                shared_bytes.set(proposal.payload.items.iter().map(Item::compute_encoded_length).sum());
+            }
+            0
+        });
+        for step in 0..300 {
+            if step == 50 {
+                cluster.add_rule(RuleAction::Drop, move |envelope| {
+                    let is_censored = match &envelope.message {
+                        Message::Handoff { .. } => envelope.sender == next_leader,
+                        message => matches!(message, Message::Forward { .. }),
+                    };
+                    envelope.recipient == leader && (is_censored || !are_blocks_timely)
+                });
+                cluster.submit_batch(next_leader, "censored");
+            }
+            if step % 5 == 0 {
+                (0..40).for_each(|_| _ = cluster.submit_load_batch(busy_node, 40));
+            }
+            cluster.run_for(10 * MILLISECOND_US)?;
+        }
+        assert_eq!(cluster.get_leader(), next_leader);
+        let byte_count = first_block_bytes.get();
+        assert!(byte_count > 0, "the next leader has proposed no backlog");
+        assert_eq!(
+            byte_count > MAX_INITIAL_BYTES,
+            are_blocks_timely,
+            "the first block has {byte_count} bytes"
+        );
+    }
+    Ok(())
 }
 
 /// Returns seven voters without lanes on a fast local network, except for the first follower.
