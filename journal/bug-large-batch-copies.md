@@ -14,10 +14,27 @@ The single file then had its receipt after 107 s, without a handoff; its copies 
 
 **Test.** `a_large_batch_is_not_repeated_while_a_slow_uplink_sends_it`. Without the fix its scenario has two handoffs, which the test forbids.
 
-## Open: the client repeats it
+## Fixed: the nodes that the client asked handed it off
 
-A client asks further nodes after at most 4 s, so that a lying node cannot hold up its bank. Each of them sends the batch to every voter, and its unpaced handoffs and pulls then overflow the links.
-In the last run, a node of another bank held the bytes of all four files after 10 s. The simulator, whose client asked one node, took 70 to 74 s, and no view ended early.
+**Cause.** A client asks further nodes after at most 4 s, so that a lying node cannot hold up its bank. A node whose own lane was full handed its copy off. Handoffs are unpaced, so they overflowed the links, were late, and were repeated.
 
-A node could wait while the debtor's own lane grows, but that lane's owner could then delay its bank by minutes. I did not make that trade.
+**Fix.** A batch over 64 KiB whose first bytes a lane already has is first placed only in the own lane, which is paced. A liar can feign those bytes, but the own lane is then still used.
+
+| Four files, 31 voters, 10 Mbit/s, one run each | Last receipt | Views | Handoffs | Slowest small batch |
+|---|---|---|---|---|
+| Real nodes, before | 130 s | 16 | 632 | 7.2 s |
+| Real nodes, after | 77 s | 2 | 0 | 1.2 s |
+| Simulated, before | 87 s | 2 | 256 | 0.8 s |
+| Simulated, after | 54 s | 1 | 0 | 0.2 s |
+| Simulated, with a client that asks one node | 52 s | 1 | 0 | 0.2 s |
+
+**Cost.** A node with a full lane queues or refuses such a copy, although a carrier may be free.
+
+**Test.** `a_node_with_a_full_lane_hands_off_a_large_batch_only_if_no_lane_carries_it` fails without the fix.
+
+## Open: each of those nodes still sends it
+
+The copies yield to small batches, but go on after the first has committed, and later large batches wait behind them.
+
+A node could wait while another lane carries the batch. But no node knows the rate of its own link before it sends, so a lying or merely slower owner could then delay a bank by minutes. I did not make that trade.
 `known_issue_each_node_that_a_client_asks_sends_a_large_batch_again` is expected to fail.

@@ -21,6 +21,8 @@ const CHUNK_LENGTH: usize = 256;
 const MUTE_US: u64 = 500_000;
 /// Well above what a correct node sends, and what takes the voting thread a few milliseconds.
 const MAX_FORWARD_BYTES: usize = 512 << 10;
+/// A larger batch that a lane carries already is not handed off.
+const MAX_HANDED_OFF_COPY_BYTES: usize = 64 << 10;
 const MAX_EARLY_MS: u64 = 1_000;
 const GOVERNANCE_INTERVAL_US: u64 = 5_000;
 const GOVERNANCE_BURST: u64 = 200;
@@ -283,7 +285,13 @@ impl<S: Store> Replica<S> {
         match (origin, item) {
             (Origin::Client(_), Item::Batch(batch)) => {
                 let lacks_predecessor = self.lacks_predecessor(&batch, verdict)?;
-                self.outbox.insert_batch(EntryId::from_batch(&batch), batch, lacks_predecessor, now_us)
+                let id = EntryId::from_batch(&batch);
+                let is_copy = batch.get_encoded_length() > MAX_HANDED_OFF_COPY_BYTES
+                    && self.lanes.carries_batch(&batch);
+                self.outbox.insert_batch(id, batch, lacks_predecessor, now_us);
+                if is_copy {
+                    self.outbox.mark_copy(id);
+                }
             }
             (Origin::Handoff(bank), Item::Batch(batch)) => {
                 let channel = [Channel::Control, Channel::Payload][SizeClass::from_batch(&batch) as usize];

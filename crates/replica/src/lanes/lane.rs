@@ -114,6 +114,14 @@ impl Lane {
         self.records.range(self.records.partition_point(|record| record.end <= position)..)
     }
 
+    /// Returns true if `batch` is uncommitted here, or if an incomplete batch starts with `prefix`.
+    pub fn carries_batch(&self, batch: &SignedBatch, prefix: &[u8]) -> bool {
+        self.unverified.starts_with(prefix)
+            || self
+                .list_records(self.resolved_end)
+                .any(|record| record.batch.get_content_hash() == batch.get_content_hash())
+    }
+
     /// Returns the held bytes that no block has used.
     pub fn count_unused_bytes(&self) -> u64 {
         self.received_end.saturating_sub(self.used_end.max(self.start))

@@ -42,6 +42,8 @@ const UNRESOLVED_CREDIT_COUNT: u64 = 4;
 const TARGET_JOB_BYTES: usize = 48 << 10;
 /// A lane that its owner restarts is kept this long, since the leader may yet name what was acknowledged.
 const RETENTION_US: u64 = 1_000_000;
+/// Covers the length, the debtor and the id of an encoded batch.
+const COMPARED_PREFIX_BYTES: usize = 256;
 const MAX_POSITION: u64 = 1 << 62;
 /// Besides one range of each lane, a cut may name this many parked batches.
 const MAX_SUCCESSOR_COUNT: usize = 1024;
@@ -172,6 +174,18 @@ impl Lanes {
         self.lanes
             .get(id.get_index())
             .is_some_and(|lane| lane.has_unused_batch(get_max_batch_bytes(id.class)))
+    }
+
+    /// Returns true if a lane seems to carry the large `batch`. An owner can feign that.
+    pub fn carries_batch(&self, batch: &SignedBatch) -> bool {
+        let mut prefix = [0; COMPARED_PREFIX_BYTES];
+        // The write fails once `prefix` is full.
+        _ = borsh::to_writer(&mut prefix[..], batch);
+        self.lanes
+            .iter()
+            .skip(SizeClass::Large as usize)
+            .step_by(2)
+            .any(|lane| lane.carries_batch(batch, &prefix))
     }
 
     pub fn has_own_work(&self) -> bool {

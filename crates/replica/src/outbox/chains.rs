@@ -44,10 +44,11 @@ impl Outbox {
     pub(super) fn find_allowed_carriers(&self, entry: &Entry, now_us: u64) -> AllowedCarriers {
         let (can_split, has_left) = (self.can_split_chain(&entry.batch, now_us), entry.attempt_count > 0);
         // A lost link holds up its whole chain, and another carrier could lose it again.
-        let needs_own_lane = can_split
-            && has_left
-            && self.has_successors(&entry.batch)
-            && !self.carriers.is_avoided(self.own_bank, now_us);
+        let is_lost_link = can_split && has_left && self.has_successors(&entry.batch);
+        // A client asks every node in turn on slow links, and their unpaced handoffs would overflow those.
+        let is_new_copy = self.owns_lane && entry.is_copy && !has_left;
+        let needs_own_lane =
+            (is_lost_link || is_new_copy) && !self.carriers.is_avoided(self.own_bank, now_us);
         let unrestricted =
             if needs_own_lane { AllowedCarriers::Only(self.own_bank) } else { AllowedCarriers::Any };
         let Some(key) = entry.awaited_key else { return unrestricted };

@@ -64,6 +64,8 @@ pub(super) struct Entry {
     /// How often it has left this node, but for known losses. After the first time it may commit, whatever this node answers.
     pub attempt_count: u32,
     pub last_carrier: Option<BankId>,
+    /// A lane was carrying it when it arrived.
+    pub is_copy: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -212,6 +214,10 @@ impl Entries {
         self.entries.entry(id).and_modify(|entry| entry.attempt_count += 1);
     }
 
+    pub fn mark_copy(&mut self, id: EntryId) {
+        self.entries.entry(id).and_modify(|entry| entry.is_copy = true);
+    }
+
     /// Keeps only the fact that it has left this node.
     pub fn reset_attempts(&mut self, id: EntryId) {
         self.entries.entry(id).and_modify(|entry| entry.attempt_count = entry.attempt_count.min(1));
@@ -235,6 +241,7 @@ impl Entries {
             inserted_clock_us: clock_us,
             attempt_count: 0,
             last_carrier: None,
+            is_copy: false,
         };
         self.entries.insert(id, entry);
     }

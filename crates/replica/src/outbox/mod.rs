@@ -245,6 +245,11 @@ impl Outbox {
         }
     }
 
+    /// Keeps the first placement of an entry in the own lane, because another lane carries it already.
+    pub fn mark_copy(&mut self, id: EntryId) {
+        self.entries.mark_copy(id);
+    }
+
     /// `None` removes the entry.
     fn set_state(&mut self, id: EntryId, state: Option<State>, now_us: u64) -> Option<SignedBatch> {
         let (batch, previous) = self.entries.set_state(id, state, now_us)?;

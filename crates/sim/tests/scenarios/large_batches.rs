@@ -237,6 +237,23 @@ fn a_large_batch_is_not_repeated_while_a_slow_uplink_sends_it() -> TestResult {
     Ok(())
 }
 
+#[test]
+fn a_node_with_a_full_lane_hands_off_a_large_batch_only_if_no_lane_carries_it() -> TestResult {
+    for is_copy in [true, false] {
+        let config = ClusterConfig { capacity: Capacity::new(Some(2)), ..ClusterConfig::new(7, 2) };
+        let mut cluster = start_default_cluster(config, &[])?;
+        let (origin, node) = (cluster.list_followers()[0], cluster.list_followers()[1]);
+        let [first, other, own] = [(origin, "first"), (origin, "other"), (node, "own")]
+            .map(|(debtor, batch_id)| build_padding_batch(&cluster, debtor, batch_id, 1_000));
+        let mut operations = vec![cluster.submit_item(origin, first.clone()), cluster.submit_item(node, own)];
+        cluster.run_for(500 * MILLISECOND_US)?;
+        operations.push(cluster.submit_item(node, if is_copy { first } else { other }));
+        cluster.wait_for_receipts(&operations, 20 * SECOND_US)?;
+        assert_eq!(cluster.get_counter(node, "handoffs") == 0, is_copy);
+    }
+    Ok(())
+}
+
 /// A client asks further nodes after at most 4 s. See journal/bug-large-batch-copies.md.
 #[test]
 #[should_panic(expected = "copies of one batch")]
