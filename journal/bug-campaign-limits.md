@@ -17,7 +17,7 @@ Any change to the replica alters each run, so a seed applies only to its commit.
 | 59602 | Without lanes, large batches never grew the window after a stall, so one left in each round trip. | They do. | `large_batches_restore_the_handoff_window_after_a_stall_without_lanes` |
 | 58312 | One slow sync kept an idle node's view timeout at 2 s. | The estimate decays. | `the_estimated_sync_time_decays_while_no_sync_runs` |
 | 231554, 250122, during these fixes | With blocks of one item, each copy of a committed batch took a block. | A block after skipped copies may be larger. | `copies_of_committed_batches_do_not_take_a_small_block_each` |
-| 4849, at 86bf401 | Without lanes, expired watched batches were dropped one in each turn of 0.4 s. No request waited. | The first one makes the node check all. | None. That seed was the only one, and with simulated signatures it now [fails for another reason](#open). |
+| 4849, at 86bf401 | Without lanes, expired watched batches were dropped one in each turn of 0.4 s. No request waited. | The first one makes the node check all. | `watched_batches_that_expire_together_are_dropped_together`: 18 of 20 remain after 1 s without it |
 
 In 7359 and 19495, a faulty leader ignored a large batch that nobody timed. They, 11758 and 50455 pass since the fixes for [faulty leaders](bug-faulty-leaders-without-lanes.md) and
 [large batches](bug-large-batch-without-lanes.md) without lanes.
@@ -47,6 +47,7 @@ Seeds 72379, 145529 and 238656 failed a safety check [by a fault of the checker]
 | 126239, and probably 177261 and 225717 | [A backlog of motions](bug-motions-end-views.md) |
 | 155218, 201203 | [The least window of a large lane](bug-large-window-collapse.md) |
 | 172809, 197375, 199524 | [A late `predecessor_missing`](bug-orphan-outlasts-backoff.md) |
+| 224250, 486279 | [An observer's censored large batch](bug-censored-observer.md) |
 | 264963 | The schedule looked for a ledger time that is ahead before a block in flight had committed, and so submitted no reset. It now looks again. |
 
 ## Open
@@ -56,7 +57,6 @@ Seeds 72379, 145529 and 238656 failed a safety check [by a fault of the checker]
 | Seeds | What the trace shows |
 |---|---|
 | 4849 | Without lanes, with one block of 2 kB at a time on 10 Mbit/s, the load is twice what commits. An origin's backlog of large batches then drains at one a second. It has drawn that load since 600c390. |
-| 224250, 486279 | Without lanes, a faulty leader ignores the batches over 8 KiB of a member without a vote. It may do so for one term: `known_issue_an_observers_large_batch_waits_a_term_for_a_censoring_leader`. |
 | 428326 | A leader that delays its messages by 120 ms keeps its view, while 4% of the allowed rate commits. |
 | 416908 | After 62 batches of a member without a vote were refused for their allowance, every carrier grants it nothing, probably as the penalty for junk. |
 | 90183 | With lanes, one owner sends 28 copies of a batch of over 200 kB on 10 Mbit/s. |

@@ -6,5 +6,5 @@
 
 **Fix.** The source sends a refusal. The requester discards the part as an interrupted transfer, and asks again. **Cost:** that part is sent twice.
 
-**Test.** `a_download_restarts_after_a_pause_has_outlasted_its_credit` also passes without the fix, so no test shows it yet.
+**Test.** `a_download_restarts_after_a_pause_has_outlasted_its_credit` fails without the refusal. Its first version paused only after the download had ended, and passed either way.
 In one run of the tester's case, the receipts took 4.2 to 5.7 s.

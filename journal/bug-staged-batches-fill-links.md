@@ -22,7 +22,7 @@ The test on slow links then showed an origin that gave up its own offer as `unav
 ## Concurrent downloads
 
 The kernel's counters showed the drops mostly on one or two downlinks in each run, up to 2,500 packets. The rate of a download cannot tell a slow source from a full link, so a node now probes the median queue
-from the voters before it adds a download, which no f of them can feign. `concurrent_downloads_do_not_overflow_a_link_of_2_mbit_s` was the expected failure.
+from the voters before it adds a download, which no f of them can feign. `concurrent_downloads_do_not_overflow_a_link_of_2_mbit_s` has four sources without the probe, and requires one or two.
 
 With this fix and the next, the tester's case passed 8 of 8 runs on real nodes, with gaps of 0.6 to 3.0 s. Just before, it failed 2 of 6, with 6 and 14 s. One passing run still dropped 1,300 packets on one downlink,
 and the runs had 3 to 14 view changes. **Cost:** up to 200 probes a second while another download waits. On a full link, a slow origin holds up the others again, down to 50 kB/s.

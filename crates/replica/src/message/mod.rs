@@ -382,7 +382,11 @@ impl Message {
             {
                 Channel::Payload
             }
-            Self::Staging(message) if matches!(**message, StagingMessage::Response(_)) => Channel::Payload,
+            Self::Staging(message)
+                if matches!(**message, StagingMessage::Response(_) | StagingMessage::Escalation(_)) =>
+            {
+                Channel::Payload
+            }
             Self::Proposal(_)
             | Self::StagedProposal(_)
             | Self::PullResponse(_)

@@ -10,7 +10,7 @@ use super::Proposal;
 pub struct Inventory {
     /// The hash and the encoded length of each batch that it serves. Voters download those of the leader.
     pub held: Vec<(Hash, u32)>,
-    /// The batches of its own clients, for the leader to download.
+    /// The batches of its own clients, and one that it has downloaded after its view, for the leader to download.
     pub offered: Vec<Hash>,
 }
 
@@ -23,6 +23,8 @@ pub enum StagingMessage {
     Refusal(Hash),
     /// Lets the recipient send this many more fragments of its response.
     Credit(u16),
+    /// An overdue batch of a member without a vote, for a voter to submit and to time.
+    Escalation(SignedBatch),
 }
 
 /// A proposal that names its staged batches by hash.

@@ -5,6 +5,7 @@ use meridel_types::{BankId, Hash, SignedBatch};
 use super::{
     cache::{State, compute_batch_hash},
     sources::{Holding, Sources, compute_order_factor},
+    timer::MAX_UPLOAD_US_PER_BYTE,
 };
 use crate::{Channel, Fallible, Fragment, Replica, StagingMessage, Store, lanes::MAX_LARGE_BATCH_BYTES};
 
@@ -50,6 +51,10 @@ impl<S: Store> Replica<S> {
             );
             if missing.is_empty() || self.find_voter(self.config.bank).is_none() {
                 return false;
+            }
+            // Until the new leader's inventory arrives, its last one also has the batches that have committed.
+            if now_us < self.view.started_us + 2 * self.peers.round_trip_us {
+                return true;
             }
             // The rarest first, because the voters below this one in that batch's tree are idle meanwhile.
             missing.sort_by_cached_key(|holding| sources.list_holders(&holding.hash).len());
@@ -143,6 +148,12 @@ impl<S: Store> Replica<S> {
     }
 
     pub(super) fn serve_staged_batch(&mut self, requester: BankId, hash: Hash) {
+        // A requester asks again if a fragment is a second late. A refusal would end its credit for the rest.
+        if self.staging.sources.find_last_service(requester) == Some(hash)
+            && self.bulk.add_credit(requester, 1, self.now.monotonic_us)
+        {
+            return;
+        }
         if self.find_voter(requester).is_some()
             && !self.bulk.has_queued(requester)
             && let Some(batch) = self.staging.find_batch(&hash).cloned()
@@ -185,6 +196,17 @@ impl<S: Store> Replica<S> {
             return Ok(());
         }
         let state = if self.is_leader() { self.check_staged_batch(batch)? } else { State::Unchecked };
+        // A faster origin serves the next leader in time, and further offers would only cause copies on full links.
+        let is_slow = now_us - self.staging.sources.get_request_time_us(sender)
+            > MAX_UPLOAD_US_PER_BYTE * byte_count as u64;
+        if is_slow
+            && !self.is_leader()
+            && self.staging.sources.is_offered_by(sender, &hash)
+            && !self.staging.sources.is_held_by(self.view.leader, &hash)
+            && matches!(self.check_staged_batch(batch)?, State::Spreading { .. })
+        {
+            self.staging.late_download = Some((sender, hash));
+        }
         let is_useful = self.staging.cache.insert_batch(hash, batch.clone(), state, now_us)
             && !matches!(state, State::Inactive { .. });
         if is_useful || self.exempt_interruption(sender, Channel::Payload, byte_count) {

@@ -7,6 +7,7 @@ mod blocks;
 mod cache;
 mod credit;
 mod downloads;
+mod escalation;
 mod sources;
 mod timer;
 
@@ -16,6 +17,7 @@ pub(crate) use blocks::omit_staged_batches;
 pub use cache::compute_batch_hash;
 use cache::{Cache, CachedBatch, MAX_STAGED_COUNT, State};
 use credit::Credits;
+use escalation::Escalations;
 use meridel_ledger::{Unorderable, Wait};
 use meridel_types::{BankId, Hash, Item, SignedBatch};
 use sources::Sources;
@@ -44,15 +46,21 @@ const PREDECESSOR_RECHECK_DELAY_US: u64 = 50_000;
 pub(crate) struct Staging {
     /// The batches that the outbox has placed here, in their order.
     offers: Vec<(Hash, EntryId, SignedBatch)>,
+    /// The origin and the hash of a slow download that has outlasted its view. This node offers it too, because the
+    /// origin's upload could outlast every view.
+    late_download: Option<(BankId, Hash)>,
     cache: Cache,
     sources: Sources,
     credits: Credits,
     timer: Option<BatchTimer>,
+    escalations: Escalations,
     /// Since when a large batch has had no route, for lack of a connection to the leader.
     unroutable_since_us: Option<u64>,
     /// Until then a slow download is explained by this node's own link.
     downlink_full_until_us: u64,
     sent_inventory: Inventory,
+    /// Only a leader has got `sent_inventory`. The others would download from an older one when this node leads.
+    has_unannounced_change: bool,
     next_repetition_us: u64,
     /// Until then every large batch is staged.
     recovery_end_us: u64,
@@ -67,7 +75,8 @@ impl Staging {
     }
 
     fn list_offered_hashes(&self) -> Vec<Hash> {
-        self.offers.iter().take(MAX_OFFERED_COUNT).map(|(hash, ..)| *hash).collect()
+        let late_hash = self.late_download.map(|(_, hash)| hash);
+        self.offers.iter().map(|(hash, ..)| *hash).chain(late_hash).take(MAX_OFFERED_COUNT).collect()
     }
 
     pub fn has_offer(&self, id: &EntryId) -> bool {
@@ -124,6 +133,7 @@ impl<S: Store> Replica<S> {
             StagingMessage::Request(hash) => self.serve_staged_batch(sender, *hash),
             StagingMessage::Response(batch) => self.receive_staged_batch(sender, batch)?,
             StagingMessage::Refusal(hash) => self.handle_refusal(sender, *hash),
+            StagingMessage::Escalation(batch) => self.receive_escalation(sender, batch)?,
             StagingMessage::Credit(count) => {
                 if self.bulk.add_credit(sender, (*count).into(), now_us) {
                     self.refund_peer(sender, Channel::Control, 0);
@@ -201,6 +211,10 @@ impl<S: Store> Replica<S> {
             !is_ready
         }));
         self.staging.offers.extend(waiting);
+        let Staging { late_download, cache, sources, .. } = &mut self.staging;
+        late_download.take_if(|(origin, hash)| {
+            cache.find_batch(hash).is_none() || !sources.is_offered_by(*origin, hash)
+        });
     }
 
     /// The leader lists the valid batches that are offered, and a follower keeps those.
@@ -234,7 +248,8 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
-    /// Every voter learns of a new copy, and of any change at the leader. Other changes concern only the leader.
+    /// Every voter learns of a new copy, of any change at the leader, and of the end of an offer, which it would
+    /// otherwise request when it leads. Other changes concern only the leader.
     fn send_inventory(&mut self, is_active: bool) {
         let (now_us, is_leader) = (self.now.monotonic_us, self.is_leader());
         let is_voter = self.find_voter(self.config.bank).is_some();
@@ -244,12 +259,17 @@ impl<S: Store> Replica<S> {
             held: served.map(|cached| (cached.hash, cached.batch.get_encoded_length() as u32)).collect(),
             offered: self.staging.list_offered_hashes(),
         };
-        if inventory == *sent_inventory && !(is_active && now_us >= *next_repetition_us) {
+        let has_changed = inventory != *sent_inventory;
+        let is_announcement_due = is_leader && self.staging.has_unannounced_change;
+        if !(has_changed || is_announcement_due || (is_active && now_us >= *next_repetition_us)) {
             return;
         }
         let has_new_copy = inventory.held.iter().any(|held| !sent_inventory.held.contains(held));
-        let recipients =
-            if is_leader || has_new_copy { self.epoch.other_voters.clone() } else { vec![self.view.leader] };
+        let has_ended_offer = sent_inventory.offered.iter().any(|hash| !inventory.offered.contains(hash));
+        let is_broadcast = is_leader || has_new_copy || has_ended_offer;
+        self.staging.has_unannounced_change =
+            !is_broadcast && (has_changed || self.staging.has_unannounced_change);
+        let recipients = if is_broadcast { self.epoch.other_voters.clone() } else { vec![self.view.leader] };
         self.send_message(recipients, StagingMessage::Inventory(inventory.clone()).into());
         (self.staging.sent_inventory, self.staging.next_repetition_us) =
             (inventory, now_us + REPEAT_INTERVAL_US);
@@ -269,6 +289,7 @@ impl<S: Store> Replica<S> {
         self.review_offers();
         self.review_cache()?;
         let is_active = !self.staging.offers.is_empty()
+            || self.staging.late_download.is_some()
             || self.staging.cache.batches.iter().any(|cached| cached.is_listed);
         self.send_inventory(is_active);
         let is_downloading = self.request_staged_batch();

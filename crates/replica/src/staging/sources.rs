@@ -33,6 +33,8 @@ struct Source {
     offered: Vec<Hash>,
     /// The batch that it was last asked for and has not sent. A late response is still accepted.
     requested: Option<Hash>,
+    /// When it was first asked for that.
+    requested_us: u64,
     /// Sources are asked in the order of this time. It lies further ahead the longer their last download took.
     turn_us: u64,
     served: Vec<(Hash, u64)>,
@@ -115,6 +117,18 @@ impl Sources {
         holders.into_iter().map(|(_, bank)| bank).collect()
     }
 
+    pub fn is_held_by(&self, bank: BankId, hash: &Hash) -> bool {
+        self.find_claim_us(bank, hash).is_some()
+    }
+
+    pub fn get_request_time_us(&self, bank: BankId) -> u64 {
+        self.by_bank.get(&bank).map_or(0, |source| source.requested_us)
+    }
+
+    pub fn is_offered_by(&self, bank: BankId, hash: &Hash) -> bool {
+        self.by_bank.get(&bank).is_some_and(|source| source.offered.contains(hash))
+    }
+
     pub fn is_offered(&self, hash: &Hash) -> bool {
         self.by_bank.values().any(|source| source.offered.contains(hash))
     }
@@ -137,7 +151,8 @@ impl Sources {
         self.by_bank.iter().filter(|(bank, source)| source.requested.is_some() && is_sending(**bank)).count()
     }
 
-    /// Returns how long the leader awaits a slow download, if another origin's batch waits for it.
+    /// Returns how long the leader awaits a slow download, if another origin's batch waits for it, or if an earlier
+    /// leader offers the same one.
     pub fn find_leader_hedge_us(
         &self,
         is_missing: impl Fn(&Hash) -> bool,
@@ -145,7 +160,10 @@ impl Sources {
     ) -> Option<u64> {
         let download = self.download?;
         let is_competing = |bank, hash: &Hash| {
-            bank != download.source && *hash != download.hash && is_missing(hash) && !is_sending(bank)
+            bank != download.source
+                && (*hash != download.hash || self.is_held_by(bank, hash))
+                && is_missing(hash)
+                && !is_sending(bank)
         };
         self.select_offer(is_competing)?;
         let excess_count = self.count_senders(is_sending).saturating_sub(CONCURRENT_COUNT) as u64;
@@ -167,7 +185,10 @@ impl Sources {
     }
 
     pub fn start_download(&mut self, source: BankId, hash: Hash, max_bytes: usize, now_us: u64) {
-        self.by_bank.entry(source).or_default().requested = Some(hash);
+        let state = self.by_bank.entry(source).or_default();
+        if state.requested.replace(hash) != Some(hash) {
+            state.requested_us = now_us;
+        }
         self.download = Some(Download {
             source,
             hash,

@@ -7,7 +7,7 @@ const MIN_ALLOWANCE_US: u64 = 2_000_000;
 /// One level of the tree on links of 4 Mbit/s.
 const ALLOWANCE_US_PER_BYTE: u64 = 4;
 /// The own upload to the leader stops the timer. The leader can slow that too, so only down to 0.8 Mbit/s.
-const MAX_UPLOAD_US_PER_BYTE: u64 = 10;
+pub(super) const MAX_UPLOAD_US_PER_BYTE: u64 = 10;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct BatchTimer {
@@ -25,12 +25,13 @@ pub(super) struct BatchTimer {
 impl<S: Store> Replica<S> {
     pub(crate) fn restart_large_batch_timer(&mut self) {
         (self.staging.timer, self.staging.unroutable_since_us) = (None, None);
+        self.staging.escalations.sent = None;
     }
 
     /// Returns how long the oldest large batch has made no progress, beyond the time that its bytes and those ahead
     /// of it explain. The leader chooses the latter, so they count only up to the size of one batch.
     pub(crate) fn measure_large_batch_wait_us(&mut self) -> u64 {
-        let has_route = self.is_leader() || self.peers.is_connected(self.view.leader);
+        let has_route = self.has_leader_route(SizeClass::Large);
         let (now_us, committed_bytes, staging) =
             (self.now.monotonic_us, self.peers.committed_bytes, &mut self.staging);
         // No transfer explains this wait, and the other voters watch only small batches.
@@ -72,7 +73,9 @@ impl<S: Store> Replica<S> {
             .sum();
         timer.backlog_bytes = (own_bytes + listed_bytes + committed_bytes - timer.committed_bytes)
             .clamp(timer.backlog_bytes, MAX_LARGE_BATCH_BYTES as u64);
-        (now_us - timer.started_us)
-            .saturating_sub(MIN_ALLOWANCE_US + ALLOWANCE_US_PER_BYTE * timer.backlog_bytes)
+        let allowance_us = MIN_ALLOWANCE_US + ALLOWANCE_US_PER_BYTE * timer.backlog_bytes;
+        let (id, wait_us) = (timer.id, (now_us - timer.started_us).saturating_sub(allowance_us));
+        self.escalate_batch(id, wait_us > 0, allowance_us);
+        wait_us
     }
 }

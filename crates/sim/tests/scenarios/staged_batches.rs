@@ -12,7 +12,9 @@ use meridel_sim::{
     Cluster, Envelope, LoadOptions, MILLISECOND_US, NodeIndex, OperationId, RuleAction, SECOND_US, Violation,
     get_bank, get_secrets,
 };
-use meridel_types::{Batch, ErrorCode, Hash, KeyRole, MAX_TRANSFER_COUNT, MotionAction, ProvenKey};
+use meridel_types::{
+    Batch, ErrorCode, Hash, KeyRole, MAX_TRANSFER_COUNT, MotionAction, ProvenKey, SignedBatch,
+};
 
 use crate::{forgery::*, support::*};
 
@@ -369,25 +371,86 @@ fn false_inventories_and_staged_proposals_stop_no_batch() -> TestResult {
     Ok(())
 }
 
-/// See journal/bug-campaign-limits.md.
-#[test]
-#[should_panic(expected = "waits over")]
-fn known_issue_an_observers_large_batch_waits_a_term_for_a_censoring_leader() {
-    check_censored_observer(meridel_sim::PROGRESS_TIMEOUT_US).unwrap();
-}
+const OBSERVER: NodeIndex = 12;
 
-#[test]
-fn a_leader_that_censors_an_observers_large_batch_on_an_idle_ledger_has_one_term() -> TestResult {
-    check_censored_observer(1000 * meridel_replica::Settings::default().leader_term_ms + 10 * SECOND_US)
-}
-
-fn check_censored_observer(limit_us: u64) -> TestResult {
+fn start_cluster_with_observer() -> Result<Cluster, Violation> {
     let mut cluster = start_relayed_cluster(100)?;
-    cluster.exclude_members(&[12])?;
-    let leader = cluster.get_leader();
-    cluster.add_rule(RuleAction::Drop, move |envelope| envelope.sender == 12 && envelope.recipient == leader);
-    let operation = cluster.submit_once(12, build_padding_batch(&cluster, 12, "large", 1_000));
-    cluster.wait_for_receipts(&[operation], limit_us)
+    cluster.exclude_members(&[OBSERVER])?;
+    Ok(cluster)
+}
+
+#[test]
+fn a_leader_that_ignores_an_observer_does_not_hold_up_its_large_batches() -> TestResult {
+    for (transfer_count, is_connected) in [(1_000, true), (100, true), (1_000, false)] {
+        let mut cluster = start_cluster_with_observer()?;
+        let (leader, view) = (cluster.get_leader(), cluster.get_status(0).view);
+        if !is_connected {
+            cluster.set_cut(OBSERVER, leader, true);
+        }
+        cluster.add_rule(RuleAction::Drop, move |envelope| {
+            envelope.sender == OBSERVER && envelope.recipient == leader
+        });
+        let mut operations = Vec::new();
+        // Only the first batch of a view waits for the timer.
+        for limit_us in [meridel_sim::PROGRESS_TIMEOUT_US, 2 * SECOND_US] {
+            let item = build_padding_batch(&cluster, OBSERVER, &limit_us.to_string(), transfer_count);
+            operations.push(cluster.submit_once(OBSERVER, item));
+            cluster.wait_for_receipts(&operations[operations.len() - 1..], limit_us)?;
+        }
+        assert_eq!((cluster.get_status(0).view, cluster.sum_counter("throttled_peers")), (view, 0));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_censors_an_observers_large_batch_is_replaced() -> TestResult {
+    // The first voter that gets the batch is correct, or ignores it.
+    for (dropped_count, limit_us) in [(0, 10 * SECOND_US), (1, 15 * SECOND_US)] {
+        let mut cluster = start_cluster_with_observer()?;
+        let (leader, view) = (cluster.get_leader(), cluster.get_status(0).view);
+        let recipients = RefCell::new(Vec::new());
+        cluster.add_rule(RuleAction::Drop, move |envelope| {
+            if envelope.recipient == leader {
+                return matches!(envelope.message, Message::Staging(_));
+            }
+            let mut recipients = recipients.borrow_mut();
+            if envelope.sender != OBSERVER || !is_response(envelope) {
+                return false;
+            }
+            if recipients.len() < dropped_count {
+                recipients.push(envelope.recipient);
+            }
+            recipients.contains(&envelope.recipient)
+        });
+        let operation =
+            cluster.submit_once(OBSERVER, build_padding_batch(&cluster, OBSERVER, "large", 1_000));
+        cluster.wait_for_receipts(&[operation], limit_us)?;
+        assert_eq!(cluster.get_status(0).view, view + 1);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_voter_takes_one_valid_escalated_batch_at_a_time_and_only_from_an_observer() -> TestResult {
+    let mut cluster = start_cluster_with_observer()?;
+    let (voter, other_voter) = (cluster.list_followers()[0], cluster.list_followers()[1]);
+    let build_batch = |batch_id| get_batch(build_padding_batch(&cluster, OBSERVER, batch_id, 100));
+    let orphan = Batch { predecessor: Some("missing".into()), ..Batch::clone(&build_batch("orphan")) };
+    let forged =
+        SignedBatch::new(Batch::clone(&build_batch("forged")), *build_batch("other").get_signature());
+    for (sender, batch) in [
+        (other_voter, build_batch("of a voter")),
+        (OBSERVER, forged),
+        (OBSERVER, get_batch(cluster.sign_batch(orphan))),
+        (OBSERVER, build_batch("first")),
+        (OBSERVER, build_batch("second")),
+    ] {
+        cluster.inject_copies(sender, &[voter], &StagingMessage::Escalation(batch).into());
+    }
+    cluster.run_for(2 * SECOND_US)?;
+    assert_eq!(cluster.list_batch_ids(), ["first"]);
+    assert_eq!(cluster.get_status(voter).mempool_count, 0);
+    Ok(())
 }
 
 #[test]
@@ -431,17 +494,21 @@ fn concurrent_downloads_do_not_overflow_a_link_of_2_mbit_s() {
     }));
     cluster.run_for(SECOND_US).unwrap();
     let source_count = fragment_counts.iter().filter(|count| count.get() > 0).count();
-    assert!(source_count <= 2, "{source_count} sources share a full downlink");
+    assert!((1..=2).contains(&source_count), "{source_count} sources send on a full downlink");
 }
 
 #[test]
 fn a_download_restarts_after_a_pause_has_outlasted_its_credit() -> TestResult {
     for is_origin_paused in [true, false] {
         let mut cluster = start_relayed_cluster(10)?;
-        let view = cluster.get_status(0).view;
+        let (leader, view) = (cluster.get_leader(), cluster.get_status(0).view);
+        let is_upload = move |envelope: &Envelope| {
+            (envelope.sender, envelope.recipient) == (12, leader) && is_response(envelope)
+        };
+        let fragment_count = cluster.count_messages(is_upload);
         let operation =
             cluster.submit_once(12, build_padding_batch(&cluster, 12, "large", MAX_TRANSFER_COUNT));
-        cluster.run_for(1_500 * MILLISECOND_US)?;
+        cluster.wait_until("half of the batch has been sent", |_| fragment_count.get() >= 50)?;
         // A resumed process can run its timers before it reads the credit.
         let rule = cluster.add_rule(RuleAction::Drop, |envelope| {
             envelope.recipient == 12 && matches!(envelope.message, Message::Staging(_))
@@ -452,6 +519,7 @@ fn a_download_restarts_after_a_pause_has_outlasted_its_credit() -> TestResult {
         cluster.run_for(3_500 * MILLISECOND_US)?;
         cluster.take_rule(rule);
         cluster.resume_node(12)?;
+        cluster.wait_until("the upload goes on", |_| fragment_count.get() >= 90)?;
         cluster.wait_for_receipts(&[operation], 25 * SECOND_US)?;
         assert_eq!((cluster.get_status(0).view, cluster.sum_counter("throttled_peers")), (view, 0));
     }
@@ -504,5 +572,66 @@ fn the_distance_of_an_origin_does_not_count_as_a_queue() -> TestResult {
         in_transit.pop_front().into_iter().flatten().for_each(|envelope| cluster.inject_message(envelope));
     }
     cluster.get_receipt(operations[0]);
+    Ok(())
+}
+
+#[test]
+fn no_node_requests_a_committed_batch_in_a_later_view() -> TestResult {
+    let mut cluster = start_relayed_cluster(1_000)?;
+    let operation = cluster.submit_load_batch(12, 2_000);
+    cluster.wait_for_receipts(&[operation], 5 * SECOND_US)?;
+    let view = cluster.get_status(0).view;
+    cluster.run_for(SECOND_US)?;
+    let requests = record_requests(&mut cluster);
+    // The nodes drop their copies in different terms.
+    for second in 0..155 {
+        cluster.commit_batch(0, &format!("b{second}"))?;
+        cluster.run_for(SECOND_US)?;
+    }
+    assert_eq!((cluster.get_status(0).view, requests.take().len()), (view + 5, 0));
+    Ok(())
+}
+
+/// Requires a receipt within `limit_us` for a batch of a node whose messages share one queue of `bytes_per_s`.
+/// Returns the number of view changes.
+fn check_slow_origin(bytes_per_s: u64, transfer_count: usize, limit_us: u64) -> Result<u64, Violation> {
+    const ORIGIN: NodeIndex = 6;
+    const STEP_US: u64 = 5 * MILLISECOND_US;
+    const HEADER_BYTES: u64 = 100;
+    let options =
+        LoadOptions { voter_count: 7, vote_routing: Some(VoteRouting::Relays), ..build_options(100) };
+    let mut cluster = options.build_cluster();
+    cluster.start_and_warm_up()?;
+    let (view, mut queue) = (cluster.get_status(0).view, VecDeque::<(u64, Envelope)>::new());
+    let operation =
+        cluster.submit_once(ORIGIN, build_padding_batch(&cluster, ORIGIN, "large", transfer_count));
+    // It starts the leader's term.
+    cluster.submit_batch(0, "small");
+    while cluster.find_response(operation).is_none() && cluster.get_wait_us(operation) <= limit_us {
+        let rule = cluster.add_rule(RuleAction::Hold, |envelope| envelope.sender == ORIGIN);
+        cluster.run_for(STEP_US)?;
+        let now_us = cluster.get_time_us();
+        for envelope in cluster.take_rule(rule) {
+            let start_us = queue.back().map_or(now_us - STEP_US, |(end_us, _)| *end_us);
+            let byte_count = envelope.message.compute_encoded_length() as u64 + HEADER_BYTES;
+            queue.push_back((start_us + byte_count * SECOND_US / bytes_per_s, envelope));
+        }
+        while let Some((_, envelope)) = queue.pop_front_if(|(end_us, _)| *end_us <= now_us) {
+            cluster.inject_message(envelope);
+        }
+    }
+    cluster.wait_for_receipts(&[operation], limit_us)?;
+    Ok(cluster.get_status(0).view - view)
+}
+
+#[test]
+fn a_batch_whose_upload_outlasts_a_view_commits_in_the_next_one() -> TestResult {
+    assert_eq!(check_slow_origin(62_500, MAX_TRANSFER_COUNT, 45 * SECOND_US)?, 1);
+    Ok(())
+}
+
+#[test]
+fn a_download_goes_on_although_its_fragments_are_over_a_second_apart() -> TestResult {
+    assert_eq!(check_slow_origin(30_000, 1_000, 12 * SECOND_US)?, 0);
     Ok(())
 }
