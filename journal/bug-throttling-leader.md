@@ -9,4 +9,7 @@
 **Failed.** I applied the limit for padded blocks, 0.6 timeouts, while blocks are under 4 KiB. All three faulty leaders were then replaced within 6 s on four seeds. But 65 correct voters no longer recovered from a pause
 or an overload: two tests of that failed, with waits of 8 and 17 s.
 
+**No small fix.** Any limit that applies only while blocks are small would pass the test, but the leader could evade it with an accomplice's batches, and would then look like a correct one with a busy member.
+A block does not name the origins of its batches, so a voter cannot check that they had equal turns. I made no second attempt.
+
 **Test.** `known_issue_a_leader_throttles_a_few_banks_without_lanes` is expected to fail. Once it passes, move its strategy to `strategies/`.

@@ -630,6 +630,13 @@ fn a_batch_whose_upload_outlasts_a_view_commits_in_the_next_one() -> TestResult 
     Ok(())
 }
 
+/// One copy takes 38 s. See journal/bug-slow-origin-never-commits.md.
+#[test]
+#[should_panic(expected = "waits over")]
+fn known_issue_uploads_to_successive_leaders_share_a_slow_link() {
+    check_slow_origin(45_000, MAX_TRANSFER_COUNT, 60 * SECOND_US).unwrap();
+}
+
 #[test]
 fn a_download_goes_on_although_its_fragments_are_over_a_second_apart() -> TestResult {
     assert_eq!(check_slow_origin(30_000, 1_000, 12 * SECOND_US)?, 0);
