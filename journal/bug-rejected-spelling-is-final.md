@@ -4,8 +4,10 @@
 
 **Cause.** Any entry of which the payment is a retry decided it. To the ledger another spelling is another id, and only a settled transfer's UETR stops the copy.
 
-**Fix.** If such an entry has settled nothing and a signed copy can still settle, the payment is signed again, and its own entry decides.
+**Fix.** If such an entry has settled nothing and a signed copy can still settle, an expired copy is signed, which takes that spelling. Its entry, or that of the delayed copy, decides.
 
-**Cost.** That entry. It can settle if funds have arrived since, as the delayed copy could.
+**A regression.** The first fix signed an ordinary copy. A second model tester showed that this settled once funds had arrived, although no node had the earlier one.
 
-**Test.** `rejection_of_another_spelling_is_final_only_for_an_unsigned_payment` fails without the fix.
+**Cost.** That entry, and the report has TM01 instead of the first reason.
+
+**Test.** `rejection_of_another_spelling_is_final_only_for_an_unsigned_payment` fails without the fix, and with the first one.

@@ -54,7 +54,7 @@ pub(crate) struct Attempt {
 
 #[derive(Debug)]
 pub(crate) enum Verdict {
-    /// No later check refuses the payment while this copy can settle.
+    /// No later check refuses the payment while this copy can settle. An expiry of 0 overrides the stored one.
     Sign {
         expires_at_ms: u64,
     },
@@ -339,8 +339,9 @@ fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
     match verdict {
         Verdict::Sign { expires_at_ms } if !has_key => Ok(Verdict::Wait(Delay::NoKey { expires_at_ms })),
         Verdict::Sign { expires_at_ms } => {
-            let store =
-                |sequence| update_expiry(records, sequence, |stored_ms| stored_ms.or(Some(expires_at_ms)));
+            let select =
+                |stored_ms: Option<u64>| stored_ms.filter(|_| expires_at_ms > 0).or(Some(expires_at_ms));
+            let store = |sequence| update_expiry(records, sequence, select);
             let expires_at_ms = sequence.map_or(Ok(None), store)?.unwrap_or(expires_at_ms);
             if let Some(message) = unclaimed {
                 insert_claim(records, payment, &message, allocate_sequence(records)?)?;
@@ -437,6 +438,10 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Signatu
         }
         _ => false,
     };
+    // The first entry has rejected the payment, so a new copy must only take this spelling from the signed ones.
+    let is_rejected =
+        matches!(classification, Classification::Retry(KnownBatch { status: Status::Ordered { .. }, .. }));
+    let expires_at_ms = if is_rejected { 0 } else { expires_at_ms };
     if !is_decided {
         if accepted_sequence.map_or(Ok(false), |sequence| has_withdrawal_request(records, sequence))? {
             return wait(Delay::WithdrawalRequested);

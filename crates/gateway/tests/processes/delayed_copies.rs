@@ -163,12 +163,12 @@ pub fn revoked_chain_is_signed_again_as_a_whole_beside_a_cut_off_node() {
     assert!(head_count < PAYMENT_COUNT / 10, "{head_count} payments had none in flight before them");
 }
 
-/// The payment's own entry shows that no delayed copy of it can settle.
+/// The payment's own entry shows that no delayed copy of it can settle. It pays nothing, although funds have arrived.
 pub fn rejection_of_another_spelling_is_final_only_for_an_unsigned_payment() {
     let cluster = Cluster::start_at_noon();
     let change_allowance =
         |daily_bytes| cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes });
-    let transfers = [(0, 2 * OPENING_BALANCE as u64)];
+    let transfers = [(0, OPENING_BALANCE as u64 + 1)];
     change_allowance(0);
     let gateway = cluster.start_gateway(0);
     wait_until(|| {
@@ -179,6 +179,9 @@ pub fn rejection_of_another_spelling_is_final_only_for_an_unsigned_payment() {
     for batch_id in ["42", "43"] {
         cluster.submit_batch(cluster.build_batch(batch_id, &transfers));
     }
+    let mut credit = build_json("credit", &[(0, 1)]);
+    credit["transfers"][0]["creditor"] = "B001ZZT0".into();
+    assert_eq!(cluster.start_gateway(1).post_json("", &credit).to_json()["status"], "settled");
     let gateway = cluster.start_gateway(0);
     for (batch_id, expected) in [("0042", "0042"), ("0043", "43")] {
         let report = gateway.post_json("wait_ms=90000", &build_json(batch_id, &transfers)).to_json();
