@@ -11,6 +11,6 @@ receipt, or `motion_expired` if there is no copy. An ordinary expired motion cau
 
 **Rejected.** Keeping every record changes the state root, and brings back none that is deleted. A search in the client leaves `POST /v1/motions` wrong.
 
-**Cost.** On a busy ledger the search can outlast the request, and the result stays unknown. Another member's search counts against its budget.
+**Cost.** On a busy ledger the search can outlast the request, and the result stays unknown. Another member's search counts against its budget. It needs no approvals, which a quorum of a past epoch gave, and ends with the request's timeout. It reads only pages that the caller could request itself.
 
 **Test.** `the_retry_of_a_motion_whose_record_is_deleted_gets_its_receipt` gets `motion_expired` without the search.

@@ -14,7 +14,7 @@ use crate::{
     Fallible, Message, Progress, RecoveryAnswer, Replica, Store, log::Record, rate_limit::RateLimit,
 };
 
-/// How often one voter gets witnesses, which are up to 200 times as large as its request.
+/// How often one voter gets witnesses in an epoch, which are up to 200 times as large as its request.
 const WITNESS_INTERVAL_US: u64 = 500_000;
 const FIRST_REPORT_US: u64 = 10_000_000;
 const REPORT_INTERVAL_US: u64 = 60_000_000;
@@ -84,6 +84,8 @@ impl<S: Store> Replica<S> {
     /// Runs at each epoch boundary. Answers count only in the epoch of their request.
     pub(crate) fn restart_recovery(&mut self) {
         self.recovery.answers.clear();
+        // A starting voter asks again in each epoch, and needs a quorum of answers within one.
+        self.recovery.witness_limits.clear();
         if self.is_recovering() {
             // An answer to a request of an earlier epoch has no witnesses.
             self.recovery.nonce = Some(self.generate_nonce());

@@ -246,3 +246,42 @@ fn a_replay_skips_the_blocks_and_certificates_of_a_closed_epoch() -> TestResult 
     cluster.commit_batch(0, "third")?;
     cluster.settle()
 }
+
+/// Runs for `duration_us`, and submits a motion that closes the epoch every 50 ms.
+fn run_with_epoch_changes(cluster: &mut Cluster, node: NodeIndex, duration_us: u64) -> TestResult {
+    for _ in 0..duration_us / (50 * MILLISECOND_US) {
+        let addresses = cluster.build_member(node).addresses;
+        cluster.submit_motion(node, MotionAction::ChangeAddresses { bank: get_bank(node), addresses });
+        cluster.run_for(50 * MILLISECOND_US)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_voter_recovers_although_epochs_change_twenty_times_a_second() -> TestResult {
+    const NODE: NodeIndex = 6;
+    let mut cluster = start_cluster(7, 2)?;
+    let add_request_rule = |cluster: &mut Cluster, peer| {
+        cluster.add_rule(RuleAction::Drop, move |envelope| {
+            envelope.recipient == peer && matches!(envelope.message, Message::RecoveryRequest { .. })
+        })
+    };
+    let request_rules = Vec::from_iter((0..NODE).map(|peer| add_request_rule(&mut cluster, peer)));
+    let answer_rule =
+        cluster.add_rule(RuleAction::Drop, |envelope| matches!(envelope.message, Message::RecoveryAnswer(_)));
+    cluster.crash_node(NODE);
+    cluster.start_node(NODE)?;
+    run_with_epoch_changes(&mut cluster, 0, SECOND_US)?;
+    // Each peer gets its first request at another time, so their limits on witnesses end at different times.
+    for rule in request_rules {
+        cluster.remove_rule(rule);
+        run_with_epoch_changes(&mut cluster, 0, 100 * MILLISECOND_US)?;
+    }
+    run_with_epoch_changes(&mut cluster, 0, SECOND_US)?;
+    cluster.remove_rule(answer_rule);
+    let epoch = cluster.get_epoch();
+    run_with_epoch_changes(&mut cluster, 0, 3 * SECOND_US)?;
+    assert!(cluster.get_epoch() >= epoch + 30, "only {} epochs have closed", cluster.get_epoch() - epoch);
+    assert_eq!(cluster.get_counter(NODE, "fences") + cluster.get_counter(NODE, "fences_on_closing_state"), 1);
+    cluster.settle()
+}
