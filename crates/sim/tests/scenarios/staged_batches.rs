@@ -431,6 +431,21 @@ fn a_leader_that_censors_an_observers_large_batch_is_replaced() -> TestResult {
 }
 
 #[test]
+fn a_leader_that_censors_an_observers_large_batch_on_an_idle_ledger_has_one_term() -> TestResult {
+    let mut cluster = start_cluster_with_observer()?;
+    let (leader, requests) = (cluster.get_leader(), record_requests(&mut cluster));
+    // No voter gets the batch unless it requests it, as the next leader does.
+    cluster.add_rule(RuleAction::Drop, move |envelope| {
+        let has_requested = requests.borrow().iter().any(|(requester, ..)| *requester == envelope.recipient);
+        envelope.sender == OBSERVER
+            && (envelope.recipient == leader || is_response(envelope) && !has_requested)
+    });
+    let operation = cluster.submit_once(OBSERVER, build_padding_batch(&cluster, OBSERVER, "large", 1_000));
+    let term_us = 1000 * meridel_replica::Settings::default().leader_term_ms;
+    cluster.wait_for_receipts(&[operation], term_us + 10 * SECOND_US)
+}
+
+#[test]
 fn a_voter_takes_one_valid_escalated_batch_at_a_time_and_only_from_an_observer() -> TestResult {
     let mut cluster = start_cluster_with_observer()?;
     let (voter, other_voter) = (cluster.list_followers()[0], cluster.list_followers()[1]);
