@@ -1,6 +1,6 @@
 # Simulated schedules missed a limit on progress
 
-**Found** by a model tester of progress: 24 of the first 60,000 schedules failed at 8dac8b7, and 18 at 53313e4. All pass at 6fe2036, under the same limits.
+**Found** by a model tester of progress: 24 of the first 60,000 schedules failed at 8dac8b7, and 18 at 53313e4. All pass at 8f863f8, under the same limits. Their failures guided the fixes, so only later seeds show the remaining rate.
 [guarantees.md](../docs/guarantees.md#long-campaigns) has the last run.
 
     crates/sim/run campaign --schedules 60000 --max-failures 200 --allow-unreached
@@ -29,6 +29,8 @@ In 7359 and 19495, a faulty leader ignored a large batch that nobody timed. They
 | Seeds that ran | Commit | Failures |
 |---|---|---|
 | 0 to 59,999 | 22f08dc, and again ce048ba | 4849, both times |
+| 0 to 59,999 | The replicas of 65ccaf3 and of 8f863f8 | None |
+| 60,000 to 149,999 | 65ccaf3 | 90183, 106200, 113333, 120456, 137696, each of which also fails at dcb8d30 |
 | 60,000 to 299,999 | 7b5972a | 72379, 81249, 90183, 106200, 120273, 126239, 145529, 155218, 172809, 177261, 197375, 199524, 201203, 201250, 213581, 224250, 225717, 229828, 235062, 238656, 260669, 264963, 297305 |
 | 300,000 to 344,999 | A draft of 91aa3dd | None |
 | 345,000 to 484,999 | ef9d665 | 349144, 412068, 416908, 419437, 428326, 466238, 468767 |
@@ -41,6 +43,10 @@ Seeds 72379, 145529 and 238656 failed a safety check [by a fault of the checker]
 
 | Seeds | Cause |
 |---|---|
+| 4849 | [A burst behind small blocks](bug-burst-behind-small-blocks.md) |
+| 416908 | [A debtor's used-up allowance](bug-allowance-counts-as-junk.md) |
+| 428326, 563391, 566694 | [The least credit on idle links](bug-least-credit-on-idle-links.md) |
+| 468767 | [Receipts at a lagging node](bug-receipts-wait-at-lagging-node.md) |
 | 30858 | [A muted relay](bug-muted-relay.md) |
 | 81249, 349144 | [Votes fill a slow downlink](bug-votes-fill-slow-downlink.md) |
 | 120273 | [Repeated pulls](bug-repeated-pulls.md) |
@@ -52,17 +58,23 @@ Seeds 72379, 145529 and 238656 failed a safety check [by a fault of the checker]
 
 ## Open
 
-`known_issue_rare_schedules_miss_a_limit_on_progress` is expected to fail. It ends at its first failing seed, and a change to the replica can shift them all. I had no time to try a fix for these, except as noted.
+`known_issue_rare_schedules_miss_a_limit_on_progress` is expected to fail. It ends at its first failing seed, and a change to the replica can shift them all. No fix was tried for these, except as noted.
 
-| Seeds | What the trace shows |
+| Seeds that fail at 8f863f8 | What the trace shows |
 |---|---|
-| 4849 | Without lanes, with one block of 2 kB at a time on 10 Mbit/s, the load is twice what commits. An origin's backlog of large batches then drains at one a second. It has drawn that load since 600c390. |
-| 428326 | A leader that delays its messages by 120 ms keeps its view, while 4% of the allowed rate commits. |
-| 416908 | After 62 batches of a member without a vote were refused for their allowance, every carrier grants it nothing, probably as the penalty for junk. |
-| 90183 | With lanes, one owner sends 28 copies of a batch of over 200 kB on 10 Mbit/s. |
-| 106200 | With `relay_count = 1` on 10 Mbit/s, seven of 22 voters delay messages. It passed with [another relay in each view](bug-muted-relay.md), which failed other tests. |
-| 229828, 466238 | Faulty voters and short terms on 10 Mbit/s delay governance items, or large batches without lanes. |
-| 412068, 492555 | A voter with a slow processor does not catch up under load, with BLS and small blocks. |
-| 419437, 468767, 542548, 548393 | Under overload, with a twin or a slower link, a batch waits 5.1 to 5.8 s, or 23% of the allowed rate commits. |
+| 90183 | With lanes, one owner sends 28 copies of a batch of over 200 kB on 10 Mbit/s. All is answered after 8.2 s. |
+| 106200 | With `relay_count = 1` on 10 Mbit/s, seven of 22 voters delay messages. It passed with [another relay in each view](bug-muted-relay.md), which failed other tests. All is answered after 6.5 s. |
+| 229828, 597186 | With 30 or 31 voters, some faulty, on 10 Mbit/s, timeouts of 50 ms end most views. All is answered after 11.7 and 7.7 s. |
+| 113333 | A liar ignores the request for a node's first missing entries. The node buffers all later ones at its link's full rate, and asks again only then. |
+| 120456 | Under overload, a leader withholds its cuts from one owner, whose lane grows to 900 kB. After the lane's restart, the oldest batches are placed last. |
+| 542548, 548393 | Under overload, with a twin and slow links, most views fail. A batch waits 5.8 s, or 21% of the allowed rate commits. |
 
-I did not trace the other failed seeds.
+These pass at 8f863f8 although nothing has removed their cause:
+
+| Seeds | What the trace showed |
+|---|---|
+| 412068, 492555, 609662 | With BLS and small blocks, a voter's slow processor cannot check the signatures of all blocks. It falls behind again after each catch-up, in 609662 for as long as the load lasts. |
+| 466238 | Faulty voters and terms of 100 ms on 10 Mbit/s delay large batches without lanes for 19 s. |
+| 137696, 419437 | Twins under overload, as above. |
+
+The times to the last answer are from dcb8d30 with the limit lifted. I did not trace the other failed seeds.

@@ -8,6 +8,6 @@
 
 **Failed.** At 31 voters on 10 Mbit/s, that rule also applied to correct leaders, whose least credit fills such links. So it applies to at most 12 voters.
 
-**Remaining.** A faulty leader can grant slightly more, or the least in a larger cluster, for its term.
+**Remaining.** A faulty leader can grant slightly more, or the least in a larger cluster, for its term. `known_issue_a_leader_limits_all_lanes_to_the_least_credit` is expected to fail: with 13 voters, 120 of 452 batches a second commit.
 
 **Test.** In `a_leader_that_grants_the_least_credit_on_idle_links_is_replaced`, 17% commit without the fix. It also requires that a correct leader keeps its view.

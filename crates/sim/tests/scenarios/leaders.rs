@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use meridel_replica::{LaneData, Message, Relay, Relayed, SizeClass, VoteRouting, Work};
 use meridel_sim::{
     Capacity, Cluster, ClusterConfig, Envelope, LoadOptions, MILLISECOND_US, MessageKind, NodeIndex, Retry,
-    RuleAction, SECOND_US, get_bank,
+    RuleAction, SECOND_US, Violation, get_bank,
 };
 use meridel_types::{Header, Payload, api::Request};
 
@@ -193,25 +193,53 @@ fn a_leader_that_orders_only_its_own_large_batches_is_replaced() -> TestResult {
     Ok(())
 }
 
-/// Its own delay makes its credit fall to the least, and stays within the timeouts of a distant cluster.
+/// The leader's own delay makes its credit fall to the least, and stays within the timeouts of these distant nodes.
+fn start_distant_cluster(options: &LoadOptions, is_leader_slow: bool) -> Result<Cluster, Violation> {
+    let latency_us = 20 * MILLISECOND_US;
+    let config = ClusterConfig {
+        max_latency_us: latency_us,
+        max_sync_latency_us: latency_us,
+        ..options.build_config()
+    };
+    let mut cluster = options.build_cluster_from(config);
+    if is_leader_slow {
+        cluster.set_behavior(LEADER, "slow-leader:120".parse().unwrap());
+    }
+    cluster.start_and_warm_up()?;
+    assert_eq!(cluster.get_leader(), LEADER);
+    Ok(cluster)
+}
+
 #[test]
 fn a_leader_that_grants_the_least_credit_on_idle_links_is_replaced() -> TestResult {
-    for behavior in [Some("slow-leader:120"), None] {
-        let options = LoadOptions { voter_count: 4, link_mbit_s: Some(10), ..LoadOptions::default() };
-        let latency_us = 20 * MILLISECOND_US;
-        let config = ClusterConfig {
-            max_latency_us: latency_us,
-            max_sync_latency_us: latency_us,
-            ..options.build_config()
-        };
-        let mut cluster = options.build_cluster_from(config);
-        if let Some(behavior) = behavior {
-            cluster.set_behavior(LEADER, behavior.parse().unwrap());
-        }
-        cluster.start_and_warm_up()?;
-        assert_eq!(cluster.get_leader(), LEADER);
+    let options = LoadOptions { voter_count: 4, link_mbit_s: Some(10), ..LoadOptions::default() };
+    for is_leader_slow in [true, false] {
+        let mut cluster = start_distant_cluster(&options, is_leader_slow)?;
         cluster.check_overload(10)?;
-        assert_eq!(cluster.get_leader() == LEADER, behavior.is_none());
+        assert_eq!(cluster.get_leader() != LEADER, is_leader_slow);
     }
     Ok(())
+}
+
+/// See journal/bug-least-credit-on-idle-links.md.
+#[test]
+#[should_panic(expected = "the slow leader limits the rate")]
+fn known_issue_a_leader_limits_all_lanes_to_the_least_credit() {
+    let options = LoadOptions {
+        voter_count: 13,
+        batches_per_s: 500,
+        transfer_count: 100,
+        duration_s: 5,
+        drain_s: 0,
+        ..LoadOptions::default()
+    };
+    let [correct_count, slow_count] = [false, true].map(|is_leader_slow| {
+        let mut cluster = start_distant_cluster(&options, is_leader_slow).unwrap();
+        cluster.run_load(&options, |_, _| Ok(())).unwrap().seconds[4].committed_count
+    });
+    assert!(correct_count >= 400, "only {correct_count} batches commit in a second with a correct leader");
+    assert!(
+        slow_count >= 400,
+        "the slow leader limits the rate to {slow_count} of {correct_count} batches a second"
+    );
 }
