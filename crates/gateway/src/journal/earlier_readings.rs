@@ -11,6 +11,7 @@ use meridel_types::{BankId, Error, MemberRecord};
 use super::{
     Journal, StoredPayment,
     keys::{Table, get_final_number},
+    known::KnownReader,
     payments::read_payment,
     records::Records,
 };
@@ -18,7 +19,7 @@ use crate::message::{Payment, overrides_alias};
 
 impl Journal {
     /// Reviews each such payment once, and passes the sequence numbers of the newly suspended ones to `callback`.
-    /// `members` and `ledger_time_ms` must be from a fresh read.
+    /// `members` and `ledger_time_ms` must be from a fresh read, up to which the history is indexed.
     pub(crate) async fn review_earlier_readings(
         &self,
         members: Arc<[MemberRecord]>,
@@ -34,6 +35,10 @@ impl Journal {
             for (key, batch_id) in records.list_prefix::<String>(&Table::UnreviewedReadings.build_key(&[]))? {
                 let (sequence, payment) = (get_final_number(&key), read_payment(records, &batch_id)?.payment);
                 records.remove_key(&key)?;
+                // Its entry decides it, and no later payment can pass it.
+                if KnownReader::new(records, None).find_ordered_copy(&payment.compute_identity())?.is_some() {
+                    continue;
+                }
                 let periods_ms = &mut periods_ms[payment.priority as usize];
                 let (due_ms, last_ms) =
                     (payment.window.get_earliest_ms().max(ledger_time_ms), payment.get_last_ms());

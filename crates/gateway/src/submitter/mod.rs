@@ -447,11 +447,11 @@ impl Submitter {
         // The read is fresh only for the payments that were accepted before it.
         let start = Instant::now();
         let LedgerRead { ledger, clock, members, payment_key, .. } = self.read_ledger().await?;
+        self.store_expiries(clock).await?;
+        self.index_history(ledger).await?;
         if !self.has_completed_round() {
             self.review_earlier_readings(members, ledger.time_ms).await?;
         }
-        self.store_expiries(clock).await?;
-        self.index_history(ledger).await?;
         let payment_key = payment_key.filter(|_| !self.is_fenced()).context(FENCE_CAUSE)?;
         if matches!(*payment_key, KeyHandle::External(_)) {
             // The HSM logs its own failure, and the previous key stays in use.

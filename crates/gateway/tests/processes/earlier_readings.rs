@@ -1,6 +1,6 @@
 //! Payments that were pending at a conversion, and that an earlier release may have misread.
 
-use meridel_types::{Batch, MotionAction};
+use meridel_types::{BankId, Batch, MotionAction};
 
 use crate::{aliases::register_member, fixture::*, held_payments::wait_for_codes};
 
@@ -11,10 +11,13 @@ fn prepare_conversion(cluster: &mut Cluster) {
     cluster.advance_clock(DAY_S);
 }
 
-/// The review precedes every signature, so it has ended once the payment `first` has settled.
+/// A payment has its cause only once a round has checked and held it.
 #[track_caller]
 fn assert_suspended(gateway: &Caller, expected: &[&str]) {
     assert_eq!(wait_for_codes(gateway, "first"), "ACSC");
+    for batch_id in expected {
+        wait_until(|| gateway.get_path(&format!("/v1/payments/{batch_id}")).text.contains("misread"));
+    }
     let held = gateway.get_path("/v1/held").to_json();
     let held = held["payments"].as_array().unwrap();
     assert_eq!(Vec::from_iter(held.iter().map(|payment| payment["batch_id"].as_str().unwrap())), expected);
@@ -166,9 +169,46 @@ pub fn known_issue_a_new_payment_passes_a_suspended_one() {
     prepare_conversion(&mut cluster);
     let (gateway, new) = (cluster.start_gateway(0), build_dated("new", 2, 1, 1));
     gateway.post_until_available(&new);
+    gateway.get_path("/v1/payments/new?wait_ms=90000");
     let positions = [&suspect, &new].map(|message| {
         wait_until(|| gateway.post_until_available(message).list_codes() == ["ACSC"]);
         gateway.post_xml("format=json", message).to_json()["position"].as_u64().unwrap()
     });
     assert!(!positions.is_sorted(), "the known issue is fixed");
+}
+
+/// Returns the codes of a correct payment behind a suspect one after the conversion.
+fn convert_behind_suspect(is_suspect_ordered: bool) -> String {
+    let mut cluster = Cluster::start_at_noon();
+    register_member(&cluster, 4, &["B006ZZT0"]);
+    let gateway = cluster.start_gateway(0);
+    for message in
+        [build_dated("suspect", 1, 1, 1).replace("B002ZZT0", "B005ZZT0"), build_dated("later", 2, 1, 1)]
+    {
+        assert_eq!(gateway.post_xml("", &message).status, 202);
+    }
+    drop(gateway);
+    register_member(&cluster, 5, &[]);
+    prepare_conversion(&mut cluster);
+    if is_suspect_ordered {
+        let not_before_ms = Some(get_later_date(1).get_start_ms());
+        let mut batch = Batch { not_before_ms, ..cluster.build_batch("suspect", &[(1, 100)]) };
+        (batch.transfers[0].creditor, batch.transfers[0].reference) =
+            (BankId::from_devnet_index(4), Some("E&1".into()));
+        cluster.submit_batch(batch);
+    }
+    let gateway = cluster.start_gateway(0);
+    wait_until(|| {
+        let answer = gateway.get_path("/v1/payments/later");
+        answer.status != 202 || answer.text.contains("misread")
+    });
+    gateway.get_path("/v1/payments/later?format=pacs002").list_codes().concat()
+}
+
+pub fn suspect_payment_with_an_entry_suspends_no_later_one() {
+    assert_eq!(convert_behind_suspect(true), "ACSC");
+}
+
+pub fn known_issue_a_payment_behind_a_suspect_one_is_not_paid_unattended() {
+    assert_eq!(convert_behind_suspect(false), "PDNG", "the known issue is fixed");
 }

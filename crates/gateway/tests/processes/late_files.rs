@@ -89,7 +89,7 @@ pub fn known_issue_later_payments_pass_one_that_a_wrong_ledger_time_holds() {
     let (gateway, mut held) = (cluster.start_gateway(0), build_json("held", &[(0, 1)]));
     held["date"] = json!(get_later_date(-5));
     assert_eq!(gateway.post_json("wait_ms=0", &held).status, 202);
-    gateway.post_json("", &build_json("later", &[(0, 1)]));
+    gateway.post_json("wait_ms=90000", &build_json("later", &[(0, 1)]));
     cluster.reset_time(&gateway);
     gateway.wait_for_empty_backlog();
     let positions = ["held", "later"].map(|batch_id| {

@@ -201,6 +201,8 @@ fn list_tests() -> Vec<Trial> {
         withdrawals::withdrawal_outlasts_corrections_under_its_id,
         withdrawals::withdrawal_outlasts_a_correction_that_uses_up_its_generated_id,
         withdrawals::withdrawal_and_transaction_id_outlast_two_jumps_of_ledger_time,
+        earlier_readings::suspect_payment_with_an_entry_suspends_no_later_one,
+        earlier_readings::known_issue_a_payment_behind_a_suspect_one_is_not_paid_unattended,
         earlier_readings::known_issue_a_new_payment_passes_a_suspended_one,
         late_files::known_issue_later_payments_pass_one_that_a_wrong_ledger_time_holds,
         withdrawals::known_issue_a_library_copy_settles_after_a_withdrawal,

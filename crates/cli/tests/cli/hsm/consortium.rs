@@ -249,7 +249,8 @@ impl Gateway {
             .content_type("text/csv")
             .send("creditor,currency,amount\nB002ZZT0,EUR,10.00\n")
             .unwrap();
-        serde_json::from_str::<Value>(&response.body_mut().read_to_string().unwrap()).unwrap()["status"]
-            .take()
+        let mut report: Value = serde_json::from_str(&response.body_mut().read_to_string().unwrap()).unwrap();
+        assert!(response.status().is_success() || report["code"] == "expired", "{report}");
+        report["status"].take()
     }
 }
