@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     Freshness, HistoryIndex,
-    error::Result,
+    error::{IndexError, Result},
     index::{build_cursor_error, run_blocking},
     snapshot::Snapshot,
 };
@@ -153,7 +153,11 @@ impl HistoryIndex {
             if freshness == Freshness::Fresh {
                 return self.read_fresh_page(query).await;
             }
-            self.poll_pages().await?;
+            match self.poll_pages().await {
+                // The index cannot grow, and would hide every later movement.
+                Err(IndexError::Io { .. }) => return self.read_fresh_page(query).await,
+                result => result?,
+            }
             self.read_indexed_page(query).await
         })
         .await

@@ -2,10 +2,10 @@
 //! docs/history.md has the format.
 
 use std::{
-    fs::File,
+    fs::{File, Permissions},
     io::{self, BufWriter, Write},
     ops::Range,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
@@ -153,6 +153,8 @@ pub(crate) fn write_segment(
     }
     let needs_sync = writer.finish(state).map_err(&convert_error)? >= MIN_SYNCED_BYTES;
     let publish = || {
+        // The directory is private, and its owner must be able to read what root writes.
+        file.as_file().set_permissions(Permissions::from_mode(0o644))?;
         if needs_sync {
             file.as_file().sync_data()?;
         }

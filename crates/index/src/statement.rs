@@ -45,7 +45,7 @@ impl HistoryIndex {
         let (view, positions, opening_balance) =
             match self.retry_after_damage(|| self.prepare_statement(query, freshness)).await {
                 Err(error @ (IndexError::Behind { .. } | IndexError::Io { .. }))
-                    if freshness == Freshness::Fresh =>
+                    if freshness == Freshness::Fresh || matches!(error, IndexError::Io { .. }) =>
                 {
                     tracing::warn!("{error}; the statement is read from the nodes");
                     return Ok(self.client.write_statement(query, output).await?);

@@ -31,7 +31,8 @@ pub(crate) struct Store {
     initial_state: IndexState,
     /// Every open segment, including those after a gap. It is never locked during I/O.
     segments: Mutex<Vec<Arc<Part>>>,
-    reload_lock: Mutex<()>,
+    /// The damaged segments that could not be deleted. It is locked during a reload.
+    damaged_paths: Mutex<BTreeSet<PathBuf>>,
     /// From the last fresh read of this process.
     confirmation: Mutex<Confirmation>,
 }
@@ -45,12 +46,20 @@ fn remove_file(path: &Path) -> Result<()> {
     ignore_missing_file(fs::remove_file(path)).map_err(convert_io_error(path))
 }
 
+/// Returns true if the segment that failed to open with `error` must be replaced. Another user may have written it.
+fn is_lasting(error: &IndexError) -> bool {
+    match error {
+        IndexError::Io { cause, .. } => cause.kind() == io::ErrorKind::PermissionDenied,
+        error => matches!(error, IndexError::Damaged { .. }),
+    }
+}
+
 impl Store {
     /// An unusable directory yields an empty index, so that it stops nothing that can do without one.
     pub fn open(directory: PathBuf, owner: Owner, initial_state: IndexState) -> Self {
         let snapshot = watch::Sender::new(Arc::new(Snapshot::new(&[], &initial_state)));
-        let (segments, reload_lock, confirmation) = Default::default();
-        let store = Self { directory, owner, snapshot, initial_state, segments, reload_lock, confirmation };
+        let (segments, damaged_paths, confirmation) = Default::default();
+        let store = Self { directory, owner, snapshot, initial_state, segments, damaged_paths, confirmation };
         store.reload_segments().unwrap_or_else(|error| tracing::warn!("{error}"));
         store
     }
@@ -108,18 +117,20 @@ impl Store {
 
     /// Opens the segments that any process has written, and deletes the damaged ones.
     pub fn reload_segments(&self) -> Result<()> {
-        let _guard = self.reload_lock.lock().expect("no holder panics");
+        let mut damaged_paths = self.damaged_paths.lock().expect("no holder panics");
         let mut segments = self.segments.lock().expect("no holder panics").clone();
         for damaged in segments.extract_if(.., |part| part.get_segment().is_some_and(Segment::is_damaged)) {
-            damaged.get_segment().into_iter().try_for_each(|segment| remove_file(&segment.path))?;
+            damaged_paths.extend(damaged.get_segment().map(|segment| segment.path.clone()));
         }
+        damaged_paths.retain(|path| remove_file(path).is_err());
         // A listing that overlaps a merge can miss both its inputs and its output, so it is repeated
         // until it is stable. A miss would only make this process read that range from the nodes.
         let mut previous_names = BTreeSet::new();
         for _ in 0..MAX_LISTING_COUNT {
             let mut names = self.list_file_names()?;
             names.retain(|name| !name.starts_with(TEMPORARY_PREFIX));
-            let open_segment = |name: &String| self.open_segment(name, &segments).transpose();
+            let open_segment =
+                |name: &String| self.open_segment(name, &segments, &mut damaged_paths).transpose();
             segments = names.iter().filter_map(open_segment).try_collect()?;
             if names == previous_names {
                 break;
@@ -131,19 +142,28 @@ impl Store {
         Ok(())
     }
 
-    fn open_segment(&self, name: &str, open_segments: &[Arc<Part>]) -> Result<Option<Arc<Part>>> {
-        let Some(positions) = parse_segment_name(name) else { return Ok(None) };
+    fn open_segment(
+        &self,
+        name: &str,
+        open_segments: &[Arc<Part>],
+        damaged_paths: &mut BTreeSet<PathBuf>,
+    ) -> Result<Option<Arc<Part>>> {
+        let path = self.directory.join(name);
+        let Some(positions) = parse_segment_name(name).filter(|_| !damaged_paths.contains(&path)) else {
+            return Ok(None);
+        };
         if let Some(part) = open_segments.iter().find(|part| part.get_positions() == positions) {
             return Ok(Some(Arc::clone(part)));
         }
-        match Segment::open(self.directory.join(name), self.owner, &positions) {
+        match Segment::open(path.clone(), self.owner, &positions) {
             Ok((segment, state)) => {
                 Ok(Some(Arc::new(Part { start: positions.start, state, storage: Storage::File(segment) })))
             }
             Err(IndexError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(error @ IndexError::Damaged { .. }) => {
+            Err(error) if is_lasting(&error) => {
                 tracing::warn!("{error}; its entries are read again");
-                remove_file(&self.directory.join(name)).map(|()| None)
+                damaged_paths.extend(remove_file(&path).is_err().then_some(path));
+                Ok(None)
             }
             Err(error) => Err(error),
         }

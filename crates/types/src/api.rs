@@ -272,7 +272,7 @@ impl NodeStatus {
             NodePhase::Fenced => "the node's phase is fenced".into(),
             _ if self.is_voting_key_missing() => {
                 "the node cannot vote, because it has not loaded the voting key in force; put that key into its \
-                 key_directory as voting*.key, and restart it".into()
+                 key_directory as voting*.key, and restart it; on a standby, pass the motion for its own key instead".into()
             }
             _ if self.is_disk_stalled() => {
                 "the node cannot vote, because its disk has not completed a sync for several seconds".into()

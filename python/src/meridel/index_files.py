@@ -165,6 +165,10 @@ def open_snapshot(
                 ]:
                     end, start, path = max(candidates)
                     seed = zlib.crc32(chain_id + encode(tuple[BankId, U64, U64], (bank, start, end)))
-                    segments.append(_Segment(path, stack.enter_context(path.open("rb")).fileno(), seed))
+                    try:
+                        file = stack.enter_context(path.open("rb"))
+                    except PermissionError as error:
+                        raise DamagedSegmentError(path, str(error)) from error
+                    segments.append(_Segment(path, file.fileno(), seed))
                     size = end
         yield IndexSnapshot(segments, confirmation)

@@ -1,4 +1,8 @@
-use std::{fs, time::Duration};
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt,
+    time::Duration,
+};
 
 use meridel_client::{Client, ClientError, ClientOptions, get_unix_ms};
 use meridel_index::{FeedQuery, Freshness, HistoryIndex, IndexError, LookupKey, LookupQuery};
@@ -6,6 +10,7 @@ use meridel_types::{
     Batch, DAY_MS, Date, ErrorCode, Item, MotionAction,
     api::{Request, Response},
 };
+use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 
 use crate::{
     Fixture, build_statement_query,
@@ -50,6 +55,60 @@ async fn damaged_missing_or_swapped_segments_change_no_answer() {
         let reopened = fixture.open_index();
         assert_eq!((reopened.remove_damaged_segments().await.unwrap(), reopened.get_size()), (0, 60));
     }
+}
+
+#[tokio::test]
+async fn damaged_segment_that_cannot_be_deleted_stops_no_feed() {
+    let mut fixture = Fixture::start(0).await;
+    let running = create_segments(&mut fixture).await;
+    let path = &fixture.list_segments()[1];
+    // The running index keeps the emptied file open, and nobody can delete a directory as a file.
+    fs::write(path, []).unwrap();
+    fs::remove_file(path).unwrap();
+    fs::create_dir(path).unwrap();
+    for index in [running, fixture.open_index()] {
+        fixture.check_feed(&index).await;
+        assert!(index.get_size() >= 20);
+    }
+}
+
+#[tokio::test]
+async fn segment_of_another_user_stops_no_index() {
+    let mut fixture = Fixture::start(0).await;
+    create_segments(&mut fixture).await;
+    let paths = fixture.list_segments();
+    assert_eq!(paths[0].metadata().unwrap().permissions().mode() & 0o777, 0o644);
+    fs::set_permissions(&paths[2], Permissions::from_mode(0o000)).unwrap();
+    let client = Client::new(fixture.build_options()).unwrap();
+    let open_as_other_user = || {
+        // Without its capabilities, the mode binds root too. This affects only the thread.
+        let mut sets = capabilities(None).unwrap();
+        sets.effective = CapabilitySet::empty();
+        set_capabilities(None, sets).unwrap();
+        HistoryIndex::open(client).unwrap()
+    };
+    let index = std::thread::scope(|scope| scope.spawn(open_as_other_user).join().unwrap());
+    assert_eq!((index.get_size(), paths[2].exists()), (40, false));
+    fixture.check_answers(&index).await;
+}
+
+#[tokio::test]
+async fn stale_feed_and_statement_use_the_nodes_once_the_index_cannot_grow() {
+    let fixture = Fixture::start(0).await;
+    let index = fixture.open_index();
+    let directory = index.get_status().directory;
+    fs::create_dir_all(directory.parent().unwrap()).unwrap();
+    fs::write(directory, []).unwrap();
+    let mut payment_count = 0;
+    while index.update_index(Freshness::Fresh).await.is_ok() {
+        fixture.pay_own_bank(&format!("b-{payment_count}"), &[1]);
+        payment_count += 1;
+    }
+    let query = FeedQuery::new(get_bank(0), payment_count - 1);
+    assert_eq!(index.read_feed(query, Freshness::AllowStale).await.unwrap().movements.len(), 1);
+    let query = build_statement_query(0..u64::MAX);
+    let statement = index.write_statement(&query, Freshness::AllowStale, std::io::sink()).await.unwrap();
+    assert_eq!(statement.summary.credit_sum, payment_count.into());
 }
 
 #[tokio::test]
