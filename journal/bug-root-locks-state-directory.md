@@ -7,3 +7,10 @@
 **Fix.** Both clients set their mode to 644. They are public, and their directory is private. A state directory still belongs to the user whose command creates it.
 
 **Test.** `doctor_leaves_the_stored_members_readable_under_any_umask` failed without the fix.
+
+A model tester of this fix showed two new faults. Each test failed without its correction.
+
+| Fault | Correction | Test |
+|---|---|---|
+| Python set the mode by path, so the directory's owner could swap in a link and have root make any file readable. | It uses the descriptor. | `test_stored_file_is_readable_and_its_mode_follows_no_link` |
+| On a volume that refuses `chmod`, nothing was stored, and a gateway's backup failed. | That refusal is ignored. | `members_are_stored_on_a_volume_that_refuses_chmod` |

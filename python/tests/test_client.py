@@ -6,6 +6,7 @@ import http.server
 import io
 import json
 import multiprocessing
+import os
 import socket
 import ssl
 import threading
@@ -19,7 +20,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from test_vectors import LEDGERS, VECTORS, parse_value
 
 import meridel
-from meridel import failover, formats, hedging, transport
+from meridel import failover, formats, hedging, member_list, transport
 from meridel.membership import EpochChain
 
 
@@ -453,3 +454,21 @@ def test_forked_process_inherits_no_lock_or_permit(ledger, start_node):
     process.join(60)
     process.kill()
     assert process.exitcode == 0
+
+
+def test_stored_file_is_readable_and_its_mode_follows_no_link(tmp_path, monkeypatch):
+    secret_path, stored_path = tmp_path / "secret", tmp_path / "members.bin"
+    secret_path.touch(0o600)
+
+    def replace_with_link(_):
+        (temporary_path,) = tmp_path.glob(".tmp*")
+        temporary_path.unlink()
+        temporary_path.symlink_to(secret_path)
+
+    previous_mask = os.umask(0o077)
+    member_list._replace_file(stored_path, b"")
+    os.umask(previous_mask)
+    assert stored_path.stat().st_mode & 0o777 == 0o644
+    monkeypatch.setattr(os, "fsync", replace_with_link)
+    member_list._replace_file(stored_path, b"")
+    assert secret_path.stat().st_mode & 0o777 == 0o600

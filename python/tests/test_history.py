@@ -96,11 +96,11 @@ def test_notifications_leave_a_node_that_answers_just_before_the_hedge(tmp_path,
     assert asked_banks[0] != BANKS[0]
 
 
-def refuse_segments(path, *arguments, **options):
+def refuse_segments(path, *arguments, open_path=Path.open, **options):
     """Replaces `Path.open`, since no mode keeps out root."""
     if path.suffix == ".segment":
         raise PermissionError(path)
-    return open(path, *arguments, **options)
+    return open_path(path, *arguments, **options)
 
 
 def test_answers_are_equal_with_a_current_a_lagging_a_damaged_and_no_index(tmp_path, monkeypatch):
@@ -141,9 +141,10 @@ def test_answers_are_equal_with_a_current_a_lagging_a_damaged_and_no_index(tmp_p
                 answers = (history.find_transfers(uetr=build_uetr(0), cursor=1), history.read_feed())
             assert answers == (lookups[0], feed)
         path.write_bytes(original)
-        with monkeypatch.context() as patch, pytest.warns(UserWarning, match="is damaged"):
+        with monkeypatch.context() as patch:
             patch.setattr(Path, "open", refuse_segments)
-            assert history.read_feed() == feed
+            with pytest.warns(UserWarning, match="is damaged"):
+                assert history.read_feed() == feed
 
         assert history.wait_for_movements(5, 0.05) == meridel.FeedPage((), 5, complete=True)
         threading.Timer(0.1, pay_transfers, (other, 4)).start()

@@ -417,7 +417,9 @@ async fn check_node(
     let directory =
         config.data_directory.ancestors().find(|directory| !arguments.standby || directory.exists());
     checks.add_check("disk", check_disk(directory.unwrap_or(Path::new("."))));
-    if let Some(directory) = &config.storage.archive_directory {
+    if let Some(directory) =
+        config.storage.get_archive_path(config.bank, client.get_verifier().get_chain_id())
+    {
         checks.add_check("archive", check_archive(directory));
     }
     let has_no_files = match std::fs::read_dir(&config.data_directory) {
@@ -495,15 +497,17 @@ fn is_covered(address: &SocketAddr, other: &SocketAddr) -> bool {
     address.port() != 0 && address.port() == other.port() && (is_wildcard || address.ip() == other.ip())
 }
 
-/// The node runs with an archive that is missing or unwritable, but does not start with one that it cannot enter.
-fn check_archive(directory: &Path) -> Result<Finding> {
-    let ((sender, receiver), directory) = (mpsc::channel(), directory.to_owned());
+/// The node runs with an archive that is missing or unwritable, but does not start with one that it cannot list.
+fn check_archive(directory: PathBuf) -> Result<Finding> {
+    let (sender, receiver) = mpsc::channel();
     // The volume may hang. The node creates a missing directory.
     thread::spawn(move || {
-        sender.send(match directory.join(".").try_exists() {
-            Ok(_) => check_disk(directory.ancestors().find(|path| path.exists()).unwrap_or(Path::new(".")))
+        sender.send(match directory.read_dir() {
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+                Err(anyhow!("cannot list {}: {error}", directory.display()))
+            }
+            _ => check_disk(directory.ancestors().find(|path| path.exists()).unwrap_or(Path::new(".")))
                 .or_else(|error| warn_if(true, format!("{error:#}"))),
-            Err(error) => Err(anyhow!("cannot enter {}: {error}", directory.display())),
         })
     });
     receiver

@@ -153,8 +153,8 @@ pub(crate) fn write_segment(
     }
     let needs_sync = writer.finish(state).map_err(&convert_error)? >= MIN_SYNCED_BYTES;
     let publish = || {
-        // The directory is private, and its owner must be able to read what root writes.
-        file.as_file().set_permissions(Permissions::from_mode(0o644))?;
+        // The directory is private, and its owner must be able to read what root writes. Some volumes refuse this.
+        let _ = file.as_file().set_permissions(Permissions::from_mode(0o644));
         if needs_sync {
             file.as_file().sync_data()?;
         }

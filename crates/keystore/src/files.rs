@@ -49,8 +49,8 @@ pub fn replace_private_file(path: &Path, contents: &[u8]) -> Result<(), Keystore
 
 fn replace_file(path: &Path, contents: &[u8], mode: u32) -> Result<(), KeystoreError> {
     write_temporary_file(path, contents, mode)
-        // Root's umask must not lock out the owner of the directory.
-        .and_then(|file| file.as_file().set_permissions(Permissions::from_mode(mode)).map(|()| file))
+        // Root's umask must not lock out the owner of the directory. Some volumes refuse the change.
+        .inspect(|file| _ = file.as_file().set_permissions(Permissions::from_mode(mode)))
         .and_then(|file| Ok(file.persist(path)?))
         .and_then(|_| sync_parent(path))
         .map_err(|cause| KeystoreError::from_io(path, cause))

@@ -3,6 +3,7 @@
 use std::{ops::RangeInclusive, path::PathBuf};
 
 use meridel_replica::StoreError;
+use meridel_types::{BankId, Hash};
 
 /// A restart holds the log in memory.
 const CHECKPOINT_INTERVAL_RANGE: RangeInclusive<u64> = 4096..=1 << 30;
@@ -24,6 +25,11 @@ pub struct StoreOptions {
 }
 
 impl StoreOptions {
+    /// Returns the directory of one node's segments in `archive_directory`.
+    pub fn get_archive_path(&self, bank: BankId, chain_id: Hash) -> Option<PathBuf> {
+        Some(self.archive_directory.as_ref()?.join(format!("{bank}-{chain_id}")))
+    }
+
     pub fn validate(&self) -> Result<(), StoreError> {
         let (interval, range) = (self.checkpoint_interval_bytes, CHECKPOINT_INTERVAL_RANGE);
         if range.contains(&interval) {

@@ -58,11 +58,14 @@ def _replace_file(path: Path, content: bytes) -> None:
     temporary_path = path.with_name(f".tmp{secrets.token_hex(8)}")
     try:
         with temporary_path.open("xb") as file:
+            # Root's umask must not lock out the owner of the directory, who could replace the path with a
+            # link. Some volumes refuse the change.
+            if sys.platform != "win32":
+                with contextlib.suppress(OSError):
+                    os.fchmod(file.fileno(), 0o644)
             file.write(content)
             file.flush()
             os.fsync(file.fileno())
-        # Root's umask must not lock out the owner of the directory.
-        temporary_path.chmod(0o644)
         temporary_path.replace(path)
     finally:
         temporary_path.unlink(missing_ok=True)

@@ -467,7 +467,10 @@ fn doctor_refuses_a_standby_whose_configuration_cannot_start() {
         |config| config.api.http_listen = ([0; 4], config.api.stream_listen.port()).into(),
         "two listeners",
     );
-    expect_error(|config| config.storage.archive_directory = Some("node.toml".into()), "cannot enter");
+    expect_error(|config| config.storage.archive_directory = Some("node.toml".into()), "cannot list");
+    let chain_id = workspace.run_json(&format!("node-status {}", get_config(0)))["chain_id"].take();
+    workspace.write_file(&format!("{STANDBY}/{}-{}", get_bank(0), chain_id.as_str().unwrap()), "");
+    expect_error(|config| config.storage.archive_directory = Some(".".into()), "cannot list");
     write_config(|config| config.data_directory = "../B002ZZT0/data".into());
     let report = workspace.run_failing(&format!("{doctor} --verify-data"), "1 of ").json.to_string();
     assert!(report.contains("holds the data of B002ZZT0"), "{report}");

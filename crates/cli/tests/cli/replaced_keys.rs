@@ -110,6 +110,25 @@ fn doctor_leaves_the_stored_members_readable_under_any_umask() {
 }
 
 #[test]
+fn members_are_stored_on_a_volume_that_refuses_chmod() {
+    let workspace = Workspace::new();
+    let _devnet = workspace.start_cluster(4);
+    workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, 2, "access")));
+    workspace.write_file("refuse.c", "#include <errno.h>\nint fchmod() { errno = EPERM; return -1; }\n");
+    let script = format!(
+        "cc -shared -fPIC -o refuse.so refuse.c && LD_PRELOAD=./refuse.so {} members {} && ls banks/B002ZZT0/client-state/*/members.bin",
+        workspace.program.display(),
+        get_config(1)
+    );
+    let output = std::process::Command::new("sh")
+        .args(["-c", &script])
+        .current_dir(workspace.get_path("."))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
 fn no_bootstrap_sections_are_printed_unless_a_node_confirms_the_stored_members() {
     let workspace = Workspace::new();
     let devnet = workspace.start_cluster(4);

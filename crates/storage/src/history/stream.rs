@@ -92,12 +92,13 @@ impl StreamFiles {
         options: &StoreOptions,
     ) -> Result<Self> {
         // The other streams hold 2% of the bytes, and every receipt needs several of their pages.
-        let archive = options.archive_directory.as_ref().filter(|_| kind == StreamKind::Entries);
-        let name = format!("{}-{}", identity.bank, identity.chain_id);
+        let archive = options
+            .get_archive_path(identity.bank, identity.chain_id)
+            .filter(|_| kind == StreamKind::Entries);
         Ok(Self {
             kind,
             directory: root.join(HISTORY_DIRECTORY),
-            archive: archive.map(|path| root.with_path(&path.join(name))).transpose()?,
+            archive: archive.map(|path| root.with_path(&path)).transpose()?,
             segment_pages: identity.history_segment_pages,
             pinned_segments: BTreeMap::new(),
         })
