@@ -4,7 +4,7 @@
 
 **Cause.** The node reads those records only for a duplicate or a merge. The documented `audit --node` reads only entries, and a start only filters.
 
-**Fix.** The errors of `backup` and `doctor --verify-data`, and the docs, name the remedy: a start rebuilds the table if the file is missing. Those commands promise to write nothing to the data directory,
+**Fix.** The errors of `backup` and `doctor --verify-data`, and the docs, name the remedy: a start rebuilds the table if the file is missing. `restore` prints the same text, so it excepts a backup's files. Those commands promise to write nothing to the data directory,
 so they leave no marker. Scrubbing the runs was not tried: its only repair stops the node, for damage that no request may ever meet.
 
 **Test.** `a_backup_that_meets_a_damaged_run_names_a_remedy_that_works` failed without the fix.

@@ -7,3 +7,6 @@
 **Fix.** A fork gets new locks, latency estimates and a new window for each client.
 
 **Test.** `test_forked_process_inherits_no_lock_or_permit` failed without the fix.
+
+**Over TLS** another model tester still saw 20 of 1,291 forks hang, all inside OpenSSL, probably on a lock that a parent's thread had held. Python cannot reset those, and any other library's thread can hold one.
+Making a fork wait for every connection was not tried: it could wait for a whole timeout. The README of the client names the limit. No test shows it, since only a race does.

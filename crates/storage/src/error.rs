@@ -37,7 +37,7 @@ impl Error {
             Self::Damaged(Location::Table, message) => Self::Damaged(
                 Location::Table,
                 format!(
-                    "{message}; a node rebuilds its duplicate table if that file is deleted while it is stopped"
+                    "{message}; unless that file is in a backup, stop the node, delete the file and start the node"
                 ),
             ),
             error => error,

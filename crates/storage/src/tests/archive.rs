@@ -342,10 +342,19 @@ fn a_damaged_segment_leaves_a_full_disk_only_once_the_archive_has_an_intact_copy
                 "after {index} operations"
             );
         }
+        assert!(!harness.restart().unwrap());
+        // The power loss may have undone the copy.
+        if list_segments(&harness, ROOT).contains(&local_path) {
+            harness.close();
+            let archive = harness.disk.get_directory(archive.path.to_str().unwrap());
+            assert!(archive.read_file(NAME).unwrap().as_ref() != Some(&intact_content));
+            archive.create_file(NAME).unwrap().write(0, &intact_content).unwrap();
+        }
+        harness.restart_intact();
+        assert!(!list_segments(&harness, ROOT).contains(&local_path), "after {index} operations");
+        assert_usable(&mut harness);
         if !has_crashed {
             assert!(!result.unwrap() && !is_local && index > 3, "after {index} operations");
-            harness.restart_intact();
-            assert_usable(&mut harness);
             break;
         }
     }

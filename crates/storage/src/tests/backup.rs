@@ -26,7 +26,7 @@ fn a_backup_that_meets_a_damaged_run_names_a_remedy_that_works() {
     for message in
         [create_backup(&harness).unwrap_err().to_string(), harness.verify().unwrap().problems.concat()]
     {
-        assert!(message.contains(&path) && message.contains("if that file is deleted"), "{message}");
+        assert!(message.contains(&path) && message.contains("unless that file is in a backup"), "{message}");
     }
     harness.disk.remove(Path::new(&path)).unwrap();
     harness.restart_intact();
