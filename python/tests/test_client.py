@@ -472,3 +472,32 @@ def test_stored_file_is_readable_and_its_mode_follows_no_link(tmp_path, monkeypa
     monkeypatch.setattr(os, "fsync", replace_with_link)
     member_list._replace_file(stored_path, b"")
     assert secret_path.stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.filterwarnings("ignore:.*multi-threaded:DeprecationWarning")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_known_issue_a_fork_does_not_wait_for_a_tls_call(ledger, start_node, monkeypatch):
+    """The child of such a fork can inherit a lock of OpenSSL."""
+    key = Ed25519PrivateKey.generate()
+    node = start_node(ledger.answer_honestly, key)
+    node = replace(node, transport_key=key.public_key().public_bytes_raw(), force_tls=True)
+    entered, forked, results = threading.Event(), threading.Event(), []
+    do_handshake = ssl.SSLSocket.do_handshake
+
+    def delay_handshake(connection):
+        if not connection.server_side and not entered.is_set():
+            entered.set()
+            results.append(forked.wait(60))
+        do_handshake(connection)
+
+    monkeypatch.setattr(ssl.SSLSocket, "do_handshake", delay_handshake)
+    with ThreadPoolExecutor() as pool:
+        call = pool.submit(ledger.build_client([node], timeout=120).submit_batch, ledger.batch)
+        assert entered.wait(60)
+        if (process_id := os.fork()) == 0:
+            os._exit(0)
+        forked.set()
+        os.waitpid(process_id, 0)
+        call.result()
+    if results == [True]:
+        pytest.fail("the process forked while another thread was in a handshake")
