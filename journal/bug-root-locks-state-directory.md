@@ -4,7 +4,8 @@
 
 **Cause.** Every client stores the newest verified epoch and members. The replacing files had root as their owner, and its umask.
 
-**Fix.** Both clients set their mode to 644. They are public, and their directory is private. A state directory still belongs to the user whose command creates it.
+**Fix.** Both clients set their mode to 644. They are public, and their directory is private. A state directory, or the index in it, still belongs to the user whose command creates it, and the docs say so.
+Changing its owner was not tried: root would then act on paths that another user controls.
 
 **Test.** `doctor_leaves_the_stored_members_readable_under_any_umask` failed without the fix.
 
