@@ -11,6 +11,7 @@ Likewise, a later payment that still was in its chain kept an earlier held one o
 Where the clocks are ahead too, the gateway cannot tell that payment from a late one, which must delay no other. `known_issue_later_payments_pass_one_that_a_wrong_ledger_time_holds` shows it.
 
 **Cost.** After a reset, payments wait for those attempts: one call to the nodes and one retry delay, and with an HSM its queue of late refusals.
+That is one useless signature for each earlier late payment, which the later ones must follow anyway if the reset has reopened it.
 
 **Tests.** `late_payments_that_a_reset_reopens_keep_their_order` failed before the fix, with positions 4 and 3. `signed_payment_passes_no_held_one_that_a_reset_releases` has the second cause, on the queue alone, and
 `running_refusal_delays_only_later_payments_of_its_priority_after_a_reset` bounds the wait.

@@ -12,6 +12,8 @@ and only a batch with UETRs has a content hash. But the frames of SQLite's write
 A payment is now paid unattended if it was inserted after the start of that log: the log holds the journal's creation, or the intact main file lacks the row. That its page is in the
 log proves nothing, since SQLite copies a damaged page there when it adds a row.
 
+A later count with one pending payment: SIGTERM removed the log in 20 of 100 stops, and exactly those payments were suspended. SIGKILL kept it in all 100, so the upgrade steps name that signal.
+
 **What cannot be fixed.** Without the log, an intact journal with 42,843.05 and a damaged one with 900.01 are the same bytes, and the ledger has seen neither payment. Whatever pays the
 first unattended pays the second too.
 
