@@ -38,6 +38,7 @@ In 7359 and 19495, a faulty leader ignored a large batch that nobody timed. They
 | 560,000 to 564,999 | 7c1d41d, with drafts of 600c390 and of a further change without lanes | 563391 |
 | 565,000 to 574,999 | 22f08dc | 566694 |
 | 575,000 to 624,999 | ce048ba | 597186, 609662 |
+| 625,000 to 744,999 | 8f863f8 | 658273, 728945 |
 
 Seeds 72379, 145529 and 238656 failed a safety check [by a fault of the checker](bug-checker-missed-certificate.md). All other failures are limits on progress. These causes are fixed, though a seed that passes afterwards may only have shifted:
 
@@ -67,6 +68,8 @@ Seeds 72379, 145529 and 238656 failed a safety check [by a fault of the checker]
 | 229828, 597186 | With 30 or 31 voters, some faulty, on 10 Mbit/s, timeouts of 50 ms end most views. All is answered after 11.7 and 7.7 s. |
 | 113333 | A liar ignores the request for a node's first missing entries. The node buffers all later ones at its link's full rate, and asks again only then. |
 | 120456 | Under overload, a leader withholds its cuts from one owner, whose lane grows to 900 kB. After the lane's restart, the oldest batches are placed last. |
+| 658273 | After a long outage without lanes, backoffs of up to 2.7 s remain, and a twin's view uses one up. |
+| 728945 | With BLS and blocks of 2 kB, a voter's slow processor does not catch up under load, as below. |
 | 542548, 548393 | Under overload, with a twin and slow links, most views fail. A batch waits 5.8 s, or 21% of the allowed rate commits. |
 
 These pass at 8f863f8 although nothing has removed their cause:
