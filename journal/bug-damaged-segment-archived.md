@@ -6,6 +6,7 @@
 A read error that passes would so have become permanent.
 
 **Fix.** A damaged segment stays. A start that is low on space deletes it only if the archive has a copy whose checksums all match, after it has synced that.
+The copy must also equal every intact local page. A model tester noted that another ledger's segment has valid checksums too, and the test showed it.
 
 **Cost.** A node whose disk is full, and whose local sealed segments are all damaged, needs one step more: room, or an intact copy of one segment in the archive. The log and the runbook say so.
 

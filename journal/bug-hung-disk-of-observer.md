@@ -7,3 +7,5 @@
 **Fix.** The store also tells the age of its log's write in progress. A hang shows 5 s after the next record, so not on a ledger that commits nothing.
 
 **Test.** `a_registered_bank_whose_disk_hangs_is_not_ready` failed without the fix.
+
+A hang of the history's writer alone is not timed. By reading, the node then still votes on a durable log, so readiness is true. At 128 MiB of queued writes its loop blocks, and both probes fail.

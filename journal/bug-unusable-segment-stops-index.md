@@ -10,3 +10,6 @@
 
 **Tests.** `segment_of_another_user_stops_no_index`, `damaged_segment_that_cannot_be_deleted_stops_no_feed`, `stale_feed_and_statement_use_the_nodes_once_the_index_cannot_grow` and Python's
 `test_answers_are_equal_with_a_current_a_lagging_a_damaged_and_no_index` failed without the fixes.
+
+A model tester of this fix noted that an undeletable segment still failed every flush if another contained it, and had those that it contained deleted. It now does neither.
+`undeletable_segment_neither_fails_a_flush_nor_replaces_other_segments` failed without that.

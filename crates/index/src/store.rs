@@ -205,7 +205,9 @@ impl Store {
     /// Deletes the segments that another one contains, and the temporary files of killed processes.
     pub fn remove_obsolete_files(&self) -> Result<()> {
         let names = self.list_file_names()?;
-        let ranges = Vec::from_iter(names.iter().filter_map(|name| parse_segment_name(name)));
+        let damaged_paths = self.damaged_paths.lock().expect("no holder panics").clone();
+        let usable_names = names.iter().filter(|name| !damaged_paths.contains(&self.directory.join(name)));
+        let ranges = Vec::from_iter(usable_names.filter_map(|name| parse_segment_name(name)));
         for name in &names {
             let path = self.directory.join(name);
             let is_contained = parse_segment_name(name).is_some_and(|own| {
@@ -213,7 +215,8 @@ impl Store {
             });
             let find_age = || path.metadata().ok()?.modified().ok()?.elapsed().ok();
             if is_contained || (name.starts_with(TEMPORARY_PREFIX) && find_age() > Some(ORPHAN_AGE)) {
-                remove_file(&path)?;
+                // A file that stays only takes space.
+                remove_file(&path).unwrap_or_else(|error| tracing::warn!("{error}"));
             }
         }
         self.reload_segments()

@@ -73,6 +73,20 @@ async fn damaged_segment_that_cannot_be_deleted_stops_no_feed() {
 }
 
 #[tokio::test]
+async fn undeletable_segment_neither_fails_a_flush_nor_replaces_other_segments() {
+    let mut fixture = Fixture::start(0).await;
+    let directory = create_segments(&mut fixture).await.get_status().directory;
+    for (start, end) in [(0, 1), (20, 100)] {
+        fs::create_dir(directory.join(format!("{start:015}-{end:015}.segment"))).unwrap();
+    }
+    fixture.add_entries(5);
+    let index = fixture.open_index();
+    index.update_index(Freshness::Fresh).await.unwrap();
+    index.save_records().await.unwrap();
+    assert_eq!(fixture.open_index().get_size(), 65);
+}
+
+#[tokio::test]
 async fn segment_of_another_user_stops_no_index() {
     let mut fixture = Fixture::start(0).await;
     create_segments(&mut fixture).await;

@@ -13,7 +13,7 @@ use super::{Damage, StreamFiles, StreamKind};
 use crate::{
     StoreOptions,
     error::{Error, Result},
-    file_system::{Directory, Mode},
+    file_system::{BLOCK_BYTES, Directory, Mode},
     health::{Health, Worker},
     manifest::Manifest,
 };
@@ -145,7 +145,19 @@ pub fn archive_for_free_space(
 fn replace_with_archived_copy(files: &StreamFiles, archive: &Directory, segment: u64) -> Result<bool> {
     let (name, archived) =
         (files.format_name(segment), StreamFiles { directory: archive.clone(), ..files.clone() });
-    if archived.scan_segment(segment, (segment + 1) * files.segment_pages, |_, _| Ok(())).is_err() {
+    let local_file = files.directory.open(&name, Mode::Read)?;
+    // The checksums of another ledger's segment match too.
+    let compare_pages = |offset: u64, pages: &[u8]| {
+        let first_page = segment * files.segment_pages + offset / BLOCK_BYTES as u64;
+        for (page, block) in (first_page..).zip(pages.chunks_exact(BLOCK_BYTES)) {
+            if files.read_pages(&local_file, page..page + 1).is_ok_and(|local_block| local_block != block) {
+                tracing::warn!(name, page, "the archive's file differs from an intact local page");
+                return Err(Error::Failed(format!("{name} differs in page {page}")));
+            }
+        }
+        Ok(())
+    };
+    if archived.scan_segment(segment, (segment + 1) * files.segment_pages, compare_pages).is_err() {
         return Ok(false);
     }
     // An operator may have copied it.

@@ -325,6 +325,12 @@ fn a_damaged_segment_leaves_a_full_disk_only_once_the_archive_has_an_intact_copy
     let archive = original.disk.get_directory(archived_path.rsplit_once('/').unwrap().0);
     archive.create_file(NAME).unwrap().write(0, &intact_content[..intact_content.len() - 1]).unwrap();
     assert_segment_stays(&mut original);
+    let mut other_ledger = Harness::start(5);
+    add_due_segments(&mut other_ledger);
+    let other_content = other_ledger.disk.edit_file(&local_path, |content| content.clone());
+    assert!(other_content != intact_content);
+    archive.create_file(NAME).unwrap().write(0, &other_content).unwrap();
+    assert_segment_stays(&mut original);
 
     // Like `cp`, this syncs nothing.
     archive.create_file(NAME).unwrap().write(0, &intact_content).unwrap();
