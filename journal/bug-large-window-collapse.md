@@ -13,3 +13,15 @@ in four rounds, which still exceeds that tester's limit of 10 s. On three cores 
 **Cost.** In a small cluster, large batches yield less of a very slow link to small ones.
 
 **Test.** `a_lasting_delay_leaves_each_lane_of_four_voters_a_window_of_several_packets`, which failed without the fix.
+
+## Open
+
+A model tester of histories saw batches of 48 kB take 19 to 43 s while small ones committed, once, on a machine with a load average of 115 and two of seven voters cut off.
+The simulator shows such waits with BLS and a sixteenth of the processor speed, with or without cut-off voters: each large lane stays at its least window and sends about 12 kB/s.
+With a quarter of the speed or more, the longest wait in about 110 runs with two voters cut off was 2.9 s.
+
+**Failed.** Sending the whole least window in one packet left waits of 19 s. A status cannot tell a busy recipient from a queue on the link.
+
+`known_issue_saturated_processors_slow_large_batches_on_idle_links` is expected to fail: 31 of 40 batches lack a receipt. All have one at a quarter of the speed.
+
+Another model tester saw a stall of 49 s with two voters cut off, after a third had sent extreme values. By reading, that was a third fault: after a status with a time far ahead, peers ignore its sender's statuses until it reconnects.

@@ -7,7 +7,7 @@ use meridel_sim::{
     Capacity, Cluster, ClusterConfig, LoadOptions, MILLISECOND_US, NodeIndex, PROGRESS_TIMEOUT_US,
     RuleAction, SECOND_US, Violation,
 };
-use meridel_types::MAX_TRANSFER_COUNT;
+use meridel_types::{MAX_TRANSFER_COUNT, SignatureScheme, api::Response};
 
 use crate::{fault_cases::Editor, forgery::*, support::*};
 
@@ -272,4 +272,37 @@ fn known_issue_each_node_that_a_client_asks_sends_a_large_batch_again() {
     cluster.wait_for_receipts(&[operation], 200 * SECOND_US).unwrap();
     let copy_count = received_bytes.get() / item.compute_encoded_length();
     assert!(copy_count < 2, "the leader has received {copy_count} copies of one batch");
+}
+
+/// See journal/bug-large-window-collapse.md.
+#[test]
+#[should_panic(expected = "large batches have no receipt")]
+fn known_issue_saturated_processors_slow_large_batches_on_idle_links() {
+    let options = LoadOptions {
+        voter_count: 7,
+        site_count: 1,
+        link_mbit_s: None,
+        processor_cost_percent: 1_600,
+        ..LoadOptions::default()
+    };
+    let config = ClusterConfig { signature_scheme: SignatureScheme::Bls12381, ..options.build_config() };
+    let mut cluster = options.build_cluster_from(config);
+    cluster.start_and_warm_up().unwrap();
+    let (mut small_operations, mut large_operations) = (Vec::new(), Vec::new());
+    // 50 small batches and 10 of 48 kB in each second, and then only the small ones.
+    for index in 0..450 {
+        let operation = cluster.submit_load_batch(index % 7, 2);
+        if index < 200 {
+            small_operations.push(operation);
+            if index % 5 == 0 {
+                let item = build_padding_batch(&cluster, index % 7, &format!("large-{index}"), 290);
+                large_operations.push(cluster.submit_once(index % 7, item));
+            }
+        }
+        cluster.run_for(20 * MILLISECOND_US).unwrap();
+    }
+    cluster.wait_for_receipts(&small_operations, PROGRESS_TIMEOUT_US).unwrap();
+    let has_receipt = |operation| matches!(cluster.find_response(operation), Some(Response::Receipt(_)));
+    let missing_count = large_operations.iter().filter(|&&operation| !has_receipt(operation)).count();
+    assert!(missing_count == 0, "{missing_count} of 40 large batches have no receipt after 5 s");
 }
