@@ -1,7 +1,7 @@
 # Leads that nobody has reproduced or ruled out
 
-- In a model tester's history check, two gateway payments that were held until a reset of time settled out of their accepted order. Their priorities were not compared.
-- By reading, the withdrawal of a late pending file records no late refusal, so a library's copy may settle after a reset.
-- With the HSM down, the retry of a late file that has already got 422 gets 202.
-- Stale offers of staged batches made one node send about 25 useless requests a second for a term.
-- Without lanes, an origin at 0.5 Mbit/s caused 7 to 10 view changes. The tester's proxy may have contributed.
+Model testers saw each on real processes, on a machine with a load average of 40 to 200. None broke a safety rule.
+
+- With BLS signatures, receipts once took 36.8 s after an overload had ended. With 65 voters and liars, they took 12 to 27 s in one run.
+- With 13 voters on 10 Mbit/s without lanes, and large batches from all banks, one run had about 10 s with almost no small receipts. Two more runs paused for at most 2.5 s.
+- Nine voters on 5 Mbit/s, with one on 2 Mbit/s and one killed, had over 40 view changes in 60 s with files of 1.6 MB. All files settled.
