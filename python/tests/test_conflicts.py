@@ -1,6 +1,7 @@
 """Conflicts that hide a batch with derived UETRs, from nodes that withhold that batch's receipt."""
 
 import datetime
+import uuid
 from dataclasses import replace
 
 from test_devnet import BANKS, DATE, get_config_path, open_client, run_command, run_devnet
@@ -37,3 +38,14 @@ def test_a_withheld_or_old_receipt_of_the_id_hides_no_settled_batch(tmp_path, mo
             batch = replace(first.batch, date=DATE + datetime.timedelta(day_count))
             other_use = replace(first, batch=batch, receipt=replace(first.receipt, entry=entry))
             assert client._is_conclusive(other_use, batches[0].batch) == expected
+
+
+def test_only_the_version_digit_makes_a_uetr_derived_as_in_the_node(tmp_path):
+    with run_devnet(tmp_path / "devnet"):
+        client, transfer = open_client(tmp_path / "devnet"), meridel.Transfer(BANKS[1], "EUR", 1)
+        for version, variant in [("8", "8"), ("8", "0"), ("8", "f"), ("4", "8")]:
+            batch_id = f"b-{version}{variant}"
+            uetr = uuid.UUID(f"00000000-0000-{version}000-{variant}000-000000000001")
+            first = client.submit_batch(client.sign_batch(batch_id, DATE, [replace(transfer, uetr=uetr)]))
+            copy = client.submit_batch(client.sign_batch(batch_id, DATE, [transfer]))
+            assert (copy.position == first.position) == (version == "8"), batch_id

@@ -27,7 +27,8 @@ def is_copy_with_derived_uetrs(entry: Entry, batch: Batch) -> bool:
         return False
 
     def is_copy(ordered: Transfer, transfer: Transfer) -> bool:
-        is_derived = ordered.uetr is not None and ordered.uetr.version == _DERIVED_UETR_VERSION
+        # `UUID.version` is None outside the RFC variant, which the node does not check.
+        is_derived = ordered.uetr is not None and ordered.uetr.bytes[6] >> 4 == _DERIVED_UETR_VERSION
         return transfer in (ordered, replace(ordered, uetr=None) if is_derived else ordered)
 
     first = entry.body.batch.batch
