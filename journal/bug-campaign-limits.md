@@ -54,7 +54,6 @@ Seeds 72379, 145529 and 238656 failed a safety check [by a fault of the checker]
 | 126239, and probably 177261 and 225717 | [A backlog of motions](bug-motions-end-views.md) |
 | 155218, 201203 | [The least window of a large lane](bug-large-window-collapse.md) |
 | 172809, 197375, 199524 | [A late `predecessor_missing`](bug-orphan-outlasts-backoff.md) |
-| 224250, 486279 | [An observer's censored large batch](bug-censored-observer.md) |
 | 264963 | The schedule looked for a ledger time that is ahead before a block in flight had committed, and so submitted no reset. It now looks again. |
 
 ## Open
@@ -79,5 +78,7 @@ These pass at 8f863f8 although nothing has removed their cause:
 | 412068, 492555, 609662 | With BLS and small blocks, a voter's slow processor cannot check the signatures of all blocks. It falls behind again after each catch-up, in 609662 for as long as the load lasts. |
 | 466238 | Faulty voters and terms of 100 ms on 10 Mbit/s delay large batches without lanes for 19 s. |
 | 137696, 419437 | Twins under overload, as above. |
+
+Seeds 224250 and 486279 show [an observer's censored large batch](bug-censored-observer.md), whose fix was reverted.
 
 The times to the last answer are from dcb8d30 with the limit lifted. I did not trace the other failed seeds.

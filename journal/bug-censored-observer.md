@@ -1,17 +1,20 @@
-# Without lanes, a faulty leader held up an observer's large batches for its term
+# Open: without lanes, a faulty leader holds up an observer's large batches for its term
 
-**Found** by the campaign, in seeds 224250 and 486279 at 7b5972a and 9eff226.
+**Found** by the campaign, in seeds 224250 and 486279.
 
-**Cause.** Voters watch only small batches, and only a voter's request ends a view. A member without a vote timed its large batch, but could only start the leader's term.
-A client that asks further nodes was not affected.
+**Cause.** Voters watch only small batches, and only a voter's request ends a view. A member without a vote times its large batch, but can only start the leader's term.
+A client that asks further nodes is not affected.
 
-**Fix.** The member sends a late batch to one voter, at the bulk pace (`staging/escalation.rs`). That voter verifies it, and submits and times it like a client's. It holds one for each member at a time,
-which is less than its API takes. The member also places a large batch while it has no connection to the leader, instead of refusing it.
+**Tried and reverted.** In e5d69fa the member sent a late batch to one voter, which submitted and timed it like a client's. The test and both seeds passed.
+But a model tester of that fix showed that it slowed members without any fault. On a slow uplink the batch was late while the leader was still downloading it, and the copies, which needed no credit, starved that download.
+
+| Real nodes, six files in turn | Before | e5d69fa | With no copy during the leader's download |
+|---|---|---|---|
+| 400 kB on 0.5 Mbit/s, one term | 11 s each | 16 s, 48 to 65 s, then no receipt in 100 s | 11 to 12 s each |
+| 800 kB on 1 Mbit/s, terms of 30 s | 9 s, and 15 to 18 s at a view change | Once over 71 s | About 21 s each after the first view change |
+
+I did not find the cause of the last figure. The bug needs a faulty leader and the regression did not, so the fix went. Another attempt should send the copy on credit.
 
 **Rejected.** A handover budget that all such members share: a hostile one could spend it, and would end views of correct leaders.
 
-**Cost.** One more message in peer protocol 4. After one late batch, each of the member's large batches leaves it twice until the view ends. A leader that censors the batch itself is replaced only after
-two timers, the member's and the voter's, and each faulty voter that the member tries adds two more.
-
-**Tests.** `a_leader_that_ignores_an_observer_does_not_hold_up_its_large_batches` has the limit of the expected failure. It and `a_leader_that_censors_an_observers_large_batch_is_replaced` fail without the fix.
-`a_voter_takes_one_valid_escalated_batch_at_a_time_and_only_from_an_observer` checks the limits.
+**Test.** `known_issue_an_observers_large_batch_waits_a_term_for_a_censoring_leader` is expected to fail.

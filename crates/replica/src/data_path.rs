@@ -220,17 +220,14 @@ impl<S: Store> Replica<S> {
         )
     }
 
-    /// A member without a vote escalates a large batch that does not reach the leader.
-    pub(crate) fn has_leader_route(&self, class: SizeClass) -> bool {
-        self.is_leader()
-            || self.peers.is_connected(self.view.leader)
-            || (class == SizeClass::Large && self.find_voter(self.config.bank).is_none())
+    pub(crate) fn has_leader_route(&self) -> bool {
+        self.is_leader() || self.peers.is_connected(self.view.leader)
     }
 
     fn list_routes(&mut self, class: SizeClass, timing: &Timing) -> Vec<Route> {
         let (own_bank, leader) = (self.config.bank, self.view.leader);
         if !self.has_lanes() {
-            let is_reachable = self.has_leader_route(class);
+            let is_reachable = self.has_leader_route();
             let block_bytes = self.config.settings.target_block_bytes as u64;
             return Vec::from_iter(
                 is_reachable

@@ -382,11 +382,7 @@ impl Message {
             {
                 Channel::Payload
             }
-            Self::Staging(message)
-                if matches!(**message, StagingMessage::Response(_) | StagingMessage::Escalation(_)) =>
-            {
-                Channel::Payload
-            }
+            Self::Staging(message) if matches!(**message, StagingMessage::Response(_)) => Channel::Payload,
             Self::Proposal(_)
             | Self::StagedProposal(_)
             | Self::PullResponse(_)

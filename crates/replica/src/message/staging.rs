@@ -23,8 +23,6 @@ pub enum StagingMessage {
     Refusal(Hash),
     /// Lets the recipient send this many more fragments of its response.
     Credit(u16),
-    /// An overdue batch of a member without a vote, for a voter to submit and to time.
-    Escalation(SignedBatch),
 }
 
 /// A proposal that names its staged batches by hash.

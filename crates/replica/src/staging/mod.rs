@@ -7,7 +7,6 @@ mod blocks;
 mod cache;
 mod credit;
 mod downloads;
-mod escalation;
 mod sources;
 mod timer;
 
@@ -17,7 +16,6 @@ pub(crate) use blocks::omit_staged_batches;
 pub use cache::compute_batch_hash;
 use cache::{Cache, CachedBatch, MAX_STAGED_COUNT, State};
 use credit::Credits;
-use escalation::Escalations;
 use meridel_ledger::{Unorderable, Wait};
 use meridel_types::{BankId, Hash, Item, SignedBatch};
 use sources::Sources;
@@ -53,7 +51,6 @@ pub(crate) struct Staging {
     sources: Sources,
     credits: Credits,
     timer: Option<BatchTimer>,
-    escalations: Escalations,
     /// Since when a large batch has had no route, for lack of a connection to the leader.
     unroutable_since_us: Option<u64>,
     /// Until then a slow download is explained by this node's own link.
@@ -133,7 +130,6 @@ impl<S: Store> Replica<S> {
             StagingMessage::Request(hash) => self.serve_staged_batch(sender, *hash),
             StagingMessage::Response(batch) => self.receive_staged_batch(sender, batch)?,
             StagingMessage::Refusal(hash) => self.handle_refusal(sender, *hash),
-            StagingMessage::Escalation(batch) => self.receive_escalation(sender, batch)?,
             StagingMessage::Credit(count) => {
                 if self.bulk.add_credit(sender, (*count).into(), now_us) {
                     self.refund_peer(sender, Channel::Control, 0);

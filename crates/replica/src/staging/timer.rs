@@ -25,13 +25,12 @@ pub(super) struct BatchTimer {
 impl<S: Store> Replica<S> {
     pub(crate) fn restart_large_batch_timer(&mut self) {
         (self.staging.timer, self.staging.unroutable_since_us) = (None, None);
-        self.staging.escalations.sent = None;
     }
 
     /// Returns how long the oldest large batch has made no progress, beyond the time that its bytes and those ahead
     /// of it explain. The leader chooses the latter, so they count only up to the size of one batch.
     pub(crate) fn measure_large_batch_wait_us(&mut self) -> u64 {
-        let has_route = self.has_leader_route(SizeClass::Large);
+        let has_route = self.has_leader_route();
         let (now_us, committed_bytes, staging) =
             (self.now.monotonic_us, self.peers.committed_bytes, &mut self.staging);
         // No transfer explains this wait, and the other voters watch only small batches.
@@ -73,9 +72,7 @@ impl<S: Store> Replica<S> {
             .sum();
         timer.backlog_bytes = (own_bytes + listed_bytes + committed_bytes - timer.committed_bytes)
             .clamp(timer.backlog_bytes, MAX_LARGE_BATCH_BYTES as u64);
-        let allowance_us = MIN_ALLOWANCE_US + ALLOWANCE_US_PER_BYTE * timer.backlog_bytes;
-        let (id, wait_us) = (timer.id, (now_us - timer.started_us).saturating_sub(allowance_us));
-        self.escalate_batch(id, wait_us > 0, allowance_us);
-        wait_us
+        (now_us - timer.started_us)
+            .saturating_sub(MIN_ALLOWANCE_US + ALLOWANCE_US_PER_BYTE * timer.backlog_bytes)
     }
 }
