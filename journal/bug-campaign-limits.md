@@ -1,6 +1,6 @@
 # Simulated schedules missed a limit on progress
 
-**Found** by a model tester of progress: 24 of the first 60,000 schedules failed at 8dac8b7, and 18 at 53313e4. All pass at 8f863f8, under the same limits. Their failures guided the fixes, so only later seeds show the remaining rate.
+**Found** by a model tester of progress: 24 of the first 60,000 schedules failed at 8dac8b7, and 18 at 53313e4. All pass at 0c54459, under the same limits. Their failures guided the fixes, so only later seeds show the remaining rate.
 [guarantees.md](../docs/guarantees.md#long-campaigns) has the last run.
 
     crates/sim/run campaign --schedules 60000 --max-failures 200 --allow-unreached
@@ -29,7 +29,7 @@ In 7359 and 19495, a faulty leader ignored a large batch that nobody timed. They
 | Seeds that ran | Commit | Failures |
 |---|---|---|
 | 0 to 59,999 | 22f08dc, and again ce048ba | 4849, both times |
-| 0 to 59,999 | The replicas of 65ccaf3 and of 8f863f8 | None |
+| 0 to 59,999 | The replicas of 65ccaf3, 8f863f8 and 0c54459 | None |
 | 60,000 to 149,999 | 65ccaf3 | 90183, 106200, 113333, 120456, 137696, each of which also fails at dcb8d30 |
 | 60,000 to 299,999 | 7b5972a | 72379, 81249, 90183, 106200, 120273, 126239, 145529, 155218, 172809, 177261, 197375, 199524, 201203, 201250, 213581, 224250, 225717, 229828, 235062, 238656, 260669, 264963, 297305 |
 | 300,000 to 344,999 | A draft of 91aa3dd | None |
@@ -60,8 +60,9 @@ Seeds 72379, 145529 and 238656 failed a safety check [by a fault of the checker]
 
 `known_issue_rare_schedules_miss_a_limit_on_progress` is expected to fail. It ends at its first failing seed, and a change to the replica can shift them all. No fix was tried for these, except as noted.
 
-| Seeds that fail at 8f863f8 | What the trace shows |
+| Seeds that fail at 0c54459 | What the trace shows |
 |---|---|
+| 224250, 486279 | [An observer's censored large batch](bug-censored-observer.md), whose fix was reverted. |
 | 90183 | With lanes, one owner sends 28 copies of a batch of over 200 kB on 10 Mbit/s. All is answered after 8.2 s. |
 | 106200 | With `relay_count = 1` on 10 Mbit/s, seven of 22 voters delay messages. It passed with [another relay in each view](bug-muted-relay.md), which failed other tests. All is answered after 6.5 s. |
 | 229828, 597186 | With 30 or 31 voters, some faulty, on 10 Mbit/s, timeouts of 50 ms end most views. All is answered after 11.7 and 7.7 s. |
@@ -71,14 +72,12 @@ Seeds 72379, 145529 and 238656 failed a safety check [by a fault of the checker]
 | 728945 | With BLS and blocks of 2 kB, a voter's slow processor does not catch up under load, as below. |
 | 542548, 548393 | Under overload, with a twin and slow links, most views fail. A batch waits 5.8 s, or 21% of the allowed rate commits. |
 
-These pass at 8f863f8 although nothing has removed their cause:
+These pass at 0c54459 although nothing has removed their cause:
 
 | Seeds | What the trace showed |
 |---|---|
 | 412068, 492555, 609662 | With BLS and small blocks, a voter's slow processor cannot check the signatures of all blocks. It falls behind again after each catch-up, in 609662 for as long as the load lasts. |
 | 466238 | Faulty voters and terms of 100 ms on 10 Mbit/s delay large batches without lanes for 19 s. |
 | 137696, 419437 | Twins under overload, as above. |
-
-Seeds 224250 and 486279 show [an observer's censored large batch](bug-censored-observer.md), whose fix was reverted.
 
 The times to the last answer are from dcb8d30 with the limit lifted. I did not trace the other failed seeds.
