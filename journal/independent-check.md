@@ -466,3 +466,9 @@ upgrade runs, and 55 s in which SIGSTOP throttled two of 7 voters. The checker f
 10,486 gateway messages; lagging nodes gave the new `unavailable` 1,485 times (1,450 in the throttled run), and every repeated batch got its receipt.
 A review of the code found no wrong result and no way for f voters' claims alone to trigger it, but a node forgets that a dropped batch has left it,
 so a repeated copy can get `overloaded` and still settle, which [guarantees.md](../docs/guarantees.md) allows and no run produced.
+
+## Check of release 0.4.0
+
+A model tester who wrote none of the code ran 16 histories on up to 9 voters on one machine, ten of them at 0c54459. They had resets of time and withdrawals, and some had liars, power loss or an upgrade from 0.3.0.
+Nine passed. Seven broke only the order of gateway payments, each time as the [known issue of a wrong ledger time](bug-reset-reorders-late-payments.md) describes. Every run detected all 78 planted violations.
+The order check leaves out repeated and refused payments.
