@@ -7,8 +7,7 @@ Likewise, a later payment that still was in its chain kept an earlier held one o
 
 **Fix.** At a reset the queue empties its chains, whose signatures are all stale. A payment then waits until each earlier one of its priority has ended its attempt from before the reset.
 
-**What stays.** Until the reset, a later payment whose date window is open passes one that is held for its date, like any held payment. Making it wait would stop the gateway for the whole incident.
-Where the clocks are ahead too, the gateway cannot tell that payment from a late one, which must delay no other. `known_issue_later_payments_pass_one_that_a_wrong_ledger_time_holds` shows it.
+Later payments also passed it [before the reset](bug-later-payments-pass-before-reset.md).
 
 **Cost.** After a reset, payments wait for those attempts: one call to the nodes and one retry delay, and with an HSM its queue of late refusals.
 That is one useless signature for each earlier late payment, which the later ones must follow anyway if the reset has reopened it.

@@ -470,5 +470,5 @@ so a repeated copy can get `overloaded` and still settle, which [guarantees.md](
 ## Check of release 0.4.0
 
 A model tester who wrote none of the code ran 16 histories on up to 9 voters on one machine, ten of them at 0c54459. They had resets of time and withdrawals, and some had liars, power loss or an upgrade from 0.3.0.
-Nine passed. Seven broke only the order of gateway payments, each time as the [known issue of a wrong ledger time](bug-reset-reorders-late-payments.md) describes. Every run detected all 78 planted violations.
+Nine passed. Seven broke only the order of gateway payments, each time as the [bug of a wrong ledger time](bug-later-payments-pass-before-reset.md) describes. Every run detected all 78 planted violations.
 The order check leaves out repeated and refused payments.

@@ -2,6 +2,7 @@
 //!
 //! Each priority has a chain of its own. A batch names only a predecessor that was accepted before it,
 //! so copies that were signed at different times, or before a restart, cannot wait for each other.
+//! No payment is signed behind a barrier of its priority; see [`Payment::is_barrier`].
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -75,13 +76,15 @@ pub(crate) struct Backlog {
     pub held: Load,
 }
 
-/// Delays no other payment. It ends at the ledger time `until_ms`, or with the result of the payment `blocker`.
+/// It ends at the ledger time `until_ms`, or with the result of the payment `blocker`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Hold {
     pub until_ms: u64,
     pub blocker: Option<u64>,
     /// Whether the check has removed the payment's expiry, which counts from the end of the hold.
     pub restarts_expiry: bool,
+    /// Whether only a barrier keeps the payment from being signed. It counts as due, which bounds their number.
+    pub is_behind_barrier: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -166,8 +169,12 @@ struct Lane {
     chain_load: Load,
     /// Those in `Stage::Ready`.
     ready: BTreeSet<u64>,
-    /// Those whose running attempt began before a reset of ledger time. Later payments wait for their next check.
+    /// Those whose running attempt began before a reset of ledger time or a barrier. Later payments wait for their next check.
     outdated: BTreeSet<u64>,
+    /// The first barrier at the start of the last round.
+    barrier: Option<u64>,
+    /// Those whose hold has `is_behind_barrier`.
+    behind_barrier: BTreeSet<u64>,
 }
 
 #[derive(Default)]
@@ -272,11 +279,11 @@ impl Queue {
         } else {
             load.remove_payment(payment)
         }
+        let lane = &mut self.lanes[payment.priority as usize];
         match slot.stage {
-            Stage::Ready => {
-                _ = update_set(&mut self.lanes[payment.priority as usize].ready, sequence, is_added)
-            }
-            Stage::Held(Hold { until_ms, blocker, .. }) => {
+            Stage::Ready => _ = update_set(&mut lane.ready, sequence, is_added),
+            Stage::Held(Hold { until_ms, blocker, is_behind_barrier, .. }) => {
+                update_set(&mut lane.behind_barrier, sequence, is_added && is_behind_barrier);
                 update_set(&mut self.hold_ends, (until_ms, sequence), is_added);
                 blocker.map(|blocker| update_set(&mut self.blockers, (blocker, sequence), is_added));
             }
@@ -368,6 +375,37 @@ impl Queue {
         self.withdrawal_requests.iter().map(|sequence| self.slots[sequence].candidate.clone()).collect()
     }
 
+    /// Finds the first barrier of each priority, and releases the payments before it. Call it once in each round.
+    pub fn update_barriers(&mut self, ledger_time_ms: u64, confirmed_time_ms: u64) {
+        let mut barriers = [None; 2];
+        for Slot { candidate: Candidate { sequence, payment, is_suspended, .. }, .. } in self.slots.values() {
+            if payment.is_barrier(*is_suspended, ledger_time_ms, confirmed_time_ms) {
+                barriers[payment.priority as usize].get_or_insert(*sequence);
+            }
+        }
+        for (index, barrier) in barriers.into_iter().enumerate() {
+            let (lane, end) = (&mut self.lanes[index], barrier.unwrap_or(u64::MAX));
+            lane.barrier = barrier;
+            let released = Vec::from_iter(lane.behind_barrier.range(..=end).copied());
+            // They leave the chain together, since one that stayed would pass those that join it again.
+            let signed = Vec::from_iter(lane.chain.range(end.saturating_add(1)..).copied());
+            released.into_iter().for_each(|sequence| self.end_hold(sequence));
+            signed.into_iter().for_each(|sequence| self.restart_attempt(sequence));
+        }
+    }
+
+    /// Whether `candidate` must not be signed in this round.
+    pub fn is_behind_barrier(&self, candidate: &Candidate) -> bool {
+        self.lanes[candidate.payment.priority as usize]
+            .barrier
+            .is_some_and(|first| first < candidate.sequence)
+    }
+
+    /// Whether a barrier of the last round has its result, so that the next round can release payments.
+    pub fn has_finished_barrier(&self) -> bool {
+        self.lanes.iter().filter_map(|lane| lane.barrier).any(|sequence| !self.slots.contains_key(&sequence))
+    }
+
     /// Returns the payments to check at `ledger_time_ms` that were accepted by `deadline`: the urgent ones
     /// first, and otherwise in order.
     pub fn list_candidates(&mut self, ledger_time_ms: u64, deadline: Instant) -> Vec<Candidate> {
@@ -380,7 +418,7 @@ impl Queue {
         let ended = Vec::from_iter(ended.copied());
         ended.into_iter().for_each(|(_, sequence)| self.end_hold(sequence));
         let mut candidates = Vec::new();
-        for Lane { chain, chain_load, ready, outdated } in &self.lanes {
+        for Lane { chain, chain_load, ready, outdated, .. } in &self.lanes {
             let (mut active, mut is_blocked) = (*chain_load, false);
             for sequence in ready {
                 let (candidate, is_signed) = (&self.slots[sequence].candidate, chain.contains(sequence));
@@ -407,11 +445,16 @@ impl Queue {
     /// A reset of ledger time makes every signature stale, and can make any payment due, also one whose refusal
     /// is being recorded. So all join their chains again in the order of their acceptance.
     fn clear_chains(&mut self) {
-        self.stale.clear();
-        for lane in &mut self.lanes {
-            (lane.chain, lane.chain_load) = Default::default();
-        }
-        for (&sequence, slot) in self.slots.iter_mut().filter(|(_, slot)| slot.stage == Stage::Running) {
+        Vec::from_iter(self.slots.keys().copied())
+            .into_iter()
+            .for_each(|sequence| self.restart_attempt(sequence));
+    }
+
+    /// Takes the payment out of its chain, and cancels its running attempt.
+    fn restart_attempt(&mut self, sequence: u64) {
+        self.set_signed(sequence, false);
+        self.stale.remove(&sequence);
+        if let Some(slot) = self.slots.get_mut(&sequence).filter(|slot| slot.stage == Stage::Running) {
             slot.cancel_attempt();
             self.lanes[slot.candidate.payment.priority as usize].outdated.insert(sequence);
         }
@@ -471,7 +514,8 @@ impl Queue {
                 self.remove_expiry_start(checked.sequence);
             }
             self.update_slot(checked.sequence, |slot| {
-                (slot.stage, slot.due_since) = (Stage::Held(hold), None)
+                slot.stage = Stage::Held(hold);
+                slot.due_since = hold.is_behind_barrier.then(|| slot.due_since.unwrap_or_else(Instant::now));
             });
             self.set_reason(checked.sequence, format!("held: {cause}"), earliest_ms);
         }
@@ -575,6 +619,10 @@ mod tests {
         queue
     }
 
+    fn build_hold(until_ms: u64, is_behind_barrier: bool) -> Hold {
+        Hold { until_ms, blocker: None, restarts_expiry: !is_behind_barrier, is_behind_barrier }
+    }
+
     fn list_sequences(queue: &mut Queue, ledger_time_ms: u64) -> Vec<u64> {
         let candidates = queue.list_candidates(ledger_time_ms, Instant::now());
         candidates.iter().map(|candidate| candidate.sequence).collect()
@@ -597,13 +645,78 @@ mod tests {
     fn signed_payment_passes_no_held_one_that_a_reset_releases() {
         let mut queue = build_queue(&[Priority::Normal; 2]);
         let candidates = queue.list_candidates(10, Instant::now());
-        queue.hold_payment(&candidates[0], Hold { until_ms: 11, blocker: None, restarts_expiry: true }, "");
+        queue.hold_payment(&candidates[0], build_hold(11, false), "");
         queue.start_submission(1);
         assert_eq!(list_sequences(&mut queue, 5), [0]);
         queue.start_submission(0);
         queue.repeat_attempt(1);
         assert_eq!(list_sequences(&mut queue, 5), [1]);
         assert_eq!(queue.start_submission(1).predecessor.unwrap().0, "p0");
+    }
+
+    fn get_last_ms(queue: &Queue) -> u64 {
+        queue.find_payment(0).unwrap().get_last_ms()
+    }
+
+    fn is_behind_barrier(queue: &Queue, sequence: u64) -> bool {
+        queue.is_behind_barrier(&queue.slots[&sequence].candidate)
+    }
+
+    #[test]
+    fn only_a_payment_that_can_still_settle_is_a_barrier() {
+        // The offsets are from the last time of the payment.
+        for (is_suspended, ledger_offset_ms, confirmed_offset_ms, expected) in [
+            (false, 0, 0, false),
+            (false, 0, -1, false),
+            (false, 1, 0, true),
+            (false, 2, 1, false),
+            (true, 0, 0, true),
+            (true, 1, 0, true),
+            (true, 1, 1, false),
+        ] {
+            let mut queue = build_queue(&[Priority::Normal, Priority::Normal, Priority::Urgent]);
+            is_suspended.then(|| queue.start_suspension(0));
+            let [ledger_time_ms, confirmed_time_ms] = [ledger_offset_ms, confirmed_offset_ms]
+                .map(|offset_ms| get_last_ms(&queue).saturating_add_signed(offset_ms));
+            queue.update_barriers(ledger_time_ms, confirmed_time_ms);
+            assert_eq!(
+                [0, 1, 2].map(|sequence| is_behind_barrier(&queue, sequence)),
+                [false, expected, false],
+                "{:?}",
+                (is_suspended, ledger_offset_ms, confirmed_offset_ms)
+            );
+        }
+    }
+
+    #[test]
+    fn signed_payments_keep_their_order_after_a_barrier() {
+        let mut queue = build_queue(&[Priority::Normal; 3]);
+        let candidates = queue.list_candidates(10, Instant::now());
+        let _conditions = [1, 2].map(|sequence| queue.start_submission(sequence));
+        queue.start_suspension(0);
+        queue.update_barriers(10, 10);
+        queue.repeat_attempt(1);
+        queue.hold_payment(&candidates[1], build_hold(u64::MAX, true), "");
+        assert!(!queue.has_finished_barrier());
+        queue.remove_payment(0, PaymentResult::Refused(Refusal::from_withdrawal()));
+        assert!(queue.has_finished_barrier());
+        queue.repeat_attempt(2);
+        queue.update_barriers(10, 10);
+        assert_eq!(list_sequences(&mut queue, 10), [1, 2]);
+    }
+
+    #[test]
+    fn known_issue_later_payments_pass_an_unrecorded_refusal_if_the_local_clock_is_ahead_too() {
+        let mut queue = build_queue(&[Priority::Normal; 2]);
+        let correct_time_ms = get_last_ms(&queue);
+        let wrong_time_ms = correct_time_ms + meridel_types::DAY_MS;
+        queue.start_resolution(0);
+        queue.update_barriers(wrong_time_ms, wrong_time_ms);
+        let has_passed = list_sequences(&mut queue, wrong_time_ms) == [1] && !is_behind_barrier(&queue, 1);
+        queue.repeat_attempt(0);
+        queue.update_barriers(correct_time_ms, correct_time_ms);
+        assert_eq!(list_sequences(&mut queue, correct_time_ms)[0], 0);
+        assert!(has_passed, "the known issue is fixed");
     }
 
     #[test]

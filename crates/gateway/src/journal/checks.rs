@@ -48,7 +48,7 @@ pub(crate) struct Attempt {
     pub ledger: LedgerCommitment,
     /// Applies unless the journal has an expiry for the payment.
     pub expires_at_ms: u64,
-    /// Whether the payment key can sign. If not, the check records no signature.
+    /// Whether the payment key can sign, and no barrier precedes the payment. If not, the check records no signature.
     pub has_key: bool,
 }
 
@@ -536,9 +536,18 @@ fn has_due_predecessor(records: Records, attempt: &Attempt, sequence: u64) -> Re
             sequence: Some(sequence),
             ..attempt.clone()
         };
-        if earlier.payment.priority == priority
-            && matches!(find_verdict(records, &earlier)?, (Verdict::Sign { .. }, _))
-        {
+        if earlier.payment.priority != priority {
+            continue;
+        }
+        let is_due = match find_verdict(records, &earlier)?.0 {
+            Verdict::Sign { .. } => true,
+            Verdict::Retry { .. } => false,
+            _ => {
+                let (is_suspended, time_ms) = (is_suspended(records, sequence)?, attempt.ledger.time_ms);
+                earlier.payment.is_barrier(is_suspended, time_ms, compute_confirmed_time_ms(time_ms))
+            }
+        };
+        if is_due {
             return Ok(true);
         }
     }

@@ -17,7 +17,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use meridel_client::{Client, ClientConfig, get_unix_ms};
+use meridel_client::{Client, ClientConfig, compute_confirmed_time_ms, get_unix_ms};
 use meridel_iso20022::BusinessTimeZone;
 use meridel_types::{Batch, Date, Error, ErrorCode, KeyHandle, LedgerCommitment, MemberRecord, SignedBatch};
 use tokio::{
@@ -52,6 +52,8 @@ const SUSPENSION_CAUSE: &str = "it was pending in a restored backup, or in a jou
     send it again, or withdraw it";
 const SUSPECT_READING_CAUSE: &str = "an earlier release may have misread its file, or that of a payment before it; \
     send them again in their order, and if one gets 409, withdraw it and send it under a new id";
+const BARRIER_CAUSE: &str = "an earlier payment of its priority is suspended, or is late only by a ledger time \
+    that is ahead; GET /v1/held lists it";
 const WITHDRAWAL_CAUSE: &str =
     "its withdrawal is requested, and is confirmed once the ledger has recorded it";
 /// An estimated expiry within this error is kept, which saves a sync.
@@ -103,7 +105,11 @@ fn read_payment_key(client: &Client, path: &Path) -> Result<Arc<KeyHandle>> {
 }
 
 /// Returns the hold that `verdict` asks for, and its cause.
-fn find_hold<'a>(attempt: &Attempt, verdict: &'a Verdict) -> Option<(Hold, &'a str)> {
+fn find_hold<'a>(
+    attempt: &Attempt,
+    verdict: &'a Verdict,
+    is_behind_barrier: bool,
+) -> Option<(Hold, &'a str)> {
     let (time_ms, earliest_ms) = (attempt.ledger.time_ms, attempt.payment.window.get_earliest_ms());
     let (until_ms, blocker, cause) = match verdict {
         Verdict::Wait(Delay::Early(rejection)) => (earliest_ms, None, rejection.message.as_str()),
@@ -117,12 +123,14 @@ fn find_hold<'a>(attempt: &Attempt, verdict: &'a Verdict) -> Option<(Hold, &'a s
         Verdict::Wait(Delay::Suspended) => (u64::MAX, None, SUSPENSION_CAUSE),
         Verdict::Wait(Delay::SuspectReading) => (u64::MAX, None, SUSPECT_READING_CAUSE),
         Verdict::Wait(Delay::WithdrawalRequested) => (u64::MAX, None, WITHDRAWAL_CAUSE),
+        Verdict::Wait(Delay::NoKey { .. }) if is_behind_barrier => (u64::MAX, None, BARRIER_CAUSE),
         _ => return None,
     };
     let late_ms = Some(attempt.payment.get_last_ms() + 1).filter(|&late_ms| late_ms > time_ms);
     let until_ms = until_ms.min(time_ms + MAX_HOLD_STEP_MS).min(late_ms.unwrap_or(u64::MAX));
     let restarts_expiry = matches!(verdict, Verdict::Wait(Delay::Behind { .. } | Delay::TimeAhead(_)));
-    Some((Hold { until_ms, blocker, restarts_expiry }, cause))
+    let is_behind_barrier = matches!(verdict, Verdict::Wait(Delay::NoKey { .. }));
+    Some((Hold { until_ms, blocker, restarts_expiry, is_behind_barrier }, cause))
 }
 
 /// Bounds a request's wait for `read`.
@@ -376,8 +384,11 @@ impl Submitter {
     async fn wait_for_work(&self, ledger_time_ms: u64) {
         let release_ms = self.lock_queue().find_next_release_ms(ledger_time_ms);
         let hold_delay = release_ms.map(|release_ms| Duration::from_millis(release_ms - ledger_time_ms));
+        let has_work = |queue: &mut Queue| {
+            queue.has_finished_barrier() || !queue.list_candidates(ledger_time_ms, Instant::now()).is_empty()
+        };
         let wait = async {
-            while self.lock_queue().list_candidates(ledger_time_ms, Instant::now()).is_empty() {
+            while !has_work(&mut self.lock_queue()) {
                 self.queue_change.notified().await;
             }
         };
@@ -457,7 +468,11 @@ impl Submitter {
             // The HSM logs its own failure, and the previous key stays in use.
             let _ = self.withdrawal_keys.renew_key(&payment_key, Date::from_unix_ms(ledger.time_ms)).await;
         }
-        let candidates = self.lock_queue().list_candidates(ledger.time_ms, start);
+        let candidates = {
+            let mut queue = self.lock_queue();
+            queue.update_barriers(ledger.time_ms, compute_confirmed_time_ms(ledger.time_ms));
+            queue.list_candidates(ledger.time_ms, start)
+        };
         if !candidates.is_empty() {
             self.driver.update_rules_version().await;
         }
@@ -484,7 +499,8 @@ impl Submitter {
                 let (payment, sequence) = (Arc::clone(&candidate.payment), Some(candidate.sequence));
                 let expires_at_ms = payment.compute_expiry_ms(ledger.time_ms, self.validity_ms);
                 // An HSM can fail, so the journal records its signature only once there is one.
-                let attempt = Attempt { payment, sequence, ledger, expires_at_ms, has_key: !is_external };
+                let has_key = !is_external && !self.lock_queue().is_behind_barrier(candidate);
+                let attempt = Attempt { payment, sequence, ledger, expires_at_ms, has_key };
                 (self.driver.journal.check_payment(attempt.clone()), attempt)
             };
             for ((check, mut attempt), candidate) in
@@ -492,7 +508,8 @@ impl Submitter {
             {
                 let (verdict, mut conditions, sequence) =
                     (check.await?, ChainConditions::default(), candidate.sequence);
-                match (&verdict, find_hold(&attempt, &verdict)) {
+                let is_behind_barrier = self.lock_queue().is_behind_barrier(candidate);
+                match (&verdict, find_hold(&attempt, &verdict, is_behind_barrier)) {
                     (_, Some((hold, cause))) => {
                         self.lock_queue().hold_payment(candidate, hold, cause);
                         continue;

@@ -57,8 +57,10 @@ fn convert_merged_rows(is_signed: bool) {
         gateway.post_payment(&format!("batch_id=merged&date={}", get_date()), "text/csv", file).status,
         409
     );
-    assert_eq!(gateway.post_json("", &intended).to_json()["status"], "settled");
+    assert_eq!(gateway.post_json("wait_ms=0", &intended).status, 202);
+    gateway.assert_behind_barrier("intended");
     assert_eq!(gateway.confirm_withdrawal("merged"), 200);
+    gateway.wait_for_position("intended");
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 900_001);
 }
 
@@ -74,10 +76,10 @@ pub fn payment_to_a_former_alias_owner_is_suspended_by_the_conversion() {
     prepare_conversion(&mut cluster);
     let gateway = cluster.start_gateway(0);
     assert_suspended(&gateway, &["alias", "owner"]);
-    let codes =
-        messages.each_ref().map(|message| gateway.post_until_available(message).list_codes().concat());
-    assert_eq!(codes, ["ACSC", "DU01", "ACSC"]);
+    let post = |index: usize| gateway.post_until_available(&messages[index]).list_codes().concat();
+    assert_eq!([post(0), post(1)], ["ACSC", "DU01"]);
     assert_eq!(gateway.confirm_withdrawal("alias"), 200);
+    assert_eq!(post(2), "ACSC");
     let report = gateway.post_xml("format=json", &messages[1].replace("alias", "again")).to_json();
     assert_eq!([&report["status"], &report["transfers"][0]["creditor"]], ["settled", "B006ZZT0"]);
 }
@@ -160,21 +162,24 @@ pub fn known_issue_an_old_entry_with_an_earliest_time_is_a_conflict_in_another_z
     assert_eq!(other_zone, "DU01", "the known issue is fixed if the code is ACSC");
 }
 
-pub fn known_issue_a_new_payment_passes_a_suspended_one() {
+pub fn new_payment_waits_for_a_suspended_one() {
     let mut cluster = Cluster::start_at_noon();
     register_member(&cluster, 4, &["B006ZZT0"]);
-    let suspect = build_dated("suspect", 1, 1, 1).replace("B002ZZT0", "B005ZZT0");
-    assert_eq!(cluster.start_gateway(0).post_xml("", &suspect).status, 202);
+    let [future, suspect] = [("future", 1, 9), ("suspect", 2, 1)].map(|(message_id, number, day_count)| {
+        build_dated(message_id, number, 1, day_count).replace("B002ZZT0", "B005ZZT0")
+    });
+    let gateway = cluster.start_gateway(0);
+    assert_eq!([&future, &suspect].map(|message| gateway.post_xml("", message).status), [202; 2]);
+    drop(gateway);
     register_member(&cluster, 5, &[]);
     prepare_conversion(&mut cluster);
-    let (gateway, new) = (cluster.start_gateway(0), build_dated("new", 2, 1, 1));
-    gateway.post_until_available(&new);
-    gateway.get_path("/v1/payments/new?wait_ms=90000");
-    let positions = [&suspect, &new].map(|message| {
-        wait_until(|| gateway.post_until_available(message).list_codes() == ["ACSC"]);
-        gateway.post_xml("format=json", message).to_json()["position"].as_u64().unwrap()
-    });
-    assert!(!positions.is_sorted(), "the known issue is fixed");
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("wait_ms=0", &build_json("new", &[(0, 1)])).status, 202);
+    gateway.assert_behind_barrier("new");
+    gateway.post_until_available(&suspect);
+    let positions = ["suspect", "new"].map(|batch_id| gateway.wait_for_position(batch_id));
+    assert!(positions.is_sorted(), "{positions:?}");
+    assert_eq!(gateway.get_metric("suspended_payments"), 1.0);
 }
 
 /// Returns the codes of a correct payment behind a suspect one after the conversion.

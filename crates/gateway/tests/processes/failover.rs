@@ -79,7 +79,8 @@ pub fn second_site_takes_over_while_the_first_still_runs() {
 
     cluster.advance_clock(DAY_S);
     let second = start_second_site(&cluster, Some("payment-2.key"));
-    assert_eq!(["held", "held-after"].map(|batch_id| wait_for_codes(&second, batch_id)), ["ACSC"; 2]);
+    assert_eq!(wait_for_codes(&second, "held"), "ACSC");
+    second.assert_behind_barrier("held-after");
     assert_eq!(list_held_ids(&second), ["suspended"]);
     assert_eq!(wait_for_codes(&second, "withdrawn-first"), "DS02");
     assert_eq!(second.get_metric("suspended_payments"), 1.0);
@@ -93,6 +94,7 @@ pub fn second_site_takes_over_while_the_first_still_runs() {
         ["withdrawn-first", "suspended"].map(|batch_id| second.withdraw_payment(batch_id).status),
         [200; 2]
     );
+    assert_eq!(wait_for_codes(&second, "held-after"), "ACSC");
     assert_eq!(post(&second, "new", 2_000_000, 1).status, 200);
     assert_eq!(second.get_euro_balance(), OPENING_BALANCE - 100 * 2_110_011);
 }

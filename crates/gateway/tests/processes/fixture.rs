@@ -376,6 +376,27 @@ impl Caller {
         account.unwrap()["balance"].as_i64().unwrap()
     }
 
+    /// Waits for the check of the payment, which must hold it behind an earlier one.
+    #[track_caller]
+    pub fn assert_behind_barrier(&self, batch_id: &str) {
+        let get_report = || self.get_path(&format!("/v1/payments/{batch_id}"));
+        let is_behind = |report: &Answer| report.text.contains("an earlier payment of its priority");
+        let mut report = get_report();
+        wait_until(|| {
+            report = get_report();
+            report.status != 202 || is_behind(&report)
+        });
+        assert!(is_behind(&report), "{report:?}");
+    }
+
+    /// Waits until the payment has settled, and returns its position.
+    #[track_caller]
+    pub fn wait_for_position(&self, batch_id: &str) -> u64 {
+        let report = self.get_path(&format!("/v1/payments/{batch_id}?wait_ms=90000")).to_json();
+        assert_eq!(report["status"], "settled", "{report}");
+        report["position"].as_u64().unwrap()
+    }
+
     pub fn wait_for_empty_backlog(&self) {
         wait_until(|| self.get_path("/v1/backlog").to_json()["pending_payments"] == 0);
     }

@@ -81,19 +81,49 @@ pub fn correction_of_a_pending_late_file_is_paid_once_that_is_refused() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 1);
 }
 
-pub fn known_issue_later_payments_pass_one_that_a_wrong_ledger_time_holds() {
+/// Returns a ledger whose time is one day ahead, and a gateway with the payments `held` and `later` pending.
+fn hold_by_wrong_ledger_time(config: &str) -> (Cluster, Gateway) {
     let mut cluster = Cluster::start_at_noon();
     cluster.advance_clock(DAY_S);
     cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 << 30 });
     cluster.advance_clock(-DAY_S);
-    let (gateway, mut held) = (cluster.start_gateway(0), build_json("held", &[(0, 1)]));
+    let (gateway, mut held) = (cluster.try_start_gateway(0, config).unwrap(), build_json("held", &[(0, 1)]));
+    // Neither a future payment nor one that is late by every clock delays `first`.
+    assert_eq!(gateway.post_xml("wait_ms=0", &build_dated("future", 1, 1, 3)).status, 202);
+    gateway.post_json("wait_ms=0", &build_late_json("late"));
+    gateway.post_json("wait_ms=0", &build_json("first", &[(0, 1)]));
+    gateway.wait_for_position("first");
+    assert_eq!(gateway.get_path("/v1/payments/late?wait_ms=90000").status, 422);
+    wait_until(|| gateway.get_path("/v1/backlog").to_json()["pending_payments"] == 1);
     held["date"] = json!(get_later_date(-5));
-    assert_eq!(gateway.post_json("wait_ms=0", &held).status, 202);
-    gateway.post_json("wait_ms=90000", &build_json("later", &[(0, 1)]));
+    for payment in [held, build_json("later", &[(0, 1)])] {
+        assert_eq!(gateway.post_json("wait_ms=0", &payment).status, 202);
+    }
+    gateway.assert_behind_barrier("later");
+    (cluster, gateway)
+}
+
+pub fn later_payments_wait_for_one_that_a_wrong_ledger_time_holds() {
+    let (cluster, gateway) = hold_by_wrong_ledger_time(CONFIG);
+    drop(gateway);
+    let gateway = cluster.start_gateway(0);
+    gateway.assert_behind_barrier("later");
+    gateway.post_json("wait_ms=0&priority=urgent", &build_json("urgent", &[(0, 1)]));
+    gateway.wait_for_position("urgent");
     cluster.reset_time(&gateway);
-    gateway.wait_for_empty_backlog();
-    let positions = ["held", "later"].map(|batch_id| {
-        gateway.get_path(&format!("/v1/payments/{batch_id}")).to_json()["position"].as_u64().unwrap()
-    });
-    assert!(!positions.is_sorted(), "the known issue is fixed");
+    let positions = ["held", "later"].map(|batch_id| gateway.wait_for_position(batch_id));
+    assert!(positions.is_sorted(), "{positions:?}");
+}
+
+pub fn withdrawal_of_a_payment_that_a_wrong_ledger_time_holds_releases_later_ones() {
+    let (_cluster, gateway) = hold_by_wrong_ledger_time(&format!("{CONFIG}max_pending_payments = 3"));
+    for batch_id in ["withdrawn", "last"] {
+        assert_eq!(gateway.post_json("wait_ms=0", &build_json(batch_id, &[(0, 1)])).status, 202);
+        gateway.assert_behind_barrier(batch_id);
+    }
+    assert_eq!(gateway.post_json("wait_ms=0", &build_json("excess", &[(0, 1)])).status, 429);
+    assert_eq!(["withdrawn", "held"].map(|batch_id| gateway.confirm_withdrawal(batch_id)), [200; 2]);
+    let positions = ["later", "last"].map(|batch_id| gateway.wait_for_position(batch_id));
+    assert!(positions.is_sorted(), "{positions:?}");
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 3);
 }

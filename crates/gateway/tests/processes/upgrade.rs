@@ -197,8 +197,8 @@ pub fn message_that_had_a_placeholder_as_its_batch_id_is_still_a_retry() {
 pub fn version_1_payment_without_a_checksum_is_paid_only_as_it_is_sent_again() {
     let cluster = Cluster::start();
     let journal = OldJournal::create(&cluster);
-    journal.add_payment(&cluster.build_batch("altered", &[(0, 90_001 ^ (1 << 22))]), None);
     journal.add_payment(&cluster.build_batch("intact", &[(0, 5)]), None);
+    journal.add_payment(&cluster.build_batch("altered", &[(0, 90_001 ^ (1 << 22))]), None);
     journal.add_reserved_payment(&cluster.build_batch("later", &[(1, 70)]), false);
     drop(journal);
     let gateway = cluster.start_gateway(0);
@@ -285,7 +285,8 @@ pub fn write_ahead_log_authenticates_no_payment_that_it_copied_from_the_main_fil
     journal.add_payment(&cluster.build_batch("same-page", &[(0, 5)]), None);
     journal.close_without_checkpoint();
     let gateway = cluster.start_gateway(0);
-    assert_eq!(gateway.post_json("", &build_json("next", &[(0, 10)])).status, 200);
+    assert_eq!(gateway.post_json("wait_ms=0", &build_json("next", &[(0, 10)])).status, 202);
+    gateway.assert_behind_barrier("next");
     assert_eq!(list_held_ids(&gateway), ["altered", "same-page"]);
 }
 
@@ -294,7 +295,8 @@ pub fn known_issue_a_checkpointed_version_1_payment_without_a_uetr_is_not_paid_u
     let cluster = Cluster::start();
     OldJournal::create(&cluster).add_payment(&cluster.build_batch("intact", &[(0, 5)]), None);
     let gateway = cluster.start_gateway(0);
-    assert_eq!(gateway.post_json("", &build_json("next", &[(0, 10)])).to_json()["status"], "settled");
+    assert_eq!(gateway.post_json("wait_ms=0", &build_json("next", &[(0, 10)])).status, 202);
+    gateway.assert_behind_barrier("next");
     let balance = gateway.get_euro_balance();
     let result =
         std::panic::catch_unwind(|| assert_eq!(balance, OPENING_BALANCE - 15, "the payment is suspended"));

@@ -295,6 +295,20 @@ fn submit_refuses_no_correction_that_a_restored_journal_may_have_signed() {
 }
 
 #[test]
+fn submit_passes_no_suspended_payment() {
+    let bank = Bank::create(Path::new(PROGRAM), START_MS);
+    let messages = [("first", 0), ("second", 1)].map(|(batch_id, number)| {
+        Message::new(batch_id, bank.get_date(), Format::Csv, vec![Payment::new(number)])
+    });
+    accept_without_sending(&bank, &messages);
+    restore_new_backup(&bank);
+    assert_eq!(submit_message(&bank, &messages[1]), Answer::Pending);
+    for (position, message) in (0..).zip(&messages) {
+        assert_eq!(submit_message(&bank, message), Answer::Settled { position, transfer_index: 0 });
+    }
+}
+
+#[test]
 fn submit_renews_the_expiry_of_a_suspended_payment() {
     let mut bank = Bank::create(Path::new(PROGRAM), START_MS);
     let message = Message::new("rent", bank.get_date(), Format::Csv, vec![Payment::new(0)]);
