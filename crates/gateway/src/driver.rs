@@ -8,10 +8,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use meridel_client::{Client, ClientError, NodeFailure, VerifiedRead};
 use meridel_iso20022::{Directory, OriginalMessage, Reason, Rejection, StatusReport};
-use meridel_types::{Batch, Date, EntryBody, Error, ErrorCode, Halt, HistoryCheck, Receipt, SignedBatch};
+use meridel_types::{
+    Batch, Date, EntryBody, Error, ErrorCode, Halt, Hash, HistoryCheck, MAX_BATCH_ID_CHARACTERS, Receipt,
+    SignedBatch, WITHDRAWAL_ID_PREFIX, Withdrawal,
+};
 
 use crate::{
     identity::{BatchContent, Identity},
@@ -219,6 +222,26 @@ impl Driver {
                 }
                 PaymentResult::Refused(refusal)
             }
+            Verdict::Revoke(refusal) => {
+                self.update_rules_version().await;
+                if *self.lock_old_nodes() != Some(true) {
+                    let Some(sign_batch) = unused_signer else { return Ok(None) };
+                    let record = self.build_withdrawal(Vec::new(), ledger.size + 1, ledger.time_ms);
+                    let publish = async { send_batch(sign_batch(record).await?).await };
+                    let receipt = publish.await.context(
+                        "it is a possible duplicate, and the ledger has not yet revoked a copy that an earlier journal may have signed",
+                    )?;
+                    // That copy may have been ordered first, which the next check finds.
+                    self.journal.index_history(receipt.certificate.header.ledger).await?;
+                    ensure!(
+                        self.journal.has_revoked_signatures(ledger.size).await?,
+                        "the revocation had no effect"
+                    );
+                    self.journal.forget_lost_signatures().await?;
+                    return Ok(None);
+                }
+                PaymentResult::Refused(refusal)
+            }
             Verdict::Wait(Delay::Early(rejection)) => {
                 let message =
                     format!("{rejection}; submit it then, or send it to the gateway, which holds it");
@@ -242,6 +265,20 @@ impl Driver {
         };
         self.journal.record_result(*sequence, Arc::clone(payment), result.clone(), ledger.time_ms).await?;
         Ok(Some(result))
+    }
+
+    /// Returns the batch that records `message`, and revokes the history checks below `min_ledger_size`.
+    pub(crate) fn build_withdrawal(&self, message: Vec<u8>, min_ledger_size: u64, time_ms: u64) -> Batch {
+        let (withdrawal, date) =
+            (Withdrawal { min_ledger_size, message, delegation: None }, Date::from_unix_ms(time_ms));
+        // The id covers every field but the delegation, so a repetition gets the first entry's receipt.
+        let mut batch_id = format!(
+            "{WITHDRAWAL_ID_PREFIX}{}",
+            Hash::digest_value("meridel/withdrawal-id/1", &(&withdrawal, date))
+        );
+        batch_id.truncate(MAX_BATCH_ID_CHARACTERS);
+        let batch = self.client.build_batch(&batch_id, date, false, Vec::new());
+        Batch { withdrawal: Some(withdrawal), expires_at_ms: batch.get_window_ms().end, ..batch }
     }
 
     /// Returns the batch that must be ordered before a refusal or withdrawal of `payment` is final, unless the

@@ -69,6 +69,10 @@ impl Refusal {
         Self { reserved_id, ..Self::from_rejection(Reason::DuplicateMessage.with(message)) }
     }
 
+    pub(crate) fn has_possible_duplicate(&self) -> bool {
+        self.duplicates.iter().any(|duplicate| duplicate.reason == Reason::PossibleDuplicate)
+    }
+
     pub(crate) fn add_cause(self, rejection: &Rejection) -> Self {
         Self { message: format!("{}; it is also invalid: {rejection}", self.message), ..self }
     }

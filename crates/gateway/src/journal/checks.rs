@@ -23,7 +23,9 @@ use super::{
     known::{IdClaim, KnownReader},
     payments::read_payment,
     records::Records,
-    restore::{LOST_CORRECTION_CAUSE, is_suspended, may_be_lost_correction, verify_by_copy},
+    restore::{
+        LOST_CORRECTION_CAUSE, is_suspended, may_be_lost_correction, may_have_lost_signature, verify_by_copy,
+    },
     retention::{is_older_than_index, schedule_deletion},
     withdrawals::{find_withdrawn_generated_id, has_withdrawal_request, is_withdrawn},
 };
@@ -64,6 +66,8 @@ pub(crate) enum Verdict {
         position: u64,
     },
     Refuse(Refusal),
+    /// The refusal is final only once no signature of the replaced journal can settle.
+    Revoke(Refusal),
 }
 
 /// Why a payment is neither signed nor refused now.
@@ -374,6 +378,13 @@ fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
         {
             let cause = format!("{LOST_CORRECTION_CAUSE}: {}", refusal.message);
             Ok(Verdict::Wait(Delay::Behind { cause, sequence: None }))
+        }
+        // The replaced journal may have known that they differ, and the ledger does not compare similar payments.
+        Verdict::Refuse(refusal)
+            if refusal.has_possible_duplicate()
+                && may_have_lost_signature(records, payment, ledger.time_ms, None)? =>
+        {
+            Ok(Verdict::Revoke(refusal))
         }
         _ => Ok(verdict),
     }

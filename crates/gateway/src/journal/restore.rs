@@ -28,6 +28,13 @@ impl Journal {
         };
         self.database.run_operation(record).await
     }
+
+    /// Call it once the index has an entry that revokes every signature from before the restore.
+    pub(crate) async fn forget_lost_signatures(&self) -> Result<(), Error> {
+        self.database
+            .run_operation(|records: Records| records.remove_key(&Table::Restore.build_key(&[])))
+            .await
+    }
 }
 
 fn find_first_read(records: Records) -> Result<Option<Option<LedgerView>>> {

@@ -7,9 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use meridel_types::{
-    Batch, Date, Error, Hash, KeyHandle, MAX_BATCH_ID_CHARACTERS, SecretKey, WITHDRAWAL_ID_PREFIX,
-};
+use meridel_types::{Batch, Date, Error, KeyHandle, SecretKey};
 use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
@@ -121,19 +119,8 @@ impl Submitter {
             }
             (MAX_LEDGER_SIZE, u64::MAX)
         };
-        let (withdrawal, date) = (
-            meridel_types::Withdrawal { min_ledger_size, message, delegation: None },
-            Date::from_unix_ms(view.time_ms),
-        );
-        // The id covers every field but the delegation, so a repetition gets the first entry's receipt.
-        let mut batch_id = format!(
-            "{WITHDRAWAL_ID_PREFIX}{}",
-            Hash::digest_value("meridel/withdrawal-id/1", &(&withdrawal, date))
-        );
-        batch_id.truncate(MAX_BATCH_ID_CHARACTERS);
-        let batch = self.client.build_batch(&batch_id, date, false, Vec::new());
-        let expires_at_ms = expires_at_ms.min(batch.get_window_ms().end);
-        self.publish_record(Batch { withdrawal: Some(withdrawal), expires_at_ms, ..batch }).await
+        let batch = self.driver.build_withdrawal(message, min_ledger_size, view.time_ms);
+        self.publish_record(Batch { expires_at_ms: expires_at_ms.min(batch.expires_at_ms), ..batch }).await
     }
 
     /// Signs a batch with a `withdrawal` without the HSM, and returns once the history is indexed up to its entry.

@@ -91,6 +91,7 @@ fn list_tests() -> Vec<Trial> {
         held_payments::held_payment_keeps_its_identifiers_until_it_is_withdrawn,
         held_payments::signed_payment_cannot_be_withdrawn,
         similar_payments::shared_transaction_id_is_refused_until_allowed_and_never_reported_as_paid,
+        similar_payments::new_journal_revokes_a_lost_signature_before_it_refuses_a_similar_payment,
         similar_payments::missing_value_date_is_the_date_of_the_batch,
         similar_payments::reused_uetr_is_never_reported_as_paid,
         similar_payments::reused_batch_id_is_a_conflict_with_other_times_or_a_malformed_body,

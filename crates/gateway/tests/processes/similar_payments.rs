@@ -1,5 +1,7 @@
 //! Different payments that share identifiers, and the identifiers that reports show.
 
+use meridel_types::{Batch, ErrorCode, HistoryCheck};
+
 use crate::fixture::*;
 
 /// Posts one row of 1.00 EUR with a transaction id, dated `day_count` days from today.
@@ -39,6 +41,30 @@ pub fn shared_transaction_id_is_refused_until_allowed_and_never_reported_as_paid
     assert_eq!(post(&gateway, "instalment", 31, "A"), "DU03");
     assert_eq!(post(&gateway, "instalment&allow_similar=true", 31, "A"), "ACSC");
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 400);
+}
+
+pub fn new_journal_revokes_a_lost_signature_before_it_refuses_a_similar_payment() {
+    let cluster = Cluster::start_at_noon();
+    let assert_refused = |gateway: &Caller, batch_id: &str, expected_size: u64| {
+        let answer = post_row(gateway, &format!("batch_id={batch_id}&wait_ms=90000"), 0, "1", "B");
+        assert_eq!(answer.to_error(), (409, "possible_duplicate".into()));
+        assert_eq!(gateway.get_path("/v1/status").to_json()["ledger_size"], expected_size);
+    };
+    let gateway = cluster.start_gateway(0);
+    assert_eq!(post_row(&gateway, "batch_id=first&wait_ms=90000", 0, "1", "A").status, 200);
+    assert_refused(&gateway, "second", 1);
+    drop(gateway);
+    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    let history_check = Some(HistoryCheck { ledger_size: 1, date: get_date() });
+    let lost =
+        client.sign_batch(Batch { history_check, ..cluster.build_batch("lost", &[(0, 100)]) }).unwrap();
+    cluster.delete_journal();
+    let gateway = cluster.start_gateway(0);
+    // One revocation serves every later refusal.
+    ["lost", "third"].into_iter().for_each(|batch_id| assert_refused(&gateway, batch_id, 2));
+    let result = runtime.block_on(client.submit_batch(&lost)).map(|receipt| receipt.position);
+    assert_eq!(result.map_err(|error| error.get_code()), Err(Some(ErrorCode::StaleHistoryCheck)));
+    assert_eq!(post_row(&gateway, "batch_id=lost&allow_similar=true&wait_ms=90000", 0, "1", "B").status, 200);
 }
 
 pub fn missing_value_date_is_the_date_of_the_batch() {
