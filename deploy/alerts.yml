@@ -117,7 +117,7 @@ groups:
         annotations:
           summary: "The clocks of the node and of Prometheus differ by more than 2 s."
       - alert: MeridelLedgerTimeAhead
-        expr: meridel_ledger_time_seconds - timestamp(meridel_ledger_time_seconds) > 130
+        expr: meridel_ledger_time_seconds - timestamp(meridel_ledger_time_seconds) > 60
         for: 1m
         labels: { severity: critical }
         annotations:

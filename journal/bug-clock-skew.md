@@ -26,6 +26,9 @@ and covering the most clocks lets one liar shift an honest leader's time.
 `f_voters_cannot_move_ledger_time_over_30_s_from_the_other_clocks` failed at 31 s before this change. `an_exact_quorum_commits_with_any_clocks_within_30_s_of_the_true_time`
 tries 64 combinations that the rule must let through.
 
+The threshold for "ledger time is ahead" is 60 s again too, as 0.3.0 documents it: `ledger_time_is_ahead_from_60_s` fails at 130 s. The same threshold postpones final statements and refusals.
+A lying leader among clocks that are themselves up to 30 s off can exceed it, as in 0.3.0. That costs an alert or a delay.
+
 ## A voter with a wrong clock counted towards the quorum
 
 A model reviewer noted that the console and the metrics counted a voter that refuses every block. Only `doctor` compared clocks.

@@ -16,10 +16,10 @@ That still missed an index that ends inside such an incident, if an older releas
 time was right. So a stale statement is now final only up to the time of a fresh read, which the index stores in its file `confirmation`. If that lacks, the Rust index tries a fresh read for 2 s.
 Never calling a stale statement final would have been simpler, but a bank needs yesterday's statement most in an outage.
 
-**Elsewhere.** A fresh statement of the open day was final too while ledger time was ahead, and had other bytes after the reset. If ledger time is over 130 s ahead of the local
+**Elsewhere.** A fresh statement of the open day was final too while ledger time was ahead, and had other bytes after the reset. If ledger time is over 60 s ahead of the local
 clock, a period must now have ended by that clock as well.
 
-**Cost.** A local clock that is over 130 s behind delays a final statement by as much. If the bank's own clock is ahead with the voters', nothing can tell, and a third tester
+**Cost.** A local clock that is over 60 s behind delays a final statement by as much. If the bank's own clock is ahead with the voters', nothing can tell, and a third tester
 showed that the index keeps that confirmation until it reads the reset (`known_issue_a_statement_is_final_too_early_if_the_local_clock_is_ahead_too`).
 
 **A failed attempt at that.** A period ended at the first entry past its end, for good, in the index and the client. The known issue's test then passed. But every bank, also one with

@@ -602,6 +602,11 @@ fn clock_check_ignores_a_minority_of_wrong_clocks() {
 }
 
 #[test]
+fn ledger_time_is_ahead_from_60_s() {
+    assert_eq!([60_000, 60_001].map(|time_ms| check_ledger_time(time_ms, 0).is_ok()), [true, false]);
+}
+
+#[test]
 fn a_clock_near_the_median_can_disagree_with_the_others() {
     assert_eq!(find_agreeing_clocks([15_000, 0, 0, 70_000].into_iter()), 0..=60_000);
     assert_eq!(find_agreeing_clocks([30_000, -30_000, 30_000, -30_000].into_iter()), -30_000..=30_000);

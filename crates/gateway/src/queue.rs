@@ -642,6 +642,24 @@ mod tests {
     }
 
     #[test]
+    fn stale_check_cancels_only_the_attempts_of_successors() {
+        let mut queue = build_queue(&[
+            Priority::Normal,
+            Priority::Normal,
+            Priority::Normal,
+            Priority::Normal,
+            Priority::Urgent,
+        ]);
+        let cancellations =
+            [0, 1, 2, 3, 4].map(|sequence| queue.start_submission(sequence).cancellation.unwrap());
+        queue.record_stale_check(1);
+        assert_eq!(
+            cancellations.map(|mut receiver| receiver.try_recv().is_ok()),
+            [false, false, true, true, false]
+        );
+    }
+
+    #[test]
     fn signed_payment_passes_no_held_one_that_a_reset_releases() {
         let mut queue = build_queue(&[Priority::Normal; 2]);
         let candidates = queue.list_candidates(10, Instant::now());

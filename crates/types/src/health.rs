@@ -9,8 +9,8 @@ use crate::{
 
 /// Work that waits this long without a commit is a stall. A view change takes far less.
 const STALL_THRESHOLD_MS: u64 = 10_000;
-/// Twice what voters allow a leader.
-pub const MAX_LEDGER_LEAD_MS: u64 = 130_000;
+/// The largest difference between two correct clocks.
+pub const MAX_LEDGER_LEAD_MS: u64 = 60_000;
 
 /// A condition that stops payments, or brings the ledger closer to that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]

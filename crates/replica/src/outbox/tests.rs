@@ -218,6 +218,22 @@ fn only_a_batch_that_has_never_left_is_refused_for_overload() {
 }
 
 #[test]
+#[should_panic(expected = "a second batch exceeds the limit")]
+fn known_issue_an_awaited_predecessor_exceeds_a_byte_limit() {
+    let mut outbox = Outbox::new(get_bank(1));
+    let successors = (0..).map(|index| build_successor(&index.to_string(), "head"));
+    for successor in successors {
+        if !outbox.has_capacity(&successor, true) {
+            break;
+        }
+        outbox.insert_batch(EntryId::from_batch(&successor), successor, true, 0);
+    }
+    let is_full = outbox.get_byte_count() >= MAX_OTHER_BYTES[SizeClass::Small as usize];
+    let is_admitted = outbox.has_capacity(&build_batch(0, "head", 1), false);
+    assert!(!(is_full && is_admitted), "a second batch exceeds the limit");
+}
+
+#[test]
 fn a_backlog_closes_admission_only_for_its_debtor_and_class() {
     for (end_us, expected) in [(200_000, [true; 3]), (300_000, [false, true, true])] {
         let mut outbox = build_outbox(&build_batches("a"));
