@@ -82,7 +82,8 @@ impl Devnet {
                 None => break,
             };
             let peer_address = member.addresses.peer.parse::<SocketAddr>().ok();
-            let reservation = peer_address.and_then(|address| PortReservation::acquire(address.port()));
+            let reservation =
+                peer_address.and_then(|address| PortReservation::acquire_shared(address.port()));
             nodes.push(Node::new(bank_directory, member, reservation));
         }
         Ok(Self { directory, genesis: Arc::new(genesis), nodes })

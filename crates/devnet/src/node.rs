@@ -4,7 +4,7 @@ use std::{
     ffi::OsString,
     fs::{self, File},
     io::{self, Read, Seek, SeekFrom},
-    net::{SocketAddr, TcpListener},
+    net::SocketAddr,
     path::{Path, PathBuf},
     process::{Command, ExitStatus, Stdio},
     sync::{Mutex, MutexGuard, PoisonError},
@@ -21,7 +21,12 @@ use meridel_types::{
 };
 use rustix::process::Signal;
 
-use crate::{ShiftedClock, ports::PortReservation, process::Process, status};
+use crate::{
+    ShiftedClock,
+    ports::{PortReservation, bind_probe},
+    process::Process,
+    status,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(crate) const STOP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -274,7 +279,7 @@ impl Node {
         let NodeConfig { network, api, .. } = self.read_config()?;
         let check_port = |address: SocketAddr| {
             let context = || format!("the node of {} cannot listen on {address}", self.get_bank());
-            TcpListener::bind(address).map(drop).with_context(context)
+            bind_probe(address).map(drop).with_context(context)
         };
         [network.listen, api.stream_listen, api.http_listen].into_iter().try_for_each(check_port)
     }

@@ -422,10 +422,12 @@ fn write_archive(path: &Path, workspace: &Workspace, file_names: &[&str], direct
 
 fn write_fixture(program: &Path, signature_scheme: SignatureScheme, output_directory: &Path) {
     let workspace = create_workspace(program);
-    initialize_devnet(&mut workspace.build_command(&format!(
-        "devnet --directory . --voters {VOTER_COUNT} --signature-scheme {signature_scheme}"
-    )));
-    let devnet = Devnet::open(&workspace.get_path(".")).unwrap();
+    let devnet = initialize_devnet(
+        &workspace,
+        &mut workspace.build_command(&format!(
+            "devnet --directory . --voters {VOTER_COUNT} --signature-scheme {signature_scheme}"
+        )),
+    );
     for path in devnet.get_nodes().iter().map(|node| node.get_config_path()) {
         // With the smallest interval, the stores hold checkpoints as well as log records.
         let text = fs::read_to_string(&path).unwrap() + "\n[storage]\ncheckpoint_interval_bytes = 4096\n";

@@ -195,13 +195,16 @@ pub fn build_clock(workspace: &Workspace, start_ms: u64) -> ShiftedClock {
 }
 
 /// Runs a `devnet` command until it is ready, so that its program writes a cluster in its own formats.
-pub fn initialize_devnet(command: &mut Command) {
+/// The result has taken over the reservation of its ports.
+pub fn initialize_devnet(workspace: &Workspace, command: &mut Command) -> Devnet {
     let mut process = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
     assert!(lines.any(|line| line.unwrap().starts_with("ready")), "the devnet did not start");
+    let devnet = Devnet::open(&workspace.get_path(".")).unwrap();
     request_stop(&process);
     lines.for_each(drop);
     process.wait().unwrap();
+    devnet
 }
 
 #[track_caller]

@@ -4,6 +4,7 @@ use std::{
     process::{Child, Stdio},
 };
 
+use meridel_devnet::Devnet;
 use meridel_keystore::read_genesis;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -31,10 +32,13 @@ fn start_devnet(workspace: &Workspace, options: &str) -> ChildGuard {
 fn devnet_stops_on_a_signal_and_reopens_with_its_history() {
     let workspace = Workspace::new();
     workspace.run_failing("devnet --directory . --voters 6 --fault-bound 2", "3f + 1");
+    // Other tests must not take the ports between the runs.
+    let mut port_owner = None;
     for (run_count, options, signal) in
         [(1, "--voters 7 --fault-bound 2", Signal::INT), (2, "", Signal::TERM)]
     {
         let mut devnet = start_devnet(&workspace, options);
+        port_owner.get_or_insert_with(|| Devnet::open(&workspace.get_path(".")).unwrap());
         workspace.settle_payment(0, &format!("run-{run_count}"));
         assert_eq!(workspace.get_balance(1), OPENING_BALANCE + 1000 * run_count);
         assert_eq!(workspace.get_status()["quorum"], 5);

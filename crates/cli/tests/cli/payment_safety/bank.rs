@@ -96,7 +96,7 @@ impl Bank {
             .args(["devnet", "--voters", &VOTER_COUNT.to_string(), "--directory"])
             .arg(workspace.get_path(""));
         clock.apply_to_command(&mut command);
-        initialize_devnet(&mut command);
+        let _port_owner = initialize_devnet(&workspace, &mut command);
 
         let bank = Self::open(workspace, program, start_ms);
         let directory = bank.devnet.get_node(0).get_directory();
@@ -165,9 +165,16 @@ impl Bank {
         // Through the program itself, since the encoding of a node's status differs between versions.
         for node in self.devnet.get_nodes() {
             let (bank, timeout_s) = (node.get_bank(), READY_TIMEOUT.as_secs());
-            self.run_json(&format!(
-                "node-status --config ../{bank}/client.toml --wait --timeout-s {timeout_s}"
-            ));
+            let arguments =
+                format!("node-status --config ../{bank}/client.toml --wait --timeout-s {timeout_s}");
+            let output = self.build_command(&self.program, 0).args(arguments.split(' ')).output().unwrap();
+            self.devnet.check_processes().unwrap();
+            assert!(
+                output.status.success(),
+                "{}\n{}",
+                describe_failure(&output),
+                node.read_log_tail().unwrap()
+            );
         }
     }
 
