@@ -24,5 +24,5 @@ With a quarter of the speed or more, the longest wait in about 110 runs with two
 
 `known_issue_saturated_processors_slow_large_batches_on_idle_links` is expected to fail: 31 of 40 batches lack a receipt. All have one at a quarter of the speed.
 
-Another model tester saw a stall of 49 s with two voters cut off, after a third had sent extreme values. By reading, that was a third fault: after a status with a time far ahead, peers ignore its sender's statuses until it reconnects.
-A third repeated both on real processes: the first with pauses of 120 ms and a backlog, and the second in 3 of 3 runs, but in 0 of 3 after the former liar had reconnected. The runbook restarts a node before its readmission.
+Another model tester saw a stall of 49 s with two voters cut off, after a third had sent extreme values. That was [another fault](bug-former-liar.md).
+A third repeated both on real processes, the first with pauses of 120 ms and a backlog.

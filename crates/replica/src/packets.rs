@@ -12,6 +12,8 @@ use crate::{Message, Status, timing::select_reached_value};
 const DRIFT_DIVISOR: u64 = 2_000;
 /// An older sample counts as an empty queue.
 const MAX_SAMPLE_AGE_US: u64 = 500_000;
+/// A status that is older than the newest one by more than this shows that the peer has stated a false time.
+const MAX_REORDERING_US: u64 = 3_000_000;
 const MEDIAN_INTERVAL_US: u64 = 2_000;
 const MAX_SAMPLED_VOTER_COUNT: usize = 63;
 /// While bulk is sent without other traffic, one voter is asked for a sample in each interval.
@@ -85,11 +87,13 @@ impl Packets {
         );
     }
 
-    /// Returns false if a newer status has already arrived.
+    /// Returns false if a status that is newer by up to `MAX_REORDERING_US` has already arrived.
     pub fn record_status(&mut self, sender: BankId, status: &Status, now_us: u64) -> bool {
         let path = self.paths.entry(sender).or_default();
-        if status.sent_us < path.peer_sent_us {
-            return false;
+        match path.peer_sent_us.saturating_sub(status.sent_us) {
+            0 => {}
+            1..=MAX_REORDERING_US => return false,
+            _ => path.least_delay = None,
         }
         let delay_us = i128::from(now_us) - i128::from(status.sent_us);
         let least_us =
@@ -207,6 +211,18 @@ mod tests {
             let (inbound_us, outbound_us) = packets.get_median_queues_us();
             assert!(inbound_us.abs_diff(expected_us) < 100, "{inbound_us} with {delayed_count} delayed");
             assert_eq!(outbound_us, expected_us);
+        }
+    }
+
+    #[test]
+    fn a_false_time_hides_later_statuses_only_within_the_reordering_limit() {
+        for (ahead_us, is_accepted) in
+            [(0, true), (MAX_REORDERING_US, false), (MAX_REORDERING_US + 1, true), (u64::MAX, true)]
+        {
+            let (mut packets, bank) = (Packets::default(), get_bank(1));
+            assert!(packets.record_status(bank, &Status { sent_us: ahead_us, ..Status::default() }, 0));
+            assert_eq!(packets.record_status(bank, &Status::default(), 0), is_accepted, "{ahead_us} us");
+            assert_eq!(packets.paths[&bank].inbound_queue_us, 0, "{ahead_us} us");
         }
     }
 

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use meridel_replica::{LaneStatus, Message, Status};
-use meridel_sim::{LoadOptions, LoadReport, MILLISECOND_US, NodeIndex, Violation};
+use meridel_adversary::{Behavior, build_interceptor};
+use meridel_replica::{Interceptor, LaneStatus, Message, Now, Routed, Status};
+use meridel_sim::{LoadOptions, LoadReport, MILLISECOND_US, NodeIndex, SECOND_US, Violation, get_secrets};
+use meridel_types::api::NodeStatus;
 
 use crate::{fault_cases::Editor, support::*};
 
@@ -99,4 +101,55 @@ fn false_acknowledgments_commits_and_grants_slow_nobody() -> TestResult {
             Arc::make_mut(acknowledgments).ranges.iter_mut().for_each(|range| range.length = u64::MAX);
         }
     })
+}
+
+/// Applies `interceptor` until `end_us`, except to votes and blocks, which could convict the voter.
+struct TemporaryInterceptor {
+    interceptor: Box<dyn Interceptor>,
+    end_us: u64,
+}
+
+impl Interceptor for TemporaryInterceptor {
+    fn handle_message(&mut self, now: Now, message: Routed, routed: &mut Vec<Routed>) {
+        let is_signed = matches!(
+            message,
+            Routed::Outgoing { message: Message::Vote(_) | Message::Cut(_) | Message::Proposal(_), .. }
+        );
+        match now.monotonic_us < self.end_us && !is_signed {
+            true => self.interceptor.handle_message(now, message, routed),
+            false => routed.push(message),
+        }
+    }
+
+    fn poll(&mut self, _now: Now, _get_status: &dyn Fn() -> NodeStatus, _routed: &mut Vec<Routed>) -> u64 {
+        u64::MAX
+    }
+}
+
+/// See journal/bug-former-liar.md.
+#[test]
+fn a_voter_that_has_stopped_lying_completes_a_quorum_without_a_new_connection() -> TestResult {
+    const LIAR: NodeIndex = 3;
+    for seed in 0..3 {
+        let options =
+            LoadOptions { voter_count: 4, batches_per_s: 200, duration_s: 2, seed, ..LoadOptions::default() };
+        let mut cluster = options.build_cluster();
+        let secrets = get_secrets(LIAR, 0, cluster.config.signature_scheme);
+        let interceptor = build_interceptor(
+            Behavior::ExtremeValues,
+            Arc::clone(&cluster.genesis),
+            secrets.bank,
+            secrets.voting_key.clone(),
+            secrets.transport_key.clone(),
+            seed,
+        );
+        cluster.set_interceptor(LIAR, Box::new(TemporaryInterceptor { interceptor, end_us: 4 * SECOND_US }));
+        cluster.run_load(&options, |_, _| Ok(()))?;
+        cluster.run_for(4 * SECOND_US)?;
+        let options = LoadOptions { dead_nodes: vec![2], ..options };
+        let report = cluster.run_load(&options, |_, _| Ok(()))?;
+        assert_eq!(report.total.receipt_count, report.total.submitted_count, "seed {seed}: {report}");
+        assert!(report.total.latencies.max_us < SECOND_US, "seed {seed}: {report}");
+    }
+    Ok(())
 }
