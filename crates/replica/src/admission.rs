@@ -5,7 +5,7 @@ use meridel_types::{BankId, ErrorCode, Item, MAX_MOTION_VALIDITY_MS, SignedBatch
 
 use crate::{
     Channel, Fallible, Replica, RequestId, SizeClass, Store, Work,
-    carrier::SenderRole,
+    carrier::{SenderRole, SkipCause},
     chain::BranchIndex,
     inline_work::{Duty, compute_debtor_key},
     lanes::find_forged_batches,
@@ -420,6 +420,20 @@ impl<S: Store> Replica<S> {
             self.outbox.park_entry(id, self.now.monotonic_us);
         }
         Ok(!is_parked)
+    }
+
+    /// Answers an entry of the outbox, and returns true, if its debtor has no allowance at the committed ledger time.
+    /// The leader's clock can be in an earlier minute or day than this node's, and its blocks would skip every copy.
+    pub(crate) fn try_refuse_for_allowance(&mut self, id: EntryId, batch: &SignedBatch) -> Fallible<bool> {
+        let (ledger, item) = (&self.chain.ledger, Item::Batch(batch.clone()));
+        match ledger.check_item(&item, ledger.get_time_ms(), &BranchIndex::from_store(&self.store))? {
+            Err(reason) if SkipCause::from(&reason) == SkipCause::DebtorAllowance => {
+                self.outbox.remove_entry(id, self.now.monotonic_us);
+                self.answer_waiters(id, reason);
+                Ok(true)
+            }
+            _ => Ok(false),
+        }
     }
 
     /// Waiting batches count as verified, so they must not outlive a payment key.

@@ -96,7 +96,7 @@ pub(crate) enum SenderRole {
 pub(crate) enum SkipCause {
     MissingPredecessor,
     /// Batches that were in flight with it have used up the debtor's daily or per-minute bytes. Carriers then take
-    /// none of that debtor's, so a sender can cause this only once a minute.
+    /// none of that debtor's until their own clocks reach the next minute or day.
     DebtorAllowance,
     Other,
 }

@@ -56,7 +56,9 @@ impl<S: Store> Replica<S> {
                 if *cause == SkipCause::MissingPredecessor {
                     self.outbox.suspend_splitting(batch.debtor, self.now.monotonic_us);
                 }
-                self.outbox.repeat_entry(id, self.now.monotonic_us);
+                if *cause != SkipCause::DebtorAllowance || !self.try_refuse_for_allowance(id, batch)? {
+                    self.outbox.repeat_entry(id, self.now.monotonic_us);
+                }
             }
         }
         if !self.log.is_replaying {

@@ -1,8 +1,16 @@
 //! Voters whose clocks differ.
 
-use meridel_sim::SECOND_US;
+use meridel_sim::{Cluster, SECOND_US, Violation, get_bank};
+use meridel_types::{Batch, ErrorCode, MotionAction};
 
-use crate::support::*;
+use crate::{
+    forgery::{build_padding_batch, get_batch},
+    support::*,
+};
+
+const MINUTE_MS: u64 = 60_000;
+/// Makes a batch of about 50 kB, which takes a large lane.
+const LARGE_TRANSFER_COUNT: usize = 300;
 
 #[test]
 fn batches_commit_while_every_clock_is_30_s_from_the_true_time() -> TestResult {
@@ -64,4 +72,60 @@ fn an_exact_quorum_commits_with_any_clocks_within_30_s_of_the_true_time() -> Tes
         assert!(wait_ms < 5_000, "combination {combination} took {wait_ms} ms");
     }
     Ok(())
+}
+
+/// Advances every clock to the start of the next minute.
+fn start_next_minute(cluster: &mut Cluster) {
+    cluster.skip_time(MINUTE_MS - cluster.get_unix_ms() % MINUTE_MS);
+}
+
+/// Returns a cluster in which the first follower has used its allowance of the previous minute, which has just ended.
+fn start_after_used_allowance(leader_offset_ms: i64) -> Result<Cluster, Violation> {
+    let mut cluster = start_cluster(4, 1)?;
+    start_next_minute(&mut cluster);
+    let debtor = cluster.list_followers()[0];
+    let action = MotionAction::ChangeAllowance { bank: Some(get_bank(debtor)), daily_bytes: 1 << 20 };
+    cluster.submit_motion(0, action);
+    cluster.settle()?;
+    let item = build_padding_batch(&cluster, debtor, "unsettled", LARGE_TRANSFER_COUNT);
+    let operation = cluster.submit_once(debtor, item);
+    cluster.wait_for_receipts(&[operation], SECOND_US)?;
+    start_next_minute(&mut cluster);
+    cluster.set_clock_offset(cluster.get_leader(), leader_offset_ms);
+    Ok(cluster)
+}
+
+/// See journal/bug-late-leader-clock-repeats-batch.md.
+#[test]
+fn a_batch_is_not_repeated_while_ledger_time_is_in_a_minute_without_allowance() -> TestResult {
+    for (leader_offset_ms, expected_code) in [(0, None), (-20_000, Some(ErrorCode::AllowanceExceeded))] {
+        let mut cluster = start_after_used_allowance(leader_offset_ms)?;
+        let debtor = cluster.list_followers()[0];
+        let item = build_padding_batch(&cluster, debtor, "next", LARGE_TRANSFER_COUNT);
+        let operation = cluster.submit_once(debtor, item.clone());
+        cluster.run_for(SECOND_US)?;
+        let skipped_count = cluster.get_counter(debtor, "skipped_batches");
+        assert!(skipped_count <= 1, "blocks have skipped {skipped_count} copies");
+        assert_eq!(cluster.find_error_code(operation), expected_code);
+        cluster.skip_time(20_000);
+        let retry = cluster.submit_once(debtor, item);
+        cluster.wait_for_receipts(&[retry], SECOND_US)?;
+    }
+    Ok(())
+}
+
+/// See journal/bug-late-leader-clock-repeats-batch.md.
+#[test]
+#[should_panic(expected = "copies of a batch that is due")]
+fn known_issue_a_due_batch_is_repeated_while_the_leaders_clock_is_behind() {
+    let mut cluster = start_cluster(4, 1).unwrap();
+    cluster.skip_time(MINUTE_MS);
+    cluster.set_clock_offset(cluster.get_leader(), -20_000);
+    let debtor = cluster.list_followers()[0];
+    let batch = (*get_batch(build_padding_batch(&cluster, debtor, "due", LARGE_TRANSFER_COUNT))).clone();
+    let item = cluster.sign_batch(Batch { not_before_ms: Some(cluster.get_unix_ms()), ..batch });
+    cluster.submit_once(debtor, item);
+    cluster.run_for(SECOND_US).unwrap();
+    let skipped_count = cluster.get_counter(debtor, "skipped_batches");
+    assert!(skipped_count <= 5, "blocks have skipped {skipped_count} copies of a batch that is due");
 }
