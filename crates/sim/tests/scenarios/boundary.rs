@@ -186,3 +186,29 @@ fn a_node_proves_its_members_after_a_restart_from_a_checkpoint_at_the_boundary()
     assert!(proof.verify_members().is_ok() && proof.certificate.header.ledger.is_closing());
     Ok(())
 }
+
+/// The manual has a bank delete its old voting key after such a read. See journal/bug-voting-key-deleted-early.md.
+#[test]
+fn a_read_after_the_receipt_of_a_motion_makes_its_epoch_durable_at_a_quorum() -> TestResult {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(build_config(4, 1), seed);
+        cluster.start_and_settle()?;
+        cluster.crash_node(3);
+        let voting_key = cluster.find_next_voting_key(0).expect("the bank has another key");
+        let motion =
+            cluster.submit_motion(0, MotionAction::ReplaceVotingKey { bank: get_bank(0), voting_key });
+        cluster.wait_for_receipts(&[motion], SECOND_US)?;
+        let read = cluster.read_accounts(0, 0, Retry::Never);
+        cluster.wait_until("the read has a response", |cluster| cluster.find_response(read).is_some())?;
+        assert!(matches!(cluster.find_response(read), Some(Response::Read(_))), "seed {seed}");
+        (0..3).for_each(|node| cluster.crash_node(node));
+        // Each node runs alone, so its epoch comes from its own disk.
+        for node in 0..3 {
+            cluster.start_node(node)?;
+            cluster.run_for(100 * MILLISECOND_US)?;
+            assert_eq!(cluster.get_status(node).epoch, 1, "node {node} with seed {seed}");
+            cluster.crash_node(node);
+        }
+    }
+    Ok(())
+}
