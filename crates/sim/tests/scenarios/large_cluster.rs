@@ -149,6 +149,25 @@ fn sixty_five_voters_on_10_mbit_s_carry_their_load_again_after_a_pause_of_the_le
     Ok(())
 }
 
+/// The load is half of what the links allow. See journal/bug-unstaged-batches-end-views.md.
+#[test]
+#[should_panic(expected = "for its receipt on 10 Mbit/s")]
+fn known_issue_batches_below_the_staging_limit_wait_long_on_slow_links() {
+    let options = LoadOptions {
+        vote_routing: Some(VoteRouting::Relays),
+        link_mbit_s: Some(10),
+        batches_per_s: 2,
+        transfer_count: 1_330,
+        skew: 0.0,
+        ..LoadOptions::default()
+    };
+    let report = meridel_sim::run_load(&options).unwrap();
+    assert!((54_000..64 << 10).contains(&report.mean_batch_bytes), "{report}");
+    assert_eq!(report.total.receipt_count, report.total.submitted_count, "{report}");
+    let wait_us = report.total.latencies.max_us;
+    assert!(wait_us <= PROGRESS_TIMEOUT_US, "a batch waits {wait_us} us for its receipt on 10 Mbit/s");
+}
+
 #[test]
 fn overdue_motions_of_many_voters_commit_on_10_mbit_s() -> TestResult {
     let vote_routing = Some(VoteRouting::Relays);

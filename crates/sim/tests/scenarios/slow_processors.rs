@@ -1,0 +1,53 @@
+//! Voters without lanes whose processors cannot carry the load. See journal/bug-handoffs-wait-under-overload.md.
+
+use meridel_replica::VoteRouting;
+use meridel_sim::{Capacity, LoadOptions, LoadReport, MILLISECOND_US, PROGRESS_TIMEOUT_US, Violation};
+
+use crate::support::*;
+
+const VOTER_COUNT: usize = 13;
+/// The processors then order about a tenth of the load.
+const SLOW_COST_PERCENT: u64 = 10_000;
+
+/// Runs the peak load for `duration_s`, with slow processors in the first `slow_duration_s`.
+fn run_with_slow_processors(slow_duration_s: u64, duration_s: u64) -> Result<LoadReport, Violation> {
+    let options = LoadOptions {
+        voter_count: VOTER_COUNT,
+        vote_routing: Some(VoteRouting::Relays),
+        site_count: 1,
+        link_mbit_s: None,
+        processor_cost_percent: SLOW_COST_PERCENT,
+        duration_s,
+        ..LoadOptions::default()
+    };
+    options.build_cluster().run_load(&options, |cluster, second| {
+        if second == slow_duration_s {
+            (0..VOTER_COUNT).for_each(|node| cluster.set_capacity(node, Capacity::new(None)));
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn the_excess_is_refused_and_the_rate_recovers_once_the_processors_are_fast_again() -> TestResult {
+    let report = run_with_slow_processors(4, 6)?;
+    let [overloaded, recovered] = [3, 5].map(|second| report.seconds[second].submitted);
+    assert!(overloaded.receipt_count > 0 && overloaded.refused_count > overloaded.receipt_count, "{report}");
+    assert!(report.total.max_refusal_us < 2_000 * MILLISECOND_US, "{report}");
+    assert_eq!(
+        (report.total.unanswered_count, recovered.receipt_count),
+        (0, recovered.submitted_count),
+        "{report}"
+    );
+    assert!(recovered.latencies.max_us < 100 * MILLISECOND_US, "{report}");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "for its receipt under overload")]
+fn known_issue_handed_off_batches_wait_long_on_saturated_processors() {
+    let report = run_with_slow_processors(8, 8).unwrap();
+    assert_eq!(report.total.unanswered_count, 0, "{report}");
+    let wait_us = report.total.latencies.max_us;
+    assert!(wait_us <= PROGRESS_TIMEOUT_US, "a batch waits {wait_us} us for its receipt under overload");
+}
