@@ -2,11 +2,10 @@
 
 use std::fs;
 
-use meridel_devnet::ShiftedClock;
 use meridel_types::{DAY_MS, Date};
 use serde_json::{Value, json};
 
-use crate::harness::{PROGRAM, READY_TIMEOUT, Workspace, get_config};
+use crate::harness::{PROGRAM, READY_TIMEOUT, Workspace, build_clock, get_config};
 
 const DRY_RUN: &str = "submit a.csv --dry-run --batch-id b --date 2027-01-09 --config client.toml";
 
@@ -55,13 +54,14 @@ fn time_zones_do_not_depend_on_the_host() {
 #[test]
 fn statements_and_lookups_follow_the_business_day() {
     const UETR: &str = "8a562c67-ca16-48ba-b074-65581be6f011";
-    let workspace = Workspace::new();
+    let mut workspace = Workspace::new();
     let devnet = workspace.create_cluster(4);
     // At noon UTC, the next day has begun in Kiritimati.
     let (utc_date, date) = (workspace.date, Date(workspace.date.0 + 1));
-    let clock = ShiftedClock::build(&workspace.get_path(".")).unwrap();
-    let offset_ms = (utc_date.get_start_ms() + DAY_MS / 2) as i64 - clock.get_unix_ms() as i64;
-    devnet.get_nodes().iter().for_each(|node| node.set_clock(&clock.add_offset(offset_ms / 1000)));
+    let clock = build_clock(&workspace, utc_date.get_start_ms() + DAY_MS / 2);
+    devnet.get_nodes().iter().for_each(|node| node.set_clock(&clock));
+    // A statement is final only if its period has ended by the command's clock too.
+    workspace.clock = Some(clock);
     devnet.start_all(PROGRAM.as_ref()).unwrap();
     devnet.wait_until_ready(READY_TIMEOUT).unwrap();
     let (config, path) = (get_config(0), "banks/B001ZZT0/client.toml");
