@@ -39,6 +39,9 @@ pub enum Job {
     Checkpoint(Box<CheckpointJob>),
     /// Writes records without a checkpoint, and then drops the sender.
     Flush(Frozen, mpsc::Sender<()>),
+    /// Waits for the archiver's thread, and then drops the sender.
+    #[cfg(test)]
+    JoinArchiver(mpsc::Sender<()>),
 }
 
 pub struct Maintenance {
@@ -80,6 +83,11 @@ impl Maintenance {
                 self.table.collect_garbage()
             }
             Job::Checkpoint(job) => self.complete_checkpoint(job),
+            #[cfg(test)]
+            Job::JoinArchiver(_sender) => {
+                self.archiver.wait_for_worker();
+                Ok(())
+            }
         }
     }
 

@@ -162,6 +162,14 @@ impl DiskStore {
         entries.archive_reader = entries.files.archive.is_some().then(|| ArchiveReader::new(timeout));
     }
 
+    /// A checkpoint starts no move while the archiver still runs, as it does after each opening.
+    #[cfg(test)]
+    pub(crate) fn wait_for_archiver(&self) {
+        let (sender, receiver) = mpsc::channel();
+        self.send_job(Job::JoinArchiver(sender)).unwrap();
+        let _ = receiver.recv();
+    }
+
     fn get_archive_reader(&self) -> Option<&ArchiveReader> {
         self.history.get_streams()[StreamKind::Entries as usize].archive_reader.as_ref()
     }

@@ -85,6 +85,13 @@ impl Archiver {
         })?);
         Ok(())
     }
+
+    #[cfg(test)]
+    pub fn wait_for_worker(&self) {
+        while self.worker.as_ref().is_some_and(|worker| !worker.is_finished()) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
 }
 
 impl Drop for Archiver {

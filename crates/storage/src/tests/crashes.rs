@@ -116,6 +116,7 @@ fn an_archive_directory_that_a_killed_process_created_is_made_durable() {
     let mut harness = Harness::create(0);
     harness.disk.create_directory(Path::new("/archive")).unwrap();
     harness.restart_intact();
+    harness.get_store().wait_for_archiver();
     harness.run(&[AppendEntries { count: 200 }, Checkpoint, WaitForCheckpoint]).unwrap();
     wait_until(|| harness.disk.list_files("/archive").len() > 3);
     harness.run(&[Checkpoint, WaitForCheckpoint]).unwrap();

@@ -105,6 +105,7 @@ fn runs_are_merged_and_dead_records_are_deleted() {
 #[test]
 fn archived_segments_serve_reads_and_a_missing_archive_is_refused() {
     let mut harness = Harness::start(0);
+    harness.get_store().wait_for_archiver();
     harness.run(&[AppendEntries { count: 500 }, Checkpoint, WaitForCheckpoint]).unwrap();
     let count_local = |harness: &Harness| {
         harness.disk.list_files("/data/history").iter().filter(|file| file.0.contains("entries-")).count()

@@ -216,6 +216,7 @@ fn a_store_with_a_gap_repairs_its_suffix_and_serves_it_to_a_full_copy() {
 #[test]
 fn an_archived_segment_is_repaired_in_the_archive_while_the_store_grows() {
     let mut harness = Harness::start(0);
+    harness.get_store().wait_for_archiver();
     harness.run(&[AppendEntries { count: 1200 }, Checkpoint, WaitForCheckpoint]).unwrap();
     let find_segment = |harness: &Harness, directory| {
         let mut paths = harness.disk.list_files(directory).into_iter().map(|file| file.0);
