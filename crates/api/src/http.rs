@@ -93,13 +93,13 @@ pub(crate) fn build_router(shared: Arc<Shared>) -> Router {
             get(async |caller: Authorized| caller.forward(Request::GetNodeStatus).await),
         )
         .route("/v1/overview", get(get_overview))
+        .route("/metrics", get(get_metrics))
         .route_layer(middleware::map_request(refuse_query))
         .route("/v1/receipts", get(find_receipt))
         .route("/v1/read", get(read_state))
         .route("/v1/history", get(get_history))
         .route("/v1/epoch-links", get(get_epoch_links))
         .route("/v1/consistency-proof", get(get_consistency_proof))
-        .route("/metrics", get(get_metrics))
         .route_layer(require_role(Role::Client));
     let operator_routes = Router::new()
         .route("/v1/flags", get(async |caller: Authorized| caller.forward(Request::ListFlags).await))
@@ -116,6 +116,7 @@ pub(crate) fn build_router(shared: Arc<Shared>) -> Router {
         public_routes = public_routes.route(path, get(([(CONTENT_TYPE, content_type)], text)));
     }
     public_routes
+        .route_layer(middleware::map_request(refuse_query))
         .merge(client_routes)
         .merge(operator_routes)
         .layer(middleware::map_response_with_state(Arc::clone(&shared), count_error))

@@ -43,7 +43,7 @@ async fn conflict_yields_to_a_first_batch_that_differs_only_by_derived_uetrs() {
 async fn every_error_is_json_with_a_stable_code() {
     let api = TestApi::start(|_| {}).await;
     let oversized = vec![b' '; (16 << 20) + 1];
-    let cases: [(&str, &[u8], _); 14] = [
+    let cases: [(&str, &[u8], _); 18] = [
         ("GET /v2/nothing", b"", (404, ErrorCode::NotFound)),
         ("DELETE /v1/batches", b"", (405, ErrorCode::Malformed)),
         ("POST /v1/batches", b"{", (400, ErrorCode::Malformed)),
@@ -57,6 +57,10 @@ async fn every_error_is_json_with_a_stable_code() {
         ("GET /v1/genesis?x=1", b"", (400, ErrorCode::Malformed)),
         ("GET /v1/node-status?x=1", b"", (400, ErrorCode::Malformed)),
         ("GET /v1/overview?x=1", b"", (400, ErrorCode::Malformed)),
+        ("GET /metrics?x=1", b"", (400, ErrorCode::Malformed)),
+        ("GET /healthz?x=1", b"", (400, ErrorCode::Malformed)),
+        ("GET /readyz?x=1", b"", (400, ErrorCode::Malformed)),
+        ("GET /openapi.yaml?x=1", b"", (400, ErrorCode::Malformed)),
         ("GET /v1/history?cursor=5", b"", (400, ErrorCode::Malformed)),
     ];
     for (line, body, expected) in cases {
