@@ -4,8 +4,7 @@
 
 **Cause.** Every client stores the newest verified epoch and members. The replacing files had root as their owner, and its umask.
 
-**Fix.** Both clients set their mode to 644. They are public, and their directory is private. A state directory, or the index in it, still belongs to the user whose command creates it, and the docs say so.
-Changing its owner was not tried: root would then act on paths that another user controls.
+**Fix.** Both clients set their mode to 644. They are public, and their directory is private.
 
 **Test.** `doctor_leaves_the_stored_members_readable_under_any_umask` failed without the fix.
 
@@ -15,3 +14,14 @@ A model tester of this fix showed two new faults. Each test failed without its c
 |---|---|---|
 | Python set the mode by path, so the directory's owner could swap in a link and have root make any file readable. | It uses the descriptor. | `test_stored_file_is_readable_and_its_mode_follows_no_link` |
 | On a volume that refuses `chmod`, nothing was stored, and a gateway's backup failed. | That refusal is ignored. | `members_are_stored_on_a_volume_that_refuses_chmod` |
+
+## Directories that root creates
+
+**Found by** another model tester. After one `lookup` of root had created the index directory, the gateway's lookups got 503. `doctor` did the same to a whole state directory.
+
+**Cause.** A new directory has mode 700, and belonged to its creator.
+
+**Fix.** In both clients, a directory that root creates gets the owner of its parent, unless everyone can write to that. The parent's owner controls the path. So the change goes through descriptors,
+follows no link, and applies only to an empty directory, which that user could have created. The files of a journal that root's `submit` creates get that owner too.
+
+**Tests.** `state_and_index_directories_have_the_owner_of_the_bank_directory` and `test_new_state_directory_has_the_owner_of_its_parent` failed without the fix. They can fail only as root.

@@ -1,5 +1,6 @@
 """The client against mock nodes on loopback, which replay the test vectors."""
 
+import contextlib
 import datetime
 import http.client
 import http.server
@@ -454,6 +455,15 @@ def test_forked_process_inherits_no_lock_or_permit(ledger, start_node):
     process.join(60)
     process.kill()
     assert process.exitcode == 0
+
+
+def test_new_state_directory_has_the_owner_of_its_parent(tmp_path, ledger):
+    with contextlib.suppress(OSError):  # Only root can.
+        os.chown(tmp_path, 65534, 65534)
+    member_file = member_list.MemberFile(tmp_path / "state", b"1")
+    member_file.write_list(member_list.MemberList(0, ()), EpochChain(ledger.genesis))
+    for path in (tmp_path / "state", tmp_path / "state" / "31"):
+        assert (path.stat().st_uid, path.stat().st_mode & 0o777) == (tmp_path.stat().st_uid, 0o700)
 
 
 def test_stored_file_is_readable_and_its_mode_follows_no_link(tmp_path, monkeypatch):

@@ -11,7 +11,7 @@ use std::{
 };
 
 use borsh::BorshDeserialize;
-use meridel_keystore::{create_private_directory, replace_public_file};
+use meridel_keystore::{create_state_directory, replace_public_file};
 use meridel_types::{EpochChain, EpochCheckpoint, EpochLink, Hash, Membership, decode, encode};
 
 use crate::MemberList;
@@ -76,7 +76,7 @@ impl EpochStore {
     /// Returns without the lock after `LOCK_TIMEOUT`. Writes are atomic, so the stopped process can at worst
     /// put back the epoch that it was about to store.
     pub fn lock_directory(&self) -> StoreResult<File> {
-        create_private_directory(&self.directory)?;
+        create_state_directory(&self.directory)?;
         let file = File::open(&self.directory).map_err(|error| describe_error(&self.directory, error))?;
         let deadline = Instant::now() + LOCK_TIMEOUT;
         loop {

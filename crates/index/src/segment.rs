@@ -138,7 +138,7 @@ pub(crate) fn write_segment(
     records: impl Iterator<Item = Result<Record>>,
 ) -> Result<()> {
     let (positions, convert_error) = (start..state.get_size(), convert_io_error(directory));
-    meridel_keystore::create_private_directory(directory)
+    meridel_keystore::create_state_directory(directory)
         .map_err(|error| convert_error(io::Error::other(error)))?;
     let file =
         tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempfile_in(directory).map_err(&convert_error)?;

@@ -54,6 +54,27 @@ def _lock_directory(directory: Path) -> Iterator[None]:
         os.close(descriptor)
 
 
+def _create_directory(path: Path) -> None:
+    """Creates `path` and its parents. One that root creates gets the owner of its parent."""
+    if path.is_dir():
+        return
+    if path.parent != path:
+        _create_directory(path.parent)
+    path.mkdir(0o700, exist_ok=True)
+    if sys.platform != "win32" and os.geteuid() == 0:
+        # Some volumes and containers refuse the change.
+        with contextlib.suppress(OSError), contextlib.ExitStack() as descriptors:
+            parent = os.open(path.parent, os.O_DIRECTORY)
+            descriptors.callback(os.close, parent)
+            # The parent's owner can replace `path`, so only an empty directory in that parent changes.
+            directory = os.open(path.name, os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=parent)
+            descriptors.callback(os.close, directory)
+            status = os.fstat(parent)
+            is_empty = not list(os.scandir(directory))
+            if status.st_uid != 0 and not status.st_mode & 0o002 and is_empty:
+                os.fchown(directory, status.st_uid, status.st_gid)
+
+
 def _replace_file(path: Path, content: bytes) -> None:
     temporary_path = path.with_name(f".tmp{secrets.token_hex(8)}")
     try:
@@ -112,8 +133,7 @@ class MemberFile:
         content, directory = _FILE_VERSION + encode(MemberList, member_list), self._path.parent
         if content == self._content:
             return
-        for path in (directory.parent, directory):
-            path.mkdir(0o700, parents=True, exist_ok=True)
+        _create_directory(directory)
         epoch, checkpoint_path = member_list.epoch, directory / "epoch-checkpoint.bin"
         with _lock_directory(directory):
             stored_epoch = _read_checkpoint_epoch(checkpoint_path)

@@ -67,7 +67,7 @@ impl Journal {
     /// Opens or creates the journal of the client's bank, and refuses one of another ledger or bank.
     /// Without `lock`, it converts an older journal only if no gateway runs on it.
     pub fn open(client: &Client, path: &Path, lock: Option<&GatewayLock>) -> Result<(Self, DatabaseExit)> {
-        meridel_keystore::create_private_directory(path.parent().unwrap_or(Path::new(".")))?;
+        meridel_keystore::create_state_directory(path.parent().unwrap_or(Path::new(".")))?;
         let expected = (client.get_verifier().get_chain_id().to_string(), client.get_bank().to_string());
         let initialize = |records: Records, stored_version| {
             let key = Table::Owner.build_key(&[]);
