@@ -10,5 +10,3 @@
 
 **Test.** `doctor_refuses_a_standby_whose_configuration_cannot_start` has the three cases, and failed at the first of them without the fixes. It had expected a warning for an archive beneath a file, with which no node starts.
 It now expects that for an unwritable one.
-
-A port below 1024 is not checked: the service may have a capability that the user of `doctor` lacks. The docs of that check promise only the address and no overlap.

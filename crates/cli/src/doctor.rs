@@ -35,6 +35,7 @@ use crate::{
     describe::{describe_halt, describe_membership, format_banks, format_name, format_time},
     key_history::UsedKeys,
     output::Output,
+    privileged_ports::check_privileged_ports,
 };
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -406,6 +407,9 @@ async fn check_node(
     let describe =
         |config: &NodeConfig| check_node_config(config, client, member.filter(|_| !arguments.standby));
     let Some(config) = checks.add_step("node_config", NodeConfig::read(path), describe) else { return };
+    if let Err(error) = check_privileged_ports(&config) {
+        checks.add_check("ports", Err(error));
+    }
     let keys = if arguments.standby {
         checks.add_check("listeners", check_standby_listeners(&config));
         check_standby_keys(&config, client, member).await

@@ -23,6 +23,7 @@ mod keys;
 mod motion;
 mod motion_action;
 mod output;
+mod privileged_ports;
 mod proof;
 mod read;
 mod receipt;

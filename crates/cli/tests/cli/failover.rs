@@ -478,4 +478,20 @@ fn doctor_refuses_a_standby_whose_configuration_cannot_start() {
     write_config(|config| config.storage.archive_directory = Some("/proc/archive".into()));
     let report = workspace.run_text(&doctor);
     assert!(report.contains("warning archive") && report.contains("ok      peers"), "{report}");
+
+    // The node's user is not root, whoever runs this test. A container may let everyone use port 1.
+    let _ = std::os::unix::fs::chown(
+        workspace.get_path(&format!("{STANDBY}/keys/transport.key")),
+        Some(65534),
+        None,
+    );
+    let use_port_1 = |config: &mut NodeConfig| config.api.http_listen.set_port(1);
+    let first_port = fs::read_to_string("/proc/sys/net/ipv4/ip_unprivileged_port_start").unwrap_or_default();
+    if matches!(first_port.trim(), "0" | "1") {
+        write_config(use_port_1);
+    } else {
+        expect_error(use_port_1, "CAP_NET_BIND_SERVICE");
+        write_config(|_| ());
+    }
+    workspace.run_text(&doctor);
 }
