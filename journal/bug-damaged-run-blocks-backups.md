@@ -1,13 +1,13 @@
-# A damaged run failed every backup, and no remedy was named
+# A damaged run failed every backup
 
 **Found by** a model tester of the operator's tools, who flipped one bit in the records of a run.
 
-**Cause.** The node reads those records only for a duplicate or a merge. The documented `audit --node` reads only entries, and a start only filters.
+**Cause.** The node reads those records only for a duplicate or a merge, so the damage can stay for days. A backup reads them all, and failed, although the table is derived from the entries.
 
-**Fix.** The errors of `backup` and `doctor --verify-data`, and the docs, name the remedy: a start rebuilds the table if the file is missing. `restore` prints the same text, so it excepts a backup's files. Those commands promise to write nothing to the data directory,
-so they leave no marker. Scrubbing the runs was not tried: its only repair stops the node, for damage that no request may ever meet.
+**Fix.** A backup that meets a damaged or missing run warns, and rebuilds the table in its copy with the code of a start's repair. It still writes nothing to the data directory.
+The warning and `doctor --verify-data` name the remedy for the node's own file. Scrubbing the runs was not tried: its only repair stops the node, for damage that no request may ever meet.
 
-No promise is broken, so this is no known issue. Damage is promised to be found at a start or when it is read, and the node does not read these records until it needs them. Then it stops, and repairs them.
-A backup must verify its checksums, and so must fail. The tester's script, which expects a repair without an operator, still fails.
+**Cost.** Until the node's file is replaced, each backup reads the duplicate window once more, and holds the new table's filters in memory. `restore` still refuses a backup whose own run is damaged.
 
-**Test.** `a_backup_that_meets_a_damaged_run_names_a_remedy_that_works` failed without the fix.
+**Tests.** `a_backup_rebuilds_a_table_with_a_damaged_run` and `an_incremental_backup_with_a_damaged_run_keeps_the_previous_one_intact` failed without the fix.
+Two tests had used a damaged run to make a backup fail, and now damage a page of offsets.

@@ -6,4 +6,7 @@ Model testers saw each on real processes, on a machine with a load average of 40
 - With 13 voters on 10 Mbit/s without lanes, and large batches from all banks, one run had about 10 s with almost no small receipts. Two more runs paused for at most 2.5 s.
 - Nine voters on 5 Mbit/s, with one on 2 Mbit/s and one killed, had over 40 view changes in 60 s with files of 1.6 MB. All files settled.
 
-Nobody has tested what a node serves after an operator has put another ledger's segment into its archive. A start on a full disk [accepts that file](bug-damaged-segment-archived.md) if the local one has no intact page to compare.
+A model tester of the operator's tools saw each of these once:
+
+- A client accepts another chain's `members.bin`, and then fails with an error about transport keys that does not name the file.
+- `restore` exits 0 if the data directory was moved away under a running node, against the runbook. At the next start, only a peer's witness revealed that node's loss.

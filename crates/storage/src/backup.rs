@@ -6,27 +6,28 @@ use meridel_replica::StoreError;
 
 use crate::{
     StoreOptions, StoreSummary,
-    error::{Error, Result},
+    error::{Error, Location, Result},
     file_system::{BLOCK_BYTES, Directory, Lock, TEMPORARY_NAME},
-    history::{HISTORY_DIRECTORY, StreamFiles, StreamKind, count_due_segments},
+    history::{HISTORY_DIRECTORY, History, StreamFiles, StreamKind, count_due_segments},
     log::{GroupWriter, LOG_DIRECTORY, LogStart, Segments},
     manifest::{Identity, MANIFEST_NAME, Manifest},
     snapshot::Snapshot,
-    table::{Run, RunBuilder, RunInfo, TABLE_DIRECTORY, Version1Run},
+    table::{Run, RunBuilder, RunInfo, TABLE_DIRECTORY, TableState, TableWriter, Version1Run},
 };
 
 /// The root of a new ext4 volume holds this directory, and counts as empty.
 pub const LOST_AND_FOUND: &str = "lost+found";
 /// Their sealed segments follow from the chain's entries alone. Links differ in their signers after a
 /// repair, and each state sync starts another suffix.
-const IMMUTABLE_STREAMS: [StreamKind; 3] = [StreamKind::Entries, StreamKind::EntryOffsets, StreamKind::Tree];
+const IMMUTABLE_STREAMS: [StreamKind; 3] = StreamKind::PREFIX;
 
 /// Copies the store in `directory`, whether or not a node is using it, to the missing or empty
 /// `output_directory`. `on_progress` receives the bytes done and their total.
 ///
 /// The copy is a complete data directory, including archived segments, and has every record that
-/// was synced before the call. Every checksum is verified on the way. It opens with
-/// `has_lost_data`, since the node may have voted after the copy was made.
+/// was synced before the call. Every checksum is verified on the way, and a damaged duplicate
+/// table is rebuilt in the copy. It opens with `has_lost_data`, since the node may have voted after
+/// the copy was made.
 pub fn create_backup(
     directory: &Path,
     output_directory: &Path,
@@ -194,6 +195,7 @@ pub fn copy_changes(
         on_progress(copied_bytes, summary.byte_count);
     };
     let result = copy_history(&snapshot, base.as_ref(), output, output_options, &mut add_progress)
+        .and_then(|()| History::new(output, &snapshot.manifest, output_options)?.check_origin())
         .and_then(|()| complete_copy(&snapshot, base.as_ref(), output, kind, &mut add_progress));
     if let Err(error) = result {
         // A partial copy could fill the volume, and would prevent the next attempt.
@@ -219,23 +221,13 @@ fn complete_copy(
 ) -> Result<()> {
     let table_directory = output.join(TABLE_DIRECTORY);
     table_directory.create()?;
-    let mut table = snapshot.manifest.table.clone();
-    for (run, info) in snapshot.runs.iter().zip(table.iter_mut().flat_map(|table| &mut table.runs)) {
-        let run = run.as_ref().map_err(Error::clone)?;
-        *info = match base.and_then(|base| Some((base, base.find_equal_run(run)?))) {
-            Some((base, info)) => {
-                base.link_file(
-                    TABLE_DIRECTORY,
-                    &info.format_name(),
-                    &table_directory,
-                    info.get_file_length(),
-                )?;
-                info
-            }
-            None => copy_run(run, &table_directory)?.info,
-        };
-        add_progress(info.get_file_length());
-    }
+    let table = match (copy_runs(snapshot, base, &table_directory, add_progress), &snapshot.manifest.table) {
+        (Err(error @ Error::Damaged(Location::Table, _)), Some(damaged_state)) => {
+            tracing::warn!("{}; the copy gets a table that is rebuilt from the entries", error.add_remedy());
+            Some(rebuild_runs(snapshot, damaged_state, output)?)
+        }
+        (result, _) => result?,
+    };
     let copy_run = |run: &Result<Version1Run>| run.as_ref().map_err(Error::clone)?.copy_to(&table_directory);
     let version_1_table = match snapshot.version_1_runs.iter().try_for_each(copy_run) {
         // The upgrade builds its own table.
@@ -247,6 +239,44 @@ fn complete_copy(
     // The manifest comes last, so an interrupted backup holds no store.
     Manifest { has_lost_data: true, log_start, table, version_1_table, ..snapshot.manifest.clone() }
         .write_file(output, MANIFEST_NAME)
+}
+
+fn copy_runs(
+    snapshot: &Snapshot,
+    base: Option<&Base>,
+    table_directory: &Directory,
+    add_progress: &mut impl FnMut(u64),
+) -> Result<Option<TableState>> {
+    let mut table = snapshot.manifest.table.clone();
+    for (run, info) in snapshot.runs.iter().zip(table.iter_mut().flat_map(|table| &mut table.runs)) {
+        let run = run.as_ref().map_err(Error::clone)?;
+        *info = match base.and_then(|base| Some((base, base.find_equal_run(run)?))) {
+            Some((base, info)) => {
+                base.link_file(
+                    TABLE_DIRECTORY,
+                    &info.format_name(),
+                    table_directory,
+                    info.get_file_length(),
+                )?;
+                info
+            }
+            None => copy_run(run, table_directory)?.info,
+        };
+        add_progress(info.get_file_length());
+    }
+    Ok(table)
+}
+
+/// Replaces the runs in `output` with a table that is derived from the entries of `snapshot`.
+fn rebuild_runs(snapshot: &Snapshot, damaged_state: &TableState, output: &Directory) -> Result<TableState> {
+    let options = StoreOptions::default();
+    let state = {
+        let (mut table, mut writer) =
+            TableWriter::recover(output, &damaged_state.generate_successor(), &options)?;
+        table.rebuild(&mut writer, &snapshot.history, &damaged_state.window)?
+    };
+    // This deletes the inputs of finished merges, and the outputs of abandoned ones.
+    TableWriter::recover(output, &state, &options).map(|_| state)
 }
 
 fn copy_history(

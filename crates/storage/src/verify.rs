@@ -51,6 +51,7 @@ pub fn verify_directory(
     let mut errors = verify_checksums(&snapshot, &mut add_progress);
     if errors.is_empty() {
         errors.extend(verify_indexes(&snapshot, options, &mut add_progress).err());
+        errors.extend(snapshot.history.check_origin().err());
     }
     add_progress(total_bytes);
     let mut problems: Vec<_> =

@@ -2,11 +2,14 @@
 
 mod replay;
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
-use meridel_client::Client;
-use meridel_types::EpochLink;
+use meridel_client::{Client, ClientError, HistoryReader};
+use meridel_types::{EpochLink, HistoryPage};
 use serde_json::json;
 
 use self::replay::Replay;
@@ -15,6 +18,8 @@ use crate::{
     describe::format_money,
     output::{Output, create_progress_bar},
 };
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Returns the position and the time of each entry that is earlier than the entry before it.
 async fn fetch_time_resets(
@@ -32,6 +37,22 @@ async fn fetch_time_resets(
     Ok(resets)
 }
 
+/// A node that lags, repairs a page or reads its archive refuses a request for a while.
+async fn read_page_with_retries(
+    reader: &mut HistoryReader,
+    timeout: Duration,
+) -> Result<Option<HistoryPage>> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match reader.read_page().await {
+            Err(ClientError::Unknown { .. }) if Instant::now() < deadline => {
+                tokio::time::sleep(RETRY_DELAY).await
+            }
+            result => return Ok(result?),
+        }
+    }
+}
+
 pub async fn run_audit(arguments: ClientArguments, output: &Output) -> Result<()> {
     let client = arguments.open_client()?;
     let read = client.read_state(None, false).await?;
@@ -39,9 +60,14 @@ pub async fn run_audit(arguments: ClientArguments, output: &Output) -> Result<()
     let links = client.fetch_links_before(read.certificate.header.epoch).await?;
     let time_resets = fetch_time_resets(&client, &links, read.ledger.size).await?;
     let mut replay = Replay::new(Arc::clone(client.get_genesis()), links)?.with_time_resets(time_resets);
-    let mut reader = client.read_history(0, read.ledger);
+    // With `--node`, the audit vouches for the history of that node, so no other may supply a page.
+    let (source, retry_timeout) = match arguments.call.node {
+        Some(_) => (client.without_failover(), Duration::from_secs(arguments.call.timeout_s)),
+        None => (client.clone(), Duration::ZERO),
+    };
+    let mut reader = source.read_history(0, read.ledger);
     let bar = create_progress_bar(read.ledger.size, "{human_pos}/{human_len} entries");
-    while let Some(page) = reader.read_page().await? {
+    while let Some(page) = read_page_with_retries(&mut reader, retry_timeout).await? {
         replay.apply_page(&page).context("the audit FAILED")?;
         bar.set_position(reader.get_position());
     }

@@ -155,6 +155,22 @@ fn nodes_that_are_all_damaged_in_the_same_entries_repair_each_other_while_they_v
 }
 
 #[test]
+fn an_audit_of_one_node_takes_no_page_from_another() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    workspace.settle_payment(0, "first");
+    let audit = format!("audit {}", get_config(0));
+    workspace.run_json(&format!("{audit} --node B004ZZT0"));
+    devnet.get_node(3).kill();
+    // A timeout of the fresh read names the other nodes too, and proves nothing.
+    wait_until(|| {
+        let stderr = workspace.run_failing(&format!("{audit} --node B004ZZT0 --timeout-s 2"), "").stderr;
+        stderr.contains("B004ZZT0") && !stderr.contains("B001ZZT0")
+    });
+    workspace.run_json(&audit);
+}
+
+#[test]
 fn backup_fails_on_an_emptied_node_and_on_a_gap_that_only_the_log_holds() {
     let workspace = Workspace::new();
     let devnet = create_old_cluster(&workspace);

@@ -25,7 +25,7 @@ pub use damage::Damage;
 pub use link_copy::{LINK_COPY_DIRECTORY, reconcile_copies};
 use meridel_replica::StoredRange;
 use meridel_types::{
-    Entry, EpochLink, ExecutedEntry, Hash, encode,
+    Entry, EpochLink, ExecutedEntry, Hash, LedgerCommitment, encode,
     merkle::{self, Frontier, ProofSource},
 };
 pub use part::Part;
@@ -65,7 +65,7 @@ pub struct History {
 }
 
 pub fn decode_entry(encoded: &[u8]) -> Result<Entry> {
-    decode_checked(encoded, "an entry")
+    decode_checked(encoded, "an entry, whose file `meridel doctor --verify-data` names")
 }
 
 impl History {
@@ -80,10 +80,7 @@ impl History {
         };
         let suffix_base = &manifest.history.suffix_base;
         Ok(Self {
-            prefix: build_part(
-                Frontier::default(),
-                [StreamKind::Entries, StreamKind::EntryOffsets, StreamKind::Tree],
-            )?,
+            prefix: build_part(Frontier::default(), StreamKind::PREFIX)?,
             suffix: build_part(suffix_base.clone(), StreamKind::SUFFIX)?,
             links: Records {
                 data: build_stream(StreamKind::Links)?,
@@ -162,6 +159,29 @@ impl History {
 
     pub fn get_parts(&self) -> [&Part; 2] {
         [&self.prefix, &self.suffix]
+    }
+
+    /// Applies [`Part::check_segment_origin`] to every segment of the prefix, and compares the root in the
+    /// first link with the tree.
+    pub fn check_origin(&self) -> Result<()> {
+        let entries = &self.prefix.entries.data;
+        (0..entries.get_page_count().div_ceil(entries.files.segment_pages))
+            .try_for_each(|segment| self.prefix.check_segment_origin(segment))?;
+        if self.get_link_count() == 0 {
+            return Ok(());
+        }
+        let LedgerCommitment { size, history_root, .. } = self.read_link(0)?.certificate.header.ledger;
+        // The root of a history that ends in a gap is unknown.
+        if self.get_gap().is_none()
+            && (size > self.get_size() || self.build_frontier(size)?.compute_root() != history_root)
+        {
+            return Err(Error::Failed(format!(
+                "the first epoch link does not match the first {size} entries, so {} is of another ledger; \
+                 stop the node, delete that file and start the node",
+                self.links.data.files.format_name(0)
+            )));
+        }
+        Ok(())
     }
 
     fn has_suffix(&self) -> bool {

@@ -162,6 +162,28 @@ impl Part {
         Ok(self.read_range(end - 1)?.end)
     }
 
+    /// Fails with [`Error::Failed`] if `segment` of the entries is of another ledger, whose checksums match too.
+    /// It checks the first group of leaves that starts in the segment.
+    pub fn check_segment_origin(&self, segment: u64) -> Result<()> {
+        let files = &self.entries.data.files;
+        let position = match (segment * files.segment_pages * PAGE_BYTES).checked_sub(1) {
+            Some(previous_byte) => self.find_position(previous_byte) + 1,
+            None => self.get_start(),
+        };
+        let group = position.div_ceil(1 << STORED_LEVEL);
+        if group << STORED_LEVEL >= self.get_end() {
+            return Ok(());
+        }
+        self.verify_group(group).map(drop).map_err(|error| match error {
+            Error::Failed(cause) => Error::Failed(format!(
+                "{} or its offsets or tree are of another ledger: {cause}; stop the node, and copy the \
+                 file from a backup or another member",
+                files.format_name(segment)
+            )),
+            error => error,
+        })
+    }
+
     /// Returns the end of the pages of entries, from `page` on, whose overlay is verified.
     fn verify_entry_pages(&self, page: u64) -> Result<u64> {
         let position = self.find_position(get_page_bytes(page).start);

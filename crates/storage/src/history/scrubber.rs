@@ -4,16 +4,18 @@ use std::{
     collections::BTreeMap,
     ops::Range,
     sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        Arc, Mutex, MutexGuard, PoisonError, Weak,
+        atomic::{AtomicBool, Ordering},
     },
     thread,
     time::{Duration, Instant},
 };
 
+use meridel_types::merkle::Frontier;
+
 use super::{
-    Damage, History, HistoryState, STREAM_COUNT, StreamFiles, StreamKind, read_watchdog::ReadWatchdog,
-    reconcile_copies,
+    Damage, History, HistoryState, Part, STREAM_COUNT, Stream, StreamFiles, StreamKind, StreamState,
+    read_watchdog::ReadWatchdog, reconcile_copies,
 };
 use crate::{
     error::{Error, Result},
@@ -30,21 +32,29 @@ const MAX_CYCLE_SECONDS: u64 = 7 * 24 * 3600;
 /// it ends once this is dropped.
 #[derive(Default)]
 pub struct Scrubber {
-    /// The pages of each stream that the durable checkpoint covers.
-    page_counts: [AtomicU64; STREAM_COUNT],
+    /// Each stream at the durable checkpoint.
+    streams: Mutex<[StreamState; STREAM_COUNT]>,
     has_read_failure: AtomicBool,
     watchdog: ReadWatchdog,
 }
 
 impl Scrubber {
     pub fn set_durable_state(&self, state: &HistoryState) {
-        for (count, stream) in std::iter::zip(&self.page_counts, &state.streams) {
-            count.store(stream.page_count, Ordering::SeqCst);
-        }
+        self.lock_streams().clone_from(&state.streams);
+    }
+
+    fn lock_streams(&self) -> MutexGuard<'_, [StreamState; STREAM_COUNT]> {
+        self.streams.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn build_prefix(&self, streams: &[StreamFiles]) -> Part {
+        let states = self.lock_streams();
+        let build_stream = |kind| Stream::new(streams[kind as usize].clone(), &states[kind as usize]);
+        Part::new(Frontier::default(), StreamKind::PREFIX.map(build_stream))
     }
 
     fn get_page_count(&self, kind: StreamKind) -> u64 {
-        self.page_counts[kind as usize].load(Ordering::SeqCst)
+        self.lock_streams()[kind as usize].page_count
     }
 
     /// Returns true while a page can be neither read nor repaired.
@@ -108,7 +118,7 @@ impl Scan {
         for (files, pages) in segments {
             for start in pages.clone().step_by(STEP_PAGES as usize) {
                 let end = pages.end.min(start + STEP_PAGES);
-                self.check_pages(files, start..end)?;
+                self.check_pages(streams, files.kind, start..end)?;
                 self.retry_failed_reads(streams)?;
                 thread::sleep(Duration::from_micros((end - start) * 1_000_000 / pages_per_second));
             }
@@ -122,7 +132,7 @@ impl Scan {
             && Instant::now() >= self.retry_time
         {
             thread::sleep(Duration::from_micros((end - start) * 1_000_000 / RETRY_PAGES_PER_SECOND));
-            if !self.check_pages(&streams[kind as usize], start..end)? {
+            if !self.check_pages(streams, kind, start..end)? {
                 self.retry_time = Instant::now() + self.pause;
                 break;
             }
@@ -131,14 +141,24 @@ impl Scan {
     }
 
     /// Returns true if the pages are intact, or their repair is scheduled.
-    fn check_pages(&mut self, files: &StreamFiles, pages: Range<u64>) -> Option<bool> {
+    fn check_pages(&mut self, streams: &[StreamFiles], kind: StreamKind, pages: Range<u64>) -> Option<bool> {
+        let files = &streams[kind as usize];
         let page_count = self.shared.upgrade()?.get_page_count(files.kind);
         let _read = self.shared.upgrade()?.watchdog.start_read();
-        let result = if StreamKind::LINKS.contains(&files.kind) {
+        let mut result = if StreamKind::LINKS.contains(&files.kind) {
             reconcile_copies(&self.root, files, pages.clone())
         } else {
             files.check_device_pages(pages.clone(), page_count, &mut self.buffer)
         };
+        if result.is_ok() && kind == StreamKind::Entries && pages.start.is_multiple_of(files.segment_pages) {
+            let prefix = self.shared.upgrade()?.build_prefix(streams);
+            // A damaged or unreadable page is reported when its own turn comes.
+            if let error @ Err(Error::Failed(_)) =
+                prefix.check_segment_origin(pages.start / files.segment_pages)
+            {
+                result = error;
+            }
+        }
         let shared = self.shared.upgrade()?;
         // The suffix is deleted once the prefix has absorbed it.
         let error = result.err().filter(|_| pages.end <= shared.get_page_count(files.kind));

@@ -47,6 +47,7 @@ impl StreamKind {
         Self::SuffixOffsets,
         Self::SuffixTree,
     ];
+    pub const PREFIX: [Self; 3] = [Self::Entries, Self::EntryOffsets, Self::Tree];
     pub const LINKS: [Self; 2] = [Self::Links, Self::LinkOffsets];
     pub const SUFFIX: [Self; 3] = [Self::SuffixEntries, Self::SuffixOffsets, Self::SuffixTree];
 

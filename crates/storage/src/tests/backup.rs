@@ -8,29 +8,99 @@ use crate::{
     backup::{CopyKind, copy_changes, copy_store},
     error::Result,
     file_system::{Directory, FileSystem},
+    manifest::Manifest,
     verify_store,
 };
 
-fn create_backup(harness: &Harness) -> Result<u64> {
+pub fn create_backup(harness: &Harness) -> Result<u64> {
     let (root, output) = (harness.disk.get_directory(ROOT), harness.disk.get_directory("/backup"));
     Ok(copy_store(&root, &output, &harness.options, &mut |_, _| ())?.ledger_size)
 }
 
+fn list_run_names(harness: &Harness) -> Vec<String> {
+    let (manifest, _) = Manifest::read(&harness.disk.get_directory(ROOT)).unwrap().unwrap();
+    manifest.get_runs().iter().map(|info| info.format_name()).collect()
+}
+
 #[test]
-fn a_backup_that_meets_a_damaged_run_names_a_remedy_that_works() {
+fn a_verification_that_meets_a_damaged_run_names_a_remedy_that_works() {
     let mut harness = Harness::start(2);
     harness.run(&[AppendEntries { count: 300 }, Checkpoint, WaitForCheckpoint]).unwrap();
     harness.close();
     let (path, length) = harness.disk.list_files("/data/duplicates").remove(0);
     harness.disk.edit_file(&path, |content| content[length - 1] ^= 1);
+    let message = harness.verify().unwrap().problems.concat();
+    assert!(message.contains(&path) && message.contains("unless that file is in a backup"), "{message}");
+    harness.disk.remove(Path::new(&path)).unwrap();
+    harness.restart_intact();
+    assert_eq!(harness.verify().unwrap().problems, Vec::<String>::new());
+    assert_eq!(create_backup(&harness).unwrap(), 300);
+}
+
+#[test]
+fn a_backup_and_a_verification_refuse_the_links_of_another_ledger() {
+    // Equal draws give links of equal lengths.
+    let [mut harness, other] = [0, 1].map(|hours| {
+        let mut harness = Harness::start(2);
+        harness.run(&[AdvanceTime { hours }, AppendEntries { count: 40 }]).unwrap();
+        harness.run(&[AppendLink; 4]).unwrap();
+        append_entries(&mut harness, 1);
+        harness.close();
+        harness
+    });
+    let path = "/data/history/links-000000000000";
+    harness.disk.edit_file(path, |content| *content = other.disk.edit_file(path, |content| content.clone()));
     for message in
         [create_backup(&harness).unwrap_err().to_string(), harness.verify().unwrap().problems.concat()]
     {
-        assert!(message.contains(&path) && message.contains("unless that file is in a backup"), "{message}");
+        assert!(message.contains("links-000000000000 is of another ledger"), "{message}");
     }
-    harness.disk.remove(Path::new(&path)).unwrap();
+    harness.disk.remove(Path::new(path)).unwrap();
     harness.restart_intact();
-    assert_eq!(create_backup(&harness).unwrap(), 300);
+    assert_eq!(create_backup(&harness).unwrap(), 41);
+}
+
+#[test]
+fn a_backup_rebuilds_a_table_with_a_damaged_run() {
+    for seed in 0..8 {
+        let mut harness = Harness::start(seed);
+        for hours in [200, 30, 30] {
+            harness.run(&[AdvanceTime { hours }]).unwrap();
+            append_entries(&mut harness, 150);
+        }
+        harness.close();
+        let run_names = list_run_names(&harness);
+        let path = format!("{ROOT}/duplicates/{}", run_names[seed as usize % run_names.len()]);
+        match seed % 3 {
+            0 => harness.disk.edit_file(&path, |content| *content.last_mut().unwrap() ^= 1),
+            1 => harness.disk.edit_file(&path, |content| content.truncate(10)),
+            _ => harness.disk.remove(Path::new(&path)).unwrap(),
+        }
+        assert_eq!(create_backup(&harness).unwrap(), 450);
+        assert!(harness.verify().unwrap().problems.concat().contains("run-"), "the source has changed");
+        harness.lose_power();
+        harness.disk.rename(Path::new("/backup"), Path::new(ROOT)).unwrap();
+        harness.options.archive_directory = None;
+        assert_eq!(harness.verify().unwrap().problems, Vec::<String>::new());
+        assert!(harness.restart().unwrap());
+        harness.compare_reads().unwrap();
+    }
+}
+
+#[test]
+fn an_incremental_backup_with_a_damaged_run_keeps_the_previous_one_intact() {
+    let (mut harness, directory) = (Harness::start(2), tempfile::tempdir().unwrap());
+    append_entries(&mut harness, 200);
+    let [first, second, third] = ["first", "second", "third"].map(|name| directory.path().join(name));
+    write_backup(&harness, &first, None).unwrap();
+    // The run before it is linked before the damage is found.
+    harness.disk.edit_file("/data/duplicates/run-000000000001", |content| *content.last_mut().unwrap() ^= 1);
+    write_backup(&harness, &second, Some(&first)).unwrap();
+    write_backup(&harness, &third, Some(&second)).unwrap();
+    for backup in [&first, &second, &third] {
+        assert_eq!(list_problems(backup), Vec::<String>::new());
+    }
+    check_restore(&mut harness, &third);
 }
 
 #[test]
@@ -59,10 +129,12 @@ fn a_backup_of_an_open_store_has_every_synced_record_and_needs_no_archive() {
 fn a_backup_of_damaged_data_fails_and_leaves_no_store() {
     let mut original = Harness::start(2);
     original
-        .run(&[AppendEntries { count: 100 }, Checkpoint, WaitForCheckpoint, AppendRecord { length: 9 }])
+        .run(&[AppendEntries { count: 600 }, Checkpoint, WaitForCheckpoint, AppendRecord { length: 9 }])
         .unwrap();
     original.close();
-    for path in ["history/entries-000000000000", "duplicates/run-000000000000", "log/segment-000000000001"] {
+    for path in
+        ["history/entries-000000000000", "history/entry-offsets-000000000000", "log/segment-000000000001"]
+    {
         let harness = original.fork(0);
         harness.disk.edit_file(&format!("{ROOT}/{path}"), |content| content[100] ^= 1);
         assert!(create_backup(&harness).unwrap_err().to_string().contains("wrong checksum"), "{path}");
@@ -73,8 +145,8 @@ fn a_backup_of_damaged_data_fails_and_leaves_no_store() {
 #[test]
 fn a_failed_backup_removes_only_its_own_files() {
     let mut harness = Harness::start(2);
-    append_entries(&mut harness, 100);
-    harness.disk.edit_file("/data/duplicates/run-000000000000", |content| content[100] ^= 1);
+    append_entries(&mut harness, 600);
+    harness.disk.edit_file("/data/history/entry-offsets-000000000000", |content| content[100] ^= 1);
     let (root, output) = (harness.disk.get_directory(ROOT), harness.disk.get_directory("/backup"));
     copy_store(&root, &output, &harness.options, &mut |_, _| drop(output.create_file("other"))).unwrap_err();
     assert_eq!(output.list().unwrap(), ["other"]);

@@ -348,9 +348,11 @@ impl Harness {
 
     fn build_link(&mut self) -> EpochLink {
         let hash = Hash(self.random.random());
+        let mut frontier = merkle::Frontier::default();
+        self.reference.entries.iter().for_each(|entry| frontier.push(entry.leaf_hash));
         let ledger = LedgerCommitment {
-            size: 0,
-            history_root: hash,
+            size: frontier.get_size(),
+            history_root: frontier.compute_root(),
             state_root: hash,
             time_ms: 0,
             next_membership: None,

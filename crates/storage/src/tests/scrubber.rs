@@ -5,9 +5,10 @@ use std::{path::Path, time::Duration};
 use meridel_replica::Store;
 
 use super::{
+    backup::create_backup,
     damage::build_filled_store,
     gaps::read_history_files,
-    harness::{Harness, ROOT, wait_until},
+    harness::{Harness, ROOT, Step::*, wait_until},
     repair::{damage_page, repair_until_readable, start_copy},
     simulated_disk::ReadFault,
 };
@@ -51,6 +52,25 @@ fn the_scrubber_reports_a_segment_for_as_long_as_it_is_unreadable() {
         wait_until(|| harness.get_store().has_unreadable_pages() == fault.is_some());
     }
     assert_eq!(harness.get_store().count_damaged_pages(), 0);
+}
+
+#[test]
+fn the_scrubber_and_a_backup_report_a_segment_of_another_ledger() {
+    let (original, mut other) = (build_filled_store(), Harness::start(6));
+    other.run(&[AppendEntries { count: 400 }, Checkpoint, WaitForCheckpoint]).unwrap();
+    other.close();
+    let mut harness = start_with_scrubber(&original);
+    let path = "/data/history/entries-000000000000";
+    let mut content = other.disk.edit_file(path, |content| content.clone());
+    for is_foreign in [true, false] {
+        harness.disk.edit_file(path, |own_content| std::mem::swap(own_content, &mut content));
+        wait_until(|| harness.get_store().has_unreadable_pages() == is_foreign);
+        let backup_error = create_backup(&harness).err().map(|error| error.to_string());
+        for message in [backup_error.unwrap_or_default(), harness.verify().unwrap().problems.concat()] {
+            assert_eq!(message.contains("entries-000000000000 or its"), is_foreign, "{message}");
+            assert_eq!(message.is_empty(), !is_foreign, "{message}");
+        }
+    }
 }
 
 #[test]
