@@ -314,6 +314,8 @@ impl HistoryIndex {
             if let Err(error) = self.follow_for_interval().await {
                 tracing::error!("the history index cannot follow the ledger: {error}");
                 sleep(FRESH_READ_INTERVAL).await;
+                // The operator may have deleted the directory. The next error reports a failure.
+                let _ = self.run_store(Store::reload_segments).await;
             }
         }
     }

@@ -210,7 +210,7 @@ impl<S: Store> Replica<S> {
             return self.apply_state_sync(sender, response);
         }
         for page in &response.pages {
-            if let Err(error) = self.handle_page(page)? {
+            if let Err(error) = self.handle_page(sender, page)? {
                 self.mute_peer(sender, &error.message);
                 return Ok(());
             }
@@ -274,7 +274,11 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
-    fn handle_page(&mut self, page: &HistoryPage) -> Fallible<Result<(), meridel_types::Error>> {
+    fn handle_page(
+        &mut self,
+        sender: BankId,
+        page: &HistoryPage,
+    ) -> Fallible<Result<(), meridel_types::Error>> {
         let header = &page.certificate.header;
         let (start, size) = (page.frontier.get_size(), self.chain.ledger.get_size());
         let is_newer = self.is_new_certificate(StatementKind::Commit, header.get_rank());
@@ -296,10 +300,27 @@ impl<S: Store> Replica<S> {
         if self.chain.find_block(compute_block_key(header)).is_some() {
             return self.commit_block(certificate).map(Ok);
         }
+        self.check_page_continuity(sender, page)?;
         self.detect_data_loss(Some(&certificate))?;
         self.append_record(&Record::Page(Box::new(page.clone())))?;
         self.count_event("synced_pages");
         self.apply_page(page, certificate).map(Ok)
+    }
+
+    /// Fails if a verified page contradicts the own history. In the log, it would stop every later start too.
+    fn check_page_continuity(&self, sender: BankId, page: &HistoryPage) -> Fallible {
+        let (own, mut frontier) = (self.chain.ledger.get_frontier(), page.frontier.clone());
+        let size = own.get_size();
+        for entry in page.entries.iter().take(size.saturating_sub(frontier.get_size()) as usize) {
+            frontier.push(entry.compute_leaf_hash());
+        }
+        if frontier.get_size() == size && frontier != *own {
+            return Err(FatalError::Inconsistent(format!(
+                "{sender} has another certified history before position {size}; if one node has the data \
+                 of an earlier ledger with this genesis, stop it and empty its data directory"
+            )));
+        }
+        Ok(())
     }
 
     /// Executes the new entries of a verified page, whose certified block is not held.

@@ -10,8 +10,8 @@ use std::{
 
 use meridel_replica::{EntryRequest, Interceptor, Message, Now, Progress, Routed, Settings, SyncRequest};
 use meridel_sim::{
-    Capacity, Cluster, ClusterConfig, DiskFault, MILLISECOND_US, NodeIndex, RuleAction, SECOND_US, Violation,
-    get_bank,
+    Capacity, Cluster, ClusterConfig, DiskFault, Envelope, MILLISECOND_US, NodeIndex, RuleAction, SECOND_US,
+    Violation, get_bank,
 };
 use meridel_types::{
     ErrorCode, MAX_REFERENCE_BYTES, Transfer,
@@ -337,4 +337,37 @@ fn a_node_that_stays_detached_answers_the_batches_whose_entries_it_holds() -> Te
     assert_eq!(cluster.get_status(node).phase, NodePhase::CatchingUp);
     assert_eq!(cluster.find_error_code(operation), Some(ErrorCode::Unavailable));
     Ok(())
+}
+
+/// The same keys have certified two histories, so the node stops. Its disk must stay usable.
+#[test]
+fn a_page_of_an_earlier_founding_is_not_logged() -> TestResult {
+    let is_response = |envelope: &Envelope| matches!(envelope.message, Message::SyncResponse(_));
+    // `NODE` has one entry, and waits for a response with the others.
+    let start_lagging_cluster = |prefix: &str| -> Result<_, Violation> {
+        let mut cluster = start_cluster(4, 1)?;
+        cluster.commit_batch(1, prefix)?;
+        cluster.settle()?;
+        let isolation = cluster.isolate_nodes(&[NODE]);
+        (0..10).try_for_each(|index| cluster.commit_batch(1, &format!("{prefix}-{index}")).map(drop))?;
+        let rule = cluster.add_rule(RuleAction::Hold, is_response);
+        cluster.remove_rule(isolation);
+        cluster.run_for(3 * SECOND_US)?;
+        Ok((cluster.take_rule(rule), cluster))
+    };
+    let (earlier_responses, _) = start_lagging_cluster("earlier")?;
+    let (_, mut cluster) = start_lagging_cluster("current")?;
+    for mut envelope in earlier_responses {
+        if let Message::SyncResponse(response) = &mut envelope.message {
+            Arc::make_mut(response).id = u64::MAX;
+        }
+        cluster.inject_message(envelope);
+    }
+    let violation = cluster.run_for(SECOND_US).unwrap_err();
+    let log = cluster.edit_log(NODE, |records| records.concat());
+    assert!(!log.windows(7).any(|bytes| bytes == b"earlier"), "the page is in the log: {violation}");
+    assert!(violation.message.contains("has another certified history"), "{violation}");
+    cluster.crash_node(NODE);
+    cluster.start_node(NODE)?;
+    cluster.settle()
 }
