@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use meridel_client::{Client, ClientError, HistoryReader};
-use meridel_types::{EpochLink, HistoryPage};
+use meridel_types::{EpochLink, ErrorCode, HistoryPage};
 use serde_json::json;
 
 use self::replay::Replay;
@@ -38,6 +38,14 @@ async fn fetch_time_resets(
 }
 
 /// A node that lags, repairs a page or reads its archive refuses a request for a while.
+fn is_temporary(error: &ClientError) -> bool {
+    matches!(error, ClientError::Unknown { .. })
+        || matches!(
+            error.get_code(),
+            Some(ErrorCode::Unavailable | ErrorCode::Overloaded | ErrorCode::Timeout)
+        )
+}
+
 async fn read_page_with_retries(
     reader: &mut HistoryReader,
     timeout: Duration,
@@ -45,7 +53,7 @@ async fn read_page_with_retries(
     let deadline = Instant::now() + timeout;
     loop {
         match reader.read_page().await {
-            Err(ClientError::Unknown { .. }) if Instant::now() < deadline => {
+            Err(error) if is_temporary(&error) && Instant::now() < deadline => {
                 tokio::time::sleep(RETRY_DELAY).await
             }
             result => return Ok(result?),

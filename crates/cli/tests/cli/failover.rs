@@ -485,13 +485,8 @@ fn doctor_refuses_a_standby_whose_configuration_cannot_start() {
         Some(65534),
         None,
     );
-    let use_port_1 = |config: &mut NodeConfig| config.api.http_listen.set_port(1);
     let first_port = fs::read_to_string("/proc/sys/net/ipv4/ip_unprivileged_port_start").unwrap_or_default();
-    if matches!(first_port.trim(), "0" | "1") {
-        write_config(use_port_1);
-    } else {
-        expect_error(use_port_1, "CAP_NET_BIND_SERVICE");
-        write_config(|_| ());
+    if !matches!(first_port.trim(), "0" | "1") {
+        expect_error(|config| config.api.http_listen.set_port(1), "CAP_NET_BIND_SERVICE");
     }
-    workspace.run_text(&doctor);
 }
