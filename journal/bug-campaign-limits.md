@@ -72,6 +72,8 @@ Seeds 72379, 145529 and 238656 failed a safety check [by a fault of the checker]
 | 728945 | With BLS and blocks of 2 kB, a voter's slow processor does not catch up under load, as below. |
 | 542548, 548393 | Under overload, with a twin and slow links, most views fail. A batch waits 5.8 s, or 21% of the allowed rate commits. |
 
+The nine seeds of that test still failed at ea03a85. Their settings and the causes above share nothing that one small change would remove. A change that alters every schedule would also draw about two new failures among the first 60,000.
+
 These pass at 0c54459 although nothing has removed their cause:
 
 | Seeds | What the trace showed |

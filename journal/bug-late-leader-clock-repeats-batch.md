@@ -8,7 +8,7 @@
 
 **Cost.** Such a batch used to settle once the leader's clock had reached the next minute. Its client must now send it again, as the error says.
 
-**Test.** `a_batch_is_not_repeated_while_ledger_time_is_in_a_minute_without_allowance`. Without the fix, blocks skipped 225 copies in 1 s.
+**Test.** `a_batch_is_not_repeated_while_ledger_time_is_in_a_minute_without_allowance`. Without the fix, blocks skipped 225 copies in 1 s. The tester's case now sends 22 MB without a throttle or a view change, and `meridel submit` exits 5.
 
 ## Open
 

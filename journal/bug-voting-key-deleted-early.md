@@ -8,4 +8,4 @@
 
 **Not chosen.** A sync before the receipt would cover one node only, which may be the next to fail.
 
-**Test.** `a_read_after_the_receipt_of_a_motion_makes_its_epoch_durable_at_a_quorum`. Without its read, node 0 restarts in the old epoch.
+**Test.** `a_read_after_the_receipt_of_a_motion_makes_its_epoch_durable_at_a_quorum`. Without its read, node 0 restarts in the old epoch. The tester's case, with that command added, resumed after each of four rotations.
