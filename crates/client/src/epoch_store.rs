@@ -69,6 +69,10 @@ impl EpochStore {
         self.directory.join(format!("{PAGE_FILE_PREFIX}{first_epoch:010}.bin"))
     }
 
+    pub fn get_members_path(&self) -> PathBuf {
+        self.directory.join(MEMBERS_FILE_NAME)
+    }
+
     fn read_page(&self, first_epoch: u64) -> StoreResult<Option<Vec<EpochLink>>> {
         Ok(read_file::<Vec<EpochLink>>(&self.get_page_path(first_epoch))?.filter(|links| !links.is_empty()))
     }
@@ -91,13 +95,13 @@ impl EpochStore {
     }
 
     pub fn load_members(&self) -> StoreResult<Option<MemberList>> {
-        let list = read_file::<MemberList>(&self.directory.join(MEMBERS_FILE_NAME))?;
+        let list = read_file::<MemberList>(&self.get_members_path())?;
         Ok(list.filter(|list| !list.members.is_empty()))
     }
 
     /// The caller holds the lock.
     pub fn store_members(&self, list: &MemberList) -> StoreResult<()> {
-        Ok(replace_public_file(&self.directory.join(MEMBERS_FILE_NAME), &encode(&(FILE_VERSION, list)))?)
+        Ok(replace_public_file(&self.get_members_path(), &encode(&(FILE_VERSION, list)))?)
     }
 
     /// Returns a chain that starts at the stored membership. Its hash reveals damage.

@@ -3,6 +3,7 @@
 //! It says where the nodes are and which transport keys they have, so it need not be fresh.
 
 use std::{
+    path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, atomic::Ordering},
     time::Duration,
 };
@@ -53,6 +54,10 @@ impl SharedMemberList {
 
     pub fn get_list(&self) -> Arc<MemberList> {
         Arc::clone(&self.lock_current())
+    }
+
+    pub fn get_path(&self) -> Option<PathBuf> {
+        self.store.as_ref().map(EpochStore::get_members_path)
     }
 
     /// Adopts what another process has stored, unless it is older. Returns the lock on updates.

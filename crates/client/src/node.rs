@@ -44,6 +44,8 @@ pub(crate) struct Target {
     pub address: String,
     /// `None` if no verified member list names the bank. Only loopback is then reachable.
     pub transport_key: Option<PublicKey>,
+    /// The stored member list, for error messages.
+    pub members_path: Option<PathBuf>,
     pub operator_token: Option<String>,
     pub protect_loopback: bool,
 }
@@ -194,8 +196,19 @@ async fn open_stream(
     let access_key = access_key.cloned().ok_or_else(|| io::Error::other("access_key is required for TLS"))?;
     let access_key = tokio::task::spawn_blocking(move || access_key.read_key()).await?;
     let config = tls::build_client_config(Some(&tls::Identity::new(&access_key)), transport_key);
-    let stream = TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), socket).await?;
-    Ok(Stream::Tls(Box::new(stream)))
+    let stream = TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), socket).await;
+    Ok(Stream::Tls(Box::new(stream.map_err(|error| describe_handshake_error(error, target))?)))
+}
+
+/// Names the member list if the server has another key. The file has no chain id, so a foreign one is accepted.
+fn describe_handshake_error(error: io::Error, target: &Target) -> io::Error {
+    match (error.get_ref().and_then(|cause| cause.downcast_ref()), &target.members_path) {
+        (Some(tokio_rustls::rustls::Error::General(cause)), Some(path)) => io::Error::other(format!(
+            "{cause} (the member list {} may be missing, outdated or of another chain)",
+            path.display()
+        )),
+        _ => error,
+    }
 }
 
 /// Returns the first stream that opens. The next address is tried as soon as one fails or is slow, so

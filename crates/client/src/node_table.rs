@@ -85,6 +85,7 @@ impl NodeTable {
                 bank,
                 address: stream,
                 transport_key: record.map(|record| record.member.transport_key.key),
+                members_path: self.verifier.members.get_path(),
                 operator_token: token.map(|(_, token)| token.clone()),
                 protect_loopback: self.protect_loopback,
             };

@@ -185,6 +185,17 @@ async fn member_list_with_a_damaged_epoch_is_replaced() {
 }
 
 #[tokio::test]
+async fn transport_key_error_names_the_member_list() {
+    let site = Site::start(false).await;
+    site.cluster.lock_state().ledger.submit_item(&Item::Motion(Box::new(site.approve_rotation()))).unwrap();
+    // The stored list now has a key that the node lacks, like the list of another chain.
+    site.read_members(site.open_verifier()).await;
+    let path = site.open_verifier().get_directory().unwrap().join("members.bin");
+    let error = site.open_client(site.open_verifier()).get_node_status().await.unwrap_err();
+    assert!(error.to_string().contains(path.to_str().unwrap()), "{error}");
+}
+
+#[tokio::test]
 async fn replaced_access_key_file_needs_no_restart() {
     let site = Site::start(false).await;
     let client = site.open_client(site.open_verifier());
