@@ -17,13 +17,6 @@ A snapshot cannot be compared, so a node that is starting can still adopt one of
 
 It failed before each flush, and only a flush read the directory again. It now does so after every error. `follower_rebuilds_a_deleted_index_of_another_history` failed without the fix.
 
-## Open: an old index segment among new ones
+## An old index segment among new ones
 
-**How it showed.** A saved index was copied into the new one. A fresh lookup of a settled batch was empty and complete, and the feed and a statement had the old credits.
-
-**Cause.** Segments are chained by position, and only the last one's root is compared with the ledger.
-
-**Why it is open.** Neighbours can overlap, and a segment holds only its final frontier, so no local comparison exists. A consistency proof from a node would have to precede each use and each merge of a segment,
-which makes both depend on the network. A secret of the directory in each checksum would invalidate the indexes of earlier releases. Neither was tried.
-
-**Test.** `known_issue_a_segment_of_an_earlier_founding_hides_entries`.
+See [its own entry](bug-index-of-two-foundings.md).

@@ -8,5 +8,4 @@ Model testers saw each on real processes, on a machine with a load average of 40
 
 A model tester of the operator's tools saw each of these once:
 
-- A client accepts another chain's `members.bin`, and then fails with an error about transport keys that does not name the file.
 - `restore` exits 0 if the data directory was moved away under a running node, against the runbook. At the next start, only a peer's witness revealed that node's loss.

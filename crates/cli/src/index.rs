@@ -67,7 +67,7 @@ pub async fn save_index(index: &HistoryIndex, freshness: &FreshnessArguments) {
 pub struct IndexArguments {
     #[command(flatten)]
     client: ClientArguments,
-    /// Read every segment, and replace the damaged ones
+    /// Read every segment, replace the damaged ones, and compare their roots with the ledger
     #[arg(long)]
     verify: bool,
     /// Then keep following the ledger until SIGINT or SIGTERM. A gateway does that by itself
@@ -90,6 +90,9 @@ pub async fn update_index(arguments: IndexArguments, output: &Output) -> Result<
     let replaced_segment_count =
         if arguments.verify { Some(index.remove_damaged_segments().await?) } else { None };
     run_with_progress(&index, index.update_index(Freshness::Fresh)).await?;
+    if arguments.verify {
+        index.verify_segment_roots().await?;
+    }
     index.save_records().await?;
     refresh_members(index.get_client()).await;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);

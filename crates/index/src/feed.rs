@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use meridel_client::{Movement, list_page_movements};
-use meridel_types::{BankId, LedgerCommitment};
+use meridel_types::BankId;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -105,16 +105,6 @@ impl HistoryIndex {
         Ok(self.start_page(query, snapshot).await?.finish(ledger_size, false))
     }
 
-    /// Checks that `snapshot` is a prefix of `ledger`.
-    async fn check_continuity(&self, snapshot: &Snapshot, ledger: LedgerCommitment) -> Result<()> {
-        let size = snapshot.get_size();
-        let page = self.client.read_history(size, ledger).with_end(size + 1).read_page().await?;
-        if page.is_some_and(|page| page.frontier != snapshot.state.frontier) {
-            return Err(self.report_divergence(format!("the first {size} entries have another root")));
-        }
-        Ok(())
-    }
-
     /// Returns true if a node proves that the index is a prefix of its history. It needs no quorum.
     async fn is_confirmed_by_node(&self) -> bool {
         let snapshot = self.get_snapshot();
@@ -131,7 +121,7 @@ impl HistoryIndex {
             return Err(build_cursor_error(query.cursor, read.ledger.size));
         }
         if query.cursor < snapshot.get_size() {
-            self.check_continuity(&snapshot, read.ledger).await?;
+            self.check_continuity(&snapshot.state, read.ledger).await?;
         }
         let mut page = self.start_page(query, snapshot).await?;
         let (mut reader, start_time) = (self.client.read_history(page.cursor, read.ledger), Instant::now());

@@ -254,6 +254,16 @@ impl HistoryIndex {
         Ok(())
     }
 
+    /// Checks that the entries before `state` are a prefix of `ledger`, if that is longer.
+    pub(crate) async fn check_continuity(&self, state: &IndexState, ledger: LedgerCommitment) -> Result<()> {
+        let size = state.get_size();
+        let page = self.client.read_history(size, ledger).with_end(size + 1).read_page().await?;
+        if page.is_some_and(|page| page.frontier != state.frontier) {
+            return Err(self.report_divergence(format!("the first {size} entries have another root")));
+        }
+        Ok(())
+    }
+
     /// Indexes one page, if the first node to answer has one. Returns the certified prefix that the page
     /// belongs to, if entries may follow the page.
     async fn poll_page(&self) -> Result<Option<LedgerCommitment>> {
@@ -383,6 +393,15 @@ impl HistoryIndex {
         let is_damaged = |part: &&Arc<Part>| part.read_records(&[]).any(|record| record.is_err());
         let damaged_count = run_blocking(move || snapshot.parts.iter().filter(is_damaged).count()).await;
         self.run_store(Store::reload_segments).await.map(|()| damaged_count)
+    }
+
+    /// Compares the root at the end of every segment with the certified ledger. A query compares only the last.
+    pub async fn verify_segment_roots(&self) -> Result<()> {
+        let (read, snapshot) = self.read_fresh_state().await?;
+        for part in snapshot.parts.iter().filter(|part| part.get_segment().is_some()) {
+            self.check_continuity(&part.state, read.ledger).await?;
+        }
+        Ok(())
     }
 
     /// Runs `query`, and again after each damaged segment that it finds has been deleted.

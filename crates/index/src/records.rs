@@ -91,6 +91,11 @@ impl IndexState {
         self.frontier.get_size()
     }
 
+    /// Returns the time of the first entry, which distinguishes ledgers that were founded with the same genesis.
+    pub fn find_founding_time_ms(&self) -> Option<u64> {
+        self.time_runs.iter().find(|run| run.start == 0).map(|run| run.first_time_ms)
+    }
+
     fn find_stored_time_limit_ms(&self) -> Option<u64> {
         self.time_runs
             .first()

@@ -2,12 +2,13 @@
 //! docs/history.md has the format.
 
 use std::{
-    fs::{File, Permissions},
+    fs::{File, Metadata, Permissions},
     io::{self, BufWriter, Write},
     ops::Range,
-    os::unix::fs::{FileExt, PermissionsExt},
+    os::unix::fs::{FileExt, MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::SystemTime,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -164,10 +165,19 @@ pub(crate) fn write_segment(
     publish().map_err(convert_error)
 }
 
+/// The inode and the modification time.
+type FileVersion = (u64, Option<SystemTime>);
+
+fn get_file_version(metadata: &Metadata) -> FileVersion {
+    (metadata.ino(), metadata.modified().ok())
+}
+
 pub(crate) struct Segment {
     pub path: PathBuf,
     pub byte_count: u64,
     file: File,
+    /// From when the file was opened.
+    file_version: FileVersion,
     seed: ChecksumSeed,
     root_offset: u64,
     is_damaged: AtomicBool,
@@ -177,14 +187,21 @@ impl Segment {
     /// Returns the segment, and the state at its end.
     pub fn open(path: PathBuf, owner: Owner, positions: &Range<u64>) -> Result<(Self, IndexState)> {
         let file = File::open(&path).map_err(convert_io_error(&path))?;
-        let byte_count = file.metadata().map_err(convert_io_error(&path))?.len();
+        let metadata = file.metadata().map_err(convert_io_error(&path))?;
+        let (byte_count, file_version) = (metadata.len(), get_file_version(&metadata));
         let seed = ChecksumSeed::new(owner, positions);
-        let segment = Self { path, byte_count, file, seed, root_offset: 0, is_damaged: false.into() };
+        let segment =
+            Self { path, byte_count, file, file_version, seed, root_offset: 0, is_damaged: false.into() };
         let mut footer_offset = [0; 8];
         segment.read_bytes(&mut footer_offset, byte_count.saturating_sub(8))?;
         let Footer { root_offset, state } = decode(&segment.read_block(u64::from_le_bytes(footer_offset))?)
             .map_err(|error| segment.report_damage(error.message))?;
         Ok((Self { root_offset, ..segment }, state))
+    }
+
+    /// Returns false if `path` was replaced or overwritten, as when a deleted index is built again.
+    pub fn is_file_unchanged(&self) -> bool {
+        self.path.metadata().is_ok_and(|metadata| get_file_version(&metadata) == self.file_version)
     }
 
     pub fn is_damaged(&self) -> bool {

@@ -43,6 +43,10 @@ impl Part {
         }
     }
 
+    pub fn has_same_founding(&self, other: &Self) -> bool {
+        self.state.find_founding_time_ms() == other.state.find_founding_time_ms()
+    }
+
     pub fn count_buffered_records(&self) -> usize {
         match &self.storage {
             Storage::Memory(records) => records.len(),
@@ -81,11 +85,13 @@ pub(crate) struct Snapshot {
 
 impl Snapshot {
     /// Covers the longest prefix with the fewest `candidates`. Among equals, the last is taken.
+    /// All parts are of the first one's founding, since a query compares only `state` with the ledger.
     pub fn new(candidates: &[Arc<Part>], initial_state: &IndexState) -> Self {
-        let (mut parts, mut size) = (Vec::new(), 0);
+        let (mut parts, mut size) = (Vec::<Arc<Part>>::new(), 0);
         while let Some(part) = candidates
             .iter()
             .filter(|part| part.get_positions().contains(&size))
+            .filter(|part| parts.first().is_none_or(|first| part.has_same_founding(first)))
             .max_by_key(|part| part.state.get_size())
         {
             size = part.state.get_size();

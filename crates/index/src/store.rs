@@ -137,6 +137,14 @@ impl Store {
             }
             previous_names = names;
         }
+        // Such a segment would make `remove_obsolete_files` delete the ones that are written for its range.
+        if let Some(first) = Snapshot::new(&segments, &self.initial_state).parts.first() {
+            for part in segments.extract_if(.., |part| !part.has_same_founding(first)) {
+                let Some(Segment { path, .. }) = part.get_segment() else { continue };
+                tracing::warn!("deleting {}: its founding is not that of the first segment", path.display());
+                damaged_paths.extend(remove_file(path).is_err().then(|| path.clone()));
+            }
+        }
         let _previous = std::mem::replace(&mut *self.segments.lock().expect("no holder panics"), segments);
         self.publish_snapshot(None);
         Ok(())
@@ -152,7 +160,9 @@ impl Store {
         let Some(positions) = parse_segment_name(name).filter(|_| !damaged_paths.contains(&path)) else {
             return Ok(None);
         };
-        if let Some(part) = open_segments.iter().find(|part| part.get_positions() == positions) {
+        if let Some(part) = open_segments.iter().find(|part| part.get_positions() == positions)
+            && part.get_segment().is_some_and(Segment::is_file_unchanged)
+        {
             return Ok(Some(Arc::clone(part)));
         }
         match Segment::open(path.clone(), self.owner, &positions) {

@@ -45,6 +45,10 @@ class IndexState:
     time_runs: tuple[TimeRun, ...]
     balances: tuple[tuple[Currency, I64], ...]
 
+    def find_founding_time_ms(self) -> int | None:
+        """The time of the first entry distinguishes ledgers that were founded with the same genesis."""
+        return next((run.first_time_ms for run in self.time_runs if run.start == 0), None)
+
 
 @dataclass(frozen=True)
 class _Footer:
@@ -170,5 +174,9 @@ def open_snapshot(
                     except PermissionError as error:
                         raise DamagedSegmentError(path, str(error)) from error
                     segments.append(_Segment(path, file.fileno(), seed))
+                    # A query compares only the last segment's state with the ledger.
+                    first, last = segments[0].footer.state, segments[-1].footer.state
+                    if last.find_founding_time_ms() != first.find_founding_time_ms():
+                        raise DamagedSegmentError(path, "its founding is not that of the first segment")
                     size = end
         yield IndexSnapshot(segments, confirmation)

@@ -248,32 +248,6 @@ async fn follower_rebuilds_a_deleted_index_of_another_history() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a complete lookup lacks a payment")]
-async fn known_issue_a_segment_of_an_earlier_founding_hides_entries() {
-    let fixture = Fixture::start(0).await;
-    let empty_ledger = fixture.cluster.lock_state().ledger.clone();
-    let index_payments = async |batch_ids: &[&str]| {
-        batch_ids.iter().for_each(|batch_id| fixture.pay_own_bank(batch_id, &[1]));
-        let index = fixture.open_index();
-        index.update_index(Freshness::Fresh).await.unwrap();
-        index.save_records().await.unwrap();
-        index.get_status().directory
-    };
-    let directory = index_payments(&["old"]).await;
-    let segment_path = directory.join("000000000000000-000000000000001.segment");
-    let old_segment = fs::read(&segment_path).unwrap();
-    fs::remove_dir_all(directory).unwrap();
-    fixture.cluster.lock_state().ledger = empty_ledger;
-    index_payments(&["first"]).await;
-    index_payments(&["second"]).await;
-    fs::write(segment_path, old_segment).unwrap();
-    let query = LookupQuery::new(LookupKey::BatchId("first".into()));
-    if let Ok(page) = fixture.open_index().find_transfers(&query, Freshness::Fresh).await {
-        assert!(!page.complete || page.transfers.len() == 1, "a complete lookup lacks a payment");
-    }
-}
-
-#[tokio::test]
 async fn follower_passes_a_node_that_withholds_every_entry() {
     let mut fixture = Fixture::start(0).await;
     fixture.add_entries(5);

@@ -7,6 +7,7 @@ mod mock_ledger;
 #[allow(dead_code)]
 #[path = "../../../client/tests/client/mock_node.rs"]
 mod mock_node;
+mod other_histories;
 
 use std::{fs, ops::Range, path::PathBuf, sync::Arc};
 
