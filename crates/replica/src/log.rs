@@ -8,13 +8,13 @@ use meridel_ledger::{BatchRecords, Execution, Ledger, LedgerSnapshot};
 use meridel_types::{
     Certificate, Entry, EpochLink, EquivocationProof, Header, HistoryPage, Item, LedgerCommitment,
     MemberProof, Nonce, TimeoutCertificate, Verified, VotingKey,
-    api::{CopyDefect, find_copy_defect},
+    api::{CopyDefect, Response, find_copy_defect},
     decode, encode,
 };
 
 use crate::{
-    Checkpoint, EncodedEntries, Fallible, FatalError, Message, Output, Proposal, Recovered, Replica, Store,
-    SyncId,
+    Checkpoint, EncodedEntries, Fallible, FatalError, Message, Output, Proposal, Recovered, Replica,
+    RequestId, Store, SyncId,
     chain::{Chain, compute_block_key},
     state::{EpochState, ViewState},
     state_sync::SnapshotRecord,
@@ -94,6 +94,8 @@ pub(crate) struct LogState {
     pub stored_size: u64,
     /// Each sync in progress, with the state that it covers and its start time.
     pending_syncs: VecDeque<(SyncId, DurableState, u64)>,
+    /// Applied recovery orders, each with the sync after which it is confirmed, once that is requested.
+    pub order_requests: Vec<(Option<SyncId>, RequestId)>,
 }
 
 impl LogState {
@@ -179,6 +181,7 @@ impl<S: Store> Replica<S> {
             let id = self.store.request_sync()?;
             self.log.pending_syncs.push_back((id, self.epoch.signer.get_state(), self.now.monotonic_us));
             self.monitor.record_sync_request(id);
+            self.log.order_requests.iter_mut().for_each(|(sync_id, _)| _ = sync_id.get_or_insert(id));
         }
         if self.store.is_checkpoint_due() { self.write_checkpoint() } else { Ok(()) }
     }
@@ -196,6 +199,13 @@ impl<S: Store> Replica<S> {
             self.count_event("syncs");
         }
         self.answer_synced_flags(id);
+        let synced_orders = self
+            .log
+            .order_requests
+            .extract_if(.., |(sync_id, _)| sync_id.is_some_and(|sync_id| sync_id <= id));
+        for (_, request_id) in Vec::from_iter(synced_orders) {
+            self.respond(request_id, Response::NodeStatus(Box::new(self.get_status(self.now))));
+        }
         self.due.view_review |= self.epoch.signer.has_timed_out();
     }
 

@@ -141,9 +141,13 @@ impl<S: Store> Replica<S> {
             Request::GetEpochLinks { first_epoch } => {
                 Ok(Response::EpochLinks(self.read_epoch_links(first_epoch, PAGE_BYTES)?))
             }
-            Request::ApplyRecoveryOrder(order) => self
-                .apply_recovery_order(&order)?
-                .map(|()| Response::NodeStatus(Box::new(self.get_status(self.now)))),
+            Request::ApplyRecoveryOrder(order) => match self.apply_recovery_order(&order)? {
+                Ok(()) => {
+                    self.log.order_requests.push((None, id));
+                    return Ok(());
+                }
+                Err(error) => Err(error),
+            },
             Request::Submit(item @ Item::Batch(_)) if self.is_briefly_detached() => {
                 self.submit_item(id, item);
                 return Ok(());

@@ -123,7 +123,13 @@ impl Schedule {
                 let request = Request::ApplyRecoveryOrder(Box::new(signed.clone()));
                 let id = self.cluster.send_request(node, request, Retry::Never);
                 self.cluster.run_for(30 * MILLISECOND_US)?;
-                let is_applied = matches!(self.cluster.find_response(id), Some(Response::NodeStatus(_)));
+                let is_applied = match self.cluster.find_response(id) {
+                    Some(response) => matches!(response, Response::NodeStatus(_)),
+                    // The response waits for a sync.
+                    None => {
+                        self.cluster.find_status(node).is_some_and(|status| status.data_loss_id.is_none())
+                    }
+                };
                 self.cluster.checker.coverage.record_if(is_applied, Mark::RecoveryOrderApplied);
                 cleared_nodes.extend(is_applied.then_some(node));
             }

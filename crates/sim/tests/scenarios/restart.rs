@@ -7,7 +7,7 @@ use meridel_sim::{
 };
 use meridel_types::{
     ErrorCode, MotionAction, RecoveryOrder, SignedRecoveryOrder,
-    api::{NodePhase, Request},
+    api::{NodePhase, Request, Response},
 };
 
 use crate::support::*;
@@ -132,6 +132,32 @@ fn a_recovery_order_resumes_progress_after_more_than_f_disks_are_lost() -> TestR
     }
     cluster.settle()?;
     assert_eq!(cluster.get_receipt(batch).position, 1);
+    Ok(())
+}
+
+#[test]
+fn a_recovery_order_is_confirmed_only_once_it_is_durable() -> TestResult {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(build_config(4, 1), seed);
+        cluster.start_and_settle()?;
+        cluster.commit_batch(0, "saved")?;
+        replace_disks(&mut cluster, &[2, 3])?;
+        let marks = vec![(get_bank(2), cluster.get_status(2).data_loss_id.unwrap())];
+        let order = RecoveryOrder { chain_id: cluster.chain_id, epoch: 0, marks };
+        let signed =
+            SignedRecoveryOrder { approvals: cluster.approve_digest(&order.compute_digest()), order };
+        cluster.checker.forget_commit_votes(2);
+        let operation = cluster.send_request(2, Request::ApplyRecoveryOrder(Box::new(signed)), Retry::Never);
+        for _ in 0..100_000 {
+            if cluster.find_response(operation).is_none() {
+                cluster.run_for(10)?;
+            }
+        }
+        assert!(matches!(cluster.find_response(operation), Some(Response::NodeStatus(_))));
+        cluster.crash_node(2);
+        cluster.start_node(2)?;
+        assert_eq!(cluster.get_status(2).data_loss_id, None, "seed {seed}");
+    }
     Ok(())
 }
 
