@@ -6,8 +6,7 @@
 
 **Fix.** The withdrawal of such a file first publishes the same record, with the withdrawal key if there is an HSM. It has no history check, which concurrent withdrawals would make stale.
 
-**What stays.** A withdrawal within the date window does not stop a library's copy, which knows no journal. The report then becomes that copy's, as `known_issue_a_library_copy_settles_after_a_withdrawal` shows.
-An expired copy would use up the id, and cannot be ordered before its date window. A ledger rule for the withdrawn content would need a second lookup for every library batch, and a record that lasts 366 days instead of 7. Neither was tried.
+A withdrawal [within the date window](bug-library-copy-after-withdrawal.md) needs another rule.
 
 **Cost.** A second entry and commit for that withdrawal.
 

@@ -12,8 +12,8 @@ use anyhow::{Context, Result, bail, ensure};
 use meridel_client::{Client, ClientError, NodeFailure, VerifiedRead};
 use meridel_iso20022::{Directory, OriginalMessage, Reason, Rejection, StatusReport};
 use meridel_types::{
-    Batch, Date, EntryBody, Error, ErrorCode, Halt, Hash, HistoryCheck, MAX_BATCH_ID_CHARACTERS, Receipt,
-    SignedBatch, WITHDRAWAL_ID_PREFIX, Withdrawal,
+    Batch, Date, EntryBody, Error, ErrorCode, Halt, Hash, HistoryCheck, Receipt, SignedBatch, Withdrawal,
+    format_withdrawal_id,
 };
 
 use crate::{
@@ -272,11 +272,8 @@ impl Driver {
         let (withdrawal, date) =
             (Withdrawal { min_ledger_size, message, delegation: None }, Date::from_unix_ms(time_ms));
         // The id covers every field but the delegation, so a repetition gets the first entry's receipt.
-        let mut batch_id = format!(
-            "{WITHDRAWAL_ID_PREFIX}{}",
-            Hash::digest_value("meridel/withdrawal-id/1", &(&withdrawal, date))
-        );
-        batch_id.truncate(MAX_BATCH_ID_CHARACTERS);
+        let batch_id =
+            format_withdrawal_id(Hash::digest_value("meridel/withdrawal-id/1", &(&withdrawal, date)));
         let batch = self.client.build_batch(&batch_id, date, false, Vec::new());
         Batch { withdrawal: Some(withdrawal), expires_at_ms: batch.get_window_ms().end, ..batch }
     }

@@ -180,8 +180,18 @@ impl Ledger {
             return Ok(Err(reason));
         }
         // A conflict settles nothing, and leads its sender to the batch that has the id.
+        let is_id_free = previous.is_none_or(|record| !record.is_live(time_ms));
+        if self.needs_withdrawal_check(batch)
+            && is_id_free
+            && find_live_record(BatchKey::from_batch_id(batch.debtor, &batch.compute_withdrawal_id()))?
+                .is_some()
+        {
+            let cause =
+                "the debtor has withdrawn this batch at its gateway, and no batch has this batch_id yet";
+            return Ok(Err(ErrorCode::OutsideDateWindow.with(cause).into()));
+        }
         if self.needs_late_refusal_check(batch)
-            && previous.is_none_or(|record| !record.is_live(time_ms))
+            && is_id_free
             && find_live_record(BatchKey::from_batch_id(batch.debtor, &batch.compute_late_refusal_id()))?
                 .is_some()
         {
@@ -201,6 +211,12 @@ impl Ledger {
             return Ok(Err(error.into()));
         }
         Ok(Ok(NewBatch { previous, is_displaced_retry: displaced.is_some() }))
+    }
+
+    /// Whether the debtor has withdrawn any payment, and the signer of `batch` has not looked for that.
+    fn needs_withdrawal_check(&self, batch: &SignedBatch) -> bool {
+        batch.history_check.is_none()
+            && self.rules.get_state().is_some_and(|state| state.get_min_check_size(batch.debtor) > 0)
     }
 
     /// Whether a reset of time has reopened the date window, and `batch` may have been signed before it.

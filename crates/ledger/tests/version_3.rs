@@ -235,6 +235,37 @@ fn a_withdrawal_makes_only_earlier_history_checks_of_its_bank_stale() {
 }
 
 #[test]
+fn a_withdrawal_stops_only_unchecked_copies_of_its_batch() {
+    type Edit = fn(&mut Batch);
+    let cases: [(Edit, bool); 9] = [
+        (|_| (), false),
+        (|batch| batch.expires_at_ms -= 1, false),
+        (|batch| batch.transfers[0].uetr = "00000000-0000-8000-8000-000000000001".parse().ok(), false),
+        (|batch| batch.transfers[0].uetr = "00000000-0000-4000-8000-000000000001".parse().ok(), true),
+        (|batch| batch.transfers[0].amount += 1, true),
+        (|batch| batch.batch_id = "other".into(), true),
+        (|batch| batch.date.0 += 1, true),
+        (|batch| batch.not_before_ms = Some(1), true),
+        (|batch| batch.history_check = Some(HistoryCheck { ledger_size: 1, date: batch.date }), true),
+    ];
+    for (index, (edit, is_ordered)) in cases.into_iter().enumerate() {
+        let mut fixture = Fixture::new(4, 1);
+        let withdrawn = fixture.build_batch(0, "rent", &[(1, 1, 0)]);
+        let batch_id = SignedBatch::new(withdrawn.clone(), Signature([0; 64])).compute_withdrawal_id();
+        fixture.submit_batch(Batch { batch_id, ..build_withdrawal(&fixture, 1, 1) }).unwrap();
+        let mut batch = withdrawn.clone();
+        edit(&mut batch);
+        let result = fixture.submit_batch(batch);
+        if is_ordered {
+            assert_eq!(result, Ok(BatchResult::Executed(vec![Settled])), "case {index}");
+            assert_ne!(fixture.submit_batch(withdrawn), result, "case {index}");
+        } else {
+            assert_eq!(get_error_code(result), ErrorCode::OutsideDateWindow, "case {index}");
+        }
+    }
+}
+
+#[test]
 fn a_chain_link_must_follow_the_last_link_of_its_own_chain() {
     let mut fixture = Fixture::new(4, 1);
     for (debtor, is_urgent, min_previous, number, expected) in [

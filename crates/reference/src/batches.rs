@@ -154,17 +154,18 @@ impl Reference {
                 "position {position} does not follow its chain's last link"
             );
         }
-        if self.rules_version >= 3
-            && batch.history_check.is_none()
-            && *result != BatchResult::Conflict
-            && get_window_days(batch).end <= self.max_reset_day
-        {
-            let key = Key::from_batch_id(debtor, &batch.compute_late_refusal_id());
-            findings.key_uses.push(KeyUse {
-                key,
+        if self.rules_version >= 3 && batch.history_check.is_none() && *result != BatchResult::Conflict {
+            let is_reopened = get_window_days(batch).end <= self.max_reset_day;
+            let has_withdrawn = self.min_check_sizes.get(&debtor).is_some_and(|&size| size > 0);
+            let batch_ids = [
+                is_reopened.then(|| batch.compute_late_refusal_id()),
+                has_withdrawn.then(|| batch.compute_withdrawal_id()),
+            ];
+            findings.key_uses.extend(batch_ids.iter().flatten().map(|batch_id| KeyUse {
+                key: Key::from_batch_id(debtor, batch_id),
                 position,
                 kind: UseKind::Unrefused { day: get_day(time_ms) },
-            });
+            }));
         }
         findings.key_uses.extend(batch.predecessor.as_deref().map(|batch_id| KeyUse {
             key: Key::from_batch_id(debtor, batch_id),

@@ -39,7 +39,7 @@ pub(crate) enum UseKind {
     Item,
     /// The entry of `day` names the batch id as its predecessor.
     Predecessor { day: u32 },
-    /// A record of a late refusal with the batch id would exclude the entry of `day`.
+    /// A late refusal or a withdrawal with the batch id would exclude the entry of `day`.
     Unrefused { day: u32 },
     /// The entry of `day` bears the batch id, and its date window ends with the start of `end_day`.
     BatchId { is_conflict: bool, day: u32, end_day: u32 },
@@ -111,7 +111,7 @@ impl KeyState {
                 findings,
                 !self.is_live(day),
                 Admission,
-                "position {position} holds a batch that position {holder:?} has refused as late"
+                "position {position} holds a batch that position {holder:?} has withdrawn, or refused as late"
             ),
             UseKind::UnsettledUetr { is_duplicate, day } => require!(
                 findings,

@@ -290,6 +290,22 @@ fn a_late_refusal_outlasts_a_reset() {
 }
 
 #[test]
+fn a_withdrawn_batch_is_not_ordered_without_a_history_check() {
+    let mut history = History::new(3);
+    let withdrawn = history.consortium.sign_batch(0, "rent", &[(4, 1)]);
+    let record = |batch: &mut Batch| {
+        batch.batch_id = withdrawn.compute_withdrawal_id();
+        batch.withdrawal = Some(Withdrawal { min_ledger_size: 1, message: vec![1], delegation: None });
+    };
+    assert_eq!(history.pay_with(0, &[], record), []);
+    assert_eq!(history.pay(Settled), []);
+    assert_eq!(
+        history.pay_with(0, &[(1, Settled)], |batch| *batch = Batch::clone(&withdrawn)),
+        [Rule::Admission]
+    );
+}
+
+#[test]
 fn a_delegated_withdrawal_needs_the_signatures_of_both_keys() {
     for (authorizer_index, signer_index, expected) in
         [(0, 1, &[][..]), (2, 1, &[Rule::Admission]), (0, 2, &[Rule::Admission])]

@@ -239,6 +239,10 @@ fn is_valid_batch_id(batch_id: &str) -> bool {
         && !batch_id.chars().any(char::is_control)
 }
 
+pub fn format_withdrawal_id(digest: Hash) -> String {
+    format!("{WITHDRAWAL_ID_PREFIX}{digest}")[..MAX_BATCH_ID_CHARACTERS].into()
+}
+
 impl Batch {
     /// Checks the limits, which depend on no ledger state.
     pub fn validate(&self) -> Result<(), Error> {
@@ -311,8 +315,7 @@ impl Batch {
 
     /// Returns the `batch_id` of [`Self::build_late_refusal`].
     pub fn compute_late_refusal_id(&self) -> String {
-        let hash = Hash::digest_value("meridel/late-refusal-id/1", &(&self.batch_id, self.date));
-        format!("{WITHDRAWAL_ID_PREFIX}{hash}")[..MAX_BATCH_ID_CHARACTERS].into()
+        format_withdrawal_id(Hash::digest_value("meridel/late-refusal-id/1", &(&self.batch_id, self.date)))
     }
 
     /// Returns the record that the debtor has refused this id and date, whose window had ended at `check`.
@@ -460,6 +463,25 @@ impl SignedBatch {
     /// Returns the encoding of all that the content hash leaves out, the signature included.
     pub(crate) fn get_trailer(&self) -> &[u8] {
         &self.0.encoded[self.0.content_length..]
+    }
+
+    /// Returns the `batch_id` of a withdrawal that keeps this batch, without a history check, from being ordered.
+    /// It omits derived UETRs, which a library's copy lacks.
+    pub fn compute_withdrawal_id(&self) -> String {
+        let is_derived = |uetr: &Uetr| uetr.is_derived();
+        let mut content_hash = self.get_content_hash();
+        if self.transfers.iter().any(|transfer| transfer.uetr.as_ref().is_some_and(is_derived)) {
+            let mut batch = Batch::clone(self);
+            batch
+                .transfers
+                .iter_mut()
+                .for_each(|transfer| _ = transfer.uetr.take_if(|uetr| is_derived(uetr)));
+            content_hash = Self::new(batch, Signature([0; 64])).get_content_hash();
+        }
+        format_withdrawal_id(Hash::digest_value(
+            "meridel/withdrawn-batch-id/1",
+            &(content_hash, self.not_before_ms),
+        ))
     }
 
     pub fn get_id_key(&self) -> BatchKey {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use meridel_types::{Batch, Date, Error, KeyHandle, SecretKey};
+use meridel_types::{Batch, Date, Error, KeyHandle, SecretKey, Signature, SignedBatch};
 use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
@@ -78,6 +78,11 @@ impl Submitter {
             self.finish_payment(sequence, payment, result);
             return Ok(());
         }
+        // This id stops a library's copy. It is looked up first, so that a concurrent confirmation adds no second entry.
+        let withdrawal_id =
+            SignedBatch::new(payment.batch.clone(), Signature([0; 64])).compute_withdrawal_id();
+        let is_taken = self.driver.journal.has_batch_id(withdrawal_id.clone()).await?;
+        let first_id = (!is_taken).then_some((withdrawal_id, payment.batch.date));
         let due_ms = match self.request_withdrawal(batch_id, Some(sequence)).await? {
             Withdrawal::Requested(_) => {
                 if let Some(record) = self.driver.build_refusal_record(payment, 0, view.time_ms).await? {
@@ -89,7 +94,7 @@ impl Submitter {
             Withdrawal::Withdrawn(_) if self.may_have_lost_signature(Some(view)).await? => u64::MAX,
             _ => return Ok(()),
         };
-        self.publish_withdrawal(encode_withdrawal(payment), due_ms, view).await
+        self.publish_withdrawal(encode_withdrawal(payment), first_id, due_ms, view).await
     }
 
     /// Whether a batch from before this process can still settle without an entry in the index. It may be the
@@ -107,7 +112,14 @@ impl Submitter {
     }
 
     /// Returns once the history is indexed up to the entry with `message`. No journal signs the payment before `due_ms`.
-    async fn publish_withdrawal(&self, message: Vec<u8>, due_ms: u64, view: LedgerView) -> Result<()> {
+    /// `first_id` has the entry's id and the payment's date, unless an earlier entry has that id.
+    async fn publish_withdrawal(
+        &self,
+        message: Vec<u8>,
+        first_id: Option<(String, Date)>,
+        due_ms: u64,
+        view: LedgerView,
+    ) -> Result<()> {
         self.check_halt()?;
         // Revoking every signature makes the payments in flight start again, so that is left to a due payment.
         let (min_ledger_size, expires_at_ms) = if due_ms > view.time_ms + MIN_VALIDITY_MS {
@@ -119,7 +131,12 @@ impl Submitter {
             }
             (MAX_LEDGER_SIZE, u64::MAX)
         };
-        let batch = self.driver.build_withdrawal(message, min_ledger_size, view.time_ms);
+        let mut batch = self.driver.build_withdrawal(message, min_ledger_size, view.time_ms);
+        if let Some((batch_id, date)) = first_id {
+            // The ledger remembers the id by this date, which it accepts up to tomorrow.
+            (batch.batch_id, batch.date) =
+                (batch_id, date.clamp(batch.date, Date(batch.date.0.saturating_add(1))));
+        }
         self.publish_record(Batch { expires_at_ms: expires_at_ms.min(batch.expires_at_ms), ..batch }).await
     }
 
@@ -198,7 +215,7 @@ impl Submitter {
             self.finish_scanned_withdrawals().await?;
         }
         for message in messages {
-            self.publish_withdrawal(message, u64::MAX, view).await?;
+            self.publish_withdrawal(message, None, u64::MAX, view).await?;
         }
         Ok(())
     }

@@ -207,7 +207,8 @@ fn list_tests() -> Vec<Trial> {
         earlier_readings::new_payment_waits_for_a_suspended_one,
         late_files::later_payments_wait_for_one_that_a_wrong_ledger_time_holds,
         late_files::withdrawal_of_a_payment_that_a_wrong_ledger_time_holds_releases_later_ones,
-        withdrawals::known_issue_a_library_copy_settles_after_a_withdrawal,
+        withdrawals::withdrawal_stops_a_library_copy_but_no_correction,
+        withdrawals::known_issue_a_library_copy_with_a_distant_date_settles_after_a_withdrawal,
         withdrawals::known_issue_a_withdrawal_is_not_confirmed_in_a_halt,
         withdrawals::withdrawal_in_an_outage_stops_the_payment_and_is_confirmed_afterwards,
         withdrawals::withdrawn_batch_that_another_client_pays_is_reported_as_settled

@@ -1,5 +1,6 @@
 //! A withdrawn payment stays withdrawn, and a withdrawal is confirmed only if the payment cannot settle.
 
+use meridel_client::ClientError;
 use meridel_gateway::journal::Journal;
 use meridel_types::Batch;
 
@@ -92,7 +93,14 @@ pub fn withdrawn_batch_that_another_client_pays_is_reported_as_settled() {
     assert_eq!([post().status, gateway.withdraw_payment("rent").status], [202, 200]);
     cluster.advance_clock(DAY_S);
     let not_before_ms = Some(get_later_date(1).get_start_ms());
-    cluster.submit_batch(Batch { not_before_ms, ..cluster.build_batch("rent", &[(0, 100)]) });
+    // The ledger leaves it to the signer of a history check to find the withdrawal.
+    let ledger_size = tokio::runtime::Runtime::new()
+        .unwrap()
+        .block_on(cluster.open_client(0).get_status())
+        .unwrap()
+        .ledger_size;
+    let history_check = Some(meridel_types::HistoryCheck { ledger_size, date: get_later_date(1) });
+    cluster.submit_batch(Batch { not_before_ms, history_check, ..cluster.build_batch("rent", &[(0, 100)]) });
     assert_eq!(gateway.post_json("", &build_json("later", &[(0, 1)])).to_json()["status"], "settled");
     assert_eq!(wait_for_codes(&gateway, "rent"), "ACSC");
     let listed = gateway.get_path("/v1/payments").to_json()["payments"][0].take();
@@ -252,14 +260,44 @@ pub fn withdrawn_file_with_a_value_date_outlasts_a_new_batch_date() {
     assert_eq!(post(1, 3).status, 202);
 }
 
-pub fn known_issue_a_library_copy_settles_after_a_withdrawal() {
-    let cluster = Cluster::create();
-    let (gateway, client) = (cluster.start_gateway(0), cluster.open_client(0));
-    let copy = client.sign_batch(cluster.build_batch("rent", &[(0, 100)])).unwrap();
-    assert_eq!(gateway.post_json("wait_ms=0", &build_json("rent", &[(0, 100)])).status, 202);
-    assert_eq!(gateway.withdraw_payment("rent").status, 503);
-    cluster.start_nodes();
-    assert_eq!(gateway.confirm_withdrawal("rent"), 200);
-    let result = tokio::runtime::Runtime::new().unwrap().block_on(client.submit_batch(&copy));
-    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100, "the known issue is fixed: {result:?}");
+/// Withdraws a payment with a date and value date `day_count` days ahead, and returns it as a library signs it.
+/// Its numeric id gives it a derived UETR in the gateway.
+fn withdraw_dated_payment(cluster: &Cluster, day_count: i16) -> Batch {
+    let (gateway, date) = (cluster.start_gateway(0), get_later_date(day_count));
+    let text = format!("creditor,currency,amount,value_date\nB002ZZT0,EUR,1.00,{date}\n");
+    assert_eq!(gateway.post_payment(&format!("batch_id=42&date={date}"), "text/csv", &text).status, 202);
+    assert_eq!(gateway.confirm_withdrawal("42"), 200);
+    let not_before_ms = Some(date.get_start_ms());
+    Batch { date, not_before_ms, expires_at_ms: u64::MAX, ..cluster.build_batch("42", &[(0, 100)]) }
+}
+
+fn find_submission_error(cluster: &Cluster, batch: Batch) -> Option<ClientError> {
+    let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
+    runtime.block_on(client.submit_batch(&client.sign_batch(batch).unwrap())).err()
+}
+
+pub fn withdrawal_stops_a_library_copy_but_no_correction() {
+    let mut cluster = Cluster::start_at_noon();
+    let mut copy = withdraw_dated_payment(&cluster, 1);
+    // The first and the last day on which the copy could settle.
+    for day_count in [1, 5] {
+        cluster.advance_clock(day_count * DAY_S);
+        let error = find_submission_error(&cluster, copy.clone()).expect("the copy was ordered");
+        assert!(error.to_string().contains("withdrawn"), "{error}");
+    }
+    copy.transfers[0].amount = 7;
+    cluster.submit_batch(copy);
+    assert_eq!(cluster.start_gateway(0).get_euro_balance(), OPENING_BALANCE - 7);
+}
+
+pub fn known_issue_a_library_copy_with_a_distant_date_settles_after_a_withdrawal() {
+    let mut cluster = Cluster::start_at_noon();
+    let copy = withdraw_dated_payment(&cluster, 7);
+    cluster.advance_clock(7 * DAY_S);
+    let error = find_submission_error(&cluster, copy);
+    assert_eq!(
+        cluster.start_gateway(0).get_euro_balance(),
+        OPENING_BALANCE - 100,
+        "the known issue is fixed: {error:?}"
+    );
 }
