@@ -24,4 +24,7 @@ and new ones get 429 at `max_pending_payments`. So an upgrade that suspends a pa
 A payment that passes another can take its funds, which cannot be undone, whereas one that waits or expires can be sent again. So the order was kept.
 A signed payment that a journal of 0.1.0 has damaged can be neither sent again nor withdrawn, so it stops them like other damage, until the journal is replaced.
 
+**A regression.** A model tester of that fix paid the suspended payment with `meridel submit`. The gateway checked it only daily, so later payments kept waiting. Each round now checks a suspended barrier again:
+`suspended_payments_that_another_client_pays_release_later_ones` fails without that.
+
 **Tests.** `new_payment_waits_for_a_suspended_one` and `submit_passes_no_suspended_payment` fail without the fix. Six tests of conversions and of a failover had required a payment to pass a suspended one. They now expect it to wait, or resolve the suspended one first.

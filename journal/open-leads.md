@@ -9,3 +9,9 @@ Model testers saw each on real processes, on a machine with a load average of 40
 A model tester of the operator's tools saw each of these once:
 
 - `restore` exits 0 if the data directory was moved away under a running node, against the runbook. At the next start, only a peer's witness revealed that node's loss.
+
+A model tester of the history had three leads on the gateway, which were judged by reading and are now in its documents. None breaks a promise:
+
+- A new journal pays a message that 0.3.0 has withdrawn, if the converted journal is lost before it has recorded that on the ledger. Nothing else held that withdrawal, and the procedure says not to send it again.
+- Any paying token can end a suspension, whatever its limits. The payment was accepted within those of its own token, and a retry is free.
+- After a restore, a correction gets DU01 from a suspended payment that was refused after the backup. That answer names the payment, and the correction has paid nothing.

@@ -391,6 +391,10 @@ impl Queue {
             let signed = Vec::from_iter(lane.chain.range(end.saturating_add(1)..).copied());
             released.into_iter().for_each(|sequence| self.end_hold(sequence));
             signed.into_iter().for_each(|sequence| self.restart_attempt(sequence));
+            // Only a check finds the entry of a copy from another client, or from before the suspension.
+            if let Some(sequence) = barrier.filter(|sequence| self.slots[sequence].candidate.is_suspended) {
+                self.end_hold(sequence);
+            }
         }
     }
 

@@ -265,6 +265,24 @@ pub fn new_journal_confirms_no_withdrawal_that_its_predecessor_may_have_signed()
     assert!(matches!(result, (200, "DS02", 1) | (409, "ACSC", 90_001)), "{result:?}");
 }
 
+pub fn suspended_payments_that_another_client_pays_release_later_ones() {
+    let cluster = Cluster::create();
+    let gateway = cluster.start_gateway(0);
+    for batch_id in ["first", "second"] {
+        assert_eq!(gateway.post_json("wait_ms=0", &build_json(batch_id, &[(0, 1)])).status, 202);
+    }
+    create_backup(&gateway.get_config_path(), &get_bank_path(&cluster, "backup")).unwrap();
+    drop(gateway);
+    cluster.start_nodes();
+    let restored = start_second_site(&cluster, None);
+    assert_eq!(restored.post_json("wait_ms=0", &build_json("new", &[(0, 1)])).status, 202);
+    restored.assert_behind_barrier("new");
+    for batch_id in ["first", "second"] {
+        cluster.submit_batch(cluster.build_batch(batch_id, &[(0, 1)]));
+    }
+    assert_eq!(["first", "second", "new"].map(|batch_id| restored.wait_for_position(batch_id)), [0, 1, 2]);
+}
+
 pub fn suspended_payment_refuses_no_correction_that_may_have_been_signed() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);

@@ -139,6 +139,7 @@ fn list_tests() -> Vec<Trial> {
         duplicates::invalid_file_names_its_settled_transaction_id,
         withdrawals::withdrawal_outlasts_a_refusal_under_the_next_generated_id,
         withdrawals::message_is_unchanged_in_another_time_zone,
+        failover::suspended_payments_that_another_client_pays_release_later_ones,
         failover::suspended_payment_refuses_no_correction_that_may_have_been_signed,
         failover::new_journal_confirms_no_withdrawal_that_its_predecessor_may_have_signed,
         tokens::retry_of_a_batch_that_another_client_has_just_paid_is_free,
