@@ -23,6 +23,7 @@ That fix left it to the sender to repeat the suspended payments in their order, 
 and new ones get 429 at `max_pending_payments`. So an upgrade that suspends a payment needs an operator for new payments too. It needed one for that payment before, the changelog has the step, and two critical alerts fire.
 A payment that passes another can take its funds, which cannot be undone, whereas one that waits or expires can be sent again. So the order was kept.
 A signed payment that a journal of 0.1.0 has damaged can be neither sent again nor withdrawn, so it stops them like other damage, until the journal is replaced.
+One that 0.1.0 has misread and signed stops them until that signature expires, after a day by default. Nothing tells it from a correct one that is yet to be sent again.
 
 **A regression.** A model tester of that fix paid the suspended payment with `meridel submit`. The gateway checked it only daily, so later payments kept waiting. Each round now checks a suspended barrier again:
 `suspended_payments_that_another_client_pays_release_later_ones` fails without that.

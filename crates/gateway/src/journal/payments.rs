@@ -18,7 +18,7 @@ use super::{
     keys::{Table, get_final_number},
     known::KnownReader,
     records::Records,
-    restore::{LedgerView, is_suspended, may_be_lost_correction, remove_suspension},
+    restore::{LedgerView, is_suspended, may_be_lost_correction, may_have_lost_signature, remove_suspension},
     retention::{PRUNED_PER_OPERATION, is_older_than_index},
     token_usage::{charge_token, refund_token},
     withdrawals::{has_withdrawal_request, is_withdrawn},
@@ -298,12 +298,12 @@ impl StoredPayment {
 fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTerms) -> Result<Admission> {
     let AdmissionTerms {
         ledger_time_ms,
+        view,
         expires_at_ms,
         allows_new,
         allows_resumption,
         allows_held,
         limits,
-        ..
     } = terms;
     let identity = payment.compute_identity();
     let mut others = list_payments(records, &identity.batch_id)?;
@@ -366,10 +366,18 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
         (Some(answer), _) => return Ok(answer),
         (None, _) => {}
     }
-    match classification {
-        Classification::Duplicates(duplicates) => {
-            return Ok(Admission::Refused(Refusal::from_duplicates(duplicates)));
+    if let Classification::Duplicates(duplicates) = &classification {
+        let refusal = Refusal::from_duplicates(duplicates.clone());
+        // Only the check can revoke a lost signature before it refuses the payment.
+        let needs_revocation = match view.filter(|_| refusal.has_possible_duplicate()) {
+            Some(view) => may_have_lost_signature(records, &payment, view.time_ms, Some(view.payment_key))?,
+            None => false,
+        };
+        if !needs_revocation {
+            return Ok(Admission::Refused(refusal));
         }
+    }
+    match classification {
         Classification::Behind(..) if !allows_held => return Ok(Admission::Declined),
         _ if !allows_new => return Ok(Admission::Declined),
         // The first copy came through another client, so this one moves no money and is not charged.

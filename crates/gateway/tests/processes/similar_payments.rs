@@ -44,14 +44,35 @@ pub fn shared_transaction_id_is_refused_until_allowed_and_never_reported_as_paid
 }
 
 pub fn new_journal_revokes_a_lost_signature_before_it_refuses_a_similar_payment() {
+    [false, true].into_iter().for_each(refuse_in_new_journal);
+}
+
+fn refuse_in_new_journal(is_similar_held: bool) {
     let cluster = Cluster::start_at_noon();
+    let transaction_id = if is_similar_held { "2" } else { "1" };
+    let hold_similar = |gateway: &Caller| {
+        let text = format!(
+            "creditor,currency,amount,transaction_id,reference,value_date\nB003ZZT0,EUR,1.00,2,B,{}\n",
+            get_later_date(1)
+        );
+        assert_eq!(
+            gateway
+                .post_payment(&format!("batch_id=held&date={}&wait_ms=0", get_date()), "text/csv", &text)
+                .status,
+            202
+        );
+    };
     let assert_refused = |gateway: &Caller, batch_id: &str, expected_size: u64| {
-        let answer = post_row(gateway, &format!("batch_id={batch_id}&wait_ms=90000"), 0, "1", "B");
+        let mut answer = None;
+        let query = format!("batch_id={batch_id}&wait_ms=90000");
+        wait_until(|| answer.insert(post_row(gateway, &query, 0, transaction_id, "B")).status != 503);
+        let answer = answer.unwrap();
         assert_eq!(answer.to_error(), (409, "possible_duplicate".into()));
         assert_eq!(gateway.get_path("/v1/status").to_json()["ledger_size"], expected_size);
     };
     let gateway = cluster.start_gateway(0);
     assert_eq!(post_row(&gateway, "batch_id=first&wait_ms=90000", 0, "1", "A").status, 200);
+    hold_similar(&gateway);
     assert_refused(&gateway, "second", 1);
     drop(gateway);
     let (client, runtime) = (cluster.open_client(0), tokio::runtime::Runtime::new().unwrap());
@@ -60,11 +81,15 @@ pub fn new_journal_revokes_a_lost_signature_before_it_refuses_a_similar_payment(
         client.sign_batch(Batch { history_check, ..cluster.build_batch("lost", &[(0, 100)]) }).unwrap();
     cluster.delete_journal();
     let gateway = cluster.start_gateway(0);
+    hold_similar(&gateway);
     // One revocation serves every later refusal.
     ["lost", "third"].into_iter().for_each(|batch_id| assert_refused(&gateway, batch_id, 2));
     let result = runtime.block_on(client.submit_batch(&lost)).map(|receipt| receipt.position);
     assert_eq!(result.map_err(|error| error.get_code()), Err(Some(ErrorCode::StaleHistoryCheck)));
-    assert_eq!(post_row(&gateway, "batch_id=lost&allow_similar=true&wait_ms=90000", 0, "1", "B").status, 200);
+    assert_eq!(
+        post_row(&gateway, "batch_id=lost&allow_similar=true&wait_ms=90000", 0, transaction_id, "B").status,
+        200
+    );
 }
 
 pub fn missing_value_date_is_the_date_of_the_batch() {
