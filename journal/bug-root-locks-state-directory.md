@@ -25,3 +25,7 @@ A model tester of this fix showed two new faults. Each test failed without its c
 follows no link, and applies only to an empty directory, which that user could have created. The files of a journal that root's `submit` creates get that owner too.
 
 **Tests.** `state_and_index_directories_have_the_owner_of_the_bank_directory` and `test_new_state_directory_has_the_owner_of_its_parent` failed without the fix. They can fail only as root.
+
+A model tester of this fix showed an older fault: root's `gateway backup` truncated the target of a link that the owner had put in place of its marker file. The marker, the lock and the commit counter
+are now opened without truncation, and by root without following a link (`root_opens_no_link_of_another_user`; the tester's script failed before, and passes). Root still follows a link in place of a directory or of the database,
+and obeys that user's `client.toml`, so the docs say to run commands as the owner.

@@ -57,6 +57,14 @@ pub fn prepare_state_file(path: &Path) {
     let _ = create_file();
 }
 
+/// Opens or creates `path` for reading and writing. In another user's directory, root follows no link.
+pub fn open_state_file(path: &Path) -> io::Result<File> {
+    prepare_state_file(path);
+    let flags = if open_parent_of_other_user(path)?.is_some() { OFlags::NOFOLLOW } else { OFlags::empty() };
+    let flags = flags | OFlags::RDWR | OFlags::CREATE | OFlags::CLOEXEC;
+    Ok(rustix::fs::open(path, flags, Mode::from_raw_mode(0o666))?.into())
+}
+
 /// Returns `None` unless this process is root's, and the parent of `path` is another user's.
 fn open_parent_of_other_user(path: &Path) -> io::Result<Option<(File, Metadata)>> {
     if !rustix::process::geteuid().is_root() {
@@ -200,4 +208,17 @@ fn a_link_or_an_existing_file_or_directory_inherits_no_owner() {
     for path in [target, filled] {
         assert_eq!(path.metadata().unwrap().uid(), rustix::process::geteuid().as_raw());
     }
+}
+
+#[test]
+fn root_opens_no_link_of_another_user() {
+    let directory = tempfile::tempdir().unwrap();
+    let [target, link] = ["target", "link"].map(|name| directory.path().join(name));
+    fs::write(&target, "content").unwrap();
+    std::os::unix::fs::symlink(&target, &link).unwrap();
+    open_state_file(&link).unwrap();
+    let is_root = std::os::unix::fs::chown(directory.path(), Some(65534), None).is_ok()
+        && rustix::process::geteuid().is_root();
+    assert_eq!(open_state_file(&link).is_err(), is_root);
+    assert_eq!(open_state_file(&target).unwrap().metadata().unwrap().len(), 7);
 }

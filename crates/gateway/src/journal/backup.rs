@@ -54,9 +54,8 @@ impl Journal {
         [&copy_directory, &state].into_iter().try_for_each(|path| File::open(path)?.sync_all())?;
         fs::rename(&state, &output_path)?;
         File::open(parent)?.sync_all()?;
-        let marker_path = path.with_extension(MARKER_EXTENSION);
-        meridel_keystore::prepare_state_file(&marker_path);
-        File::create(marker_path)?.set_modified(std::time::SystemTime::now())?;
+        meridel_keystore::open_state_file(&path.with_extension(MARKER_EXTENSION))?
+            .set_modified(std::time::SystemTime::now())?;
         Ok(summary)
     }
 }
