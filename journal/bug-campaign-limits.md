@@ -29,7 +29,7 @@ In 7359 and 19495, a faulty leader ignored a large batch that nobody timed. They
 | Seeds that ran | Commit | Failures |
 |---|---|---|
 | 0 to 59,999 | 22f08dc, and again ce048ba | 4849, both times |
-| 0 to 59,999 | The replicas of 65ccaf3, 8f863f8 and 0c54459 | None |
+| 0 to 59,999 | The replicas of 65ccaf3, 8f863f8, 0c54459, 4b2eedd and 71c1cae | None |
 | 60,000 to 149,999 | 65ccaf3 | 90183, 106200, 113333, 120456, 137696, each of which also fails at dcb8d30 |
 | 60,000 to 299,999 | 7b5972a | 72379, 81249, 90183, 106200, 120273, 126239, 145529, 155218, 172809, 177261, 197375, 199524, 201203, 201250, 213581, 224250, 225717, 229828, 235062, 238656, 260669, 264963, 297305 |
 | 300,000 to 344,999 | A draft of 91aa3dd | None |

@@ -11,6 +11,7 @@
 | Simulator, 66 voters with BLS, 2,000 batches/s, processors 30, 100 and 300 times slower for 12 s | At most 98 commits a second | In the second second, nothing is refused and the p99 is under 60 ms. |
 | The same with 100, between periods at 10 times slower, which is also an overload | No commit for 11 s | The rate takes 10 s to return to 1,200. |
 | 66 real voters with BLS on six cores of a busy machine, 200 batches/s with repetitions, confined to one core for 12 s | 8 s without a receipt | The backlog is gone after 8 s. Nothing is unanswered. |
+| The same with 150 batches/s, confined for 70 s | About 10 commits a second | The backlog of about 10,000 is gone after 32 s. Nothing is unanswered. |
 | The same with 300 batches/s and `--drop-refused`, overloaded from the start | 10 s without a receipt | The full rate after about 6 s. Nothing is unanswered. |
 
 Two more runs of those 66 voters, with 400 and 500 batches/s, got only about 2.6 cores from the busy machine. They were overloaded before the confinement, and never drained, so they do not show whether a backlog of 20,000 repeated batches clears. Two clusters of 33 voters with about one core each, side by side, committed 9 batches/s with repetitions and 11 without, and changed views every few seconds. So the rate falls much further than the processor time, but not because of the repetitions.
