@@ -10,6 +10,7 @@ If the entries had other lengths, a read of them stopped the node with "cannot d
 **Fix.** `Part::check_segment_origin` compares the first group of 16 entries that starts in a segment, local or archived, with the Merkle tree. A backup applies it to its copy, and a verification names the file.
 The scrubber applies it when it enters a segment, and the node is no full copy until the file is replaced. The decoding error names `doctor --verify-data`.
 The same tester replaced `links-0`, which also passed a verification. It and a backup now compare the root in the first link with the tree.
+The first version of that called a link beyond the history foreign, and so failed during a state sync, as a model tester of the fix showed. `a_link_beyond_the_history_is_no_damage` failed with it.
 `audit --node` takes pages from that node alone, and repeats a refused request until its timeout.
 
 The chain was not added to the checksums, since that changes the format. The node does not repair such a file, because a repair rewrites only pages whose checksums fail.

@@ -171,9 +171,10 @@ impl History {
             return Ok(());
         }
         let LedgerCommitment { size, history_root, .. } = self.read_link(0)?.certificate.header.ledger;
-        // The root of a history that ends in a gap is unknown.
+        // A state sync stores links before their entries, and can leave a gap.
         if self.get_gap().is_none()
-            && (size > self.get_size() || self.build_frontier(size)?.compute_root() != history_root)
+            && size <= self.get_size()
+            && self.build_frontier(size)?.compute_root() != history_root
         {
             return Err(Error::Failed(format!(
                 "the first epoch link does not match the first {size} entries, so {} is of another ledger; \

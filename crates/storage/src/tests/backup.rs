@@ -60,6 +60,19 @@ fn a_backup_and_a_verification_refuse_the_links_of_another_ledger() {
     assert_eq!(create_backup(&harness).unwrap(), 41);
 }
 
+/// A state sync stores the links before their entries.
+#[test]
+fn a_link_beyond_the_history_is_no_damage() {
+    let mut harness = Harness::start(2);
+    append_entries(&mut harness, 40);
+    harness.reference.entries.extend_from_within(..10);
+    harness.run(&[AppendLink]).unwrap();
+    harness.reference.entries.truncate(40);
+    append_entries(&mut harness, 1);
+    assert_eq!(harness.verify().unwrap().problems, Vec::<String>::new());
+    assert_eq!(create_backup(&harness).unwrap(), 41);
+}
+
 #[test]
 fn a_backup_rebuilds_a_table_with_a_damaged_run() {
     for seed in 0..8 {
