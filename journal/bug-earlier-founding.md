@@ -9,7 +9,10 @@
 **Cause.** A node logged a certified page before it compared the page with its own history, and each start replayed it.
 
 **Fix.** It compares first, and stops without logging. The error names the peer. The node does not go on, because it cannot tell this from a real fork.
-A snapshot cannot be compared, so a node that is starting can still adopt one of a much longer earlier ledger.
+
+**Open.** A node that is starting can adopt a snapshot of a much longer earlier ledger, as a model tester of this fix showed. The ledger then stays stopped without that peer too.
+A snapshot carries no proof that it extends the node's history, and adding one changes the peer protocol and needs reads of old entries. That was not tried.
+`known_issue_a_starting_node_adopts_a_snapshot_of_an_earlier_founding` shows it.
 
 **Test.** `a_page_of_an_earlier_founding_is_not_logged` failed without the fix.
 
