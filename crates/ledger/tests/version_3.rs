@@ -245,7 +245,7 @@ fn a_withdrawal_stops_only_unchecked_copies_of_its_batch() {
         (|batch| batch.transfers[0].amount += 1, true),
         (|batch| batch.batch_id = "other".into(), true),
         (|batch| batch.date.0 += 1, true),
-        (|batch| batch.not_before_ms = Some(1), true),
+        (|batch| batch.not_before_ms = Some(1), false),
         (|batch| batch.history_check = Some(HistoryCheck { ledger_size: 1, date: batch.date }), true),
     ];
     for (index, (edit, is_ordered)) in cases.into_iter().enumerate() {

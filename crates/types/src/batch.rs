@@ -466,7 +466,7 @@ impl SignedBatch {
     }
 
     /// Returns the `batch_id` of a withdrawal that keeps this batch, without a history check, from being ordered.
-    /// It omits derived UETRs, which a library's copy lacks.
+    /// It omits derived UETRs and `not_before_ms`, which a library's copy may lack.
     pub fn compute_withdrawal_id(&self) -> String {
         let is_derived = |uetr: &Uetr| uetr.is_derived();
         let mut content_hash = self.get_content_hash();
@@ -478,10 +478,7 @@ impl SignedBatch {
                 .for_each(|transfer| _ = transfer.uetr.take_if(|uetr| is_derived(uetr)));
             content_hash = Self::new(batch, Signature([0; 64])).get_content_hash();
         }
-        format_withdrawal_id(Hash::digest_value(
-            "meridel/withdrawn-batch-id/1",
-            &(content_hash, self.not_before_ms),
-        ))
+        format_withdrawal_id(Hash::digest_value("meridel/withdrawn-batch-id/1", &content_hash))
     }
 
     pub fn get_id_key(&self) -> BatchKey {
