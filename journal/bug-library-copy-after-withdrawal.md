@@ -20,3 +20,6 @@ A converted withdrawal keeps only hashes of another form, from which that id can
 
 **Tests.** `withdrawal_stops_a_library_copy_but_no_correction`, `a_withdrawal_stops_only_unchecked_copies_of_its_batch` and, in the reference, `a_withdrawn_batch_is_not_ordered_without_a_history_check` fail without the rule.
 `withdrawn_batch_that_another_client_pays_is_reported_as_settled` now gives its copy a history check, which the rule lets through.
+
+**An intermittent test.** `copy_learns_of_a_withdrawal_that_is_older_than_the_index` failed once after this change. Its output was not kept, and 1,050 more runs passed, so the cause is not proven.
+It had an older race: its report is 200 days old, and the first pruning deletes it if that runs between the scan and the request. With that order forced it failed, and with a longer retention, which it now has, it passed.

@@ -63,7 +63,8 @@ pub fn copy_learns_of_a_withdrawal_that_is_older_than_the_index() {
     assert_eq!(cluster.start_gateway(0).confirm_withdrawal("rent"), 200);
     restore_copy(&cluster);
     cluster.advance_clock(200 * DAY_S);
-    let gateway = cluster.start_gateway(0);
+    // The report has the time of the withdrawal, so the default retention would let the first pruning delete it.
+    let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}retention_days = 365")).unwrap();
     assert_eq!(wait_for_codes(&gateway, "rent"), "DS02");
     wait_until(|| list_held_ids(&gateway).is_empty());
 }
