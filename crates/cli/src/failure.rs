@@ -1,7 +1,5 @@
 //! Exit codes, and the report of a failure.
 
-use std::process::ExitCode;
-
 use meridel_client::ClientError;
 use meridel_iso20022::Rejection;
 use serde_json::{Value, json};
@@ -39,7 +37,7 @@ fn find_error_code(error: &anyhow::Error) -> Value {
         .unwrap_or_else(|| json!(error.downcast_ref::<meridel_types::Error>().map(|error| error.code)))
 }
 
-pub fn report_failure(error: &anyhow::Error, output: &Output) -> ExitCode {
+pub fn report_failure(error: &anyhow::Error, output: &Output) -> u8 {
     let (exit_code, code) = match error.downcast_ref() {
         Some(SubmitFailure::Conflict(_)) => (3, json!("conflict")),
         Some(SubmitFailure::Expired(_)) => (4, json!("expired")),
@@ -52,5 +50,5 @@ pub fn report_failure(error: &anyhow::Error, output: &Output) -> ExitCode {
         // The cause is on stderr already, in case stdout is what failed.
         let _ = output.print_result(&json!({ "error": { "code": code, "message": message } }), String::new);
     }
-    ExitCode::from(exit_code)
+    exit_code
 }

@@ -32,7 +32,7 @@ mod reload;
 mod statement;
 mod submit;
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{io::Write, path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
@@ -133,10 +133,19 @@ enum Command {
 fn main() -> ExitCode {
     let Arguments { json, command } = Arguments::parse();
     let output = Output::new(json);
-    match run_command(command, &output) {
-        Ok(()) => ExitCode::SUCCESS,
+    let exit_code = match run_command(command, &output) {
+        Ok(()) => 0,
         Err(error) => failure::report_failure(&error, &output),
+    };
+    if meridel_keystore::is_hsm_in_use() {
+        let _ = std::io::stdout().flush();
+        // SAFETY: `_exit` has no preconditions.
+        #[allow(unsafe_code)]
+        unsafe {
+            libc::_exit(exit_code.into());
+        }
     }
+    exit_code.into()
 }
 
 fn run_command(command: Command, output: &Output) -> Result<()> {

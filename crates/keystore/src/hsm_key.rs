@@ -5,7 +5,7 @@
 
 use std::{
     sync::{
-        Arc, Mutex, OnceLock,
+        Arc, LazyLock, Mutex, OnceLock,
         mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender},
     },
     thread,
@@ -27,6 +27,14 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const FIRST_OPEN_RETRY_COUNT: usize = 8;
 const MAX_RETRY_DELAY_MS: u64 = 100;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Each worker thread holds a reference until it has left its module.
+static WORKER_MARKER: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
+
+/// While this is true, a process must end without its exit handlers: a module's own can crash a call in progress.
+pub fn is_hsm_in_use() -> bool {
+    Arc::strong_count(&WORKER_MARKER) > 1
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct HsmCounters {
@@ -107,10 +115,10 @@ impl HsmKey {
     fn get_worker(&self) -> &WorkerHandle {
         self.worker.get_or_init(|| {
             let ((requests, request_receiver), (exit_sender, exit)) = (mpsc::channel(), mpsc::channel());
-            let shared = Arc::clone(&self.shared);
+            let (shared, marker) = (Arc::clone(&self.shared), Arc::clone(&WORKER_MARKER));
             let run_worker = move || {
                 Worker { shared, session: None }.serve_requests(&request_receiver);
-                drop(exit_sender);
+                drop((marker, exit_sender));
             };
             if let Err(error) = thread::Builder::new().name("hsm".into()).spawn(run_worker) {
                 self.shared.record_failure(&mut lock(&self.shared.state), format!("no thread: {error}"));

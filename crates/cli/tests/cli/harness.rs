@@ -101,7 +101,8 @@ impl Workspace {
         let stdout = String::from_utf8(output.stdout).unwrap();
         assert!(
             output.status.success(),
-            "meridel {arguments}: {stdout}{}",
+            "meridel {arguments}: {}: {stdout}{}",
+            output.status,
             String::from_utf8_lossy(&output.stderr)
         );
         stdout

@@ -151,3 +151,13 @@ fn payment_waits_for_its_hsm_and_a_wrong_pin_is_tried_once() {
     wait_until(|| gateway.post_payment("gateway", 5000) == "settled");
     assert_eq!(workspace.get_balance(1), opening_balance + 1000);
 }
+
+#[test]
+fn session_that_does_not_close_changes_no_exit_code() {
+    let mut consortium = HsmConsortium::create(4);
+    consortium.start_all();
+    consortium.wait_for_state(0, "voting");
+    consortium.workspace.write_file("fault", "close");
+    consortium.workspace.settle_payment(0, "payment");
+    consortium.stop_node(0);
+}

@@ -4,6 +4,7 @@
  *   wrong    C_Sign corrupts every signature except those on the first digest, which is the probe
  *   NUMBER   C_Sign takes that many more microseconds
  *   login    C_Login blocks until the file changes
+ *   close    C_CloseSession never returns, and the module's exit handler then crashes, as SoftHSM's can
  * Each C_Login appends one byte to FAULT_PATH.logins. */
 
 #include <dlfcn.h>
@@ -12,13 +13,14 @@
 #include <string.h>
 #include <unistd.h>
 
-enum { FUNCTION_COUNT = 68, LOGIN_INDEX = 18, SIGN_INDEX = 43, DEVICE_REMOVED = 0x32, DIGEST_LENGTH = 32 };
+enum { FUNCTION_COUNT = 68, CLOSE_INDEX = 13, LOGIN_INDEX = 18, SIGN_INDEX = 43, DEVICE_REMOVED = 0x32, DIGEST_LENGTH = 32 };
 
 typedef unsigned long ulong;
 typedef struct {
     unsigned char version[2];
     void *functions[FUNCTION_COUNT];
 } FunctionList;
+typedef ulong (*Close)(ulong);
 typedef ulong (*Login)(ulong, ulong, unsigned char *, ulong);
 typedef ulong (*Sign)(ulong, unsigned char *, ulong, unsigned char *, ulong *);
 
@@ -28,6 +30,20 @@ static void read_fault(char fault[static 16]) {
     FILE *file = fopen(FAULT_PATH, "r");
     if (!file || !fgets(fault, 16, file)) fault[0] = 0;
     if (file) fclose(file);
+}
+
+static _Atomic int is_closing;
+
+__attribute__((destructor)) static void check_exit(void) {
+    if (is_closing) abort();
+}
+
+static ulong close_session(ulong session) {
+    char fault[16];
+    read_fault(fault);
+    if (!strcmp(fault, "close")) is_closing = 1;
+    while (is_closing) pause();
+    return ((Close)real_list->functions[CLOSE_INDEX])(session);
 }
 
 static ulong log_in(ulong session, ulong user_type, unsigned char *pin, ulong pin_length) {
@@ -58,6 +74,7 @@ ulong C_GetFunctionList(FunctionList **list) {
     ulong (*get_real_list)(FunctionList **) = dlsym(dlopen(REAL_MODULE, RTLD_NOW), "C_GetFunctionList");
     ulong result = get_real_list(&real_list);
     faulty_list = *real_list;
+    faulty_list.functions[CLOSE_INDEX] = close_session;
     faulty_list.functions[LOGIN_INDEX] = log_in;
     faulty_list.functions[SIGN_INDEX] = sign_digest;
     *list = &faulty_list;
