@@ -165,6 +165,19 @@ fn a_failed_backup_removes_only_its_own_files() {
     assert_eq!(output.list().unwrap(), ["other"]);
 }
 
+#[test]
+fn a_backup_that_fails_at_its_manifest_removes_its_runs_and_its_log() {
+    let (mut harness, directory) = (Harness::start(2), tempfile::tempdir().unwrap());
+    append_entries(&mut harness, 100);
+    let (root, output) =
+        (harness.disk.get_directory(ROOT), Directory::from_os_path(directory.path()).unwrap());
+    // No file can be renamed to the path of a directory.
+    let mut block_manifest = |_, _| fs::create_dir_all(directory.path().join("manifest")).unwrap();
+    let error = copy_store(&root, &output, &harness.options, &mut block_manifest).unwrap_err();
+    assert!(error.to_string().contains("os error 21"), "{error}");
+    assert_eq!(output.list().unwrap(), ["manifest"]);
+}
+
 /// Hard links need a real file system, so only the source is simulated.
 fn write_backup(
     harness: &Harness,
