@@ -727,6 +727,7 @@ mod tests {
         assert_eq!(list_sequences(&mut queue, 10), [1, 2]);
     }
 
+    /// It supplies the wrong `confirmed_time_ms` itself, so it detects only a fix in the queue.
     #[test]
     fn known_issue_later_payments_pass_an_unrecorded_refusal_if_the_local_clock_is_ahead_too() {
         let mut queue = build_queue(&[Priority::Normal; 2]);

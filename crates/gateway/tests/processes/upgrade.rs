@@ -290,17 +290,14 @@ pub fn write_ahead_log_authenticates_no_payment_that_it_copied_from_the_main_fil
     assert_eq!(list_held_ids(&gateway), ["altered", "same-page"]);
 }
 
-/// Expects the assertion on the balance to fail, since this harness has no `should_panic`.
+/// Once the known issue is fixed, both payments settle, and `assert_behind_barrier` fails.
 pub fn known_issue_a_checkpointed_version_1_payment_without_a_uetr_is_not_paid_unattended() {
     let cluster = Cluster::start();
     OldJournal::create(&cluster).add_payment(&cluster.build_batch("intact", &[(0, 5)]), None);
     let gateway = cluster.start_gateway(0);
     assert_eq!(gateway.post_json("wait_ms=0", &build_json("next", &[(0, 10)])).status, 202);
     gateway.assert_behind_barrier("next");
-    let balance = gateway.get_euro_balance();
-    let result =
-        std::panic::catch_unwind(|| assert_eq!(balance, OPENING_BALANCE - 15, "the payment is suspended"));
-    assert!(result.is_err(), "the known issue is fixed");
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE);
     assert_eq!(list_held_ids(&gateway), ["intact"]);
 }
 
