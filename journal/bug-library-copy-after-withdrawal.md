@@ -15,6 +15,7 @@ The refusal is `outside_date_window`, since released clients cannot decode a new
 
 **What stays.** The entry's date is at most tomorrow, so the ledger forgets it within a week, and a copy with a later `date` outlasts it. Remembering it for the longest hold of 366 days needs another lifetime in the duplicate table,
 its pruning and state sync. Recording it again when the copy's window opens is a race with that copy. Neither was tried. Nor does the ledger know the gateway's other forms of a retry, such as `042` for `42`, or another `date` beside a value date.
+A later withdrawal of the same content does not renew the id, as a model tester of the last fixes showed.
 A converted withdrawal keeps only hashes of another form, from which that id cannot be computed.
 `known_issue_a_library_copy_with_a_distant_date_settles_after_a_withdrawal` shows the first.
 

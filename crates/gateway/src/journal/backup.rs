@@ -54,7 +54,11 @@ impl Journal {
         [&copy_directory, &state].into_iter().try_for_each(|path| File::open(path)?.sync_all())?;
         fs::rename(&state, &output_path)?;
         File::open(parent)?.sync_all()?;
-        meridel_keystore::open_state_file(&path.with_extension(MARKER_EXTENSION))?
+        let marker_path = path.with_extension(MARKER_EXTENSION);
+        meridel_keystore::open_state_file(&marker_path)
+            .with_context(|| {
+                format!("the backup is complete, but {} cannot record its time", marker_path.display())
+            })?
             .set_modified(std::time::SystemTime::now())?;
         Ok(summary)
     }
