@@ -1,0 +1,16 @@
+# The search for intermittent tests
+
+The test programs that use real time ran repeatedly with 32 threads, at load averages of 100 to 250 on 32 cores. Further runs stopped the test process at random, delayed the system calls of random processes, or
+shifted the wall clock of all processes to several hours of the day and across midnight. That found three faults in tests:
+[the archive](bug-archiver-tests-missed-a-move.md), [the business day](bug-business-day-test-failed-in-the-morning.md) and [a strategy](bug-strategy-test-lost-its-requests.md).
+
+Four more tests failed only under injected stalls, and are unchanged:
+
+| Test | Failed | What it needs |
+|---|---|---|
+| `frozen_nodes_are_passed_over_without_a_copy` | 2 of 9 runs with stops of up to 1.5 s, 0 of 35 with 0.4 s | Its pings must end within the hedge delay of 4 s |
+| `reset_as_the_last_entry_makes_no_stale_statement_final` | 1 of 8 with 1.5 s, 0 of 7 with 0.4 s | A fresh read within `CONFIRMATION_TIMEOUT`, 2 s |
+| `a_throttled_channel_is_not_read_and_loses_nothing` | 1 of 8 with 1.5 s, 0 of 7 with 0.4 s | Its connection must stay open. It closed, probably at the link timeout of 1.5 s |
+| `limited_links` | 1 of 3 with system calls delayed by up to 200 ms, 0 of 10 without | Nodes that keep up with the load, since no batch may be refused |
+
+The last column is from the code, not from a trace.
