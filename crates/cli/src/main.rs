@@ -137,7 +137,7 @@ fn main() -> ExitCode {
         Ok(()) => 0,
         Err(error) => failure::report_failure(&error, &output),
     };
-    if meridel_keystore::is_hsm_in_use() {
+    if meridel_keystore::has_used_hsm() {
         let _ = std::io::stdout().flush();
         // SAFETY: `_exit` has no preconditions.
         #[allow(unsafe_code)]

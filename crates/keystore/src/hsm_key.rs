@@ -5,7 +5,8 @@
 
 use std::{
     sync::{
-        Arc, LazyLock, Mutex, OnceLock,
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicBool, Ordering},
         mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender},
     },
     thread,
@@ -28,12 +29,12 @@ const FIRST_OPEN_RETRY_COUNT: usize = 8;
 const MAX_RETRY_DELAY_MS: u64 = 100;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Each worker thread holds a reference until it has left its module.
-static WORKER_MARKER: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
+static HAS_STARTED_WORKER: AtomicBool = AtomicBool::new(false);
 
-/// While this is true, a process must end without its exit handlers: a module's own can crash a call in progress.
-pub fn is_hsm_in_use() -> bool {
-    Arc::strong_count(&WORKER_MARKER) > 1
+/// If true, the process must end without its exit handlers. A module's own can crash a key's thread, which may be
+/// in a slow call or in the module's thread-local destructors even after the key is dropped.
+pub fn has_used_hsm() -> bool {
+    HAS_STARTED_WORKER.load(Ordering::Relaxed)
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -115,10 +116,11 @@ impl HsmKey {
     fn get_worker(&self) -> &WorkerHandle {
         self.worker.get_or_init(|| {
             let ((requests, request_receiver), (exit_sender, exit)) = (mpsc::channel(), mpsc::channel());
-            let (shared, marker) = (Arc::clone(&self.shared), Arc::clone(&WORKER_MARKER));
+            HAS_STARTED_WORKER.store(true, Ordering::Relaxed);
+            let shared = Arc::clone(&self.shared);
             let run_worker = move || {
                 Worker { shared, session: None }.serve_requests(&request_receiver);
-                drop((marker, exit_sender));
+                drop(exit_sender);
             };
             if let Err(error) = thread::Builder::new().name("hsm".into()).spawn(run_worker) {
                 self.shared.record_failure(&mut lock(&self.shared.state), format!("no thread: {error}"));
@@ -162,7 +164,7 @@ impl ExternalKey for HsmKey {
 }
 
 impl Drop for HsmKey {
-    /// A module can crash if the process exits while it runs, so this waits for the session to close.
+    /// Waits for the session to close, so that a process that ends leaves none open on the device.
     fn drop(&mut self) {
         if let Some(WorkerHandle { requests, exit }) = self.worker.take() {
             drop(requests);

@@ -153,11 +153,13 @@ fn payment_waits_for_its_hsm_and_a_wrong_pin_is_tried_once() {
 }
 
 #[test]
-fn session_that_does_not_close_changes_no_exit_code() {
+fn exit_handler_of_a_module_changes_no_exit_code() {
     let mut consortium = HsmConsortium::create(4);
     consortium.start_all();
     consortium.wait_for_state(0, "voting");
-    consortium.workspace.write_file("fault", "close");
-    consortium.workspace.settle_payment(0, "payment");
+    for fault in ["exit", "close"] {
+        consortium.workspace.write_file("fault", fault);
+        consortium.workspace.settle_payment(0, fault);
+    }
     consortium.stop_node(0);
 }

@@ -4,7 +4,8 @@
  *   wrong    C_Sign corrupts every signature except those on the first digest, which is the probe
  *   NUMBER   C_Sign takes that many more microseconds
  *   login    C_Login blocks until the file changes
- *   close    C_CloseSession never returns, and the module's exit handler then crashes, as SoftHSM's can
+ *   exit     the module's exit handler crashes, as SoftHSM's can
+ *   close    the same, and C_CloseSession never returns
  * Each C_Login appends one byte to FAULT_PATH.logins. */
 
 #include <dlfcn.h>
@@ -32,17 +33,16 @@ static void read_fault(char fault[static 16]) {
     if (file) fclose(file);
 }
 
-static _Atomic int is_closing;
-
 __attribute__((destructor)) static void check_exit(void) {
-    if (is_closing) abort();
+    char fault[16];
+    read_fault(fault);
+    if (!strcmp(fault, "exit") || !strcmp(fault, "close")) abort();
 }
 
 static ulong close_session(ulong session) {
     char fault[16];
     read_fault(fault);
-    if (!strcmp(fault, "close")) is_closing = 1;
-    while (is_closing) pause();
+    while (!strcmp(fault, "close")) pause();
     return ((Close)real_list->functions[CLOSE_INDEX])(session);
 }
 
