@@ -475,3 +475,6 @@ The order check leaves out repeated and refused payments.
 
 After that fix its author ran five histories, three of them with five times as many resets. None broke the order, and four passed. The fifth, on a debug build at a load average of 200, had a payment without a result for 21 s against a limit of 20.
 Its logs show both gateways unable to read the history after a reset, which makes them scan all of it again.
+
+Two more model testers then ran 11 histories, nine at 751e044 and two at a4dc34a, with seed 271828 on both. They covered liars, power loss, resets of time and an upgrade from 0.3.0.
+All passed with no rule relaxed, and each detected all 78 planted violations.
