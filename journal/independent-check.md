@@ -470,7 +470,7 @@ so a repeated copy can get `overloaded` and still settle, which [guarantees.md](
 ## Check of release 0.4.0
 
 A model tester who wrote none of the code ran 16 histories on up to 9 voters on one machine, ten of them at 0c54459. They had resets of time and withdrawals, and some had liars, power loss or an upgrade from 0.3.0.
-Nine passed. Seven broke only the order of gateway payments, each time as the [bug of a wrong ledger time](bug-later-payments-pass-before-reset.md) describes. Every run detected all 78 planted violations.
+Nine passed. Seven broke only the order of gateway payments, each time as the [bug of a wrong ledger time](bugs/later-payments-pass-before-reset.md) describes. Every run detected all 78 planted violations.
 The order check leaves out repeated and refused payments.
 
 After that fix its author ran five histories, three of them with five times as many resets. None broke the order, and four passed. The fifth, on a debug build at a load average of 200, had a payment without a result for 21 s against a limit of 20.

@@ -2,7 +2,7 @@
 
 The test programs that use real time ran repeatedly with 32 threads, at load averages of 100 to 250 on 32 cores. Further runs stopped the test process at random, delayed the system calls of random processes, or
 shifted the wall clock of all processes to several hours of the day and across midnight. That found three faults in tests:
-[the archive](bug-archiver-tests-missed-a-move.md), [the business day](bug-business-day-test-failed-in-the-morning.md) and [a strategy](bug-strategy-test-lost-its-requests.md).
+[the archive](bugs/archiver-tests-missed-a-move.md), [the business day](bugs/business-day-test-failed-in-the-morning.md) and [a strategy](bugs/strategy-test-lost-its-requests.md).
 
 Four more tests failed only under injected stalls, and are unchanged:
 

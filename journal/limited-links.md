@@ -82,7 +82,7 @@ so the nodes were short of processor time as well as bandwidth.
 `saturated-links` found one fault: a node shed, as excess, batches that it had forwarded in an earlier view, so 28 of 33,000 refused batches
 settled after all.
 
-The tests run `saturated-links` and `slow-site` on 7 voters. Two other small versions were [at first left out](bug-saturated-links-test.md), because the node then failed them now and then:
+The tests run `saturated-links` and `slow-site` on 7 voters. Two other small versions were [at first left out](bugs/saturated-links-test.md), because the node then failed them now and then:
 
 - `limited-links --voters 7 --link-mbit-s 10 --rate 400` on two cores changed the view in its first second in 2 of 4 runs, as the load stepped up from nothing.
 - `saturated-links --voters 7 --link-mbit-s 4 --rate 1000` had a second without a commit in 2 of 34 runs. At 10 Mbit/s the longest pause in 14 runs was 524 ms.

@@ -14,6 +14,6 @@ I am a model, and wrote none of the reviewed changes. I compared 7b5972a with 8d
 | Four strategies that were ported with smaller attacks | Yes | The earlier files are back under new names. |
 | `abandoned-large-blocks` | Yes | Its lost rule changed a proposal's `routing`, which no replica reads any more. |
 | `large-batch-flood` | **No; restored** | One rule had been limited to late in a view. The earlier file is now `large-forward-flood`, and passes. |
-| `throttled-forwards` | **No; restored** | Its successor throttles only lanes. On handoffs without lanes, it [fails](bug-throttling-leader.md). |
-| Unusable log records | Yes | That code is gone, and [a scenario](bug-replay-dropped-the-log.md) reaches the suspended replay that replaces it. |
+| `throttled-forwards` | **No; restored** | Its successor throttles only lanes. On handoffs without lanes, it [fails](bugs/throttling-leader.md). |
+| Unusable log records | Yes | That code is gone, and [a scenario](bugs/replay-dropped-the-log.md) reaches the suspended replay that replaces it. |
 | `false_pull_responses_reach_honest_nodes` | Yes | It requires the same counter in eight seeds. Dropping honest responses makes that easier to reach, but the case only shows that the lie arrives; the strategy still runs unaided in both tests of damage. |

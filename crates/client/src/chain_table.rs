@@ -1,7 +1,7 @@
 //! Where the batches of one client are in flight, so that a batch can follow its predecessor.
 //!
 //! A node can only hold a batch whose predecessor it lacks, so a copy that goes ahead of the predecessor
-//! is wasted load. See journal/bug-chain-failover.md.
+//! is wasted load. See journal/bugs/chain-failover.md.
 
 use std::sync::{Mutex, MutexGuard};
 

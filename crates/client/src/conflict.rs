@@ -1,4 +1,4 @@
-//! Decides whether a conflict hides a copy that was paid with derived UETRs. See journal/bug-false-conflict.md.
+//! Decides whether a conflict hides a copy that was paid with derived UETRs. See journal/bugs/false-conflict.md.
 
 use meridel_types::{Batch, Entry, ErrorCode, Receipt, api::Request, search_history};
 

@@ -202,7 +202,7 @@ fn rules_version_3_executes_no_retry_as_a_conflict() {
     }
 }
 
-/// A library's retry has the same bytes. See journal/bug-late-batch-after-reset.md.
+/// A library's retry has the same bytes. See journal/bugs/late-batch-after-reset.md.
 #[test]
 fn a_batch_without_a_history_check_can_be_retried_after_a_reset() {
     let mut fixture = Fixture::new(4, 1);

@@ -36,7 +36,7 @@ fn a_seed_determines_the_whole_run() {
 }
 
 /// Panics for the first of `seeds` that fails a check. Any change to the replica alters each run, so one seed alone
-/// could pass by chance. See journal/bug-campaign-limits.md.
+/// could pass by chance. See journal/bugs/campaign-limits.md.
 fn require_passing_seeds(seeds: &[u64]) {
     for &seed in seeds {
         let options = CampaignOptions {
@@ -79,7 +79,7 @@ fn schedules_with_observers_slow_leaders_and_lagging_nodes_keep_their_limits() {
     require_passing_seeds(&[416_908, 428_326, 468_767]);
 }
 
-/// journal/bug-campaign-limits.md has the cause of each.
+/// journal/bugs/campaign-limits.md has the cause of each.
 #[test]
 #[should_panic(expected = "misses a limit")]
 fn known_issue_rare_schedules_miss_a_limit_on_progress() {

@@ -136,7 +136,7 @@ fn no_kept_strategy_does_lasting_damage_without_lanes() {
     assert!(damage.is_empty(), "{damage}");
 }
 
-/// The limit is that of `describe_damage`. See journal/bug-throttling-leader.md.
+/// The limit is that of `describe_damage`. See journal/bugs/throttling-leader.md.
 #[test]
 #[should_panic(expected = "more than triples p99")]
 fn known_issue_a_leader_throttles_a_few_banks_without_lanes() {
@@ -339,7 +339,7 @@ fn false_pull_responses_reach_honest_nodes() {
     });
 }
 
-/// See journal/bug-faulty-leaders-without-lanes.md.
+/// See journal/bugs/faulty-leaders-without-lanes.md.
 #[test]
 fn the_leader_avoids_silent_relays_and_keeps_its_view_at_peak_load() {
     (0..4).into_par_iter().for_each(|seed| {

@@ -187,7 +187,7 @@ fn a_node_proves_its_members_after_a_restart_from_a_checkpoint_at_the_boundary()
     Ok(())
 }
 
-/// The manual has a bank delete its old voting key after such a read. See journal/bug-voting-key-deleted-early.md.
+/// The manual has a bank delete its old voting key after such a read. See journal/bugs/voting-key-deleted-early.md.
 #[test]
 fn a_read_after_the_receipt_of_a_motion_makes_its_epoch_durable_at_a_quorum() -> TestResult {
     for seed in 0..10 {

@@ -95,7 +95,7 @@ fn start_after_used_allowance(leader_offset_ms: i64) -> Result<Cluster, Violatio
     Ok(cluster)
 }
 
-/// See journal/bug-late-leader-clock-repeats-batch.md.
+/// See journal/bugs/late-leader-clock-repeats-batch.md.
 #[test]
 fn a_batch_is_not_repeated_while_ledger_time_is_in_a_minute_without_allowance() -> TestResult {
     for (leader_offset_ms, expected_code) in [(0, None), (-20_000, Some(ErrorCode::AllowanceExceeded))] {
@@ -114,7 +114,7 @@ fn a_batch_is_not_repeated_while_ledger_time_is_in_a_minute_without_allowance() 
     Ok(())
 }
 
-/// See journal/bug-late-leader-clock-repeats-batch.md.
+/// See journal/bugs/late-leader-clock-repeats-batch.md.
 #[test]
 #[should_panic(expected = "copies of a batch that is due")]
 fn known_issue_a_due_batch_is_repeated_while_the_leaders_clock_is_behind() {

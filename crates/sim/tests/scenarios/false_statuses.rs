@@ -126,7 +126,7 @@ impl Interceptor for TemporaryInterceptor {
     }
 }
 
-/// See journal/bug-former-liar.md.
+/// See journal/bugs/former-liar.md.
 #[test]
 fn a_voter_that_has_stopped_lying_completes_a_quorum_without_a_new_connection() -> TestResult {
     const LIAR: NodeIndex = 3;

@@ -254,7 +254,7 @@ fn a_node_with_a_full_lane_hands_off_a_large_batch_only_if_no_lane_carries_it() 
     Ok(())
 }
 
-/// A client asks further nodes after at most 4 s. See journal/bug-large-batch-copies.md.
+/// A client asks further nodes after at most 4 s. See journal/bugs/large-batch-copies.md.
 #[test]
 #[should_panic(expected = "copies of one batch")]
 fn known_issue_each_node_that_a_client_asks_sends_a_large_batch_again() {
@@ -274,7 +274,7 @@ fn known_issue_each_node_that_a_client_asks_sends_a_large_batch_again() {
     assert!(copy_count < 2, "the leader has received {copy_count} copies of one batch");
 }
 
-/// See journal/bug-large-window-collapse.md.
+/// See journal/bugs/large-window-collapse.md.
 #[test]
 #[should_panic(expected = "large batches have no receipt")]
 fn known_issue_saturated_processors_slow_large_batches_on_idle_links() {

@@ -149,7 +149,7 @@ fn sixty_five_voters_on_10_mbit_s_carry_their_load_again_after_a_pause_of_the_le
     Ok(())
 }
 
-/// The load is half of what the links allow. See journal/bug-unstaged-batches-end-views.md.
+/// The load is half of what the links allow. See journal/bugs/unstaged-batches-end-views.md.
 #[test]
 #[should_panic(expected = "for its receipt on 10 Mbit/s")]
 fn known_issue_batches_below_the_staging_limit_wait_long_on_slow_links() {

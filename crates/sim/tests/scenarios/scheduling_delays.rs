@@ -65,7 +65,7 @@ fn the_ledger_adapts_to_scheduling_delays_that_pings_reveal_quickly() -> TestRes
     Ok(())
 }
 
-/// A round of pings takes as long as with 151 voters. See journal/bug-scheduling-delays.md.
+/// A round of pings takes as long as with 151 voters. See journal/bugs/scheduling-delays.md.
 #[test]
 fn a_large_cluster_adapts_to_scheduling_delays() {
     let counts = measure_commits(Scenario { ping_interval_ms: 600, ..DEFAULT_SCENARIO }).unwrap();

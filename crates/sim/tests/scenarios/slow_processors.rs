@@ -1,4 +1,4 @@
-//! Voters without lanes whose processors cannot carry the load. See journal/bug-handoffs-wait-under-overload.md.
+//! Voters without lanes whose processors cannot carry the load. See journal/bugs/handoffs-wait-under-overload.md.
 
 use meridel_replica::VoteRouting;
 use meridel_sim::{Capacity, LoadOptions, LoadReport, MILLISECOND_US, PROGRESS_TIMEOUT_US, Violation};

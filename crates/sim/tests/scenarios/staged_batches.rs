@@ -369,7 +369,7 @@ fn false_inventories_and_staged_proposals_stop_no_batch() -> TestResult {
     Ok(())
 }
 
-/// See journal/bug-censored-observer.md.
+/// See journal/bugs/censored-observer.md.
 #[test]
 #[should_panic(expected = "waits over")]
 fn known_issue_an_observers_large_batch_waits_a_term_for_a_censoring_leader() {
@@ -415,7 +415,7 @@ fn staged_batches_on_slow_links_leave_room_for_blocks() -> TestResult {
 }
 
 /// Each source may have one fragment in transit. Simulated links drop no packet, so this checks the cause.
-/// See journal/bug-staged-batches-fill-links.md.
+/// See journal/bugs/staged-batches-fill-links.md.
 #[test]
 fn concurrent_downloads_do_not_overflow_a_link_of_2_mbit_s() {
     let mut cluster = start_relayed_cluster(2).unwrap();
@@ -567,7 +567,7 @@ fn a_batch_whose_upload_outlasts_a_view_commits_in_the_next_one() -> TestResult 
     Ok(())
 }
 
-/// One copy takes 38 s. See journal/bug-slow-origin-never-commits.md.
+/// One copy takes 38 s. See journal/bugs/slow-origin-never-commits.md.
 #[test]
 #[should_panic(expected = "waits over")]
 fn known_issue_uploads_to_successive_leaders_share_a_slow_link() {

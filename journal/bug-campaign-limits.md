@@ -1,85 +1,0 @@
-# Simulated schedules missed a limit on progress
-
-**Found** by a model tester of progress: 24 of the first 60,000 schedules failed at 8dac8b7, and 18 at 53313e4. All pass at 0c54459, under the same limits. Their failures guided the fixes, so only later seeds show the remaining rate.
-[guarantees.md](../docs/guarantees.md#long-campaigns) has the last run.
-
-    crates/sim/run campaign --schedules 60000 --max-failures 200 --allow-unreached
-
-Any change to the replica alters each run, so a seed applies only to its commit. Each test named below failed with the fixes turned off together.
-
-| Seeds | Cause | Fix | Test |
-|---|---|---|---|
-| 1890, 23300, 48276 | Under overload, only a carrier that drops handoffs has a free lane. A late batch went to another such carrier, for 2.5 s each. | An old batch takes the own lane, whose least window is larger in small clusters. A carrier with an old batch is avoided. | `a_batch_that_carriers_drop_under_overload_is_answered_in_time` |
-| 9325, 13576 | Each view change restarted the timer of a lost batch. | Time with commits always counts. | `view_changes_do_not_hide_a_lost_batch_while_others_commit` |
-| 51001, 54624, 55670 | The backlog aged only with commits, so failed views and a lagging node stopped the refusals. | All time counts for 3 s after overload. Lag is measured against every claim. | `overload_is_refused_in_time_although_commits_pause` |
-| 49822 | The first handoff windows of 31 origins hold 2 MB. | While most lanes are full, recent commits bound the handoffs. | `while_most_lanes_are_full_an_origin_hands_off_only_what_has_recently_committed` |
-| 21106, 52658 | Every waiting proof and motion was verified again at intervals and after each decision, which filled slow processors under BLS. | The ledger remembers what it has verified, and the periodic check covers only expiry. | `waiting_proofs_and_motions_are_not_verified_again_and_still_expire` |
-| 59602 | Without lanes, large batches never grew the window after a stall, so one left in each round trip. | They do. | `large_batches_restore_the_handoff_window_after_a_stall_without_lanes` |
-| 58312 | One slow sync kept an idle node's view timeout at 2 s. | The estimate decays. | `the_estimated_sync_time_decays_while_no_sync_runs` |
-| 231554, 250122, during these fixes | With blocks of one item, each copy of a committed batch took a block. | A block after skipped copies may be larger. | `copies_of_committed_batches_do_not_take_a_small_block_each` |
-| 4849, at 86bf401 | Without lanes, expired watched batches were dropped one in each turn of 0.4 s. No request waited. | The first one makes the node check all. | `watched_batches_that_expire_together_are_dropped_together`: 18 of 20 remain after 1 s without it |
-
-In 7359 and 19495, a faulty leader ignored a large batch that nobody timed. They, 11758 and 50455 pass since the fixes for [faulty leaders](bug-faulty-leaders-without-lanes.md) and
-[large batches](bug-large-batch-without-lanes.md) without lanes.
-
-**Cost.** A debtor that was overloaded just before an outage is refused during it, instead of being queued. While most lanes are full, a starved batch becomes inline work after 2.5 s instead of about 1 s.
-
-## Beyond the first 60,000
-
-| Seeds that ran | Commit | Failures |
-|---|---|---|
-| 0 to 59,999 | 22f08dc, and again ce048ba | 4849, both times |
-| 0 to 59,999 | The replicas of 65ccaf3, 8f863f8, 0c54459, 4b2eedd and 71c1cae | None |
-| 60,000 to 149,999 | 65ccaf3 | 90183, 106200, 113333, 120456, 137696, each of which also fails at dcb8d30 |
-| 60,000 to 299,999 | 7b5972a | 72379, 81249, 90183, 106200, 120273, 126239, 145529, 155218, 172809, 177261, 197375, 199524, 201203, 201250, 213581, 224250, 225717, 229828, 235062, 238656, 260669, 264963, 297305 |
-| 300,000 to 344,999 | A draft of 91aa3dd | None |
-| 345,000 to 484,999 | ef9d665 | 349144, 412068, 416908, 419437, 428326, 466238, 468767 |
-| 485,000 to 559,999 | The replica of 9eff226 | 486279, 492555, 542548, 548393 |
-| 560,000 to 564,999 | 7c1d41d, with drafts of 600c390 and of a further change without lanes | 563391 |
-| 565,000 to 574,999 | 22f08dc | 566694 |
-| 575,000 to 624,999 | ce048ba | 597186, 609662 |
-| 625,000 to 744,999 | 8f863f8 | 658273, 728945 |
-
-Seeds 72379, 145529 and 238656 failed a safety check [by a fault of the checker](bug-checker-missed-certificate.md). All other failures are limits on progress. These causes are fixed, though a seed that passes afterwards may only have shifted:
-
-| Seeds | Cause |
-|---|---|
-| 4849 | [A burst behind small blocks](bug-burst-behind-small-blocks.md) |
-| 416908 | [A debtor's used-up allowance](bug-allowance-counts-as-junk.md) |
-| 428326, 563391, 566694 | [The least credit on idle links](bug-least-credit-on-idle-links.md) |
-| 468767 | [Receipts at a lagging node](bug-receipts-wait-at-lagging-node.md) |
-| 30858 | [A muted relay](bug-muted-relay.md) |
-| 81249, 349144 | [Votes fill a slow downlink](bug-votes-fill-slow-downlink.md) |
-| 120273 | [Repeated pulls](bug-repeated-pulls.md) |
-| 126239, and probably 177261 and 225717 | [A backlog of motions](bug-motions-end-views.md) |
-| 155218, 201203 | [The least window of a large lane](bug-large-window-collapse.md) |
-| 172809, 197375, 199524 | [A late `predecessor_missing`](bug-orphan-outlasts-backoff.md) |
-| 264963 | The schedule looked for a ledger time that is ahead before a block in flight had committed, and so submitted no reset. It now looks again. |
-
-## Open
-
-`known_issue_rare_schedules_miss_a_limit_on_progress` is expected to fail. It ends at its first failing seed, and a change to the replica can shift them all. No fix was tried for these, except as noted.
-
-| Seeds that fail at 0c54459 | What the trace shows |
-|---|---|
-| 224250, 486279 | [An observer's censored large batch](bug-censored-observer.md), whose fix was reverted. |
-| 90183 | With lanes, one owner sends 28 copies of a batch of over 200 kB on 10 Mbit/s. All is answered after 8.2 s. |
-| 106200 | With `relay_count = 1` on 10 Mbit/s, seven of 22 voters delay messages. It passed with [another relay in each view](bug-muted-relay.md), which failed other tests. All is answered after 6.5 s. |
-| 229828, 597186 | With 30 or 31 voters, some faulty, on 10 Mbit/s, timeouts of 50 ms end most views. All is answered after 11.7 and 7.7 s. |
-| 113333 | A liar ignores the request for a node's first missing entries. The node buffers all later ones at its link's full rate, and asks again only then. |
-| 120456 | Under overload, a leader withholds its cuts from one owner, whose lane grows to 900 kB. After the lane's restart, the oldest batches are placed last. |
-| 658273 | After a long outage without lanes, backoffs of up to 2.7 s remain, and a twin's view uses one up. |
-| 728945 | With BLS and blocks of 2 kB, a voter's slow processor does not catch up under load, as below. |
-| 542548, 548393 | Under overload, with a twin and slow links, most views fail. A batch waits 5.8 s, or 21% of the allowed rate commits. |
-
-The nine seeds of that test still failed at ea03a85. Their settings and the causes above share nothing that one small change would remove. A change that alters every schedule would also draw about two new failures among the first 60,000.
-
-These pass at 0c54459 although nothing has removed their cause:
-
-| Seeds | What the trace showed |
-|---|---|
-| 412068, 492555, 609662 | With BLS and small blocks, a voter's slow processor cannot check the signatures of all blocks. It falls behind again after each catch-up, in 609662 for as long as the load lasts. |
-| 466238 | Faulty voters and terms of 100 ms on 10 Mbit/s delay large batches without lanes for 19 s. |
-| 137696, 419437 | Twins under overload, as above. |
-
-The times to the last answer are from dcb8d30 with the limit lifted. I did not trace the other failed seeds.
