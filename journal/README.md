@@ -1,0 +1,79 @@
+# Journal
+
+Each file records one design decision: the problem, every option with its numbers, and what failed. Figures are those of their day;
+[docs/](../docs) describes the present product. [bugs/](bugs) has a short file on the cause of each bug.
+
+## Consensus and membership
+
+- [How voters change while decisions are in flight](reconfiguration.md)
+- [Complaints before timeouts, and pulling what is claimed](view-change.md)
+- [Ed25519 lists or BLS multisignatures](signature-schemes.md)
+- [Versions of the ledger's rules](rule-versions.md)
+- [Recovering from a ledger time that is ahead](time-reset.md)
+- [A lost disk is no answer](lost-disks.md)
+- [State sync](state-sync.md)
+- [Catch-up on slow links and among hostile members](catch-up-transfers.md)
+- [Budgets that another member can spend](member-budgets.md)
+
+## Data path and speed
+
+- [Baseline](baseline.md)
+- [Vote routing, pacing and the path of a block](routing.md)
+- [Lanes: payload leaves the leader](lanes.md)
+- [Flow control](flow-control.md)
+- [Large clusters, local networks and catch-up after the change to lanes](without-lanes.md)
+- [The peer network and the node's loop](peer-network.md)
+- [Execution and storage for each batch](ordering-thread.md)
+- [Ed25519 verification with tables](ed25519-tables.md)
+- [The highest rate on one machine](throughput.md)
+- [31 to 1,000 voters on separate machines](scale.md)
+- [Measurements](measurements.md)
+
+## Storage
+
+- [The write-ahead log](write-ahead-log.md)
+- [History and the duplicate table on disk](history-storage.md)
+- [The UETR table](uetr-table.md)
+- [Repairing the history from peers that are damaged too](history-repair.md)
+- [Incremental backups](incremental-backups.md)
+
+## Payments and the gateway
+
+- [When the gateway signs a payment](gateway-payments.md)
+- [The gateway's journal](gateway-journal.md)
+- [Running a gateway: priorities, failover, backups and speed](gateway-operations.md)
+- [One table for repeated payments](repeated-payments.md)
+- [Every day is the bank's business day](business-days.md)
+- [Reading payment files](payment-files.md)
+- [No instruction in a payment file is ignored](payment-instructions.md)
+
+## Clients
+
+- [The client API beside the replica](client-api.md)
+- [The verifying client](client.md)
+- [What one client can take of a node](client-limits.md)
+- [The Python client](python-client.md)
+- [An index of the history](history-index.md)
+- [Input validation in the formats](input-validation.md)
+
+## Operation
+
+- [Keys in an HSM](hsm.md)
+- [Reloading tokens and certificates](credential-reload.md)
+- [Failing over a node](second-site.md)
+- [Telling whether the ledger can commit](console-health.md)
+
+## Testing
+
+- [The lab: load generator, history checker and drills](lab.md)
+- [Limited links in the lab, and clients under overload](limited-links.md)
+- [Bugs found by the simulator](simulation-bugs.md)
+- [Links and processors in the simulator](simulated-capacity.md)
+- [A search for strategies of faulty members](adversary-search.md)
+- [Model checking the production signer](model-checking.md)
+- [Testing that no payment is doubled or misreported](payment-tests.md)
+- [Independent check](independent-check.md)
+- [Why the checks missed a stall, a fork and twelve other faults](missed-faults.md)
+- [A model's review of changed fault tests](review-of-restored-tests.md)
+- [The search for intermittent tests](intermittent-tests.md)
+- [Leads that nobody has reproduced or ruled out](open-leads.md)
