@@ -12,8 +12,11 @@ use meridel_types::{
 };
 
 use crate::{
-    Vote, aggregation::Aggregation, chain::BlockKey, handover::Grant, leader_budgets::BlockBudget,
-    publishing::Publishing, relay::Relaying,
+    Vote,
+    data_path::leader_budgets::BlockBudget,
+    ordering::chain::BlockKey,
+    overlay::{aggregation::Aggregation, publishing::Publishing, relay::Relaying},
+    view_change::handover::Grant,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -102,7 +105,7 @@ pub(crate) struct ViewState {
     pub needs_handover: bool,
     /// Since when this node has had a backlog while the leader withholds credit.
     pub credit_withheld_since_us: Option<u64>,
-    pub omissions: crate::omissions::Omissions,
+    pub omissions: crate::data_path::omissions::Omissions,
     pub next_starvation_check_us: u64,
     pub next_recheck_us: u64,
     pub has_invalid_proposal: bool,

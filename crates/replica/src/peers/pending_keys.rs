@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use meridel_types::{BankId, Member};
 
-use crate::{Output, Replica, Store, chain::compute_block_key};
+use crate::{Output, Replica, Store, ordering::chain::compute_block_key};
 
 /// How long each of a peer's two keys is tried. A closing block usually commits much sooner.
 const KEY_INTERVAL_US: u64 = 2_000_000;

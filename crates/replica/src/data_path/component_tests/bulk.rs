@@ -1,0 +1,59 @@
+use meridel_types::BankId;
+
+use super::support::*;
+use crate::{Fragment, Message, data_path::timing::Timing, sync::bulk::Bulk};
+
+fn enqueue_bytes(bulk: &mut Bulk, recipient: usize, byte_count: usize) {
+    let fragment = Fragment { offset: 0, is_last: true, bytes: vec![0; byte_count] };
+    bulk.enqueue_message(get_bank(recipient), Message::Fragment(fragment.into()));
+}
+
+/// Polls in each millisecond of `times_ms`, and returns the recipient and the size of each message.
+fn take_messages(
+    bulk: &mut Bulk,
+    times_ms: std::ops::Range<u64>,
+    outbound_queue_us: u64,
+) -> Vec<(BankId, usize)> {
+    let mut sent = Vec::new();
+    for time_ms in times_ms {
+        let timing = Timing { outbound_queue_us, ..build_timing(1_000 * time_ms) };
+        while let Some((recipient, message)) = bulk.take_due_message(&timing) {
+            sent.push((recipient, message.compute_encoded_length()));
+        }
+    }
+    sent
+}
+
+#[test]
+fn the_pace_follows_the_queue_to_the_voters_and_never_stops() {
+    // The queue, and the expected bytes in the 200 ms after 800 ms of it.
+    for (queue_us, expected) in [(0, 10_000_000..21_000_000), (50_000, 16_000..80_000)] {
+        let mut bulk = Bulk::default();
+        (1..8).for_each(|recipient| enqueue_bytes(&mut bulk, recipient, 15 << 20));
+        take_messages(&mut bulk, 0..800, queue_us);
+        let byte_count: usize =
+            take_messages(&mut bulk, 800..1_000, queue_us).iter().map(|(_, length)| length).sum();
+        assert!(expected.contains(&byte_count), "{byte_count} bytes with a queue of {queue_us} us");
+    }
+}
+
+#[test]
+fn a_short_response_does_not_wait_for_a_long_one() {
+    let mut bulk = Bulk::default();
+    enqueue_bytes(&mut bulk, 1, 8 << 20);
+    take_messages(&mut bulk, 0..10, 0);
+    enqueue_bytes(&mut bulk, 2, 100);
+    assert_eq!(take_messages(&mut bulk, 10..20, 0)[0].0, get_bank(2));
+    assert_eq!([1, 2].map(|index| bulk.has_queued(get_bank(index))), [true, false]);
+}
+
+#[test]
+fn a_closed_connection_loses_only_its_own_messages() {
+    let mut bulk = Bulk::default();
+    (1..3).for_each(|recipient| enqueue_bytes(&mut bulk, recipient, 100_000));
+    bulk.drop_messages(get_bank(1));
+    assert_eq!(bulk.find_deadline_us(), Some(0));
+    let sent = take_messages(&mut bulk, 0..100, 0);
+    assert!(sent.len() > 1 && sent.iter().all(|(recipient, _)| *recipient == get_bank(2)));
+    assert_eq!(bulk.find_deadline_us(), None);
+}

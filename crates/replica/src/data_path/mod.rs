@@ -1,0 +1,440 @@
+//! Connects the components of the data path: the outbox, the carrier, the lanes and the packets.
+
+pub(crate) mod admission;
+pub(crate) mod carrier;
+#[cfg(test)]
+mod component_tests;
+pub(crate) mod cuts;
+pub(crate) mod fair_queue;
+pub(crate) mod inline_work;
+pub(crate) mod lanes;
+pub(crate) mod leader_budgets;
+pub(crate) mod omissions;
+pub(crate) mod outbox;
+pub(crate) mod pacing;
+pub(crate) mod packets;
+pub(crate) mod pulls;
+mod selection;
+pub(crate) mod staging;
+pub(crate) mod timing;
+pub(crate) mod window;
+
+use std::sync::Arc;
+
+use meridel_types::{BankId, Hash, SignedBatch};
+
+use crate::{
+    Acknowledgments, Channel, LaneData, LaneId, LaneStatus, Message, Output, Replica, SizeClass, Status,
+    Store, VerificationResult,
+    data_path::{
+        carrier::{Carrier, SenderRole},
+        lanes::{Cutter, Lanes, Quorums},
+        outbox::Route,
+        packets::Packet,
+        pulls::Pulls,
+        timing::Timing,
+    },
+};
+
+/// Waking another thread costs more than verifying this much.
+const MAX_INLINE_JOB_BYTES: usize = 6 << 10;
+/// Lane data waits for a prepare vote's packet, but only this much of a block interval.
+const SPACING_PERCENT: u64 = 150;
+/// The copy for a distant leader is on the critical path. The others have the cut's hop to spare.
+const LEADER_SPACING_US: u64 = 2_000;
+/// On a local network every delay is on the critical path. Only the leader gets lane data before the cut.
+const LOCAL_LEADER_PACKETS_PER_BLOCK: u64 = 4;
+const NEAR_HANDOFF_SPACING_US: u64 = 4_000;
+/// Without lanes, a node hands off to the leader at most twice for each block.
+const HANDOFF_SPACING_PER_VOTER_US: u64 = 75;
+/// On a local network a handoff costs a hop and a verification, and gains nothing until the own lane is saturated.
+const LOCAL_HANDICAP_BYTES: u64 = 512 << 10;
+const MAX_HANDOFF_BYTES: usize = 256 << 10;
+/// What an invalid batch costs its owner beyond its bytes, for the signature checks that find it.
+const REJECTION_COST_BYTES: u64 = 16 << 10;
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn get_timing(&self) -> Timing {
+        let (inbound_queue_us, outbound_queue_us) = self.packets.get_median_queues_us();
+        Timing {
+            now_us: self.now.monotonic_us,
+            round_trip_us: self.peers.quorum_distance_us,
+            inbound_queue_us,
+            outbound_queue_us,
+            timeout_us: self.compute_base_timeout_us(),
+        }
+    }
+
+    pub(crate) fn find_voter(&self, bank: BankId) -> Option<usize> {
+        self.epoch.membership.find_index(bank).map(usize::from)
+    }
+
+    /// Lanes belong to one epoch, so each origin places its batches again.
+    pub(crate) fn restart_data_path(&mut self) {
+        let (quorums, has_lanes) = (Quorums::from(&*self.epoch.membership), self.has_lanes());
+        let own_index = self.find_voter(self.config.bank).filter(|_| has_lanes);
+        let seed = Hash::digest_parts(&[&self.generate_nonce().0]);
+        self.lanes = Lanes::new(self.epoch.membership.get_epoch(), quorums, own_index, seed);
+        (self.cutter, self.pulls, self.carrier) =
+            (Cutter::new(&self.lanes), Pulls::new(quorums), Carrier::default());
+        self.pacing.enter_epoch(quorums, has_lanes);
+        self.inline_work.set_voter_count(quorums.voter_count);
+        self.inline_work.set_lanes(has_lanes);
+        self.packets.set_voters(&self.epoch.other_voters, self.config.bank);
+        self.packets.drop_handoffs();
+        self.packets.expedite_packets();
+        self.outbox.repeat_placements(|_| true, self.now.monotonic_us);
+        self.carrier.set_voter_count(quorums.voter_count);
+        self.outbox.enter_epoch(self.lanes.is_active(), quorums.fault_bound);
+    }
+
+    /// With lanes, a view change resends nothing: the new leader only needs the acknowledgments.
+    pub(crate) fn enter_data_path_view(&mut self) {
+        let now_us = self.now.monotonic_us;
+        self.select_data_path();
+        self.pulls.enter_view(self.view.number);
+        self.inline_work.enter_view(self.is_leader(), now_us);
+        self.follow_branch(crate::ordering::chain::get_block_key(self.epoch.signer.get_highest()));
+        self.lanes.restart_timers();
+        self.outbox.enter_view(now_us);
+        self.enter_staging_view();
+        if self.lanes.is_active() && !self.is_leader() {
+            self.packets.schedule_packet(self.view.leader, now_us);
+        } else if !self.has_lanes() {
+            self.carrier = Carrier::default();
+            self.packets.drop_handoffs();
+            if self.view.follows_timely_view {
+                self.outbox.repeat_placements(|_| true, now_us);
+            } else {
+                self.outbox.change_leader(self.epoch.members.len(), self.compute_base_timeout_us(), now_us);
+            }
+        }
+    }
+
+    pub(crate) fn handle_data_path_connection(&mut self, bank: BankId, is_connected: bool) {
+        self.review_data_path();
+        self.packets.reset_path(bank);
+        self.bulk.drop_messages(bank);
+        self.handle_staging_connection(bank, is_connected);
+        self.outbox.repeat_placements(|carrier| carrier == bank, self.now.monotonic_us);
+        if let Some(voter) = self.find_voter(bank) {
+            self.lanes.reset_peer(voter);
+        }
+        if is_connected && bank == self.view.leader {
+            self.inline_work.mark_unsent();
+        }
+    }
+
+    /// A node that is far behind would only collect data that it cannot use.
+    fn takes_lane_data(&self) -> bool {
+        self.lanes.is_active() && !self.chain.is_detached() && !self.is_recovering()
+    }
+
+    pub(crate) fn compute_spacing_us(&self) -> u64 {
+        self.choose_block_interval_us().max(1_000) * SPACING_PERCENT / 100
+    }
+
+    /// Schedules a packet that waits for the next prepare vote, if one is to be expected.
+    pub(crate) fn schedule_spaced_packet(&mut self, bank: BankId) {
+        self.packets.schedule_spaced_packet(bank, self.compute_spacing_us());
+    }
+
+    pub(crate) fn handle_status(&mut self, sender: BankId, status: &Status) {
+        let now_us = self.now.monotonic_us;
+        if !self.packets.record_status(sender, status, now_us) {
+            return;
+        }
+        if status.needs_reply {
+            self.schedule_spaced_packet(sender);
+        }
+        if let Some(voter) = self.find_voter(sender) {
+            self.lanes.record_status(voter, status, now_us);
+            self.outbox.record_status(sender, status.lanes.unwrap_or_default(), status.echo_us, now_us);
+        }
+    }
+
+    pub(crate) fn handle_lane_data(&mut self, sender: BankId, data: &LaneData) {
+        self.schedule_spaced_packet(sender);
+        let Some(owner) = self.find_voter(sender) else { return };
+        let had_unused_batch = self.lanes.has_unused_batch(LaneId::new(owner, data.class));
+        let (new_bytes, mut dropped_bytes) = match self.takes_lane_data() {
+            true => self.lanes.receive_data(owner, data, self.now.monotonic_us),
+            false => (0, 0),
+        };
+        let mut refunded_bytes = new_bytes;
+        if data.class == SizeClass::Large {
+            self.outbox.record_large_lane_growth(sender, new_bytes as u64);
+            let unused_bytes = data.bytes.len() - new_bytes + dropped_bytes as usize;
+            // A correct owner restarts a lane with a complete batch if an outage keeps that from being ordered.
+            let is_withdrawal = had_unused_batch
+                && dropped_bytes > 0
+                && self
+                    .peers
+                    .by_bank
+                    .get_mut(&sender)
+                    .is_some_and(|peer| !std::mem::take(&mut peer.was_disconnected));
+            if !is_withdrawal && self.exempt_interruption(sender, Channel::Control, unused_bytes) {
+                (refunded_bytes, dropped_bytes) = (data.bytes.len(), 0);
+            }
+        }
+        self.refund_bytes(sender, Channel::Control, refunded_bytes);
+        self.charge_waste(sender, dropped_bytes);
+    }
+
+    pub(crate) fn handle_acknowledgments(&mut self, sender: BankId, acknowledgments: &Acknowledgments) {
+        if let Some(voter) = self.find_voter(sender) {
+            self.cutter.record_acknowledgments(voter, acknowledgments, self.now.monotonic_us);
+        }
+    }
+
+    /// Verifies a little lane data at once, and gives more to the driver.
+    pub(crate) fn verify_lane_data(&mut self) {
+        let mut jobs = self.lanes.take_jobs(&self.chain.ledger);
+        jobs.iter_mut().for_each(|job| job.key_hasher = self.store.get_key_hasher());
+        let is_inline = jobs.iter().map(|job| job.count_bytes()).sum::<usize>() <= MAX_INLINE_JOB_BYTES;
+        for job in jobs {
+            if is_inline {
+                self.finish_verification(job.run())
+            } else {
+                self.outputs.push(Output::Verify(job))
+            }
+        }
+    }
+
+    pub(crate) fn finish_verification(&mut self, result: VerificationResult) {
+        for (owner, byte_count) in self.lanes.finish_job(result, self.now.monotonic_us) {
+            self.count_event("invalid_lane_data");
+            self.charge_waste(self.epoch.get_bank(owner as _), byte_count + REJECTION_COST_BYTES);
+        }
+        self.schedule_acknowledgments();
+    }
+
+    /// A voter that has timed out reports to the next leader, which can then fill its first block.
+    fn get_acknowledged_leader(&self) -> BankId {
+        self.epoch.find_leader(self.view.number + u64::from(self.epoch.signer.has_timed_out()))
+    }
+
+    pub(crate) fn schedule_acknowledgments(&mut self) {
+        let leader = self.get_acknowledged_leader();
+        if self.lanes.is_active() && leader != self.config.bank {
+            self.schedule_spaced_packet(leader);
+        }
+    }
+
+    fn is_lane_saturated(&self, class: SizeClass) -> bool {
+        !self.lanes.has_capacity(class, self.pacing.get_granted_bytes())
+    }
+
+    /// Returns what an own lane takes in a round trip.
+    pub(crate) fn get_carried_window_bytes(&self, class: SizeClass) -> u64 {
+        self.lanes.get_window_bytes(class).min(self.pacing.get_granted_bytes())
+    }
+
+    fn compute_grant_bytes(&self, sender: BankId, class: SizeClass) -> u64 {
+        self.carrier.compute_grant_bytes(
+            sender,
+            class,
+            self.get_carried_window_bytes(class),
+            self.now.monotonic_us,
+        )
+    }
+
+    pub(crate) fn has_leader_route(&self) -> bool {
+        self.is_leader() || self.peers.is_connected(self.view.leader)
+    }
+
+    fn list_routes(&mut self, class: SizeClass, timing: &Timing) -> Vec<Route> {
+        let (own_bank, leader) = (self.config.bank, self.view.leader);
+        if !self.has_lanes() {
+            let is_reachable = self.has_leader_route();
+            let block_bytes = self.config.settings.target_block_bytes as u64;
+            return Vec::from_iter(
+                is_reachable
+                    .then(|| self.outbox.build_leader_route(leader, class, block_bytes, timing.now_us)),
+            );
+        }
+        let mut routes = Vec::with_capacity(self.epoch.membership.get_voter_count());
+        if self.lanes.is_active() {
+            let (grant_bytes, is_saturated) =
+                (self.compute_grant_bytes(own_bank, class), self.is_lane_saturated(class));
+            // A lane with capacity takes a batch before the next is placed.
+            let grant_bytes =
+                if is_saturated { grant_bytes } else { grant_bytes.max(self.lanes.get_window_bytes(class)) };
+            routes.push(self.outbox.build_own_route(class, grant_bytes, is_saturated));
+        }
+        let handicap_bytes = if self.peers.is_wide_area() { 0 } else { LOCAL_HANDICAP_BYTES };
+        // The first of equal routes is chosen, and all origins start to hand off small batches at the same time.
+        let first_index = self.find_voter(own_bank).filter(|_| class == SizeClass::Small).unwrap_or(0);
+        for voter in (first_index..self.epoch.membership.get_voter_count()).chain(0..first_index) {
+            let bank = self.epoch.get_bank(voter as _);
+            if self.peers.is_connected(bank) {
+                let lane_bytes =
+                    self.lanes.count_unresolved_bytes(LaneId::new(voter, class)) + handicap_bytes;
+                routes.push(self.outbox.build_route(
+                    bank,
+                    class,
+                    lane_bytes,
+                    self.peers.is_near(bank),
+                    timing.now_us,
+                ));
+            }
+        }
+        routes
+    }
+
+    fn hand_off_batch(&mut self, carrier: BankId, batch: SignedBatch) {
+        self.count_event("handoffs");
+        if SizeClass::from_batch(&batch) == SizeClass::Large {
+            let epoch = self.epoch.membership.get_epoch();
+            return self.send_to(carrier, Message::Handoff { epoch, batches: vec![batch] });
+        }
+        let spacing_us = match self.has_lanes() {
+            false => HANDOFF_SPACING_PER_VOTER_US * self.epoch.membership.get_voter_count() as u64,
+            true if self.peers.is_near(carrier) => NEAR_HANDOFF_SPACING_US,
+            true => self.compute_spacing_us(),
+        };
+        self.packets.hold_handoff(carrier, batch);
+        self.packets.schedule_spaced_packet(carrier, spacing_us);
+    }
+
+    fn fill_own_lane(&mut self, class: SizeClass) {
+        while !self.is_lane_saturated(class)
+            && let Some(batch) = self.carrier.pop_batch(class)
+        {
+            self.lanes.append_batch(batch, self.now.monotonic_us);
+        }
+    }
+
+    /// Gives the backlog to lanes, and fills the own ones. Nothing advances in a halt.
+    pub(crate) fn place_batches(&mut self) {
+        let (now_us, own_bank) = (self.now.monotonic_us, self.config.bank);
+        self.packets.update_medians(now_us);
+        let timing = self.get_timing();
+        self.lanes.update_window(self.choose_block_interval_us(), &timing);
+        self.pacing.set_congested(self.outbox.is_congested(now_us));
+        self.outbox.set_conditions(self.has_lanes(), timing.timeout_us);
+        self.carrier.drop_expired_records(now_us);
+        if self.chain.ledger.is_halted() || self.chain.is_detached() {
+            return;
+        }
+        for class in SizeClass::ALL {
+            self.fill_own_lane(class);
+            if self.outbox.has_backlog(class) {
+                let routes = self.list_routes(class, &timing);
+                for (carrier, batch) in self.outbox.place_batches(class, routes, now_us) {
+                    if self.needs_staging(&batch) {
+                        self.staging.offer_batch(batch);
+                    } else if carrier == own_bank {
+                        self.carrier.push_batch(own_bank, SenderRole::Own, batch, now_us);
+                    } else {
+                        self.hand_off_batch(carrier, batch);
+                    }
+                }
+                self.fill_own_lane(class);
+            }
+        }
+    }
+
+    fn schedule_lane_packets(&mut self) {
+        let (spacing_us, leader) = (self.compute_spacing_us(), self.view.leader);
+        let is_local = !self.peers.is_wide_area();
+        let local_spacing_us = self.choose_block_interval_us() / LOCAL_LEADER_PACKETS_PER_BLOCK;
+        for voter in self.lanes.list_waiting_voters() {
+            let bank = self.epoch.get_bank(voter as _);
+            let spacing_us = match bank == leader {
+                true if is_local => local_spacing_us,
+                true if !self.peers.is_near(leader) => LEADER_SPACING_US,
+                // The owner's vote would carry them, but may itself wait for another owner's bytes.
+                false if is_local && self.lanes.has_unsent_named_bytes(voter) => 0,
+                _ => spacing_us,
+            };
+            self.packets.schedule_spaced_packet(bank, spacing_us);
+        }
+        if !self.chain.ledger.is_halted() && self.lanes.is_report_due(self.now.monotonic_us) {
+            self.schedule_acknowledgments();
+        }
+        let has_started = self.takes_lane_data() && !self.has_taken_lane_data;
+        self.has_taken_lane_data = self.takes_lane_data();
+        if has_started
+            || (!self.chain.ledger.is_halted() && self.lanes.is_reminder_due(self.now.monotonic_us))
+        {
+            self.epoch.other_voters.iter().for_each(|bank| self.packets.request_reply(*bank, spacing_us));
+        }
+    }
+
+    fn build_lane_statuses(&self, recipient: BankId) -> Option<[LaneStatus; 2]> {
+        let voter = self.find_voter(recipient);
+        self.takes_lane_data().then(|| {
+            SizeClass::ALL.map(|class| LaneStatus {
+                // A bank with a backlog needs its own lane, but a member without a vote has none.
+                handoff_bytes: if voter.is_some() && self.outbox.has_backlog(class) {
+                    0
+                } else {
+                    self.compute_grant_bytes(recipient, class)
+                },
+                is_saturated: self.is_lane_saturated(class),
+                ..voter.map_or_else(LaneStatus::default, |voter| self.lanes.build_status(voter, class))
+            })
+        })
+    }
+
+    fn send_handoffs(&mut self, carrier: BankId, batches: Vec<SignedBatch>) {
+        let (epoch, mut batches) = (self.epoch.membership.get_epoch(), batches.into_iter().peekable());
+        while batches.peek().is_some() {
+            let mut byte_count = 0;
+            let take_batch = || {
+                batches
+                    .next_if(|_| byte_count < MAX_HANDOFF_BYTES)
+                    .inspect(|batch| byte_count += batch.get_encoded_length())
+            };
+            let batches = std::iter::from_fn(take_batch).collect();
+            self.send_to(carrier, Message::Handoff { epoch, batches });
+        }
+    }
+
+    /// Sends the packets that are due, and returns when the next one is.
+    pub(crate) fn send_packets(&mut self) -> Option<u64> {
+        let (now_us, epoch) = (self.now.monotonic_us, self.epoch.membership.get_epoch());
+        self.schedule_lane_packets();
+        let (packets, held_messages) = self.packets.take_due_packets(now_us);
+        let (leader, mut voters) = (self.get_acknowledged_leader(), Vec::new());
+        let mut statuses = Vec::new();
+        for Packet { recipient, status, handoffs } in packets {
+            // Without lanes, a status is only a sample of the queues.
+            if self.has_lanes() || handoffs.is_empty() {
+                statuses.push((recipient, status));
+            }
+            self.send_handoffs(recipient, handoffs);
+            let voter = self.find_voter(recipient).filter(|_| self.lanes.is_active());
+            voters.extend(voter);
+            if let Some(acknowledgments) = voter
+                .filter(|_| recipient == leader)
+                .and_then(|voter| self.lanes.take_acknowledgments(voter, now_us))
+            {
+                self.send_to(recipient, Message::Acknowledgments(Arc::new(acknowledgments)));
+            }
+        }
+        held_messages.into_iter().for_each(|(recipients, message)| self.send_message(recipients, message));
+        for (voters, data) in self.lanes.take_data(&voters, now_us) {
+            let recipients = voters.into_iter().map(|voter| self.epoch.get_bank(voter as _)).collect();
+            self.send_message(recipients, Message::LaneData(data));
+        }
+        // A status ends its packet, so that its delay includes the packet's own bytes and its echo covers them.
+        for (recipient, status) in statuses {
+            let status = Status { epoch, lanes: self.build_lane_statuses(recipient), ..status };
+            self.send_to(recipient, Message::Status(Box::new(status)));
+        }
+        self.packets.find_deadline_us()
+    }
+
+    /// Sends the responses that the pace allows, and returns when the next one is due.
+    pub(crate) fn send_bulk(&mut self) -> Option<u64> {
+        self.bulk.find_deadline_us()?;
+        let timing = self.get_timing();
+        while let Some((recipient, message)) = self.bulk.take_due_message(&timing) {
+            self.send_to(recipient, message);
+        }
+        self.packets.probe_next_voter(timing.now_us);
+        self.bulk.find_deadline_us()
+    }
+}

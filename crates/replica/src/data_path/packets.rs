@@ -1,0 +1,243 @@
+//! Decides when each peer gets a packet of the data path, and measures how long those wait in queues.
+//!
+//! A packet costs more than its bytes, so whatever is not urgent waits for the next prepare vote.
+
+use std::collections::BTreeMap;
+
+use meridel_types::{BankId, SignedBatch};
+
+use crate::{Message, Status, data_path::timing::select_reached_value};
+
+/// The least delay rises by one part in this many, to follow clock drift and a longer route.
+const DRIFT_DIVISOR: u64 = 2_000;
+/// An older sample counts as an empty queue.
+const MAX_SAMPLE_AGE_US: u64 = 500_000;
+/// A status that is older than the newest one by more than this shows that the peer has stated a false time.
+const MAX_REORDERING_US: u64 = 3_000_000;
+const MEDIAN_INTERVAL_US: u64 = 2_000;
+const MAX_SAMPLED_VOTER_COUNT: usize = 63;
+/// While bulk is sent without other traffic, one voter is asked for a sample in each interval.
+const PROBE_INTERVAL_US: u64 = 2_000;
+const MIN_PROBED_AGE_US: u64 = 40_000;
+
+#[derive(Debug, Default)]
+struct Path {
+    sent_us: u64,
+    received_us: u64,
+    /// The peer's clock in its newest status.
+    peer_sent_us: u64,
+    /// The least one-way delay from the peer, with the offset between the clocks, and when it was seen.
+    least_delay: Option<(i128, u64)>,
+    inbound_queue_us: u64,
+    outbound_queue_us: u64,
+    needs_reply: bool,
+    handoffs: Vec<SignedBatch>,
+}
+
+/// What is due for one peer.
+#[derive(Debug)]
+pub(crate) struct Packet {
+    pub recipient: BankId,
+    /// Without the epoch and the lanes.
+    pub status: Status,
+    pub handoffs: Vec<SignedBatch>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Packets {
+    paths: BTreeMap<BankId, Path>,
+    due_us: BTreeMap<BankId, u64>,
+    /// Messages that wait for the next packet, each with the recipients that still lack it.
+    held: Vec<(Vec<BankId>, Message)>,
+    sampled_voters: Vec<BankId>,
+    /// Inbound and outbound.
+    median_queues_us: (u64, u64),
+    next_median_us: u64,
+    next_probe_us: u64,
+    probe_count: usize,
+}
+
+impl Packets {
+    pub fn set_voters(&mut self, other_voters: &[BankId], own_bank: BankId) {
+        let (earlier, later): (Vec<_>, Vec<_>) = other_voters.iter().partition(|bank| **bank < own_bank);
+        self.sampled_voters = later.into_iter().chain(earlier).take(MAX_SAMPLED_VOTER_COUNT).collect();
+    }
+
+    /// A new connection may lead to a restarted process, with another clock.
+    pub fn reset_path(&mut self, bank: BankId) {
+        self.paths.remove(&bank);
+    }
+
+    /// Returns the inbound and the outbound queueing delay.
+    pub fn get_median_queues_us(&self) -> (u64, u64) {
+        self.median_queues_us
+    }
+
+    pub fn update_medians(&mut self, now_us: u64) {
+        if now_us < self.next_median_us {
+            return;
+        }
+        self.next_median_us = now_us + MEDIAN_INTERVAL_US;
+        let paths = self.sampled_voters.iter().filter_map(|bank| self.paths.get(bank));
+        let paths = paths.filter(|path| now_us < path.received_us + MAX_SAMPLE_AGE_US);
+        let count = self.sampled_voters.len() / 2 + 1;
+        self.median_queues_us = (
+            select_reached_value(paths.clone().map(|path| path.inbound_queue_us), count),
+            select_reached_value(paths.map(|path| path.outbound_queue_us), count),
+        );
+    }
+
+    /// Returns false if a status that is newer by up to `MAX_REORDERING_US` has already arrived.
+    pub fn record_status(&mut self, sender: BankId, status: &Status, now_us: u64) -> bool {
+        let path = self.paths.entry(sender).or_default();
+        match path.peer_sent_us.saturating_sub(status.sent_us) {
+            0 => {}
+            1..=MAX_REORDERING_US => return false,
+            _ => path.least_delay = None,
+        }
+        let delay_us = i128::from(now_us) - i128::from(status.sent_us);
+        let least_us =
+            path.least_delay.map(|(us, seen_us)| us + i128::from((now_us - seen_us) / DRIFT_DIVISOR));
+        if least_us.is_none_or(|least_us| delay_us <= least_us) {
+            path.least_delay = Some((delay_us, now_us));
+        }
+        let queue_us = least_us.map_or(0, |least_us| delay_us - least_us);
+        path.inbound_queue_us = queue_us.clamp(0, u32::MAX.into()) as u64;
+        path.outbound_queue_us = status.queue_us.min(u32::MAX.into());
+        (path.peer_sent_us, path.received_us) = (status.sent_us, now_us);
+        true
+    }
+
+    pub fn schedule_packet(&mut self, bank: BankId, time_us: u64) {
+        self.due_us.entry(bank).and_modify(|due_us| *due_us = time_us.min(*due_us)).or_insert(time_us);
+    }
+
+    /// Schedules a packet for `spacing_us` after the last one, which is at once on an idle path.
+    pub fn schedule_spaced_packet(&mut self, bank: BankId, spacing_us: u64) {
+        self.schedule_packet(bank, self.paths.get(&bank).map_or(0, |path| path.sent_us + spacing_us));
+    }
+
+    pub fn request_reply(&mut self, bank: BankId, spacing_us: u64) {
+        self.schedule_spaced_packet(bank, spacing_us);
+        self.paths.entry(bank).or_default().needs_reply = true;
+    }
+
+    /// Keeps the medians current while this node sends bulk.
+    pub fn probe_next_voter(&mut self, now_us: u64) {
+        if now_us < self.next_probe_us || self.sampled_voters.is_empty() {
+            return;
+        }
+        (self.next_probe_us, self.probe_count) = (now_us + PROBE_INTERVAL_US, self.probe_count + 1);
+        let bank = self.sampled_voters[self.probe_count % self.sampled_voters.len()];
+        if self.paths.get(&bank).is_none_or(|path| now_us >= path.sent_us + MIN_PROBED_AGE_US) {
+            self.request_reply(bank, 0);
+        }
+    }
+
+    /// The caller schedules a packet for each recipient.
+    pub fn hold_message(&mut self, recipients: Vec<BankId>, message: Message) {
+        self.held.push((recipients, message));
+    }
+
+    /// The caller schedules a packet for `carrier`.
+    pub fn hold_handoff(&mut self, carrier: BankId, batch: SignedBatch) {
+        self.paths.entry(carrier).or_default().handoffs.push(batch);
+    }
+
+    pub fn drop_handoffs(&mut self) {
+        self.paths.values_mut().for_each(|path| path.handoffs.clear());
+    }
+
+    pub fn expedite_packets(&mut self) {
+        self.due_us.values_mut().for_each(|due_us| *due_us = 0);
+    }
+
+    pub fn find_deadline_us(&self) -> Option<u64> {
+        self.due_us.values().copied().min()
+    }
+
+    /// Returns the packets that are due, in the order of their recipients, and the held messages for those.
+    pub fn take_due_packets(&mut self, now_us: u64) -> (Vec<Packet>, Vec<(Vec<BankId>, Message)>) {
+        let mut packets = Vec::new();
+        for (recipient, _) in self.due_us.extract_if(.., |_, due_us| *due_us <= now_us) {
+            let path = self.paths.entry(recipient).or_default();
+            path.sent_us = now_us;
+            let status = Status {
+                sent_us: now_us,
+                echo_us: path.peer_sent_us,
+                queue_us: path.inbound_queue_us,
+                needs_reply: std::mem::take(&mut path.needs_reply),
+                ..Status::default()
+            };
+            packets.push(Packet { recipient, status, handoffs: std::mem::take(&mut path.handoffs) });
+        }
+        let mut released = Vec::new();
+        if !packets.is_empty() {
+            let is_due =
+                |bank: &mut BankId| packets.binary_search_by_key(bank, |packet| packet.recipient).is_ok();
+            for (recipients, message) in &mut self.held {
+                released.push((recipients.extract_if(.., is_due).collect(), message.clone()));
+            }
+            self.held.retain(|(recipients, _)| !recipients.is_empty());
+        }
+        (packets, released)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_bank(index: usize) -> BankId {
+        BankId::from_devnet_index(index)
+    }
+
+    #[test]
+    fn a_minority_cannot_move_the_medians() {
+        // The voters of six that report and cause a queue of 50 ms, and the expected medians.
+        for (delayed_count, expected_us) in [(0, 0), (3, 0), (4, 50_000)] {
+            let mut packets = Packets::default();
+            packets.set_voters(&Vec::from_iter((1..7).map(get_bank)), get_bank(0));
+            for index in 1..7 {
+                let (offset_us, queue_us) =
+                    (index as u64 * 1_000_000, 50_000 * u64::from(index <= delayed_count));
+                let first = Status { sent_us: offset_us, ..Status::default() };
+                let second = Status { sent_us: offset_us + 60_000 - queue_us, queue_us, ..first };
+                assert!(packets.record_status(get_bank(index), &first, 0));
+                assert!(packets.record_status(get_bank(index), &second, 60_000));
+                assert!(!packets.record_status(get_bank(index), &first, 60_000));
+            }
+            packets.update_medians(60_000);
+            let (inbound_us, outbound_us) = packets.get_median_queues_us();
+            assert!(inbound_us.abs_diff(expected_us) < 100, "{inbound_us} with {delayed_count} delayed");
+            assert_eq!(outbound_us, expected_us);
+        }
+    }
+
+    #[test]
+    fn a_false_time_hides_later_statuses_only_within_the_reordering_limit() {
+        for (ahead_us, is_accepted) in
+            [(0, true), (MAX_REORDERING_US, false), (MAX_REORDERING_US + 1, true), (u64::MAX, true)]
+        {
+            let (mut packets, bank) = (Packets::default(), get_bank(1));
+            assert!(packets.record_status(bank, &Status { sent_us: ahead_us, ..Status::default() }, 0));
+            assert_eq!(packets.record_status(bank, &Status::default(), 0), is_accepted, "{ahead_us} us");
+            assert_eq!(packets.paths[&bank].inbound_queue_us, 0, "{ahead_us} us");
+        }
+    }
+
+    #[test]
+    fn a_held_message_leaves_with_each_recipient_s_next_packet() {
+        let (mut packets, [near, far]) = (Packets::default(), [1, 2].map(get_bank));
+        packets.hold_message(vec![near, far], Message::Site(None));
+        packets.schedule_packet(near, 1_000);
+        packets.schedule_packet(far, 9_000);
+        packets.schedule_packet(far, 5_000);
+        for (now_us, expected) in [(999, vec![]), (1_000, vec![near]), (5_000, vec![far]), (9_000, vec![])] {
+            let (_, released) = packets.take_due_packets(now_us);
+            assert_eq!(Vec::from_iter(released.into_iter().flat_map(|(recipients, _)| recipients)), expected);
+        }
+        packets.schedule_spaced_packet(far, 10_000);
+        assert_eq!(packets.find_deadline_us(), Some(15_000));
+    }
+}

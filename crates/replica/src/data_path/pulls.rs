@@ -1,0 +1,392 @@
+//! Blocks that this node cannot rebuild yet, the requests for what they lack, and the answers to such requests.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use meridel_consensus::Basis;
+use meridel_types::{BankId, Hash, SignedBatch};
+
+use crate::{
+    Cut, LaneRange, Message, Proposal, PullRequest, PullResponse,
+    data_path::{
+        lanes::{Lanes, Quorums, RangeContent},
+        timing::Timing,
+    },
+    ordering::chain::BlockKey,
+};
+
+/// A range is normally on its way, and a pull would only add a copy.
+const PULL_DELAY_US: u64 = 20_000;
+/// A response may take this much longer than a round trip, and the time of its bytes at 100 Mbit/s.
+/// Both double with each attempt, so neither assumes a rate.
+const RESPONSE_MARGIN_US: u64 = 20_000;
+const RESPONSE_BYTES_PER_US: u64 = 12;
+const MAX_DOUBLING_COUNT: u32 = 5;
+/// The blocks of several round trips, so that one slow source does not hold up the requests for later ones.
+const MAX_PULLED_BLOCK_COUNT: usize = 32;
+/// For a block above one that is being pulled. On a full link each further request would only add a copy.
+const MAX_EARLY_ATTEMPT_COUNT: u32 = 2;
+/// A source may have committed a block by the time that the request arrives.
+const KEPT_BLOCK_COUNT: usize = 64;
+const KEPT_BYTES: usize = 16 << 20;
+/// Over all sources, a voter can pull this many copies of the ledger's traffic.
+const COPY_COUNT: u64 = 4;
+const BURST_BYTES: u64 = 256 << 10;
+const SERVED_BYTES_PER_MS: u64 = 32;
+
+/// A cut with the batches of each of its ranges.
+type CompleteCut = (BlockKey, Arc<Cut>, Option<Basis>, Vec<RangeContent>);
+
+#[derive(Debug, Default)]
+struct MissingBlock {
+    cut: Option<(Arc<Cut>, Option<Basis>)>,
+    pulled: Vec<(LaneRange, Vec<SignedBatch>)>,
+    /// The cut is absent, or its ranges have not given the block.
+    needs_whole: bool,
+    /// The voters of the block that have not been asked.
+    sources: Vec<BankId>,
+    vote_count: usize,
+    /// When the cut had arrived, or a correct voter had voted.
+    known_us: Option<u64>,
+    /// The source of the open request, and its deadline.
+    request: Option<(BankId, u64)>,
+    asked: Vec<BankId>,
+    attempt_count: u32,
+}
+
+impl MissingBlock {
+    fn list_absent_ranges<'a>(&'a self, lanes: &'a Lanes) -> impl Iterator<Item = &'a LaneRange> {
+        self.cut.iter().flat_map(move |(cut, _)| {
+            cut.ranges.iter().filter(move |range| {
+                !lanes.has_range(range, &cut.proposal.header.parent_hash) && self.find_pulled(range).is_none()
+            })
+        })
+    }
+
+    fn find_pulled(&self, range: &LaneRange) -> Option<&Vec<SignedBatch>> {
+        self.pulled.iter().find(|(pulled, _)| pulled == range).map(|(_, batches)| batches)
+    }
+}
+
+#[derive(Debug)]
+struct KeptBlock {
+    key: BlockKey,
+    /// With its justification.
+    proposal: Arc<Proposal>,
+    /// Each with the number of requests for it.
+    contents: Vec<(RangeContent, usize)>,
+    byte_count: usize,
+    /// Each requester is served ranges once, and the whole block once.
+    served: Vec<(BankId, bool)>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct PeerState {
+    /// The allowance up to which this peer has been served.
+    served_bytes: u64,
+    /// The requests of this node that it has not answered.
+    open_count: usize,
+    asked_us: u64,
+    /// The sources with the fewest recent failures are asked first.
+    failure_count: u32,
+}
+
+impl PeerState {
+    fn record_failure(&mut self) {
+        self.failure_count = self.failure_count.saturating_add(1);
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Pulls {
+    quorums: Quorums,
+    missing: BTreeMap<BlockKey, MissingBlock>,
+    kept: VecDeque<KeptBlock>,
+    kept_bytes: usize,
+    /// What the ledger's traffic has allowed each requester.
+    earned_bytes: u64,
+    peers: BTreeMap<BankId, PeerState>,
+    /// The leader has sent this node a false cut, so its blocks are pulled whole and in parallel.
+    are_cuts_false: bool,
+}
+
+impl Pulls {
+    pub fn new(quorums: Quorums) -> Self {
+        let (missing, kept, peers) = Default::default();
+        Self { quorums, missing, kept, kept_bytes: 0, earned_bytes: 0, peers, are_cuts_false: false }
+    }
+
+    pub fn has_cut(&self, key: BlockKey) -> bool {
+        self.missing.get(&key).is_some_and(|block| block.cut.is_some())
+    }
+
+    /// `cut` must have the leader's signature.
+    pub fn insert_cut(&mut self, key: BlockKey, cut: Arc<Cut>, basis: Option<Basis>, now_us: u64) {
+        let block = self.missing.entry(key).or_default();
+        (block.cut, block.needs_whole) = (Some((cut, basis)), self.are_cuts_false);
+        block.known_us.get_or_insert(now_us);
+    }
+
+    /// Counts the first prepare vote of `voter` at a height, which names a block that this node lacks.
+    pub fn record_vote(&mut self, key: BlockKey, voter: BankId, now_us: u64) {
+        let block = self
+            .missing
+            .entry(key)
+            .or_insert_with(|| MissingBlock { needs_whole: true, ..Default::default() });
+        block.sources.push(voter);
+        block.vote_count += 1;
+        if block.vote_count > self.quorums.fault_bound {
+            block.known_us.get_or_insert(now_us);
+        }
+    }
+
+    /// Returns when the block became known.
+    pub fn remove_block(&mut self, key: BlockKey) -> Option<u64> {
+        self.missing.remove(&key)?.known_us
+    }
+
+    pub fn prune_through(&mut self, committed_height: u64) {
+        self.missing.retain(|(height, _), _| *height > committed_height);
+    }
+
+    /// Keeps only cuts of the previous view, on which the new one may build.
+    pub fn enter_view(&mut self, view: u64) {
+        self.are_cuts_false = false;
+        self.missing.retain(|_, block| {
+            block.request = None;
+            block.cut.as_ref().is_some_and(|(cut, _)| cut.proposal.header.view + 1 >= view)
+        });
+    }
+
+    pub fn find_oldest_cut_us(&self, view: u64) -> Option<u64> {
+        let is_of_view = |block: &&MissingBlock| {
+            block.cut.as_ref().is_some_and(|(cut, _)| cut.proposal.header.view == view)
+        };
+        self.missing.values().find(is_of_view)?.known_us
+    }
+
+    /// Returns the first cut that `can_attach` and whose batches are all here.
+    pub fn find_complete_cut(&self, lanes: &Lanes, can_attach: impl Fn(&Cut) -> bool) -> Option<CompleteCut> {
+        self.missing.iter().filter(|(_, block)| !block.needs_whole).find_map(|(key, block)| {
+            let (cut, basis) = block.cut.as_ref().filter(|(cut, _)| can_attach(cut))?;
+            if block.list_absent_ranges(lanes).next().is_some() {
+                return None;
+            }
+            let find_content = |range: &LaneRange| {
+                let pulled = || {
+                    Some(RangeContent {
+                        range: *range,
+                        batches: block.find_pulled(range)?.clone(),
+                        is_held: false,
+                    })
+                };
+                lanes.find_range(range, &cut.proposal.header.parent_hash).or_else(pulled)
+            };
+            Some((
+                *key,
+                Arc::clone(cut),
+                basis.clone(),
+                cut.ranges.iter().map(find_content).collect::<Option<_>>()?,
+            ))
+        })
+    }
+
+    /// Runs if the ranges have given another block. The owner, a source or the leader has lied, so nobody is muted.
+    pub fn require_whole_block(&mut self, key: BlockKey) {
+        if let Some(block) = self.missing.get_mut(&key) {
+            block.needs_whole = true;
+            block.pulled.clear();
+            if let Some((source, _)) = block.request.take() {
+                self.peers.entry(source).or_default().record_failure();
+            }
+        }
+    }
+
+    /// Runs if a cut of the current leader has given another block from ranges that were all held.
+    pub fn distrust_cuts(&mut self) {
+        self.are_cuts_false = true;
+        self.missing.values_mut().for_each(|block| block.needs_whole = true);
+    }
+
+    /// Returns true if a block at `height` has been requested.
+    pub fn is_pulling(&self, height: u64) -> bool {
+        self.missing.iter().any(|(key, block)| key.0 == height && block.request.is_some())
+    }
+
+    /// Returns true if `sender` owed a response.
+    pub fn record_response(&mut self, sender: BankId) -> bool {
+        let peer = self.peers.get_mut(&sender).filter(|peer| peer.open_count > 0);
+        peer.map(|peer| (peer.open_count, peer.failure_count) = (peer.open_count - 1, peer.failure_count / 2))
+            .is_some()
+    }
+
+    /// Returns the ranges of `response` that its block still lacks.
+    pub fn select_absent<'a>(
+        &self,
+        sender: BankId,
+        response: &'a PullResponse,
+        lanes: &Lanes,
+    ) -> Vec<&'a (LaneRange, Vec<SignedBatch>)> {
+        let Some(block) =
+            self.missing.get(&(response.height, response.hash)).filter(|block| block.asked.contains(&sender))
+        else {
+            return Vec::new();
+        };
+        let find_supplied = |range| response.ranges.iter().find(|(supplied, _)| supplied == range);
+        block.list_absent_ranges(lanes).filter_map(find_supplied).collect()
+    }
+
+    /// `ranges` must be verified. Without any, another source is asked at once.
+    pub fn insert_ranges(
+        &mut self,
+        key: BlockKey,
+        sender: BankId,
+        ranges: Vec<(LaneRange, Vec<SignedBatch>)>,
+    ) {
+        let Some(block) = self.missing.get_mut(&key) else { return };
+        if let Some((_, deadline_us)) = block
+            .request
+            .as_mut()
+            .filter(|(source, _)| *source == sender && ranges.is_empty() && !block.sources.is_empty())
+        {
+            *deadline_us = 0;
+        }
+        if ranges.is_empty() {
+            self.peers.entry(sender).or_default().record_failure();
+        }
+        block.pulled.extend(ranges);
+    }
+
+    /// Returns the requests that are due, and when the next one may be. `is_near` selects quick sources.
+    pub fn take_requests(
+        &mut self,
+        lanes: &Lanes,
+        (view, leader): (u64, BankId),
+        is_near: impl Fn(BankId) -> bool,
+        timing: &Timing,
+    ) -> (Vec<(BankId, PullRequest)>, Option<u64>) {
+        let (now_us, mut requests, mut deadline_us) = (timing.now_us, Vec::new(), u64::MAX);
+        let known_blocks = self.missing.iter_mut().filter(|(_, block)| {
+            // Catch-up brings what a new view needs of an earlier one.
+            block.known_us.is_some()
+                && block.cut.as_ref().is_none_or(|(cut, _)| cut.proposal.header.view == view)
+        });
+        for (&(height, hash), block) in known_blocks.take(MAX_PULLED_BLOCK_COUNT) {
+            let has_voter = block.sources.iter().any(|bank| *bank != leader);
+            let first_us = block.known_us.unwrap_or(0) + PULL_DELAY_US + 2 * timing.inbound_queue_us;
+            let first_us = if block.needs_whole && block.cut.is_some() && has_voter { 0 } else { first_us };
+            let due_us = block.request.map_or(first_us, |(_, deadline_us)| deadline_us);
+            if now_us < due_us {
+                deadline_us = deadline_us.min(due_us);
+                continue;
+            }
+            let absent = block
+                .list_absent_ranges(lanes)
+                .filter(|range| !block.needs_whole && !lanes.is_verifying(range));
+            let ranges = Vec::from_iter(absent.copied());
+            if ranges.is_empty() && !block.needs_whole {
+                continue;
+            }
+            let is_early = deadline_us < u64::MAX;
+            if is_early && block.attempt_count >= MAX_EARLY_ATTEMPT_COUNT {
+                continue;
+            }
+            if let Some((source, _)) = block.request {
+                self.peers.entry(source).or_default().record_failure();
+            }
+            // Sources take turns, because each serves only a part of the ledger's traffic.
+            let rate_source = |bank: &BankId| {
+                let peer = self.peers.get(bank).copied().unwrap_or_default();
+                (
+                    peer.failure_count,
+                    now_us < peer.asked_us + timing.timeout_us / 2,
+                    !is_near(*bank),
+                    peer.asked_us,
+                )
+            };
+            let voter = block.sources.iter().copied().filter(|bank| *bank != leader).min_by_key(rate_source);
+            let source = voter
+                .filter(|bank| rate_source(bank).0 <= rate_source(&leader).0 || block.attempt_count % 2 == 1)
+                .unwrap_or(leader);
+            block.sources.retain(|bank| *bank != source && *bank != leader);
+            if !block.asked.contains(&source) {
+                block.asked.push(source);
+            }
+            let named = block.cut.iter().flat_map(|(cut, _)| &cut.ranges);
+            let pulled = named.filter(|range| block.needs_whole || ranges.contains(range));
+            let byte_count =
+                pulled.fold(0, |sum: u64, range| sum.saturating_add(range.length)).min(KEPT_BYTES as u64);
+            let wait_us = RESPONSE_MARGIN_US + byte_count / RESPONSE_BYTES_PER_US;
+            let due_us = now_us
+                + timing.round_trip_us
+                + 2 * timing.inbound_queue_us
+                + (wait_us << block.attempt_count.min(MAX_DOUBLING_COUNT));
+            (block.request, block.attempt_count) = (Some((source, due_us)), block.attempt_count + 1);
+            deadline_us = deadline_us.min(due_us);
+            let peer = self.peers.entry(source).or_default();
+            (peer.asked_us, peer.open_count) = (now_us, MAX_PULLED_BLOCK_COUNT.min(peer.open_count + 1));
+            requests.push((source, PullRequest { height, hash, ranges }));
+        }
+        (requests, (deadline_us < u64::MAX).then_some(deadline_us))
+    }
+
+    pub fn keep_block(
+        &mut self,
+        key: BlockKey,
+        proposal: Arc<Proposal>,
+        contents: Vec<RangeContent>,
+        byte_count: usize,
+    ) {
+        self.earned_bytes += COPY_COUNT * byte_count as u64 / self.quorums.voter_count as u64;
+        // The ranges also hold the batches that the block has skipped.
+        let byte_count = byte_count.max(contents.iter().map(|content| content.range.length as usize).sum());
+        self.kept_bytes += byte_count;
+        let contents = contents.into_iter().map(|content| (content, 0)).collect();
+        self.kept.push_front(KeptBlock { key, proposal, contents, byte_count, served: Vec::new() });
+        while (self.kept.len() > KEPT_BLOCK_COUNT || self.kept_bytes > KEPT_BYTES)
+            && let Some(block) = self.kept.pop_back()
+        {
+            self.kept_bytes -= block.byte_count;
+        }
+    }
+
+    /// Returns the response to a voter, and the ranges in it that more than f others have pulled too.
+    pub fn serve_request(
+        &mut self,
+        requester: BankId,
+        request: &PullRequest,
+        now_us: u64,
+    ) -> (Message, Vec<LaneRange>) {
+        let &PullRequest { height, hash, .. } = request;
+        let build_response =
+            |hash: Hash, ranges| Message::PullResponse(Arc::new(PullResponse { height, hash, ranges }));
+        let allowance_bytes = self.earned_bytes + now_us / 1000 * SERVED_BYTES_PER_MS;
+        let peer = self.peers.entry(requester).or_default();
+        peer.served_bytes = peer.served_bytes.max(allowance_bytes);
+        let block = self.kept.iter_mut().find(|block| block.key == (height, hash));
+        let service = (requester, request.ranges.is_empty());
+        let Some(block) = block.filter(|block| {
+            peer.served_bytes < allowance_bytes + BURST_BYTES && !block.served.contains(&service)
+        }) else {
+            return (build_response(hash, Vec::new()), Vec::new());
+        };
+        block.served.push(service);
+        let (mut ranges, mut popular) = (Vec::new(), Vec::new());
+        let requested = &request.ranges[..request.ranges.len().min(block.contents.len())];
+        for (content, request_count) in
+            block.contents.iter_mut().filter(|(content, _)| requested.contains(&content.range))
+        {
+            *request_count += 1;
+            popular.extend((*request_count > self.quorums.fault_bound).then_some(content.range));
+            ranges.push((content.range, content.batches.clone()));
+        }
+        let message = match ranges.len() {
+            count if count > 0 && count == request.ranges.len() => build_response(hash, ranges),
+            _ => Message::Proposal(Arc::clone(&block.proposal)),
+        };
+        peer.served_bytes += message.compute_encoded_length() as u64;
+        (message, popular)
+    }
+}

@@ -1,0 +1,242 @@
+//! The committed ledger, and the tree of executed blocks above it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use meridel_consensus::{Basis, BlockRef};
+use meridel_ledger::{BatchIndex, BatchRecords, ExecutedBlock, Ledger};
+use meridel_types::{BankId, BatchKey, BatchRecord, Certificate, Hash, Header, SignedBatch, Uetr, Verified};
+
+use crate::{LaneId, LaneRange, Proposal, Store, StoreError, data_path::carrier::SkipCause};
+
+/// The limits of one branch. An empty first block of a view always fits, so a view can always commit.
+pub(crate) const MAX_VIEW_DEPTH: usize = 64;
+pub(crate) const MAX_BRANCH_BYTES: usize = 64 << 20;
+const MAX_TREE_BLOCK_COUNT: usize = 4 * MAX_VIEW_DEPTH;
+
+/// A block's height and hash.
+pub(crate) type BlockKey = (u64, Hash);
+
+pub(crate) fn get_block_key(reference: &BlockRef) -> BlockKey {
+    (reference.get_rank().height, reference.get_hash())
+}
+
+pub(crate) fn compute_block_key(header: &Header) -> BlockKey {
+    (header.height, header.compute_hash())
+}
+
+pub(crate) fn get_parent_key(header: &Header) -> BlockKey {
+    (header.height.wrapping_sub(1), header.parent_hash)
+}
+
+#[derive(Debug)]
+pub(crate) struct Block {
+    pub reference: BlockRef,
+    /// Without its justification, whose size the leader's signature does not bound.
+    pub proposal: Arc<Proposal>,
+    pub basis: Option<Basis>,
+    pub executed: ExecutedBlock,
+    pub byte_count: usize,
+    /// `None` if the block has arrived whole.
+    pub lanes: Option<BlockLanes>,
+    pub received_us: u64,
+    /// A block is logged only once it, or a descendant, is certified.
+    pub is_logged: bool,
+}
+
+/// What a block means for the lanes, beyond its payload.
+#[derive(Debug)]
+pub(crate) struct BlockLanes {
+    /// The ranges of its cut that this node has held itself.
+    pub held_ranges: Vec<LaneRange>,
+    pub skipped: Vec<(SignedBatch, LaneId, SkipCause)>,
+    pub skipped_bytes: usize,
+}
+
+impl Block {
+    /// Returns the size of the payload and of the skipped batches.
+    fn count_held_bytes(&self) -> usize {
+        self.byte_count + self.lanes.as_ref().map_or(0, |lanes| lanes.skipped_bytes)
+    }
+
+    pub fn get_held_ranges(&self) -> &[LaneRange] {
+        self.lanes.as_ref().map_or(&[], |lanes| &lanes.held_ranges)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Chain {
+    /// The state after the last stored entry, or a snapshot. It is that of `root`, unless the chain is detached.
+    pub ledger: Ledger,
+    /// True while `ledger` is a snapshot whose entries are not all stored.
+    pub is_restoring: bool,
+    /// The newest committed block, or the epoch's genesis.
+    pub root: BlockRef,
+    /// The certificate on `root`.
+    pub commit: Option<Verified<Certificate>>,
+    /// Set when a move of the root drops blocks of another branch.
+    pub has_dropped_blocks: bool,
+    blocks: BTreeMap<BlockKey, Block>,
+}
+
+impl Chain {
+    pub fn new(ledger: Ledger, genesis: BlockRef) -> Self {
+        Self {
+            ledger,
+            is_restoring: false,
+            root: genesis,
+            commit: None,
+            has_dropped_blocks: false,
+            blocks: BTreeMap::new(),
+        }
+    }
+
+    /// Returns true while committed entries, or their records, are missing. No block executes then.
+    pub fn is_detached(&self) -> bool {
+        self.is_restoring || self.ledger.get_size() < self.root.get_ledger().size
+    }
+
+    /// Returns the uncommitted blocks, parents first.
+    pub fn get_blocks(&self) -> impl Iterator<Item = &Block> {
+        self.blocks.values()
+    }
+
+    pub fn find_block(&self, key: BlockKey) -> Option<&Block> {
+        self.blocks.get(&key)
+    }
+
+    pub fn find_next_key(&self, after: BlockKey) -> Option<BlockKey> {
+        self.blocks.range(after..).map(|(key, _)| *key).find(|key| *key != after)
+    }
+
+    /// Returns the block or the root, with the state that its children start from.
+    pub fn find_state(&self, key: BlockKey) -> Option<(&BlockRef, &Ledger)> {
+        if self.is_detached() {
+            return None;
+        }
+        if key == get_block_key(&self.root) {
+            return Some((&self.root, &self.ledger));
+        }
+        self.find_block(key).map(|block| (&block.reference, &block.executed.ledger))
+    }
+
+    /// Returns the block `tip` and its uncommitted ancestors, children first.
+    pub fn get_branch(&self, tip: BlockKey) -> impl Iterator<Item = &Block> {
+        std::iter::successors(self.find_block(tip), |block| {
+            self.find_block(get_parent_key(&block.proposal.header))
+        })
+    }
+
+    /// Returns the number of blocks of `view` in the branch, and the bytes of all its blocks.
+    pub fn measure_branch(&self, tip: BlockKey, view: u64) -> (usize, usize) {
+        self.get_branch(tip).fold((0, 0), |(depth, byte_count), block| {
+            (depth + usize::from(block.proposal.header.view == view), byte_count + block.count_held_bytes())
+        })
+    }
+
+    pub fn compute_byte_count(&self) -> usize {
+        self.get_blocks().map(Block::count_held_bytes).sum()
+    }
+
+    pub fn build_index<'a, S: Store>(&'a self, tip: BlockKey, store: &'a S) -> BranchIndex<'a, S> {
+        BranchIndex::new(self.get_branch(tip).map(|block| &block.executed.records).collect(), store)
+    }
+
+    /// Inserts a child of a held block. If the tree is too large, only its branch and those of
+    /// `protected` remain.
+    pub fn insert_block(&mut self, block: Block, protected: impl Iterator<Item = BlockKey>) {
+        let key = get_block_key(&block.reference);
+        // A copy would reset `is_logged`, and a checkpoint would then hold a child without its parent.
+        self.blocks.entry(key).or_insert(block);
+        if self.blocks.len() > MAX_TREE_BLOCK_COUNT || self.compute_byte_count() > 2 * MAX_BRANCH_BYTES {
+            let branches = protected.chain([key]).flat_map(|tip| self.get_branch(tip));
+            let kept: Vec<_> = branches.map(|block| get_block_key(&block.reference)).collect();
+            self.blocks.retain(|key, _| kept.contains(key));
+        }
+    }
+
+    /// Marks the branch as logged, and returns the blocks that were not, parents first.
+    pub fn take_unlogged(&mut self, mut key: BlockKey) -> Vec<Arc<Proposal>> {
+        let mut proposals = Vec::new();
+        while let Some(block) = self.blocks.get_mut(&key).filter(|block| !block.is_logged) {
+            block.is_logged = true;
+            key = get_parent_key(&block.proposal.header);
+            proposals.push(Arc::clone(&block.proposal));
+        }
+        proposals.reverse();
+        proposals
+    }
+
+    /// Makes the certified block the root, and returns its branch, parents first. If the block is
+    /// not held, the branch is empty and `ledger` stays behind.
+    pub fn move_root(&mut self, certificate: Verified<Certificate>) -> Vec<Block> {
+        self.root = BlockRef::from_header(&certificate.header);
+        self.commit = Some(certificate);
+        let root_key = get_block_key(&self.root);
+        let mut branch: Vec<Block> = Vec::new();
+        let mut key = root_key;
+        while let Some(block) = self.blocks.remove(&key) {
+            key = get_parent_key(&block.proposal.header);
+            branch.push(block);
+        }
+        if let Some(tip) = branch.first() {
+            self.ledger = tip.executed.ledger.clone();
+        }
+        for (key, block) in std::mem::take(&mut self.blocks) {
+            let parent_key = get_parent_key(&block.proposal.header);
+            if parent_key == root_key || self.blocks.contains_key(&parent_key) {
+                self.blocks.insert(key, block);
+            } else {
+                self.has_dropped_blocks = true;
+            }
+        }
+        branch.reverse();
+        branch
+    }
+}
+
+/// The duplicate table as of the tip of a branch.
+pub struct BranchIndex<'a, S> {
+    branch: Vec<&'a BatchRecords>,
+    store: &'a S,
+}
+
+impl<'a, S> BranchIndex<'a, S> {
+    /// `branch` has the records of the uncommitted blocks, children first.
+    pub fn new(branch: Vec<&'a BatchRecords>, store: &'a S) -> Self {
+        Self { branch, store }
+    }
+
+    pub fn from_store(store: &'a S) -> Self {
+        Self::new(Vec::new(), store)
+    }
+}
+
+impl<S: Store> BatchIndex for BranchIndex<'_, S> {
+    type Error = StoreError;
+
+    fn find_batch_record(&self, key: &BatchKey) -> Result<Option<BatchRecord>, StoreError> {
+        match self.branch.iter().find_map(|records| records.get(key)) {
+            Some(record) => Ok(Some(*record)),
+            None => self.store.find_batch_record(key),
+        }
+    }
+
+    fn find_settled_uetrs(
+        &self,
+        debtor: BankId,
+        uetrs: &[Uetr],
+        time_ms: u64,
+    ) -> Result<Vec<bool>, StoreError> {
+        let mut are_settled = self.store.find_settled_uetrs(debtor, uetrs, time_ms)?;
+        for records in &self.branch {
+            records.mark_settled_uetrs(debtor, uetrs, time_ms, &mut are_settled);
+        }
+        Ok(are_settled)
+    }
+
+    fn screen_batches(&self, batches: &[&SignedBatch]) -> Vec<bool> {
+        let mut are_absent = self.store.screen_batches(batches);
+        BatchRecords::screen_layers(&self.branch, batches, &mut are_absent);
+        are_absent
+    }
+}

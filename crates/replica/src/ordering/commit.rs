@@ -1,0 +1,205 @@
+//! Commits blocks, and crosses epoch boundaries. See docs/membership.md.
+
+use std::sync::Arc;
+
+use meridel_consensus::BlockRef;
+use meridel_types::{Certificate, Decision, EntryBody, EpochLink, ExecutedEntry, Halt, Verified};
+
+use crate::{
+    Fallible, FatalError, MarkedBlock, Message, Output, Replica, Store,
+    data_path::{carrier::SkipCause, inline_work::compute_debtor_key, outbox::EntryId},
+    message::compute_marker_key,
+    ordering::chain::Chain,
+    persistence::log::Record,
+    state::{EpochState, ViewState},
+};
+
+impl<S: Store> Replica<S> {
+    /// Commits a held block and its ancestors.
+    pub(crate) fn commit_block(&mut self, certificate: Verified<Certificate>) -> Fallible {
+        self.detect_data_loss(Some(&certificate))?;
+        self.log_branch(&certificate.header)?;
+        self.append_record(&Record::Commit(certificate.to_arc()))?;
+        self.inform_signer(&certificate);
+        self.publish_conflicting_proposal(&certificate.header);
+        let blocks = self.chain.move_root(certificate.clone());
+        let own_index = self.find_voter(self.config.bank);
+        for block in &blocks {
+            // A carrier then knows which skipped batches are copies of this block's entries.
+            self.append_entries(&block.executed.entries)?;
+            for (batch, lane, cause) in block.lanes.iter().flat_map(|lanes| &lanes.skipped) {
+                if Some(lane.owner.into()) == own_index {
+                    self.carrier.record_skip(batch.get_content_hash(), *cause, self.now.monotonic_us);
+                }
+            }
+            for marker in &block.proposal.payload.read_markers {
+                self.inline_work.remove_key(&compute_marker_key(marker));
+            }
+            match &block.lanes {
+                Some(lanes) => self.lanes.record_committed(&lanes.held_ranges),
+                None => self.lanes.record_unknown_commit(),
+            }
+            self.add_to_counter("commit_wait_us", self.now.monotonic_us - block.received_us);
+            self.count_event("committed_blocks");
+            if !self.log.is_replaying && !self.is_recovering() {
+                self.count_event("live_blocks");
+                self.add_to_counter("live_entries", block.executed.entries.len() as u64);
+            }
+        }
+        for (batch, _, cause) in blocks.iter().flat_map(|block| &block.lanes).flat_map(|lanes| &lanes.skipped)
+        {
+            self.count_event("skipped_batches");
+            let id = EntryId::from_batch(batch);
+            if self.outbox.record_resolution(id, self.now.monotonic_us) && self.recheck_entry(id, false)? {
+                if *cause == SkipCause::MissingPredecessor {
+                    self.outbox.suspend_splitting(batch.debtor, self.now.monotonic_us);
+                }
+                if *cause != SkipCause::DebtorAllowance || !self.try_refuse_for_allowance(id, batch)? {
+                    self.outbox.repeat_entry(id, self.now.monotonic_us);
+                }
+            }
+        }
+        if !self.log.is_replaying {
+            self.feed_observer(&certificate.header, Message::Certificate(certificate.to_arc()));
+        }
+        let marked_blocks: Vec<_> = blocks.iter().map(MarkedBlock::from).collect();
+        self.answer_reads(&marked_blocks, &certificate);
+        self.reads.keep_blocks(marked_blocks);
+        self.finish_commit(&certificate)
+    }
+
+    /// Stores committed entries. `chain.ledger` is already the state after them, or a later one.
+    pub(crate) fn append_entries(&mut self, entries: &[ExecutedEntry]) -> Fallible {
+        if entries.is_empty() {
+            return Ok(());
+        }
+        self.store.append_entries(entries)?;
+        let watched_debtors = self.inline_work.list_debtors();
+        for (position, ExecutedEntry { entry, .. }) in std::iter::zip(self.log.stored_size.., entries) {
+            let key = match &entry.body {
+                EntryBody::Batch { batch, .. } => {
+                    if watched_debtors.contains(&batch.debtor) {
+                        self.inline_work.remove_key(&compute_debtor_key(batch.debtor));
+                    }
+                    self.carrier.record_commit(batch.get_content_hash(), self.now.monotonic_us);
+                    self.peers.committed_bytes += batch.get_encoded_length() as u64;
+                    batch.get_content_hash()
+                }
+                EntryBody::Proof { decision, .. } | EntryBody::Motion { decision, .. } => {
+                    self.report_decision(position, decision);
+                    self.admission.is_governance_check_due = true;
+                    let key = entry.to_item().compute_key();
+                    self.inline_work.remove_key(&key);
+                    key
+                }
+            };
+            self.requests.complete_waiters(&key, position, Some(entry));
+        }
+        let bodies = entries.iter().map(|executed| &executed.entry.body);
+        let batches = bodies
+            .filter_map(|body| if let EntryBody::Batch { batch, .. } = body { Some(batch) } else { None });
+        self.outbox.record_commit(batches, self.now.monotonic_us);
+        self.log.stored_size += entries.len() as u64;
+        self.view.first_entry_us.get_or_insert(self.now.monotonic_us);
+        self.pacemaker.record_entries(self.now.monotonic_us);
+        self.add_to_counter("committed_entries", entries.len() as u64);
+        Ok(())
+    }
+
+    fn report_decision(&self, position: u64, decision: &Decision) {
+        // A halt in the history may have ended long ago.
+        if self.log.is_replaying || self.is_recovering() || self.chain.is_detached() {
+            return;
+        }
+        match decision {
+            Decision::Refused(refusal) => {
+                let reason = Halt { refusals: vec![*refusal] };
+                tracing::error!(position, %reason, next_step = Halt::NEXT_STEP, "the ledger halts");
+            }
+            _ => tracing::info!(position, ?decision, "a proof or motion is decided"),
+        }
+    }
+
+    /// Runs after the root has moved, or after a detached chain has gained entries.
+    pub(crate) fn finish_commit(&mut self, certificate: &Verified<Certificate>) -> Fallible {
+        for voter in certificate.votes.signers.iter() {
+            self.epoch.witnesses[usize::from(voter)].commit = Some(certificate.to_arc());
+        }
+        self.epoch.tally.prune_below(self.compute_tally_floor());
+        self.pulls.prune_through(certificate.header.height);
+        self.report_to_feeders();
+        self.forget_dropped_blocks();
+        if certificate.header.view == self.view.number {
+            self.restart_view_timer();
+        }
+        self.due.deferred_retry = true;
+        if certificate.header.ledger.is_closing() && !self.chain.is_detached() {
+            self.enter_next_epoch(certificate)?;
+        }
+        self.record_cleared_data_loss()
+    }
+
+    /// The boundary: consensus, the ledger and the store switch in one step.
+    ///
+    /// Rule: docs/membership.md#the-epoch-boundary. Test: crates/sim/tests/scenarios/boundary.rs.
+    fn enter_next_epoch(&mut self, certificate: &Verified<Certificate>) -> Fallible {
+        let build_error =
+            || FatalError::Inconsistent("the epoch certificate does not match the ledger".into());
+        let (ledger, delta) = self.chain.ledger.open_next_epoch().ok_or_else(build_error)?;
+        let membership = Arc::clone(ledger.get_membership());
+        let genesis = BlockRef::from_epoch_start(&membership, ledger.compute_commitment());
+        let signer =
+            self.epoch.signer.enter_next_epoch(certificate, membership, genesis, &self.config.voting_keys);
+        self.recovery.closing_member_proof = Some(self.build_member_proof(certificate));
+        self.store.append_epoch_link(&EpochLink { certificate: certificate.to_arc(), delta })?;
+        self.drop_batches_of_replaced_keys(&ledger);
+        self.epoch = EpochState::new(&ledger, signer.ok_or_else(build_error)?, self.config.bank);
+        self.chain = Chain::new(ledger, genesis);
+        if self.chain.ledger.get_time_ms() < certificate.header.ledger.time_ms {
+            self.restore_duplicate_table()?;
+        }
+        let block_budget = self.view.block_budget.build_successor();
+        self.view = ViewState {
+            block_budget,
+            follows_timely_view: true,
+            ..ViewState::new(&self.epoch, self.now.monotonic_us)
+        };
+        self.admission.is_governance_check_due = true;
+        self.count_event("epoch_changes");
+        if !self.log.is_replaying {
+            self.announce_epoch();
+            self.restart_recovery();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn announce_epoch(&mut self) {
+        for bank in self.epoch.collect_other_members() {
+            self.peers.by_bank.entry(bank).or_default();
+        }
+        self.outputs.push(Output::Members(Arc::clone(&self.epoch.members)));
+        self.restart_data_path();
+        self.pacemaker.handovers.start_epoch();
+        self.pacemaker.own_complaint = None;
+        self.start_view();
+        if !self.is_recovering() {
+            self.report_epoch();
+        }
+    }
+
+    /// A starting node reports only the epoch in which its recovery ends.
+    pub(crate) fn report_epoch(&self) {
+        let (membership, is_voter) = (&self.epoch.membership, self.epoch.signer.get_index().is_some());
+        let (epoch, voter_count) = (membership.get_epoch(), membership.get_voter_count());
+        tracing::info!(epoch, voter_count, quorum = membership.get_quorum(), is_voter, "entered an epoch");
+        if !is_voter && membership.find_index(self.config.bank).is_some() {
+            tracing::error!(
+                epoch,
+                "this node lacks the voting key that the membership names, and only observes"
+            );
+        }
+        if let Some(reason) = self.chain.ledger.get_halt() {
+            tracing::error!(%reason, next_step = Halt::NEXT_STEP, "the ledger is halted");
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! Builds and proposes blocks.
+
+use std::sync::Arc;
+
+use meridel_consensus::Basis;
+use meridel_ledger::Unorderable;
+use meridel_types::{Header, Item, Payload};
+
+use crate::{
+    Cut, Fallible, Justification, Message, Proposal, Replica, SizeClass, Store, VoteRouting, Work,
+    data_path::{
+        lanes::{CutLimits, RangeContent, Skip},
+        staging::omit_staged_batches,
+    },
+    ordering::{
+        chain::{Block, BlockKey, Chain, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key},
+        proposals::MAX_BLOCK_BYTES,
+    },
+};
+
+/// On a local network without lanes, overlapping blocks cost more processor time than a smaller backlog justifies.
+const LOCAL_BACKLOG_BYTES: usize = 192 << 10;
+const MAX_SKIP_ALLOWANCE_BYTES: usize = 16 << 10;
+/// The inline items in all copies of a cut after a failed view. The same backlog could otherwise end each next view.
+const RECOVERY_INLINE_BYTES: usize = 32 << 10;
+
+/// What a block is assembled from.
+#[derive(Debug, Default)]
+struct Selection {
+    inline: Payload,
+    contents: Vec<RangeContent>,
+}
+
+/// Returns `tip` and its ancestors above `certified`, children first.
+pub(crate) fn list_unprepared_blocks(
+    chain: &Chain,
+    tip: BlockKey,
+    certified: meridel_types::Rank,
+) -> impl Iterator<Item = &Block> {
+    chain.get_branch(tip).take_while(move |block| block.reference.get_rank() > certified)
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn choose_block_interval_us(&self) -> u64 {
+        self.pacing.choose_interval_us(&self.config.settings, &self.get_timing())
+    }
+
+    pub(crate) fn can_lead(&self) -> bool {
+        self.epoch.signer.check_can_vote().is_ok()
+            && !self.chain.is_detached()
+            && (self.view.number == 0 || self.epoch.opener.is_some())
+    }
+
+    /// Proposes what the pacing allows, and returns when the block interval allows more.
+    pub(crate) fn propose_blocks(&mut self) -> Fallible<Option<u64>> {
+        while self.is_leader() && self.can_lead() {
+            let parent_key = match self.view.last_proposal {
+                None => get_block_key(self.epoch.signer.get_highest()),
+                Some((key, _)) if !self.can_extend_block(key) => break,
+                Some((key, time_us)) => match time_us.saturating_add(self.choose_block_interval_us()) {
+                    due_us if self.now.monotonic_us < due_us => return Ok(Some(due_us)),
+                    _ => key,
+                },
+            };
+            if !self.propose_block(parent_key)? {
+                break;
+            }
+        }
+        Ok(None)
+    }
+
+    fn can_extend_block(&self, key: BlockKey) -> bool {
+        let Some((_, ledger)) = self.chain.find_state(key) else { return false };
+        let has_batch = self.lanes.has_unordered_batches()
+            || self.staging.has_due_batch(self.now.monotonic_us)
+            || SizeClass::ALL.iter().any(|class| self.carrier.has_batches(*class));
+        let unprepared = list_unprepared_blocks(&self.chain, key, self.epoch.signer.get_highest().get_rank());
+        // A view's empty first block does not hold up the work behind it.
+        let depth =
+            unprepared.filter(|block| block.basis.is_none() || !block.proposal.payload.is_empty()).count();
+        (self.inline_work.get_count() > 0 || (has_batch && !ledger.is_halted()))
+            && !ledger.is_closing()
+            && (depth as u64) < self.choose_depth()
+            && self.has_capacity_for_work(key)
+    }
+
+    fn choose_depth(&self) -> u64 {
+        let depth = self.pacing.choose_depth(&self.config.settings, &self.get_timing());
+        let has_full_block = !self.has_lanes()
+            && self.config.settings.window.is_none()
+            && self.carrier.get_byte_count() as u64 >= self.view.block_budget.get_byte_count()
+            && (self.peers.is_wide_area() || self.carrier.get_byte_count() >= LOCAL_BACKLOG_BYTES);
+        if has_full_block { depth.max(self.view.block_budget.get_depth()) } else { depth }
+    }
+
+    /// The leader stays well below the limits of voters, whose commits may lag behind its own.
+    fn has_capacity_for_work(&self, parent_key: BlockKey) -> bool {
+        let (depth, byte_count) = self.chain.measure_branch(parent_key, self.view.number);
+        depth < MAX_VIEW_DEPTH / 2 && byte_count < MAX_BRANCH_BYTES / 4
+    }
+
+    fn select_work(&mut self, parent_key: BlockKey) -> Fallible<Selection> {
+        let mut selection = Selection::default();
+        let Some((_, ledger)) = self.chain.find_state(parent_key) else { return Ok(selection) };
+        let (is_halted, timing) = (ledger.is_halted(), self.get_timing());
+        // Relays drop a justification, so without lanes a view's first block goes to everyone and must be small.
+        let is_sent_directly = self.view.last_proposal.is_none() && !self.has_lanes();
+        if ledger.is_closing() || is_sent_directly || !self.has_capacity_for_work(parent_key) {
+            return Ok(selection);
+        }
+        let budget_bytes = match self.has_lanes() {
+            true if self.pacemaker.has_recent_failure() => {
+                2 * RECOVERY_INLINE_BYTES / self.epoch.membership.get_voter_count()
+            }
+            true => usize::MAX,
+            false => {
+                (self.view.block_budget.get_byte_count() / self.pacemaker.commit_backoff.get_factor())
+                    as usize
+            }
+        };
+        for work in self.inline_work.take_proposable(budget_bytes / 2, is_halted, timing.now_us) {
+            match work {
+                Work::ReadMarker(marker) => selection.inline.read_markers.push(marker),
+                Work::Item(item) => selection.inline.items.push(item),
+            }
+        }
+        // One more batch, and as many bytes of successors, still leave a valid block.
+        let block_bytes = self.config.settings.target_block_bytes.clamp(1, MAX_BLOCK_BYTES / 4);
+        if is_halted {
+            return Ok(selection);
+        } else if !self.has_lanes() {
+            let inline_bytes = selection.inline.compute_encoded_length().min(budget_bytes / 2);
+            self.select_carried_batches(
+                parent_key,
+                block_bytes.min(budget_bytes - inline_bytes),
+                &mut selection.inline.items,
+            )?;
+            self.staging.select_batches(
+                parent_key.0 + 1,
+                block_bytes,
+                &mut selection.inline.items,
+                timing.now_us,
+            );
+            return Ok(selection);
+        }
+        let limits = CutLimits {
+            credit_bytes: self.pacing.get_credit_bytes(),
+            // With small blocks, each copy of a committed batch would otherwise take a block of its own.
+            block_bytes: block_bytes.max(MAX_SKIP_ALLOWANCE_BYTES.min(2 * self.view.last_skipped_bytes))
+                as u64,
+            prepare_us: self.pacing.get_prepare_us(),
+            view_started_us: self.view.started_us,
+        };
+        let unprepared =
+            list_unprepared_blocks(&self.chain, parent_key, self.epoch.signer.get_highest().get_rank());
+        let unprepared = unprepared.flat_map(Block::get_held_ranges);
+        selection.contents =
+            self.cutter.select_ranges(&self.lanes, unprepared, &parent_key.1, &limits, &timing);
+        let keys =
+            selection.contents.iter().flat_map(|content| &content.batches).map(|batch| batch.get_id_key());
+        let successors = self.lanes.collect_successors(keys, &parent_key.1, MAX_BLOCK_BYTES / 32);
+        selection.contents.extend(successors);
+        Ok(selection)
+    }
+
+    /// The two classes take turns at going first.
+    fn select_carried_batches(
+        &mut self,
+        parent_key: BlockKey,
+        max_bytes: usize,
+        items: &mut Vec<Item>,
+    ) -> Fallible {
+        let index = self.chain.build_index(parent_key, &self.store);
+        let Some((_, ledger)) = self.chain.find_state(parent_key) else { return Ok(()) };
+        let (mut classes, mut byte_count) = (SizeClass::ALL, 0);
+        classes.rotate_left(self.view.last_proposal.map_or(0, |((height, _), _)| height as usize % 2));
+        for class in classes {
+            while byte_count < max_bytes
+                && let Some(batch) = self.carrier.pop_batch(class)
+            {
+                let (batch_bytes, item) = (batch.get_encoded_length(), Item::Batch(batch));
+                // Origins repeat what the previous leader has ordered, and those copies must not use up the budget.
+                let verdict = ledger.check_item(&item, ledger.get_time_ms(), &index)?;
+                if !matches!(verdict, Err(Unorderable::Duplicate { .. })) {
+                    byte_count += batch_bytes;
+                    items.push(item);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops the inline items that the ledger has refused, here and from `inline`.
+    fn drop_refused_items(&mut self, inline: &mut Payload, skips: &[Skip]) {
+        for Skip { item, reason, .. } in skips.iter().filter(|skip| skip.location.is_none()) {
+            inline.items.retain(|other| other != item);
+            // A duplicate of an uncommitted entry waits for that entry's commit, or for the next view.
+            if !matches!(reason, Unorderable::Duplicate { position } if *position >= self.chain.ledger.get_size())
+            {
+                self.resolve_inline_item(item, reason.clone());
+            }
+        }
+    }
+
+    /// Returns false if there was nothing to propose. A view's first block may be empty.
+    fn propose_block(&mut self, parent_key: BlockKey) -> Fallible<bool> {
+        let is_first = self.view.last_proposal.is_none();
+        if is_first {
+            self.follow_branch(parent_key);
+        }
+        let Selection { mut inline, contents } = self.select_work(parent_key)?;
+        if !is_first && inline.is_empty() && contents.is_empty() {
+            return Ok(false);
+        }
+        let Some(mut assembly) =
+            self.assemble_child(parent_key, self.now.unix_ms, &inline.items, &contents)?
+        else {
+            return Ok(false);
+        };
+        let payload =
+            Payload { items: std::mem::take(&mut assembly.items), read_markers: inline.read_markers.clone() };
+        let header = Header {
+            epoch: self.epoch.membership.get_epoch(),
+            view: self.view.number,
+            height: parent_key.0 + 1,
+            parent_hash: parent_key.1,
+            payload_hash: payload.compute_hash(),
+            read_root: payload.build_read_tree().compute_root(),
+            read_count: payload.read_markers.len() as u32,
+            ledger: assembly.executed.ledger.compute_commitment(),
+        };
+        if !self.has_lanes() {
+            inline.items.clear();
+        }
+        self.drop_refused_items(&mut inline, &assembly.skips);
+        self.view.last_skipped_bytes =
+            assembly.skips.iter().map(|skip| skip.item.compute_encoded_length()).sum();
+        let Ok(signed) = self.epoch.signer.sign_proposal(&header) else { return Ok(false) };
+        let opener = self.epoch.opener.clone().filter(|_| is_first);
+        let basis = opener.map(|timeouts| Basis { timeouts, parent: self.epoch.highest.clone() });
+        let justification = basis.as_ref().map(Justification::from);
+        let routing = if self.has_lanes() { VoteRouting::All } else { VoteRouting::Relays };
+        let proposal =
+            Arc::new(Proposal { header, signature: signed.signature, routing, justification, payload });
+        self.send_proposal(&proposal, inline, &contents);
+        self.view.last_proposal = Some((compute_block_key(&header), self.now.monotonic_us));
+        let is_descendant = self.chain.find_state(parent_key).is_some_and(|(_, ledger)| ledger.is_closing());
+        self.count_event(if is_descendant { "proposed_closing_descendants" } else { "proposed_blocks" });
+        self.store_assembled_block(&proposal, basis, assembly, contents)?;
+        Ok(true)
+    }
+
+    fn send_proposal(&mut self, proposal: &Arc<Proposal>, inline: Payload, contents: &[RangeContent]) {
+        if self.has_lanes() {
+            let credit_bytes = self.pacing.get_credit_bytes() as u32;
+            let ranges = Vec::from_iter(contents.iter().map(|content| content.range));
+            self.pacing.record_grant(credit_bytes);
+            self.lanes.record_cut(&ranges);
+            let proposal =
+                Proposal { payload: inline, justification: proposal.justification.clone(), ..**proposal };
+            self.send_to_voters(Message::Cut(Arc::new(Cut { proposal, ranges, credit_bytes })));
+        } else if self.view.last_proposal.is_none() {
+            self.send_message(self.epoch.collect_other_members(), Message::Proposal(Arc::clone(proposal)));
+        } else {
+            let hashes = self.staging.record_proposal(proposal, self.now.monotonic_us);
+            self.disseminate_message(
+                self.epoch.collect_other_members(),
+                omit_staged_batches(proposal, &hashes),
+            );
+        }
+    }
+}

@@ -1,0 +1,332 @@
+//! Checks, executes and stores proposed blocks.
+
+use std::sync::Arc;
+
+use meridel_consensus::{Basis, BlockRef, compute_leader};
+use meridel_ledger::{ExecutedBlock, Execution};
+use meridel_types::{BankId, Header, Item, Rank, SignedBatch, SignedStatement, StatementKind};
+
+use crate::{
+    Channel, Fallible, Justification, Message, Proposal, Replica, Store,
+    data_path::lanes::RangeContent,
+    ordering::chain::{
+        Block, BlockLanes, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key, get_parent_key,
+    },
+    replica::Disposition,
+};
+
+/// Well above what a leader builds, and below the limits of a message and of a log record.
+pub(crate) const MAX_BLOCK_BYTES: usize = 8 << 20;
+/// Well above what a leader adds. Markers are free to make, and each costs every voter two hashes.
+pub(crate) const MAX_MARKER_COUNT: usize = 16 << 10;
+/// A node that has been given another block takes up to a second to learn of it.
+const KEPT_PROPOSAL_COUNT: usize = 1024;
+
+impl From<&Basis> for Justification {
+    fn from(Basis { timeouts, parent }: &Basis) -> Self {
+        Self { timeouts: timeouts.to_arc(), parent: parent.as_ref().map(|parent| parent.to_arc()) }
+    }
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn handle_proposal(
+        &mut self,
+        sender: BankId,
+        proposal: &Arc<Proposal>,
+    ) -> Fallible<Disposition> {
+        let header = &proposal.header;
+        if self.is_obsolete(sender, proposal) {
+            return Ok(Disposition::Done);
+        }
+        if !self.can_attach_block(proposal) {
+            return Ok(Disposition::Deferred);
+        }
+        let parent_view =
+            self.chain.find_state(get_parent_key(header)).map(|(parent, _)| parent.get_rank().view);
+        // Nothing signs a justification, and a copy without it must not shut out the leader's.
+        if proposal.justification.is_none() && parent_view != Some(header.view) {
+            return Ok(Disposition::Done);
+        }
+        if proposal.justification.is_none() && header.view > self.view.number {
+            return Ok(Disposition::Deferred);
+        }
+        if let Ok(basis) = self.adopt_justification(sender, proposal)? {
+            self.accept_proposal(sender, proposal, basis)?;
+        }
+        Ok(Disposition::Done)
+    }
+
+    /// Returns true if the block is held, conflicts with an earlier proposal, or is too old to matter.
+    pub(crate) fn is_obsolete(&mut self, sender: BankId, proposal: &Proposal) -> bool {
+        self.report_repeated_proposal(sender, proposal)
+            || proposal.header.view < self.view.number.saturating_sub(1)
+            || proposal.header.height <= self.chain.root.get_rank().height
+    }
+
+    /// Tells the monitor if the leader has already proposed at this view and height, unless this is the
+    /// block that an earlier cut lacks.
+    pub(crate) fn report_repeated_proposal(&mut self, sender: BankId, proposal: &Proposal) -> bool {
+        let leader = compute_leader(&self.epoch.membership, proposal.header.view);
+        let earlier =
+            self.epoch.tally.find_statement(proposal.header.get_rank(), StatementKind::Proposal, leader);
+        let Some(&earlier) = earlier.filter(|_| !self.pulls.has_cut(compute_block_key(&proposal.header)))
+        else {
+            return false;
+        };
+        self.report_statements(sender, leader, [earlier, self.build_leader_statement(proposal)]);
+        true
+    }
+
+    /// Runs before `committed` becomes the root. Votes may go to the leader alone, so nobody else knows
+    /// of a block that it has given only this node.
+    pub(crate) fn publish_conflicting_proposal(&mut self, committed: &Header) {
+        let branch: Vec<_> =
+            self.chain.get_branch(compute_block_key(committed)).map(|block| block.reference).collect();
+        let may_conflict = |block: &&Block| {
+            let rank = block.reference.get_rank();
+            rank.height <= committed.height
+                && (rank.view == committed.view || branch.is_empty())
+                && !branch.contains(&block.reference)
+        };
+        if let Some(block) =
+            self.chain.get_blocks().filter(may_conflict).last().filter(|_| !self.log.is_replaying)
+        {
+            let signed = self.build_leader_statement(&block.proposal);
+            self.send_to_voters(Message::LeaderStatement(Box::new(signed)));
+        }
+    }
+
+    pub(crate) fn handle_leader_statement(&mut self, sender: BankId, signed: &SignedStatement) {
+        let statement = &signed.statement;
+        if let Some(&held) = self.epoch.proposals.get(&(statement.height, statement.view))
+            && held.statement.epoch == statement.epoch
+            && held.statement.block_hash != statement.block_hash
+        {
+            self.report_statements(
+                sender,
+                compute_leader(&self.epoch.membership, statement.view),
+                [held, *signed],
+            );
+        }
+    }
+
+    fn build_leader_statement(&self, proposal: &Proposal) -> SignedStatement {
+        let statement =
+            proposal.header.build_statement(self.epoch.membership.get_chain_id(), StatementKind::Proposal);
+        SignedStatement { statement, signature: proposal.signature }
+    }
+
+    pub(crate) fn can_attach_block(&self, proposal: &Proposal) -> bool {
+        self.can_attach_header(&proposal.header, proposal.payload.is_empty())
+    }
+
+    /// Returns true if the parent of `header` is held, and its branch has room for the block.
+    pub(crate) fn can_attach_header(&self, header: &Header, is_empty: bool) -> bool {
+        let parent_key = get_parent_key(header);
+        let (depth, byte_count) = self.chain.measure_branch(parent_key, header.view);
+        self.chain.find_state(parent_key).is_some()
+            && depth < MAX_VIEW_DEPTH
+            && (is_empty || byte_count < MAX_BRANCH_BYTES)
+    }
+
+    /// Verifies the certificates of a view's first block and enters the view. Fails if they do not justify the block.
+    pub(crate) fn adopt_justification(
+        &mut self,
+        sender: BankId,
+        proposal: &Proposal,
+    ) -> Fallible<Result<Option<Basis>, ()>> {
+        let Some(justification) = &proposal.justification else { return Ok(Ok(None)) };
+        let Some(basis) = self.verify_justification(proposal, justification) else {
+            self.mute_peer(sender, "invalid justification");
+            return Ok(Err(()));
+        };
+        // A commit certificate waits for its own message, because it could end the epoch here.
+        if let Some(parent) = &basis.parent {
+            self.raise_highest(parent)?;
+        }
+        self.adopt_opener(&basis.timeouts)?;
+        Ok(Ok(Some(basis)))
+    }
+
+    fn verify_justification(&self, proposal: &Proposal, justification: &Justification) -> Option<Basis> {
+        let (header, membership) = (&proposal.header, &self.epoch.membership);
+        // Any certificate on the same thing will do, so this node's own are not verified again.
+        let parent = match &justification.parent {
+            Some(certificate) => Some(match &self.epoch.highest {
+                Some(highest) if highest.header == certificate.header => highest.clone(),
+                _ => membership.verify_certificate(certificate).ok()?,
+            }),
+            None => None,
+        };
+        let reference = parent
+            .as_ref()
+            .map_or(*self.epoch.signer.get_genesis(), |parent| BlockRef::from_header(&parent.header));
+        let is_sufficient =
+            |view: u64, rank: Rank| header.view.checked_sub(1) == Some(view) && rank <= reference.get_rank();
+        let timeouts = match &self.epoch.opener {
+            Some(opener) if is_sufficient(opener.view, opener.get_highest_rank()) => opener.clone(),
+            _ => membership.verify_timeout_certificate(&justification.timeouts).ok()?,
+        };
+        (get_block_key(&reference) == get_parent_key(header)
+            && is_sufficient(timeouts.view, timeouts.get_highest_rank()))
+        .then_some(Basis { timeouts, parent })
+    }
+
+    /// Stores a block that passed `can_attach_block`, if it is valid.
+    pub(crate) fn accept_proposal(
+        &mut self,
+        sender: BankId,
+        proposal: &Arc<Proposal>,
+        basis: Option<Basis>,
+    ) -> Fallible {
+        let Proposal { header, payload, .. } = &**proposal;
+        if self.chain.find_block(compute_block_key(header)).is_some() {
+            return Ok(());
+        }
+        let is_oversized = header.read_count as usize > MAX_MARKER_COUNT;
+        let is_authentic = self.is_signed_by_leader(proposal)
+            && (is_oversized || payload.build_read_tree().compute_root() == header.read_root);
+        if !is_authentic {
+            self.mute_peer(sender, "the proposal does not match its signature");
+            return Ok(());
+        }
+        self.record_leader_statement(proposal);
+        let byte_count = payload.compute_encoded_length();
+        let is_well_formed =
+            !is_oversized && byte_count <= MAX_BLOCK_BYTES && self.verify_batches(&payload.items);
+        match if is_well_formed { self.execute_block(proposal)? } else { None } {
+            Some(executed) => {
+                self.refund_peer(sender, Channel::Payload, byte_count + size_of::<Proposal>());
+                self.store_block(proposal, basis, executed, None)
+            }
+            None => {
+                self.reject_block(sender, header);
+                Ok(())
+            }
+        }
+    }
+
+    /// `proposal` must have the leader's signature.
+    pub(crate) fn record_leader_statement(&mut self, proposal: &Proposal) {
+        let (leader, signed) = (
+            compute_leader(&self.epoch.membership, proposal.header.view),
+            self.build_leader_statement(proposal),
+        );
+        self.epoch.tally.record_statement(&self.epoch.membership, leader, signed);
+    }
+
+    pub(crate) fn reject_block(&mut self, sender: BankId, header: &Header) {
+        self.pulls.remove_block(compute_block_key(header));
+        self.view.has_invalid_proposal |= header.view == self.view.number;
+        self.due.view_review = true;
+        self.count_event("invalid_blocks");
+        self.mute_peer(sender, "invalid block");
+    }
+
+    pub(crate) fn has_leader_signature(&self, proposal: &Proposal) -> bool {
+        let (digest, membership) =
+            (self.build_leader_statement(proposal).statement.compute_digest(), &self.epoch.membership);
+        membership.verify_signature(
+            compute_leader(membership, proposal.header.view),
+            &digest,
+            &proposal.signature,
+        )
+    }
+
+    /// Checks the signature, the items and the number of read markers.
+    pub(crate) fn is_signed_by_leader(&self, proposal: &Proposal) -> bool {
+        let Proposal { header, payload, .. } = proposal;
+        self.has_leader_signature(proposal)
+            && payload.read_markers.len() == header.read_count as usize
+            && payload.compute_hash() == header.payload_hash
+    }
+
+    pub(crate) fn verify_batches(&self, items: &[Item]) -> bool {
+        let batches: Vec<&SignedBatch> = items
+            .iter()
+            .filter_map(|item| if let Item::Batch(batch) = item { Some(batch) } else { None })
+            .collect();
+        self.find_forged_batches(&batches).is_empty()
+    }
+
+    /// Returns the result if the block is a valid child of its parent and states that result.
+    pub(crate) fn execute_block(&self, proposal: &Proposal) -> Fallible<Option<ExecutedBlock>> {
+        let Proposal { header, payload, .. } = proposal;
+        let parent_key = get_parent_key(header);
+        let parent = self.chain.find_state(parent_key).filter(|(parent, _)| parent.is_valid_child(header));
+        let Some((_, ledger)) = parent else { return Ok(None) };
+        let index = self.chain.build_index(parent_key, &self.store);
+        let mut execution = Execution::new(ledger);
+        execution.advance_time(header.ledger.time_ms);
+        execution.screen_batches(payload.items.iter().filter_map(meridel_types::Item::as_batch), &index);
+        for item in &payload.items {
+            if execution.apply_ordered_item(item, &index)?.is_err() {
+                return Ok(None);
+            }
+        }
+        let executed = execution.finish();
+        Ok((executed.ledger.compute_commitment() == header.ledger).then_some(executed))
+    }
+
+    /// `lanes` is set if the block has been assembled here.
+    pub(crate) fn store_block(
+        &mut self,
+        proposal: &Arc<Proposal>,
+        basis: Option<Basis>,
+        executed: ExecutedBlock,
+        lanes: Option<(BlockLanes, Vec<RangeContent>)>,
+    ) -> Fallible {
+        let (header, statement) = (proposal.header, self.build_leader_statement(proposal));
+        let (key, byte_count) = (compute_block_key(&header), proposal.payload.compute_encoded_length());
+        let (lanes, contents) = lanes.unzip();
+        let stripped = match proposal.justification {
+            Some(_) => {
+                Arc::new(Proposal { justification: None, payload: proposal.payload.clone(), ..**proposal })
+            }
+            None => Arc::clone(proposal),
+        };
+        if self.lanes.is_active() && !self.log.is_replaying {
+            let justification = basis.as_ref().map(Justification::from);
+            let copy = justification.map_or_else(
+                || Arc::clone(&stripped),
+                |justification| {
+                    Arc::new(Proposal { justification: Some(justification), ..Proposal::clone(&stripped) })
+                },
+            );
+            self.feed_observer(&header, Message::Proposal(Arc::clone(&copy)));
+            self.pulls.keep_block(key, copy, contents.unwrap_or_default(), byte_count);
+        }
+        let block = Block {
+            reference: BlockRef::from_header(&header),
+            byte_count,
+            lanes,
+            proposal: stripped,
+            basis,
+            executed,
+            received_us: self.pulls.remove_block(key).unwrap_or(self.now.monotonic_us),
+            is_logged: self.log.is_replaying,
+        };
+        let signer = &self.epoch.signer;
+        let protected =
+            [Some(signer.get_highest()), signer.get_prepared()].into_iter().flatten().map(get_block_key);
+        self.epoch.proposals.insert((header.height, header.view), statement);
+        if self.epoch.proposals.len() > KEPT_PROPOSAL_COUNT {
+            self.epoch.proposals.pop_first();
+        }
+        self.chain.insert_block(block, protected);
+        if header.view == self.view.number {
+            self.view.waiting_since_us.get_or_insert(self.now.monotonic_us);
+            self.record_ordered_block(key);
+        }
+        self.due.deferred_retry = true;
+        if self.has_lanes() {
+            // Votes may have overtaken the block, and other voters may still need this node's.
+            self.cast_prepare_votes()?;
+        } else {
+            // The vote must wait until its return path has been recorded.
+            self.due.prepare_votes = true;
+        }
+        self.certify_block(key, StatementKind::Prepare)?;
+        self.certify_block(key, StatementKind::Commit)
+    }
+}

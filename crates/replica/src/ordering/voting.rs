@@ -1,0 +1,329 @@
+//! Casts and collects votes, and adopts certificates.
+
+use std::sync::Arc;
+
+use meridel_consensus::{Recorded, SignerRefusal, compute_leader};
+use meridel_types::{
+    BankId, Certificate, Hash, Item, Rank, SignedStatement, Statement, StatementKind, Verified,
+};
+
+use crate::{
+    Channel, Fallible, Message, Progress, Replica, Store, Vote,
+    ordering::chain::{BlockKey, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
+    persistence::log::Record,
+    replica::Disposition,
+};
+
+/// How far a correct clock may be from the true time, and a new block's time from a correct clock.
+const MAX_CLOCK_ERROR_MS: u64 = 30_000;
+/// The transit time that is allowed for a block's time or a reported clock.
+const MAX_CLOCK_TRANSIT_MS: u64 = 5_000;
+/// How far two correct clocks can appear to be from each other.
+pub(crate) const MAX_CLOCK_SKEW_MS: u64 = 2 * MAX_CLOCK_ERROR_MS + MAX_CLOCK_TRANSIT_MS;
+/// Statements on this many committed blocks are kept, so that the monitor sees late double votes.
+const MONITORED_DEPTH: u64 = 16;
+
+const MAX_COMMIT_VOTE_WAIT_US: u64 = 11_500;
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn cast_prepare_votes(&mut self) -> Fallible {
+        let mut key = (0, Hash::ZERO);
+        while self.epoch.signer.check_can_vote().is_ok()
+            && let Some(next_key) = self.chain.find_next_key(key)
+        {
+            key = next_key;
+            let Some(block) = self.chain.find_block(key) else { break };
+            let header = &block.proposal.header;
+            let Some((parent, ledger)) = self.chain.find_state(get_parent_key(header)) else { break };
+            // If the clocks were ahead and have been corrected, ledger time waits for them.
+            let expected_ms = self.now.unix_ms.max(parent.get_ledger().time_ms);
+            let is_timely = parent.get_ledger().is_closing()
+                || header.ledger.time_ms == expected_ms
+                || self.is_near_correct_clock(header.ledger.time_ms);
+            if is_timely
+                && ledger.is_under_current_rules(&block.proposal.payload.items)
+                && !block.executed.has_displaced_retry
+                && header.get_rank() > self.epoch.signer.get_highest().get_rank()
+                && let Ok(signed) = self.epoch.signer.sign_prepare(header, parent, block.basis.as_ref())
+            {
+                self.send_vote(key, signed)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Correct clocks can be too far apart for any leader to satisfy a quorum of them, so a voter defers to
+    /// f + 1 others. Of 2f + 1 correct clocks, f + 1 are always within `MAX_CLOCK_ERROR_MS` of each other.
+    fn is_near_correct_clock(&self, time_ms: u64) -> bool {
+        let distance_ms = time_ms.abs_diff(self.now.unix_ms);
+        if distance_ms <= MAX_CLOCK_ERROR_MS {
+            return true;
+        }
+        // A clock that agrees with this node's gets no allowance for transit, which would widen the limit.
+        let limit_ms = (distance_ms - MAX_CLOCK_TRANSIT_MS)
+            .clamp(MAX_CLOCK_ERROR_MS, MAX_CLOCK_ERROR_MS + MAX_CLOCK_TRANSIT_MS);
+        distance_ms <= MAX_CLOCK_SKEW_MS
+            && self.count_near_clocks(time_ms, limit_ms) > self.epoch.membership.get_fault_bound().into()
+    }
+
+    pub(crate) fn cast_commit_votes(&mut self) -> Fallible {
+        while let Some(certificate) = self.view.commit_queue.pop_front() {
+            let key = compute_block_key(&certificate.header);
+            if self.chain.find_block(key).is_none() {
+                continue;
+            }
+            match self.epoch.signer.sign_commit(&certificate) {
+                Ok(signed) => self.send_vote(key, signed)?,
+                Err(SignerRefusal::NotDurable) => {
+                    self.view.commit_queue.push_front(certificate);
+                    break;
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn send_vote(&mut self, key: BlockKey, signed: SignedStatement) -> Fallible {
+        let Some(block) = self.chain.find_block(key) else { return Ok(()) };
+        let (statement, vote) = (signed.statement, Vote::from(signed));
+        let message = Message::Vote(Box::new(vote));
+        if !self.has_lanes() {
+            if self.is_leader() {
+                return self.handle_vote(self.config.bank, &vote).map(drop);
+            }
+            if statement.kind == StatementKind::Prepare {
+                self.view.unpublished_vote = Some(vote);
+            }
+            let recipients = self.take_return_path(vote).unwrap_or_else(|| vec![self.view.leader]);
+            self.send_message(recipients, message);
+            return Ok(());
+        }
+        let (mut voters, now_us) = (self.epoch.other_voters.clone(), self.now.monotonic_us);
+        // The votes of a fast quorum can fill a slow downlink, and leave none of it for catch-up.
+        voters.retain(|bank| !self.peers.by_bank.get(bank).is_some_and(|peer| peer.needs_catch_up));
+        if statement.kind == StatementKind::Prepare {
+            voters.iter().for_each(|bank| self.packets.schedule_packet(*bank, now_us));
+            self.send_message(voters, message);
+        } else {
+            // Only a node with a waiting client gains from an early commit vote. For a batch that is
+            // normally the debtor's node, and the origin of other work is unknown.
+            let payload = &block.proposal.payload;
+            let get_debtor =
+                |item: &Item| if let Item::Batch(batch) = item { Some(batch.debtor) } else { None };
+            let debtors: Option<foldhash::HashSet<_>> = payload.items.iter().map(get_debtor).collect();
+            let debtors = debtors.filter(|debtors| !debtors.is_empty() && payload.read_markers.is_empty());
+            let spacing_us = self.compute_spacing_us();
+            // Between sites a packet costs more than a short wait for the next prepare vote.
+            let is_vote_near =
+                self.peers.is_wide_area() && self.choose_block_interval_us() <= MAX_COMMIT_VOTE_WAIT_US;
+            let awaited_spacing_us = if is_vote_near { spacing_us } else { 0 };
+            for bank in &voters {
+                let is_awaited = debtors.as_ref().is_none_or(|debtors| debtors.contains(bank));
+                self.packets
+                    .schedule_spaced_packet(*bank, if is_awaited { awaited_spacing_us } else { spacing_us });
+            }
+            self.packets.hold_message(voters, message);
+        }
+        self.handle_vote(self.config.bank, &vote).map(drop)
+    }
+
+    /// Returns the lowest rank for which proposals and votes are kept.
+    pub(crate) fn compute_tally_floor(&self) -> Rank {
+        let root = self.chain.root.get_rank();
+        let previous_view = Rank { view: self.view.number.saturating_sub(1), height: 0 };
+        Rank { height: root.height.saturating_sub(MONITORED_DEPTH), ..root }.max(previous_view)
+    }
+
+    pub(crate) fn handle_vote(&mut self, sender: BankId, vote: &Vote) -> Fallible<Disposition> {
+        let membership = &self.epoch.membership;
+        let statement = vote.to_statement(membership.get_chain_id());
+        let rank = statement.get_rank();
+        let root_height = self.chain.root.get_rank().height;
+        let Some(voter) = membership.find_index(sender) else { return Ok(Disposition::Done) };
+        if statement.kind == StatementKind::Proposal
+            || rank < self.compute_tally_floor()
+            || rank.height < root_height.saturating_sub(MONITORED_DEPTH)
+        {
+            return Ok(Disposition::Done);
+        }
+        let max_height = self.epoch.signer.get_highest().get_rank().height + 2 * MAX_VIEW_DEPTH as u64;
+        if rank.view > self.view.number || rank.height > max_height {
+            return Ok(Disposition::Deferred);
+        }
+        self.peers.by_bank.entry(sender).and_modify(|peer| peer.needs_catch_up = false);
+        let signed = SignedStatement { statement, signature: vote.signature };
+        let recorded = self.epoch.tally.record_statement(membership, voter, signed);
+        self.collect_vote(voter, &statement);
+        match recorded {
+            Recorded::Repeated(earlier) => self.report_statements(sender, voter, [*earlier, signed]),
+            Recorded::First { is_quorum } => {
+                self.answer_conflicting_vote(sender, &statement);
+                let key = (rank.height, statement.block_hash);
+                let is_missing = self.chain.find_block(key).is_none();
+                let is_pullable =
+                    self.lanes.is_active() && rank.view == self.view.number && rank.height > root_height;
+                if is_missing && is_pullable && statement.kind == StatementKind::Prepare {
+                    self.pulls.record_vote(key, sender, self.now.monotonic_us);
+                }
+                if is_quorum && is_missing {
+                    self.record_claim(
+                        sender,
+                        Progress { epoch: statement.epoch, highest_rank: rank, ..Progress::default() },
+                    );
+                } else if is_quorum {
+                    self.certify_block(key, statement.kind)?;
+                }
+            }
+        }
+        Ok(Disposition::Done)
+    }
+
+    /// A correct voter of another block holds the leader's signature on that one, and then has a proof.
+    fn answer_conflicting_vote(&mut self, sender: BankId, vote: &Statement) {
+        let leader = compute_leader(&self.epoch.membership, vote.view);
+        if let Some(&proposed) =
+            self.epoch.tally.find_statement(vote.get_rank(), StatementKind::Proposal, leader)
+            && proposed.statement.block_hash != vote.block_hash
+            && sender != self.config.bank
+        {
+            self.send_to(sender, Message::LeaderStatement(Box::new(proposed)));
+        }
+    }
+
+    /// Builds and adopts a certificate on a held block, if the votes for it have a quorum.
+    pub(crate) fn certify_block(&mut self, key: BlockKey, kind: StatementKind) -> Fallible {
+        let Some(proposal) = self.chain.find_block(key).map(|block| Arc::clone(&block.proposal)) else {
+            return Ok(());
+        };
+        if !self.is_new_certificate(kind, proposal.header.get_rank()) {
+            return Ok(());
+        }
+        let certificate = loop {
+            match self.epoch.tally.build_certificate(&self.epoch.membership, kind, &proposal.header) {
+                Ok(Some(certificate)) => break certificate,
+                Ok(None) => return Ok(()),
+                Err(senders) => self.reject_votes(senders),
+            }
+        };
+        if !self.has_lanes() && self.epoch.find_leader(proposal.header.view) == self.config.bank {
+            self.publish_certificate(&certificate);
+        } else {
+            self.flush_collection(proposal.header.get_rank(), kind);
+        }
+        self.adopt_certificate(certificate)
+    }
+
+    pub(crate) fn is_new_certificate(&self, kind: StatementKind, rank: Rank) -> bool {
+        let known =
+            if kind == StatementKind::Commit { &self.chain.root } else { self.epoch.signer.get_highest() };
+        rank > known.get_rank()
+    }
+
+    pub(crate) fn handle_certificate(
+        &mut self,
+        sender: BankId,
+        certificate: &Arc<Certificate>,
+    ) -> Fallible<Disposition> {
+        self.relay_certificate(sender, certificate, Vec::new())
+    }
+
+    /// Adopts a new and valid certificate, and passes it on to `recipients`.
+    pub(crate) fn relay_certificate(
+        &mut self,
+        sender: BankId,
+        certificate: &Arc<Certificate>,
+        recipients: Vec<BankId>,
+    ) -> Fallible<Disposition> {
+        if !self.is_new_certificate(certificate.kind, certificate.header.get_rank()) {
+            return Ok(Disposition::Done);
+        }
+        // Comparing headers spares a hash at each retry.
+        if !self.chain.get_blocks().any(|block| block.proposal.header == certificate.header) {
+            return Ok(Disposition::Deferred);
+        }
+        match self.epoch.membership.verify_certificate(certificate) {
+            Ok(certificate) => {
+                self.refund_peer(sender, Channel::Control, borsh::object_length(&*certificate).unwrap_or(0));
+                self.send_message(recipients, Message::Certificate(certificate.to_arc()));
+                self.adopt_certificate(certificate)?;
+            }
+            Err(error) => self.mute_peer(sender, &error.message),
+        }
+        Ok(Disposition::Done)
+    }
+
+    /// Adopts a new certificate on a held block.
+    pub(crate) fn adopt_certificate(&mut self, certificate: Verified<Certificate>) -> Fallible {
+        if certificate.kind == StatementKind::Commit {
+            return self.commit_block(certificate);
+        }
+        if let Some(block) = self.chain.find_block(compute_block_key(&certificate.header)) {
+            let wait_us = self.now.monotonic_us - block.received_us;
+            self.pacing.record_prepared_block(wait_us, block.byte_count);
+            let timing = self.get_timing();
+            self.pacing.adjust_credit(0, &timing);
+            let sent_bytes =
+                block.byte_count.saturating_sub(self.staging.count_proposed_bytes(certificate.header.height));
+            self.view.block_budget.record_prepared_block(
+                sent_bytes as u64,
+                wait_us,
+                self.peers.distance_us,
+                timing.timeout_us,
+            );
+            self.add_to_counter("prepare_wait_us", wait_us);
+            self.count_event("prepare_certificates");
+        }
+        self.view.relaying.certified_us = self.now.monotonic_us;
+        let first_rank = Rank { view: self.view.number, height: 1 };
+        if !self.has_lanes()
+            && certificate.header.view == first_rank.view
+            && self.epoch.signer.get_highest().get_rank() < first_rank
+        {
+            // The n copies of a view's first block, with its justification, can take most of a timeout.
+            self.view.waiting_since_us = Some(self.now.monotonic_us);
+        }
+        self.raise_highest(&certificate)?;
+        if certificate.header.view == self.view.number && self.epoch.signer.check_can_vote().is_ok() {
+            self.view.commit_queue.push_back(certificate);
+            // The sync overlaps with whatever else has arrived, such as the next block.
+            self.log.is_sync_needed = true;
+            self.flush_log()?;
+        }
+        Ok(())
+    }
+
+    /// Lets the credit fall while a certificate is late.
+    pub(crate) fn adjust_credit(&mut self) {
+        let certified = self.epoch.signer.get_highest().get_rank();
+        let is_unprepared = |rank: Rank| rank > certified && rank.view == self.view.number;
+        let oldest = self.chain.get_blocks().find(|block| is_unprepared(block.reference.get_rank()));
+        if let Some(since_us) =
+            oldest.map(|block| block.received_us).or(self.pulls.find_oldest_cut_us(self.view.number))
+        {
+            self.pacing.adjust_credit(self.now.monotonic_us - since_us, &self.get_timing());
+        }
+    }
+
+    /// Logs and keeps a certificate on a held block, if it is the highest.
+    pub(crate) fn raise_highest(&mut self, certificate: &Verified<Certificate>) -> Fallible {
+        if self.is_new_certificate(StatementKind::Prepare, certificate.header.get_rank()) {
+            self.log_branch(&certificate.header)?;
+            self.append_record(&Record::Highest(certificate.to_arc()))?;
+            self.inform_signer(certificate);
+        }
+        Ok(())
+    }
+
+    /// The caller has logged the certificate.
+    pub(crate) fn inform_signer(&mut self, certificate: &Verified<Certificate>) {
+        if self.is_new_certificate(StatementKind::Prepare, certificate.header.get_rank()) {
+            self.epoch.highest = Some(certificate.clone());
+        }
+        self.epoch.signer.adopt_certificate(certificate);
+        self.follow_view(None);
+        // Timeouts and recovery answers may have waited for this rank.
+        self.due.view_review |= self.epoch.timeouts.has_timeouts() || self.is_recovering();
+        self.due.prepare_votes = true;
+    }
+}

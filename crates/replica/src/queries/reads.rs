@@ -1,0 +1,170 @@
+//! Fresh reads. A read is never answered from local state: its nonce must pass through a block.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+
+use meridel_types::{
+    Certificate, ErrorCode, Hash, LeafPath, ReadProof, ReadQuery, Verified, api::Response, merkle,
+};
+
+use crate::{
+    MarkedBlock, Replica, RequestId, Store, Work, data_path::inline_work::Duty, message::compute_marker_key,
+    ordering::chain::Block,
+};
+
+const MAX_WAITING_READ_COUNT: usize = 100_000;
+pub(crate) const MAX_AWAITED_MARKER_COUNT: usize = 16;
+const MAX_KEPT_BLOCK_COUNT: usize = 512;
+const MAX_KEPT_MARKER_COUNT: usize = 8_192;
+
+#[derive(Debug)]
+struct MarkedReads {
+    start_us: u64,
+    tree: merkle::Tree,
+    reads: Vec<(RequestId, ReadQuery)>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Reads {
+    /// Emptied by the first poll at which there is room for another marker.
+    unmarked: Vec<(RequestId, ReadQuery)>,
+    by_marker: HashMap<Hash, MarkedReads>,
+    waiting_count: usize,
+    /// The newest committed blocks, for peers from which the leader withholds its proposals.
+    kept_blocks: VecDeque<MarkedBlock>,
+    kept_marker_count: usize,
+}
+
+impl From<&Block> for MarkedBlock {
+    fn from(block: &Block) -> Self {
+        Self { header: block.proposal.header, read_markers: block.proposal.payload.read_markers.clone() }
+    }
+}
+
+impl MarkedBlock {
+    fn build_read_tree(&self) -> merkle::Tree {
+        self.read_markers.iter().map(|marker| merkle::hash_leaf(&marker.0)).collect()
+    }
+}
+
+impl Reads {
+    pub fn has_unmarked_reads(&self) -> bool {
+        !self.unmarked.is_empty()
+    }
+
+    pub fn keep_blocks(&mut self, blocks: Vec<MarkedBlock>) {
+        self.kept_marker_count += blocks.iter().map(|block| block.read_markers.len()).sum::<usize>();
+        self.kept_blocks.extend(blocks);
+        while (self.kept_blocks.len() > MAX_KEPT_BLOCK_COUNT
+            || self.kept_marker_count > MAX_KEPT_MARKER_COUNT)
+            && let Some(block) = self.kept_blocks.pop_front()
+        {
+            self.kept_marker_count -= block.read_markers.len();
+        }
+    }
+
+    /// Returns the oldest markers, because only the oldest is forced on a censoring leader.
+    pub fn collect_awaited_markers(&self) -> Vec<Hash> {
+        let mut markers: Vec<_> =
+            self.by_marker.iter().map(|(marker, reads)| (reads.start_us, *marker)).collect();
+        markers.sort_unstable();
+        markers.into_iter().take(MAX_AWAITED_MARKER_COUNT).map(|(_, marker)| marker).collect()
+    }
+
+    /// Returns the kept blocks from the first one that holds any of `markers`.
+    pub fn collect_marked_blocks(&self, markers: &[Hash]) -> Vec<MarkedBlock> {
+        let is_unmarked =
+            |block: &&MarkedBlock| !markers.iter().any(|marker| block.read_markers.contains(marker));
+        self.kept_blocks.iter().skip_while(is_unmarked).cloned().collect()
+    }
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn start_read(&mut self, id: RequestId, query: ReadQuery) {
+        if let Some(bank) = query.bank.filter(|bank| self.chain.ledger.find_member(*bank).is_none()) {
+            self.respond(id, Response::Error(ErrorCode::NotFound.with(format!("{bank} is not a member"))));
+        } else if self.reads.waiting_count + self.reads.unmarked.len() >= MAX_WAITING_READ_COUNT {
+            self.refuse_overload(id);
+        } else {
+            self.reads.unmarked.push((id, query));
+        }
+    }
+
+    pub(crate) fn submit_read_marker(&mut self) {
+        if self.reads.unmarked.is_empty()
+            || !self.inline_work.can_take_marker(self.config.bank, Duty::Own, self.now.monotonic_us)
+        {
+            return;
+        }
+        let reads = std::mem::take(&mut self.reads.unmarked);
+        // The node's own nonce makes the marker unique even if a client repeats one.
+        let nonces = reads.iter().map(|(_, query)| query.nonce).chain([self.generate_nonce()]);
+        let tree: merkle::Tree = nonces.map(|nonce| merkle::hash_leaf(&nonce.0)).collect();
+        let marker = tree.compute_root();
+        self.inline_work.insert_work(
+            Work::ReadMarker(marker),
+            self.config.bank,
+            Duty::Own,
+            self.now.monotonic_us,
+        );
+        self.reads.waiting_count += reads.len();
+        self.reads.by_marker.insert(marker, MarkedReads { start_us: self.now.monotonic_us, tree, reads });
+    }
+
+    /// Answers the reads whose markers were in blocks that catch-up has skipped. Only the hash chain
+    /// from the root vouches for `blocks`.
+    pub(crate) fn handle_marked_blocks(&mut self, blocks: &[MarkedBlock]) {
+        let Some(certificate) = self.chain.commit.clone().filter(|_| !self.chain.is_detached()) else {
+            return;
+        };
+        let mut expected_hash = self.chain.root.get_hash();
+        let is_authentic = |block: &&MarkedBlock| {
+            let header = &block.header;
+            header.compute_hash() == std::mem::replace(&mut expected_hash, header.parent_hash)
+                && block.read_markers.len() == header.read_count as usize
+                && block.build_read_tree().compute_root() == header.read_root
+        };
+        let blocks = &blocks[blocks.len() - blocks.iter().rev().take_while(is_authentic).count()..];
+        for marker in blocks.iter().flat_map(|block| &block.read_markers) {
+            self.inline_work.remove_key(&compute_marker_key(marker));
+            self.count_event("synced_read_markers");
+        }
+        self.answer_reads(blocks, &certificate);
+    }
+
+    /// `blocks` are committed. The last is the certified one, and `chain.ledger` its state.
+    pub(crate) fn answer_reads(&mut self, blocks: &[MarkedBlock], certificate: &Verified<Certificate>) {
+        for (block_index, block) in blocks.iter().enumerate() {
+            let mut read_tree = None;
+            for (marker_index, marker) in block.read_markers.iter().enumerate() {
+                let Some(MarkedReads { tree, reads, .. }) = self.reads.by_marker.remove(marker) else {
+                    continue;
+                };
+                self.reads.waiting_count -= reads.len();
+                let marker_path =
+                    LeafPath::build(read_tree.get_or_insert_with(|| block.build_read_tree()), marker_index);
+                for (nonce_index, (id, query)) in reads.into_iter().enumerate() {
+                    if !self.requests.is_open(id) {
+                        continue;
+                    }
+                    let ledger = &self.chain.ledger;
+                    let proof = ReadProof {
+                        nonce_path: LeafPath::build(&tree, nonce_index),
+                        nonce_count: tree.get_size() as u32,
+                        marker_path: marker_path.clone(),
+                        headers: blocks[block_index..blocks.len() - 1]
+                            .iter()
+                            .map(|block| block.header)
+                            .collect(),
+                        certificate: certificate.to_arc(),
+                        state: ledger.build_summary(),
+                        accounts: query.bank.and_then(|bank| ledger.prove_accounts(bank)),
+                        members: query.include_members.then(|| ledger.get_members().to_vec()),
+                    };
+                    self.respond(id, Response::Read(Box::new(proof)));
+                }
+            }
+        }
+    }
+}

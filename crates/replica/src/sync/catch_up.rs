@@ -1,0 +1,382 @@
+//! Fetches what peers claim to have. Only certificates are trusted, and peers are drawn at random,
+//! so one that lies or stalls costs a bounded time.
+
+use meridel_ledger::Execution;
+use meridel_types::{BankId, Certificate, Entry, HistoryPage, StatementKind, Verified};
+
+use crate::{
+    Fallible, FatalError, Message, Replica, Store, SyncRequest, SyncResponse,
+    ordering::chain::{BranchIndex, compute_block_key},
+    persistence::log::Record,
+    sync::hedge_delay::HedgeDelay,
+};
+
+const MIN_BACKOFF_US: u64 = 50_000;
+const MAX_BACKOFF_US: u64 = 1_000_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct CatchUp {
+    last_id: u64,
+    /// The voter that keeps others from being asked, and since when. A later response is still accepted.
+    awaited: Option<(BankId, u64)>,
+    pub hedge_delay: HedgeDelay,
+    /// Members without a vote can all be hostile. They share one request per timeout, and delay no voter's.
+    next_observer_us: u64,
+    /// Set while responses bring progress, so that the next request need not wait.
+    is_active: bool,
+    /// A peer has claimed a block or a certificate that this node lacks.
+    pub is_behind: bool,
+    pub lag: crate::sync::lag::Lag,
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn draw_bank(&mut self, banks: &[BankId]) -> Option<BankId> {
+        let count = u128::try_from(banks.len()).ok().filter(|count| *count > 0)?;
+        Some(banks[(u128::from_le_bytes(self.generate_nonce().0) % count) as usize])
+    }
+
+    /// Returns true while a voter sends a large message that was requested. It can fill the link,
+    /// so that the silence of another means nothing.
+    pub(crate) fn is_response_arriving(&self) -> bool {
+        let peers = self.peers.by_bank.iter();
+        let mut asked = peers.filter(|(bank, peer)| {
+            peer.sync_request_id.is_some() || self.fetcher.find_request(**bank).is_some()
+        });
+        asked.any(|(bank, _)| self.is_receiving_from(*bank) && self.is_verified_voter(*bank))
+    }
+
+    /// Returns true until the last request to a voter is answered or expires.
+    fn is_awaiting_sync_response(&mut self, timeout_us: u64) -> bool {
+        let Some((bank, sent_us)) = self.catch_up.awaited else { return false };
+        // Otherwise liars could hold up requests while this node lacks nothing.
+        let own = self.get_progress();
+        let is_behind = self.count_voters(|progress| progress.is_ahead_of(&own))
+            >= 2 * usize::from(self.epoch.membership.get_fault_bound());
+        let is_sending = is_behind && self.is_response_arriving();
+        let delay_us = match is_sending {
+            true => self.catch_up.hedge_delay.compute_us(timeout_us),
+            false => timeout_us << u32::from(self.is_receiving_from(bank)),
+        };
+        if self.now.monotonic_us < sent_us + delay_us {
+            return true;
+        }
+        if is_sending {
+            self.catch_up.hedge_delay.extend();
+        }
+        self.catch_up.awaited = None;
+        false
+    }
+
+    /// A relay that withholds a block is the first to show it with a later message, and may withhold a response too.
+    /// A quorum has that block, so any other voter is a better source.
+    fn choose_source_without_lanes(&mut self, mut claimants: Vec<BankId>) -> Option<BankId> {
+        let has_answered = |bank: &BankId| {
+            self.peers
+                .by_bank
+                .get(bank)
+                .is_some_and(|peer| peer.is_connected && peer.sync_request_id.is_none())
+        };
+        if claimants.iter().any(has_answered) {
+            claimants.retain(has_answered);
+        }
+        let &[relay] = &claimants[..] else { return self.draw_bank(&claimants) };
+        let (own, peer) = (self.get_progress(), self.peers.by_bank.get(&relay)?);
+        if relay == self.view.leader || peer.claim.is_some_and(|(claim, _)| claim.is_ahead_of(&own)) {
+            return Some(relay);
+        }
+        let mut others = self.epoch.other_voters.clone();
+        others.retain(|bank| *bank != relay && has_answered(bank) && !self.is_receiving_from(*bank));
+        // Its message may be false, so it pays for the request.
+        self.peers.by_bank.get_mut(&relay)?.sync_backoff.extend(
+            self.now.monotonic_us,
+            MIN_BACKOFF_US,
+            MAX_BACKOFF_US,
+        );
+        self.draw_bank(&others).or(Some(relay))
+    }
+
+    pub(crate) fn request_sync_if_behind(&mut self) {
+        let first_link_epoch = self.prepare_state_sync();
+        // A page would repeat the entries that are being downloaded.
+        if self.chain.is_detached() {
+            return;
+        }
+        let (now_us, own, timeout_us) =
+            (self.now.monotonic_us, self.get_progress(), self.compute_base_timeout_us());
+        // What a peer has is usually on its way to this node as well.
+        let is_urgent = std::mem::take(&mut self.catch_up.is_active) || self.is_recovering();
+        // A page would skip the blocks that are being pulled, and can leave this node detached.
+        let is_pulling = self.pulls.is_pulling(own.highest_rank.height + 1);
+        let delay_us = match (is_pulling, is_urgent) {
+            (true, _) => timeout_us,
+            (false, true) => 0,
+            // Blocks that carry their payload take longer on the links that have caused a backoff.
+            (false, false) if !self.has_lanes() => self.compute_view_timeout_us() / 4,
+            (false, false) => timeout_us / 4,
+        };
+        let (mut is_behind, mut candidates) = (false, Vec::new());
+        for (&bank, peer) in self.peers.by_bank.iter().filter(|(_, peer)| peer.is_connected) {
+            let claim_us =
+                peer.claim.filter(|(claim, _)| claim.is_ahead_of(&own)).map(|(_, time_us)| time_us);
+            let since_us = claim_us.into_iter().chain(self.deferred.find_oldest_arrival_us(bank)).min();
+            is_behind |= since_us.is_some();
+            // A node that keeps adopting certificates is only behind a queue, which a response would lengthen.
+            if since_us
+                .is_some_and(|since_us| now_us >= since_us.max(self.view.relaying.certified_us) + delay_us)
+                && now_us >= peer.sync_backoff.until_us.max(peer.muted_until_us)
+                // The response would wait behind an earlier one, or behind a staged batch.
+                && !((peer.sync_request_id.is_some() || !self.has_lanes()) && self.is_receiving_from(bank))
+            {
+                candidates.push(bank);
+            }
+        }
+        self.catch_up.is_behind = is_behind;
+        if is_behind {
+            self.schedule_tick();
+        }
+        if self.is_awaiting_sync_response(timeout_us) {
+            return;
+        }
+        let (voters, observers): (Vec<_>, Vec<_>) =
+            candidates.into_iter().partition(|bank| self.is_verified_voter(*bank));
+        let voter =
+            if self.has_lanes() { self.draw_bank(&voters) } else { self.choose_source_without_lanes(voters) };
+        let observer =
+            || self.draw_bank(if now_us >= self.catch_up.next_observer_us { &observers } else { &[] });
+        let Some(bank) = voter.or_else(observer) else { return };
+        let Some(peer) = self.peers.by_bank.get_mut(&bank) else { return };
+        self.catch_up.last_id += 1;
+        self.catch_up.awaited = voter.map(|voter| (voter, now_us));
+        if voter.is_none() {
+            self.catch_up.next_observer_us = now_us + timeout_us;
+        }
+        let id = self.catch_up.last_id;
+        // The request counts as failed until a useful response resets the backoff.
+        peer.sync_request_id.get_or_insert(id);
+        peer.sync_backoff.extend(now_us, MIN_BACKOFF_US, MAX_BACKOFF_US);
+        let held_blocks = self.chain.get_blocks().map(|block| block.reference.get_hash()).collect();
+        let awaited_markers = self.reads.collect_awaited_markers();
+        self.send_to(
+            bank,
+            Message::SyncRequest(SyncRequest {
+                id,
+                progress: own,
+                held_blocks,
+                awaited_markers,
+                first_link_epoch,
+            }),
+        );
+        self.count_event("sync_requests");
+    }
+
+    pub(crate) fn handle_sync_response(&mut self, sender: BankId, response: &SyncResponse) -> Fallible {
+        let Some(peer) = self.peers.by_bank.get_mut(&sender) else { return Ok(()) };
+        if peer.sync_request_id.take_if(|oldest_id| response.id >= *oldest_id).is_none() {
+            return Ok(());
+        }
+        peer.claim = None;
+        let get_position = |replica: &Self| {
+            (
+                replica.get_progress(),
+                replica.chain.get_blocks().count(),
+                replica
+                    .state_sync
+                    .get_verified_epoch()
+                    .filter(|epoch| *epoch > replica.epoch.membership.get_epoch()),
+            )
+        };
+        let before = get_position(self);
+        self.apply_sync_response(sender, response)?;
+        let (has_advanced, is_behind) =
+            (get_position(self) != before, response.progress.is_ahead_of(&self.get_progress()));
+        if has_advanced && let Some(peer) = self.peers.by_bank.get_mut(&sender) {
+            peer.sync_backoff = Default::default();
+        }
+        self.record_progress(sender, response.progress);
+        let awaited = self.catch_up.awaited.take_if(|(bank, _)| *bank == sender);
+        if has_advanced && let Some((_, sent_us)) = awaited {
+            let timeout_us = self.compute_base_timeout_us();
+            self.catch_up.hedge_delay.record_response(self.now.monotonic_us - sent_us, timeout_us);
+        }
+        if is_behind {
+            self.catch_up.is_active = has_advanced;
+            self.request_sync_if_behind();
+        }
+        Ok(())
+    }
+
+    fn apply_sync_response(&mut self, sender: BankId, response: &SyncResponse) -> Fallible {
+        if self.chain.is_restoring || response.snapshot.is_some() || !response.links.is_empty() {
+            return self.apply_state_sync(sender, response);
+        }
+        for page in &response.pages {
+            if let Err(error) = self.handle_page(sender, page)? {
+                self.mute_peer(sender, &error.message);
+                return Ok(());
+            }
+        }
+        let is_of_epoch = |replica: &Self, epoch: u64| epoch == replica.epoch.membership.get_epoch();
+        if let Some(commit) = response.commit.as_ref().filter(|commit| is_of_epoch(self, commit.header.epoch))
+        {
+            self.handle_certificate(sender, commit)?;
+        }
+        self.handle_marked_blocks(&response.marked_blocks);
+        if let Some(highest) = &response.highest
+            && is_of_epoch(self, highest.header.epoch)
+            && self.is_new_certificate(StatementKind::Prepare, highest.header.get_rank())
+        {
+            match self.epoch.membership.verify_certificate(highest) {
+                Ok(highest) => self.apply_certified_branch(sender, response, highest)?,
+                Err(error) => self.mute_peer(sender, &error.message),
+            }
+        }
+        if let Some(opener) = response.view_opener.as_ref().filter(|opener| self.is_usable_opener(opener)) {
+            match self.epoch.membership.verify_timeout_certificate(opener) {
+                Ok(opener) => self.adopt_opener(&opener)?,
+                Err(error) => self.mute_peer(sender, &error.message),
+            }
+        }
+        Ok(())
+    }
+
+    /// The response may hold only the first blocks of the branch. The next one brings more.
+    fn apply_certified_branch(
+        &mut self,
+        sender: BankId,
+        response: &SyncResponse,
+        highest: Verified<Certificate>,
+    ) -> Fallible {
+        for proposal in &response.proposals {
+            let header = &proposal.header;
+            let key = compute_block_key(header);
+            if header.height <= self.chain.root.get_rank().height || self.chain.find_block(key).is_some() {
+                continue;
+            }
+            let is_of_epoch =
+                header.epoch == highest.header.epoch && header.epoch == self.epoch.membership.get_epoch();
+            if !is_of_epoch
+                || header.get_rank() > highest.header.get_rank()
+                || !self.can_attach_block(proposal)
+            {
+                break;
+            }
+            self.report_repeated_proposal(sender, proposal);
+            self.accept_proposal(sender, proposal, None)?;
+            if self.chain.find_block(key).is_none() {
+                break;
+            }
+        }
+        if self.chain.find_block(compute_block_key(&highest.header)).is_some()
+            && self.is_new_certificate(highest.kind, highest.header.get_rank())
+        {
+            self.adopt_certificate(highest)?;
+        }
+        Ok(())
+    }
+
+    fn handle_page(
+        &mut self,
+        sender: BankId,
+        page: &HistoryPage,
+    ) -> Fallible<Result<(), meridel_types::Error>> {
+        let header = &page.certificate.header;
+        let (start, size) = (page.frontier.get_size(), self.chain.ledger.get_size());
+        let is_newer = self.is_new_certificate(StatementKind::Commit, header.get_rank());
+        if header.epoch != self.epoch.membership.get_epoch()
+            // The previous page may have ended with a reset of ledger time.
+            || self.chain.is_restoring
+            || start > size
+            || !(is_newer || start + page.entries.len() as u64 > size)
+        {
+            return Ok(Ok(()));
+        }
+        let certificate = match page
+            .verify_inclusion()
+            .and_then(|_| self.epoch.membership.verify_commit(&page.certificate))
+        {
+            Ok(certificate) => certificate,
+            Err(error) => return Ok(Err(error)),
+        };
+        if self.chain.find_block(compute_block_key(header)).is_some() {
+            return self.commit_block(certificate).map(Ok);
+        }
+        self.check_page_continuity(sender, page)?;
+        self.detect_data_loss(Some(&certificate))?;
+        self.append_record(&Record::Page(Box::new(page.clone())))?;
+        self.count_event("synced_pages");
+        self.apply_page(page, certificate).map(Ok)
+    }
+
+    /// Fails if a verified page contradicts the own history. In the log, it would stop every later start too.
+    fn check_page_continuity(&self, sender: BankId, page: &HistoryPage) -> Fallible {
+        let (own, mut frontier) = (self.chain.ledger.get_frontier(), page.frontier.clone());
+        let size = own.get_size();
+        for entry in page.entries.iter().take(size.saturating_sub(frontier.get_size()) as usize) {
+            frontier.push(entry.compute_leaf_hash());
+        }
+        if frontier.get_size() == size && frontier != *own {
+            return Err(FatalError::Inconsistent(format!(
+                "{sender} has another certified history before position {size}; if one node has the data \
+                 of an earlier ledger with this genesis, stop it and empty its data directory"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Executes the new entries of a verified page, whose certified block is not held.
+    pub(crate) fn apply_page(&mut self, page: &HistoryPage, certificate: Verified<Certificate>) -> Fallible {
+        if self.is_new_certificate(StatementKind::Commit, certificate.header.get_rank()) {
+            self.inform_signer(&certificate);
+            self.publish_conflicting_proposal(&certificate.header);
+            self.chain.move_root(certificate);
+        }
+        let known_count = self.chain.ledger.get_size().saturating_sub(page.frontier.get_size());
+        let entries = page.entries.get(known_count as usize..).unwrap_or_default();
+        self.execute_certified_entries(entries)
+    }
+
+    /// Executes the next entries up to the root, which must be verified to be in its history.
+    pub(crate) fn execute_certified_entries(&mut self, entries: &[Entry]) -> Fallible {
+        let mut execution = Execution::new(&self.chain.ledger);
+        execution.screen_batches(
+            entries.iter().filter_map(Entry::as_batch),
+            &BranchIndex::from_store(&self.store),
+        );
+        for entry in entries {
+            execution.advance_time(entry.time_ms);
+            // A refusal shows in the comparison below.
+            _ = execution.apply_certified_item(&entry.to_item(), &BranchIndex::from_store(&self.store))?;
+        }
+        let certified = self.chain.root.get_ledger();
+        if self.chain.ledger.get_size() + entries.len() as u64 == certified.size {
+            execution.advance_time(certified.time_ms);
+        }
+        let executed = execution.finish();
+        if !executed.entries.iter().map(|executed| &executed.entry).eq(entries) {
+            let position = self.chain.ledger.get_size();
+            return Err(FatalError::Inconsistent(format!(
+                "the certified entries from position {position} on execute differently here"
+            )));
+        }
+        self.chain.ledger = executed.ledger;
+        self.check_attached_state()?;
+        self.append_entries(&executed.entries)?;
+        self.lanes.record_unknown_commit();
+        // This node's read markers may have been in the blocks that it never saw.
+        if !self.is_leader() && !self.chain.is_detached() {
+            self.inline_work.mark_unsent();
+        }
+        self.due.view_review = true;
+        self.chain.commit.clone().map_or(Ok(()), |certificate| self.finish_commit(&certificate))
+    }
+
+    pub(crate) fn check_attached_state(&self) -> Fallible {
+        let (own, certified) = (self.chain.ledger.compute_commitment(), self.chain.root.get_ledger());
+        if !self.chain.is_detached() && own != *certified {
+            return Err(FatalError::Inconsistent(format!(
+                "the ledger is {own:?}, but {certified:?} is certified"
+            )));
+        }
+        Ok(())
+    }
+}

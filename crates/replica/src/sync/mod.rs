@@ -1,0 +1,12 @@
+//! Restart recovery, catch-up, state sync and history repair, and the service of peers that need them.
+
+pub(crate) mod bulk;
+pub(crate) mod catch_up;
+pub(crate) mod entry_transfer;
+pub(crate) mod fetcher;
+pub(crate) mod hedge_delay;
+pub(crate) mod lag;
+pub(crate) mod page_repair;
+pub(crate) mod recovery;
+pub(crate) mod serving;
+pub(crate) mod state_sync;
