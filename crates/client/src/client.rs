@@ -10,8 +10,8 @@ use std::{
 };
 
 use meridel_types::{
-    BATCH_VERSION, BankId, Batch, Certificate, DEFAULT_VALIDITY_MS, Date, EpochLink, ErrorCode, Genesis,
-    Hash, KeyHandle, Membership, SecretKey, SignedBatch, Transfer,
+    BankId, Batch, Certificate, DEFAULT_VALIDITY_MS, Date, EpochLink, ErrorCode, Genesis, Hash, KeyHandle,
+    Membership, SecretKey, SignedBatch, Transfer,
     api::{Request, Response},
 };
 
@@ -177,21 +177,15 @@ impl Client {
     /// Builds a batch of the client's bank that expires in an hour.
     pub fn build_batch(&self, batch_id: &str, date: Date, atomic: bool, transfers: Vec<Transfer>) -> Batch {
         Batch {
-            version: BATCH_VERSION,
-            chain_id: self.inner.verifier.get_chain_id(),
-            debtor: self.inner.bank,
-            batch_id: batch_id.into(),
-            date,
             atomic,
-            transfers,
-            expires_at_ms: get_unix_ms() + DEFAULT_VALIDITY_MS,
-            uetr_check: None,
-            predecessor: None,
-            not_before_ms: None,
-            history_check: None,
-            transaction_ids: None,
-            withdrawal: None,
-            chain_link: None,
+            ..Batch::new(
+                self.inner.verifier.get_chain_id(),
+                self.inner.bank,
+                batch_id,
+                date,
+                transfers,
+                get_unix_ms() + DEFAULT_VALIDITY_MS,
+            )
         }
     }
 

@@ -20,7 +20,7 @@ use crate::{
     identity::{BatchContent, Identity},
     journal::{Attempt, Delay, Journal, Verdict},
     message::{Message, Payment},
-    result::{PaymentResult, Refusal, is_conflict, list_settled_transfers},
+    result::{PaymentResult, Refusal, is_conflict},
 };
 
 /// The wait for the ledger before the answer to an unreadable message, which must also come in an outage.
@@ -198,7 +198,7 @@ impl Driver {
                 let is_foreign =
                     is_conflict(&receipt.entry) || batch.not_before_ms != payment.batch.not_before_ms;
                 // Another batch may also have paid a rejected transfer.
-                if is_foreign || list_settled_transfers(&receipt.entry).count() < batch.transfers.len() {
+                if is_foreign || receipt.entry.count_settled_transfers() < batch.transfers.len() {
                     self.journal.index_history(receipt.certificate.header.ledger).await?;
                 }
                 if is_foreign {

@@ -1,7 +1,7 @@
 //! The final result of a payment, and the status of each of its transfers.
 
 use meridel_iso20022::{OriginalMessage, PaymentStatus, Reason, Rejection, StatusReport};
-use meridel_types::{BatchResult, Entry, EntryBody, Outcome, Receipt, Transfer};
+use meridel_types::{BatchResult, Entry, EntryBody, Receipt};
 use serde::{Deserialize, Serialize};
 
 use crate::classification::{Duplicate, KnownBatch, Status};
@@ -22,17 +22,6 @@ pub struct Refusal {
     /// For DU01: the id as the ledger has it, and the time until which it does.
     #[serde(skip)]
     pub(crate) reserved_id: Option<(String, u64)>,
-}
-
-/// Returns the transfers that the entry settled, with their indexes.
-pub(crate) fn list_settled_transfers(entry: &Entry) -> impl Iterator<Item = (usize, &Transfer)> {
-    let (transfers, outcomes) = match &entry.body {
-        EntryBody::Batch { batch, result: BatchResult::Executed(outcomes) } => {
-            (&batch.transfers[..], &outcomes[..])
-        }
-        _ => (&[][..], &[][..]),
-    };
-    transfers.iter().enumerate().filter(|(index, _)| outcomes.get(*index) == Some(&Outcome::Settled))
 }
 
 /// Returns the reason of a whole message. It is AM05 only if every duplicate has settled.
@@ -88,7 +77,7 @@ impl PaymentResult {
     }
 
     pub(crate) fn count_settled_transfers(&self) -> usize {
-        self.get_receipt().map_or(0, |receipt| list_settled_transfers(&receipt.entry).count())
+        self.get_receipt().map_or(0, |receipt| receipt.entry.count_settled_transfers())
     }
 
     /// Returns the `status` of the report on a payment of `transfer_count` transfers.
@@ -103,7 +92,7 @@ impl PaymentResult {
 
     pub(crate) fn has_rejected_transfer(&self) -> bool {
         self.get_receipt().is_none_or(|Receipt { entry, .. }| match &entry.body {
-            EntryBody::Batch { batch, .. } => list_settled_transfers(entry).count() < batch.transfers.len(),
+            EntryBody::Batch { batch, .. } => entry.count_settled_transfers() < batch.transfers.len(),
             _ => false,
         })
     }

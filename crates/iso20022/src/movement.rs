@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{
-    BankId, BatchResult, Currency, Date, Decision, Entry, EntryBody, Hash, MotionAction, Outcome, Uetr,
+    BankId, Currency, Date, Decision, Entry, EntryBody, Hash, MotionAction, SettledTransfer, Uetr,
 };
 use serde::Serialize;
 
@@ -41,38 +41,30 @@ pub fn list_movements(bank: BankId, position: u64, entry: &Entry) -> Vec<Movemen
     let build =
         |currency, amount, source| Movement { position, time_ms: entry.time_ms, currency, amount, source };
     let mut movements = Vec::new();
-    match &entry.body {
-        EntryBody::Batch { batch, result: BatchResult::Executed(outcomes) } => {
-            for (transfer_index, (transfer, outcome)) in
-                std::iter::zip(&batch.transfers, outcomes).enumerate()
-            {
-                for (party, sign) in [(batch.debtor, -1), (transfer.creditor, 1)] {
-                    if party == bank && *outcome == Outcome::Settled {
-                        let source = MovementSource::Transfer {
-                            debtor: batch.debtor,
-                            creditor: transfer.creditor,
-                            batch_id: batch.batch_id.clone(),
-                            date: batch.date,
-                            transfer_index,
-                            reference: transfer.reference.clone(),
-                            uetr: transfer.uetr,
-                        };
-                        movements.push(build(transfer.currency, sign * transfer.amount as i64, source));
-                    }
-                }
+    for SettledTransfer { debtor, batch_id, date, transfer_index, transfer, .. } in
+        entry.list_settled_transfers(position)
+    {
+        for (party, sign) in [(debtor, -1), (transfer.creditor, 1)] {
+            if party == bank {
+                let source = MovementSource::Transfer {
+                    debtor,
+                    creditor: transfer.creditor,
+                    batch_id: batch_id.into(),
+                    date,
+                    transfer_index,
+                    reference: transfer.reference.clone(),
+                    uetr: transfer.uetr,
+                };
+                movements.push(build(transfer.currency, sign * transfer.amount as i64, source));
             }
         }
-        EntryBody::Motion { motion: signed, decision: Decision::Applied { .. } } => {
-            let motion = &signed.motion;
-            if let MotionAction::Fund { bank: funded, currency, amount } = motion.action
-                && funded == bank
-            {
-                let source =
-                    MovementSource::Funding { motion: motion.compute_digest(), note: motion.note.clone() };
-                movements.push(build(currency, amount, source));
-            }
-        }
-        _ => {}
+    }
+    if let EntryBody::Motion { motion: signed, decision: Decision::Applied { .. } } = &entry.body
+        && let MotionAction::Fund { bank: funded, currency, amount } = signed.motion.action
+        && funded == bank
+    {
+        let (motion, note) = (signed.motion.compute_digest(), signed.motion.note.clone());
+        movements.push(build(currency, amount, MovementSource::Funding { motion, note }));
     }
     movements
 }

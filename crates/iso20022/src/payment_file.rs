@@ -3,8 +3,8 @@
 use std::{collections::HashSet, fmt};
 
 use meridel_types::{
-    BATCH_VERSION, BankId, Batch, Currency, Date, Hash, MAX_BATCH_ID_CHARACTERS, MAX_REFERENCE_BYTES,
-    MAX_TRANSFER_COUNT, Transfer, Uetr,
+    BankId, Batch, Currency, Date, Hash, MAX_BATCH_ID_CHARACTERS, MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT,
+    Transfer, Uetr,
 };
 use serde::{Deserialize, Serialize};
 
@@ -197,21 +197,16 @@ impl PaymentFile {
         };
         self.debtor.as_ref().map_or(Ok(()), |named| check_signer(named, debtor))?;
         Ok(Batch {
-            version: BATCH_VERSION,
-            chain_id,
-            debtor,
-            batch_id: self.batch_id.clone(),
-            date: self.window.select_batch_date(self.date),
             atomic: self.atomic,
-            transfers: self.transfers.iter().map(convert_transfer).collect::<Result<_, _>>()?,
-            expires_at_ms: expires_at_ms.min(self.window.get_latest_ms()),
-            uetr_check: None,
-            predecessor: None,
             not_before_ms: Some(self.window.get_earliest_ms()).filter(|&time_ms| time_ms > 0),
-            history_check: None,
-            transaction_ids: None,
-            withdrawal: None,
-            chain_link: None,
+            ..Batch::new(
+                chain_id,
+                debtor,
+                &self.batch_id,
+                self.window.select_batch_date(self.date),
+                self.transfers.iter().map(convert_transfer).collect::<Result<_, _>>()?,
+                expires_at_ms.min(self.window.get_latest_ms()),
+            )
         })
     }
 }

@@ -3,9 +3,9 @@
 use std::rc::Rc;
 
 use meridel_types::{
-    Approval, BATCH_VERSION, Batch, DEFAULT_VALIDITY_MS, Date, EquivocationProof, Hash, Item, MOTION_VERSION,
-    Member, MemberSecrets, Motion, MotionAction, Nonce, ProvenVotingKey, SignedMotion, SignedStatement,
-    Statement, StatementKind, Transfer,
+    Approval, Batch, DEFAULT_VALIDITY_MS, Date, EquivocationProof, Hash, Item, MOTION_VERSION, Member,
+    MemberSecrets, Motion, MotionAction, Nonce, ProvenVotingKey, SignedMotion, SignedStatement, Statement,
+    StatementKind, Transfer,
     testing::{build_test_member, get_euro},
 };
 use rand::RngExt;
@@ -39,23 +39,14 @@ impl Cluster {
     /// Builds a batch that pays `amount` euro cents to the next bank.
     pub fn build_batch(&self, debtor_index: usize, batch_id: &str, amount: u64) -> Batch {
         let creditor = get_bank((debtor_index + 1) % self.config.voter_count);
-        Batch {
-            version: BATCH_VERSION,
-            chain_id: self.chain_id,
-            debtor: get_bank(debtor_index),
-            batch_id: batch_id.into(),
-            date: Date::from_unix_ms(self.get_unix_ms()),
-            atomic: false,
-            transfers: vec![Transfer { creditor, currency: get_euro(), amount, reference: None, uetr: None }],
-            expires_at_ms: self.get_unix_ms() + DEFAULT_VALIDITY_MS,
-            uetr_check: None,
-            predecessor: None,
-            not_before_ms: None,
-            history_check: None,
-            transaction_ids: None,
-            withdrawal: None,
-            chain_link: None,
-        }
+        Batch::new(
+            self.chain_id,
+            get_bank(debtor_index),
+            batch_id,
+            Date::from_unix_ms(self.get_unix_ms()),
+            vec![Transfer { creditor, currency: get_euro(), amount, reference: None, uetr: None }],
+            self.get_unix_ms() + DEFAULT_VALIDITY_MS,
+        )
     }
 
     pub fn sign_batch(&self, batch: Batch) -> Item {

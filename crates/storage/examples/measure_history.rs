@@ -58,23 +58,14 @@ fn build_entry(position: u64, time_ms: u64, banks: &[BankId]) -> ExecutedEntry {
         uetr: Some(Uetr(rand::random())),
         ..transfer.clone()
     };
-    let batch = Batch {
-        version: BATCH_VERSION,
-        chain_id: CHAIN_ID,
-        debtor: draw_bank(),
-        batch_id: format!("batch-{position:010}"),
-        date: Date::from_unix_ms(time_ms),
-        atomic: false,
-        transfers: (0..TRANSFER_COUNT).map(build_transfer).collect(),
-        expires_at_ms: time_ms + DEFAULT_VALIDITY_MS,
-        uetr_check: None,
-        predecessor: None,
-        not_before_ms: None,
-        history_check: None,
-        transaction_ids: None,
-        withdrawal: None,
-        chain_link: None,
-    };
+    let batch = Batch::new(
+        CHAIN_ID,
+        draw_bank(),
+        format!("batch-{position:010}"),
+        Date::from_unix_ms(time_ms),
+        (0..TRANSFER_COUNT).map(build_transfer).collect(),
+        time_ms + DEFAULT_VALIDITY_MS,
+    );
     let body = EntryBody::Batch {
         batch: SignedBatch::new(batch, Signature(rand::random())),
         result: BatchResult::Executed(vec![Outcome::Settled; TRANSFER_COUNT]),

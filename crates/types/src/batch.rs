@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     BankId, BatchKey, Currency, DAY_MS, Date, Error, Hash, KeyHandle, PreparedKey, PublicKey, SecretKey,
     Signature, SignatureCheck, TableKey, TableKeyHasher, TransactionDigest, Uetr, decode, encode,
+    flags::{read_flags, write_flags},
 };
 
 pub const BATCH_VERSION: u8 = 1;
@@ -140,93 +141,47 @@ pub struct Batch {
     pub chain_link: Option<ChainLink>,
 }
 
-// One byte has a bit for each optional condition, so that a new one changes no existing encoding.
-const UETR_CHECK_FLAG: u8 = 1;
-const PREDECESSOR_FLAG: u8 = 2;
-const NOT_BEFORE_FLAG: u8 = 4;
-const HISTORY_CHECK_FLAG: u8 = 8;
-const TRANSACTION_IDS_FLAG: u8 = 16;
-const WITHDRAWAL_FLAG: u8 = 32;
-const CHAIN_LINK_FLAG: u8 = 64;
-const ALL_FLAGS: u8 = UETR_CHECK_FLAG
-    | PREDECESSOR_FLAG
-    | NOT_BEFORE_FLAG
-    | HISTORY_CHECK_FLAG
-    | TRANSACTION_IDS_FLAG
-    | WITHDRAWAL_FLAG
-    | CHAIN_LINK_FLAG;
+/// Defines the encoding of the conditions from the list of the optional ones, which is in the order of
+/// their flags. A new condition is appended, so that it changes no existing encoding.
+macro_rules! define_conditions {
+    ($($name:ident),+) => {
+        struct Conditions<'a>(&'a Batch);
 
-struct Conditions<'a>(&'a Batch);
-
-impl BorshSerialize for Conditions<'_> {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        fn write_present(value: &Option<impl BorshSerialize>, writer: &mut impl io::Write) -> io::Result<()> {
-            value.iter().try_for_each(|value| value.serialize(writer))
+        impl BorshSerialize for Conditions<'_> {
+            fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+                BorshSerialize::serialize(&self.0.expires_at_ms, writer)?;
+                write_flags([$(self.0.$name.is_some()),+], writer)?;
+                $(self.0.$name.iter().try_for_each(|value| BorshSerialize::serialize(value, writer))?;)+
+                Ok(())
+            }
         }
-        let Batch {
-            expires_at_ms,
-            uetr_check,
-            predecessor,
-            not_before_ms,
-            history_check,
-            transaction_ids,
-            withdrawal,
-            chain_link,
-            ..
-        } = self.0;
-        let flags = uetr_check.map_or(0, |_| UETR_CHECK_FLAG)
-            | predecessor.as_ref().map_or(0, |_| PREDECESSOR_FLAG)
-            | not_before_ms.map_or(0, |_| NOT_BEFORE_FLAG)
-            | history_check.map_or(0, |_| HISTORY_CHECK_FLAG)
-            | transaction_ids.as_ref().map_or(0, |_| TRANSACTION_IDS_FLAG)
-            | withdrawal.as_ref().map_or(0, |_| WITHDRAWAL_FLAG)
-            | chain_link.map_or(0, |_| CHAIN_LINK_FLAG);
-        BorshSerialize::serialize(&(expires_at_ms, flags), writer)?;
-        write_present(uetr_check, writer)?;
-        write_present(predecessor, writer)?;
-        write_present(not_before_ms, writer)?;
-        write_present(history_check, writer)?;
-        write_present(transaction_ids, writer)?;
-        write_present(withdrawal, writer)?;
-        write_present(chain_link, writer)
-    }
+
+        impl BorshDeserialize for Batch {
+            fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+                let (version, chain_id, debtor, batch_id, date, atomic, transfers, expires_at_ms) =
+                    BorshDeserialize::deserialize_reader(reader)?;
+                let [$($name),+] = read_flags(reader)?;
+                $(let $name = $name.then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;)+
+                Ok(Self { version, chain_id, debtor, batch_id, date, atomic, transfers, expires_at_ms, $($name),+ })
+            }
+        }
+    };
 }
+
+define_conditions!(
+    uetr_check,
+    predecessor,
+    not_before_ms,
+    history_check,
+    transaction_ids,
+    withdrawal,
+    chain_link
+);
 
 impl BorshSerialize for Batch {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { version, chain_id, debtor, batch_id, date, atomic, transfers, .. } = self;
         (version, chain_id, debtor, batch_id, date, atomic, transfers, Conditions(self)).serialize(writer)
-    }
-}
-
-impl BorshDeserialize for Batch {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        fn read_if<T: BorshDeserialize>(flag: u8, reader: &mut impl io::Read) -> io::Result<Option<T>> {
-            (flag != 0).then(|| T::deserialize_reader(reader)).transpose()
-        }
-        let (version, chain_id, debtor, batch_id, date, atomic, transfers, expires_at_ms, flags) =
-            <(_, _, _, _, _, _, _, _, u8)>::deserialize_reader(reader)?;
-        if flags & !ALL_FLAGS != 0 {
-            let message = format!("the condition flags {flags:#04x} name an unknown condition");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-        }
-        Ok(Self {
-            version,
-            chain_id,
-            debtor,
-            batch_id,
-            date,
-            atomic,
-            transfers,
-            expires_at_ms,
-            uetr_check: read_if(flags & UETR_CHECK_FLAG, reader)?,
-            predecessor: read_if(flags & PREDECESSOR_FLAG, reader)?,
-            not_before_ms: read_if(flags & NOT_BEFORE_FLAG, reader)?,
-            history_check: read_if(flags & HISTORY_CHECK_FLAG, reader)?,
-            transaction_ids: read_if(flags & TRANSACTION_IDS_FLAG, reader)?,
-            withdrawal: read_if(flags & WITHDRAWAL_FLAG, reader)?,
-            chain_link: read_if(flags & CHAIN_LINK_FLAG, reader)?,
-        })
     }
 }
 
@@ -244,6 +199,34 @@ pub fn format_withdrawal_id(digest: Hash) -> String {
 }
 
 impl Batch {
+    /// Returns a batch that is not atomic, and whose only condition is `expires_at_ms`.
+    pub fn new(
+        chain_id: Hash,
+        debtor: BankId,
+        batch_id: impl Into<String>,
+        date: Date,
+        transfers: Vec<Transfer>,
+        expires_at_ms: u64,
+    ) -> Self {
+        Self {
+            version: BATCH_VERSION,
+            chain_id,
+            debtor,
+            batch_id: batch_id.into(),
+            date,
+            atomic: false,
+            transfers,
+            expires_at_ms,
+            uetr_check: None,
+            predecessor: None,
+            not_before_ms: None,
+            history_check: None,
+            transaction_ids: None,
+            withdrawal: None,
+            chain_link: None,
+        }
+    }
+
     /// Checks the limits, which depend on no ledger state.
     pub fn validate(&self) -> Result<(), Error> {
         let Self { version, batch_id, transfers, .. } = self;
@@ -322,21 +305,16 @@ impl Batch {
     /// After a reset of ledger time, it keeps each such batch without a history check from being ordered.
     pub fn build_late_refusal(&self, check: HistoryCheck) -> Self {
         Self {
-            version: BATCH_VERSION,
-            chain_id: self.chain_id,
-            debtor: self.debtor,
-            batch_id: self.compute_late_refusal_id(),
-            date: check.date,
-            atomic: false,
-            transfers: Vec::new(),
-            expires_at_ms: check.date.get_start_ms() + DAY_MS,
-            uetr_check: None,
-            predecessor: None,
-            not_before_ms: None,
             history_check: Some(check),
-            transaction_ids: None,
             withdrawal: Some(Withdrawal { min_ledger_size: 0, message: Vec::new(), delegation: None }),
-            chain_link: None,
+            ..Self::new(
+                self.chain_id,
+                self.debtor,
+                self.compute_late_refusal_id(),
+                check.date,
+                Vec::new(),
+                check.date.get_start_ms() + DAY_MS,
+            )
         }
     }
 

@@ -1,6 +1,6 @@
 //! The records of the duplicate table, which makes each batch and each UETR settle at most once.
 
-use crate::{BankId, BatchResult, DAY_MS, Entry, EntryBody, Hash, Outcome, SignedBatch, Uetr};
+use crate::{BankId, BatchResult, DAY_MS, Entry, EntryBody, Hash, SignedBatch, Uetr};
 
 /// A record is derived from an entry that is at most this much older than any ledger time at
 /// which the record still matters.
@@ -79,15 +79,7 @@ pub fn derive_index_updates(entry: &Entry, position: u64, previous: Option<Batch
 
 /// Returns the debtor and the UETR of each transfer that `entry` settles, under any rules.
 pub fn list_settled_uetrs(entry: &Entry) -> impl Iterator<Item = (BankId, Uetr)> {
-    let executed = match &entry.body {
-        EntryBody::Batch { batch, result: BatchResult::Executed(outcomes) } => Some((batch, outcomes)),
-        _ => None,
-    };
-    executed.into_iter().flat_map(|(batch, outcomes)| {
-        std::iter::zip(&batch.transfers, outcomes)
-            .filter(|(_, outcome)| **outcome == Outcome::Settled)
-            .filter_map(|(transfer, _)| Some((batch.debtor, transfer.uetr?)))
-    })
+    entry.list_settled_transfers(0).filter_map(|settled| Some((settled.debtor, settled.transfer.uetr?)))
 }
 
 /// Returns the first day on which a UETR that settles at `time_ms` is free again. That is the last

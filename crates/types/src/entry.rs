@@ -3,8 +3,8 @@
 use std::fmt;
 
 use crate::{
-    BankId, BatchRecord, EquivocationProof, Hash, IndexUpdates, Item, SignedBatch, SignedMotion,
-    derive_index_updates, encode, merkle,
+    BankId, BatchRecord, Date, EquivocationProof, Hash, IndexUpdates, Item, SignedBatch, SignedMotion,
+    Transfer, derive_index_updates, encode, merkle,
 };
 
 define_formats! {
@@ -102,7 +102,44 @@ define_formats! {
     }
 }
 
+/// A transfer that has moved money, with the batch that holds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SettledTransfer<'a> {
+    pub debtor: BankId,
+    pub batch_id: &'a str,
+    pub date: Date,
+    pub batch_position: u64,
+    pub transfer_index: usize,
+    pub transfer: &'a Transfer,
+}
+
 impl Entry {
+    /// Returns the transfers that this entry, which is at `position`, settles. Every reader that derives
+    /// movements of money from the history uses this list.
+    pub fn list_settled_transfers(&self, position: u64) -> impl Iterator<Item = SettledTransfer<'_>> {
+        let executed = match &self.body {
+            EntryBody::Batch { batch, result: BatchResult::Executed(outcomes) } => Some((batch, outcomes)),
+            EntryBody::Batch { .. } | EntryBody::Proof { .. } | EntryBody::Motion { .. } => None,
+        };
+        executed.into_iter().flat_map(move |(batch, outcomes)| {
+            let transfers = std::iter::zip(&batch.transfers, outcomes).enumerate();
+            transfers.filter(|(_, (_, outcome))| **outcome == Outcome::Settled).map(
+                move |(transfer_index, (transfer, _))| SettledTransfer {
+                    debtor: batch.debtor,
+                    batch_id: &batch.batch_id,
+                    date: batch.date,
+                    batch_position: position,
+                    transfer_index,
+                    transfer,
+                },
+            )
+        })
+    }
+
+    pub fn count_settled_transfers(&self) -> usize {
+        self.list_settled_transfers(0).count()
+    }
+
     pub fn as_batch(&self) -> Option<&SignedBatch> {
         if let EntryBody::Batch { batch, .. } = &self.body { Some(batch) } else { None }
     }

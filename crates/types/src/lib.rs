@@ -16,6 +16,7 @@ mod entry;
 mod epoch_chain;
 mod error;
 mod evidence;
+mod flags;
 mod genesis;
 mod hash;
 pub mod health;

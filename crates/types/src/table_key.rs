@@ -5,7 +5,7 @@
 
 use siphasher::sip128::SipHasher24;
 
-use crate::{BankId, BatchKey, SignedBatch, Uetr};
+use crate::{BankId, BatchKey, Entry, SignedBatch, Uetr};
 
 pub type TableKey = u128;
 
@@ -44,6 +44,23 @@ impl TableKeyHasher {
             bank if bank.len() == 8 => self.derive_key::<24>([&uetr.0, bank]),
             bank => self.derive_key::<27>([&uetr.0, bank]),
         }
+    }
+
+    /// Calls `visit` with the key of each UETR that `entry` settles.
+    #[inline]
+    pub fn visit_settled_uetr_keys(&self, entry: &Entry, mut visit: impl FnMut(TableKey)) {
+        // If every transfer has a UETR, the cached keys are indexed like the transfers, which need not be loaded.
+        let cached_keys = entry.as_batch().and_then(|batch| {
+            Some(batch.get_table_keys(self)).filter(|keys| keys.len() > batch.transfers.len())
+        });
+        entry.list_settled_transfers(0).for_each(|settled| match &cached_keys {
+            Some(keys) => visit(keys[1 + settled.transfer_index]),
+            None => settled
+                .transfer
+                .uetr
+                .into_iter()
+                .for_each(|uetr| visit(self.derive_uetr_key(settled.debtor, uetr))),
+        });
     }
 
     pub(crate) fn derive_keys(&self, batch: &SignedBatch) -> Box<[TableKey]> {

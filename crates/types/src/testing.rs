@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use crate::{
-    Addresses, Approval, BATCH_VERSION, BankId, Batch, Certificate, Currency, CurrencyDefinition,
-    DEFAULT_VALIDITY_MS, Date, EquivocationProof, GENESIS_VERSION, Genesis, GenesisAccount, Hash, Header,
-    Member, MemberSecrets, Membership, Motion, MotionAction, Nonce, SignatureScheme, SignedBatch,
-    SignedMotion, SignedStatement, Statement, StatementKind, Transfer, VoterIndex,
+    Addresses, Approval, BankId, Batch, Certificate, Currency, CurrencyDefinition, DEFAULT_VALIDITY_MS, Date,
+    EquivocationProof, GENESIS_VERSION, Genesis, GenesisAccount, Hash, Header, Member, MemberSecrets,
+    Membership, Motion, MotionAction, Nonce, SignatureScheme, SignedBatch, SignedMotion, SignedStatement,
+    Statement, StatementKind, Transfer, VoterIndex,
 };
 
 /// 2027-01-01T12:00:00Z.
@@ -82,23 +82,14 @@ impl TestConsortium {
             reference: None,
             uetr: None,
         };
-        Batch {
-            version: BATCH_VERSION,
-            chain_id: self.chain_id,
-            debtor: self.secrets[debtor_index].bank,
-            batch_id: batch_id.into(),
-            date: Date::from_unix_ms(TEST_TIME_MS),
-            atomic: false,
-            transfers: payments.iter().map(build_transfer).collect(),
-            expires_at_ms: TEST_TIME_MS + DEFAULT_VALIDITY_MS,
-            uetr_check: None,
-            predecessor: None,
-            not_before_ms: None,
-            history_check: None,
-            transaction_ids: None,
-            withdrawal: None,
-            chain_link: None,
-        }
+        Batch::new(
+            self.chain_id,
+            self.secrets[debtor_index].bank,
+            batch_id,
+            Date::from_unix_ms(TEST_TIME_MS),
+            payments.iter().map(build_transfer).collect(),
+            TEST_TIME_MS + DEFAULT_VALIDITY_MS,
+        )
     }
 
     pub fn sign_batch(&self, debtor_index: usize, batch_id: &str, payments: &[(usize, u64)]) -> SignedBatch {

@@ -48,23 +48,14 @@ impl PageBuilder {
             reference: None,
             uetr: Some(Uetr(rand::random())),
         };
-        let batch = Batch {
-            version: BATCH_VERSION,
-            chain_id: self.ledger.get_membership().get_chain_id(),
-            debtor: debtor.bank,
-            batch_id: format!("{position:016}"),
-            date: Date::from_unix_ms(time_ms),
-            atomic: false,
-            transfers: (position as usize..).take(10).map(build_transfer).collect(),
-            expires_at_ms: time_ms + 1,
-            uetr_check: None,
-            predecessor: None,
-            not_before_ms: None,
-            history_check: None,
-            transaction_ids: None,
-            withdrawal: None,
-            chain_link: None,
-        };
+        let batch = Batch::new(
+            self.ledger.get_membership().get_chain_id(),
+            debtor.bank,
+            format!("{position:016}"),
+            Date::from_unix_ms(time_ms),
+            (position as usize..).take(10).map(build_transfer).collect(),
+            time_ms + 1,
+        );
         Item::Batch(SignedBatch::new(batch, UNCHECKED_SIGNATURE))
     }
 

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_client::{HistoryReader, VerifiedRead};
 use meridel_types::{
     Batch, DAY_MS, DUPLICATE_WINDOW_MS, Date, Entry, EntryBody, Error, Hash, HistoryPage, LedgerCommitment,
-    Receipt, TransactionDigest, TransactionIds, Uetr, Withdrawal, encode,
+    Receipt, SettledTransfer, TransactionDigest, TransactionIds, Uetr, Withdrawal, encode,
 };
 
 use super::{
@@ -27,7 +27,7 @@ use crate::{
     classification::{Identifier, KnownBatch, KnownTransfer, Status},
     identity::{BatchContent, TransferKey, compute_signed_hash},
     message::Payment,
-    result::{is_conflict, list_settled_transfers},
+    result::is_conflict,
 };
 
 /// A scan of more entries takes seconds, so it is announced.
@@ -361,7 +361,7 @@ pub(super) fn record_entry(records: Records, position: u64, entry: &Entry) -> Re
     let mut keys = vec![entry_key];
     if !is_conflict(entry) {
         let (batch_id, content) = (batch.batch_id.clone(), BatchContent::from_batch(batch));
-        let rejected_count = batch.transfers.len() - list_settled_transfers(entry).count();
+        let rejected_count = batch.transfers.len() - entry.count_settled_transfers();
         let stated_times = Trailing(batch.transaction_ids.as_ref().and_then(|ids| ids.stated_times));
         keys.push(Table::Batches.build_id_key(&batch_id, &position.to_be_bytes()));
         records.put_value(
@@ -369,11 +369,12 @@ pub(super) fn record_entry(records: Records, position: u64, entry: &Entry) -> Re
             &OrderedBatch { position, batch_id, signed_hash, content, rejected_count, stated_times },
         )?;
     }
-    let transfers = list_settled_transfers(entry).filter(|(_, transfer)| transfer.uetr.is_some());
-    let transfer_keys = transfers.map(|(_, transfer)| TransferKey::from_transfer(transfer));
+    let transfers = entry.list_settled_transfers(position).map(|settled| settled.transfer);
+    let transfer_keys = transfers.filter(|transfer| transfer.uetr.is_some()).map(TransferKey::from_transfer);
     keys.extend(record_settlements(records, position, batch, transfer_keys)?);
     if let Some(TransactionIds { value_date, digests, .. }) = &batch.transaction_ids {
-        for (index, transfer) in list_settled_transfers(entry) {
+        for SettledTransfer { transfer_index: index, transfer, .. } in entry.list_settled_transfers(position)
+        {
             let Some(&Some(TransactionDigest(digest))) = digests.get(index) else { continue };
             let key = TransferKey {
                 transaction: Some(digest),
@@ -399,8 +400,13 @@ pub(super) fn record_entry(records: Records, position: u64, entry: &Entry) -> Re
 /// Indexes the transaction ids of a payment that version 0.1.0 or a library signed, with no UETR for them.
 pub(super) fn record_transaction_ids(records: Records, payment: &Payment, receipt: &Receipt) -> Result<()> {
     let has_unsigned_id = |index: usize| payment.original.transactions[index].get_payment_id().is_some();
-    let transfers = list_settled_transfers(&receipt.entry).filter(|(_, transfer)| transfer.uetr.is_none());
-    let indexes = Vec::from_iter(transfers.map(|(index, _)| index).filter(|&index| has_unsigned_id(index)));
+    let transfers = receipt
+        .entry
+        .list_settled_transfers(receipt.position)
+        .filter(|settled| settled.transfer.uetr.is_none());
+    let indexes = Vec::from_iter(
+        transfers.map(|settled| settled.transfer_index).filter(|&index| has_unsigned_id(index)),
+    );
     if indexes.is_empty() {
         return Ok(());
     }

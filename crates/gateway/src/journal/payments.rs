@@ -27,7 +27,7 @@ use crate::{
     classification::{Classification, Known, KnownBatch, Status, classify_message},
     identity::{Identity, SimilarPolicy},
     message::{Origin, Payment, Priority},
-    result::{PaymentResult, Refusal, list_settled_transfers},
+    result::{PaymentResult, Refusal},
     token_limits::TokenLimits,
 };
 
@@ -284,7 +284,7 @@ impl StoredPayment {
         let status = match self.result.as_ref().and_then(PaymentResult::get_receipt) {
             Some(Receipt { position, entry, .. }) => Status::Ordered {
                 position: *position,
-                rejected_count: batch.transfers.len().saturating_sub(list_settled_transfers(entry).count()),
+                rejected_count: batch.transfers.len().saturating_sub(entry.count_settled_transfers()),
             },
             None => Status::Open {
                 sequence: Some(self.sequence),

@@ -6,7 +6,6 @@ use meridel_types::{DAY_MS, Date, Receipt};
 use super::{keys::Table, records::Records, retention::schedule_deletion};
 use crate::{
     message::{Origin, Payment, Totals, sum_amounts},
-    result::list_settled_transfers,
     token_limits::TokenLimits,
 };
 
@@ -63,8 +62,9 @@ pub(super) fn refund_token(records: Records, payment: &Payment, receipt: Option<
         return Ok(());
     };
     let Some(mut used) = find_usage(records, token, day)? else { return Ok(()) };
-    let entries = receipt.into_iter().map(|receipt| &receipt.entry);
-    let settled = sum_amounts(entries.flat_map(list_settled_transfers).map(|(_, transfer)| transfer));
+    let transfers =
+        receipt.into_iter().flat_map(|receipt| receipt.entry.list_settled_transfers(receipt.position));
+    let settled = sum_amounts(transfers.map(|settled| settled.transfer));
     for (currency, amount) in sum_amounts(&payment.batch.transfers) {
         let refund = amount.saturating_sub(settled.get(&currency).copied().unwrap_or(0));
         used.entry(currency).and_modify(|total| *total = total.saturating_sub(refund));

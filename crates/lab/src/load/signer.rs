@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use meridel_client::get_unix_ms;
-use meridel_types::{
-    BATCH_VERSION, BankId, Batch, DAY_MS, Date, Genesis, Hash, SecretKey, SignedBatch, Transfer,
-};
+use meridel_types::{BankId, Batch, DAY_MS, Date, Genesis, Hash, SecretKey, SignedBatch, Transfer};
 
 pub struct BatchSigner {
     chain_id: Hash,
@@ -51,23 +49,7 @@ impl BatchSigner {
     ) -> SignedBatch {
         let Self { chain_id, date, expires_at_ms, .. } = *self;
         let debtor = self.bank_ids[bank];
-        Batch {
-            version: BATCH_VERSION,
-            chain_id,
-            debtor,
-            batch_id,
-            date,
-            atomic,
-            transfers,
-            expires_at_ms,
-            uetr_check: None,
-            predecessor: None,
-            not_before_ms: None,
-            history_check: None,
-            transaction_ids: None,
-            withdrawal: None,
-            chain_link: None,
-        }
-        .sign(&self.payment_keys[&bank])
+        Batch { atomic, ..Batch::new(chain_id, debtor, batch_id, date, transfers, expires_at_ms) }
+            .sign(&self.payment_keys[&bank])
     }
 }

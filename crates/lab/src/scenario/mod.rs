@@ -5,9 +5,7 @@ mod fault;
 use std::{collections::HashMap, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
-use meridel_types::{
-    BATCH_VERSION, BankId, Batch, Currency, Date, GenesisAccount, Hash, MAX_MEMBER_COUNT, Transfer,
-};
+use meridel_types::{BankId, Batch, Currency, Date, GenesisAccount, Hash, MAX_MEMBER_COUNT, Transfer};
 use serde::Deserialize;
 
 pub use self::fault::*;
@@ -158,23 +156,14 @@ fn parse_line(text: &str, bank_count: usize, previous_us: u64) -> Result<TraceLi
     if let TraceCall::Submit { batch_id, transfers, .. } = &line.call {
         // Higher indexes would wrap around to the identifiers of members.
         ensure!(transfers.iter().all(|transfer| transfer.creditor < 20_000), "creditor must be below 20000");
-        let batch = Batch {
-            version: BATCH_VERSION,
-            chain_id: Hash::ZERO,
-            debtor: BankId::from_devnet_index(line.bank),
-            batch_id: batch_id.clone(),
-            date: Date(0),
-            atomic: false,
-            transfers: convert_transfers(transfers, BankId::from_devnet_index),
-            expires_at_ms: 0,
-            uetr_check: None,
-            predecessor: None,
-            not_before_ms: None,
-            history_check: None,
-            transaction_ids: None,
-            withdrawal: None,
-            chain_link: None,
-        };
+        let batch = Batch::new(
+            Hash::ZERO,
+            BankId::from_devnet_index(line.bank),
+            batch_id,
+            Date(0),
+            convert_transfers(transfers, BankId::from_devnet_index),
+            0,
+        );
         batch.validate()?;
     }
     Ok(line)

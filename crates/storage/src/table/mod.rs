@@ -25,7 +25,7 @@ use lookup::{IndexedRun, apply_filters, load_filters, visit_records};
 use memtable::Memtable;
 use meridel_types::{
     BankId, BatchKey, BatchRecord, BatchResult, DAY_MS, DUPLICATE_WINDOW_MS, Entry, EntryBody, ExecutedEntry,
-    IndexUpdates, Outcome, SignedBatch, TableKey as Key, TableKeyHasher, Uetr, compute_uetr_end_day,
+    IndexUpdates, SignedBatch, TableKey as Key, TableKeyHasher, Uetr, compute_uetr_end_day,
     derive_index_updates,
 };
 use run::{Kind, get_end_day};
@@ -225,20 +225,15 @@ impl Table {
         let (mut batches, mut uetrs) =
             (Vec::with_capacity(entries.len()), Vec::with_capacity(10 * entries.len()));
         for (entry, updates) in entries {
-            let EntryBody::Batch { batch, result } = &entry.body else { continue };
-            let (keys, end_day) = (batch.get_table_keys(&self.hasher), compute_uetr_end_day(entry.time_ms));
+            let end_day = compute_uetr_end_day(entry.time_ms);
+            self.hasher.visit_settled_uetr_keys(entry, |key| uetrs.push(encode_record(key, end_day)));
+            let Some(batch) = entry.as_batch() else { continue };
+            let keys = batch.get_table_keys(&self.hasher);
             for (key, record) in updates.iter().flatten() {
                 let key =
                     if *key == batch.get_id_key() { keys[0] } else { self.hasher.derive_batch_key(key) };
                 batches.push(encode_batch_record(key, record));
             }
-            let BatchResult::Executed(outcomes) = result else { continue };
-            // If every transfer has a UETR, the transfers need not be loaded.
-            let is_dense = keys.len() > batch.transfers.len();
-            let outcomes = std::iter::zip(outcomes, &batch.transfers)
-                .filter(|(_, transfer)| is_dense || transfer.uetr.is_some());
-            let settled = outcomes.zip(&keys[1..]).filter(|((outcome, _), _)| **outcome == Outcome::Settled);
-            uetrs.extend(settled.map(|(_, key)| encode_record(*key, end_day)));
         }
         self.memtables.batches.insert_all(&batches);
         self.memtables.uetrs.insert_all(&uetrs);
