@@ -37,6 +37,11 @@ enum OldResult {
     Duplicates(Vec<(usize, Uetr, String, Option<u64>)>),
 }
 
+/// Runs after the conversion of any earlier version, in its transaction.
+pub(super) fn migrate_version_4(_records: Records) -> Result<()> {
+    Ok(())
+}
+
 pub(super) fn migrate_version_3(records: Records) -> Result<()> {
     for (key, (day, used)) in records.list_prefix(&Table::TokenUsage.build_key(&[]))? {
         store_usage(records, &key[1..], day, &used)?;

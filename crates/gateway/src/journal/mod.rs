@@ -43,7 +43,7 @@ pub(crate) use self::{
 };
 use self::{database::Database, keys::Table, records::Records};
 
-const JOURNAL_VERSION: u32 = 4;
+const JOURNAL_VERSION: u32 = 5;
 
 #[derive(Clone)]
 pub struct Journal {
@@ -81,8 +81,11 @@ impl Journal {
                 3 => migration::migrate_version_3(records)?,
                 _ => {}
             }
-            if stored_version < JOURNAL_VERSION {
+            if stored_version < 4 {
                 earlier_readings::mark_earlier_readings(records)?;
+            }
+            if (1..=4).contains(&stored_version) {
+                migration::migrate_version_4(records)?;
             }
             let owner: (String, String) = records.find_value(&key)?.context("it names no owner")?;
             let ((chain_id, bank), (expected_chain_id, expected_bank)) = (&owner, &expected);

@@ -19,7 +19,8 @@ pub fn register_member(cluster: &Cluster, index: usize, aliases: &[&str]) {
     });
 }
 
-pub fn payment_under_an_overridden_alias_is_recognized_and_new_ones_reach_the_new_member() {
+#[apply(register_test!)]
+fn payment_under_an_overridden_alias_is_recognized_and_new_ones_reach_the_new_member() {
     let cluster = Cluster::start_at_noon();
     let mut gateway = cluster.start_gateway(0);
     wait_until(|| gateway.get_path("/healthz").status == 200);
@@ -71,7 +72,8 @@ pub fn payment_under_an_overridden_alias_is_recognized_and_new_ones_reach_the_ne
     }
 }
 
-pub fn new_member_is_credited_although_genesis_has_its_bic_as_an_alias() {
+#[apply(register_test!)]
+fn new_member_is_credited_although_genesis_has_its_bic_as_an_alias() {
     let aliases = vec![vec![], vec!["B005ZZT0".into()]];
     let cluster = Cluster::create_with(&DevnetOptions { aliases, ..DevnetOptions::with_voter_count(4) });
     cluster.start_nodes();

@@ -6,7 +6,8 @@ use serde_json::json;
 
 use crate::fixture::*;
 
-pub fn ignored_columns_of_both_configurations_and_the_request_add_up() {
+#[apply(register_test!)]
+fn ignored_columns_of_both_configurations_and_the_request_add_up() {
     let cluster = Cluster::start();
     let path = cluster.devnet.get_node(0).get_directory().join("client.toml");
     fs::write(&path, format!("ignore_columns = ['iban']\n{}", fs::read_to_string(&path).unwrap())).unwrap();
@@ -25,7 +26,8 @@ pub fn ignored_columns_of_both_configurations_and_the_request_add_up() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
 }
 
-pub fn limits_and_statements_follow_the_business_day() {
+#[apply(register_test!)]
+fn limits_and_statements_follow_the_business_day() {
     let cluster = Cluster::start_at_noon();
     // It is 02:00 on the next day there.
     let config = format!("{CONFIG}business_time_zone = 'Pacific/Kiritimati'");

@@ -14,7 +14,8 @@ use meridel_types::{KeyRole, MotionAction, ProvenKey, SignatureScheme};
 
 use crate::{fixture::*, requests::read_feed};
 
-pub fn payment_accepted_during_an_outage_survives_a_kill() {
+#[apply(register_test!)]
+fn payment_accepted_during_an_outage_survives_a_kill() {
     let cluster = Cluster::create();
     let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}max_pending_payments = 1")).unwrap();
     for _ in 0..2 {
@@ -44,7 +45,8 @@ pub fn payment_accepted_during_an_outage_survives_a_kill() {
 
 /// Each round kills the gateway among concurrent requests. A payment whose answer was lost is then
 /// sent again under a new id, which is the most dangerous thing that a core banking system can do.
-pub fn kills_under_load_neither_lose_nor_repeat_a_payment() {
+#[apply(register_test!)]
+fn kills_under_load_neither_lose_nor_repeat_a_payment() {
     const ROUND_COUNT: u64 = 20;
     let cluster = Cluster::start();
     let (next_number, unanswered) = (AtomicU64::new(1), Mutex::new(Vec::new()));
@@ -86,7 +88,8 @@ pub fn kills_under_load_neither_lose_nor_repeat_a_payment() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - payment_count as i64, "a payment was repeated");
 }
 
-pub fn payment_settles_once_after_the_journal_is_lost() {
+#[apply(register_test!)]
+fn payment_settles_once_after_the_journal_is_lost() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway(0);
     let message = build_pacs("pacs.009", "first", &[(1, 100), (2, 9_000_000_000)]);
@@ -109,7 +112,8 @@ pub fn payment_settles_once_after_the_journal_is_lost() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 10_002);
 }
 
-pub fn gateway_outlasts_a_locked_journal_and_reports_it() {
+#[apply(register_test!)]
+fn gateway_outlasts_a_locked_journal_and_reports_it() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway(0);
     assert_eq!(gateway.post_json("", &build_json("before", &[(1, 1)])).status, 200);
@@ -127,7 +131,8 @@ pub fn gateway_outlasts_a_locked_journal_and_reports_it() {
     assert_eq!(gateway.get_path("/healthz").status, 200);
 }
 
-pub fn pending_payment_settles_with_a_new_payment_key_without_a_restart() {
+#[apply(register_test!)]
+fn pending_payment_settles_with_a_new_payment_key_without_a_restart() {
     let cluster = Cluster::start();
     let (gateway, client) = (cluster.start_gateway(0), cluster.open_client(0));
     // The gateway must not have seen the motion when it accepts the next payment.
@@ -146,7 +151,8 @@ pub fn pending_payment_settles_with_a_new_payment_key_without_a_restart() {
     assert_eq!(gateway.get_path("/healthz").status, 200);
 }
 
-pub fn gateway_outlasts_a_locked_commit_counter() {
+#[apply(register_test!)]
+fn gateway_outlasts_a_locked_commit_counter() {
     let cluster = Cluster::start();
     let (gateway, payment) = (cluster.start_gateway(0), build_json("during", &[(1, 1)]));
     let counter = std::fs::File::open(cluster.get_journal_path(0).with_extension("sqlite-commits")).unwrap();
@@ -161,7 +167,8 @@ pub fn gateway_outlasts_a_locked_commit_counter() {
 
 /// A process that dies between the write and the sync of a commit leaves the counter one behind the log.
 /// SQLite syncs the log only in a commit that extends it.
-pub fn start_syncs_a_commit_that_its_counter_lacks() {
+#[apply(register_test!)]
+fn start_syncs_a_commit_that_its_counter_lacks() {
     let cluster = Cluster::create();
     drop(cluster.start_gateway(0));
     let [log_path, counter_path] = ["sqlite-wal", "sqlite-commits"]

@@ -53,7 +53,8 @@ fn save_journal(path: &Path) -> impl Fn() + use<> {
     }
 }
 
-pub fn altered_or_missing_payment_stops_the_gateway() {
+#[apply(register_test!)]
+fn altered_or_missing_payment_stops_the_gateway() {
     let cluster = Cluster::create();
     accept_payments(&cluster);
     let path = cluster.get_journal_path(0);
@@ -89,7 +90,8 @@ pub fn altered_or_missing_payment_stops_the_gateway() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - total as i64);
 }
 
-pub fn random_bit_flips_stop_the_gateway_or_change_no_payment() {
+#[apply(register_test!)]
+fn random_bit_flips_stop_the_gateway_or_change_no_payment() {
     const FLIP_COUNT: usize = 60;
     let cluster = Cluster::create();
     accept_payments(&cluster);
@@ -132,7 +134,8 @@ pub fn random_bit_flips_stop_the_gateway_or_change_no_payment() {
 }
 
 /// After nine days only the journal remembers the UETR, so a lookup that missed it would pay again.
-pub fn damaged_index_does_not_hide_a_settled_uetr() {
+#[apply(register_test!)]
+fn damaged_index_does_not_hide_a_settled_uetr() {
     let mut cluster = Cluster::start_at_noon();
     let number = 0x1234_5678_9abc;
     cluster.submit_batch(cluster.build_batch("first", &[(number, 700)]));
@@ -153,7 +156,8 @@ pub fn damaged_index_does_not_hide_a_settled_uetr() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 701);
 }
 
-pub fn journal_of_an_earlier_ledger_with_the_same_genesis_stops_the_gateway() {
+#[apply(register_test!)]
+fn journal_of_an_earlier_ledger_with_the_same_genesis_stops_the_gateway() {
     let cluster = Cluster::create();
     cluster.copy_node_data("", "initial");
     cluster.start_nodes();

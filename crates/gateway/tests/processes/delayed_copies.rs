@@ -51,7 +51,8 @@ fn assert_stale(cluster: &Cluster, batch: &SignedBatch) {
     assert_eq!(result.map_err(|error| error.get_code()), Err(Some(ErrorCode::StaleHistoryCheck)));
 }
 
-pub fn batch_id_settles_once_across_the_end_of_its_window() {
+#[apply(register_test!)]
+fn batch_id_settles_once_across_the_end_of_its_window() {
     let mut cluster = Cluster::start_at_noon();
     let mut payment = build_json("payroll", &[(0, 100)]);
     let delayed = capture_signed_batch(&cluster, &payment);
@@ -70,7 +71,8 @@ pub fn batch_id_settles_once_across_the_end_of_its_window() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
 }
 
-pub fn rejected_payment_never_settles_after_ledger_time_is_reset() {
+#[apply(register_test!)]
+fn rejected_payment_never_settles_after_ledger_time_is_reset() {
     let mut cluster = Cluster::start_at_noon();
     let payment = build_json("late", &[(1, 100)]);
     let delayed = capture_signed_batch(&cluster, &payment);
@@ -87,7 +89,8 @@ pub fn rejected_payment_never_settles_after_ledger_time_is_reset() {
 }
 
 /// The gateway learns the result only after the ledger has forgotten the batch.
-pub fn delayed_batch_pays_nothing_if_another_client_has_paid_a_transfer() {
+#[apply(register_test!)]
+fn delayed_batch_pays_nothing_if_another_client_has_paid_a_transfer() {
     let mut cluster = Cluster::start_at_noon();
     let delayed = capture_signed_batch(&cluster, &build_json("delayed", &[(1, 100), (2, 5)]));
     cluster.start_nodes();
@@ -103,7 +106,8 @@ pub fn delayed_batch_pays_nothing_if_another_client_has_paid_a_transfer() {
 }
 
 /// The nodes hold the batches through a halt, which ends after midnight.
-pub fn payments_in_flight_at_midnight_are_signed_again_in_their_order() {
+#[apply(register_test!)]
+fn payments_in_flight_at_midnight_are_signed_again_in_their_order() {
     let mut cluster = Cluster::start_at_noon();
     let bank = BankId::from_devnet_index(3);
     cluster.pass_motion(MotionAction::Exclude { bank });
@@ -123,7 +127,8 @@ pub fn payments_in_flight_at_midnight_are_signed_again_in_their_order() {
 }
 
 /// The gateway's own node never answers a batch, so only the head of the chain gets enough refusals.
-pub fn revoked_chain_is_signed_again_as_a_whole_beside_a_cut_off_node() {
+#[apply(register_test!)]
+fn revoked_chain_is_signed_again_as_a_whole_beside_a_cut_off_node() {
     const PAYMENT_COUNT: u64 = 100;
     let cluster = Cluster::create();
     let gateway = cluster.start_gateway(0);
@@ -164,7 +169,8 @@ pub fn revoked_chain_is_signed_again_as_a_whole_beside_a_cut_off_node() {
 }
 
 /// The payment's own entry shows that no delayed copy of it can settle. It pays nothing, although funds have arrived.
-pub fn rejection_of_another_spelling_is_final_only_for_an_unsigned_payment() {
+#[apply(register_test!)]
+fn rejection_of_another_spelling_is_final_only_for_an_unsigned_payment() {
     let cluster = Cluster::start_at_noon();
     let change_allowance =
         |daily_bytes| cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes });

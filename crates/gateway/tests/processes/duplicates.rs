@@ -10,7 +10,8 @@ fn post_csv(gateway: &Caller, batch_id: &str, day_count: i16, rows: &str) -> Ans
     gateway.post_payment(&query, "text/csv", &format!("creditor,currency,amount,reference\n{rows}"))
 }
 
-pub fn transaction_id_settles_once_under_any_message_id() {
+#[apply(register_test!)]
+fn transaction_id_settles_once_under_any_message_id() {
     let mut cluster = Cluster::start_at_noon();
     let post = |gateway: &Caller, message_id, transfers: &[_], day_count| {
         gateway
@@ -40,7 +41,8 @@ pub fn transaction_id_settles_once_under_any_message_id() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 5500);
 }
 
-pub fn transaction_id_settles_once_with_and_without_a_uetr() {
+#[apply(register_test!)]
+fn transaction_id_settles_once_with_and_without_a_uetr() {
     let cluster = Cluster::start();
     let build_with_uetr = |message_id, uetr_number, number: u64| {
         let message = build_pacs("pacs.008", message_id, &[(uetr_number, 1)]);
@@ -82,7 +84,8 @@ pub fn transaction_id_settles_once_with_and_without_a_uetr() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 500);
 }
 
-pub fn spreadsheet_changes_no_identifier() {
+#[apply(register_test!)]
+fn spreadsheet_changes_no_identifier() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway(0);
     let post = |batch_id: &str, transaction_id: &str| {
@@ -102,7 +105,8 @@ pub fn spreadsheet_changes_no_identifier() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 200);
 }
 
-pub fn batch_id_settles_once_under_any_date_and_spelling() {
+#[apply(register_test!)]
+fn batch_id_settles_once_under_any_date_and_spelling() {
     let mut cluster = Cluster::start_at_noon();
     let (first_row, second_row) = ("B002ZZT0,EUR,1.00,A\n", "B002ZZT0,EUR,2.00,B\n");
     let assert_repetitions = |gateway: &Caller, day_count| {
@@ -134,7 +138,8 @@ pub fn batch_id_settles_once_under_any_date_and_spelling() {
 }
 
 /// Neither journal can see what the other is about to send, so the ledger must decide.
-pub fn two_journals_pay_each_payment_once() {
+#[apply(register_test!)]
+fn two_journals_pay_each_payment_once() {
     const ROUND_COUNT: u64 = 10;
     let cluster = Cluster::start();
     let config_path = cluster.devnet.get_node(0).get_client_config_path();
@@ -181,7 +186,8 @@ pub fn two_journals_pay_each_payment_once() {
     assert_eq!(gateways[0].get_euro_balance(), OPENING_BALANCE - 500 * ROUND_COUNT as i64);
 }
 
-pub fn settled_payment_is_never_reported_as_unpaid() {
+#[apply(register_test!)]
+fn settled_payment_is_never_reported_as_unpaid() {
     let mut cluster = Cluster::start_at_noon();
     let undated = build_pacs("pacs.009", "first", &[(1, 1)]);
     let message = add_elements(&undated, &format!("<IntrBkSttlmDt>{}</IntrBkSttlmDt>", get_date()));
@@ -208,7 +214,8 @@ pub fn settled_payment_is_never_reported_as_unpaid() {
     }
 }
 
-pub fn unpaid_transfer_is_never_reported_as_a_duplicate() {
+#[apply(register_test!)]
+fn unpaid_transfer_is_never_reported_as_a_duplicate() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway(0);
     let repeated = [(1, 1), (1, 1), (2, 50)];
@@ -229,7 +236,8 @@ pub fn unpaid_transfer_is_never_reported_as_a_duplicate() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 9);
 }
 
-pub fn gateway_sees_the_payments_of_other_clients() {
+#[apply(register_test!)]
+fn gateway_sees_the_payments_of_other_clients() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway(0);
     cluster.submit_batch(cluster.build_batch("library", &[(1, 1)]));
@@ -239,7 +247,8 @@ pub fn gateway_sees_the_payments_of_other_clients() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 1);
 }
 
-pub fn placeholder_message_id_locks_out_no_payment() {
+#[apply(register_test!)]
+fn placeholder_message_id_locks_out_no_payment() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway(0);
     let post = |message: &str| gateway.post_xml("", message).list_codes().join(" ");
@@ -262,7 +271,8 @@ pub fn placeholder_message_id_locks_out_no_payment() {
     assert_eq!(gateway.get_euro_balance(), 0);
 }
 
-pub fn new_journal_recognizes_every_transaction_id() {
+#[apply(register_test!)]
+fn new_journal_recognizes_every_transaction_id() {
     let mut cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     let with_uetr =
@@ -281,7 +291,8 @@ pub fn new_journal_recognizes_every_transaction_id() {
     assert_eq!(gateway.post_xml("", &next_day.replace("E&amp;2", "other")).list_codes(), ["ACSC"]);
 }
 
-pub fn held_message_locks_no_generated_id() {
+#[apply(register_test!)]
+fn held_message_locks_no_generated_id() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     let first = add_elements(&build_pacs_without_uetrs("NONREF", &[(1, 1)]), &format_value_date(1));
@@ -299,7 +310,8 @@ pub fn held_message_locks_no_generated_id() {
     assert_eq!(post_both().map(|mut report| report["code"].take()), ["withdrawn"; 2]);
 }
 
-pub fn other_uetr_of_version_8_is_other_content() {
+#[apply(register_test!)]
+fn other_uetr_of_version_8_is_other_content() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway(0);
     let post = |number| {
@@ -309,7 +321,8 @@ pub fn other_uetr_of_version_8_is_other_content() {
     assert_eq!([1, 1, 2].map(post), [200, 200, 409]);
 }
 
-pub fn refused_file_is_a_retry_only_with_the_same_value_date() {
+#[apply(register_test!)]
+fn refused_file_is_a_retry_only_with_the_same_value_date() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     for (batch_id, date) in [("a", get_date()), ("b", get_later_date(-1))] {
@@ -327,7 +340,8 @@ pub fn refused_file_is_a_retry_only_with_the_same_value_date() {
 }
 
 /// Without a zone, 0.3.0 read times as this release does in a configured UTC.
-pub fn settled_file_whose_time_now_needs_a_zone_keeps_its_receipt() {
+#[apply(register_test!)]
+fn settled_file_whose_time_now_needs_a_zone_keeps_its_receipt() {
     let cluster = Cluster::start_at_noon();
     let build_message = |message_id, time| {
         let elements = format!("<SttlmTmReq><RjctTm>{time}</RjctTm></SttlmTmReq><InstgAgt>");
@@ -346,7 +360,8 @@ pub fn settled_file_whose_time_now_needs_a_zone_keeps_its_receipt() {
     }
 }
 
-pub fn invalid_file_names_its_settled_transaction_id() {
+#[apply(register_test!)]
+fn invalid_file_names_its_settled_transaction_id() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway(0);
     assert_eq!(gateway.post_xml("", &build_pacs_without_uetrs("first", &[(1, 1)])).status, 200);

@@ -24,7 +24,8 @@ fn assert_suspended(gateway: &Caller, expected: &[&str]) {
     assert!(held.iter().all(|payment| payment["suspended"] == true), "{held:?}");
 }
 
-pub fn payment_with_merged_rows_is_suspended_by_the_conversion() {
+#[apply(register_test!)]
+fn payment_with_merged_rows_is_suspended_by_the_conversion() {
     [false, true].into_iter().for_each(convert_merged_rows);
 }
 
@@ -64,7 +65,8 @@ fn convert_merged_rows(is_signed: bool) {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 900_001);
 }
 
-pub fn payment_to_a_former_alias_owner_is_suspended_by_the_conversion() {
+#[apply(register_test!)]
+fn payment_to_a_former_alias_owner_is_suspended_by_the_conversion() {
     let mut cluster = Cluster::start_at_noon();
     register_member(&cluster, 4, &["B006ZZT0"]);
     let messages = [("first", 3, "B002ZZT0"), ("alias", 1, "B006ZZT0"), ("owner", 2, "B005ZZT0")]
@@ -85,7 +87,8 @@ pub fn payment_to_a_former_alias_owner_is_suspended_by_the_conversion() {
 }
 
 /// Without a zone, 0.3.0 read times as this release does in a configured UTC.
-pub fn payment_with_a_moved_time_is_suspended_by_the_conversion() {
+#[apply(register_test!)]
+fn payment_with_a_moved_time_is_suspended_by_the_conversion() {
     let mut cluster = Cluster::start_at_noon();
     let messages = [("local", 2, "03:00:00"), ("first", 3, "03:00:00-05:00"), ("moved", 1, "23:00:00-05:00")]
         .map(|(message_id, number, time)| {
@@ -103,7 +106,8 @@ pub fn payment_with_a_moved_time_is_suspended_by_the_conversion() {
     assert_eq!(gateway.confirm_withdrawal("moved"), 200);
 }
 
-pub fn later_payments_keep_their_order_behind_one_that_the_conversion_suspends() {
+#[apply(register_test!)]
+fn later_payments_keep_their_order_behind_one_that_the_conversion_suspends() {
     let mut cluster = Cluster::start_at_noon();
     register_member(&cluster, 4, &["B006ZZT0"]);
     // `future` is suspect too, but not due before `first`. `next-day` is due after the last time of `owner`.
@@ -141,7 +145,8 @@ pub fn later_payments_keep_their_order_behind_one_that_the_conversion_suspends()
     assert_eq!(wait_for_codes(&gateway, "next-day"), "ACSC");
 }
 
-pub fn known_issue_an_old_entry_with_an_earliest_time_is_a_conflict_in_another_zone() {
+#[apply(register_test!)]
+fn known_issue_an_old_entry_with_an_earliest_time_is_a_conflict_in_another_zone() {
     let cluster = Cluster::start_at_noon();
     let message = build_dated("time", 1, 1, 0)
         .replace("<InstgAgt>", "<SttlmTmReq><FrTm>14:00:00</FrTm></SttlmTmReq><InstgAgt>");
@@ -162,7 +167,8 @@ pub fn known_issue_an_old_entry_with_an_earliest_time_is_a_conflict_in_another_z
     assert_eq!(other_zone, "DU01", "the known issue is fixed if the code is ACSC");
 }
 
-pub fn new_payment_waits_for_a_suspended_one() {
+#[apply(register_test!)]
+fn new_payment_waits_for_a_suspended_one() {
     let mut cluster = Cluster::start_at_noon();
     register_member(&cluster, 4, &["B006ZZT0"]);
     let [future, suspect] = [("future", 1, 9), ("suspect", 2, 1)].map(|(message_id, number, day_count)| {
@@ -210,10 +216,12 @@ fn convert_behind_suspect(is_suspect_ordered: bool) -> String {
     gateway.get_path("/v1/payments/later?format=pacs002").list_codes().concat()
 }
 
-pub fn suspect_payment_with_an_entry_suspends_no_later_one() {
+#[apply(register_test!)]
+fn suspect_payment_with_an_entry_suspends_no_later_one() {
     assert_eq!(convert_behind_suspect(true), "ACSC");
 }
 
-pub fn known_issue_a_payment_behind_a_suspect_one_is_not_paid_unattended() {
+#[apply(register_test!)]
+fn known_issue_a_payment_behind_a_suspect_one_is_not_paid_unattended() {
     assert_eq!(convert_behind_suspect(false), "PDNG", "the known issue is fixed");
 }

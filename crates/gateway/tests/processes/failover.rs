@@ -31,7 +31,8 @@ fn start_second_site(cluster: &Cluster, payment_key: Option<&str>) -> Gateway {
     cluster.try_start_gateway_at(&get_bank_path(cluster, "second.toml"), &config).unwrap()
 }
 
-pub fn second_site_takes_over_while_the_first_still_runs() {
+#[apply(register_test!)]
+fn second_site_takes_over_while_the_first_still_runs() {
     let mut cluster = Cluster::start_at_noon();
     let first = cluster.start_gateway(0);
     // No transfer has an identifier, so only its batch id and the fence keep it from being paid twice.
@@ -99,7 +100,8 @@ pub fn second_site_takes_over_while_the_first_still_runs() {
     assert_eq!(second.get_euro_balance(), OPENING_BALANCE - 100 * 2_110_011);
 }
 
-pub fn backup_under_load_is_whole_and_damage_fails_it() {
+#[apply(register_test!)]
+fn backup_under_load_is_whole_and_damage_fails_it() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway(0);
     let build_payment = |number| build_json(&format!("p{number}"), &[(0, 1)]);
@@ -151,7 +153,8 @@ fn generate_second_key(cluster: &Cluster) -> MotionAction {
     MotionAction::ReplaceKey { bank, role, key: ProvenKey::new(bank, role, &key_file.to_secret_key()) }
 }
 
-pub fn standby_is_fenced_before_it_has_read_the_history() {
+#[apply(register_test!)]
+fn standby_is_fenced_before_it_has_read_the_history() {
     let cluster = Cluster::start_at_noon();
     let first = cluster.start_gateway(0);
     assert_eq!(first.post_xml("", &build_dated("held", 1, 900, 1)).status, 202);
@@ -172,7 +175,8 @@ pub fn standby_is_fenced_before_it_has_read_the_history() {
     assert_eq!(statuses, [503; 4]);
 }
 
-pub fn restored_gateway_gives_no_final_answer_without_the_history() {
+#[apply(register_test!)]
+fn restored_gateway_gives_no_final_answer_without_the_history() {
     let mut cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     for message in [build_dated("rent", 1, 900, 1), build_dated("corrected", 2, 900, 1)] {
@@ -214,7 +218,8 @@ fn lose_signature() -> Cluster {
     cluster
 }
 
-pub fn restored_gateway_confirms_a_withdrawal_once_a_lost_signature_has_expired() {
+#[apply(register_test!)]
+fn restored_gateway_confirms_a_withdrawal_once_a_lost_signature_has_expired() {
     let mut cluster = lose_signature();
     let restored = start_second_site(&cluster, None);
     assert_eq!(["signed", "held"].map(|batch_id| restored.withdraw_payment(batch_id).status), [503; 2]);
@@ -225,7 +230,8 @@ pub fn restored_gateway_confirms_a_withdrawal_once_a_lost_signature_has_expired(
     assert_eq!(["signed", "held"].map(|batch_id| wait_for_codes(&restored, batch_id)), ["DS02"; 2]);
 }
 
-pub fn second_site_confirms_a_withdrawal_once_the_first_key_is_replaced() {
+#[apply(register_test!)]
+fn second_site_confirms_a_withdrawal_once_the_first_key_is_replaced() {
     let cluster = lose_signature();
     let replacement = generate_second_key(&cluster);
     let second = start_second_site(&cluster, Some("payment-2.key"));
@@ -237,7 +243,8 @@ pub fn second_site_confirms_a_withdrawal_once_the_first_key_is_replaced() {
     assert_eq!(second.get_euro_balance(), OPENING_BALANCE - 1);
 }
 
-pub fn new_journal_confirms_no_withdrawal_that_its_predecessor_may_have_signed() {
+#[apply(register_test!)]
+fn new_journal_confirms_no_withdrawal_that_its_predecessor_may_have_signed() {
     let cluster = Cluster::start_at_noon();
     cluster.start_halt();
     let (gateway, message) = (cluster.start_gateway(0), build_dated("signed", 1, 900, 0));
@@ -265,7 +272,8 @@ pub fn new_journal_confirms_no_withdrawal_that_its_predecessor_may_have_signed()
     assert!(matches!(result, (200, "DS02", 1) | (409, "ACSC", 90_001)), "{result:?}");
 }
 
-pub fn suspended_payments_that_another_client_pays_release_later_ones() {
+#[apply(register_test!)]
+fn suspended_payments_that_another_client_pays_release_later_ones() {
     let cluster = Cluster::create();
     let gateway = cluster.start_gateway(0);
     for batch_id in ["first", "second"] {
@@ -283,7 +291,8 @@ pub fn suspended_payments_that_another_client_pays_release_later_ones() {
     assert_eq!(["first", "second", "new"].map(|batch_id| restored.wait_for_position(batch_id)), [0, 1, 2]);
 }
 
-pub fn suspended_payment_refuses_no_correction_that_may_have_been_signed() {
+#[apply(register_test!)]
+fn suspended_payment_refuses_no_correction_that_may_have_been_signed() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     assert_eq!(gateway.post_xml("", &build_dated("rent", 1, 7, 1)).status, 202);

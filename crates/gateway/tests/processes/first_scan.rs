@@ -28,7 +28,8 @@ fn start_behind_proxy(cluster: &Cluster, is_stalled: Arc<AtomicBool>) -> Gateway
     cluster.try_start_gateway(0, &format!("{CONFIG}client = 'proxied.toml'")).unwrap()
 }
 
-pub fn scan_for_old_withdrawals_resumes_after_a_kill_and_misses_none() {
+#[apply(register_test!)]
+fn scan_for_old_withdrawals_resumes_after_a_kill_and_misses_none() {
     let mut cluster = Cluster::start_at_noon();
     let messages = [0, 1, 2].map(|number| build_dated(&format!("m{number}"), number + 1, 900, 100));
     for (number, message) in messages.iter().enumerate() {

@@ -25,7 +25,8 @@ pub fn list_held_ids(gateway: &Caller) -> Vec<String> {
         .collect()
 }
 
-pub fn copy_of_a_pending_or_held_file_pays_none_of_its_rows() {
+#[apply(register_test!)]
+fn copy_of_a_pending_or_held_file_pays_none_of_its_rows() {
     let mut cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     cluster.devnet.stop_all().unwrap();
@@ -44,7 +45,8 @@ pub fn copy_of_a_pending_or_held_file_pays_none_of_its_rows() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 3300);
 }
 
-pub fn held_payment_keeps_its_identifiers_until_it_is_withdrawn() {
+#[apply(register_test!)]
+fn held_payment_keeps_its_identifiers_until_it_is_withdrawn() {
     let mut cluster = Cluster::start_at_noon();
     let build_message = |message_id, amount| {
         add_elements(&build_pacs("pacs.009", message_id, &[(1, amount)]), &format_value_date(1))
@@ -78,7 +80,8 @@ pub fn held_payment_keeps_its_identifiers_until_it_is_withdrawn() {
 }
 
 /// The nodes keep a batch through a halt.
-pub fn signed_payment_cannot_be_withdrawn() {
+#[apply(register_test!)]
+fn signed_payment_cannot_be_withdrawn() {
     let cluster = Cluster::start();
     let (gateway, bank) = (cluster.start_gateway(0), meridel_types::BankId::from_devnet_index(3));
     cluster.pass_motion(meridel_types::MotionAction::Exclude { bank });
@@ -93,7 +96,8 @@ pub fn signed_payment_cannot_be_withdrawn() {
     assert_eq!(gateway.confirm_withdrawal("copy"), 200);
 }
 
-pub fn held_payments_are_answered_at_once_and_lock_out_no_due_payment() {
+#[apply(register_test!)]
+fn held_payments_are_answered_at_once_and_lock_out_no_due_payment() {
     let cluster = Cluster::start_at_noon();
     let config = format!("{CONFIG}max_pending_payments = 1\nmax_held_payments = 3");
     let gateway = cluster.try_start_gateway(0, &config).unwrap();
@@ -123,7 +127,8 @@ pub fn held_payments_are_answered_at_once_and_lock_out_no_due_payment() {
 }
 
 /// A copy that reached the ledger would count against the allowance for transfers that do not settle.
-pub fn copies_from_an_outage_reach_no_node() {
+#[apply(register_test!)]
+fn copies_from_an_outage_reach_no_node() {
     let cluster = Cluster::create();
     let gateway = cluster.start_gateway(0);
     let transfers = Vec::from_iter((1..=100).map(|number| (number, 1)));
@@ -135,7 +140,8 @@ pub fn copies_from_an_outage_reach_no_node() {
     assert_eq!(gateway.post_json("", &build_json("next", &[(0, 1)])).to_json()["position"], 1);
 }
 
-pub fn retry_of_another_client_is_not_refused_for_a_held_payment() {
+#[apply(register_test!)]
+fn retry_of_another_client_is_not_refused_for_a_held_payment() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     let held = add_elements(&build_pacs("pacs.009", "held", &[(1, 7)]), &format_value_date(1));
@@ -149,7 +155,8 @@ pub fn retry_of_another_client_is_not_refused_for_a_held_payment() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 11);
 }
 
-pub fn waiting_requests_share_their_payment() {
+#[apply(register_test!)]
+fn waiting_requests_share_their_payment() {
     use std::io::Write;
     let cluster = Cluster::create();
     let gateway = cluster.start_gateway(0);
@@ -176,7 +183,8 @@ pub fn waiting_requests_share_their_payment() {
     assert!(growth_mib < 200, "300 waiting requests hold {growth_mib} MiB");
 }
 
-pub fn payment_whose_date_is_unorderable_when_it_is_due_is_not_held() {
+#[apply(register_test!)]
+fn payment_whose_date_is_unorderable_when_it_is_due_is_not_held() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     let text = format!("creditor,currency,amount,value_date\nB002ZZT0,EUR,1.00,{}\n", get_later_date(2));

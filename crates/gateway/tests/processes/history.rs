@@ -11,7 +11,8 @@ use crate::fixture::*;
 
 const LOOKUP_THREAD_COUNT: usize = 20;
 
-pub fn credits_are_pushed_as_json_and_camt054_during_lookups() {
+#[apply(register_test!)]
+fn credits_are_pushed_as_json_and_camt054_during_lookups() {
     let cluster = Cluster::start();
     let (debtor, creditor) = (cluster.start_gateway(0), cluster.start_gateway(1));
     cluster.submit_batch(cluster.build_batch("first", &[(1, 100)]));
@@ -54,7 +55,8 @@ pub fn credits_are_pushed_as_json_and_camt054_during_lookups() {
     }
 }
 
-pub fn lookups_take_one_key_and_answer_without_a_quorum_on_request() {
+#[apply(register_test!)]
+fn lookups_take_one_key_and_answer_without_a_quorum_on_request() {
     let cluster = Cluster::start();
     let mut batch = cluster.build_batch("a/b", &[(1, 100), (2, 200)]);
     batch.transfers[1].reference = Some("R&D 1".into());

@@ -12,7 +12,8 @@ fn build_late_json(batch_id: &str) -> Value {
 }
 
 /// The attempts to record the refusals fail, so each payment has a retry delay of its own at the reset.
-pub fn late_payments_that_a_reset_reopens_keep_their_order() {
+#[apply(register_test!)]
+fn late_payments_that_a_reset_reopens_keep_their_order() {
     let mut cluster = Cluster::start_at_noon();
     cluster.advance_clock(10 * DAY_S);
     cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 0 });
@@ -34,7 +35,8 @@ pub fn late_payments_that_a_reset_reopens_keep_their_order() {
     assert!(positions.is_sorted(), "{positions:?}");
 }
 
-pub fn withdrawal_under_a_wrong_ledger_time_stops_a_library_copy_after_the_reset() {
+#[apply(register_test!)]
+fn withdrawal_under_a_wrong_ledger_time_stops_a_library_copy_after_the_reset() {
     let mut cluster = Cluster::start_at_noon();
     cluster.advance_clock(10 * DAY_S);
     cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 << 30 });
@@ -53,7 +55,8 @@ pub fn withdrawal_under_a_wrong_ledger_time_stops_a_library_copy_after_the_reset
 }
 
 /// On another day, a second record would have other content, and so need an entry of its own.
-pub fn recorded_refusal_is_repeated_in_a_halt() {
+#[apply(register_test!)]
+fn recorded_refusal_is_repeated_in_a_halt() {
     let mut cluster = Cluster::start_at_noon();
     let (gateway, late) = (cluster.start_gateway(0), build_late_json("late"));
     assert_eq!(gateway.post_json("", &late).to_error(), (422, "expired".into()));
@@ -66,7 +69,8 @@ pub fn recorded_refusal_is_repeated_in_a_halt() {
 }
 
 /// A reset could still make the late file settle, so it keeps its id until it has a result.
-pub fn correction_of_a_pending_late_file_is_paid_once_that_is_refused() {
+#[apply(register_test!)]
+fn correction_of_a_pending_late_file_is_paid_once_that_is_refused() {
     let cluster = Cluster::start_at_noon();
     cluster.start_halt();
     let (gateway, correction) = (cluster.start_gateway(0), build_json("late", &[(0, 1)]));
@@ -103,7 +107,8 @@ fn hold_by_wrong_ledger_time(config: &str) -> (Cluster, Gateway) {
     (cluster, gateway)
 }
 
-pub fn later_payments_wait_for_one_that_a_wrong_ledger_time_holds() {
+#[apply(register_test!)]
+fn later_payments_wait_for_one_that_a_wrong_ledger_time_holds() {
     let (cluster, gateway) = hold_by_wrong_ledger_time(CONFIG);
     drop(gateway);
     let gateway = cluster.start_gateway(0);
@@ -115,7 +120,8 @@ pub fn later_payments_wait_for_one_that_a_wrong_ledger_time_holds() {
     assert!(positions.is_sorted(), "{positions:?}");
 }
 
-pub fn withdrawal_of_a_payment_that_a_wrong_ledger_time_holds_releases_later_ones() {
+#[apply(register_test!)]
+fn withdrawal_of_a_payment_that_a_wrong_ledger_time_holds_releases_later_ones() {
     let (_cluster, gateway) = hold_by_wrong_ledger_time(&format!("{CONFIG}max_pending_payments = 3"));
     for batch_id in ["withdrawn", "last"] {
         assert_eq!(gateway.post_json("wait_ms=0", &build_json(batch_id, &[(0, 1)])).status, 202);

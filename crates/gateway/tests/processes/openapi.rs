@@ -19,7 +19,8 @@ fn assert_schema(document: &Value, schema: &Value, instance: &Value) {
     assert!(!validator.is_valid(&json!({ "unknown": 1 })), "{schema} accepts anything");
 }
 
-pub fn document_matches_the_routes_and_their_answers() {
+#[apply(register_test!)]
+fn document_matches_the_routes_and_their_answers() {
     let document: Value = serde_yaml_ng::from_str(include_str!("../../openapi.yaml")).unwrap();
     let paths = document["paths"].as_object().unwrap();
     // A router cannot list its paths.

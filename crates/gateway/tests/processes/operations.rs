@@ -21,7 +21,8 @@ fn list_payments(gateway: &Caller, query: &str) -> Vec<Value> {
     }
 }
 
-pub fn log_metrics_and_list_show_each_payment_with_its_token() {
+#[apply(register_test!)]
+fn log_metrics_and_list_show_each_payment_with_its_token() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     let report = gateway.post_json("", &build_json("a \"b\"", &[(1, 125), (2, 5)])).to_json();
@@ -91,7 +92,8 @@ pub fn log_metrics_and_list_show_each_payment_with_its_token() {
     }
 }
 
-pub fn backup_holds_the_newest_epoch_and_member_list() {
+#[apply(register_test!)]
+fn backup_holds_the_newest_epoch_and_member_list() {
     let cluster = Cluster::start();
     let (gateway, client) = (cluster.start_gateway(0), cluster.open_client(1));
     let member = &client.get_genesis().members[3];
@@ -106,7 +108,8 @@ pub fn backup_holds_the_newest_epoch_and_member_list() {
     assert_eq!(restored.get_links_before(restored.get_newest_epoch()).len(), 1);
 }
 
-pub fn deleted_token_file_prevents_a_start_only_if_no_token_is_left() {
+#[apply(register_test!)]
+fn deleted_token_file_prevents_a_start_only_if_no_token_is_left() {
     let cluster = Cluster::create();
     let start_gateway =
         |tokens| cluster.try_start_gateway(0, &format!("listen = '127.0.0.1:0'\ntokens = {tokens}"));
@@ -114,7 +117,8 @@ pub fn deleted_token_file_prevents_a_start_only_if_no_token_is_left() {
     assert_eq!(start_gateway("['deleted.token', 'pay.token']").unwrap().get_path("/v1/backlog").status, 200);
 }
 
-pub fn connections_are_limited_by_the_configuration() {
+#[apply(register_test!)]
+fn connections_are_limited_by_the_configuration() {
     let cluster = Cluster::create();
     // The default is above the 1,024 connections of a node.
     for (config, connection_count, expected_status) in [("", 1100, "200"), ("max_connections = 8", 8, "429")]

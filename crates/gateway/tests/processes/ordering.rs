@@ -12,7 +12,8 @@ fn list_positions(gateway: &Caller, batch_ids: impl Iterator<Item = String>) -> 
     batch_ids.map(get_position).collect()
 }
 
-pub fn accepted_order_survives_failover_and_restarts() {
+#[apply(register_test!)]
+fn accepted_order_survives_failover_and_restarts() {
     const PAYMENT_COUNT: u64 = 400;
     let cluster = Cluster::start();
     let (mut gateway, own_node) = (cluster.start_gateway(0), cluster.devnet.get_node(0));
@@ -39,7 +40,8 @@ pub fn accepted_order_survives_failover_and_restarts() {
     assert_eq!(positions, Vec::from_iter(0..PAYMENT_COUNT));
 }
 
-pub fn earlier_payment_gets_the_funds_after_an_outage() {
+#[apply(register_test!)]
+fn earlier_payment_gets_the_funds_after_an_outage() {
     let cluster = Cluster::create();
     let gateway = cluster.start_gateway(0);
     // The refused payments in between must not break the chain.
@@ -57,7 +59,8 @@ pub fn earlier_payment_gets_the_funds_after_an_outage() {
 }
 
 /// Payments that are held for one time keep their order, also among those that are being sent then.
-pub fn held_payments_are_released_in_their_order() {
+#[apply(register_test!)]
+fn held_payments_are_released_in_their_order() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     let start_s = gateway.get_path("/v1/status").to_json()["ledger_time_ms"].as_u64().unwrap() / 1000 + 2;
@@ -80,7 +83,8 @@ pub fn held_payments_are_released_in_their_order() {
     }
 }
 
-pub fn urgent_payments_go_first_and_keep_their_own_order() {
+#[apply(register_test!)]
+fn urgent_payments_go_first_and_keep_their_own_order() {
     let cluster = Cluster::create();
     let gateway = cluster.start_gateway(0);
     // More than the gateway has in flight at once.
@@ -109,7 +113,8 @@ pub fn urgent_payments_go_first_and_keep_their_own_order() {
 }
 
 /// Replays the gateway's signed batches on the initial ledger, with the first one delayed.
-pub fn retry_through_a_library_releases_no_later_payment() {
+#[apply(register_test!)]
+fn retry_through_a_library_releases_no_later_payment() {
     let cluster = Cluster::create();
     cluster.copy_node_data("", "initial");
     let (gateway, batch_ids) = (cluster.start_gateway(0), ["delayed", "retried", "last"]);
@@ -138,7 +143,8 @@ pub fn retry_through_a_library_releases_no_later_payment() {
     assert_eq!(result.unwrap_err().get_code(), Some(meridel_types::ErrorCode::StaleHistoryCheck));
 }
 
-pub fn payments_keep_their_order_around_retries_through_a_library() {
+#[apply(register_test!)]
+fn payments_keep_their_order_around_retries_through_a_library() {
     let cluster = Cluster::start();
     cluster.start_halt();
     let (gateway, numbers) = (cluster.start_gateway(0), 0..60);

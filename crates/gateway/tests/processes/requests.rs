@@ -8,7 +8,8 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 use crate::fixture::*;
 
-pub fn creditor_reconciles_payments_in_every_format() {
+#[apply(register_test!)]
+fn creditor_reconciles_payments_in_every_format() {
     let cluster = Cluster::start();
     let (debtor, creditor) = (cluster.start_gateway(0), cluster.start_gateway(1));
     let answer = debtor.post_xml("", &build_pacs("pacs.009", "M/1", &[(1, 100), (2, 9_000_000_000)]));
@@ -75,7 +76,8 @@ pub fn read_feed(caller: &Caller) -> Vec<Value> {
     }
 }
 
-pub fn repeated_payment_settles_once_under_any_message_id() {
+#[apply(register_test!)]
+fn repeated_payment_settles_once_under_any_message_id() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway(0);
     let message = build_pacs("pacs.009", "first", &[(1, 100), (2, 9_000_000_000)]);
@@ -102,7 +104,8 @@ pub fn repeated_payment_settles_once_under_any_message_id() {
     assert_eq!(gateway.post_xml("", &message).list_codes(), ["ACSC", "AM04"]);
 }
 
-pub fn concurrent_messages_with_one_uetr_settle_once() {
+#[apply(register_test!)]
+fn concurrent_messages_with_one_uetr_settle_once() {
     let cluster = Cluster::start();
     let gateway = &cluster.start_gateway(0);
     let mut codes = thread::scope(|scope| {
@@ -124,7 +127,8 @@ pub fn concurrent_messages_with_one_uetr_settle_once() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 5);
 }
 
-pub fn refused_requests_name_their_cause_and_sign_nothing() {
+#[apply(register_test!)]
+fn refused_requests_name_their_cause_and_sign_nothing() {
     let cluster = Cluster::create();
     let gateway = cluster.start_gateway(0);
     let payment = build_json("id", &[(1, 5)]);
@@ -185,7 +189,8 @@ pub fn refused_requests_name_their_cause_and_sign_nothing() {
     assert_eq!(gateway.get_path("/v1/backlog").to_json()["pending_payments"], 0);
 }
 
-pub fn declared_charset_decodes_the_body() {
+#[apply(register_test!)]
+fn declared_charset_decodes_the_body() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway(0);
     let post_bytes = |query: &str, content_type: &str, text: &str| {
@@ -212,7 +217,8 @@ pub fn declared_charset_decodes_the_body() {
     assert_eq!(references, ["Müller"; 3]);
 }
 
-pub fn unsafe_configurations_do_not_start() {
+#[apply(register_test!)]
+fn unsafe_configurations_do_not_start() {
     let cluster = Cluster::create();
     let assert_refusal = |index, config: &str, expected| {
         let output = cluster.try_start_gateway(index, config).err().unwrap();
@@ -232,7 +238,8 @@ pub fn unsafe_configurations_do_not_start() {
     assert_refusal(1, CONFIG, "it belongs to B001ZZT0");
 }
 
-pub fn tls_listener_needs_a_trusted_certificate_and_a_token() {
+#[apply(register_test!)]
+fn tls_listener_needs_a_trusted_certificate_and_a_token() {
     let cluster = Cluster::start();
     let directory = cluster.devnet.get_node(0).get_directory();
     let [certified, other] =

@@ -26,7 +26,8 @@ fn restore_copy(cluster: &Cluster) {
     fs::rename(copy, directory).unwrap();
 }
 
-pub fn copy_pays_exactly_the_payments_that_were_not_withdrawn() {
+#[apply(register_test!)]
+fn copy_pays_exactly_the_payments_that_were_not_withdrawn() {
     let mut cluster = Cluster::start_at_noon();
     let largest =
         build_pacs_without_uetrs("largest", &Vec::from_iter((10..10_010).map(|number| (number, 1))));
@@ -56,7 +57,8 @@ pub fn copy_pays_exactly_the_payments_that_were_not_withdrawn() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 402_100);
 }
 
-pub fn copy_learns_of_a_withdrawal_that_is_older_than_the_index() {
+#[apply(register_test!)]
+fn copy_learns_of_a_withdrawal_that_is_older_than_the_index() {
     let mut cluster = Cluster::start_at_noon();
     assert_eq!(cluster.start_gateway(0).post_xml("", &build_dated("rent", 1, 900, 200)).status, 202);
     copy_journal(&cluster);
@@ -69,7 +71,8 @@ pub fn copy_learns_of_a_withdrawal_that_is_older_than_the_index() {
     wait_until(|| list_held_ids(&gateway).is_empty());
 }
 
-pub fn withdrawal_revokes_a_signature_that_the_journal_lacks() {
+#[apply(register_test!)]
+fn withdrawal_revokes_a_signature_that_the_journal_lacks() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     for message in [build_dated("held", 1, 900, 1), build_pacs("pacs.009", "due", &[(1, 900)])] {
@@ -83,7 +86,8 @@ pub fn withdrawal_revokes_a_signature_that_the_journal_lacks() {
     assert_eq!(error.get_code(), Some(ErrorCode::StaleHistoryCheck));
 }
 
-pub fn old_backup_confirms_no_withdrawal_of_a_settled_payment() {
+#[apply(register_test!)]
+fn old_backup_confirms_no_withdrawal_of_a_settled_payment() {
     let mut cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     assert_eq!(gateway.post_xml("", &build_dated("rent", 1, 900, 1)).status, 202);
@@ -110,7 +114,8 @@ pub fn old_backup_confirms_no_withdrawal_of_a_settled_payment() {
     assert_eq!((gateway.confirm_withdrawal("rent"), wait_for_codes(&gateway, "rent")), (409, "ACSC".into()));
 }
 
-pub fn new_journal_finds_a_withdrawal_under_a_later_generated_id() {
+#[apply(register_test!)]
+fn new_journal_finds_a_withdrawal_under_a_later_generated_id() {
     let cluster = Cluster::start_at_noon();
     let (gateway, messages) = (cluster.start_gateway(0), [&[(1, 5)][..], &[(1, 5), (2, 900)]]);
     let messages = messages
@@ -125,7 +130,8 @@ pub fn new_journal_finds_a_withdrawal_under_a_later_generated_id() {
     assert_eq!(cluster.start_gateway(0).post_until_available(&messages[1]).list_codes(), ["DS02"; 2]);
 }
 
-pub fn new_journal_takes_no_earliest_time_as_the_next_value_date() {
+#[apply(register_test!)]
+fn new_journal_takes_no_earliest_time_as_the_next_value_date() {
     let cluster = Cluster::start_at_noon();
     let first = build_dated("rent", 1, 9, 0)
         .replace("<InstgAgt>", "<SttlmTmReq><FrTm>11:00:00Z</FrTm></SttlmTmReq><InstgAgt>");
@@ -137,7 +143,8 @@ pub fn new_journal_takes_no_earliest_time_as_the_next_value_date() {
     );
 }
 
-pub fn withdrawal_request_from_a_halt_ends_no_payment_of_a_later_journal() {
+#[apply(register_test!)]
+fn withdrawal_request_from_a_halt_ends_no_payment_of_a_later_journal() {
     let cluster = Cluster::start_at_noon();
     assert_eq!(cluster.start_gateway(0).post_xml("", &build_dated("rent", 1, 900, 1)).status, 202);
     copy_journal(&cluster);
@@ -154,7 +161,8 @@ pub fn withdrawal_request_from_a_halt_ends_no_payment_of_a_later_journal() {
     assert_eq!(gateway.get_path("/v1/payments/rent").status, 202);
 }
 
-pub fn new_journal_finds_a_withdrawal_from_before_the_longest_hold() {
+#[apply(register_test!)]
+fn new_journal_finds_a_withdrawal_from_before_the_longest_hold() {
     let (mut cluster, message) = (Cluster::start_at_noon(), build_dated("rent", 1, 900, 366));
     assert_eq!(cluster.start_gateway(0).post_xml("", &message).status, 202);
     assert_eq!(cluster.start_gateway(0).confirm_withdrawal("rent"), 200);
@@ -164,7 +172,8 @@ pub fn new_journal_finds_a_withdrawal_from_before_the_longest_hold() {
 }
 
 /// One copy of the journal has signed the payment, and an older one has then withdrawn it.
-pub fn copy_with_a_revoked_signature_reports_the_withdrawal() {
+#[apply(register_test!)]
+fn copy_with_a_revoked_signature_reports_the_withdrawal() {
     let cluster = Cluster::start_at_noon();
     let change_allowance =
         |daily_bytes| cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes });
@@ -189,7 +198,8 @@ pub fn copy_with_a_revoked_signature_reports_the_withdrawal() {
     assert_eq!(wait_for_codes(&cluster.start_gateway(0), "rent"), "DS02");
 }
 
-pub fn new_journal_in_another_time_zone_recognizes_every_retry() {
+#[apply(register_test!)]
+fn new_journal_in_another_time_zone_recognizes_every_retry() {
     let cluster = Cluster::start_at_noon();
     let add_time = |message: String, time: &str| {
         message.replace("<InstgAgt>", &format!("<SttlmTmReq><FrTm>{time}</FrTm></SttlmTmReq><InstgAgt>"))
@@ -216,7 +226,8 @@ pub fn new_journal_in_another_time_zone_recognizes_every_retry() {
     }
 }
 
-pub fn journal_from_a_jump_of_ledger_time_reads_old_withdrawals_after_the_reset() {
+#[apply(register_test!)]
+fn journal_from_a_jump_of_ledger_time_reads_old_withdrawals_after_the_reset() {
     let (mut cluster, message) = (Cluster::start_at_noon(), build_dated("rent", 1, 900, 120));
     assert_eq!(cluster.start_gateway(0).post_xml("", &message).status, 202);
     assert_eq!(cluster.start_gateway(0).confirm_withdrawal("rent"), 200);
@@ -234,7 +245,8 @@ pub fn journal_from_a_jump_of_ledger_time_reads_old_withdrawals_after_the_reset(
     assert_eq!(cluster.start_gateway(0).post_until_available(&message).list_codes(), ["DS02"]);
 }
 
-pub fn withdrawal_revokes_a_recent_signature_of_another_journal() {
+#[apply(register_test!)]
+fn withdrawal_revokes_a_recent_signature_of_another_journal() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     for message in [
@@ -260,7 +272,8 @@ pub fn withdrawal_revokes_a_recent_signature_of_another_journal() {
 }
 
 /// A later journal may have signed the payment by then, and the entry does not revoke that.
-pub fn withdrawal_that_is_delayed_until_the_payment_is_due_confirms_nothing() {
+#[apply(register_test!)]
+fn withdrawal_that_is_delayed_until_the_payment_is_due_confirms_nothing() {
     let (mut cluster, message) = (Cluster::start_at_noon(), build_dated("rent", 1, 900, 2));
     cluster.devnet.stop_all().unwrap();
     cluster.copy_node_data("", "before");
@@ -277,7 +290,8 @@ pub fn withdrawal_that_is_delayed_until_the_payment_is_due_confirms_nothing() {
     assert_eq!(cluster.start_gateway(0).post_until_available(&message).list_codes(), ["ACSC"]);
 }
 
-pub fn repeated_withdrawal_covers_a_correction_that_the_journal_lacks() {
+#[apply(register_test!)]
+fn repeated_withdrawal_covers_a_correction_that_the_journal_lacks() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     for (number, batch_id) in [(1, "paid"), (2, "delayed")] {
@@ -301,7 +315,8 @@ pub fn repeated_withdrawal_covers_a_correction_that_the_journal_lacks() {
     assert_eq!(gateway.withdraw_payment("delayed").status, 503);
 }
 
-pub fn new_journal_recognizes_a_deadline_under_a_new_creation_date() {
+#[apply(register_test!)]
+fn new_journal_recognizes_a_deadline_under_a_new_creation_date() {
     let cluster = Cluster::start_at_noon();
     let [message, other] = [2, 3].map(|day_count| {
         let deadline = format!("<XpryDtTm>{}T12:00:00Z</XpryDtTm><NbOfTxs>", get_later_date(day_count));

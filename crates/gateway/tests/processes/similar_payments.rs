@@ -12,7 +12,8 @@ fn post_row(gateway: &Caller, query: &str, day_count: i16, transaction_id: &str,
     gateway.post_payment(&format!("date={}&{query}", get_later_date(day_count)), "text/csv", &text)
 }
 
-pub fn shared_transaction_id_is_refused_until_allowed_and_never_reported_as_paid() {
+#[apply(register_test!)]
+fn shared_transaction_id_is_refused_until_allowed_and_never_reported_as_paid() {
     let mut cluster = Cluster::start_at_noon();
     let post = |gateway: &Caller, query: &str, day_count, reference| {
         post_row(gateway, &format!("format=pacs002&batch_id={query}"), day_count, "1", reference)
@@ -43,7 +44,8 @@ pub fn shared_transaction_id_is_refused_until_allowed_and_never_reported_as_paid
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 400);
 }
 
-pub fn new_journal_revokes_a_lost_signature_before_it_refuses_a_similar_payment() {
+#[apply(register_test!)]
+fn new_journal_revokes_a_lost_signature_before_it_refuses_a_similar_payment() {
     [false, true].into_iter().for_each(refuse_in_new_journal);
 }
 
@@ -92,7 +94,8 @@ fn refuse_in_new_journal(is_similar_held: bool) {
     );
 }
 
-pub fn missing_value_date_is_the_date_of_the_batch() {
+#[apply(register_test!)]
+fn missing_value_date_is_the_date_of_the_batch() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     let message = add_elements(&build_pacs_without_uetrs("first", &[(1, 1)]), &format_value_date(0));
@@ -104,7 +107,8 @@ pub fn missing_value_date_is_the_date_of_the_batch() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
 }
 
-pub fn reused_uetr_is_never_reported_as_paid() {
+#[apply(register_test!)]
+fn reused_uetr_is_never_reported_as_paid() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway(0);
     assert_eq!(gateway.post_xml("", &build_pacs("pacs.008", "first", &[(1, 1)])).list_codes(), ["ACSC"]);
@@ -123,7 +127,8 @@ pub fn reused_uetr_is_never_reported_as_paid() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
 }
 
-pub fn reused_batch_id_is_a_conflict_with_other_times_or_a_malformed_body() {
+#[apply(register_test!)]
+fn reused_batch_id_is_a_conflict_with_other_times_or_a_malformed_body() {
     let mut cluster = Cluster::start_at_noon();
     let build_message = |message_id, day_count, is_dated| {
         let message = change_creation_date(&build_pacs_without_uetrs(message_id, &[(1, 1)]), day_count);
@@ -160,7 +165,8 @@ pub fn reused_batch_id_is_a_conflict_with_other_times_or_a_malformed_body() {
     }
 }
 
-pub fn derived_uetrs_differ_between_debtors_and_agree_between_outputs() {
+#[apply(register_test!)]
+fn derived_uetrs_differ_between_debtors_and_agree_between_outputs() {
     let cluster = Cluster::start();
     let (mut reported_uetrs, debtors) = (Vec::new(), [0, 1].map(|index| cluster.start_gateway(index)));
     for gateway in &debtors {
@@ -179,7 +185,8 @@ pub fn derived_uetrs_differ_between_debtors_and_agree_between_outputs() {
 }
 
 /// The history cannot restore a transaction id that was signed beside a UETR.
-pub fn transaction_id_outlasts_a_reset_of_ledger_time() {
+#[apply(register_test!)]
+fn transaction_id_outlasts_a_reset_of_ledger_time() {
     let mut cluster = Cluster::start_at_noon();
     let message = build_pacs("pacs.008", "first", &[(1, 1)]).replace("<UETR>", "<TxId>1</TxId><UETR>");
     assert_eq!(cluster.start_gateway(0).post_xml("", &message).list_codes(), ["ACSC"]);
@@ -192,7 +199,8 @@ pub fn transaction_id_outlasts_a_reset_of_ledger_time() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 100);
 }
 
-pub fn largest_file_may_repeat_one_transaction_id() {
+#[apply(register_test!)]
+fn largest_file_may_repeat_one_transaction_id() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway(0);
     let rows: String = (0..10_000).map(|index| format!("B002ZZT0,EUR,0.01,1,R{index}\n")).collect();
@@ -204,7 +212,8 @@ pub fn largest_file_may_repeat_one_transaction_id() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 10_000);
 }
 
-pub fn later_declaration_hides_no_settled_payment() {
+#[apply(register_test!)]
+fn later_declaration_hides_no_settled_payment() {
     let cluster = Cluster::start();
     let gateway = cluster.start_gateway(0);
     let build_with_uetr = |message_id| {

@@ -29,7 +29,8 @@ fn wait_until_held(gateway: &Caller, number: u64) {
     });
 }
 
-pub fn payment_settles_only_inside_its_times() {
+#[apply(register_test!)]
+fn payment_settles_only_inside_its_times() {
     let mut cluster = Cluster::start_at_noon();
     let config = format!("{CONFIG}business_time_zone = 'Asia/Tokyo'");
     let gateway = cluster.try_start_gateway(0, &config).unwrap();
@@ -75,7 +76,8 @@ pub fn payment_settles_only_inside_its_times() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 600);
 }
 
-pub fn ledger_time_releases_a_held_payment_whatever_the_local_clock() {
+#[apply(register_test!)]
+fn ledger_time_releases_a_held_payment_whatever_the_local_clock() {
     let mut cluster = Cluster::start_at_noon();
     cluster.shift_gateway_clock(365 * DAY_S);
     let gateway = cluster.start_gateway(0);
@@ -87,7 +89,8 @@ pub fn ledger_time_releases_a_held_payment_whatever_the_local_clock() {
     assert!(report["transfers"][0]["time_ms"].as_u64() >= Some(1000 * start_s), "{report}");
 }
 
-pub fn local_clock_decides_no_result_and_no_deletion() {
+#[apply(register_test!)]
+fn local_clock_decides_no_result_and_no_deletion() {
     let mut cluster = Cluster::start_at_noon();
     let first = build_json("first", &[(1, 5)]);
     let report = cluster.start_gateway(0).post_json("", &first).to_json();
@@ -108,7 +111,8 @@ pub fn local_clock_decides_no_result_and_no_deletion() {
     }
 }
 
-pub fn payment_expires_during_an_outage() {
+#[apply(register_test!)]
+fn payment_expires_during_an_outage() {
     let mut cluster = Cluster::start_at_noon();
     let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}expires_in_s = 1")).unwrap();
     cluster.devnet.stop_all().unwrap();
@@ -138,7 +142,8 @@ pub fn payment_expires_during_an_outage() {
     assert_eq!(gateway.post_xml("", &again).list_codes(), ["ACSC"; 3]);
 }
 
-pub fn pruning_forgets_only_finished_payments() {
+#[apply(register_test!)]
+fn pruning_forgets_only_finished_payments() {
     let mut cluster = Cluster::start_at_noon();
     let config = format!("{CONFIG}retention_days = 8");
     let gateway = cluster.try_start_gateway(0, &config).unwrap();
@@ -164,7 +169,8 @@ pub fn pruning_forgets_only_finished_payments() {
 }
 
 /// Ledger time that is a year ahead prunes the index, which must not outlast the reset.
-pub fn index_is_rebuilt_after_ledger_time_is_reset() {
+#[apply(register_test!)]
+fn index_is_rebuilt_after_ledger_time_is_reset() {
     let mut cluster = Cluster::start_at_noon();
     // The scan for the second payment moves the journal's cursor past the first.
     for number in [1, 9] {
@@ -182,7 +188,8 @@ pub fn index_is_rebuilt_after_ledger_time_is_reset() {
     assert_eq!(gateway.post_xml("", &message).list_codes(), ["AM05", "AM05", "NARR"]);
 }
 
-pub fn expiry_of_a_copy_counts_from_the_end_of_its_hold() {
+#[apply(register_test!)]
+fn expiry_of_a_copy_counts_from_the_end_of_its_hold() {
     let mut cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     for message in [build_dated("held", 1, 900, 3), build_pacs("pacs.009", "copy", &[(1, 900)])] {
@@ -195,7 +202,8 @@ pub fn expiry_of_a_copy_counts_from_the_end_of_its_hold() {
     assert_eq!(wait_for_codes(&gateway, "copy"), "ACSC");
 }
 
-pub fn restart_keeps_the_expiry_of_a_payment_from_before_the_first_read() {
+#[apply(register_test!)]
+fn restart_keeps_the_expiry_of_a_payment_from_before_the_first_read() {
     let (mut cluster, bank) = (Cluster::start_at_noon(), BankId::from_devnet_index(3));
     cluster.pass_motion(MotionAction::Exclude { bank });
     cluster.devnet.stop_all().unwrap();
@@ -210,7 +218,8 @@ pub fn restart_keeps_the_expiry_of_a_payment_from_before_the_first_read() {
     assert_eq!(wait_for_code(&cluster.start_gateway(0), 1), "TM01");
 }
 
-pub fn late_file_behind_a_held_payment_frees_its_other_rows() {
+#[apply(register_test!)]
+fn late_file_behind_a_held_payment_frees_its_other_rows() {
     let mut cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     let file = add_elements(&build_pacs("pacs.009", "file", &[(1, 1), (2, 900)]), &format_value_date(0));
@@ -223,7 +232,8 @@ pub fn late_file_behind_a_held_payment_frees_its_other_rows() {
 }
 
 /// The nodes keep the batch through the halt, and then order it as expired, which uses up its id.
-pub fn signed_payment_that_expires_in_a_halt_waits_for_its_entry() {
+#[apply(register_test!)]
+fn signed_payment_that_expires_in_a_halt_waits_for_its_entry() {
     let (mut cluster, bank) = (Cluster::start_at_noon(), BankId::from_devnet_index(3));
     cluster.pass_motion(MotionAction::Exclude { bank });
     let wait_for_round = |gateway: &Caller, number| {
@@ -247,7 +257,8 @@ pub fn signed_payment_that_expires_in_a_halt_waits_for_its_entry() {
     assert_eq!(gateway.get_path("/v1/payments/m1").to_json()["position"], 2);
 }
 
-pub fn added_time_of_day_is_no_retry() {
+#[apply(register_test!)]
+fn added_time_of_day_is_no_retry() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     for (elements, expected) in [
@@ -260,7 +271,8 @@ pub fn added_time_of_day_is_no_retry() {
     }
 }
 
-pub fn payment_from_while_ledger_time_was_ahead_is_found_after_the_reset() {
+#[apply(register_test!)]
+fn payment_from_while_ledger_time_was_ahead_is_found_after_the_reset() {
     let mut cluster = Cluster::start_at_noon();
     cluster.advance_clock(100 * DAY_S);
     let (gateway, message) = (cluster.start_gateway(0), change_creation_date(&build_limited(1, ""), 100));
@@ -277,7 +289,8 @@ pub fn payment_from_while_ledger_time_was_ahead_is_found_after_the_reset() {
     }
 }
 
-pub fn ledger_time_that_is_ahead_causes_no_final_date_refusal() {
+#[apply(register_test!)]
+fn ledger_time_that_is_ahead_causes_no_final_date_refusal() {
     let mut cluster = Cluster::start_at_noon();
     cluster.advance_clock(10 * DAY_S);
     cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 << 30 });
@@ -301,7 +314,8 @@ pub fn ledger_time_that_is_ahead_causes_no_final_date_refusal() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 2);
 }
 
-pub fn a_batch_refused_under_wrong_clocks_does_not_settle_after_the_reset() {
+#[apply(register_test!)]
+fn a_batch_refused_under_wrong_clocks_does_not_settle_after_the_reset() {
     let mut cluster = Cluster::start_at_noon();
     cluster.advance_clock(10 * DAY_S);
     let (gateway, payment) = (cluster.start_gateway(0), build_json("late", &[(0, 1)]));
@@ -318,7 +332,8 @@ pub fn a_batch_refused_under_wrong_clocks_does_not_settle_after_the_reset() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 11);
 }
 
-pub fn a_reset_by_one_day_releases_the_payment_that_it_reopens() {
+#[apply(register_test!)]
+fn a_reset_by_one_day_releases_the_payment_that_it_reopens() {
     let mut cluster = Cluster::start_at_noon();
     cluster.advance_clock(DAY_S);
     cluster.pass_motion(MotionAction::ChangeAllowance { bank: None, daily_bytes: 1 << 30 });

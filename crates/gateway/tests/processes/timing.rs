@@ -37,7 +37,8 @@ fn generate_number() -> u64 {
     (u128::from_le_bytes(Nonce::generate().0) >> 80) as u64
 }
 
-pub fn time_interfaces() {
+#[apply(register_benchmark!)]
+fn time_interfaces() {
     for transfer_count in [10, 10_000] {
         println!("\n{transfer_count} transfers in each batch:");
         let cluster = Cluster::start();
@@ -115,7 +116,8 @@ fn read_cpu_time_s(process_id: u32, prefix: &str) -> f64 {
 }
 
 /// Sends messages of one transfer, with random batch ids. Senders that do not wait show the rate of acceptance.
-pub fn time_throughput() {
+#[apply(register_benchmark!)]
+fn time_throughput() {
     let cluster = Cluster::start();
     let gateway = cluster.try_start_gateway(0, &format!("{CONFIG}max_pending_payments = 100000")).unwrap();
     for (sender_count, query, has_uetr, message_count) in [
@@ -150,7 +152,8 @@ pub fn time_throughput() {
 }
 
 /// Times the list, the metrics and the backup on a small and a large journal.
-pub fn time_operations() {
+#[apply(register_benchmark!)]
+fn time_operations() {
     for (payment_count, transfer_count) in [(10, 1), (1000, 1000)] {
         println!(
             "\n{payment_count} settled and {payment_count} held payments of {transfer_count} transfers:"

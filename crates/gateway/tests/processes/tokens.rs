@@ -13,7 +13,8 @@ use crate::fixture::*;
 
 const OTHER_TOKEN: &str = "0123456789abcdef0123456789abcdef-other";
 
-pub fn amount_limits_count_what_may_move_money() {
+#[apply(register_test!)]
+fn amount_limits_count_what_may_move_money() {
     let mut cluster = Cluster::start_at_noon();
     let directory = cluster.devnet.get_node(0).get_directory().to_owned();
     create_private_file(&directory.join("other.token"), OTHER_TOKEN.as_bytes()).unwrap();
@@ -58,7 +59,8 @@ pub fn amount_limits_count_what_may_move_money() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 7000);
 }
 
-pub fn failed_reload_keeps_the_certificate_and_still_revokes() {
+#[apply(register_test!)]
+fn failed_reload_keeps_the_certificate_and_still_revokes() {
     let cluster = Cluster::create();
     let directory = cluster.devnet.get_node(0).get_directory();
     let write_certificate = |last_year| {
@@ -102,7 +104,8 @@ pub fn failed_reload_keeps_the_certificate_and_still_revokes() {
     assert_eq!(connect(&second, PAY_TOKEN).get_path("/v1/backlog").status, 401);
 }
 
-pub fn daily_amount_outlasts_a_wrong_clock_and_a_reset_of_ledger_time() {
+#[apply(register_test!)]
+fn daily_amount_outlasts_a_wrong_clock_and_a_reset_of_ledger_time() {
     let mut cluster = Cluster::start_at_noon();
     let config = format!("{CONFIG}limits.'pay.token'.daily_amount.EUR = 1000");
     let start_gateway = |cluster: &Cluster| cluster.try_start_gateway(0, &config).unwrap();
@@ -130,7 +133,8 @@ pub fn daily_amount_outlasts_a_wrong_clock_and_a_reset_of_ledger_time() {
     );
 }
 
-pub fn retry_of_a_batch_that_another_client_has_just_paid_is_free() {
+#[apply(register_test!)]
+fn retry_of_a_batch_that_another_client_has_just_paid_is_free() {
     let cluster = Cluster::start_at_noon();
     let gateway =
         cluster.try_start_gateway(0, &format!("{CONFIG}limits.'pay.token'.daily_amount.EUR = 1000")).unwrap();
@@ -156,7 +160,8 @@ fn open_payment_request(gateway: &Caller, body: &str) -> BufReader<TcpStream> {
     stream
 }
 
-pub fn reload_applies_to_open_requests() {
+#[apply(register_test!)]
+fn reload_applies_to_open_requests() {
     let cluster = Cluster::start();
     let config = format!("{CONFIG}limits.'read.token'.requests_per_second = 1");
     let gateway = cluster.try_start_gateway(0, &config).unwrap();
@@ -190,7 +195,8 @@ pub fn reload_applies_to_open_requests() {
     }
 }
 
-pub fn blocked_file_in_a_reload_stops_no_request() {
+#[apply(register_test!)]
+fn blocked_file_in_a_reload_stops_no_request() {
     let cluster = Cluster::create();
     let gateway = cluster.start_gateway(0);
     let path = gateway.get_config_path();

@@ -79,7 +79,8 @@ fn parse_message(cluster: &Cluster, message: &str) -> (Batch, OriginalMessage) {
     (file.build_batch(chain_id, debtor, expires_at_ms).unwrap(), file.original)
 }
 
-pub fn version_1_journal_keeps_every_result_and_pays_every_pending_payment() {
+#[apply(register_test!)]
+fn version_1_journal_keeps_every_result_and_pays_every_pending_payment() {
     let cluster = Cluster::start();
     let journal = OldJournal::create(&cluster);
     for (batch_id, number) in [("007", 1), ("7", 2)] {
@@ -150,7 +151,8 @@ pub fn version_1_journal_keeps_every_result_and_pays_every_pending_payment() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 1_203);
 }
 
-pub fn damaged_version_1_journal_is_left_unchanged() {
+#[apply(register_test!)]
+fn damaged_version_1_journal_is_left_unchanged() {
     let cluster = Cluster::create();
     let (journal, mut batch) =
         (OldJournal::create(&cluster), cluster.build_batch("altered", &[(1, 125_000)]));
@@ -167,7 +169,8 @@ pub fn damaged_version_1_journal_is_left_unchanged() {
 }
 
 /// Version 0.1.0 took `NONREF` as the batch id, where `BizMsgIdr` is taken now.
-pub fn message_that_had_a_placeholder_as_its_batch_id_is_still_a_retry() {
+#[apply(register_test!)]
+fn message_that_had_a_placeholder_as_its_batch_id_is_still_a_retry() {
     let build_message = |header_id: &str, amount| {
         let header = format!(
             "<AppHdr xmlns='urn:iso:std:iso:20022:tech:xsd:head.001.001.02'><BizMsgIdr>{header_id}</BizMsgIdr></AppHdr>"
@@ -194,7 +197,8 @@ pub fn message_that_had_a_placeholder_as_its_batch_id_is_still_a_retry() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 300);
 }
 
-pub fn version_1_payment_without_a_checksum_is_paid_only_as_it_is_sent_again() {
+#[apply(register_test!)]
+fn version_1_payment_without_a_checksum_is_paid_only_as_it_is_sent_again() {
     let cluster = Cluster::start();
     let journal = OldJournal::create(&cluster);
     journal.add_payment(&cluster.build_batch("intact", &[(0, 5)]), None);
@@ -208,7 +212,8 @@ pub fn version_1_payment_without_a_checksum_is_paid_only_as_it_is_sent_again() {
     assert_eq!(list_held_ids(&gateway), ["altered", "later"]);
 }
 
-pub fn journal_is_not_converted_under_a_running_gateway() {
+#[apply(register_test!)]
+fn journal_is_not_converted_under_a_running_gateway() {
     let cluster = Cluster::create();
     let (journal, path) = (OldJournal::create(&cluster), cluster.get_journal_path(0));
     let open_as_submit = || meridel_gateway::journal::Journal::open(&cluster.open_client(0), &path, None);
@@ -219,10 +224,11 @@ pub fn journal_is_not_converted_under_a_running_gateway() {
     assert_eq!(read_version(), Ok(1));
     lock.unlock().unwrap();
     open_as_submit().unwrap();
-    assert_eq!(read_version(), Ok(4));
+    assert_eq!(read_version(), Ok(5));
 }
 
-pub fn version_1_payments_with_uetrs_are_paid_unattended_and_in_order() {
+#[apply(register_test!)]
+fn version_1_payments_with_uetrs_are_paid_unattended_and_in_order() {
     let cluster = Cluster::start();
     let journal = OldJournal::create(&cluster);
     for (batch_id, number, is_signed) in [("signed", 1, true), ("unsigned", 2, false)] {
@@ -237,7 +243,8 @@ pub fn version_1_payments_with_uetrs_are_paid_unattended_and_in_order() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 3);
 }
 
-pub fn version_1_payments_in_the_write_ahead_log_are_paid_unattended() {
+#[apply(register_test!)]
+fn version_1_payments_in_the_write_ahead_log_are_paid_unattended() {
     let cluster = Cluster::start();
     for (batch_id, has_checkpoint) in [("complete-log", false), ("restarted-log", true)] {
         let journal = OldJournal::create(&cluster);
@@ -258,7 +265,8 @@ pub fn version_1_payments_in_the_write_ahead_log_are_paid_unattended() {
     }
 }
 
-pub fn failed_conversion_and_backup_keep_the_write_ahead_log() {
+#[apply(register_test!)]
+fn failed_conversion_and_backup_keep_the_write_ahead_log() {
     let cluster = Cluster::start();
     let (journal, path) = (OldJournal::create(&cluster), cluster.get_journal_path(0));
     journal.add_payment(&cluster.build_batch("intact", &[(0, 5)]), None);
@@ -277,7 +285,8 @@ pub fn failed_conversion_and_backup_keep_the_write_ahead_log() {
     assert!(format!("{error:#}").contains("its version is 1"), "{error:#}");
 }
 
-pub fn write_ahead_log_authenticates_no_payment_that_it_copied_from_the_main_file() {
+#[apply(register_test!)]
+fn write_ahead_log_authenticates_no_payment_that_it_copied_from_the_main_file() {
     let cluster = Cluster::start();
     let journal = OldJournal::create(&cluster);
     journal.add_payment(&cluster.build_batch("altered", &[(0, 90_001 ^ (1 << 22))]), None);
@@ -291,7 +300,8 @@ pub fn write_ahead_log_authenticates_no_payment_that_it_copied_from_the_main_fil
 }
 
 /// Once the known issue is fixed, both payments settle, and `assert_behind_barrier` fails.
-pub fn known_issue_a_checkpointed_version_1_payment_without_a_uetr_is_not_paid_unattended() {
+#[apply(register_test!)]
+fn known_issue_a_checkpointed_version_1_payment_without_a_uetr_is_not_paid_unattended() {
     let cluster = Cluster::start();
     OldJournal::create(&cluster).add_payment(&cluster.build_batch("intact", &[(0, 5)]), None);
     let gateway = cluster.start_gateway(0);
@@ -302,7 +312,8 @@ pub fn known_issue_a_checkpointed_version_1_payment_without_a_uetr_is_not_paid_u
 }
 
 /// Earlier releases merged two rows with ditto marks in an ignored column into this transfer.
-pub fn known_issue_a_pending_payment_keeps_the_reading_of_an_earlier_release() {
+#[apply(register_test!)]
+fn known_issue_a_pending_payment_keeps_the_reading_of_an_earlier_release() {
     let cluster = Cluster::start();
     let text = format!(
         "creditor,uetr,note,currency,amount\nB002ZZT0,{},\",EUR,2.00\nB003ZZT0,,\",EUR,9000.00\n",

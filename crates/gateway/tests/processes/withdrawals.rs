@@ -6,7 +6,8 @@ use meridel_types::Batch;
 
 use crate::{fixture::*, held_payments::wait_for_codes};
 
-pub fn withdrawal_outlasts_corrections_under_its_id() {
+#[apply(register_test!)]
+fn withdrawal_outlasts_corrections_under_its_id() {
     let cluster = Cluster::start_at_noon();
     let (gateway, withdrawn) = (cluster.start_gateway(0), build_dated("042", 1, 900, 1));
     for (message, expected_statuses) in [
@@ -27,7 +28,8 @@ pub fn withdrawal_outlasts_corrections_under_its_id() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 900);
 }
 
-pub fn withdrawal_outlasts_a_correction_that_uses_up_its_generated_id() {
+#[apply(register_test!)]
+fn withdrawal_outlasts_a_correction_that_uses_up_its_generated_id() {
     let cluster = Cluster::start_at_noon();
     let (gateway, withdrawn) = (cluster.start_gateway(0), build_dated("NONREF", 1, 900, 1));
     let report = gateway.post_xml("format=json", &withdrawn).to_json();
@@ -40,7 +42,8 @@ pub fn withdrawal_outlasts_a_correction_that_uses_up_its_generated_id() {
     assert_eq!(gateway.post_xml("", &build_dated("NONREF", 1, 9, 0)).list_codes(), ["ACSC"]);
 }
 
-pub fn withdrawal_and_transaction_id_outlast_two_jumps_of_ledger_time() {
+#[apply(register_test!)]
+fn withdrawal_and_transaction_id_outlast_two_jumps_of_ledger_time() {
     let mut cluster = Cluster::start_at_noon();
     let (gateway, withdrawn) = (cluster.start_gateway(0), build_dated("withdrawn", 1, 900, 1));
     let paid = build_pacs("pacs.008", "paid", &[(2, 1)]).replace("<UETR>", "<TxId>000000000002</TxId><UETR>");
@@ -53,7 +56,8 @@ pub fn withdrawal_and_transaction_id_outlast_two_jumps_of_ledger_time() {
     assert_eq!(retries.map(|message| gateway.post_xml("", &message).list_codes().concat()), ["DS02", "AM05"]);
 }
 
-pub fn known_issue_a_withdrawal_is_not_confirmed_in_a_halt() {
+#[apply(register_test!)]
+fn known_issue_a_withdrawal_is_not_confirmed_in_a_halt() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     assert_eq!(gateway.post_xml("", &build_dated("rent", 1, 900, 1)).status, 202);
@@ -63,7 +67,8 @@ pub fn known_issue_a_withdrawal_is_not_confirmed_in_a_halt() {
     assert_eq!(gateway.confirm_withdrawal("rent"), 200);
 }
 
-pub fn withdrawal_in_an_outage_stops_the_payment_and_is_confirmed_afterwards() {
+#[apply(register_test!)]
+fn withdrawal_in_an_outage_stops_the_payment_and_is_confirmed_afterwards() {
     let cluster = Cluster::create();
     let gateway = cluster.start_gateway(0);
     for (batch_id, amount) in [("stopped", 1), ("paid-elsewhere", 10), ("next", 100)] {
@@ -85,7 +90,8 @@ pub fn withdrawal_in_an_outage_stops_the_payment_and_is_confirmed_afterwards() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 110);
 }
 
-pub fn withdrawn_batch_that_another_client_pays_is_reported_as_settled() {
+#[apply(register_test!)]
+fn withdrawn_batch_that_another_client_pays_is_reported_as_settled() {
     let mut cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     let text = format!("creditor,currency,amount,value_date\nB002ZZT0,EUR,1.00,{}\n", get_later_date(1));
@@ -109,7 +115,8 @@ pub fn withdrawn_batch_that_another_client_pays_is_reported_as_settled() {
     assert_eq!([post().status, gateway.withdraw_payment("rent").status], [200, 409]);
 }
 
-pub fn withdrawal_is_listed_at_its_own_time() {
+#[apply(register_test!)]
+fn withdrawal_is_listed_at_its_own_time() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     assert_eq!(
@@ -128,7 +135,8 @@ pub fn withdrawal_is_listed_at_its_own_time() {
     assert_eq!([0, 1].map(count_since), [1, 0]);
 }
 
-pub fn withdrawal_outlasts_a_refusal_under_the_next_generated_id() {
+#[apply(register_test!)]
+fn withdrawal_outlasts_a_refusal_under_the_next_generated_id() {
     let cluster = Cluster::start_at_noon();
     let (gateway, batch_id) = (cluster.start_gateway(0), build_uetr(1).to_string().replace('-', ""));
     let post = |amount, day_count| gateway.post_xml("", &build_dated("NONREF", 1, amount, day_count)).status;
@@ -138,7 +146,8 @@ pub fn withdrawal_outlasts_a_refusal_under_the_next_generated_id() {
     assert_eq!(statuses, [202, 200, 202, 409, 200, 422, 202]);
 }
 
-pub fn message_is_unchanged_in_another_time_zone() {
+#[apply(register_test!)]
+fn message_is_unchanged_in_another_time_zone() {
     let cluster = Cluster::start_at_noon();
     let add_time = |message: String, time| {
         message.replace("<InstgAgt>", &format!("<SttlmTmReq><FrTm>{time}</FrTm></SttlmTmReq><InstgAgt>"))
@@ -172,7 +181,8 @@ pub fn message_is_unchanged_in_another_time_zone() {
     );
 }
 
-pub fn withdrawal_outlasts_the_deletion_of_claims() {
+#[apply(register_test!)]
+fn withdrawal_outlasts_the_deletion_of_claims() {
     let mut cluster = Cluster::start_at_noon();
     let (mut gateway, withdrawn) = (cluster.start_gateway(0), build_pacs("pacs.009", "due", &[(1, 900)]));
     for message in [&build_dated("held", 1, 900, 1), &withdrawn] {
@@ -194,7 +204,8 @@ pub fn withdrawal_outlasts_the_deletion_of_claims() {
     }
 }
 
-pub fn withdrawal_outlasts_the_entry_of_an_earlier_generated_id() {
+#[apply(register_test!)]
+fn withdrawal_outlasts_the_entry_of_an_earlier_generated_id() {
     let mut cluster = Cluster::start_at_noon();
     let (gateway, withdrawn) = (cluster.start_gateway(0), build_dated("NONREF", 1, 900, 92));
     let first =
@@ -210,7 +221,8 @@ pub fn withdrawal_outlasts_the_entry_of_an_earlier_generated_id() {
     assert_eq!(gateway.post_until_available(&withdrawn).list_codes(), ["DS02"]);
 }
 
-pub fn expired_signature_prevents_no_withdrawal_of_a_correction() {
+#[apply(register_test!)]
+fn expired_signature_prevents_no_withdrawal_of_a_correction() {
     let mut cluster = Cluster::start_at_noon();
     cluster.start_halt();
     let gateway = cluster.start_gateway(0);
@@ -226,7 +238,8 @@ pub fn expired_signature_prevents_no_withdrawal_of_a_correction() {
     assert_eq!(gateway.confirm_withdrawal("rent"), 200);
 }
 
-pub fn withdrawal_with_a_time_of_day_outlasts_a_new_creation_date() {
+#[apply(register_test!)]
+fn withdrawal_with_a_time_of_day_outlasts_a_new_creation_date() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     // Without a UETR, it is the next day's payment.
@@ -245,7 +258,8 @@ pub fn withdrawal_with_a_time_of_day_outlasts_a_new_creation_date() {
     }
 }
 
-pub fn withdrawn_file_with_a_value_date_outlasts_a_new_batch_date() {
+#[apply(register_test!)]
+fn withdrawn_file_with_a_value_date_outlasts_a_new_batch_date() {
     let cluster = Cluster::start_at_noon();
     let gateway = cluster.start_gateway(0);
     let post = |day_count, value_day_count| {
@@ -276,7 +290,8 @@ fn find_submission_error(cluster: &Cluster, batch: Batch) -> Option<ClientError>
     runtime.block_on(client.submit_batch(&client.sign_batch(batch).unwrap())).err()
 }
 
-pub fn withdrawal_stops_a_library_copy_but_no_correction() {
+#[apply(register_test!)]
+fn withdrawal_stops_a_library_copy_but_no_correction() {
     let mut cluster = Cluster::start_at_noon();
     let mut copy = withdraw_dated_payment(&cluster, 1);
     // The first and the last day on which the copy could settle.
@@ -290,7 +305,8 @@ pub fn withdrawal_stops_a_library_copy_but_no_correction() {
     assert_eq!(cluster.start_gateway(0).get_euro_balance(), OPENING_BALANCE - 7);
 }
 
-pub fn known_issue_a_library_copy_with_a_distant_date_settles_after_a_withdrawal() {
+#[apply(register_test!)]
+fn known_issue_a_library_copy_with_a_distant_date_settles_after_a_withdrawal() {
     let mut cluster = Cluster::start_at_noon();
     let copy = withdraw_dated_payment(&cluster, 7);
     cluster.advance_clock(7 * DAY_S);
