@@ -13,7 +13,7 @@ use tokio::{
     task::JoinSet,
 };
 
-use crate::routes::convert_client_error;
+use crate::http::convert_client_error;
 
 const QUERY_THREAD_COUNT: usize = 2;
 /// A lookup holds up to 20 MB.

@@ -9,22 +9,15 @@ mod classification;
 mod config;
 mod credentials;
 pub mod driver;
-mod feed;
-mod held_payments;
 mod history_service;
+mod http;
 mod identity;
 pub mod journal;
 pub mod lookup;
 pub mod message;
-mod metrics;
 mod monitoring;
-mod payment_list;
-mod payments;
-mod queries;
-mod queue;
-mod report;
 pub mod result;
-mod routes;
+mod scheduler;
 mod submitter;
 mod token_limits;
 
@@ -153,7 +146,7 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
         Ok(submitter) => submitter,
         Err(error) => return Err(journal.close(journal_exit).await.err().unwrap_or(error)),
     };
-    let queue::Backlog { due, held } = submitter.lock_queue().get_backlog();
+    let scheduler::Backlog { due, held } = submitter.lock_queue().get_backlog();
     tracing::info!(pending_payments = due.payment_count + held.payment_count, "opened the journal");
     tokio::spawn(prune_periodically(journal.clone(), Arc::clone(&submitter), config.retention_days));
     let scheme = if config.certificate.is_some() { "https" } else { "http" };
@@ -177,7 +170,7 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
         submitter,
     };
     tokio::select! {
-        () = server.serve(routes::build_router(Arc::new(gateway))) => Ok(()),
+        () = server.serve(http::build_router(Arc::new(gateway))) => Ok(()),
         result = journal_exit => result?,
         () = reload => Ok(()),
         _ = interrupt.recv() => Ok(()),

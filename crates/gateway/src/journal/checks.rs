@@ -1,24 +1,20 @@
 //! Whether a payment may be signed, and its result if not. Only the verified history and its ledger
 //! time decide that. A local clock can only postpone a refusal.
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    sync::Arc,
-};
+use std::sync::Arc;
 
 use anyhow::Result;
 use meridel_client::compute_confirmed_time_ms;
-use meridel_iso20022::{OriginalMessage, OriginalTransaction, Reason, Rejection, generate_batch_id};
-use meridel_types::{DAY_MS, Date, Entry, EntryBody, Error, Hash, LedgerCommitment};
+use meridel_iso20022::Rejection;
+use meridel_types::{DAY_MS, Date, Error, Hash, LedgerCommitment};
 
 use super::{
     Journal,
     claims::{
-        Claim, allocate_sequence, get_deletion_ms, insert_claim, is_pending, record_declaration,
-        record_signature, update_expiry,
+        Claim, allocate_sequence, insert_claim, is_pending, record_declaration, record_signature,
+        update_expiry,
     },
-    earlier_readings::{has_suspect_reading, has_unconfirmed_reading},
-    history::{list_ordered_batches, record_entries},
+    earlier_readings::has_suspect_reading,
     keys::{Table, get_final_number},
     known::{IdClaim, KnownReader},
     payments::read_payment,
@@ -26,20 +22,15 @@ use super::{
     restore::{
         LOST_CORRECTION_CAUSE, is_suspended, may_be_lost_correction, may_have_lost_signature, verify_by_copy,
     },
-    retention::{is_older_than_index, schedule_deletion},
-    withdrawals::{find_withdrawn_generated_id, has_withdrawal_request, is_withdrawn},
+    timing::{Timing, check_times},
+    withdrawals::{has_withdrawal_request, is_withdrawn},
 };
 use crate::{
-    classification::{
-        Classification, Duplicate, Known, KnownBatch, Status, classify_message, list_duplicates,
-    },
-    identity::{BatchContent, Identity, SimilarPolicy, compute_signed_hash, normalize_batch_id},
+    classification::{Classification, Duplicate, KnownBatch, Status, classify_message, list_duplicates},
+    identity::{BatchContent, Identity, SimilarPolicy, compute_signed_hash},
     message::Payment,
     result::Refusal,
 };
-
-/// Bounds how long a mistyped year occupies the gateway.
-pub(super) const MAX_HOLD_DAYS: u64 = 366;
 
 /// One check of a payment, against `ledger`.
 #[derive(Clone)]
@@ -120,202 +111,6 @@ impl Journal {
             })
         }
     }
-
-    /// Gives a message without an id of its own the first generated id that cannot lock it out: one that
-    /// is free, or under which these transfers moved money or were withdrawn. The table then decides by
-    /// their identifiers.
-    pub(crate) async fn assign_batch_id(&self, mut payment: Payment) -> Result<Payment, Error> {
-        let OriginalMessage { has_generated_id, transactions, .. } = &payment.original;
-        let is_identified = |transaction: &OriginalTransaction| {
-            transaction.uetr.is_some() || transaction.get_payment_id().is_some()
-        };
-        if !has_generated_id || !transactions.iter().all(is_identified) {
-            return Ok(payment);
-        }
-        let (transfers_hash, transfer_count) = (payment.compute_content().transfers_hash, transactions.len());
-        let is_used_up = move |(_, batch): &(_, KnownBatch)| {
-            batch.content.transfers_hash != transfers_hash
-                || matches!(batch.status, Status::Ordered { rejected_count, .. } if rejected_count == transfer_count)
-        };
-        let assign = move |records: Records| {
-            let mut message = payment.compute_identity();
-            let key = Table::GeneratedIds.build_id_key(&message.batch_id, &transfers_hash.0);
-            let stored_count: u32 = records.find_value(&key)?.unwrap_or(0);
-            message.placeholder_id = None;
-            if let Some(batch_id) = find_withdrawn_generated_id(records, &message, transfers_hash)? {
-                message.batch_id = batch_id;
-            }
-            for skip_count in 0.. {
-                let batches = list_ordered_batches(records, &message.batch_id)?;
-                if is_withdrawn(records, &message)? || !batches.iter().all(is_used_up) {
-                    break;
-                }
-                if batches.is_empty() && skip_count >= stored_count {
-                    let mut claims = KnownReader::new(records, None).list_id_claims(&message)?;
-                    claims.retain(|claim| claim.status.is_some());
-                    if claims.is_empty()
-                        || claims.iter().any(|claim| claim.content.transfers_hash == transfers_hash)
-                    {
-                        break;
-                    }
-                }
-                if skip_count >= stored_count {
-                    // The id becomes free when its claim ends or its entry is pruned. A retry must not return to it.
-                    records.put_value(&key, &(skip_count + 1))?;
-                    schedule_deletion(
-                        records,
-                        Table::DelayedDeletions,
-                        get_deletion_ms(&payment) + MAX_HOLD_DAYS * DAY_MS,
-                        std::slice::from_ref(&key),
-                    )?;
-                }
-                message.batch_id = generate_batch_id(&message.batch_id);
-            }
-            (payment.original.message_id, payment.batch.batch_id) =
-                (message.batch_id.clone(), message.batch_id);
-            Ok(payment)
-        };
-        self.database.run_operation(assign).await
-    }
-
-    /// Returns the form of a message under which its batch id is known, else `payment`, and a refusal if
-    /// only an earlier form shows that it repeats a transfer. See [`crate::message::Message::earlier_forms`].
-    pub(crate) async fn select_form(
-        &self,
-        payment: Payment,
-        earlier_forms: Vec<Payment>,
-        ledger_time_ms: u64,
-    ) -> Result<(Payment, Option<Refusal>), Error> {
-        let select = move |records: Records| {
-            let (mut duplicates, mut current_count) = (BTreeMap::new(), None);
-            for form in std::iter::once(&payment).chain(&earlier_forms) {
-                let message = form.compute_identity();
-                let known = KnownReader::new(records, Some(ledger_time_ms)).read_known(&message, true)?;
-                let classification = classify_message(&message, &known);
-                // An earlier release may have chosen that form wrongly, so it confirms nothing.
-                if let Classification::Retry(KnownBatch {
-                    status: Status::Open { sequence: Some(sequence), .. },
-                    ..
-                }) = classification
-                    && current_count.is_some()
-                    && has_unconfirmed_reading(records, *sequence)?
-                {
-                    continue;
-                }
-                if matches!(classification, Classification::Retry(_)) || is_withdrawn(records, &message)? {
-                    return Ok((form.clone(), None));
-                }
-                if !matches!(classification, Classification::Conflict(_)) {
-                    for duplicate in list_duplicates(&message, &known) {
-                        duplicates.entry(duplicate.transfer_index).or_insert(duplicate);
-                    }
-                }
-                current_count.get_or_insert(duplicates.len());
-            }
-            let is_refused = Some(duplicates.len()) > current_count;
-            Ok((payment, is_refused.then(|| Refusal::from_duplicates(duplicates.into_values().collect()))))
-        };
-        self.database.run_operation(select).await
-    }
-
-    /// Returns the position of a copy in the index, and its number of rejected transfers.
-    pub(crate) async fn find_ordered_copy(&self, message: Identity) -> Result<Option<(u64, usize)>, Error> {
-        let find = move |records: Records| KnownReader::new(records, None).find_ordered_copy(&message);
-        self.database.run_operation(find).await
-    }
-
-    /// Returns the refusal of `message` if the index has other content under its id.
-    pub(crate) async fn find_ordered_conflict(&self, message: Identity) -> Result<Option<Refusal>, Error> {
-        let find = move |records: Records| {
-            let mut batches = KnownReader::new(records, None).read_batches(&message)?;
-            batches.retain(|batch| matches!(batch.status, Status::Ordered { .. }));
-            Ok(match classify_message(&message, &Known { batches, ..Known::default() }) {
-                Classification::Conflict(batch) => Some(Refusal::from_conflict(batch)),
-                _ => None,
-            })
-        };
-        self.database.run_operation(find).await
-    }
-
-    pub(crate) async fn list_duplicates(&self, message: Identity) -> Result<Vec<Duplicate>, Error> {
-        let list = move |records: Records| {
-            Ok(list_duplicates(&message, &KnownReader::new(records, None).read_known(&message, true)?))
-        };
-        self.database.run_operation(list).await
-    }
-
-    /// Returns the table's answer to a message that will not be signed, unless it is a new payment.
-    /// `entries` are added to the index first, in the same operation, since pruning would delete them again.
-    pub(crate) async fn find_earlier_use(
-        &self,
-        message: Identity,
-        ledger_time_ms: Option<u64>,
-        entries: Vec<(u64, Entry)>,
-    ) -> Result<Option<Verdict>, Error> {
-        let find = move |records: Records| {
-            record_entries(records, &entries)?;
-            let mut reader = KnownReader::new(records, ledger_time_ms);
-            reader.own_sequences =
-                reader.list_open_copies(&message)?.iter().map(|copy| copy.sequence).collect();
-            let verdict =
-                convert_classification(classify_message(&message, &reader.read_known(&message, true)?));
-            Ok(verdict.filter(|verdict| !matches!(verdict, Verdict::Wait(_))))
-        };
-        self.database.run_operation(find).await
-    }
-
-    /// Returns the position of a copy of a payment that is older than the index. The history must be indexed.
-    pub(crate) async fn search_pruned_copy(&self, payment: &Payment) -> Result<Option<u64>> {
-        let ledger = self.scans.borrow().indexed.expect("the caller has scanned the history");
-        let entries = self.search_date_window(payment, ledger).await?;
-        if entries.is_empty() {
-            return Ok(None);
-        }
-        Ok(match self.find_earlier_use(payment.compute_identity(), Some(ledger.time_ms), entries).await? {
-            Some(Verdict::Retry { position }) => Some(position),
-            _ => None,
-        })
-    }
-
-    /// Returns the related entries in the date window of a payment that is older than the index. That takes long.
-    pub(crate) async fn search_date_window(
-        &self,
-        payment: &Payment,
-        ledger: LedgerCommitment,
-    ) -> Result<Vec<(u64, Entry)>> {
-        let window_ms = payment.batch.get_window_ms();
-        if !is_older_than_index(&payment.batch, ledger.time_ms) {
-            return Ok(Vec::new());
-        }
-        let start = self.client.find_position_by_time(window_ms.start, ledger.size).await?;
-        let end = self.client.find_position_by_time(window_ms.end, ledger.size).await?;
-        let Identity { batch_id, placeholder_id, transfers, .. } = payment.compute_identity();
-        let derived =
-            transfers.iter().filter_map(|(_, derived)| *derived).flat_map(|derived| derived.to_array());
-        let uetrs: HashSet<_> = transfers.iter().filter_map(|(key, _)| key.uetr).chain(derived).collect();
-        let is_related = |(_, entry): &(u64, Entry)| {
-            let EntryBody::Batch { batch, .. } = &entry.body else { return false };
-            normalize_batch_id(&batch.batch_id) == normalize_batch_id(&batch_id)
-                || placeholder_id.as_ref() == Some(&batch.batch_id)
-                || batch
-                    .transfers
-                    .iter()
-                    .any(|transfer| transfer.uetr.is_some_and(|uetr| uetrs.contains(&uetr)))
-        };
-        let mut related = Vec::new();
-        for range in self
-            .list_ranges_before_resets(window_ms, start)
-            .await?
-            .into_iter()
-            .chain(std::iter::once(start..end))
-        {
-            let mut reader = self.client.read_history(range.start, ledger).with_end(range.end);
-            while let Some(entries) = self.read_own_entries(&mut reader).await? {
-                related.extend(entries.into_iter().filter(is_related));
-            }
-        }
-        Ok(related)
-    }
 }
 
 fn wait_behind(cause: String, status: Status) -> Verdict {
@@ -324,7 +119,7 @@ fn wait_behind(cause: String, status: Status) -> Verdict {
 }
 
 /// Returns `None` for a new payment.
-fn convert_classification(classification: Classification) -> Option<Verdict> {
+pub(super) fn convert_classification(classification: Classification) -> Option<Verdict> {
     Some(match classification {
         Classification::Retry(batch) => match batch.status {
             Status::Ordered { position, .. } => Verdict::Retry { position },
@@ -563,49 +358,4 @@ fn has_due_predecessor(records: Records, attempt: &Attempt, sequence: u64) -> Re
         }
     }
     Ok(false)
-}
-
-enum Timing {
-    Due,
-    Early(Rejection),
-    /// Its latest time has passed.
-    Late(Rejection),
-    /// Its date is outside the ledger's window, or its earliest time is too distant.
-    Unorderable(Rejection),
-    /// Its date window has ended in ledger time, but not by the local clock. A refusal would not be final:
-    /// after a reset of ledger time, any copy that a library has signed can be ordered again.
-    TimeAhead(Rejection),
-}
-
-fn check_times(payment: &Payment, ledger_time_ms: u64) -> Timing {
-    let Payment { batch, window, .. } = payment;
-    match window.check_time(ledger_time_ms) {
-        Err(rejection) if window.get_earliest_ms() > ledger_time_ms + MAX_HOLD_DAYS * DAY_MS => {
-            Timing::Unorderable(
-                rejection.reason.with(format!("{rejection}, over {MAX_HOLD_DAYS} days earlier")),
-            )
-        }
-        Err(_) if (ledger_time_ms + 1..batch.get_window_ms().start).contains(&window.get_earliest_ms()) => {
-            Timing::Unorderable(Reason::Expired.with(format!(
-                "the date is {}, expected at most one day after {}, when the payment is due",
-                batch.date,
-                Date::from_unix_ms(window.get_earliest_ms())
-            )))
-        }
-        Err(rejection) if window.get_earliest_ms() > ledger_time_ms => Timing::Early(rejection),
-        Err(rejection) => Timing::Late(rejection),
-        Ok(()) if batch.get_window_ms().contains(&ledger_time_ms) => Timing::Due,
-        Ok(()) => {
-            let rejection = Reason::Expired.with(format!(
-                "the date is {}, expected a date from five days before to one day after the ledger's date {}",
-                batch.date,
-                Date::from_unix_ms(ledger_time_ms)
-            ));
-            let unconfirmed_ms = compute_confirmed_time_ms(ledger_time_ms) + 1..=ledger_time_ms;
-            match unconfirmed_ms.contains(&batch.get_window_ms().end) {
-                true => Timing::TimeAhead(rejection),
-                false => Timing::Unorderable(rejection),
-            }
-        }
-    }
 }

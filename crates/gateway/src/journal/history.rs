@@ -13,7 +13,6 @@ use meridel_types::{
 
 use super::{
     Journal,
-    checks::MAX_HOLD_DAYS,
     keys::{Table, get_final_number},
     payments::find_first_acceptance_ms,
     records::{Records, Trailing},
@@ -21,6 +20,7 @@ use super::{
     retention::{
         PRUNED_PER_OPERATION, RETENTION_MS, delete_delayed_records, delete_records, schedule_deletion,
     },
+    timing::MAX_HOLD_DAYS,
     withdrawals::{insert_withdrawal, record_published_withdrawal},
 };
 use crate::{

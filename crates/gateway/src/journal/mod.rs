@@ -1,13 +1,16 @@
 //! A bank's durable record of the payments that its gateway accepted, and its index of the history,
 //! which keeps it from signing a payment twice. The gateway and `meridel submit` open the same file.
 
+mod admission;
 mod backup;
 mod checks;
 mod claims;
 mod commit_counter;
+mod copies;
 mod database;
 mod earlier_readings;
 mod history;
+mod identification;
 mod keys;
 mod known;
 mod listing;
@@ -19,6 +22,7 @@ mod records;
 mod restore;
 mod retention;
 mod rows;
+mod timing;
 mod token_usage;
 mod withdrawals;
 
@@ -32,15 +36,16 @@ use meridel_client::{Client, Verifier};
 use meridel_types::BankId;
 use tokio::sync::{Mutex, watch};
 
-pub use self::{backup::BackupSummary, database::DatabaseExit, locks::GatewayLock};
 pub(crate) use self::{
+    admission::{Admission, AdmissionTerms},
     backup::find_backup_time_s,
     checks::{Attempt, Delay, Verdict},
     listing::{PageCursor, PaymentKind},
-    payments::{Admission, AdmissionTerms, PendingPayment, StoredPayment},
+    payments::{PendingPayment, StoredPayment},
     restore::{LOST_CORRECTION_CAUSE, LedgerView},
     withdrawals::{Withdrawal, encode_withdrawal},
 };
+pub use self::{backup::BackupSummary, database::DatabaseExit, locks::GatewayLock};
 use self::{database::Database, keys::Table, records::Records};
 
 const JOURNAL_VERSION: u32 = 5;

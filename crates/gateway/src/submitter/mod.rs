@@ -31,8 +31,8 @@ use crate::{
     journal::{Attempt, Delay, LedgerView, PendingPayment, StoredPayment, Verdict},
     message::Payment,
     monitoring::Monitor,
-    queue::{Candidate, ChainConditions, ExpiryStart, Hold, MAX_HOLD_STEP_MS, Progress, Queue},
     result::PaymentResult,
+    scheduler::{Candidate, ChainConditions, ExpiryStart, Hold, MAX_HOLD_STEP_MS, Progress, Queue},
 };
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);

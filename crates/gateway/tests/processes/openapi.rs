@@ -24,7 +24,7 @@ fn document_matches_the_routes_and_their_answers() {
     let document: Value = serde_yaml_ng::from_str(include_str!("../../openapi.yaml")).unwrap();
     let paths = document["paths"].as_object().unwrap();
     // A router cannot list its paths.
-    let routes = include_str!("../../src/routes.rs").split(".route(").skip(1);
+    let routes = include_str!("../../src/http/mod.rs").split(".route(").skip(1);
     let routed_paths = BTreeSet::from_iter(routes.map(|rest| rest.split('"').nth(1).unwrap()));
     assert_eq!(routed_paths, paths.keys().map(String::as_str).collect());
 

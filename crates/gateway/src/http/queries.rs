@@ -22,18 +22,18 @@ use serde_json::{Value, json};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::io::{InspectReader, ReaderStream};
 
+use super::{HttpResult, convert_client_error};
 use crate::{
     Gateway,
     history_service::convert_index_error,
     lookup::{LookupRequest, run_lookup},
-    routes::{HttpResult, convert_client_error},
 };
 
 const STATEMENT_CHUNK_BYTES: usize = 256 << 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct TransferQuery {
+pub(super) struct TransferQuery {
     uetr: Option<String>,
     reference: Option<String>,
     batch_id: Option<String>,
@@ -46,7 +46,7 @@ pub(crate) struct TransferQuery {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct PeriodQuery {
+pub(super) struct PeriodQuery {
     currency: Currency,
     from: Date,
     to: Option<Date>,
@@ -72,22 +72,22 @@ impl Write for StatementFile {
     }
 }
 
-pub(crate) async fn get_status(State(gateway): State<Arc<Gateway>>) -> HttpResult<Json<LedgerStatus>> {
+pub(super) async fn get_status(State(gateway): State<Arc<Gateway>>) -> HttpResult<Json<LedgerStatus>> {
     Ok(Json(gateway.client.get_status().await.map_err(convert_client_error)?))
 }
 
-pub(crate) async fn get_balances(State(gateway): State<Arc<Gateway>>) -> HttpResult<Json<Value>> {
+pub(super) async fn get_balances(State(gateway): State<Arc<Gateway>>) -> HttpResult<Json<Value>> {
     let bank = gateway.client.get_bank();
     let read = gateway.client.read_state(Some(bank), false).await.map_err(convert_client_error)?;
     Ok(Json(json!({ "bank": bank, "ledger_size": read.ledger.size, "accounts": read.accounts })))
 }
 
-pub(crate) async fn get_index_status(State(gateway): State<Arc<Gateway>>) -> Json<Value> {
+pub(super) async fn get_index_status(State(gateway): State<Arc<Gateway>>) -> Json<Value> {
     let IndexStatus { entry_count, segment_count, byte_count, .. } = gateway.history.feed_index.get_status();
     Json(json!({ "entry_count": entry_count, "segment_count": segment_count, "byte_count": byte_count }))
 }
 
-pub(crate) async fn find_transfers_by_uetr(
+pub(super) async fn find_transfers_by_uetr(
     gateway: State<Arc<Gateway>>,
     Path(uetr): Path<String>,
     Query(mut query): Query<TransferQuery>,
@@ -98,7 +98,7 @@ pub(crate) async fn find_transfers_by_uetr(
     find_transfers(gateway, Query(query)).await
 }
 
-pub(crate) async fn find_transfers(
+pub(super) async fn find_transfers(
     State(gateway): State<Arc<Gateway>>,
     Query(query): Query<TransferQuery>,
 ) -> HttpResult<Response> {
@@ -123,7 +123,7 @@ pub(crate) async fn find_transfers(
 
 /// Writes the statement to a temporary file first, so that a failure yields an error response
 /// instead of a truncated statement.
-pub(crate) async fn get_statement(
+pub(super) async fn get_statement(
     State(gateway): State<Arc<Gateway>>,
     Query(query): Query<PeriodQuery>,
 ) -> HttpResult<Response> {

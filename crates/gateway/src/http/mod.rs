@@ -1,5 +1,16 @@
 //! The gateway's paths, and the token that each needs.
 
+mod admission;
+mod feed;
+mod held_payments;
+mod metrics;
+mod parsing;
+mod payment_list;
+mod payments;
+mod queries;
+mod report;
+mod tracking;
+
 use std::sync::Arc;
 
 use axum::{
@@ -15,9 +26,9 @@ use meridel_client::ClientError;
 use meridel_types::{Error, ErrorCode};
 use serde_json::{Value, json};
 
-use crate::{Gateway, feed, held_payments, metrics, payment_list, payments, queries, queue::Backlog};
+use crate::{Gateway, scheduler::Backlog};
 
-pub(crate) type HttpResult<T> = Result<T, HttpError>;
+type HttpResult<T> = Result<T, HttpError>;
 
 pub(crate) fn build_router(gateway: Arc<Gateway>) -> Router {
     Router::new()
@@ -96,7 +107,7 @@ async fn get_backlog(State(gateway): State<Arc<Gateway>>) -> Json<Value> {
 }
 
 /// Returns an error with a code that only the gateway has.
-pub(crate) fn build_refusal(status: StatusCode, code: &str, message: &str) -> Response {
+fn build_refusal(status: StatusCode, code: &str, message: &str) -> Response {
     (status, Json(json!({ "code": code, "message": message }))).into_response()
 }
 

@@ -6,12 +6,12 @@ use axum::{extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
 use meridel_api::DiskSpace;
 use prometheus_client::{encoding::text, metrics::gauge::ConstGauge, registry::Registry};
 
-use crate::{Gateway, credentials::Credentials, journal::find_backup_time_s, queue::Backlog};
+use crate::{Gateway, credentials::Credentials, journal::find_backup_time_s, scheduler::Backlog};
 
 const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Reads nothing from the journal or the nodes, so it answers while they do not.
-pub(crate) async fn get_metrics(State(gateway): State<Arc<Gateway>>) -> impl IntoResponse {
+pub(super) async fn get_metrics(State(gateway): State<Arc<Gateway>>) -> impl IntoResponse {
     let (mut registry, mut body) = (Registry::with_prefix("meridel_gateway"), String::new());
     gateway.monitor.register_counters(&mut registry);
     let (config, submitter, path) = (&gateway.config, &gateway.submitter, &gateway.journal_path);

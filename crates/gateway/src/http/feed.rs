@@ -17,7 +17,8 @@ use meridel_iso20022::format_notification;
 use meridel_types::{Error, ErrorCode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Gateway, history_service::convert_index_error, payments::convert_wait, routes::HttpResult};
+use super::{HttpResult, payments::convert_wait};
+use crate::{Gateway, history_service::convert_index_error};
 
 const SCAN_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -31,7 +32,7 @@ enum FeedFormat {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct FeedParameters {
+pub(super) struct FeedParameters {
     cursor: u64,
     #[serde(default)]
     wait_ms: u64,
@@ -49,14 +50,14 @@ struct FeedResponse {
     has_more: bool,
 }
 
-pub(crate) async fn get_feed(
+pub(super) async fn get_feed(
     State(gateway): State<Arc<Gateway>>,
     Query(parameters): Query<FeedParameters>,
 ) -> HttpResult<Response> {
     Ok(answer_feed(gateway, parameters, false).await?)
 }
 
-pub(crate) async fn get_credits(
+pub(super) async fn get_credits(
     State(gateway): State<Arc<Gateway>>,
     Query(parameters): Query<FeedParameters>,
 ) -> HttpResult<Response> {

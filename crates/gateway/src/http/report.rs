@@ -14,13 +14,13 @@ use crate::result::PaymentResult;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub(crate) enum ReportFormat {
+pub(super) enum ReportFormat {
     #[default]
     Json,
     Pacs002,
 }
 
-pub(crate) struct Report {
+pub(super) struct Report {
     pub http_status: StatusCode,
     content: StatusReport,
     /// The position and the epoch of the verified receipt.

@@ -9,12 +9,12 @@ use axum::{
 use meridel_types::{Date, ErrorCode};
 use serde::{Deserialize, Serialize};
 
+use super::HttpResult;
 use crate::{
     Gateway,
     journal::{PageCursor, PaymentKind, StoredPayment},
     message::{Payment, Priority, Totals, sum_amounts},
     result::{PaymentResult, format_status},
-    routes::HttpResult,
 };
 
 const DEFAULT_PAGE_LENGTH: usize = 100;
@@ -22,7 +22,7 @@ const MAX_PAGE_LENGTH: usize = 1000;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct ListQuery {
+pub(super) struct ListQuery {
     status: Option<PaymentKind>,
     since: Option<Date>,
     #[serde(default)]
@@ -31,13 +31,13 @@ pub(crate) struct ListQuery {
 }
 
 #[derive(Serialize)]
-pub(crate) struct PaymentPage {
+pub(super) struct PaymentPage {
     payments: Vec<PaymentSummary>,
     next_cursor: Option<PageCursor>,
 }
 
 #[derive(Serialize)]
-pub(crate) struct PaymentSummary {
+pub(super) struct PaymentSummary {
     batch_id: String,
     status: &'static str,
     position: Option<u64>,
@@ -70,7 +70,7 @@ impl PaymentSummary {
     }
 }
 
-pub(crate) async fn list_payments(
+pub(super) async fn list_payments(
     State(gateway): State<Arc<Gateway>>,
     Query(ListQuery { status, since, cursor, limit }): Query<ListQuery>,
 ) -> HttpResult<Json<PaymentPage>> {

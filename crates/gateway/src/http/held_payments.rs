@@ -11,21 +11,25 @@ use axum::{
 use meridel_types::ErrorCode;
 use serde::Serialize;
 
+use super::{
+    HttpResult,
+    admission::check_fence,
+    build_refusal,
+    payment_list::PaymentSummary,
+    payments::{ReportQuery, reject_unknown_batch},
+    report::Report,
+};
 use crate::{
     Gateway,
     credentials::Token,
     journal::Withdrawal,
     monitoring::truncate_batch_id,
-    payment_list::PaymentSummary,
-    payments::{ReportQuery, check_fence, reject_unknown_batch},
-    queue::{Candidate, Progress},
-    report::Report,
     result::{PaymentResult, Refusal},
-    routes::{HttpResult, build_refusal},
+    scheduler::{Candidate, Progress},
 };
 
 #[derive(Serialize)]
-pub(crate) struct HeldPayments {
+pub(super) struct HeldPayments {
     payments: Vec<HeldPayment>,
 }
 
@@ -37,7 +41,7 @@ struct HeldPayment {
     message: String,
 }
 
-pub(crate) async fn list_held_payments(State(gateway): State<Arc<Gateway>>) -> Json<HeldPayments> {
+pub(super) async fn list_held_payments(State(gateway): State<Arc<Gateway>>) -> Json<HeldPayments> {
     let describe = |(Candidate { payment, is_suspended, .. }, progress)| {
         let Progress::Pending { reason, .. } = progress else { return None };
         Some(HeldPayment {
@@ -50,7 +54,7 @@ pub(crate) async fn list_held_payments(State(gateway): State<Arc<Gateway>>) -> J
     Json(HeldPayments { payments: held.into_iter().filter_map(describe).collect() })
 }
 
-pub(crate) async fn withdraw_payment(
+pub(super) async fn withdraw_payment(
     State(gateway): State<Arc<Gateway>>,
     Extension(token): Extension<Arc<Token>>,
     Path(batch_id): Path<String>,

@@ -1,0 +1,186 @@
+//! Takes a parsed message to the journal, within the limits of the backlog and of its token.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meridel_client::get_unix_ms;
+use meridel_types::{Error, ErrorCode};
+
+use super::convert_client_error;
+use crate::{
+    Gateway,
+    credentials::Token,
+    journal::{Admission, AdmissionTerms, LOST_CORRECTION_CAUSE, LedgerView},
+    message::{Message, Origin, Payment},
+    result::PaymentResult,
+    scheduler::{Backlog, Load},
+    submitter::FENCE_CAUSE,
+};
+
+use super::tracking::TrackedPayment;
+
+pub(super) fn check_fence(is_fenced: bool) -> Result<(), Error> {
+    if is_fenced { Err(ErrorCode::Unavailable.with(FENCE_CAUSE)) } else { Ok(()) }
+}
+
+fn check_capacity(gateway: &Gateway, is_held: bool) -> Result<(), Error> {
+    let (Backlog { due, held }, config) = (gateway.submitter.lock_queue().get_backlog(), &gateway.config);
+    let (load, has_capacity, state, advice) = if is_held {
+        let has_capacity = held.is_below(config.max_held_payments, config.max_held_transfers);
+        (held, has_capacity, "held", "when it is due, or raise max_held_payments and max_held_transfers")
+    } else {
+        (due, due.is_below(config.max_pending_payments, config.max_pending_transfers), "pending", "in 1 s")
+    };
+    let Load { payment_count, transfer_count } = load;
+    has_capacity.then_some(()).ok_or_else(|| {
+        ErrorCode::Overloaded.with(format!(
+            "{payment_count} payments with {transfer_count} transfers are {state}; this one was not accepted, \
+             so send it again {advice}"
+        ))
+    })
+}
+
+/// What a request has waited for. Each includes those before it.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Precondition {
+    None,
+    /// The first read after the start, which may have timed out.
+    FirstRead,
+    /// [`crate::submitter::Submitter::scan_history`].
+    History,
+}
+
+enum AdmissionStep {
+    Tracked(TrackedPayment),
+    Ordered { payment: Arc<Payment>, position: u64 },
+    OverLimit(String),
+    Needs(Precondition),
+}
+
+/// The inner error names the limit of `token` that the payment exceeds.
+pub(super) async fn admit_message(
+    gateway: &Gateway,
+    token: &Token,
+    message: Message,
+    body: &Bytes,
+) -> Result<Result<TrackedPayment, String>, Error> {
+    let submitter = &gateway.submitter;
+    let record_admission = |admission: &Admission| {
+        let payment = add_origin(token, message.payment.clone(), submitter.estimate_time_ms());
+        gateway.monitor.record_admission(&payment, admission);
+    };
+    // A generated id depends on the entries that have used the ids before it.
+    let needs_history = !message.earlier_forms.is_empty()
+        || (message.payment.original.has_generated_id && !submitter.has_completed_round());
+    let mut precondition = if needs_history { Precondition::History } else { Precondition::None };
+    loop {
+        let mut view = None;
+        match precondition {
+            Precondition::None => {}
+            Precondition::FirstRead => submitter.wait_for_first_read().await,
+            Precondition::History => {
+                let scan = submitter.scan_history().await;
+                view = Some(scan.inspect_err(|_| record_admission(&Admission::Declined))?);
+            }
+        }
+        let (payment, refusal) =
+            gateway.driver.identify_payment(&message, view.map(|view| view.time_ms)).await?;
+        if let Some(refusal) = refusal {
+            record_admission(&Admission::Refused(refusal.clone()));
+            return Ok(Ok(TrackedPayment::from_result(Arc::new(payment), PaymentResult::Refused(refusal))));
+        }
+        // A reload may have changed the token during any of the waits above.
+        let token = gateway.credentials.borrow().refresh_token(token, true)?;
+        match admit_payment(gateway, &token, payment, body.clone(), precondition, view).await? {
+            AdmissionStep::Tracked(tracked) => return Ok(Ok(tracked)),
+            AdmissionStep::Ordered { payment, position } => {
+                let receipt =
+                    gateway.client.get_committed_receipt(position).await.map_err(convert_client_error)?;
+                return Ok(Ok(TrackedPayment::from_result(payment, PaymentResult::Ordered(receipt))));
+            }
+            AdmissionStep::OverLimit(cause) => return Ok(Err(cause)),
+            AdmissionStep::Needs(next) => precondition = next,
+        }
+    }
+}
+
+fn add_origin(token: &Token, payment: Payment, accepted_at_ms: u64) -> Payment {
+    let is_charged = token.limits.has_daily_amount();
+    Payment { origin: Some(Origin { token: token.name.clone(), accepted_at_ms, is_charged }), ..payment }
+}
+
+/// `body` holds the memory reservation of the request until the journal has the payment.
+async fn admit_payment(
+    gateway: &Gateway,
+    token: &Token,
+    payment: Payment,
+    body: Bytes,
+    precondition: Precondition,
+    view: Option<LedgerView>,
+) -> Result<AdmissionStep, Error> {
+    let (submitter, monitor) = (Arc::clone(&gateway.submitter), Arc::clone(&gateway.monitor));
+    let ledger_time_ms = submitter.estimate_ledger_time_ms();
+    let time_ms = ledger_time_ms.unwrap_or_else(get_unix_ms);
+    let (payment, fence) =
+        (Arc::new(add_origin(token, payment, time_ms)), check_fence(submitter.is_fenced()));
+    let is_premature = ledger_time_ms.is_none() && precondition < Precondition::FirstRead;
+    let allows_resumption = fence.is_ok() && !is_premature;
+    let capacity = fence.and_then(|()| {
+        if ledger_time_ms.is_none() && token.limits.has_daily_amount() {
+            let cause = "daily_amount needs the ledger's date, and the ledger was not read since the start";
+            return Err(ErrorCode::Unavailable.with(cause));
+        }
+        check_capacity(gateway, payment.window.get_earliest_ms() > time_ms)
+    });
+    let held_capacity = check_capacity(gateway, true);
+    let expires_at_ms = submitter.estimate_expiry_ms(&payment);
+    let terms = AdmissionTerms {
+        ledger_time_ms,
+        view,
+        expires_at_ms,
+        allows_new: capacity.is_ok() && !is_premature,
+        allows_resumption,
+        allows_held: held_capacity.is_ok(),
+        limits: Arc::clone(&token.limits),
+    };
+    let new_payment = Arc::clone(&payment);
+    // The callback also runs if the caller disconnects, so no journaled payment waits for a restart.
+    let track = move |admission| {
+        drop(body);
+        match admission {
+            // It may be a retry of a batch whose entry is not indexed yet.
+            Admission::Refused(_) | Admission::OverLimit(_) if precondition < Precondition::History => {
+                return Ok(AdmissionStep::Needs(Precondition::History));
+            }
+            Admission::Declined if is_premature => return Ok(AdmissionStep::Needs(Precondition::FirstRead)),
+            _ => monitor.record_admission(&payment, &admission),
+        }
+        let (sequence, progress) = match admission {
+            Admission::Accepted(stored) => {
+                (Some(stored.sequence), submitter.track_payment(stored, expires_at_ms))
+            }
+            Admission::Repeated(stored) => {
+                submitter.update_queue(|queue| queue.end_suspension(stored.sequence));
+                (Some(stored.sequence), submitter.track_payment(stored, None))
+            }
+            Admission::Ordered { position } => return Ok(AdmissionStep::Ordered { payment, position }),
+            Admission::Refused(refusal) => {
+                return Ok(AdmissionStep::Tracked(TrackedPayment::from_result(
+                    payment,
+                    PaymentResult::Refused(refusal),
+                )));
+            }
+            Admission::Declined => {
+                return Err(capacity.and(held_capacity).expect_err("the terms forbade it"));
+            }
+            Admission::Undecided(refusal) => {
+                return Err(
+                    ErrorCode::Unavailable.with(format!("{LOST_CORRECTION_CAUSE}: {}", refusal.message))
+                );
+            }
+            Admission::OverLimit(cause) => return Ok(AdmissionStep::OverLimit(cause)),
+        };
+        Ok(AdmissionStep::Tracked(TrackedPayment { payment, sequence, progress }))
+    };
+    gateway.driver.journal.admit_payment(new_payment, terms, track).await?
+}

@@ -1,0 +1,142 @@
+//! The endpoints that accept a payment and report on it.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Extension, Json,
+    extract::{Path, Query, State},
+    http::{HeaderMap, StatusCode},
+    response::Response,
+};
+use meridel_api::web::LimitedBody;
+use meridel_iso20022::{MAX_FILE_BYTES, Reason};
+use meridel_types::{Error, ErrorCode, ReceiptFile};
+use serde::Deserialize;
+
+use super::{
+    HttpResult,
+    admission::admit_message,
+    build_refusal, convert_client_error,
+    parsing::{SubmitQuery, parse_message, select_body_type},
+    report::{Report, ReportFormat},
+    tracking::TrackedPayment,
+};
+use crate::{
+    Gateway, credentials::Token, journal::StoredPayment, result::PaymentResult, scheduler::Progress,
+};
+
+const DEFAULT_WAIT_MS: u64 = 30_000;
+const MAX_WAIT_MS: u64 = 300_000;
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct ReportQuery {
+    pub format: ReportFormat,
+    wait_ms: u64,
+}
+
+pub(super) async fn submit_payment(
+    State(gateway): State<Arc<Gateway>>,
+    Extension(token): Extension<Arc<Token>>,
+    Query(query): Query<SubmitQuery>,
+    headers: HeaderMap,
+    LimitedBody(body): LimitedBody<MAX_FILE_BYTES>,
+) -> HttpResult<Response> {
+    gateway.credentials.borrow().refresh_token(&token, true)?;
+    let wait = convert_wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
+    let (body_type, options, default_format) = select_body_type(&gateway, &headers, &query)?;
+    let report = match parse_message(&gateway, &body, body_type, options).await? {
+        Ok(mut message) => {
+            let ignored_columns = std::mem::take(&mut message.ignored_columns);
+            message.payment = message.payment.with_similar_allowed(query.allow_similar);
+            message.payment.priority = query.priority.unwrap_or(message.payment.priority);
+            let mut tracked = match admit_message(&gateway, &token, message, &body).await? {
+                Ok(tracked) => tracked,
+                Err(cause) => {
+                    let message = format!("the token {:?} may not send this payment: {cause}", token.name);
+                    return Ok(build_refusal(StatusCode::FORBIDDEN, "limit_exceeded", &message));
+                }
+            };
+            drop(body);
+            tracked.wait_unless_held(&gateway, wait).await;
+            let mut report = tracked.build_report(&gateway).await?;
+            report.ignored_columns = ignored_columns;
+            report
+        }
+        Err(rejection) => {
+            let answer = gateway.driver.answer_rejection(rejection).await;
+            let (result, report) = answer.map_err(convert_driver_error)?;
+            gateway.monitor.record_invalid_message(&token.name, &report);
+            Report::from_result(&result, report)
+        }
+    };
+    Ok(report.to_response(query.format.unwrap_or(default_format)))
+}
+
+pub(super) async fn get_payment(
+    State(gateway): State<Arc<Gateway>>,
+    Path(batch_id): Path<String>,
+    Query(query): Query<ReportQuery>,
+) -> HttpResult<Response> {
+    let wait = convert_wait(query.wait_ms)?;
+    let mut tracked = get_tracked_payment(&gateway, batch_id).await?;
+    tracked.wait_for_progress(&gateway, wait, Progress::is_finished).await;
+    Ok(tracked.build_report(&gateway).await?.to_response(query.format))
+}
+
+pub(super) async fn get_receipt_file(
+    State(gateway): State<Arc<Gateway>>,
+    Path(batch_id): Path<String>,
+) -> HttpResult<Json<ReceiptFile>> {
+    let progress = get_tracked_payment(&gateway, batch_id.clone()).await?.progress.borrow().clone();
+    let Progress::Finished(PaymentResult::Ordered(receipt)) = progress else {
+        return Err(ErrorCode::NotFound.with(format!("batch {batch_id:?} has no receipt")).into());
+    };
+    let client = &gateway.client;
+    client.fetch_membership(receipt.entry.epoch).await.map_err(convert_client_error)?;
+    client.fetch_links_before(receipt.entry.epoch).await.map_err(convert_client_error)?;
+    Ok(Json(client.get_verifier().build_receipt_file(receipt)))
+}
+
+async fn get_tracked_payment(gateway: &Gateway, batch_id: String) -> Result<TrackedPayment, Error> {
+    let error = reject_unknown_batch(&batch_id);
+    let submitter = Arc::clone(&gateway.submitter);
+    let track = move |stored: StoredPayment| TrackedPayment {
+        payment: Arc::clone(&stored.payment),
+        sequence: Some(stored.sequence),
+        progress: submitter.track_payment(stored, None),
+    };
+    let tracked = gateway.driver.journal.find_payment(batch_id, track).await?.ok_or(error)?;
+    let Progress::Finished(PaymentResult::Refused(refusal)) = tracked.progress.borrow().clone() else {
+        return Ok(tracked);
+    };
+    // Another client may have paid the batch since its refusal.
+    if let Some(receipt) =
+        gateway.driver.find_paid_copy(&tracked.payment).await.map_err(convert_driver_error)?
+    {
+        return Ok(TrackedPayment::from_result(tracked.payment, PaymentResult::Ordered(receipt)));
+    }
+    // Or a correction of it. The other reasons would say that nothing under this id has moved money.
+    if !matches!(refusal.reason, Reason::DuplicateTransfer | Reason::DuplicateMessage)
+        && let Some(conflict) =
+            gateway.driver.journal.find_ordered_conflict(tracked.payment.compute_identity()).await?
+    {
+        return Ok(TrackedPayment::from_result(tracked.payment, PaymentResult::Refused(conflict)));
+    }
+    Ok(tracked)
+}
+
+fn convert_driver_error(error: anyhow::Error) -> Error {
+    ErrorCode::Unavailable.with(format!("{error:#}"))
+}
+
+pub(super) fn reject_unknown_batch(batch_id: &str) -> Error {
+    ErrorCode::NotFound.with(format!("the journal has no batch {batch_id:?}"))
+}
+
+pub(super) fn convert_wait(wait_ms: u64) -> Result<Duration, Error> {
+    if wait_ms > MAX_WAIT_MS {
+        return Err(ErrorCode::Malformed.with(format!("wait_ms is {wait_ms}; the limit is {MAX_WAIT_MS}")));
+    }
+    Ok(Duration::from_millis(wait_ms))
+}

@@ -1,0 +1,84 @@
+//! A request's wait for the result of a payment.
+
+use std::{sync::Arc, time::Duration};
+
+use meridel_types::Error;
+use tokio::sync::watch;
+
+use super::report::Report;
+use crate::{Gateway, message::Payment, result::PaymentResult, scheduler::Progress};
+
+/// The wait for the first check of a payment that cannot settle within `wait_ms`. That check may refuse it.
+const HELD_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A payment that has its result or is being submitted.
+pub(super) struct TrackedPayment {
+    pub payment: Arc<Payment>,
+    /// `None` if the journal does not hold it.
+    pub sequence: Option<u64>,
+    pub progress: watch::Receiver<Progress>,
+}
+
+impl TrackedPayment {
+    pub fn from_result(payment: Arc<Payment>, result: PaymentResult) -> Self {
+        Self { payment, sequence: None, progress: watch::channel(Progress::Finished(result)).1 }
+    }
+
+    pub async fn wait_for_progress(
+        &mut self,
+        gateway: &Gateway,
+        wait: Duration,
+        is_reached: impl FnMut(&Progress) -> bool,
+    ) {
+        if wait.is_zero() || self.progress.borrow().is_finished() {
+            return;
+        }
+        // No limit of the backlog counts a request's own copy of the payment.
+        let is_equal = |queued: &Arc<Payment>| {
+            Arc::ptr_eq(queued, &self.payment)
+                || (&queued.batch, &queued.original, &queued.window)
+                    == (&self.payment.batch, &self.payment.original, &self.payment.window)
+        };
+        let queued = self.sequence.and_then(|sequence| gateway.submitter.lock_queue().find_payment(sequence));
+        let transfer_count = match queued.filter(is_equal) {
+            Some(queued) => {
+                self.payment = queued;
+                0
+            }
+            None => self.payment.batch.transfers.len(),
+        };
+        if let Ok(_permit) = gateway.waiting_transfers.try_acquire_many(transfer_count as u32) {
+            let _ = tokio::time::timeout(wait, self.progress.wait_for(is_reached)).await.map(drop);
+        }
+    }
+
+    /// Waits for the result, unless the payment is held for longer than `wait`.
+    pub async fn wait_unless_held(&mut self, gateway: &Gateway, wait: Duration) {
+        let find_end_ms = || Some(gateway.submitter.estimate_ledger_time_ms()? + wait.as_millis() as u64);
+        let is_beyond_wait = |time_ms| find_end_ms().is_some_and(|end_ms| time_ms > end_ms);
+        let is_early = is_beyond_wait(self.payment.window.get_earliest_ms());
+        let is_reached =
+            |progress: &Progress| progress.is_finished() || is_beyond_wait(progress.get_earliest_ms());
+        self.wait_for_progress(
+            gateway,
+            if is_early { wait.min(HELD_CHECK_TIMEOUT) } else { wait },
+            is_reached,
+        )
+        .await;
+    }
+
+    pub async fn build_report(&self, gateway: &Gateway) -> Result<Report, Error> {
+        let (progress, payment) = (self.progress.borrow().clone(), &self.payment);
+        Ok(match progress {
+            Progress::Finished(result) => {
+                // The first round shows whether the journal belongs to this ledger.
+                gateway.submitter.wait_for_first_round().await;
+                let report = gateway.driver.build_report(payment, &result).await?;
+                Report::from_result(&result, report)
+            }
+            Progress::Pending { reason, .. } => {
+                Report::from_pending(gateway.driver.describe_payment(payment), reason)
+            }
+        })
+    }
+}

@@ -1,0 +1,197 @@
+//! Accepts a message into the journal, or answers it from the table of repeated payments.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use meridel_types::{Error, Receipt};
+
+use super::{
+    Journal,
+    claims::update_expiry,
+    earlier_readings::{confirm_reading, has_suspect_reading},
+    known::KnownReader,
+    payments::{StoredPayment, delete_finished_payment, insert_payment, list_payments},
+    records::Records,
+    restore::{LedgerView, is_suspended, may_be_lost_correction, may_have_lost_signature, remove_suspension},
+    retention::is_older_than_index,
+    token_usage::charge_token,
+    withdrawals::is_withdrawn,
+};
+use crate::{
+    classification::{Classification, Known, KnownBatch, Status, classify_message},
+    message::Payment,
+    result::{PaymentResult, Refusal},
+    token_limits::TokenLimits,
+};
+
+pub(crate) enum Admission {
+    Accepted(StoredPayment),
+    /// The journal holds this payment from an earlier call.
+    Repeated(StoredPayment),
+    /// Another client's copy is the entry at `position`, and the journal has another use for the id.
+    Ordered {
+        position: u64,
+    },
+    Refused(Refusal),
+    /// A suspended payment has its identifiers, and it may be a correction that was signed after the backup.
+    Undecided(Refusal),
+    /// The terms do not allow it.
+    Declined,
+    /// The payment is new, and exceeds a limit of its token for this cause.
+    OverLimit(String),
+}
+
+/// The circumstances of an admission.
+pub(crate) struct AdmissionTerms {
+    pub ledger_time_ms: Option<u64>,
+    /// From the request's own scan of the history.
+    pub view: Option<LedgerView>,
+    pub expires_at_ms: Option<u64>,
+    pub allows_new: bool,
+    /// Whether a retry may end a suspension.
+    pub allows_resumption: bool,
+    /// Whether a new payment may wait behind another message.
+    pub allows_held: bool,
+    pub limits: Arc<TokenLimits>,
+}
+
+impl Journal {
+    /// Answers from the table if that needs no fresh history, and otherwise stores the payment if `terms`
+    /// allow that. `callback` runs in the order of acceptance.
+    pub(crate) async fn admit_payment<T: Send + 'static>(
+        &self,
+        payment: Arc<Payment>,
+        terms: AdmissionTerms,
+        callback: impl FnOnce(Admission) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let admit = move |records: Records| {
+            let view = terms.view;
+            Ok(match (admit_payment(records, Arc::clone(&payment), terms)?, view) {
+                (Admission::Refused(refusal), Some(view))
+                    if may_be_lost_correction(records, &payment, view.time_ms, Some(view.payment_key))? =>
+                {
+                    Admission::Undecided(refusal)
+                }
+                (admission, _) => admission,
+            })
+        };
+        self.database.run_with_callback(admit, callback).await
+    }
+}
+
+impl StoredPayment {
+    fn to_known(&self, ledger_time_ms: Option<u64>) -> KnownBatch {
+        let Payment { batch, window, .. } = &*self.payment;
+        let status = match self.result.as_ref().and_then(PaymentResult::get_receipt) {
+            Some(Receipt { position, entry, .. }) => Status::Ordered {
+                position: *position,
+                rejected_count: batch.transfers.len().saturating_sub(entry.count_settled_transfers()),
+            },
+            None => Status::Open {
+                sequence: Some(self.sequence),
+                is_held: ledger_time_ms.is_some_and(|time_ms| time_ms < window.get_earliest_ms()),
+            },
+        };
+        KnownBatch { batch_id: batch.batch_id.clone(), content: self.payment.compute_content(), status }
+    }
+}
+
+fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTerms) -> Result<Admission> {
+    let AdmissionTerms {
+        ledger_time_ms,
+        view,
+        expires_at_ms,
+        allows_new,
+        allows_resumption,
+        allows_held,
+        limits,
+    } = terms;
+    let identity = payment.compute_identity();
+    let mut others = list_payments(records, &identity.batch_id)?;
+    // A refused payment leaves its id free, and is checked again if it is sent again.
+    let is_refused =
+        |stored: &StoredPayment| stored.result.as_ref().is_some_and(|result| !result.holds_batch_id());
+    let refused = Vec::from_iter(others.extract_if(.., |stored| is_refused(stored)));
+    if let Some(placeholder_id) = &identity.placeholder_id {
+        others
+            .extend(list_payments(records, placeholder_id)?.into_iter().filter(|stored| !is_refused(stored)));
+    }
+    let known = Known {
+        batches: others.iter().map(|stored| stored.to_known(ledger_time_ms)).collect(),
+        ..Known::default()
+    };
+    let mut reader = KnownReader::new(records, ledger_time_ms);
+    let answer = match classify_message(&identity, &known) {
+        Classification::Retry(batch) => {
+            let stored = others.into_iter().find(|stored| stored.payment.batch.batch_id == batch.batch_id);
+            let stored = stored.expect("each known batch is from `others`");
+            let is_suspended = stored.result.is_none() && is_suspended(records, stored.sequence)?;
+            if is_suspended && !allows_resumption {
+                return Ok(Admission::Declined);
+            }
+            confirm_reading(records, &stored, &payment)?;
+            if is_suspended {
+                if has_suspect_reading(records, stored.sequence)? {
+                    return Ok(Admission::Refused(Refusal::from_conflict(batch)));
+                }
+                remove_suspension(records, stored.sequence)?;
+                update_expiry(records, stored.sequence, |_| expires_at_ms)?;
+            }
+            return Ok(Admission::Repeated(stored));
+        }
+        Classification::Conflict(batch) => Some(Admission::Refused(Refusal::from_conflict(batch))),
+        // A sender that retries by itself must not undo a withdrawal. For an old message, the check first
+        // searches the history, since a client library may have paid it.
+        _ if is_withdrawn(records, &identity)?
+            && !ledger_time_ms.is_some_and(|time_ms| is_older_than_index(&payment.batch, time_ms)) =>
+        {
+            let result = Some(PaymentResult::Refused(Refusal::from_withdrawal()));
+            Some(Admission::Repeated(StoredPayment {
+                sequence: u64::MAX,
+                payment: Arc::clone(&payment),
+                result,
+            }))
+        }
+        _ => None,
+    };
+    // Settled transfers wait for the check, since an entry that is not indexed yet may make this a retry.
+    let known = reader.read_known(&identity, false)?;
+    let classification = classify_message(&identity, &known);
+    match (answer, &classification) {
+        (Some(_), &Classification::Retry(&KnownBatch { status: Status::Ordered { position, .. }, .. })) => {
+            return Ok(Admission::Ordered { position });
+        }
+        (None | Some(Admission::Repeated(_)), Classification::Conflict(batch)) => {
+            return Ok(Admission::Refused(Refusal::from_conflict(batch)));
+        }
+        (Some(answer), _) => return Ok(answer),
+        (None, _) => {}
+    }
+    if let Classification::Duplicates(duplicates) = &classification {
+        let refusal = Refusal::from_duplicates(duplicates.clone());
+        // Only the check can revoke a lost signature before it refuses the payment.
+        let needs_revocation = match view.filter(|_| refusal.has_possible_duplicate()) {
+            Some(view) => may_have_lost_signature(records, &payment, view.time_ms, Some(view.payment_key))?,
+            None => false,
+        };
+        if !needs_revocation {
+            return Ok(Admission::Refused(refusal));
+        }
+    }
+    match classification {
+        Classification::Behind(..) if !allows_held => return Ok(Admission::Declined),
+        _ if !allows_new => return Ok(Admission::Declined),
+        // The first copy came through another client, so this one moves no money and is not charged.
+        Classification::Retry(KnownBatch { status: Status::Ordered { .. }, .. }) => {
+            Arc::make_mut(&mut payment).origin.iter_mut().for_each(|origin| origin.is_charged = false);
+        }
+        _ => {
+            if let Err(cause) = charge_token(records, &payment, &limits)? {
+                return Ok(Admission::OverLimit(cause));
+            }
+        }
+    }
+    refused.iter().try_for_each(|stored| delete_finished_payment(records, &stored.payment.batch.batch_id))?;
+    let sequence = insert_payment(records, &payment, &identity, expires_at_ms)?;
+    Ok(Admission::Accepted(StoredPayment { sequence, payment, result: None }))
+}

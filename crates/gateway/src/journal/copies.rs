@@ -1,0 +1,122 @@
+//! Searches for the copies of a message: in the index, and in the history that is older than the index.
+
+use std::collections::HashSet;
+
+use anyhow::Result;
+use meridel_types::{Entry, EntryBody, Error, LedgerCommitment};
+
+use super::{
+    Journal,
+    checks::{Verdict, convert_classification},
+    history::record_entries,
+    known::KnownReader,
+    records::Records,
+    retention::is_older_than_index,
+};
+use crate::{
+    classification::{Classification, Duplicate, Known, Status, classify_message, list_duplicates},
+    identity::{Identity, normalize_batch_id},
+    message::Payment,
+    result::Refusal,
+};
+
+impl Journal {
+    /// Returns the position of a copy in the index, and its number of rejected transfers.
+    pub(crate) async fn find_ordered_copy(&self, message: Identity) -> Result<Option<(u64, usize)>, Error> {
+        let find = move |records: Records| KnownReader::new(records, None).find_ordered_copy(&message);
+        self.database.run_operation(find).await
+    }
+
+    /// Returns the refusal of `message` if the index has other content under its id.
+    pub(crate) async fn find_ordered_conflict(&self, message: Identity) -> Result<Option<Refusal>, Error> {
+        let find = move |records: Records| {
+            let mut batches = KnownReader::new(records, None).read_batches(&message)?;
+            batches.retain(|batch| matches!(batch.status, Status::Ordered { .. }));
+            Ok(match classify_message(&message, &Known { batches, ..Known::default() }) {
+                Classification::Conflict(batch) => Some(Refusal::from_conflict(batch)),
+                _ => None,
+            })
+        };
+        self.database.run_operation(find).await
+    }
+
+    pub(crate) async fn list_duplicates(&self, message: Identity) -> Result<Vec<Duplicate>, Error> {
+        let list = move |records: Records| {
+            Ok(list_duplicates(&message, &KnownReader::new(records, None).read_known(&message, true)?))
+        };
+        self.database.run_operation(list).await
+    }
+
+    /// Returns the table's answer to a message that will not be signed, unless it is a new payment.
+    /// `entries` are added to the index first, in the same operation, since pruning would delete them again.
+    pub(crate) async fn find_earlier_use(
+        &self,
+        message: Identity,
+        ledger_time_ms: Option<u64>,
+        entries: Vec<(u64, Entry)>,
+    ) -> Result<Option<Verdict>, Error> {
+        let find = move |records: Records| {
+            record_entries(records, &entries)?;
+            let mut reader = KnownReader::new(records, ledger_time_ms);
+            reader.own_sequences =
+                reader.list_open_copies(&message)?.iter().map(|copy| copy.sequence).collect();
+            let verdict =
+                convert_classification(classify_message(&message, &reader.read_known(&message, true)?));
+            Ok(verdict.filter(|verdict| !matches!(verdict, Verdict::Wait(_))))
+        };
+        self.database.run_operation(find).await
+    }
+
+    /// Returns the position of a copy of a payment that is older than the index. The history must be indexed.
+    pub(crate) async fn search_pruned_copy(&self, payment: &Payment) -> Result<Option<u64>> {
+        let ledger = self.scans.borrow().indexed.expect("the caller has scanned the history");
+        let entries = self.search_date_window(payment, ledger).await?;
+        if entries.is_empty() {
+            return Ok(None);
+        }
+        Ok(match self.find_earlier_use(payment.compute_identity(), Some(ledger.time_ms), entries).await? {
+            Some(Verdict::Retry { position }) => Some(position),
+            _ => None,
+        })
+    }
+
+    /// Returns the related entries in the date window of a payment that is older than the index. That takes long.
+    pub(crate) async fn search_date_window(
+        &self,
+        payment: &Payment,
+        ledger: LedgerCommitment,
+    ) -> Result<Vec<(u64, Entry)>> {
+        let window_ms = payment.batch.get_window_ms();
+        if !is_older_than_index(&payment.batch, ledger.time_ms) {
+            return Ok(Vec::new());
+        }
+        let start = self.client.find_position_by_time(window_ms.start, ledger.size).await?;
+        let end = self.client.find_position_by_time(window_ms.end, ledger.size).await?;
+        let Identity { batch_id, placeholder_id, transfers, .. } = payment.compute_identity();
+        let derived =
+            transfers.iter().filter_map(|(_, derived)| *derived).flat_map(|derived| derived.to_array());
+        let uetrs: HashSet<_> = transfers.iter().filter_map(|(key, _)| key.uetr).chain(derived).collect();
+        let is_related = |(_, entry): &(u64, Entry)| {
+            let EntryBody::Batch { batch, .. } = &entry.body else { return false };
+            normalize_batch_id(&batch.batch_id) == normalize_batch_id(&batch_id)
+                || placeholder_id.as_ref() == Some(&batch.batch_id)
+                || batch
+                    .transfers
+                    .iter()
+                    .any(|transfer| transfer.uetr.is_some_and(|uetr| uetrs.contains(&uetr)))
+        };
+        let mut related = Vec::new();
+        for range in self
+            .list_ranges_before_resets(window_ms, start)
+            .await?
+            .into_iter()
+            .chain(std::iter::once(start..end))
+        {
+            let mut reader = self.client.read_history(range.start, ledger).with_end(range.end);
+            while let Some(entries) = self.read_own_entries(&mut reader).await? {
+                related.extend(entries.into_iter().filter(is_related));
+            }
+        }
+        Ok(related)
+    }
+}

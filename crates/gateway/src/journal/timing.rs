@@ -1,0 +1,55 @@
+//! Compares the stated times and the date of a payment with ledger time.
+
+use meridel_client::compute_confirmed_time_ms;
+use meridel_iso20022::{Reason, Rejection};
+use meridel_types::{DAY_MS, Date};
+
+use crate::message::Payment;
+
+/// Bounds how long a mistyped year occupies the gateway.
+pub(super) const MAX_HOLD_DAYS: u64 = 366;
+
+pub(super) enum Timing {
+    Due,
+    Early(Rejection),
+    /// Its latest time has passed.
+    Late(Rejection),
+    /// Its date is outside the ledger's window, or its earliest time is too distant.
+    Unorderable(Rejection),
+    /// Its date window has ended in ledger time, but not by the local clock. A refusal would not be final:
+    /// after a reset of ledger time, any copy that a library has signed can be ordered again.
+    TimeAhead(Rejection),
+}
+
+pub(super) fn check_times(payment: &Payment, ledger_time_ms: u64) -> Timing {
+    let Payment { batch, window, .. } = payment;
+    match window.check_time(ledger_time_ms) {
+        Err(rejection) if window.get_earliest_ms() > ledger_time_ms + MAX_HOLD_DAYS * DAY_MS => {
+            Timing::Unorderable(
+                rejection.reason.with(format!("{rejection}, over {MAX_HOLD_DAYS} days earlier")),
+            )
+        }
+        Err(_) if (ledger_time_ms + 1..batch.get_window_ms().start).contains(&window.get_earliest_ms()) => {
+            Timing::Unorderable(Reason::Expired.with(format!(
+                "the date is {}, expected at most one day after {}, when the payment is due",
+                batch.date,
+                Date::from_unix_ms(window.get_earliest_ms())
+            )))
+        }
+        Err(rejection) if window.get_earliest_ms() > ledger_time_ms => Timing::Early(rejection),
+        Err(rejection) => Timing::Late(rejection),
+        Ok(()) if batch.get_window_ms().contains(&ledger_time_ms) => Timing::Due,
+        Ok(()) => {
+            let rejection = Reason::Expired.with(format!(
+                "the date is {}, expected a date from five days before to one day after the ledger's date {}",
+                batch.date,
+                Date::from_unix_ms(ledger_time_ms)
+            ));
+            let unconfirmed_ms = compute_confirmed_time_ms(ledger_time_ms) + 1..=ledger_time_ms;
+            match unconfirmed_ms.contains(&batch.get_window_ms().end) {
+                true => Timing::TimeAhead(rejection),
+                false => Timing::Unorderable(rejection),
+            }
+        }
+    }
+}
