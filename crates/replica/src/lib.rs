@@ -1,6 +1,7 @@
 //! One node's logic as a state machine without I/O. Start with [`Replica`].
 
 mod data_path;
+mod execution;
 mod interface;
 mod message;
 mod ordering;

@@ -370,7 +370,7 @@ impl<S: Store> Replica<S> {
         }
         self.throttle_indebted_peers();
         let is_waiting_to_propose = self.is_leader() && self.lanes.has_unordered_batches();
-        if self.view.waiting_since_us.is_some()
+        if self.view.commit_timer.is_running()
             || self.has_waiting_work()
             || is_waiting_to_propose
             || self.reads.has_unmarked_reads()
@@ -427,6 +427,11 @@ impl<S: Store> Replica<S> {
             committed_rank: self.chain.root.get_rank(),
             ledger_size: self.log.stored_size,
         }
+    }
+
+    /// Returns true if this node has completed its recovery, and holds every committed entry that it knows of.
+    pub(crate) fn is_following(&self) -> bool {
+        !self.is_recovering() && !self.chain.is_detached()
     }
 
     pub(crate) fn is_leader(&self) -> bool {

@@ -16,7 +16,7 @@ use crate::{
     data_path::leader_budgets::BlockBudget,
     ordering::chain::BlockKey,
     overlay::{aggregation::Aggregation, publishing::Publishing, relay::Relaying},
-    view_change::handover::Grant,
+    view_change::{commit_timer::CommitTimer, handover::Grant},
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -84,7 +84,11 @@ impl EpochState {
     }
 
     pub fn find_leader(&self, view: u64) -> BankId {
-        self.get_bank(compute_leader(&self.membership, view))
+        self.get_bank(self.find_leader_index(view))
+    }
+
+    pub fn find_leader_index(&self, view: u64) -> VoterIndex {
+        compute_leader(&self.membership, view)
     }
 
     pub fn collect_other_members(&self) -> Vec<BankId> {
@@ -97,8 +101,7 @@ pub(crate) struct ViewState {
     pub number: u64,
     pub leader: BankId,
     pub started_us: u64,
-    /// Since when this node has expected a commit in this view.
-    pub waiting_since_us: Option<u64>,
+    pub commit_timer: CommitTimer,
     pub first_entry_us: Option<u64>,
     /// When a member without a vote first reported overdue work.
     pub first_observer_request_us: Option<u64>,
@@ -138,7 +141,7 @@ impl ViewState {
             number,
             leader: epoch.find_leader(number),
             started_us: now_us,
-            waiting_since_us: Some(now_us),
+            commit_timer: CommitTimer::new(now_us),
             first_entry_us: None,
             first_observer_request_us: None,
             needs_handover: false,

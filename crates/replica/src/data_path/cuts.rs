@@ -10,8 +10,9 @@ use crate::{
     data_path::{
         carrier::SkipCause,
         inline_work::compute_debtor_key,
-        lanes::{Assembly, RangeContent, Skip, assemble_block},
+        lanes::{Assembly, RangeContent, Skip},
     },
+    execution::assemble_child,
     message::compute_marker_key,
     ordering::{
         chain::{BlockKey, BlockLanes, MAX_VIEW_DEPTH, compute_block_key, get_parent_key},
@@ -62,7 +63,7 @@ impl<S: Store> Replica<S> {
         self.pulls.insert_cut(key, Arc::clone(cut), basis, self.now.monotonic_us);
         if header.view == self.view.number {
             self.pacing.record_grant(cut.credit_bytes);
-            self.view.waiting_since_us.get_or_insert(self.now.monotonic_us);
+            self.view.commit_timer.record_proposal(self.now.monotonic_us);
         }
         Ok(Disposition::Done)
     }
@@ -75,22 +76,40 @@ impl<S: Store> Replica<S> {
         });
         let Some((key, cut, basis, contents)) = found else { return Ok(false) };
         let Proposal { header, payload: inline, .. } = &cut.proposal;
+        let (parent_key, time_ms) = (get_parent_key(header), header.ledger.time_ms);
+        let assembly = match self.is_cut_well_formed(&cut, basis.is_some()) {
+            true => assemble_child(&self.chain, &self.store, parent_key, time_ms, &inline.items, &contents)?,
+            false => None,
+        };
+        self.finish_cut(key, &cut, basis, contents, assembly)?;
+        Ok(true)
+    }
+
+    /// Runs the checks that precede assembly.
+    fn is_cut_well_formed(&self, cut: &Cut, is_justified: bool) -> bool {
+        let Proposal { header, payload: inline, .. } = &cut.proposal;
         let parent = self.chain.find_state(get_parent_key(header)).map(|(parent, _)| parent);
-        let is_well_formed = parent.is_some_and(|parent| {
-            parent.is_valid_child(header) && (basis.is_some() || parent.get_rank().view == header.view)
+        parent.is_some_and(|parent| {
+            parent.is_valid_child(header) && (is_justified || parent.get_rank().view == header.view)
         }) && inline.read_markers.len() <= MAX_MARKER_COUNT
             && inline.read_markers.len() == header.read_count as usize
             && inline.build_read_tree().compute_root() == header.read_root
-            && self.verify_batches(&inline.items);
-        let assembly = match is_well_formed {
-            true => {
-                self.assemble_child(get_parent_key(header), header.ledger.time_ms, &inline.items, &contents)?
-            }
-            false => None,
-        };
+            && self.verify_batches(&inline.items)
+    }
+
+    /// Stores the block of `cut` if `assembly` matches its header. `assembly` is `None` for a malformed cut.
+    fn finish_cut(
+        &mut self,
+        key: BlockKey,
+        cut: &Cut,
+        basis: Option<Basis>,
+        contents: Vec<RangeContent>,
+        assembly: Option<Assembly>,
+    ) -> Fallible {
+        let Proposal { header, payload: inline, .. } = &cut.proposal;
         let Some(mut assembly) = assembly else {
             self.reject_block(self.epoch.find_leader(header.view), header);
-            return Ok(true);
+            return Ok(());
         };
         let payload =
             Payload { items: std::mem::take(&mut assembly.items), read_markers: inline.read_markers.clone() };
@@ -108,25 +127,7 @@ impl<S: Store> Replica<S> {
                 Proposal { payload, justification: cut.proposal.justification.clone(), ..cut.proposal };
             self.store_assembled_block(&Arc::new(proposal), basis, assembly, contents)?;
         }
-        Ok(true)
-    }
-
-    pub(crate) fn assemble_child(
-        &self,
-        parent_key: BlockKey,
-        time_ms: u64,
-        inline_items: &[Item],
-        contents: &[RangeContent],
-    ) -> Fallible<Option<Assembly>> {
-        let Some((_, parent)) = self.chain.find_state(parent_key) else { return Ok(None) };
-        let ranges = Vec::from_iter(contents.iter().map(|content| &content.batches[..]));
-        Ok(Some(assemble_block(
-            parent,
-            &self.chain.build_index(parent_key, &self.store),
-            time_ms,
-            inline_items,
-            &ranges,
-        )?))
+        Ok(())
     }
 
     pub(crate) fn store_assembled_block(

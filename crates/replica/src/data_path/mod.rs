@@ -2,6 +2,7 @@
 
 pub(crate) mod admission;
 pub(crate) mod carrier;
+mod commits;
 #[cfg(test)]
 mod component_tests;
 pub(crate) mod cuts;
@@ -17,6 +18,7 @@ pub(crate) mod pulls;
 mod selection;
 pub(crate) mod staging;
 pub(crate) mod timing;
+pub(crate) mod waits;
 pub(crate) mod window;
 
 use std::sync::Arc;

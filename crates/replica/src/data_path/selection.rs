@@ -16,7 +16,7 @@ impl Settings {
 }
 
 impl<S: Store> Replica<S> {
-    /// Without lanes, blocks carry their payload through relays, and votes return the same way.
+    /// Returns true if batches travel in lanes, and false if blocks carry them.
     pub(crate) fn has_lanes(&self) -> bool {
         self.are_lanes_selected && self.epoch.membership.get_voter_count() <= MAX_VOTERS_WITH_LANES
     }

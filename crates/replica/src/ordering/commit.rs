@@ -7,8 +7,6 @@ use meridel_types::{Certificate, Decision, EntryBody, EpochLink, ExecutedEntry, 
 
 use crate::{
     Fallible, FatalError, MarkedBlock, Message, Output, Replica, Store,
-    data_path::{carrier::SkipCause, inline_work::compute_debtor_key, outbox::EntryId},
-    message::compute_marker_key,
     ordering::chain::Chain,
     persistence::log::Record,
     state::{EpochState, ViewState},
@@ -23,22 +21,9 @@ impl<S: Store> Replica<S> {
         self.inform_signer(&certificate);
         self.publish_conflicting_proposal(&certificate.header);
         let blocks = self.chain.move_root(certificate.clone());
-        let own_index = self.find_voter(self.config.bank);
         for block in &blocks {
-            // A carrier then knows which skipped batches are copies of this block's entries.
             self.append_entries(&block.executed.entries)?;
-            for (batch, lane, cause) in block.lanes.iter().flat_map(|lanes| &lanes.skipped) {
-                if Some(lane.owner.into()) == own_index {
-                    self.carrier.record_skip(batch.get_content_hash(), *cause, self.now.monotonic_us);
-                }
-            }
-            for marker in &block.proposal.payload.read_markers {
-                self.inline_work.remove_key(&compute_marker_key(marker));
-            }
-            match &block.lanes {
-                Some(lanes) => self.lanes.record_committed(&lanes.held_ranges),
-                None => self.lanes.record_unknown_commit(),
-            }
+            self.release_committed_block(block);
             self.add_to_counter("commit_wait_us", self.now.monotonic_us - block.received_us);
             self.count_event("committed_blocks");
             if !self.log.is_replaying && !self.is_recovering() {
@@ -46,19 +31,7 @@ impl<S: Store> Replica<S> {
                 self.add_to_counter("live_entries", block.executed.entries.len() as u64);
             }
         }
-        for (batch, _, cause) in blocks.iter().flat_map(|block| &block.lanes).flat_map(|lanes| &lanes.skipped)
-        {
-            self.count_event("skipped_batches");
-            let id = EntryId::from_batch(batch);
-            if self.outbox.record_resolution(id, self.now.monotonic_us) && self.recheck_entry(id, false)? {
-                if *cause == SkipCause::MissingPredecessor {
-                    self.outbox.suspend_splitting(batch.debtor, self.now.monotonic_us);
-                }
-                if *cause != SkipCause::DebtorAllowance || !self.try_refuse_for_allowance(id, batch)? {
-                    self.outbox.repeat_entry(id, self.now.monotonic_us);
-                }
-            }
-        }
+        self.resolve_skipped_batches(&blocks)?;
         if !self.log.is_replaying {
             self.feed_observer(&certificate.header, Message::Certificate(certificate.to_arc()));
         }
@@ -74,14 +47,10 @@ impl<S: Store> Replica<S> {
             return Ok(());
         }
         self.store.append_entries(entries)?;
-        let watched_debtors = self.inline_work.list_debtors();
+        self.release_committed_batches(entries);
         for (position, ExecutedEntry { entry, .. }) in std::iter::zip(self.log.stored_size.., entries) {
             let key = match &entry.body {
                 EntryBody::Batch { batch, .. } => {
-                    if watched_debtors.contains(&batch.debtor) {
-                        self.inline_work.remove_key(&compute_debtor_key(batch.debtor));
-                    }
-                    self.carrier.record_commit(batch.get_content_hash(), self.now.monotonic_us);
                     self.peers.committed_bytes += batch.get_encoded_length() as u64;
                     batch.get_content_hash()
                 }
@@ -89,16 +58,12 @@ impl<S: Store> Replica<S> {
                     self.report_decision(position, decision);
                     self.admission.is_governance_check_due = true;
                     let key = entry.to_item().compute_key();
-                    self.inline_work.remove_key(&key);
+                    self.release_committed_item(&key);
                     key
                 }
             };
             self.requests.complete_waiters(&key, position, Some(entry));
         }
-        let bodies = entries.iter().map(|executed| &executed.entry.body);
-        let batches = bodies
-            .filter_map(|body| if let EntryBody::Batch { batch, .. } = body { Some(batch) } else { None });
-        self.outbox.record_commit(batches, self.now.monotonic_us);
         self.log.stored_size += entries.len() as u64;
         self.view.first_entry_us.get_or_insert(self.now.monotonic_us);
         self.pacemaker.record_entries(self.now.monotonic_us);

@@ -9,9 +9,10 @@ use meridel_types::{Header, Item, Payload};
 use crate::{
     Cut, Fallible, Justification, Message, Proposal, Replica, SizeClass, Store, VoteRouting, Work,
     data_path::{
-        lanes::{CutLimits, RangeContent, Skip},
+        lanes::{Assembly, CutLimits, RangeContent, Skip},
         staging::omit_staged_batches,
     },
+    execution::assemble_child,
     ordering::{
         chain::{Block, BlockKey, Chain, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key},
         proposals::MAX_BLOCK_BYTES,
@@ -103,8 +104,8 @@ impl<S: Store> Replica<S> {
         let mut selection = Selection::default();
         let Some((_, ledger)) = self.chain.find_state(parent_key) else { return Ok(selection) };
         let (is_halted, timing) = (ledger.is_halted(), self.get_timing());
-        // Relays drop a justification, so without lanes a view's first block goes to everyone and must be small.
-        let is_sent_directly = self.view.last_proposal.is_none() && !self.has_lanes();
+        // Relays drop a justification, so with relays a view's first block goes to everyone and must be small.
+        let is_sent_directly = self.view.last_proposal.is_none() && self.uses_relays();
         if ledger.is_closing() || is_sent_directly || !self.has_capacity_for_work(parent_key) {
             return Ok(selection);
         }
@@ -208,15 +209,26 @@ impl<S: Store> Replica<S> {
         if is_first {
             self.follow_branch(parent_key);
         }
-        let Selection { mut inline, contents } = self.select_work(parent_key)?;
+        let selection = self.select_work(parent_key)?;
+        let Selection { inline, contents } = &selection;
         if !is_first && inline.is_empty() && contents.is_empty() {
             return Ok(false);
         }
-        let Some(mut assembly) =
-            self.assemble_child(parent_key, self.now.unix_ms, &inline.items, &contents)?
-        else {
-            return Ok(false);
-        };
+        match assemble_child(&self.chain, &self.store, parent_key, self.now.unix_ms, &inline.items, contents)?
+        {
+            Some(assembly) => self.finish_own_block(parent_key, selection, assembly),
+            None => Ok(false),
+        }
+    }
+
+    /// Signs, sends and stores the block of `assembly`. Returns false if the signer refuses it.
+    fn finish_own_block(
+        &mut self,
+        parent_key: BlockKey,
+        Selection { mut inline, contents }: Selection,
+        mut assembly: Assembly,
+    ) -> Fallible<bool> {
+        let is_first = self.view.last_proposal.is_none();
         let payload =
             Payload { items: std::mem::take(&mut assembly.items), read_markers: inline.read_markers.clone() };
         let header = Header {
@@ -239,7 +251,7 @@ impl<S: Store> Replica<S> {
         let opener = self.epoch.opener.clone().filter(|_| is_first);
         let basis = opener.map(|timeouts| Basis { timeouts, parent: self.epoch.highest.clone() });
         let justification = basis.as_ref().map(Justification::from);
-        let routing = if self.has_lanes() { VoteRouting::All } else { VoteRouting::Relays };
+        let routing = if self.uses_relays() { VoteRouting::Relays } else { VoteRouting::All };
         let proposal =
             Arc::new(Proposal { header, signature: signed.signature, routing, justification, payload });
         self.send_proposal(&proposal, inline, &contents);

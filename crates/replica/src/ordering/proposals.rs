@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use meridel_consensus::{Basis, BlockRef, compute_leader};
-use meridel_ledger::{ExecutedBlock, Execution};
+use meridel_consensus::{Basis, BlockRef};
+use meridel_ledger::ExecutedBlock;
 use meridel_types::{BankId, Header, Item, Rank, SignedBatch, SignedStatement, StatementKind};
 
 use crate::{
     Channel, Fallible, Justification, Message, Proposal, Replica, Store,
     data_path::lanes::RangeContent,
+    execution::execute_block,
     ordering::chain::{
         Block, BlockLanes, MAX_BRANCH_BYTES, MAX_VIEW_DEPTH, compute_block_key, get_block_key, get_parent_key,
     },
@@ -66,7 +67,7 @@ impl<S: Store> Replica<S> {
     /// Tells the monitor if the leader has already proposed at this view and height, unless this is the
     /// block that an earlier cut lacks.
     pub(crate) fn report_repeated_proposal(&mut self, sender: BankId, proposal: &Proposal) -> bool {
-        let leader = compute_leader(&self.epoch.membership, proposal.header.view);
+        let leader = self.epoch.find_leader_index(proposal.header.view);
         let earlier =
             self.epoch.tally.find_statement(proposal.header.get_rank(), StatementKind::Proposal, leader);
         let Some(&earlier) = earlier.filter(|_| !self.pulls.has_cut(compute_block_key(&proposal.header)))
@@ -102,11 +103,7 @@ impl<S: Store> Replica<S> {
             && held.statement.epoch == statement.epoch
             && held.statement.block_hash != statement.block_hash
         {
-            self.report_statements(
-                sender,
-                compute_leader(&self.epoch.membership, statement.view),
-                [held, *signed],
-            );
+            self.report_statements(sender, self.epoch.find_leader_index(statement.view), [held, *signed]);
         }
     }
 
@@ -179,39 +176,57 @@ impl<S: Store> Replica<S> {
         proposal: &Arc<Proposal>,
         basis: Option<Basis>,
     ) -> Fallible {
-        let Proposal { header, payload, .. } = &**proposal;
-        if self.chain.find_block(compute_block_key(header)).is_some() {
+        if !self.admit_proposal(sender, proposal) {
             return Ok(());
+        }
+        let executed = execute_block(&self.chain, &self.store, proposal)?;
+        self.finish_proposal(sender, proposal, basis, executed)
+    }
+
+    /// Runs the checks that precede execution, and returns true if `proposal` is new and passes them.
+    fn admit_proposal(&mut self, sender: BankId, proposal: &Proposal) -> bool {
+        let Proposal { header, payload, .. } = proposal;
+        if self.chain.find_block(compute_block_key(header)).is_some() {
+            return false;
         }
         let is_oversized = header.read_count as usize > MAX_MARKER_COUNT;
         let is_authentic = self.is_signed_by_leader(proposal)
             && (is_oversized || payload.build_read_tree().compute_root() == header.read_root);
         if !is_authentic {
             self.mute_peer(sender, "the proposal does not match its signature");
-            return Ok(());
+            return false;
         }
         self.record_leader_statement(proposal);
-        let byte_count = payload.compute_encoded_length();
-        let is_well_formed =
-            !is_oversized && byte_count <= MAX_BLOCK_BYTES && self.verify_batches(&payload.items);
-        match if is_well_formed { self.execute_block(proposal)? } else { None } {
-            Some(executed) => {
-                self.refund_peer(sender, Channel::Payload, byte_count + size_of::<Proposal>());
-                self.store_block(proposal, basis, executed, None)
-            }
-            None => {
-                self.reject_block(sender, header);
-                Ok(())
-            }
+        let is_well_formed = !is_oversized
+            && payload.compute_encoded_length() <= MAX_BLOCK_BYTES
+            && self.verify_batches(&payload.items);
+        if !is_well_formed {
+            self.reject_block(sender, header);
         }
+        is_well_formed
+    }
+
+    /// `executed` is the result of [`execute_block`] for `proposal`.
+    fn finish_proposal(
+        &mut self,
+        sender: BankId,
+        proposal: &Arc<Proposal>,
+        basis: Option<Basis>,
+        executed: Option<ExecutedBlock>,
+    ) -> Fallible {
+        let Some(executed) = executed else {
+            self.reject_block(sender, &proposal.header);
+            return Ok(());
+        };
+        let byte_count = proposal.payload.compute_encoded_length() + size_of::<Proposal>();
+        self.refund_peer(sender, Channel::Payload, byte_count);
+        self.store_block(proposal, basis, executed, None)
     }
 
     /// `proposal` must have the leader's signature.
     pub(crate) fn record_leader_statement(&mut self, proposal: &Proposal) {
-        let (leader, signed) = (
-            compute_leader(&self.epoch.membership, proposal.header.view),
-            self.build_leader_statement(proposal),
-        );
+        let (leader, signed) =
+            (self.epoch.find_leader_index(proposal.header.view), self.build_leader_statement(proposal));
         self.epoch.tally.record_statement(&self.epoch.membership, leader, signed);
     }
 
@@ -227,7 +242,7 @@ impl<S: Store> Replica<S> {
         let (digest, membership) =
             (self.build_leader_statement(proposal).statement.compute_digest(), &self.epoch.membership);
         membership.verify_signature(
-            compute_leader(membership, proposal.header.view),
+            self.epoch.find_leader_index(proposal.header.view),
             &digest,
             &proposal.signature,
         )
@@ -247,25 +262,6 @@ impl<S: Store> Replica<S> {
             .filter_map(|item| if let Item::Batch(batch) = item { Some(batch) } else { None })
             .collect();
         self.find_forged_batches(&batches).is_empty()
-    }
-
-    /// Returns the result if the block is a valid child of its parent and states that result.
-    pub(crate) fn execute_block(&self, proposal: &Proposal) -> Fallible<Option<ExecutedBlock>> {
-        let Proposal { header, payload, .. } = proposal;
-        let parent_key = get_parent_key(header);
-        let parent = self.chain.find_state(parent_key).filter(|(parent, _)| parent.is_valid_child(header));
-        let Some((_, ledger)) = parent else { return Ok(None) };
-        let index = self.chain.build_index(parent_key, &self.store);
-        let mut execution = Execution::new(ledger);
-        execution.advance_time(header.ledger.time_ms);
-        execution.screen_batches(payload.items.iter().filter_map(meridel_types::Item::as_batch), &index);
-        for item in &payload.items {
-            if execution.apply_ordered_item(item, &index)?.is_err() {
-                return Ok(None);
-            }
-        }
-        let executed = execution.finish();
-        Ok((executed.ledger.compute_commitment() == header.ledger).then_some(executed))
     }
 
     /// `lanes` is set if the block has been assembled here.
@@ -315,16 +311,16 @@ impl<S: Store> Replica<S> {
         }
         self.chain.insert_block(block, protected);
         if header.view == self.view.number {
-            self.view.waiting_since_us.get_or_insert(self.now.monotonic_us);
+            self.view.commit_timer.record_proposal(self.now.monotonic_us);
             self.record_ordered_block(key);
         }
         self.due.deferred_retry = true;
-        if self.has_lanes() {
-            // Votes may have overtaken the block, and other voters may still need this node's.
-            self.cast_prepare_votes()?;
-        } else {
+        if self.uses_relays() {
             // The vote must wait until its return path has been recorded.
             self.due.prepare_votes = true;
+        } else {
+            // Votes may have overtaken the block, and other voters may still need this node's.
+            self.cast_prepare_votes()?;
         }
         self.certify_block(key, StatementKind::Prepare)?;
         self.certify_block(key, StatementKind::Commit)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meridel_consensus::{Recorded, SignerRefusal, compute_leader};
+use meridel_consensus::{Recorded, SignerRefusal};
 use meridel_types::{
     BankId, Certificate, Hash, Item, Rank, SignedStatement, Statement, StatementKind, Verified,
 };
@@ -88,7 +88,7 @@ impl<S: Store> Replica<S> {
         let Some(block) = self.chain.find_block(key) else { return Ok(()) };
         let (statement, vote) = (signed.statement, Vote::from(signed));
         let message = Message::Vote(Box::new(vote));
-        if !self.has_lanes() {
+        if self.uses_relays() {
             if self.is_leader() {
                 return self.handle_vote(self.config.bank, &vote).map(drop);
             }
@@ -181,7 +181,7 @@ impl<S: Store> Replica<S> {
 
     /// A correct voter of another block holds the leader's signature on that one, and then has a proof.
     fn answer_conflicting_vote(&mut self, sender: BankId, vote: &Statement) {
-        let leader = compute_leader(&self.epoch.membership, vote.view);
+        let leader = self.epoch.find_leader_index(vote.view);
         if let Some(&proposed) =
             self.epoch.tally.find_statement(vote.get_rank(), StatementKind::Proposal, leader)
             && proposed.statement.block_hash != vote.block_hash
@@ -206,7 +206,7 @@ impl<S: Store> Replica<S> {
                 Err(senders) => self.reject_votes(senders),
             }
         };
-        if !self.has_lanes() && self.epoch.find_leader(proposal.header.view) == self.config.bank {
+        if self.uses_relays() && self.epoch.find_leader(proposal.header.view) == self.config.bank {
             self.publish_certificate(&certificate);
         } else {
             self.flush_collection(proposal.header.get_rank(), kind);
@@ -275,14 +275,7 @@ impl<S: Store> Replica<S> {
             self.count_event("prepare_certificates");
         }
         self.view.relaying.certified_us = self.now.monotonic_us;
-        let first_rank = Rank { view: self.view.number, height: 1 };
-        if !self.has_lanes()
-            && certificate.header.view == first_rank.view
-            && self.epoch.signer.get_highest().get_rank() < first_rank
-        {
-            // The n copies of a view's first block, with its justification, can take most of a timeout.
-            self.view.waiting_since_us = Some(self.now.monotonic_us);
-        }
+        self.restart_timer_at_first_certificate(certificate.header.view);
         self.raise_highest(&certificate)?;
         if certificate.header.view == self.view.number && self.epoch.signer.check_can_vote().is_ok() {
             self.view.commit_queue.push_back(certificate);

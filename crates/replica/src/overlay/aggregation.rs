@@ -40,7 +40,7 @@ pub(crate) struct Aggregation {
 
 impl<S: Store> Replica<S> {
     fn has_relayed_votes(&self, header: &Header) -> bool {
-        !self.has_lanes()
+        self.uses_relays()
             && header.view == self.view.number
             && self.chain.get_blocks().any(|block| block.proposal.header == *header)
     }

@@ -109,6 +109,12 @@ impl Relayed {
 }
 
 impl<S: Store> Replica<S> {
+    /// Returns true if blocks and certificates travel through relays, and votes and timeouts go to one collector.
+    /// Otherwise every message goes directly to every voter.
+    pub(crate) fn uses_relays(&self) -> bool {
+        !self.has_lanes()
+    }
+
     fn choose_relay_count(&self, message: &Relayed) -> usize {
         let member_count = self.epoch.members.len();
         let byte_count = match self.pacemaker.has_recent_failure() {
@@ -330,7 +336,7 @@ impl<S: Store> Replica<S> {
         let is_from_leader = sender == self.epoch.find_leader(header.view);
         // No group is twice the average, and a leader must not make this node send more copies.
         let max_count = 2 * self.epoch.members.len().div_ceil(self.choose_relay_count(&relay.message).max(1));
-        if self.has_lanes() || relay.recipients.len() > max_count {
+        if !self.uses_relays() || relay.recipients.len() > max_count {
             return Ok(Disposition::Done);
         }
         let is_peer = |bank: &BankId| is_from_leader && self.peers.by_bank.contains_key(bank);

@@ -203,7 +203,7 @@ impl<S: Store> Replica<S> {
             return;
         }
         self.send_to(sender, Message::Pong { id, progress: self.get_progress() });
-        if self.peers.is_wide_area() && !self.has_lanes() {
+        if self.peers.is_wide_area() && self.uses_relays() {
             self.send_to(sender, Message::Site(self.peers.site));
         }
     }

@@ -15,6 +15,7 @@ use meridel_types::{
 use crate::{
     Checkpoint, EncodedEntries, Fallible, FatalError, Message, Output, Proposal, Recovered, Replica,
     RequestId, Store, SyncId,
+    execution::{check_certified_state, execute_block},
     ordering::chain::{Chain, compute_block_key},
     persistence::store::ignore_missing_data,
     state::{EpochState, ViewState},
@@ -396,7 +397,7 @@ impl<S: Store> Replica<S> {
             self.chain.move_root(certificate.clone());
             self.finish_commit(&certificate)?;
         }
-        self.check_attached_state()
+        check_certified_state(&self.chain.ledger, self.chain.root.get_ledger())
     }
 
     pub(crate) fn replay_record(&mut self, record: Record) -> Fallible {
@@ -405,7 +406,8 @@ impl<S: Store> Replica<S> {
         };
         match record {
             Record::Block(proposal) => {
-                let executed = self.execute_block(&proposal)?.ok_or_else(|| build_error("block"))?;
+                let executed = execute_block(&self.chain, &self.store, &proposal)?
+                    .ok_or_else(|| build_error("block"))?;
                 self.store_block(&proposal, None, executed, None)?;
             }
             Record::Highest(certificate) => self.raise_highest(&Verified::assume_verified(certificate))?,
@@ -425,7 +427,7 @@ impl<S: Store> Replica<S> {
             Record::Links(links) => self.state_sync.keep_logged_links(links),
             Record::Snapshot(snapshot) => self.install_snapshot(*snapshot)?,
             Record::Entries(entries) if self.chain.is_restoring => self.restore_entries(&entries)?,
-            Record::Entries(entries) => self.execute_certified_entries(&entries.decode_entries()?)?,
+            Record::Entries(entries) => self.apply_certified_entries(&entries.decode_entries()?)?,
             Record::TableRestored => {}
             Record::MemberProof(proof) => self.recovery.closing_member_proof = Some(*proof),
             Record::Proof(key, proof) => self.restore_logged_proof(key, *proof),

@@ -1,13 +1,12 @@
 //! Fetches what peers claim to have. Only certificates are trusted, and peers are drawn at random,
 //! so one that lies or stalls costs a bounded time.
 
-use meridel_ledger::Execution;
+use meridel_ledger::ExecutedBlock;
 use meridel_types::{BankId, Certificate, Entry, HistoryPage, StatementKind, Verified};
 
 use crate::{
     Fallible, FatalError, Message, Replica, Store, SyncRequest, SyncResponse,
-    ordering::chain::{BranchIndex, compute_block_key},
-    persistence::log::Record,
+    execution::execute_certified_entries, ordering::chain::compute_block_key, persistence::log::Record,
     sync::hedge_delay::HedgeDelay,
 };
 
@@ -69,7 +68,7 @@ impl<S: Store> Replica<S> {
 
     /// A relay that withholds a block is the first to show it with a later message, and may withhold a response too.
     /// A quorum has that block, so any other voter is a better source.
-    fn choose_source_without_lanes(&mut self, mut claimants: Vec<BankId>) -> Option<BankId> {
+    fn choose_source_among_relays(&mut self, mut claimants: Vec<BankId>) -> Option<BankId> {
         let has_answered = |bank: &BankId| {
             self.peers
                 .by_bank
@@ -139,8 +138,11 @@ impl<S: Store> Replica<S> {
         }
         let (voters, observers): (Vec<_>, Vec<_>) =
             candidates.into_iter().partition(|bank| self.is_verified_voter(*bank));
-        let voter =
-            if self.has_lanes() { self.draw_bank(&voters) } else { self.choose_source_without_lanes(voters) };
+        let voter = if self.uses_relays() {
+            self.choose_source_among_relays(voters)
+        } else {
+            self.draw_bank(&voters)
+        };
         let observer =
             || self.draw_bank(if now_us >= self.catch_up.next_observer_us { &observers } else { &[] });
         let Some(bank) = voter.or_else(observer) else { return };
@@ -332,34 +334,18 @@ impl<S: Store> Replica<S> {
         }
         let known_count = self.chain.ledger.get_size().saturating_sub(page.frontier.get_size());
         let entries = page.entries.get(known_count as usize..).unwrap_or_default();
-        self.execute_certified_entries(entries)
+        self.apply_certified_entries(entries)
     }
 
-    /// Executes the next entries up to the root, which must be verified to be in its history.
-    pub(crate) fn execute_certified_entries(&mut self, entries: &[Entry]) -> Fallible {
-        let mut execution = Execution::new(&self.chain.ledger);
-        execution.screen_batches(
-            entries.iter().filter_map(Entry::as_batch),
-            &BranchIndex::from_store(&self.store),
-        );
-        for entry in entries {
-            execution.advance_time(entry.time_ms);
-            // A refusal shows in the comparison below.
-            _ = execution.apply_certified_item(&entry.to_item(), &BranchIndex::from_store(&self.store))?;
-        }
+    /// Executes and stores the next `entries`, which must be verified to be in the history of the root.
+    pub(crate) fn apply_certified_entries(&mut self, entries: &[Entry]) -> Fallible {
         let certified = self.chain.root.get_ledger();
-        if self.chain.ledger.get_size() + entries.len() as u64 == certified.size {
-            execution.advance_time(certified.time_ms);
-        }
-        let executed = execution.finish();
-        if !executed.entries.iter().map(|executed| &executed.entry).eq(entries) {
-            let position = self.chain.ledger.get_size();
-            return Err(FatalError::Inconsistent(format!(
-                "the certified entries from position {position} on execute differently here"
-            )));
-        }
+        let executed = execute_certified_entries(&self.chain.ledger, &self.store, entries, certified)?;
+        self.store_certified_entries(executed)
+    }
+
+    fn store_certified_entries(&mut self, executed: ExecutedBlock) -> Fallible {
         self.chain.ledger = executed.ledger;
-        self.check_attached_state()?;
         self.append_entries(&executed.entries)?;
         self.lanes.record_unknown_commit();
         // This node's read markers may have been in the blocks that it never saw.
@@ -368,15 +354,5 @@ impl<S: Store> Replica<S> {
         }
         self.due.view_review = true;
         self.chain.commit.clone().map_or(Ok(()), |certificate| self.finish_commit(&certificate))
-    }
-
-    pub(crate) fn check_attached_state(&self) -> Fallible {
-        let (own, certified) = (self.chain.ledger.compute_commitment(), self.chain.root.get_ledger());
-        if !self.chain.is_detached() && own != *certified {
-            return Err(FatalError::Inconsistent(format!(
-                "the ledger is {own:?}, but {certified:?} is certified"
-            )));
-        }
-        Ok(())
     }
 }

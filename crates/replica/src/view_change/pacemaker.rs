@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use meridel_consensus::{Fence, compute_leader};
-use meridel_types::{BankId, SignerSet, TimeoutCertificate, Verified};
+use meridel_consensus::Fence;
+use meridel_types::{BankId, Rank, SignerSet, TimeoutCertificate, Verified};
 
 use crate::{
     Fallible, Message, Replica, Store,
@@ -125,13 +125,24 @@ impl<S: Store> Replica<S> {
         1000 * self.epoch.membership.get_voter_count().max(100) as u64
     }
 
+    /// Runs before a prepare certificate of `view` becomes the highest. With relays, the n copies of a view's
+    /// first block, with its justification, can take most of a timeout.
+    pub(crate) fn restart_timer_at_first_certificate(&mut self, view: u64) {
+        if self.uses_relays()
+            && view == self.view.number
+            && self.epoch.signer.get_highest().get_rank() < (Rank { view, height: 1 })
+        {
+            self.view.commit_timer.waiting_since_us = Some(self.now.monotonic_us);
+        }
+    }
+
     /// Runs after a commit in the current view.
     pub(crate) fn restart_view_timer(&mut self) {
         let now_us = self.now.monotonic_us;
         let is_within_half_timeout = |since_us: u64| now_us - since_us < self.compute_base_timeout_us() / 2;
         // The first blocks of a view are quick even under overload, so they prove nothing.
         let is_established = now_us - self.view.started_us >= 2 * self.compute_view_timeout_us();
-        if is_established && self.view.waiting_since_us.is_some_and(is_within_half_timeout) {
+        if is_established && self.view.commit_timer.waiting_since_us.is_some_and(is_within_half_timeout) {
             match self.has_lanes() {
                 true => self.pacemaker.commit_backoff = ViewBackoff::default(),
                 // The time of a block follows its size, so one quick block says little about the next.
@@ -143,7 +154,8 @@ impl<S: Store> Replica<S> {
             oldest.map(|block| block.received_us).or(self.pulls.find_oldest_cut_us(self.view.number));
         // Otherwise a leader could keep many blocks waiting, and commit one in each timeout.
         let grace_us = if self.has_lanes() { self.compute_view_timeout_us() / 4 } else { u64::MAX };
-        self.view.waiting_since_us = oldest_us.map(|since_us| now_us.min(since_us.saturating_add(grace_us)));
+        self.view.commit_timer.waiting_since_us =
+            oldest_us.map(|since_us| now_us.min(since_us.saturating_add(grace_us)));
     }
 
     pub(crate) fn handle_complaint(&mut self, sender: BankId, through_view: u64) {
@@ -186,7 +198,7 @@ impl<S: Store> Replica<S> {
         let mut turn_us = if is_busy { MIN_BUSY_TURN_US } else { 0 }.max(self.compute_base_timeout_us());
         // Without lanes a view's first block is empty, and after a failure the whole backlog is sent again.
         if !self.has_lanes() && (self.view.first_entry_us.is_none() || self.pacemaker.has_recent_failure()) {
-            has_work |= self.view.waiting_since_us.is_some();
+            has_work |= self.view.commit_timer.is_running();
             turn_us =
                 turn_us.max(MAX_EXTENDED_TURN_US.min(TURN_TIMEOUT_COUNT * self.compute_view_timeout_us()));
         }
@@ -243,7 +255,7 @@ impl<S: Store> Replica<S> {
         }
         let membership = &self.epoch.membership;
         voters.count() > membership.get_fault_bound().into()
-            || voters.contains(compute_leader(membership, self.view.number))
+            || voters.contains(self.epoch.find_leader_index(self.view.number))
     }
 
     /// Asks to move past this node's fence, or past a leader that delays only this node's work.
@@ -260,7 +272,7 @@ impl<S: Store> Replica<S> {
         let (mut recipients, mut delay_us) =
             (self.epoch.other_voters.clone(), self.compute_resend_interval_us());
         // Correct leaders step down by themselves, which spares a complaint from every voter.
-        if !self.has_lanes() && self.view.next_handover_request_us.is_none() {
+        if self.uses_relays() && self.view.next_handover_request_us.is_none() {
             recipients.retain(|bank| (view..=fence).any(|view| self.epoch.find_leader(view) == *bank));
             delay_us = 3 * self.compute_base_timeout_us();
         } else {
@@ -306,7 +318,10 @@ impl<S: Store> Replica<S> {
         let through_view = first_view
             + next_leaders.take_while(|leader| self.is_suspected(*leader, timeout_us)).count() as u64;
         // The timeout says as much, and reaches every voter unless the view ends soon.
-        if !self.has_lanes() && self.epoch.signer.has_timed_out() && through_view == view && !self.is_leader()
+        if self.uses_relays()
+            && self.epoch.signer.has_timed_out()
+            && through_view == view
+            && !self.is_leader()
         {
             return;
         }
@@ -333,7 +348,7 @@ impl<S: Store> Replica<S> {
     /// Returns true if a block has neither committed nor ended the view, as when at most f voters hold it.
     fn is_view_stalled(&self) -> bool {
         let limit_us = 2 * self.compute_view_timeout_us() + STALL_MARGIN_US;
-        self.view.waiting_since_us.is_some_and(|since_us| self.now.monotonic_us >= since_us + limit_us)
+        self.view.commit_timer.has_expired(limit_us, self.now.monotonic_us)
     }
 
     fn find_cause_to_leave(&mut self) -> Option<&'static str> {
@@ -347,7 +362,7 @@ impl<S: Store> Replica<S> {
             return (!self.can_lead() || leading_us > term_us || self.is_view_stalled())
                 .then_some("this node gives up the lead");
         }
-        if self.is_recovering() || self.chain.is_detached() {
+        if !self.is_following() {
             return None;
         }
         if self.is_view_stalled() {
@@ -359,8 +374,8 @@ impl<S: Store> Replica<S> {
         // Everything after a view's first block passes through relays, which the leader may have to replace twice.
         let is_certified =
             self.epoch.highest.as_ref().is_some_and(|highest| highest.header.view == self.view.number);
-        let limit_us = if !self.has_lanes() && is_certified { timeout_us * 3 / 2 } else { timeout_us };
-        let has_expired = self.view.waiting_since_us.is_some_and(|since_us| now_us >= since_us + limit_us);
+        let limit_us = if self.uses_relays() && is_certified { timeout_us * 3 / 2 } else { timeout_us };
+        let has_expired = self.view.commit_timer.has_expired(limit_us, now_us);
         let had_expired = self.view.has_commit_timer_expired || self.view.has_work_timer_expired;
         self.view.has_commit_timer_expired |= has_expired;
         self.view.has_work_timer_expired |= has_overdue_work;

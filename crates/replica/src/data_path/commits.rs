@@ -1,0 +1,65 @@
+//! Routes commits to the components of the data path, which release the work that those decide.
+
+use meridel_types::{ExecutedEntry, Hash};
+
+use crate::{
+    Fallible, Replica, Store,
+    data_path::{carrier::SkipCause, inline_work::compute_debtor_key, outbox::EntryId},
+    message::compute_marker_key,
+    ordering::chain::Block,
+};
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn release_committed_batches(&mut self, entries: &[ExecutedEntry]) {
+        let watched_debtors = self.inline_work.list_debtors();
+        let batches = entries.iter().filter_map(|executed| executed.entry.as_batch());
+        for batch in batches.clone() {
+            if watched_debtors.contains(&batch.debtor) {
+                self.inline_work.remove_key(&compute_debtor_key(batch.debtor));
+            }
+            self.carrier.record_commit(batch.get_content_hash(), self.now.monotonic_us);
+        }
+        self.outbox.record_commit(batches, self.now.monotonic_us);
+    }
+
+    /// `key` is that of a committed proof or motion.
+    pub(crate) fn release_committed_item(&mut self, key: &Hash) {
+        self.inline_work.remove_key(key);
+    }
+
+    /// Must run after [`Self::release_committed_batches`] for `block`, so that a carrier knows which
+    /// skipped batches are copies of its entries.
+    pub(crate) fn release_committed_block(&mut self, block: &Block) {
+        let own_index = self.find_voter(self.config.bank);
+        for (batch, lane, cause) in block.lanes.iter().flat_map(|lanes| &lanes.skipped) {
+            if Some(lane.owner.into()) == own_index {
+                self.carrier.record_skip(batch.get_content_hash(), *cause, self.now.monotonic_us);
+            }
+        }
+        for marker in &block.proposal.payload.read_markers {
+            self.inline_work.remove_key(&compute_marker_key(marker));
+        }
+        match &block.lanes {
+            Some(lanes) => self.lanes.record_committed(&lanes.held_ranges),
+            None => self.lanes.record_unknown_commit(),
+        }
+    }
+
+    /// Answers, or places again, the own batches that the committed `blocks` have skipped.
+    pub(crate) fn resolve_skipped_batches(&mut self, blocks: &[Block]) -> Fallible {
+        for (batch, _, cause) in blocks.iter().flat_map(|block| &block.lanes).flat_map(|lanes| &lanes.skipped)
+        {
+            self.count_event("skipped_batches");
+            let id = EntryId::from_batch(batch);
+            if self.outbox.record_resolution(id, self.now.monotonic_us) && self.recheck_entry(id, false)? {
+                if *cause == SkipCause::MissingPredecessor {
+                    self.outbox.suspend_splitting(batch.debtor, self.now.monotonic_us);
+                }
+                if *cause != SkipCause::DebtorAllowance || !self.try_refuse_for_allowance(id, batch)? {
+                    self.outbox.repeat_entry(id, self.now.monotonic_us);
+                }
+            }
+        }
+        Ok(())
+    }
+}

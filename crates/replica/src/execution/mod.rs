@@ -1,0 +1,88 @@
+//! Executes blocks and certified entries. Each function only reads its inputs, and its caller applies the result.
+
+use meridel_ledger::{ExecutedBlock, Execution, Ledger};
+use meridel_types::{Entry, Item, LedgerCommitment};
+
+use crate::{
+    BranchIndex, Fallible, FatalError, Proposal, Store,
+    data_path::lanes::{Assembly, RangeContent, assemble_block},
+    ordering::chain::{BlockKey, Chain, get_parent_key},
+};
+
+/// Returns the result of `proposal` if it is a valid child of its parent, and its header states that result.
+pub(crate) fn execute_block(
+    chain: &Chain,
+    store: &impl Store,
+    proposal: &Proposal,
+) -> Fallible<Option<ExecutedBlock>> {
+    let Proposal { header, payload, .. } = proposal;
+    let parent_key = get_parent_key(header);
+    let parent = chain.find_state(parent_key).filter(|(parent, _)| parent.is_valid_child(header));
+    let Some((_, ledger)) = parent else { return Ok(None) };
+    let index = chain.build_index(parent_key, store);
+    let mut execution = Execution::new(ledger);
+    execution.advance_time(header.ledger.time_ms);
+    execution.screen_batches(payload.items.iter().filter_map(Item::as_batch), &index);
+    for item in &payload.items {
+        if execution.apply_ordered_item(item, &index)?.is_err() {
+            return Ok(None);
+        }
+    }
+    let executed = execution.finish();
+    Ok((executed.ledger.compute_commitment() == header.ledger).then_some(executed))
+}
+
+/// Builds a child of `parent_key` from `inline_items` and `contents`. Returns `None` if `chain` lacks the parent.
+pub(crate) fn assemble_child(
+    chain: &Chain,
+    store: &impl Store,
+    parent_key: BlockKey,
+    time_ms: u64,
+    inline_items: &[Item],
+    contents: &[RangeContent],
+) -> Fallible<Option<Assembly>> {
+    let Some((_, parent)) = chain.find_state(parent_key) else { return Ok(None) };
+    let ranges = Vec::from_iter(contents.iter().map(|content| &content.batches[..]));
+    let index = chain.build_index(parent_key, store);
+    Ok(Some(assemble_block(parent, &index, time_ms, inline_items, &ranges)?))
+}
+
+/// Executes the `entries` that follow `ledger` in the history of `certified`. Fails if an outcome differs
+/// from its entry, or if the final state differs from `certified`.
+pub(crate) fn execute_certified_entries(
+    ledger: &Ledger,
+    store: &impl Store,
+    entries: &[Entry],
+    certified: &LedgerCommitment,
+) -> Fallible<ExecutedBlock> {
+    let (index, position) = (BranchIndex::from_store(store), ledger.get_size());
+    let mut execution = Execution::new(ledger);
+    execution.screen_batches(entries.iter().filter_map(Entry::as_batch), &index);
+    for entry in entries {
+        execution.advance_time(entry.time_ms);
+        // A refusal shows in the comparison below.
+        _ = execution.apply_certified_item(&entry.to_item(), &index)?;
+    }
+    if position + entries.len() as u64 == certified.size {
+        execution.advance_time(certified.time_ms);
+    }
+    let executed = execution.finish();
+    if !executed.entries.iter().map(|executed| &executed.entry).eq(entries) {
+        return Err(FatalError::Inconsistent(format!(
+            "the certified entries from position {position} on execute differently here"
+        )));
+    }
+    check_certified_state(&executed.ledger, certified)?;
+    Ok(executed)
+}
+
+/// Fails if `ledger` has reached the size of `certified`, and is another state.
+pub(crate) fn check_certified_state(ledger: &Ledger, certified: &LedgerCommitment) -> Fallible {
+    let own = ledger.compute_commitment();
+    if own.size >= certified.size && own != *certified {
+        return Err(FatalError::Inconsistent(format!(
+            "the ledger is {own:?}, but {certified:?} is certified"
+        )));
+    }
+    Ok(())
+}
