@@ -290,6 +290,18 @@ tests:
           - exp_labels: { severity: critical, directory: data }
             exp_annotations:
               summary: "The data directory has less than 2 GiB free. A node stops when its data directory is full."
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_directory_missing{directory="data",path="/data"}', values: 0x19 }
+      - { series: 'meridel_directory_missing{directory="archive",path="/cold/node"}', values: 0x9 1x9 }
+    alert_rule_test:
+      - { alertname: MeridelDirectoryMissing, eval_time: 14m }
+      - alertname: MeridelDirectoryMissing
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: warning, directory: archive, path: /cold/node }
+            exp_annotations:
+              summary: "The archive directory /cold/node is missing. Mount its volume, and create it there if it is new."
   # The data directory loses 1.2 GB a day, and the archive 29 GB. Two hours of samples are no trend.
   - interval: 1m
     input_series:

@@ -149,6 +149,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "At the rate of the last 6 hours, the {{ $labels.directory }} directory is full within 4 days."
+      - alert: MeridelDirectoryMissing
+        expr: meridel_directory_missing == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The {{ $labels.directory }} directory {{ $labels.path }} is missing. Mount its volume, and create it there if it is new."
       - alert: MeridelReloadFailed
         expr: meridel_reload_failed == 1
         labels: { severity: warning }

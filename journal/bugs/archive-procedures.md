@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| With the volume unmounted, a segment moved to the empty mount point. The node then started neither with the volume nor without it. | The directory was created before every move. | It is created once, which the file `archive-path` records, and each move requires all earlier segments. |
+| With the volume unmounted, a segment moved to the empty mount point. The node then started neither with the volume nor without it. | The directory was created before every move. | It is created [only on a mount point](#a-volume-that-etcfstab-lacks), and each move requires all earlier segments. |
 | A node with a full disk never started by its runbook. | Archiving began after a checkpoint, and the replay failed before one. | A start with little space first moves due segments, until it has room. |
 | `restore` failed on the volume on which the node had run, and its partial copy filled that volume. | It wrote every segment to the data directory. | Due segments go to the archive, and a failed copy is removed. |
 | A hung archive would stop the node's votes at the first request for an old entry. | The voting thread read it. | Another thread reads. After 100 ms the request gets `unavailable`, and later ones at once until that read ends. |
@@ -26,7 +26,7 @@ A model reviewer noted the following by reading. Each test failed with its fix t
 |---|---|---|
 | A repair read and wrote the archive on the voting thread. | With an archive, each step runs on another thread, on a snapshot of the prefix. Retrying after timeouts was rejected: a step can read more than the cache holds, and would never end. | `a_hung_archive_delays_only_the_repair_of_its_segment` |
 | So did the reading of the duplicate window after a reset of time. | It has the timeout, and resumes at the entry that it had reached. | `a_reset_of_time_continues_after_each_hang_of_the_archive` |
-| At the first start or a restore, a mount point without its volume became the archive. | Nothing is created beneath a mount point of `/etc/fstab` that is not mounted. | `no_archive_is_created_beneath_a_configured_mount_point_without_its_volume` |
+| At the first start or a restore, a mount point without its volume became the archive. | Nothing is created beneath a mount point of `/etc/fstab` that is not mounted. The last section replaces this rule. | |
 | The scrubber repeated one failing read for ever, and found no other damage. | It records the range and goes on. | `a_lasting_read_error_does_not_hide_other_damage_from_the_scrubber` |
 
 **Cost.** A thread start for each read of the archive and each step of a repair, and up to 32 MiB of cached pages.
@@ -50,11 +50,18 @@ Closing the store joined the thread of the move, so SIGTERM or a disk error did 
 A model tester showed that a start on a hung archive ignored signals too, and logged nothing. Another thread now opens the store, after a line that names its directories.
 `sigterm_stops_a_node_whose_start_hangs` failed without that.
 
-## Still open
+## A volume that `/etc/fstab` lacks
 
-**A volume that `/etc/fstab` lacks, and that is absent at the first start.** Its mount point is an empty directory, and so is a valid archive, also on the data directory's device. Nothing tells them apart, so refusing
-one would refuse the other. Release 0.3.0 did the same at every start. The segments are verified and synced on the file system beneath. A later mount hides them and deletes none. From then on no segment moves, because each move
-requires all earlier ones, `backup` fails, and a start is refused with the advice to look beneath the mount point.
+**Problem.** If such a volume was absent at the first start, as with a systemd mount unit, segments moved beneath its mount point. A later mount hid them, and the node no longer started.
+A model tester reproduced it with bind mounts. An empty mount point and a new archive look the same, so any guess has a wrong case.
 
-Two rules were tried on paper. Refusing an archive on the root's or the data directory's file system refuses valid archives, and still misses a mount point on a third volume. Requiring the operator to create
-the node's directory stops the archiving of every new node that follows the released docs. `known_issue_the_first_start_archives_beneath_a_mount_point_that_fstab_lacks` shows the fault.
+| Option | Result |
+|---|---|
+| Refuse an archive on the file system of `/` or of the data directory | It refuses valid archives, and misses a mount point on a third volume. |
+| Always require the operator to create the node's directory | Safe, but it stops the archiving of every new node that follows the earlier docs. |
+| Create it only if `archive_directory` is a mount point, else require the operator (chosen) | Safe, and the usual layout needs no step. The reader of `/etc/fstab` and the file `archive-path` are deleted. |
+
+`statx` alone was not enough. The documented systemd drop-in has `ReadWritePaths=`, which mounts the directory on itself, so every archive would be a mount point.
+The parent's listing has the inode of the covered directory, which tells that case apart. A container's bind mount of an empty mount point of its host cannot be detected.
+
+**Tests.** `no_archive_is_created_beneath_a_mount_point_without_its_volume` on the simulated disk, and `crates/cli/tests/cli/archive.rs` with real nodes and mounts.

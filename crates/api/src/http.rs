@@ -278,7 +278,7 @@ async fn get_metrics(caller: Authorized) -> HttpResult {
     let (status, flags) =
         tokio::try_join!(fetch_status(shared, meter.as_ref()), fetch_flags(shared, meter.as_ref()))?;
     request_commit_if_idle(shared, &status);
-    let text = shared.metrics.encode(&status, &flags, &shared.volumes.list_spaces());
+    let text = shared.metrics.encode(&status, &flags, &shared.volumes);
     Ok(([(CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response())
 }
 

@@ -21,7 +21,7 @@ use prometheus_client::{
 };
 use serde::Serialize;
 
-use crate::DiskSpace;
+use crate::{DiskSpace, volumes::Volumes};
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -155,17 +155,12 @@ impl Metrics {
         self.certificate_expiry_s.set(expiry_s.unwrap_or(0));
     }
 
-    pub(crate) fn encode(
-        &self,
-        status: &NodeStatus,
-        flags: &FlagList,
-        spaces: &[(&'static str, DiskSpace)],
-    ) -> String {
+    pub(crate) fn encode(&self, status: &NodeStatus, flags: &FlagList, volumes: &Volumes) -> String {
         let mut registry = Registry::with_prefix("meridel");
         register_status(&mut registry, status);
         register_peers(&mut registry, &status.peers);
         register_flags(&mut registry, flags);
-        register_disk_spaces(&mut registry, spaces);
+        register_volumes(&mut registry, volumes);
         registry.register(
             "reload_failed",
             "1 if the last reload of credentials failed",
@@ -301,7 +296,16 @@ fn register_peers(registry: &mut Registry, peers: &[PeerStatus]) {
     });
 }
 
-fn register_disk_spaces(registry: &mut Registry, spaces: &[(&'static str, DiskSpace)]) {
+fn register_volumes(registry: &mut Registry, volumes: &Volumes) {
+    let directories = volumes.list_directories().into_iter().map(|(name, path, is_missing)| {
+        ([("directory", name.to_string()), ("path", path.display().to_string())], f64::from(is_missing))
+    });
+    registry.register(
+        "directory_missing",
+        "1 if the directory is missing or inaccessible",
+        build_gauges(directories),
+    );
+    let spaces = volumes.list_spaces();
     let mut register = |name, help, get_bytes: fn(&DiskSpace) -> u64| {
         let values = spaces.iter().map(|(name, space)| ([("directory", *name)], get_bytes(space) as f64));
         registry.register(name, help, build_gauges(values));

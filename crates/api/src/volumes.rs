@@ -40,28 +40,36 @@ impl DiskSpace {
     }
 }
 
-type Sample = watch::Receiver<Option<DiskSpace>>;
+/// `None` until the first measurement.
+type Sample = watch::Receiver<Option<Result<DiskSpace, io::ErrorKind>>>;
 
 #[derive(Default)]
-pub(crate) struct Volumes(Mutex<Vec<(&'static str, Sample)>>);
+pub(crate) struct Volumes(Mutex<Vec<(&'static str, PathBuf, Sample)>>);
 
 impl Volumes {
     /// Each directory gets a thread, because `statvfs` blocks while a network file system is unreachable.
     pub(crate) fn watch_directory(&self, name: &'static str, directory: PathBuf) -> io::Result<()> {
         let (sender, sample) = watch::channel(None);
-        self.0.lock().expect("no holder panics").push((name, sample));
+        self.0.lock().expect("no holder panics").push((name, directory.clone(), sample));
         let sample_space = move || {
-            while sender.send(DiskSpace::measure(&directory).ok()).is_ok() {
+            while sender.send(Some(DiskSpace::measure(&directory).map_err(|error| error.kind()))).is_ok() {
                 std::thread::sleep(SAMPLE_INTERVAL);
             }
         };
         std::thread::Builder::new().name("disk-space".into()).spawn(sample_space).map(drop)
     }
 
-    /// Leaves out a directory that cannot be measured, such as an archive that does not exist yet.
+    /// Leaves out a directory that cannot be measured.
     pub(crate) fn list_spaces(&self) -> Vec<(&'static str, DiskSpace)> {
         let samples = self.0.lock().expect("no holder panics");
-        samples.iter().filter_map(|(name, sample)| Some((*name, (*sample.borrow())?))).collect()
+        samples.iter().filter_map(|(name, _, sample)| Some((*name, (*sample.borrow())?.ok()?))).collect()
+    }
+
+    /// Returns each directory's name and path, and whether it is missing or inaccessible.
+    pub(crate) fn list_directories(&self) -> Vec<(&'static str, PathBuf, bool)> {
+        let samples = self.0.lock().expect("no holder panics");
+        let is_missing = |sample: &Sample| matches!(*sample.borrow(), Some(Err(_)));
+        samples.iter().map(|(name, path, sample)| (*name, path.clone(), is_missing(sample))).collect()
     }
 }
 

@@ -504,14 +504,20 @@ fn is_covered(address: &SocketAddr, other: &SocketAddr) -> bool {
 /// The node runs with an archive that is missing or unwritable, but does not start with one that it cannot list.
 fn check_archive(directory: PathBuf) -> Result<Finding> {
     let (sender, receiver) = mpsc::channel();
-    // The volume may hang. The node creates a missing directory.
+    // The volume may hang.
     thread::spawn(move || {
+        let (path, parent) = (directory.display(), directory.parent().unwrap_or(&directory));
+        let check_volume = |path| check_disk(path).or_else(|error| warn_if(true, format!("{error:#}")));
         sender.send(match directory.read_dir() {
+            Ok(_) => check_volume(&directory),
             Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
-                Err(anyhow!("cannot list {}: {error}", directory.display()))
+                Err(anyhow!("cannot list {path}: {error}"))
             }
-            _ => check_disk(directory.ancestors().find(|path| path.exists()).unwrap_or(Path::new(".")))
-                .or_else(|error| warn_if(true, format!("{error:#}"))),
+            Err(_) if meridel_storage::is_mount_point(parent).unwrap_or(false) => check_volume(parent),
+            Err(_) => warn_if(
+                true,
+                format!("{path} is missing, so nothing is archived; mount its volume, and create it there if it is new"),
+            ),
         })
     });
     receiver

@@ -131,7 +131,7 @@ async fn start_driver(
     // The channel holds at most one value for each sync that the replica has requested.
     let (sync_sender, syncs) = mpsc::unbounded_channel();
     let on_synced = move |result| _ = sync_sender.send(result);
-    let archive_directory = config.storage.archive_directory.clone();
+    let archive_directory = config.storage.get_archive_path(bank, chain_id);
     info!(?data_directory, ?archive_directory, "opening the store");
     // A volume can hang. A signal then ends the process, which the opening survives like a crash.
     let ((store_sender, opened_store), directory) = (oneshot::channel(), data_directory.clone());

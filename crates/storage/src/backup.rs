@@ -17,6 +17,8 @@ use crate::{
 
 /// The root of a new ext4 volume holds this directory, and counts as empty.
 pub const LOST_AND_FOUND: &str = "lost+found";
+/// Differs from [`TEMPORARY_NAME`], which a node that was not stopped may be writing in the same archive.
+const SEGMENT_COPY_NAME: &str = "temporary-copy";
 /// Their sealed segments follow from the chain's entries alone. Links differ in their signers after a
 /// repair, and each state sync starts another suffix.
 const IMMUTABLE_STREAMS: [StreamKind; 3] = StreamKind::PREFIX;
@@ -111,7 +113,7 @@ impl Base {
                 found.bank, found.chain_id, identity.bank, identity.chain_id
             )));
         }
-        let _lock = directory.lock()?;
+        let (directory, _lock) = directory.lock()?;
         Ok(Self { snapshot, directory, reused_byte_count: Cell::new(0), _lock })
     }
 
@@ -184,7 +186,7 @@ pub fn copy_changes(
     let base =
         previous.map(|previous| Base::open(previous, root, &snapshot.manifest.identity)).transpose()?;
     output.create()?;
-    let _lock = output.lock()?;
+    let (output, _lock) = &output.lock()?;
     if output.list()?.iter().any(|name| name != LOST_AND_FOUND) {
         return Err(Error::Failed(format!("the output directory {} is not empty", output.path.display())));
     }
@@ -306,13 +308,16 @@ fn copy_history(
                 add_progress(byte_count);
                 continue;
             }
-            archive.map_or(Ok(()), Directory::create_on_mounted_volume)?;
-            archive.unwrap_or(output).replace_file(&name, |copy| {
-                files.scan_segment(segment, state.page_count, |offset, pages| {
-                    add_progress(pages.len() as u64);
-                    copy.write_through(offset, pages)
-                })
+            archive.map_or(Ok(()), Directory::create_on_mount_point)?;
+            let directory = archive.unwrap_or(output);
+            let copy = directory.create_file(SEGMENT_COPY_NAME)?;
+            files.scan_segment(segment, state.page_count, |offset, pages| {
+                add_progress(pages.len() as u64);
+                copy.write_through(offset, pages)
             })?;
+            copy.sync()?;
+            directory.rename(SEGMENT_COPY_NAME, directory, &name)?;
+            directory.sync()?;
         }
     }
     output.sync()

@@ -39,7 +39,7 @@ pub fn clone_store(directory: &Path, output_directory: &Path, bank: BankId) -> R
     let build_error =
         |cause: String| StoreError::Failed(format!("cannot clone {}: {cause}", directory.display()));
     let root = Directory::from_os_path(directory)?;
-    let _lock = root.lock()?;
+    let (root, _lock) = root.lock()?;
     let (mut manifest, _) = Manifest::read(&root)?.ok_or_else(|| build_error("it has no manifest".into()))?;
     // Afterwards, the checkpoint covers every full segment, so no opening truncates a shared file.
     let damage = Damage::load(&root, manifest.identity.history_segment_pages)?;

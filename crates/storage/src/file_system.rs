@@ -1,18 +1,14 @@
 //! Every system call of the store, behind an interface that tests replace to inject faults.
 
 use std::{
-    fs, io,
-    num::NonZeroU64,
-    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt},
+    io,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use rustix::fs::{Advice, OFlags};
-
 use crate::{
     error::{Error, Result},
-    mounts::find_unmounted_volume,
+    os_file_system::OsFileSystem,
 };
 
 /// The alignment of the offset, length and address of a direct read or write.
@@ -39,10 +35,10 @@ pub trait FileSystem: Send + Sync {
     fn remove(&self, path: &Path) -> io::Result<()>;
     fn remove_tree(&self, directory: &Path) -> io::Result<()>;
     fn get_free_bytes(&self, directory: &Path) -> io::Result<u64>;
-    /// Returns the texts of the configured and of the active mounts, both in the format of fstab(5).
-    fn read_mount_tables(&self) -> io::Result<[Vec<u8>; 2]>;
-    /// Fails with `WouldBlock` while the result of an earlier call is alive.
-    fn lock_directory(&self, path: &Path) -> io::Result<Lock>;
+    fn is_mount_point(&self, path: &Path) -> io::Result<bool>;
+    /// Fails with `WouldBlock` while the lock of an earlier call is alive. In the returned file system, `path` leads to
+    /// the locked directory even after a rename.
+    fn lock_directory(&self, path: &Path) -> io::Result<(Arc<dyn FileSystem>, Lock)>;
 }
 
 pub type Lock = Box<dyn Send + Sync>;
@@ -58,111 +54,6 @@ pub trait RawFile: Send + Sync {
     fn start_writeback(&self, _offset: u64, _length: u64) {}
     /// A hint that the range will be read soon.
     fn prefetch(&self, _offset: u64, _length: u64) {}
-}
-
-pub struct OsFileSystem;
-
-struct OsLock(fs::File);
-
-impl Drop for OsLock {
-    // Closing is not enough: a child process shares the descriptor between fork and exec.
-    fn drop(&mut self) {
-        let _ = self.0.unlock();
-    }
-}
-
-impl FileSystem for OsFileSystem {
-    fn open(&self, path: &Path, mode: Mode) -> io::Result<Box<dyn RawFile>> {
-        let flags = match mode {
-            Mode::Read | Mode::Write => OFlags::empty(),
-            Mode::DirectRead => OFlags::DIRECT,
-            Mode::DurableWrite => OFlags::DIRECT | OFlags::DSYNC,
-        };
-        let open = |flags: OFlags| {
-            let mut options = fs::File::options();
-            options.read(true).write(matches!(mode, Mode::Write | Mode::DurableWrite));
-            options.create(mode == Mode::Write).mode(0o600).custom_flags(flags.bits() as i32).open(path)
-        };
-        Ok(Box::new(match open(flags) {
-            // EINVAL: the file system has no O_DIRECT. O_DSYNC alone gives the same durability.
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => open(flags - OFlags::DIRECT)?,
-            result => result?,
-        }))
-    }
-
-    fn list(&self, directory: &Path) -> io::Result<Vec<String>> {
-        fs::read_dir(directory)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
-    }
-
-    fn create_directory(&self, path: &Path) -> io::Result<()> {
-        fs::DirBuilder::new().mode(0o700).create(path)
-    }
-
-    fn sync_directory(&self, path: &Path) -> io::Result<()> {
-        fs::File::open(path)?.sync_all()
-    }
-
-    fn rename(&self, source: &Path, destination: &Path) -> io::Result<()> {
-        fs::rename(source, destination)
-    }
-
-    fn remove(&self, path: &Path) -> io::Result<()> {
-        fs::remove_file(path)
-    }
-
-    fn remove_tree(&self, directory: &Path) -> io::Result<()> {
-        fs::remove_dir_all(directory)
-    }
-
-    fn get_free_bytes(&self, directory: &Path) -> io::Result<u64> {
-        let statistics = rustix::fs::statvfs(directory)?;
-        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
-    }
-
-    fn read_mount_tables(&self) -> io::Result<[Vec<u8>; 2]> {
-        Ok([fs::read("/etc/fstab")?, fs::read("/proc/self/mounts")?])
-    }
-
-    fn lock_directory(&self, path: &Path) -> io::Result<Lock> {
-        let directory = fs::File::open(path)?;
-        directory.try_lock()?;
-        Ok(Box::new(OsLock(directory)))
-    }
-}
-
-impl RawFile for fs::File {
-    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
-    }
-
-    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.sync_data()
-    }
-
-    fn get_length(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
-    }
-
-    fn is_deleted(&self) -> io::Result<bool> {
-        Ok(self.metadata()?.nlink() == 0)
-    }
-
-    fn truncate(&self, length: u64) -> io::Result<()> {
-        self.set_len(length)
-    }
-
-    // Linux starts the writeback of dirty pages for this advice, and does not wait for it.
-    fn start_writeback(&self, offset: u64, length: u64) {
-        let _ = rustix::fs::fadvise(self, offset, NonZeroU64::new(length), Advice::DontNeed);
-    }
-
-    fn prefetch(&self, offset: u64, length: u64) {
-        let _ = rustix::fs::fadvise(self, offset, NonZeroU64::new(length), Advice::WillNeed);
-    }
 }
 
 fn add_context<T>(result: io::Result<T>, action: &str, path: &Path) -> Result<T> {
@@ -240,7 +131,7 @@ impl Directory {
     }
 
     pub fn from_os_path(path: &Path) -> Result<Self> {
-        Self::new(Arc::new(OsFileSystem), path)
+        Self::new(Arc::new(OsFileSystem::default()), path)
     }
 
     /// Returns the directory at `path` on the same file system.
@@ -267,18 +158,21 @@ impl Directory {
         }
     }
 
-    /// Like [`Self::create`], but fails beneath a mount point of /etc/fstab that lacks its volume.
-    pub fn create_on_mounted_volume(&self) -> Result<()> {
-        if !self.exists()?
-            && let Ok([configured, active]) = self.file_system.read_mount_tables()
-            && let Some(mount_point) = find_unmounted_volume(&self.path, &configured, &active)
-        {
-            let (mount_point, path) = (mount_point.display(), self.path.display());
-            return Err(Error::Io(format!(
-                "/etc/fstab lists {mount_point}; mount its volume, or create {path} to go without it"
-            )));
+    /// Creates a missing directory only if its parent is a mount point. Any other parent may be, or lie beneath, a
+    /// mount point that lacks its volume, and a later mount would hide the directory.
+    pub fn create_on_mount_point(&self) -> Result<()> {
+        if self.exists()? {
+            return Ok(());
         }
-        self.create()
+        let parent = self.path.parent().unwrap_or(&self.path);
+        let result = allow_error(self.file_system.is_mount_point(parent), io::ErrorKind::NotFound);
+        if add_context(result, "inspect", parent)? == Some(true) {
+            return self.create();
+        }
+        Err(Error::Io(format!(
+            "{} is missing, and its parent is no mount point; mount its volume, and create it there if it is new",
+            self.path.display()
+        )))
     }
 
     /// Makes the directory's path durable, even if a process was killed while creating it.
@@ -293,11 +187,13 @@ impl Directory {
         })
     }
 
-    pub fn lock(&self) -> Result<Lock> {
+    /// Returns the locked directory, which never reaches another directory that is put at its path.
+    pub fn lock(&self) -> Result<(Self, Lock)> {
         let result = allow_error(self.file_system.lock_directory(&self.path), io::ErrorKind::WouldBlock);
-        add_context(result, "lock", &self.path)?.ok_or_else(|| {
+        let (file_system, lock) = add_context(result, "lock", &self.path)?.ok_or_else(|| {
             Error::Failed(format!("the data directory {} is in use by another process", self.path.display()))
-        })
+        })?;
+        Ok((Self { file_system, path: self.path.clone() }, lock))
     }
 
     pub fn sync(&self) -> Result<()> {

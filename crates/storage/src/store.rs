@@ -60,6 +60,7 @@ struct WindowRead {
 
 /// A store in a directory. Its writes run on three threads of its own. Dropping it waits for them.
 pub struct DiskStore {
+    root: Directory,
     health: Arc<Health>,
     history: History,
     damage: Damage,
@@ -110,9 +111,21 @@ impl DiskStore {
         Ok(Self::create_in(&Directory::from_os_path(directory.as_ref())?, Identity::new(chain_id, bank))?)
     }
 
+    /// Like [`Self::create`], with history segments of `page_count` pages of 4 KiB, so that a test soon seals one.
+    #[doc(hidden)]
+    pub fn create_with_segment_pages(
+        directory: &Path,
+        chain_id: Hash,
+        bank: BankId,
+        page_count: u64,
+    ) -> Result<(), StoreError> {
+        let identity = Identity { history_segment_pages: page_count, ..Identity::new(chain_id, bank) };
+        Ok(Self::create_in(&Directory::from_os_path(directory)?, identity)?)
+    }
+
     pub(crate) fn create_in(root: &Directory, identity: Identity) -> Result<()> {
         root.create()?;
-        let _lock = root.lock()?;
+        let (root, _lock) = &root.lock()?;
         if root.list()?.iter().any(|name| name == MANIFEST_NAME || name == HISTORY_DIRECTORY) {
             return Err(Error::Failed(format!("{} already holds a store", root.path.display())));
         }
@@ -135,7 +148,7 @@ impl DiskStore {
         let root = Directory::from_os_path(directory.as_ref())?;
         let (mut store, recovered) =
             Self::open_in(&root, Identity::new(chain_id, bank), &options, Box::new(on_synced))?;
-        store.start_scrubber(&root, SCRUB_PAUSE)?;
+        store.start_scrubber(SCRUB_PAUSE)?;
         store.set_archive_timeout(ARCHIVE_READ_TIMEOUT);
         store.write_barrier = Some(WriteBarrier::open(&root.path)?);
         Ok((store, recovered))
@@ -152,8 +165,8 @@ impl DiskStore {
         Ok(delay)
     }
 
-    pub(crate) fn start_scrubber(&self, root: &Directory, pause: Duration) -> Result<()> {
-        self.scrubber.start(root, &self.history, &self.damage, pause)
+    pub(crate) fn start_scrubber(&self, pause: Duration) -> Result<()> {
+        self.scrubber.start(&self.root, &self.history, &self.damage, pause)
     }
 
     pub(crate) fn set_archive_timeout(&mut self, timeout: Duration) {
@@ -181,7 +194,8 @@ impl DiskStore {
         on_synced: SyncCallback,
     ) -> Result<(Self, Recovered)> {
         root.create()?;
-        let lock = root.lock()?;
+        let (locked_root, lock) = root.lock()?;
+        let root = &locked_root;
         let Recovery {
             manifest,
             history,
@@ -202,13 +216,8 @@ impl DiskStore {
         )?;
         let (jobs, job_receiver) = mpsc::channel();
         let entry_files = history.get_streams()[StreamKind::Entries as usize].files.clone();
-        let mut archiver = Archiver::new(
-            root.clone(),
-            entry_files,
-            options.local_segment_count,
-            health.clone(),
-            damage.clone(),
-        );
+        let mut archiver =
+            Archiver::new(entry_files, options.local_segment_count, health.clone(), damage.clone());
         archiver.start(manifest.history.streams[StreamKind::Entries as usize].page_count)?;
         let scrubber = Arc::<Scrubber>::default();
         scrubber.set_durable_state(&manifest.history);
@@ -226,6 +235,7 @@ impl DiskStore {
                 .map(|kind| manifest.history.streams[kind as usize].page_count),
         };
         let store = Self {
+            root: root.clone(),
             _maintenance: health.spawn("store-write", move || maintenance.run())?,
             health,
             checkpoint_interval_bytes: options.checkpoint_interval_bytes,

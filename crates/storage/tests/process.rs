@@ -9,7 +9,7 @@ use std::{
 };
 
 use meridel_replica::{Checkpoint, Recovered, Store, StoreError};
-use meridel_storage::{DiskStore, StoreOptions, create_backup, verify_store};
+use meridel_storage::{DiskStore, StoreOptions, create_backup, restore_backup, verify_store};
 use meridel_types::{
     BankId, BatchResult, Entry, EntryBody, ExecutedEntry, Hash, Signature, SignedBatch,
     merkle::{Frontier, ProofSource},
@@ -239,4 +239,24 @@ fn a_checkpoint_interval_out_of_range_is_refused() {
         let error = DiskStore::open(directory.path(), CHAIN_ID, get_bank(), options, drop).err().unwrap();
         assert!(error.to_string().ends_with("expected 4096 to 1073741824"), "{error}");
     }
+}
+
+#[test]
+fn a_store_whose_directory_is_moved_writes_nothing_to_a_restored_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let [data, moved, backup] = ["data", "moved", "backup"].map(|name| directory.path().join(name));
+    let (options, consortium) = (StoreOptions::default(), TestConsortium::new(4, 1));
+    DiskStore::create(&data, CHAIN_ID, get_bank()).unwrap();
+    let (mut store, _) = open_store(&data).unwrap();
+    create_backup(&data, &backup, &options, |_, _| ()).unwrap();
+    std::fs::rename(&data, &moved).unwrap();
+    restore_backup(&backup, &data, &options, |_, _| ()).unwrap();
+    store.append_entries(&build_entries(&consortium, 0)).unwrap();
+    store
+        .write_checkpoint(Checkpoint { ledger_size: ENTRIES_PER_BLOCK, epoch: 0, state: Vec::new() })
+        .unwrap();
+    drop(store);
+    let [restored, original] = [data, moved].map(|path| open_store(&path).unwrap().1);
+    assert_eq!((restored.has_lost_data, get_checkpoint_height(&restored)), (true, 0));
+    assert_eq!((original.has_lost_data, get_checkpoint_height(&original)), (false, 1));
 }

@@ -1,5 +1,6 @@
 //! The `meridel` binary, run as a user runs it, against local clusters of real node processes.
 
+mod archive;
 mod bank_settings;
 mod ceremony;
 mod failover;

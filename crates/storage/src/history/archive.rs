@@ -18,15 +18,12 @@ use crate::{
     manifest::Manifest,
 };
 
-/// Holds the path of the archive, once that has existed.
-const PATH_FILE_NAME: &str = "archive-path";
 /// Room for a merge of the duplicate table.
 const MIN_FREE_BYTES: u64 = 2 << 30;
 /// A move can hang with its archive. It may be abandoned at any point, as in a crash.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Archiver {
-    root: Directory,
     files: StreamFiles,
     local_segment_count: u64,
     health: Arc<Health>,
@@ -38,15 +35,8 @@ pub struct Archiver {
 }
 
 impl Archiver {
-    pub fn new(
-        root: Directory,
-        files: StreamFiles,
-        local_segment_count: u64,
-        health: Arc<Health>,
-        damage: Damage,
-    ) -> Self {
+    pub fn new(files: StreamFiles, local_segment_count: u64, health: Arc<Health>, damage: Damage) -> Self {
         Self {
-            root,
             files,
             local_segment_count,
             health,
@@ -71,9 +61,8 @@ impl Archiver {
         }
         let (files, health, damage, is_stopping) =
             (self.files.clone(), self.health.clone(), self.damage.clone(), self.is_stopping.clone());
-        let root = self.root.clone();
         self.worker = Some(Worker::spawn_background("store-archive", move || {
-            match move_segments(&root, &files, &archive, 0..end, &is_stopping) {
+            match move_segments(&files, &archive, 0..end, &is_stopping) {
                 Ok(()) => return Some(end),
                 Err(error @ Error::Damaged(..)) => {
                     _ = damage.schedule_repair(error).map_err(|error| health.fail(error))
@@ -126,7 +115,7 @@ pub fn archive_for_free_space(
         {
             break;
         }
-        match move_segments(root, &files, archive, segment..segment + 1, &AtomicBool::new(false)) {
+        match move_segments(&files, archive, segment..segment + 1, &AtomicBool::new(false)) {
             // It stays for its repair, and a newer segment leaves instead.
             Err(error @ Error::Damaged(..)) => damage_errors.push((segment, error)),
             result => result?,
@@ -173,10 +162,10 @@ fn replace_with_archived_copy(files: &StreamFiles, archive: &Directory, segment:
     files.directory.remove(&name).map(|()| true)
 }
 
-/// Creates the archive at its first use, and never again: without its volume, the path leads to an empty mount point.
-fn prepare_archive(root: &Directory, files: &StreamFiles, archive: &Directory, end: u64) -> Result<()> {
+/// Fails unless `archive` has all segments below `end` that are not local, as the wrong volume would not.
+fn prepare_archive(files: &StreamFiles, archive: &Directory, end: u64) -> Result<()> {
     let (local, archived) = (files.list_local_segments()?, archive.list_numbers(files.kind.get_prefix())?);
-    let (path, path_bytes) = (archive.path.display(), archive.path.as_os_str().as_encoded_bytes());
+    let path = archive.path.display();
     let is_missing =
         |segment: &u64| local.binary_search(segment).is_err() && archived.binary_search(segment).is_err();
     if let Some(segment) = (0..end).find(is_missing) {
@@ -185,28 +174,17 @@ fn prepare_archive(root: &Directory, files: &StreamFiles, archive: &Directory, e
             files.format_name(segment)
         )));
     }
-    if root.read_file(PATH_FILE_NAME)?.as_deref() != Some(path_bytes) {
-        archive.create_on_mounted_volume()?;
-        // A full data directory must not prevent the move. The next call tries again.
-        let _ = root.create_file(PATH_FILE_NAME).and_then(|file| {
-            file.write(0, path_bytes)?;
-            file.sync()?;
-            root.sync()
-        });
-    } else if !archive.exists()? {
-        return Err(Error::Io(format!("{path} is missing; mount its volume, or create it on a new one")));
-    }
+    archive.create_on_mount_point()?;
     archive.sync_ancestors()
 }
 
 fn move_segments(
-    root: &Directory,
     files: &StreamFiles,
     archive: &Directory,
     segments: Range<u64>,
     is_stopping: &AtomicBool,
 ) -> Result<()> {
-    prepare_archive(root, files, archive, segments.end)?;
+    prepare_archive(files, archive, segments.end)?;
     for segment in files.list_local_segments()?.into_iter().filter(|segment| segments.contains(segment)) {
         let name = files.format_name(segment);
         archive.replace_file(&name, |copy| {

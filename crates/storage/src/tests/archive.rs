@@ -264,44 +264,34 @@ fn a_damaged_segment_stays_on_a_full_disk_until_its_repair_and_a_newer_one_leave
     assert_usable(&mut harness);
 }
 
+/// `/cold` is a mount point without its volume, and the archive is that directory or a missing one in it.
 #[test]
-fn no_archive_is_created_beneath_a_configured_mount_point_without_its_volume() {
-    let mut harness = Harness::start(2);
-    add_due_segments(&mut harness);
-    let [top, root, backup, restored] =
-        ["/", ROOT, "/backup", "/restored"].map(|path| harness.disk.get_directory(path));
-    copy_store(&root, &backup, &harness.options, &mut |_, _| ()).unwrap();
-    let write_table = |name| {
-        top.replace_file(name, |file| file.write(0, b"/dev/sdb /archive ext4 defaults 0 2\n")).unwrap()
-    };
-    write_table("fstab");
-    harness.disk.set_low_on_space();
-    harness.options.archive_directory = Some("/archive".into());
-    harness.restart_intact();
-    harness.close();
-    let result = copy_changes(&backup, &restored, CopyKind::Restore, &harness.options, &mut |_, _| ());
-    assert_eq!(top.join("archive").list().unwrap(), [""; 0]);
-    assert!(result.unwrap_err().to_string().contains("mount its volume"));
-    write_table("mounts");
-    harness.restart_intact();
-    assert!(list_segments(&harness, ROOT).len() <= 2);
-}
+fn no_archive_is_created_beneath_a_mount_point_without_its_volume() {
+    for archive_directory in ["/cold", "/cold/meridel"] {
+        let mut harness = Harness::start(2);
+        add_due_segments(&mut harness);
+        let [mount_point, root, backup, restored] =
+            ["/cold", ROOT, "/backup", "/restored"].map(|path| harness.disk.get_directory(path));
+        copy_store(&root, &backup, &harness.options, &mut |_, _| ()).unwrap();
+        mount_point.create().unwrap();
+        harness.disk.set_low_on_space();
+        harness.options.archive_directory = Some(archive_directory.into());
+        harness.restart_intact();
+        harness.close();
+        let identity = Manifest::read(&root).unwrap().unwrap().0.identity;
+        let archive_path = harness.options.get_archive_path(identity.bank, identity.chain_id).unwrap();
+        let result = copy_changes(&backup, &restored, CopyKind::Restore, &harness.options, &mut |_, _| ());
+        assert_eq!(mount_point.list().unwrap(), [""; 0]);
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains(&format!("{} is missing", archive_path.display())), "{message}");
 
-/// The mount point is an empty directory, and so is a new archive.
-#[test]
-#[should_panic(expected = "the mount hides archived segments")]
-fn known_issue_the_first_start_archives_beneath_a_mount_point_that_fstab_lacks() {
-    let mut harness = Harness::start(2);
-    add_due_segments(&mut harness);
-    harness.disk.create_directory(Path::new("/archive")).unwrap();
-    harness.disk.set_low_on_space();
-    harness.options.archive_directory = Some("/archive".into());
-    harness.restart_intact();
-    harness.close();
-    harness.disk.rename(Path::new("/archive"), Path::new("/hidden")).unwrap();
-    harness.disk.create_directory(Path::new("/archive")).unwrap();
-    let is_missing = harness.restart().is_err_and(|error| error.to_string().contains("is missing from"));
-    assert!(!is_missing, "the mount hides archived segments");
+        harness.disk.mount_volume("/cold");
+        if archive_directory != "/cold" {
+            root.with_path(&archive_path).unwrap().create().unwrap();
+        }
+        harness.restart_intact();
+        assert!(list_segments(&harness, ROOT).len() <= 2);
+    }
 }
 
 /// Each run has a power loss at another operation of the opening, and the last has none.

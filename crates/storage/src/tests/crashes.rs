@@ -1,7 +1,5 @@
 //! A fault at every operation of a workload, and at every operation of the recovery.
 
-use std::path::Path;
-
 use meridel_replica::Store;
 use meridel_types::BatchKey;
 use rand::RngExt;
@@ -10,7 +8,7 @@ use super::{
     harness::{Harness, ROOT, Step::*, build_identity, draw_steps, wait_until},
     simulated_disk::{Fault, SimulatedDisk},
 };
-use crate::{DiskStore, file_system::FileSystem};
+use crate::{DiskStore, file_system::FileSystem, manifest::Identity};
 
 /// `MERIDEL_STORAGE_SEEDS` sets the length of a longer campaign.
 fn get_seed_count() -> u64 {
@@ -114,7 +112,8 @@ fn full_disk_and_failed_sync_stop_the_store_and_lose_nothing_confirmed() {
 #[test]
 fn an_archive_directory_that_a_killed_process_created_is_made_durable() {
     let mut harness = Harness::create(0);
-    harness.disk.create_directory(Path::new("/archive")).unwrap();
+    let Identity { bank, chain_id, .. } = build_identity();
+    harness.disk.create_directory(&harness.options.get_archive_path(bank, chain_id).unwrap()).unwrap();
     harness.restart_intact();
     harness.get_store().wait_for_archiver();
     harness.run(&[AppendEntries { count: 200 }, Checkpoint, WaitForCheckpoint]).unwrap();

@@ -150,6 +150,7 @@ impl Harness {
             local_segment_count: 1,
         };
         let disk = SimulatedDisk::default();
+        disk.mount_volume("/archive");
         DiskStore::create_in(&disk.get_directory(ROOT), build_identity()).unwrap();
         let (reference, reports, syncs) = Default::default();
         let random = StdRng::seed_from_u64(seed);

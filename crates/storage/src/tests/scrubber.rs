@@ -8,7 +8,7 @@ use super::{
     backup::create_backup,
     damage::build_filled_store,
     gaps::read_history_files,
-    harness::{Harness, ROOT, Step::*, wait_until},
+    harness::{Harness, Step::*, wait_until},
     repair::{damage_page, repair_until_readable, start_copy},
     simulated_disk::ReadFault,
 };
@@ -17,8 +17,7 @@ use crate::file_system::FileSystem;
 fn start_with_scrubber(original: &Harness) -> Harness {
     let mut harness = start_copy(original);
     harness.compare_reads().unwrap();
-    let root = harness.disk.get_directory(ROOT);
-    harness.get_store().start_scrubber(&root, Duration::from_millis(10)).unwrap();
+    harness.get_store().start_scrubber(Duration::from_millis(10)).unwrap();
     harness
 }
 

@@ -90,6 +90,8 @@ struct State {
     free_bytes: Option<u64>,
     /// By inode.
     read_faults: BTreeMap<usize, ReadFault>,
+    /// The inodes of the volumes' root directories.
+    mount_points: Vec<usize>,
 }
 
 impl State {
@@ -211,6 +213,16 @@ impl SimulatedDisk {
         }
     }
 
+    /// Puts a new, empty volume at `path`.
+    pub fn mount_volume(&self, path: &str) {
+        let directory = self.get_directory(path);
+        directory.remove_tree().unwrap();
+        directory.create().unwrap();
+        let mut state = self.lock();
+        let inode = state.resolve(&directory.path).unwrap();
+        state.mount_points.push(inode);
+    }
+
     /// Returns the path and length of every file below `directory`.
     pub fn list_files(&self, directory: &str) -> Vec<(String, usize)> {
         let mut files = Vec::new();
@@ -308,13 +320,13 @@ impl FileSystem for SimulatedDisk {
         Ok(self.lock().free_bytes.unwrap_or(u64::MAX))
     }
 
-    fn read_mount_tables(&self) -> io::Result<[Vec<u8>; 2]> {
-        let root = self.get_directory("/");
-        Ok(["fstab", "mounts"].map(|name| root.read_file(name).unwrap().unwrap_or_default()))
+    fn is_mount_point(&self, path: &Path) -> io::Result<bool> {
+        let state = self.lock();
+        Ok(state.mount_points.contains(&state.resolve(path)?))
     }
 
-    fn lock_directory(&self, _path: &Path) -> io::Result<Lock> {
-        Ok(Box::new(()))
+    fn lock_directory(&self, _path: &Path) -> io::Result<(Arc<dyn FileSystem>, Lock)> {
+        Ok((Arc::new(self.clone()), Box::new(())))
     }
 }
 
