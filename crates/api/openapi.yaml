@@ -201,7 +201,8 @@ components:
         outside_date_window, invalid_key, invalid_genesis, invalid_certificate, invalid_proof,
         invalid_epoch_link, unknown_epoch, invalid_evidence, invalid_motion, motion_expired,
         insufficient_approvals, not_found, overloaded, unavailable, halted, timeout, unauthorized,
-        stale_uetr_check, predecessor_missing, not_yet_valid, allowance_exceeded, stale_history_check]
+        stale_uetr_check, predecessor_missing, not_yet_valid, allowance_exceeded, stale_history_check,
+        cancelled]
     Transfer:
       type: object
       additionalProperties: false
@@ -232,6 +233,23 @@ components:
         transaction_ids: { $ref: "#/components/schemas/TransactionIds" }
         withdrawal: { $ref: "#/components/schemas/Withdrawal" }
         chain_link: { $ref: "#/components/schemas/ChainLink" }
+        cancellation: { $ref: "#/components/schemas/Cancellation" }
+        utc_offset_minutes: { type: integer, minimum: -720, maximum: 840 }
+    Cancellation:
+      type: object
+      additionalProperties: false
+      required: [batches]
+      properties:
+        batches:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [key, first_date, last_date]
+            properties:
+              key: { type: string, pattern: "^[0-9a-f]{32}$" }
+              first_date: { $ref: "#/components/schemas/Date" }
+              last_date: { $ref: "#/components/schemas/Date" }
     ChainLink:
       type: object
       additionalProperties: false

@@ -2,7 +2,7 @@
 
 use meridel_types::{BankId, CATCHING_UP_MESSAGE, Error, ErrorCode};
 
-/// No variant means that a submitted item failed: only a receipt is final.
+/// Only a receipt is final, and the refusal that [`ClientError::is_cancelled`] recognizes.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum ClientError {
     /// A local check failed, and nothing was sent.
@@ -53,6 +53,11 @@ impl ClientError {
             Self::Invalid(error) | Self::Refused { error, .. } => Some(error.code),
             _ => None,
         }
+    }
+
+    /// Returns true if the debtor has cancelled the submitted batch, which has not settled and never will.
+    pub fn is_cancelled(&self) -> bool {
+        self.get_code() == Some(ErrorCode::Cancelled)
     }
 
     /// Returns true if a node was overloaded, so that a retry should wait. The result may be unknown.

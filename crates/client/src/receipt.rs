@@ -15,7 +15,8 @@ pub(crate) fn has_taken_id(receipt: &Receipt, debtor: BankId, batch_id: &str) ->
 impl Client {
     /// Returns the receipt for this content. Its result may be a conflict or an expiry.
     /// A batch that the gateway or `meridel submit` paid with derived UETRs counts as the same content.
-    /// Any error leaves the result unknown, and submitting the same content again is always safe.
+    /// Unless [`ClientError::is_cancelled`], an error leaves the result unknown. Submitting the same content
+    /// again is always safe.
     pub async fn submit_batch(&self, batch: &SignedBatch) -> Result<Receipt, ClientError> {
         batch.validate().map_err(ClientError::Invalid)?;
         self.check_chain_id(batch.chain_id)?;

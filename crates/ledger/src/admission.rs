@@ -176,11 +176,12 @@ impl Ledger {
         if let Some(BatchRecord { position, .. }) = refused.or(original) {
             return Ok(Err(Unorderable::Duplicate { position }));
         }
-        if let Err(reason) = self.check_new_batch(batch, time_ms) {
-            return Ok(Err(reason));
-        }
         // A conflict settles nothing, and leads its sender to the batch that has the id.
         let is_id_free = previous.is_none_or(|record| !record.is_live(time_ms));
+        if let Err(reason) = self.check_new_batch(batch, is_id_free, time_ms) {
+            return Ok(Err(reason));
+        }
+        // Gateways of 0.4.0 record a withdrawal or a late refusal as an id in the duplicate table.
         if self.needs_withdrawal_check(batch)
             && is_id_free
             && find_live_record(BatchKey::from_batch_id(batch.debtor, &batch.compute_withdrawal_id()))?
@@ -221,15 +222,24 @@ impl Ledger {
 
     /// Whether a reset of time has reopened the date window, and `batch` may have been signed before it.
     fn needs_late_refusal_check(&self, batch: &SignedBatch) -> bool {
-        self.get_rules_version() >= 3
+        self.get_rule_set().has_sender_state
             && batch.history_check.is_none()
             && self.rules.get_time_resets().iter().any(|reset| reset.from_ms >= batch.get_window_ms().end)
     }
 
-    fn check_new_batch(&self, batch: &SignedBatch, time_ms: u64) -> Result<(), Unorderable> {
+    fn check_new_batch(
+        &self,
+        batch: &SignedBatch,
+        is_id_free: bool,
+        time_ms: u64,
+    ) -> Result<(), Unorderable> {
         require(batch.get_window_ms().contains(&time_ms), ErrorCode::OutsideDateWindow, || {
             format!("date {} is more than 1 day ahead of ledger time or 5 days behind it", batch.date)
         })?;
+        // Only within its date window does the duplicate table show that the batch has not settled.
+        if let Some(state) = self.rules.get_state().filter(|_| is_id_free) {
+            state.extension.cancellations.check_batch(batch)?;
+        }
         batch
             .history_check
             .map_or(Ok(()), |check| self.validate_history_check(batch.debtor, check, time_ms))?;

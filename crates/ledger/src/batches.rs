@@ -27,7 +27,16 @@ impl Ledger {
         match Arc::make_mut(&mut self.rules) {
             Rules::Version1(journals) => journals.record_batch(batch, self.frontier.get_size()),
             Rules::Versioned { state, .. } => {
-                state.record_batch(debtor, batch, &result, self.frontier.get_size(), self.time_ms)
+                state.record_batch(debtor, batch, &result, self.frontier.get_size(), self.time_ms);
+                if let (Some(cancellation), BatchResult::Executed(_)) = (&batch.cancellation, &result) {
+                    let member_count = self.registry.governance.members.len();
+                    state.extension.cancellations.edit_value().insert_cancellation(
+                        batch.debtor,
+                        cancellation,
+                        member_count,
+                        self.time_ms,
+                    );
+                }
             }
         }
         Ok(result)
@@ -41,9 +50,9 @@ impl Ledger {
         index: Option<&I>,
     ) -> Result<Vec<Outcome>, I::Error> {
         // Rules version 1 checks no UETR, but those that it settles are taken under later rules.
-        let is_checked = self.rules.get_state().is_some();
+        let is_checked = self.get_rule_set().checks_uetrs;
         // The sender of a history check pays no transfer of a message that repeats a settled one.
-        let rejects_copy = self.get_rules_version() >= 3 && batch.history_check.is_some();
+        let rejects_copy = self.get_rule_set().rejects_repeated_messages && batch.history_check.is_some();
         // Only in these batches does it matter whether a record in `records` is the batch's own.
         let mut were_settled = Vec::new();
         if is_checked && (index.is_some() || batch.atomic || rejects_copy) {

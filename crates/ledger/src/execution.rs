@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use meridel_types::{
-    BatchKey, BatchRecord, Decision, Entry, EntryBody, ExclusionCause, ExecutedEntry, Hash, Item, Motion,
-    MotionAction, SignedBatch,
+    BatchKey, BatchRecord, Decision, Entry, EntryBody, ExclusionCause, ExecutedEntry, Hash, Item, KeyRole,
+    Motion, MotionAction, SignedBatch,
 };
 
 use crate::{
@@ -93,9 +93,9 @@ impl Execution {
         item: &Item,
         index: &I,
     ) -> Result<Result<(), Unorderable>, I::Error> {
-        let displaced_retries = match self.block.ledger.get_rules_version() {
-            ..3 => DisplacedRetries::RecordAsConflict,
-            3.. => DisplacedRetries::Refuse,
+        let displaced_retries = match self.block.ledger.get_rule_set().refuses_displaced_retries {
+            true => DisplacedRetries::Refuse,
+            false => DisplacedRetries::RecordAsConflict,
         };
         self.apply_unchecked_item(item, index, displaced_retries)
     }
@@ -157,7 +157,7 @@ impl Execution {
             }
             Item::Proof(proof) => {
                 if let Some(refusal) = ledger.registry.governance.find_refusal(proof.offender)
-                    && ledger.get_rules_version() < 3
+                    && !ledger.get_rule_set().proof_replaces_refusal
                 {
                     return Ok(Err(Unorderable::Duplicate { position: refusal.position }));
                 }
@@ -198,18 +198,21 @@ impl Ledger {
     fn execute_motion(&mut self, motion: &Motion) -> Decision {
         if let MotionAction::UpgradeRules { version } = motion.action {
             self.rules = Arc::new(self.rules.upgrade(version, self.time_ms));
-            return Decision::Applied { excluded: Vec::new() };
+            let closes_epoch = self.get_rule_set().starts_with_epoch;
+            return self.update_governance(|governance, _| {
+                governance.is_closing |= closes_epoch;
+                Decision::Applied { excluded: Vec::new() }
+            });
         }
         let (genesis, position, time_ms) = (Arc::clone(&self.genesis), self.get_size(), self.time_ms);
-        let (epoch, rules_version) = (self.membership.get_epoch(), self.get_rules_version());
+        let (epoch, rule_set) = (self.membership.get_epoch(), self.get_rule_set());
         // Rules version 1 has no policy, so what a motion writes to it is discarded.
         let mut policy = self.get_policy().cloned().unwrap_or_default();
-        let is_version_1 = self.get_policy().is_none();
         let decision = self.update_governance(|governance, accounts| {
-            if is_version_1 {
-                governance.executed_motions.retain(|_, executed| executed.expires_at_ms >= time_ms);
-            } else {
+            if rule_set.has_policy {
                 policy.delete_expired_motions(&mut governance.executed_motions, time_ms);
+            } else {
+                governance.executed_motions.retain(|_, executed| executed.expires_at_ms >= time_ms);
             }
             let executed = ExecutedMotion { position, expires_at_ms: motion.expires_at_ms };
             governance.executed_motions.insert(motion.compute_digest(), executed);
@@ -222,12 +225,17 @@ impl Ledger {
                 position,
                 epoch,
                 time_ms,
-                rules_version,
+                rule_set,
             };
             executor.apply_action(&motion.action).unwrap_or_else(Decision::Rejected)
         });
         if let Rules::Versioned { state, .. } = Arc::make_mut(&mut self.rules) {
             state.set_policy(policy);
+            if let (MotionAction::ReplaceKey { bank, role: KeyRole::Payment, .. }, Decision::Applied { .. }) =
+                (&motion.action, &decision)
+            {
+                state.extension.cancellations.edit_value().delete_coarse_records(*bank);
+            }
         }
         decision
     }

@@ -7,8 +7,10 @@ mod accounts;
 mod admission;
 mod allowance;
 mod batches;
+mod cancellations;
 mod execution;
 mod governance;
+mod hashed;
 mod index;
 mod journals;
 mod motions;
@@ -20,6 +22,7 @@ mod verification_cache;
 
 pub use admission::{Unorderable, Wait, validate_motion};
 pub use allowance::DEFAULT_DAILY_BYTES;
+pub use cancellations::MAX_CANCELLATION_COUNT;
 pub use execution::{ExecutedBlock, Execution};
 pub use index::{BatchIndex, BatchRecords};
 pub use state::{Ledger, LedgerSnapshot};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use meridel_types::{
     BankId, Currency, Decision, ExclusionCause, Genesis, KeyRole, MAX_MEMBER_COUNT, Member, MemberRecord,
-    MemberStatus, MotionAction, MotionRejection, ProvenVotingKey, VotingKey,
+    MemberStatus, MotionAction, MotionRejection, ProvenVotingKey, RuleSet, VotingKey,
 };
 
 use crate::{
@@ -25,7 +25,7 @@ pub(crate) struct MotionExecutor<'a> {
     pub position: u64,
     pub epoch: u64,
     pub time_ms: u64,
-    pub rules_version: u8,
+    pub rule_set: RuleSet,
 }
 
 impl MotionExecutor<'_> {
@@ -107,7 +107,7 @@ impl MotionExecutor<'_> {
     /// Returns the index of a member whose voting key can be replaced.
     fn find_voting_key_owner(&self, bank: BankId) -> Result<usize, MotionRejection> {
         let index = self.find_member(bank)?;
-        if self.rules_version >= 3 && self.is_observer(index) {
+        if self.rule_set.updates_observers && self.is_observer(index) {
             Ok(index)
         } else {
             self.require_unrefused_voter(bank)
@@ -183,7 +183,7 @@ impl MotionExecutor<'_> {
         let has_registered_keys =
             member.get_key_bytes().all(|key| self.governance.used_keys.contains(&hash_key(key)));
         let is_earlier_record = |current: &Member| {
-            self.rules_version >= 3
+            self.rule_set.updates_observers
                 && has_registered_keys
                 && (current.bank, &current.aliases) == (member.bank, &member.aliases)
         };

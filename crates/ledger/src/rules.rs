@@ -6,11 +6,14 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{
-    BankId, BatchResult, ChainLink, Error, ErrorCode, Hash, Item, MotionAction, RULES_VERSION, SignedBatch,
-    SignedMotion,
+    BankId, BatchResult, ChainLink, Error, ErrorCode, Hash, Item, MotionAction, RULES_VERSION, RuleSet,
+    SignedBatch, SignedMotion,
 };
 
-use crate::{Ledger, allowance::Usage, journals::Journals, policy::Policy, time_resets::TimeReset};
+use crate::{
+    Ledger, allowance::Usage, cancellations::Cancellations, hashed::Hashed, journals::Journals,
+    policy::Policy, time_resets::TimeReset,
+};
 
 /// Version 1 is encoded without a version, as its journals. No count of journals has this value.
 const VERSION_MARKER: u32 = u32::MAX;
@@ -32,9 +35,27 @@ pub(crate) struct State {
     usages: Vec<Usage>,
     /// No batch since the last reset of ledger time has a later time.
     last_batch_ms: u64,
-    /// Only version 3 encodes it, after the rest.
+    /// Encoded after the rest, if the rules have it.
     #[borsh(skip)]
     senders: Arc<BTreeMap<BankId, SenderState>>,
+    /// Encoded last, if the rules have it.
+    #[borsh(skip)]
+    pub extension: Extension,
+}
+
+/// The state from rules version 4 on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Extension {
+    /// The version of the rules under which the epoch opened, or 0 for one without `starts_with_epoch`.
+    epoch_version: u8,
+    pub cancellations: Hashed<Cancellations>,
+}
+
+impl Extension {
+    fn compute_hash(&self) -> Hash {
+        let Self { epoch_version, cancellations } = self;
+        Hash::digest_value("meridel/rules-extension/1", &(epoch_version, cancellations.get_hash()))
+    }
 }
 
 /// What a bank's withdrawals and chain links require of its later batches.
@@ -55,9 +76,16 @@ impl State {
             usages: Vec::new(),
             last_batch_ms: time_ms,
             senders: Arc::default(),
+            extension: Extension::default(),
         };
         state.update_policy_hash();
         state
+    }
+
+    fn set_epoch_version(&mut self, version: u8) {
+        if RuleSet::from_version(version).starts_with_epoch {
+            self.extension.epoch_version = version;
+        }
     }
 
     fn update_policy_hash(&mut self) {
@@ -116,7 +144,8 @@ impl State {
     }
 
     /// Returns the time at which the epoch starts that follows a closing state of `size` and `time_ms`.
-    pub fn open_next_epoch(&mut self, size: u64, time_ms: u64) -> u64 {
+    pub fn open_next_epoch(&mut self, version: u8, size: u64, time_ms: u64) -> u64 {
+        self.set_epoch_version(version);
         let Some(next_time_ms) = self.policy.next_time_ms else { return time_ms };
         let mut policy = Policy { next_time_ms: None, ..Policy::clone(&self.policy) };
         let last_batch_ms = std::mem::take(&mut self.last_batch_ms);
@@ -129,11 +158,12 @@ impl State {
 impl Rules {
     /// Returns the state of `version`, which is at most `RULES_VERSION`, when it starts at `time_ms`.
     pub fn new(version: u8, time_ms: u64) -> Self {
-        if version == 1 {
-            Self::Version1(Journals::default())
-        } else {
-            Self::Versioned { version, state: State::new(time_ms) }
+        if !RuleSet::from_version(version).has_policy {
+            return Self::Version1(Journals::default());
         }
+        let mut state = State::new(time_ms);
+        state.set_epoch_version(version);
+        Self::Versioned { version, state }
     }
 
     /// Starts the next `version` at `time_ms`. Retired keys, allowances and resets of time stay in force.
@@ -146,6 +176,10 @@ impl Rules {
             Self::Version1(_) => 1,
             Self::Versioned { version, .. } => *version,
         }
+    }
+
+    pub fn get_rule_set(&self) -> RuleSet {
+        RuleSet::from_version(self.get_version())
     }
 
     pub fn get_state(&self) -> Option<&State> {
@@ -162,6 +196,18 @@ impl Rules {
     pub fn compute_hash(&self) -> Hash {
         match self {
             Self::Version1(journals) => journals.compute_hash(),
+            Self::Versioned { version, state } if self.get_rule_set().starts_with_epoch => {
+                Hash::digest_value(
+                    &format!("meridel/rules/{version}"),
+                    &(
+                        state.policy_hash,
+                        &state.usages,
+                        state.last_batch_ms,
+                        &state.senders,
+                        state.extension.compute_hash(),
+                    ),
+                )
+            }
             Self::Versioned { version, state } if !state.senders.is_empty() => Hash::digest_value(
                 &format!("meridel/rules/{version}"),
                 &(state.policy_hash, &state.usages, state.last_batch_ms, &state.senders),
@@ -178,54 +224,54 @@ impl Rules {
         if let (Self::Version1(journals), Item::Batch(batch)) = (self, item) {
             batch.uetr_check.map_or(Ok(()), |check| journals.validate_check(batch.debtor, check))?;
         }
-        let (required, version) = (get_required_version(item), self.get_version());
-        if required > version {
-            return Err(ErrorCode::UnsupportedVersion
-                .with(format!("the item needs rules version {required}, and {version} is in force")));
+        if !is_item_supported(self.get_rule_set(), item) {
+            let message =
+                format!("the item needs newer rules than version {}, which is in force", self.get_version());
+            return Err(ErrorCode::UnsupportedVersion.with(message));
         }
         Ok(())
     }
 }
 
-fn get_required_version(item: &Item) -> u8 {
+fn is_item_supported(rule_set: RuleSet, item: &Item) -> bool {
     match item {
-        Item::Batch(batch)
-            if batch.transaction_ids.is_some()
-                || batch.withdrawal.is_some()
-                || batch.chain_link.is_some() =>
-        {
-            3
+        Item::Batch(batch) => {
+            (rule_set.has_cancellations
+                || (batch.cancellation.is_none() && batch.utc_offset_minutes.is_none()))
+                && (rule_set.has_sender_state
+                    || (batch.transaction_ids.is_none()
+                        && batch.withdrawal.is_none()
+                        && batch.chain_link.is_none()))
+                && (rule_set.has_order_conditions
+                    || (batch.predecessor.is_none()
+                        && batch.not_before_ms.is_none()
+                        && batch.history_check.is_none()))
         }
-        Item::Batch(batch)
-            if batch.predecessor.is_some()
-                || batch.not_before_ms.is_some()
-                || batch.history_check.is_some() =>
-        {
-            2
-        }
-        Item::Batch(_) | Item::Proof(_) => 1,
+        Item::Proof(_) => true,
         Item::Motion(signed) => match signed.motion.action {
-            MotionAction::ReplaceVotingKeyInEpoch { .. } => 3,
+            MotionAction::ReplaceVotingKeyInEpoch { .. } => rule_set.has_epoch_limited_motions,
             MotionAction::ChangeAllowance { .. }
             | MotionAction::DeclareKeyStolen { .. }
-            | MotionAction::ResetTime { .. } => 2,
-            _ if signed.motion.version > 1 => 2,
-            _ => 1,
+            | MotionAction::ResetTime { .. } => rule_set.has_policy,
+            _ => rule_set.has_policy || signed.motion.version <= 1,
         },
     }
 }
 
 impl BorshSerialize for Rules {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        match self {
-            Self::Version1(journals) => journals.serialize(writer),
-            Self::Versioned { version: version @ ..3, state } => {
-                (VERSION_MARKER, version, state).serialize(writer)
-            }
-            Self::Versioned { version, state } => {
-                (VERSION_MARKER, version, state, &state.senders).serialize(writer)
-            }
+        let (version, state) = match self {
+            Self::Version1(journals) => return journals.serialize(writer),
+            Self::Versioned { version, state } => (version, state),
+        };
+        (VERSION_MARKER, version, state).serialize(writer)?;
+        if self.get_rule_set().has_sender_state {
+            state.senders.serialize(writer)?;
         }
+        if self.get_rule_set().starts_with_epoch {
+            state.extension.serialize(writer)?;
+        }
+        Ok(())
     }
 }
 
@@ -238,8 +284,11 @@ impl BorshDeserialize for Rules {
         match u8::deserialize_reader(reader)? {
             version @ 2..=RULES_VERSION => {
                 let mut state = State::deserialize_reader(reader)?;
-                if version >= 3 {
+                if RuleSet::from_version(version).has_sender_state {
                     state.senders = Arc::deserialize_reader(reader)?;
+                }
+                if RuleSet::from_version(version).starts_with_epoch {
+                    state.extension = Extension::deserialize_reader(reader)?;
                 }
                 Ok(Self::Versioned { version, state })
             }
@@ -254,6 +303,16 @@ impl BorshDeserialize for Rules {
 impl Ledger {
     pub fn get_rules_version(&self) -> u8 {
         self.rules.get_version()
+    }
+
+    pub fn get_rule_set(&self) -> RuleSet {
+        self.rules.get_rule_set()
+    }
+
+    /// Returns the rules that govern consensus in this epoch, which an upgrade within it does not change.
+    /// They have no feature at all if the epoch opened under rules without `starts_with_epoch`.
+    pub fn get_epoch_rule_set(&self) -> RuleSet {
+        RuleSet::from_version(self.rules.get_state().map_or(0, |state| state.extension.epoch_version))
     }
 
     /// Returns the items that start each later version of the rules that this program has, in order.

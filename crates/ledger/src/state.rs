@@ -310,8 +310,8 @@ impl Ledger {
         governance.is_closing = false;
         let registry = Arc::new(Registry::new(governance, &membership, Some(&self.registry)));
         let mut next = Self { membership, registry, ..self.clone() };
-        if let Rules::Versioned { state, .. } = Arc::make_mut(&mut next.rules) {
-            next.time_ms = state.open_next_epoch(self.get_size(), self.time_ms);
+        if let Rules::Versioned { version, state } = Arc::make_mut(&mut next.rules) {
+            next.time_ms = state.open_next_epoch(*version, self.get_size(), self.time_ms);
         }
         Some((next, delta))
     }

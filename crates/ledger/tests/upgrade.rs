@@ -13,7 +13,8 @@ fn upgrade_rules(fixture: &mut Fixture) {
     for upgrade in fixture.ledger.list_due_upgrades() {
         fixture.apply_item(upgrade).unwrap();
     }
-    assert_eq!((fixture.ledger.get_rules_version(), fixture.ledger.list_due_upgrades().count()), (3, 0));
+    assert_eq!((fixture.ledger.get_rules_version(), fixture.ledger.list_due_upgrades().count()), (4, 0));
+    fixture.cross_boundary();
 }
 
 fn submit_checked(
@@ -75,9 +76,15 @@ fn new_conditions_and_motions_cannot_precede_the_upgrade() {
     let checked = Item::Batch(checked.sign(&fixture.consortium.secrets[0].payment_key));
     let funding = MotionAction::Fund { bank: get_bank(0), currency: get_euro(), amount: 1 };
     let funding = fixture.build_versioned_motion(funding, 2);
-    let [first, second] = Vec::from_iter(fixture.ledger.list_due_upgrades()).try_into().unwrap();
+    let [first, second, third] = Vec::from_iter(fixture.ledger.list_due_upgrades()).try_into().unwrap();
     assert!(fixture.ledger.is_under_current_rules(&[]));
-    assert!(fixture.ledger.is_under_current_rules(&[first.clone(), second.clone(), batch.clone()]));
+    assert!(fixture.ledger.is_under_current_rules(&[
+        first.clone(),
+        second.clone(),
+        third.clone(),
+        batch.clone()
+    ]));
+    assert!(!fixture.ledger.is_under_current_rules(&[first.clone(), second.clone(), batch.clone(), third]));
     assert!(!fixture.ledger.is_under_current_rules(&[first.clone(), batch.clone(), second]));
     assert!(!fixture.ledger.is_under_current_rules(&[batch.clone(), first]));
     for item in [&batch, &motion, &checked, &funding] {
@@ -94,14 +101,14 @@ fn only_the_due_upgrade_is_valid_and_only_once() {
     let mut fixture = Fixture::with_rules(4, 1, 1);
     let chain_id = fixture.consortium.chain_id;
     let build_upgrade = |version| Item::Motion(Box::new(SignedMotion::build_upgrade(chain_id, version)));
-    for expected_version in [1, 2, 3] {
-        for version in (0..=4).filter(|&version| version != expected_version + 1 || version > 3) {
+    for expected_version in [1, 2, 3, 4] {
+        for version in (0..=5).filter(|&version| version != expected_version + 1 || version > 4) {
             fixture.apply_item(build_upgrade(version)).unwrap_err();
             let approved = fixture.apply_motion(MotionAction::UpgradeRules { version });
             assert_eq!(get_error_code(approved), ErrorCode::InvalidMotion);
         }
         assert_eq!(fixture.ledger.get_rules_version(), expected_version);
-        assert_eq!(fixture.apply_item(build_upgrade(expected_version + 1)).is_ok(), expected_version < 3);
+        assert_eq!(fixture.apply_item(build_upgrade(expected_version + 1)).is_ok(), expected_version < 4);
     }
 }
 
@@ -119,4 +126,23 @@ fn a_halted_ledger_upgrades_and_a_snapshot_keeps_its_version() {
         assert_eq!(restored.get_rules_version(), ledger.get_rules_version());
         assert_eq!(restored.compute_commitment(), ledger.compute_commitment());
     }
+}
+
+#[test]
+fn only_the_upgrade_to_version_4_closes_the_epoch_which_keeps_its_first_rules() {
+    let mut fixture = Fixture::with_rules(4, 1, 1);
+    for (upgrade, is_closing) in std::iter::zip(fixture.ledger.list_due_upgrades(), [false, false, true]) {
+        fixture.apply_item(upgrade).unwrap();
+        assert_eq!(fixture.ledger.is_closing(), is_closing);
+    }
+    let batch = Batch { utc_offset_minutes: Some(60), ..fixture.build_batch(0, "a", &[(1, 1, 0)]) };
+    assert_eq!(fixture.submit_batch(batch.clone()), Err(Unorderable::Deferred));
+    fixture.restore_from_snapshot();
+    assert!(!fixture.ledger.get_epoch_rule_set().starts_with_epoch);
+    fixture.cross_boundary();
+    fixture.restore_from_snapshot();
+    for ledger in [&fixture.ledger, &Fixture::new(4, 1).ledger] {
+        assert_eq!(ledger.get_epoch_rule_set(), ledger.get_rule_set());
+    }
+    assert_eq!(fixture.submit_batch(batch), Ok(BatchResult::Executed(vec![Settled])));
 }

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use meridel_types::{BankId, BatchResult, DAY_MS, PublicKey, SignedBatch, compute_delegation_digest};
+use meridel_types::{
+    BankId, BatchResult, CancellationKey, DAY_MS, PublicKey, SignedBatch, compute_delegation_digest,
+};
 
 use crate::{BatchSignature, Event, Findings, Key, KeyUse, Reference, keys::UseKind, require};
 
@@ -35,13 +37,16 @@ impl Reference {
         findings: &mut Findings,
     ) {
         let (position, debtor, day) = (self.size, batch.debtor, get_day(time_ms));
+        let rule_set = self.get_rule_set();
         let is_well_formed = batch.chain_id == self.chain_id
             && batch.validate().is_ok()
-            && (self.rules_version >= 3
+            && (rule_set.has_cancellations
+                || (batch.cancellation.is_none() && batch.utc_offset_minutes.is_none()))
+            && (rule_set.has_sender_state
                 || (batch.transaction_ids.is_none()
                     && batch.withdrawal.is_none()
                     && batch.chain_link.is_none()))
-            && (self.rules_version >= 2
+            && (rule_set.has_order_conditions
                 || (batch.predecessor.is_none()
                     && batch.not_before_ms.is_none()
                     && batch.history_check.is_none()));
@@ -107,11 +112,17 @@ impl Reference {
             ),
         ];
         findings.key_uses.extend(uses.map(|(key, kind)| KeyUse { key, position, kind }));
-        if self.rules_version == 1 {
-            self.apply_uetr_check(batch, findings);
-        } else {
+        if self.get_rule_set().checks_uetrs {
             self.apply_conditions(batch, result, findings);
+        } else {
+            self.apply_uetr_check(batch, findings);
         }
+        require!(
+            findings,
+            is_conflict || !self.is_cancelled(batch),
+            Admission,
+            "position {position} holds a cancelled batch"
+        );
         let expected = if is_conflict {
             findings.events.push(Event::BatchConflict);
             BatchResult::Conflict
@@ -119,6 +130,10 @@ impl Reference {
             findings.events.push(Event::BatchExpired);
             BatchResult::Expired
         } else {
+            for cancelled in batch.cancellation.iter().flat_map(|cancellation| &cancellation.batches) {
+                self.cancelled_batches.entry((batch.debtor, cancelled.key)).or_default().push(*cancelled);
+                findings.events.push(Event::BatchCancelled);
+            }
             BatchResult::Executed(self.execute_transfers(batch, result, findings))
         };
         require!(
@@ -131,8 +146,22 @@ impl Reference {
         );
     }
 
+    /// Returns true if `batch` can be ordered only as a conflict, because its debtor has cancelled it.
+    pub fn is_cancelled(&self, batch: &SignedBatch) -> bool {
+        !self.cancelled_batches.is_empty()
+            && batch.history_check.is_none()
+            && !batch.transfers.is_empty()
+            && self.cancelled_batches.get(&(batch.debtor, CancellationKey::from_batch(batch))).is_some_and(
+                |records| {
+                    records
+                        .iter()
+                        .any(|record| record.first_date <= batch.date && batch.date <= record.last_date)
+                },
+            )
+    }
+
     pub fn is_allowance_used_up(&self, bank: BankId, time_ms: u64) -> bool {
-        self.rules_version >= 2 && self.allowances.is_used_up(bank, time_ms)
+        self.get_rule_set().has_policy && self.allowances.is_used_up(bank, time_ms)
     }
 
     fn apply_conditions(&mut self, batch: &SignedBatch, result: &BatchResult, findings: &mut Findings) {
@@ -154,7 +183,10 @@ impl Reference {
                 "position {position} does not follow its chain's last link"
             );
         }
-        if self.rules_version >= 3 && batch.history_check.is_none() && *result != BatchResult::Conflict {
+        if self.get_rule_set().has_sender_state
+            && batch.history_check.is_none()
+            && *result != BatchResult::Conflict
+        {
             let is_reopened = get_window_days(batch).end <= self.max_reset_day;
             let has_withdrawn = self.min_check_sizes.get(&debtor).is_some_and(|&size| size > 0);
             let batch_ids = [

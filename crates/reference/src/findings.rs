@@ -37,6 +37,7 @@ pub enum Event {
     BatchConflict,
     BatchExpired,
     BatchIdReused,
+    BatchCancelled,
     DuplicateUetr,
     RepeatedUetr,
     UetrReused,

@@ -22,7 +22,7 @@ impl Reference {
         };
         let current_key = self.members.get(&proof.offender).map(|member| &member.voting_key.key);
         let key_in_force = self.voters_in_force.get(&proof.offender);
-        let has_key = if self.rules_version == 1 {
+        let has_key = if !self.get_rule_set().has_policy {
             key_in_force.is_some_and(is_signed_with)
         } else {
             let retired = self
@@ -77,14 +77,14 @@ impl Reference {
             );
         require!(
             findings,
-            self.rules_version >= 2 || !needs_rules_2,
+            self.get_rule_set().has_policy || !needs_rules_2,
             Admission,
             "the motion at position {position} needs rules 2"
         );
         if let MotionAction::ReplaceVotingKeyInEpoch { epoch, .. } = signed.motion.action {
             require!(
                 findings,
-                self.rules_version >= 3 && epoch == self.epoch && !self.is_closing(),
+                self.get_rule_set().has_epoch_limited_motions && epoch == self.epoch && !self.is_closing(),
                 Admission,
                 "the motion at position {position} needs rules 3 and an open epoch {epoch}"
             );
@@ -185,8 +185,9 @@ impl Reference {
         findings: &mut Findings,
     ) {
         let position = self.size;
-        let replaces_motion =
-            self.rules_version >= 3 && cause == ExclusionCause::Proof && self.is_refused_by_motion(bank);
+        let replaces_motion = self.get_rule_set().proof_replaces_refusal
+            && cause == ExclusionCause::Proof
+            && self.is_refused_by_motion(bank);
         if replaces_motion {
             self.state.refused.retain(|refused| *refused != bank);
         }
@@ -257,7 +258,8 @@ impl Reference {
     ) -> Option<VotingKey> {
         require!(
             findings,
-            self.is_unrefused_voter(bank) || (self.rules_version >= 3 && self.observers.contains(&bank)),
+            self.is_unrefused_voter(bank)
+                || (self.get_rule_set().updates_observers && self.observers.contains(&bank)),
             Exclusion,
             "position {} replaces the voting key of {bank}, which is refused or no voter",
             self.size
@@ -312,7 +314,7 @@ impl Reference {
                 findings.events.push(Event::VotingKeyReplaced);
                 let old_key = self.replace_voting_key(bank, voting_key, findings);
                 if let Some(key) =
-                    old_key.filter(|_| self.rules_version >= 2 && !self.observers.contains(&bank))
+                    old_key.filter(|_| self.get_rule_set().has_policy && !self.observers.contains(&bank))
                 {
                     self.retired_keys.push((bank, key, self.epoch));
                 }
@@ -337,8 +339,12 @@ impl Reference {
             }
             MotionAction::UpgradeRules { version } => {
                 findings.events.push(Event::RulesUpgraded);
-                if std::mem::replace(&mut self.rules_version, version) == 1 {
+                if !self.get_rule_set().has_policy {
                     self.upgrade_time_ms = self.time_ms;
+                }
+                self.rules_version = version;
+                if self.get_rule_set().starts_with_epoch {
+                    self.mark_closing();
                 }
             }
             MotionAction::ChangeAllowance { bank, daily_bytes } => {

@@ -14,7 +14,10 @@ mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridel_types::{BankId, Entry, EntryBody, ExclusionCause, Genesis, Hash, Item, Member, VotingKey};
+use meridel_types::{
+    BankId, CancellationKey, CancelledBatch, Entry, EntryBody, ExclusionCause, Genesis, Hash, Item, Member,
+    RuleSet, VotingKey,
+};
 
 pub use accounts::Accounts;
 use allowances::Allowances;
@@ -39,7 +42,7 @@ pub enum BatchSignature {
     Skip,
 }
 
-/// The ledger after some number of entries. Its memory does not grow with the number of batches.
+/// The ledger after some number of entries. Its memory does not grow with the number of payments.
 pub struct Reference {
     chain_id: Hash,
     pub fault_bound: usize,
@@ -66,6 +69,8 @@ pub struct Reference {
     max_reset_day: u32,
     /// The least `ledger_size` of each bank's history checks, which its withdrawals raise.
     min_check_sizes: BTreeMap<BankId, u64>,
+    /// Every cancellation that has taken effect. The node bounds them, and refuses more batches instead.
+    cancelled_batches: BTreeMap<(BankId, CancellationKey), Vec<CancelledBatch>>,
     /// By debtor and `ChainLink::is_urgent`.
     last_link_numbers: BTreeMap<(BankId, bool), u64>,
     /// The ledger time at which rules 1 ended.
@@ -102,6 +107,7 @@ impl Reference {
             reset_size: 0,
             max_reset_day: 0,
             min_check_sizes: BTreeMap::new(),
+            cancelled_batches: BTreeMap::new(),
             last_link_numbers: BTreeMap::new(),
             upgrade_time_ms: 0,
             reset_origins: BTreeSet::new(),
@@ -110,6 +116,10 @@ impl Reference {
             allowances: Allowances::default(),
             journal_positions: BTreeMap::new(),
         }
+    }
+
+    pub fn get_rule_set(&self) -> RuleSet {
+        RuleSet::from_version(self.rules_version)
     }
 
     pub fn is_halted(&self) -> bool {

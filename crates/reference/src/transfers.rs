@@ -13,7 +13,8 @@ impl Reference {
         recorded: &BatchResult,
         findings: &mut Findings,
     ) -> Vec<Outcome> {
-        let (accounts, is_checked) = (&mut self.state.accounts, self.rules_version >= 2);
+        let rule_set = self.get_rule_set();
+        let (accounts, is_checked) = (&mut self.state.accounts, rule_set.checks_uetrs);
         let is_recorded_duplicate = |index: usize| matches!(recorded, BatchResult::Executed(outcomes) if outcomes.get(index) == Some(&Outcome::DuplicateUetr));
         let (mut outcomes, mut settled_uetrs) =
             (Vec::with_capacity(batch.transfers.len()), HashSet::default());
@@ -33,7 +34,7 @@ impl Reference {
         }
         let has_rejection = outcomes.iter().any(|outcome| *outcome != Outcome::Settled);
         findings.events.push(if has_rejection { Event::TransferRejected } else { Event::TransferSettled });
-        let is_checked_copy = self.rules_version >= 3
+        let is_checked_copy = rule_set.rejects_repeated_messages
             && batch.history_check.is_some()
             && outcomes.contains(&Outcome::DuplicateUetr);
         let (is_reverted, day) = (is_checked_copy || (batch.atomic && has_rejection), get_day(self.time_ms));

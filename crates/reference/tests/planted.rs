@@ -1,4 +1,4 @@
-//! Each test builds short histories under rules 2 or 3, and expects exactly the planted violations.
+//! Each test builds short histories under rules 2 or later, and expects exactly the planted violations.
 //! `crates/lab/src/check/tests.rs` does so for the other rules.
 
 use std::collections::HashMap;
@@ -326,5 +326,25 @@ fn a_delegated_withdrawal_needs_the_signatures_of_both_keys() {
             history.append(EntryBody::Batch { batch, result: BatchResult::Executed(Vec::new()) }),
             expected
         );
+    }
+}
+
+#[test]
+fn a_cancelled_batch_is_ordered_only_with_a_history_check_or_another_date() {
+    for (day_offset, has_check, expected) in
+        [(0, false, &[Rule::Admission][..]), (0, true, &[]), (1, false, &[])]
+    {
+        let mut history = History::new(4);
+        let original = history.consortium.build_batch(0, "007", &[(4, 1)]);
+        let cancellation = Some(Cancellation { batches: vec![CancelledBatch::from_late_refusal(&original)] });
+        assert_eq!(history.pay_with(0, &[], |batch| batch.cancellation = cancellation), []);
+        let history_check = has_check.then_some(HistoryCheck { ledger_size: 1, date: original.date });
+        let copy = Batch {
+            batch_id: "7".into(),
+            date: Date(original.date.0 + day_offset),
+            history_check,
+            ..original
+        };
+        assert_eq!(history.pay_with(0, &[(1, Settled)], |batch| *batch = copy), expected);
     }
 }

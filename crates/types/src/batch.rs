@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BankId, BatchKey, Currency, DAY_MS, Date, Error, Hash, KeyHandle, PreparedKey, PublicKey, SecretKey,
-    Signature, SignatureCheck, TableKey, TableKeyHasher, TransactionDigest, Uetr, decode, encode,
+    BankId, BatchKey, Cancellation, Currency, DAY_MS, Date, Error, Hash, KeyHandle, PreparedKey, PublicKey,
+    SecretKey, Signature, SignatureCheck, TableKey, TableKeyHasher, TransactionDigest, Uetr, decode, encode,
     flags::{read_flags, write_flags},
 };
 
@@ -28,6 +28,7 @@ pub const MAX_AMOUNT: u64 = 999_999_999_999_999_999;
 /// The default time from signing to `expires_at_ms`.
 pub const DEFAULT_VALIDITY_MS: u64 = 3_600_000;
 
+const UTC_OFFSET_RANGE_MINUTES: std::ops::RangeInclusive<i16> = -720..=840;
 const SIGNATURE_LENGTH: usize = 64;
 
 define_formats! {
@@ -139,6 +140,11 @@ pub struct Batch {
     pub withdrawal: Option<Withdrawal>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub chain_link: Option<ChainLink>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cancellation: Option<Cancellation>,
+    /// The offset of the debtor's business time zone, from which both banks derive the value date. It affects no outcome.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub utc_offset_minutes: Option<i16>,
 }
 
 /// Defines the encoding of the conditions from the list of the optional ones, which is in the order of
@@ -175,7 +181,9 @@ define_conditions!(
     history_check,
     transaction_ids,
     withdrawal,
-    chain_link
+    chain_link,
+    cancellation,
+    utc_offset_minutes
 );
 
 impl BorshSerialize for Batch {
@@ -224,6 +232,8 @@ impl Batch {
             transaction_ids: None,
             withdrawal: None,
             chain_link: None,
+            cancellation: None,
+            utc_offset_minutes: None,
         }
     }
 
@@ -245,20 +255,33 @@ impl Batch {
             InvalidBatchId,
             "predecessor must be the batch_id of another batch"
         );
-        ensure!(!transfers.is_empty() || self.withdrawal.is_some(), EmptyBatch, "the batch has no transfer");
+        let is_record = self.withdrawal.is_some() || self.cancellation.is_some();
+        ensure!(!transfers.is_empty() || is_record, EmptyBatch, "the batch has no transfer");
+        ensure!(
+            transfers.is_empty() || !is_record,
+            Malformed,
+            "a batch with a withdrawal or a cancellation has no transfers"
+        );
+        self.cancellation.as_ref().map_or(Ok(()), |cancellation| cancellation.validate(self.date))?;
+        ensure!(
+            self.utc_offset_minutes.is_none_or(|minutes| UTC_OFFSET_RANGE_MINUTES.contains(&minutes)),
+            Malformed,
+            "utc_offset_minutes must be in {UTC_OFFSET_RANGE_MINUTES:?}"
+        );
         if let Some(Withdrawal { message, delegation, .. }) = &self.withdrawal {
             ensure!(
-                transfers.is_empty() && message.len() <= MAX_WITHDRAWAL_BYTES,
+                message.len() <= MAX_WITHDRAWAL_BYTES,
                 Malformed,
-                "a batch with a withdrawal has no transfers, and a message of at most {MAX_WITHDRAWAL_BYTES} bytes"
+                "the message of a withdrawal has at most {MAX_WITHDRAWAL_BYTES} bytes"
             );
             ensure!(
                 delegation.as_ref().is_none_or(|delegation| self.date <= delegation.last_date
-                    && batch_id.starts_with(WITHDRAWAL_ID_PREFIX)
+                    && (batch_id.starts_with(WITHDRAWAL_ID_PREFIX)
+                        || (self.cancellation.is_some() && *batch_id == self.compute_cancellation_id()))
                     && self.chain_link.is_none()),
                 Malformed,
                 "a batch with a delegation has a date up to its last_date, a batch_id that starts with \
-                 {WITHDRAWAL_ID_PREFIX}, and no chain_link"
+                 {WITHDRAWAL_ID_PREFIX} or derives from its cancellation, and no chain_link"
             );
         }
         ensure!(
@@ -289,11 +312,9 @@ impl Batch {
         Ok(())
     }
 
-    /// Returns the ledger times at which the batch can be ordered: from the day before its date
-    /// to five days after it.
+    /// Returns the ledger times at which the batch can be ordered.
     pub fn get_window_ms(&self) -> std::ops::Range<u64> {
-        let start_ms = self.date.get_start_ms();
-        start_ms.saturating_sub(DAY_MS)..start_ms + 6 * DAY_MS
+        self.date.get_window_ms()
     }
 
     /// Returns the `batch_id` of [`Self::build_late_refusal`].

@@ -47,6 +47,8 @@ define_formats! {
         AllowanceExceeded,
         /// The day of the batch's `history_check` has ended, or ledger time has been reset since.
         StaleHistoryCheck,
+        /// The debtor has cancelled the batch. It has no entry, and this copy never settles.
+        Cancelled,
     }
 
     /// A refusal or a failed verification.

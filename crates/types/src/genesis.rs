@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 
 use crate::{
-    BankId, Currency, Error, Hash, MAX_AMOUNT, MAX_MEMBER_COUNT, Member, Membership, SignatureScheme, Voter,
+    BankId, Currency, Error, Hash, MAX_AMOUNT, MAX_MEMBER_COUNT, Member, Membership, RULES_VERSION,
+    SignatureScheme, Voter,
 };
 
-/// The newest version of the ledger's rules. See docs/formats.md#rule-versions.
-pub const RULES_VERSION: u8 = 3;
 /// The version of a genesis is that of the rules under which its ledger starts.
 pub const GENESIS_VERSION: u8 = RULES_VERSION;
 const MAX_CURRENCY_COUNT: usize = 256;

@@ -174,6 +174,11 @@ pub struct Date(pub u16);
 const FIRST_DATE: jiff::civil::Date = jiff::civil::date(1970, 1, 1);
 
 impl Date {
+    /// Returns the ledger times at which a batch with this date can be ordered: from the day before it to five days after it.
+    pub fn get_window_ms(self) -> std::ops::Range<u64> {
+        self.get_start_ms().saturating_sub(DAY_MS)..self.get_start_ms() + 6 * DAY_MS
+    }
+
     pub fn from_unix_ms(time_ms: u64) -> Self {
         Self(u16::try_from(time_ms / DAY_MS).unwrap_or(u16::MAX))
     }

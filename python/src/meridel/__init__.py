@@ -2,7 +2,14 @@
 
 from .client import Balance, BatchReceipt, Client, Status
 from .codec import format_json, parse_json
-from .errors import InvalidDataError, MeridelError, NoAnswerError, NodeError, UnknownResultError
+from .errors import (
+    BatchCancelledError,
+    InvalidDataError,
+    MeridelError,
+    NoAnswerError,
+    NodeError,
+    UnknownResultError,
+)
 from .formats import (
     Batch,
     Conflict,
@@ -27,6 +34,7 @@ __all__ = [
     "AccountStatement",
     "Balance",
     "Batch",
+    "BatchCancelledError",
     "BatchReceipt",
     "Client",
     "Conflict",

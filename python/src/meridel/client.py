@@ -19,7 +19,14 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .codec import encode, format_json, report_malformed
 from .derived_copy import compute_window_ms, is_copy_with_derived_uetrs, search_derived_copy
-from .errors import InvalidDataError, NoAnswerError, NodeError, UnknownResultError, require
+from .errors import (
+    BatchCancelledError,
+    InvalidDataError,
+    NoAnswerError,
+    NodeError,
+    UnknownResultError,
+    require,
+)
 from .failover import Call
 from .forks import register_fork_reset
 from .formats import (
@@ -367,6 +374,7 @@ class Client:
 
         A batch that the gateway or `meridel submit` paid with derived UETRs counts as the same content.
         The error's code is `halted` if a verified read shows a halt, and `overloaded` if the cluster is.
+        BatchCancelledError is final: the bank has withdrawn or refused the payment at its gateway.
         """
         content_hash, body = signed.batch.compute_content_hash(), format_json(signed)
 
@@ -382,6 +390,8 @@ class Client:
         try:
             call = self._build_call(submit_to_node, self.timeout, self._batch_latency, self._window)
             answer = self._resolve_conflict(call.run(self._watch_for_halt))
+        except BatchCancelledError:
+            raise
         except NoAnswerError as error:
             message = f"the result of {signed.batch.batch_id!r} is unknown; submit it again: {error}"
             raise UnknownResultError(error.code, message, error.failures) from None

@@ -43,7 +43,7 @@ class LengthPrefixed:
 
 
 class FlaggedOptions:
-    """Marks a struct whose optional fields come last, and share one byte of flags instead of a tag each."""
+    """Marks a struct whose optional fields come last, and share bytes of flags instead of a tag each."""
 
 
 class _TupleCodec(Codec):
@@ -120,7 +120,8 @@ class _FlaggedStructCodec(_StructCodec):
     def encode_options(self, value: Any) -> bytes:
         parts = [self.fields[name].encode(getattr(value, name)) for name in self.optional_names]
         flags = sum(part[0] << index for index, part in enumerate(parts))
-        return bytes([flags]) + b"".join(part[1:] for part in parts)
+        flag_bytes = [flags] if flags < 0x80 else [0x80 | flags & 0x7F, flags >> 7]
+        return bytes(flag_bytes) + b"".join(part[1:] for part in parts)
 
     def encode(self, value: Any) -> bytes:
         encoded = super().encode(value)
@@ -129,7 +130,10 @@ class _FlaggedStructCodec(_StructCodec):
 
     def decode(self, reader: Reader) -> Any:
         values = [codec.decode(reader) for name, codec in self.fields.items() if name in self.required_names]
-        flags = reader.read_tag(1 << len(self.options))
+        flags = reader.read_bytes(1)[0]
+        if flags & 0x80:
+            flags = flags & 0x7F | reader.read_tag(1 << len(self.options) - 7) << 7
+            check_format(flags >= 0x80, "the flags end in a byte of 0")
         for index, option in enumerate(self.options):
             values.append(option.inner.decode(reader) if flags >> index & 1 else None)
         return self.struct(*values)

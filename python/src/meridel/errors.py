@@ -39,6 +39,10 @@ class UnknownResultError(NoAnswerError):
     """There is no receipt, so the batch may have settled or may still settle. Submit it again unchanged."""
 
 
+class BatchCancelledError(NoAnswerError):
+    """More than f voters confirm that the debtor has cancelled the batch. This copy never settles."""
+
+
 def require(condition: object, code: str, message: str) -> None:
     """Raises InvalidDataError unless `condition` is true."""
     if not condition:

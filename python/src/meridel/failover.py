@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Generic, TypeVar
 
-from .errors import MeridelError, NoAnswerError, NodeError, UnreachableError
+from .errors import BatchCancelledError, MeridelError, NoAnswerError, NodeError, UnreachableError
 from .hedging import MAX_HEDGE_DELAY_SECONDS, MIN_HEDGE_DELAY_SECONDS, FailoverWindow, LatencyEstimate, Permit
 from .membership import Membership
 from .transport import Node, Session
@@ -112,6 +112,9 @@ class Call(Generic[T]):
         }
         if len(voters) <= self._fault_bound and len(banks) < self._bank_count:
             return
+        if failure.code == "cancelled" and len(voters) > self._fault_bound:
+            message = "the debtor has cancelled this batch; this copy has not settled and never will"
+            raise BatchCancelledError(failure.code, message, self._failures)
         if failure.code == "overloaded" and self._window:
             if self._permit:
                 self._window.record_congestion(self._permit)

@@ -5,6 +5,7 @@ from enum import StrEnum
 
 from .codec import FlaggedOptions, LengthPrefixed, Variant, compute_digest, encode, encode_options
 from .primitives import (
+    I16,
     I64,
     U8,
     U16,
@@ -13,6 +14,7 @@ from .primitives import (
     BankId,
     Bytes96,
     ByteString,
+    CancellationKey,
     Currency,
     Date,
     Hash,
@@ -211,6 +213,22 @@ class ChainLink:
 
 
 @dataclass(frozen=True)
+class CancelledBatch:
+    """Names the batches with `key` whose date is from `first_date` to `last_date`."""
+
+    key: CancellationKey
+    first_date: Date
+    last_date: Date
+
+
+@dataclass(frozen=True)
+class Cancellation:
+    """From its entry on, no matching batch without a history check is ordered. Its batch has no transfers."""
+
+    batches: tuple[CancelledBatch, ...]
+
+
+@dataclass(frozen=True)
 class Batch(FlaggedOptions):
     """The fields from `expires_at_ms` on are conditions: signed, but not content."""
 
@@ -229,6 +247,8 @@ class Batch(FlaggedOptions):
     transaction_ids: TransactionIds | None = None
     withdrawal: Withdrawal | None = None
     chain_link: ChainLink | None = None
+    cancellation: Cancellation | None = None
+    utc_offset_minutes: I16 | None = None
 
     def _encode_conditions(self) -> bytes:
         return encode(U64, self.expires_at_ms) + encode_options(self)

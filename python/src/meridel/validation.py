@@ -10,6 +10,7 @@ from .codec import compute_digest, encode, parse_json
 from .errors import require
 from .formats import (
     Batch,
+    Cancellation,
     Ed25519Key,
     Ed25519Signature,
     Genesis,
@@ -18,15 +19,17 @@ from .formats import (
     ProvenVotingKey,
     SignedBatch,
 )
-from .primitives import MAX_VOTER_COUNT, BankId, add_length
+from .primitives import MAX_VOTER_COUNT, U64, BankId, Date, add_length
 from .signatures import PaymentKey, is_strong_key, verify_vote
 
-RULES_VERSION = 3
+RULES_VERSION = 4
 MAX_AMOUNT = 10**18 - 1
 MAX_TRANSFER_COUNT = 10_000
 MAX_BATCH_ID_CHARACTERS = 35
 MAX_REFERENCE_BYTES = 140
 MAX_WITHDRAWAL_BYTES = 256 << 10
+MAX_CANCELLED_BATCH_COUNT = 64
+MAX_CANCELLATION_DAYS = 400
 
 
 def is_distinct(values: Sequence[Hashable]) -> bool:
@@ -120,6 +123,29 @@ def _is_valid_batch_id(batch_id: str) -> bool:
     return 1 <= len(batch_id) <= MAX_BATCH_ID_CHARACTERS and not has_control
 
 
+def _validate_cancellation(batch: Batch, cancellation: Cancellation) -> None:
+    count = len(cancellation.batches)
+    message = f"the cancellation names {count} batches, expected 1 to {MAX_CANCELLED_BATCH_COUNT}"
+    require(1 <= count <= MAX_CANCELLED_BATCH_COUNT, "malformed", message)
+    for cancelled in cancellation.batches:
+        is_in_range = (cancelled.last_date - batch.date).days <= MAX_CANCELLATION_DAYS
+        message = f"last_date {cancelled.last_date} is before first_date, or too far after {batch.date}"
+        require(cancelled.first_date <= cancelled.last_date and is_in_range, "malformed", message)
+
+
+def _find_cancellation_id(batch: Batch) -> str | None:
+    """Returns the derived id of a batch with both a cancellation and a withdrawal."""
+    if batch.cancellation is None or (withdrawal := batch.withdrawal) is None:
+        return None
+    digest = compute_digest(
+        "meridel/cancellation-id/1",
+        encode(Date, batch.date) + encode(U64, batch.expires_at_ms),
+        b"\1" + encode(Cancellation, batch.cancellation),
+        b"\1" + encode(U64, withdrawal.min_ledger_size) + add_length(withdrawal.message),
+    )
+    return f"C/{digest.hex()}"[:MAX_BATCH_ID_CHARACTERS]
+
+
 def validate_batch(batch: Batch) -> None:
     """Checks the types and the limits."""
     encode(Batch, batch)
@@ -129,16 +155,23 @@ def validate_batch(batch: Batch) -> None:
     if batch.predecessor is not None:
         is_valid = _is_valid_batch_id(batch.predecessor) and batch.predecessor != batch.batch_id
         require(is_valid, "invalid_batch_id", "predecessor must be the batch_id of another batch")
-    if batch.withdrawal is None:
+    if batch.withdrawal is None and batch.cancellation is None:
         require(batch.transfers, "empty_batch", "the batch has no transfer")
     else:
-        require(not batch.transfers, "malformed", "a batch with a withdrawal has no transfers")
+        message = "a batch with a withdrawal or a cancellation has no transfers"
+        require(not batch.transfers, "malformed", message)
+    if batch.cancellation is not None:
+        _validate_cancellation(batch, batch.cancellation)
+    is_valid = -720 <= (batch.utc_offset_minutes or 0) <= 840
+    require(is_valid, "malformed", "utc_offset_minutes must be -720 to 840")
+    if batch.withdrawal is not None:
         message = f"withdrawal.message exceeds {MAX_WITHDRAWAL_BYTES} bytes"
         require(len(batch.withdrawal.message) <= MAX_WITHDRAWAL_BYTES, "malformed", message)
         if delegation := batch.withdrawal.delegation:
             require(batch.date <= delegation.last_date, "malformed", "date exceeds delegation.last_date")
-            message = "a batch with a delegation has a batch_id that starts with W/, and no chain_link"
-            require(batch.batch_id.startswith("W/") and batch.chain_link is None, "malformed", message)
+            message = "a batch with a delegation has no chain_link, and a W/ id or that of its cancellation"
+            has_valid_id = batch.batch_id.startswith("W/") or batch.batch_id == _find_cancellation_id(batch)
+            require(has_valid_id and batch.chain_link is None, "malformed", message)
     message = f"the batch has {len(batch.transfers)} transfers; the limit is {MAX_TRANSFER_COUNT}"
     require(len(batch.transfers) <= MAX_TRANSFER_COUNT, "too_many_transfers", message)
     if batch.transaction_ids is not None:

@@ -3,7 +3,7 @@
 use meridel_ledger::{BatchRecords, Execution, Ledger, Unorderable};
 use meridel_types::{
     Approval, BankId, Batch, BatchResult, DEFAULT_VALIDITY_MS, Date, Decision, EntryBody, ErrorCode, Item,
-    MOTION_VERSION, MotionAction, Outcome, RULES_VERSION, SignedBatch, SignedMotion, Uetr,
+    MOTION_VERSION, MotionAction, Outcome, RULES_VERSION, SignedBatch, SignedMotion, Uetr, decode, encode,
     testing::{TEST_TIME_MS, TestConsortium},
 };
 
@@ -132,6 +132,14 @@ impl Fixture {
         assert_eq!(Some(derived.get_hash()), self.ledger.compute_commitment().next_membership);
         assert_eq!(derived.get_hash(), next.get_membership().get_hash());
         self.ledger = next;
+    }
+
+    /// Replaces the ledger by the one that its encoded snapshot yields.
+    pub fn restore_from_snapshot(&mut self) {
+        let snapshot = decode(&encode(&self.ledger.to_snapshot())).unwrap();
+        let restored = Ledger::from_snapshot(self.consortium.genesis.clone(), snapshot).unwrap();
+        assert_eq!(restored.compute_commitment(), self.ledger.compute_commitment());
+        self.ledger = restored;
     }
 
     pub fn get_balances(&self) -> Vec<i64> {

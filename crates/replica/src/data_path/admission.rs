@@ -265,6 +265,7 @@ impl<S: Store> Replica<S> {
                 | ErrorCode::NotYetValid
                 | ErrorCode::AllowanceExceeded
                 | ErrorCode::StaleHistoryCheck
+                | ErrorCode::Cancelled
         );
         match origin {
             Origin::Client(id) => self.respond(id, Response::Error(error)),

@@ -20,7 +20,7 @@ pub use staging::*;
 use crate::{EncodedEntries, StoredRange};
 
 /// The version of this encoding. Peers exchange it when they connect.
-pub const PEER_PROTOCOL_VERSION: u8 = 4;
+pub const PEER_PROTOCOL_VERSION: u8 = 5;
 
 /// Messages of different channels travel on different connections, so votes and lanes never wait for bulk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -80,7 +80,7 @@ fn the_first_leader_upgrades_the_rules_before_any_batch() -> TestResult {
     sync_from_snapshot(&mut cluster, 3)?;
     assert_eq!(commit_payment(&mut cluster, 3, "second", 1)?, Outcome::DuplicateUetr);
     cluster.settle()?;
-    assert!((0..4).all(|node| cluster.get_status(node).rules_version == 3));
+    assert!((0..4).all(|node| cluster.get_status(node).rules_version == 4));
     Ok(())
 }
 

@@ -86,6 +86,11 @@ fn generate_valid_cases() -> Vec<Value> {
             chain_link: Some(ChainLink { is_urgent: false, number: 9, min_previous: None }),
             ..plain.clone()
         },
+        Batch {
+            cancellation: Some(Cancellation { batches: vec![CancelledBatch::from_withdrawal(&plain)] }),
+            ..plain.clone()
+        },
+        Batch { not_before_ms: Some(1), utc_offset_minutes: Some(-300), ..plain.clone() },
         plain,
     ] {
         let signed = variant.sign(&consortium.secrets[1].payment_key);
@@ -110,9 +115,10 @@ fn generate_vectors() -> Value {
     let consortium = &testing::TestConsortium::new(5, 1).with_rules_version(2);
     let mut padded_batch = encode(&build_full_batch(consortium))[4..].to_vec();
     padded_batch.push(0);
-    let mut flagged_batch = encode(&consortium.sign_batch(0, "a", &[(1, 1)]));
+    let flagged_batch = encode(&consortium.sign_batch(0, "a", &[(1, 1)]));
     let flags_index = flagged_batch.len() - 65;
-    flagged_batch[flags_index] = 32;
+    let replace_flags =
+        |flags: &[u8]| hex::encode(encode(&[&flagged_batch[4..flags_index], flags, &[0; 64]].concat()));
     let invalid_binary = [
         ("BankId", "lower case", encode_text("b001zzt0")),
         ("BankId", "nine characters", encode_text("B001ZZT00")),
@@ -127,7 +133,8 @@ fn generate_vectors() -> Value {
         ("Transfer", "option tag 2", format!("{transfer}0200")),
         ("Transfer", "invalid UTF-8", format!("{transfer}0101000000ff00")),
         ("SignedBatch", "trailing byte inside the length", hex::encode(encode(&padded_batch))),
-        ("SignedBatch", "unknown condition flag", hex::encode(flagged_batch)),
+        ("SignedBatch", "unknown condition flag", replace_flags(&[0x80, 0x40])),
+        ("SignedBatch", "second flag byte is zero", replace_flags(&[0x80, 0])),
         ("Entry", "unknown variant", format!("{}03", "00".repeat(16))),
     ];
     let build_transfer = |fields: &str| format!(r#"{{"creditor":"B001ZZT0","currency":"EUR",{fields}}}"#);

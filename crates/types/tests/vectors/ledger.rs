@@ -45,6 +45,13 @@ fn generate_valid_cases(ledger: &TestLedger) -> Vec<Value> {
             "batch",
             json!(build_delegated_withdrawal(&ledger.consortium).sign(get_delegated_key(&ledger.consortium))),
         ),
+        (
+            "delegated cancellation",
+            "batch",
+            json!(
+                build_delegated_cancellation(&ledger.consortium).sign(get_delegated_key(&ledger.consortium))
+            ),
+        ),
         ("executed batch of epoch 0", "receipt_file", json!(ledger.build_receipt_file(1))),
         ("exclusion of epoch 0", "receipt_file", json!(ledger.build_receipt_file(2))),
         ("admission of epoch 1", "receipt_file", json!(ledger.build_receipt_file(4))),
@@ -64,7 +71,7 @@ fn damage_genesis(ledger: &TestLedger, mut damages: Damages<'_>) {
     let (first, second) = (&genesis.members[0], &genesis.members[1]);
     let other_scheme = SCHEMES.into_iter().find(|scheme| *scheme != genesis.signature_scheme);
     damages.add("version 0", "/version", 0, UnsupportedVersion);
-    damages.add("version 4", "/version", 4, UnsupportedVersion);
+    damages.add("version 5", "/version", 5, UnsupportedVersion);
     damages.add("fewer than 3f + 1 voters", "/fault_bound", 2, InvalidGenesis);
     damages.add("keys of another scheme", "/signature_scheme", other_scheme, InvalidKey);
     damages.add("repeated member", "/members/1", first, InvalidGenesis);
@@ -128,6 +135,22 @@ fn build_delegated_withdrawal(consortium: &TestConsortium) -> Batch {
     let signature = consortium.secrets[1].payment_key.sign(&digest);
     let delegation = Some(Box::new(Delegation { key, last_date: batch.date, signature }));
     Batch { withdrawal: Some(Withdrawal { min_ledger_size: 7, message: vec![1], delegation }), ..batch }
+}
+
+fn build_delegated_cancellation(consortium: &TestConsortium) -> Batch {
+    let Batch { chain_id, debtor, date, expires_at_ms, withdrawal, .. } =
+        build_delegated_withdrawal(consortium);
+    let cancellation =
+        Cancellation { batches: vec![CancelledBatch::from_withdrawal(&build_full_batch(consortium))] };
+    Batch::build_cancellation(chain_id, debtor, date, expires_at_ms, cancellation, withdrawal)
+}
+
+fn damage_cancellation(mut damages: Damages<'_>) {
+    damages.add("cancellation under another id", "/batch/batch_id", "C/1", Malformed);
+    damages.add("cancellation of nothing", "/batch/cancellation/batches", json!([]), Malformed);
+    damages.add("changed cancellation", "/batch/cancellation/batches/0/key", "00".repeat(16), Malformed);
+    damages.add("UTC offset of 15 hours", "/batch/utc_offset_minutes", 900, Malformed);
+    damages.add("added UTC offset", "/batch/utc_offset_minutes", 60, InvalidSignature);
 }
 
 fn get_delegation(batch: &mut Batch) -> &mut Delegation {
@@ -323,6 +346,7 @@ fn generate_vectors(scheme: SignatureScheme) -> Value {
     damage_genesis(ledger, Damages { base: "genesis", cases });
     damage_batch(ledger, Damages { base: "batch", cases });
     damage_delegation(ledger, Damages { base: "delegated withdrawal", cases });
+    damage_cancellation(Damages { base: "delegated cancellation", cases });
     damage_receipt(ledger, Damages { base: "executed batch of epoch 3", cases });
     damage_page(ledger, Damages { base: "middle page", cases });
     damage_read(ledger, Damages { base: "balance", cases });

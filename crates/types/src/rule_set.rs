@@ -1,0 +1,52 @@
+//! What each version of the ledger's rules has. See docs/formats.md#rule-versions.
+
+/// The newest version of the ledger's rules.
+pub const RULES_VERSION: u8 = 4;
+
+/// Names each difference between the versions. Code asks this table, and compares no version numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RuleSet {
+    /// A UETR settles only once. Without this, a batch's `uetr_check` applies.
+    pub checks_uetrs: bool,
+    /// Allowances, retired keys, resets of time, the motions for these, and motions of version 2.
+    pub has_policy: bool,
+    /// The conditions `predecessor`, `not_before_ms` and `history_check`.
+    pub has_order_conditions: bool,
+
+    /// A batch with a `history_check` that repeats a settled UETR settles nothing.
+    pub rejects_repeated_messages: bool,
+    /// The conditions `transaction_ids`, `withdrawal` and `chain_link`, and the state that they need.
+    pub has_sender_state: bool,
+    pub has_epoch_limited_motions: bool,
+    /// An observer can replace its voting key, and be admitted with an earlier form of its record.
+    pub updates_observers: bool,
+    /// A proof replaces the refused exclusion that a motion asked for.
+    pub proof_replaces_refusal: bool,
+    /// No block records a retry as a conflict because its id was reused before a reset of time.
+    pub refuses_displaced_retries: bool,
+
+    /// The entry that starts this version closes its epoch, and the state records under which version each epoch opens.
+    pub starts_with_epoch: bool,
+    /// The conditions `cancellation` and `utc_offset_minutes`.
+    pub has_cancellations: bool,
+}
+
+impl RuleSet {
+    pub const fn from_version(version: u8) -> Self {
+        Self {
+            checks_uetrs: version >= 2,
+            has_policy: version >= 2,
+            has_order_conditions: version >= 2,
+
+            rejects_repeated_messages: version >= 3,
+            has_sender_state: version >= 3,
+            has_epoch_limited_motions: version >= 3,
+            updates_observers: version >= 3,
+            proof_replaces_refusal: version >= 3,
+            refuses_displaced_retries: version >= 3,
+
+            starts_with_epoch: version >= 4,
+            has_cancellations: version >= 4,
+        }
+    }
+}
