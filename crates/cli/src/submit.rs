@@ -91,21 +91,14 @@ pub async fn submit_file(arguments: SubmitArguments, output: &Output) -> Result<
         }
         result => result?,
     };
+    let bank_options = config.as_ref().map(ClientConfig::build_parse_options).unwrap_or_default();
     let options = ParseOptions {
         batch_id: arguments.batch_id.clone(),
         date: arguments.date,
         atomic: arguments.atomic.then_some(true),
         encoding: arguments.encoding,
-        business_time_zone: config
-            .as_ref()
-            .and_then(|config| config.business_time_zone.clone())
-            .unwrap_or_default(),
-        ignored_columns: config
-            .iter()
-            .flat_map(|config| &config.ignore_columns)
-            .chain(&arguments.ignore_column)
-            .cloned()
-            .collect(),
+        ignored_columns: [&bank_options.ignored_columns[..], &arguments.ignore_column].concat(),
+        ..bank_options
     };
     let Some(config) = config.filter(|_| !arguments.dry_run) else {
         return print_dry_run(&arguments.file, &bytes, &options, output);
@@ -203,8 +196,16 @@ fn warn_about_ignored_columns(columns: &[String]) {
 
 fn print_dry_run(path: &Path, bytes: &[u8], options: &ParseOptions, output: &Output) -> Result<()> {
     let directory = Directory::without_ledger();
-    let file = parse_payment_file(bytes, options, &directory)
-        .with_context(|| format!("{} is refused", path.display()))?;
+    // A dry run pays nothing, so it reads a test message too.
+    let file = parse_payment_file(
+        bytes,
+        &ParseOptions { accepts_test_messages: true, ..options.clone() },
+        &directory,
+    )
+    .with_context(|| format!("{} is refused", path.display()))?;
+    if let Some(marker) = file.test_marker.as_ref().filter(|_| !options.accepts_test_messages) {
+        print_note(&format!("warning: {marker}, so a submission needs accept_test_messages = true"));
+    }
     warn_about_ignored_columns(&file.ignored_columns);
     output.print_result(&file, || {
         let debtor = file.debtor.as_ref().map_or("the signing bank".into(), ToString::to_string);

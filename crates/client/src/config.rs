@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use meridel_iso20022::BusinessTimeZone;
+use meridel_iso20022::{BusinessTimeZone, ParseOptions};
 use meridel_keystore::{KeyFile, KeystoreError, StoredKey, read_genesis, read_token};
 use meridel_types::{BankId, KeyRole};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,12 @@ pub struct ClientConfig {
     /// CSV columns that hold no instruction.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ignore_columns: Vec<String>,
+    /// The elements and attributes of the bank's own envelope around a live pacs message.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub envelope_elements: Vec<String>,
+    /// Pays messages that are marked as tests. Only for a test ledger.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accept_test_messages: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub protect_loopback: bool,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -55,6 +61,17 @@ impl ClientConfig {
             *relative = path.parent().unwrap_or(Path::new("")).join(&*relative);
         }
         Ok(config)
+    }
+
+    /// Returns the bank's settings for every payment file.
+    pub fn build_parse_options(&self) -> ParseOptions {
+        ParseOptions {
+            business_time_zone: self.business_time_zone.clone().unwrap_or_default(),
+            ignored_columns: self.ignore_columns.clone(),
+            envelope_elements: self.envelope_elements.clone(),
+            accepts_test_messages: self.accept_test_messages,
+            ..ParseOptions::default()
+        }
     }
 
     /// Reads genesis and the stored epoch links.

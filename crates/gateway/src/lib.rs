@@ -76,7 +76,8 @@ struct Gateway {
     driver: Driver,
     submitter: Arc<Submitter>,
     business_time_zone: BusinessTimeZone,
-    ignored_columns: Vec<String>,
+    /// The settings that apply to every request.
+    parse_options: meridel_iso20022::ParseOptions,
     parsers: BlockingPool,
     waiting_transfers: Semaphore,
     file_parser: Arc<FileParser>,
@@ -154,12 +155,15 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
     // Standard output may be a full pipe. A descriptor of its own keeps the lock of `io::stdout` free.
     let mut stdout = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
     std::thread::spawn(move || stdout.write_all(ready_line.as_bytes()));
+    let mut parse_options = client_config.build_parse_options();
+    parse_options.business_time_zone = business_time_zone.clone();
+    parse_options.ignored_columns.extend_from_slice(&config.ignore_columns);
     let gateway = Gateway {
         parsers: BlockingPool::new(MAX_PARSER_COUNT),
         file_parser: Arc::new(FileParser::new(client.clone())),
         waiting_transfers: Semaphore::new(MAX_WAITING_TRANSFER_COUNT),
         business_time_zone,
-        ignored_columns: [&config.ignore_columns[..], &client_config.ignore_columns].concat(),
+        parse_options,
         history,
         config,
         credentials,

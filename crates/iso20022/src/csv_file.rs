@@ -390,6 +390,7 @@ fn read_file(
         atomic: reader.atomic.unwrap_or(false),
         is_urgent: false,
         transfers,
+        test_marker: None,
         window: SettlementWindow::default(),
         ignored_columns: list_ignored_columns(&header.row, &header.columns, rows),
     };

@@ -21,6 +21,8 @@ mod csv_merging;
 mod csv_rows;
 mod csv_statement;
 mod directory;
+mod element_rules;
+mod envelope;
 mod movement;
 mod pacs_elements;
 mod pacs_file;

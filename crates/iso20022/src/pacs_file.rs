@@ -1,15 +1,17 @@
 //! Maps a pacs.008 or pacs.009 message to a batch.
 
 use meridel_types::{BankId, Date, MAX_TRANSFER_COUNT};
-use roxmltree::{Document, Node};
+use roxmltree::Document;
 
 use crate::{
     BankName, Directory, FileFormat, FileTransfer, OriginalMessage, OriginalTransaction, ParseOptions,
     PaymentFile, Reason, Rejection, SettlementWindow,
     amount::Decimal,
     directory::reject_unknown_bank,
+    element_rules::Instructions,
+    envelope::{find_application_header, find_document, get_message_name},
     format_amount,
-    pacs_elements::{Instructions, check_single_body},
+    pacs_elements::check_single_body,
     pacs_times::{build_window, read_utc_window, read_value_date},
     parse_amount,
     payment_file::{
@@ -17,8 +19,7 @@ use crate::{
         parse_uetr,
     },
     rejection::quote_excerpt,
-    xml_reader::{Element, find_outermost, parse_xml},
-    xml_writer::NAMESPACE_PREFIX,
+    xml_reader::{Element, parse_xml, prepare_xml},
 };
 
 /// The largest exponent of a currency, so that every amount is an integer at this scale.
@@ -47,39 +48,6 @@ const CREDITOR: Role = Role {
     reason: Reason::UnknownCreditor,
 };
 
-fn get_message_name<'a>(node: Node<'a, '_>) -> Option<&'a str> {
-    node.tag_name().namespace()?.strip_prefix(NAMESPACE_PREFIX)
-}
-
-fn is_document(node: Node) -> bool {
-    node.tag_name().name() == "Document" && get_message_name(node).is_some()
-}
-
-/// Finds the business application header, which is beside the message in the envelope.
-fn find_application_header<'a>(tree: &'a Document) -> Result<Option<Element<'a>>, Rejection> {
-    let mut headers =
-        find_outermost(tree.root(), |node| is_document(node) || node.tag_name().name() == "AppHdr");
-    headers.retain(|element| !is_document(element.0));
-    if headers.len() > 1 {
-        let cause = format!("the XML has {} AppHdr elements; one file is one message", headers.len());
-        return Err(Reason::Malformed.with(cause));
-    }
-    Ok(headers.pop())
-}
-
-/// Finds the message in any envelope. A `Document` inside another one is only supplementary data.
-fn find_document<'a>(tree: &'a Document) -> Result<Element<'a>, Rejection> {
-    match find_outermost(tree.root(), is_document)[..] {
-        [document] => Ok(document),
-        [] => Err(Reason::Malformed.with(format!(
-            "the XML has no Document element in a namespace such as {NAMESPACE_PREFIX}pacs.009.001.08; \
-             check that xmlns binds the prefix that the elements use"
-        ))),
-        ref documents => Err(Reason::Malformed
-            .with(format!("the XML has {} Document elements; one file is one message", documents.len()))),
-    }
-}
-
 struct Message<'a> {
     format: FileFormat,
     name: &'a str,
@@ -104,6 +72,19 @@ fn read_identifiers(transaction: Element) -> Result<OriginalTransaction, Rejecti
     })
 }
 
+/// Returns the id and the type of a message that is no credit transfer, by which its sender matches the refusal.
+fn describe_other_message(document: Element, header: Option<Element>, name: &str) -> Option<OriginalMessage> {
+    let body = document.list_all_children().next()?;
+    let paths = ["GrpHdr/MsgId", "MsgHdr/MsgId", "Assgnmt/Id"].map(|path| (body, path));
+    let message_id = (paths.into_iter().chain(header.map(|header| (header, "BizMsgIdr"))))
+        .filter_map(|(parent, path)| parent.find_text(path).ok()?)
+        .find(|identifier| !is_placeholder(identifier))?;
+    // The report limits both to the length of a batch id.
+    check_batch_id(&message_id).and(check_batch_id(name)).ok()?;
+    let unnamed = OriginalMessage::from_references(&message_id, std::iter::empty());
+    Some(OriginalMessage { message_name: name.into(), ..unnamed })
+}
+
 impl<'a> Message<'a> {
     fn new(tree: &'a Document, directory: &'a Directory) -> Result<Self, Rejection> {
         let (document, application_header) = (find_document(tree)?, find_application_header(tree)?);
@@ -117,7 +98,8 @@ impl<'a> Message<'a> {
             Some(("pacs.009.001", _)) => (FileFormat::Pacs009, "FICdtTrf"),
             _ => {
                 let cause = format!("the message is {}, expected pacs.008 or pacs.009", quote_excerpt(name));
-                return Err(Reason::Malformed.with(cause));
+                let original = describe_other_message(document, application_header, name).map(Box::new);
+                return Err(Rejection { original, ..Reason::Malformed.with(cause) });
             }
         };
         let body = document.get_element(body)?;
@@ -336,6 +318,7 @@ impl<'a> Message<'a> {
         let debtor = self.read_debtor()?;
         let transfers = self.read_transfers()?;
         let totals = self.check_count().and_then(|()| self.check_totals(&transfers));
+        let (instructions, check) = Instructions::collect(self.document, self.application_header, options);
         let file = PaymentFile {
             format: self.format,
             batch_id,
@@ -345,10 +328,10 @@ impl<'a> Message<'a> {
             is_urgent: self.is_urgent(),
             transfers,
             ignored_columns: Vec::new(),
+            test_marker: instructions.test_marker,
             window: SettlementWindow::default(),
             original: original.clone(),
         };
-        let (instructions, check) = Instructions::collect(self.document, self.application_header);
         let (time_fields, zone) = (&instructions.time_fields, &options.business_time_zone);
         let window = build_window(time_fields, zone, self.group_header);
         // An earlier release may have paid a file whose times now need a zone, so its refusal keeps that reading.
@@ -367,7 +350,8 @@ pub(crate) fn parse_pacs(
     options: &ParseOptions,
     directory: &Directory,
 ) -> Result<PaymentFile, Rejection> {
-    let tree = parse_xml(text)?;
+    let text = prepare_xml(text)?;
+    let tree = parse_xml(&text)?;
     let message = Message::new(&tree, directory)?;
     // These serve a rejection too, so an unreadable identifier is reported later, with its transfer.
     let transactions =

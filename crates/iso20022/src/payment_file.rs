@@ -30,6 +30,10 @@ pub struct ParseOptions {
     pub business_time_zone: BusinessTimeZone,
     /// CSV columns that the caller declares to hold no instruction.
     pub ignored_columns: Vec<String>,
+    /// The elements and attributes of an unknown envelope that the caller declares to carry a live instruction.
+    pub envelope_elements: Vec<String>,
+    /// For a test ledger.
+    pub accepts_test_messages: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -117,6 +121,9 @@ pub struct PaymentFile {
     pub transfers: Vec<FileTransfer>,
     /// The CSV columns that are not read: those that the caller declared, and unknown ones that are empty.
     pub ignored_columns: Vec<String>,
+    /// The element that marks the message as a test, with its value.
+    #[serde(skip)]
+    pub test_marker: Option<String>,
     #[serde(skip_serializing_if = "SettlementWindow::is_unrestricted")]
     pub window: SettlementWindow,
     #[serde(skip)]

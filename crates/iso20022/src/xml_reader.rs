@@ -1,5 +1,7 @@
 //! Reads XML within limits, and navigates it by namespace and direct children.
 
+use std::borrow::Cow;
+
 use quick_xml::events::{Event, attributes::Attribute};
 use roxmltree::{Document, Node, ParsingOptions};
 
@@ -28,13 +30,14 @@ fn is_long_namespace(attribute: Attribute) -> bool {
 }
 
 /// Runs before the tree parser, which recurses for each level and has no such limits.
-fn check_limits(text: &str) -> Result<(), Rejection> {
+/// Returns the number of elements at the top level.
+fn check_limits(text: &str) -> Result<usize, Rejection> {
     let reject = |limit: usize, unit: &str| {
         Err(Reason::TooLarge.with(format!("the XML has more than {limit} {unit}")))
     };
     let mut reader = quick_xml::Reader::from_str(text);
     let mut attribute_counts: Vec<usize> = Vec::new();
-    let mut element_count = 0;
+    let (mut element_count, mut root_count) = (0, 0);
     loop {
         let event = reader.read_event().map_err(|error| {
             let preceding = text.bytes().take(reader.error_position() as usize);
@@ -48,6 +51,7 @@ fn check_limits(text: &str) -> Result<(), Rejection> {
                 let own_count = element.attributes().with_checks(false).take(MAX_ATTRIBUTE_COUNT + 1).count();
                 let attribute_count = attribute_counts.last().unwrap_or(&0) + own_count;
                 element_count += 1;
+                root_count += usize::from(attribute_counts.is_empty());
                 if attribute_counts.len() == MAX_DEPTH {
                     return reject(MAX_DEPTH, "levels of nesting");
                 } else if attribute_count > MAX_ATTRIBUTE_COUNT {
@@ -64,15 +68,41 @@ fn check_limits(text: &str) -> Result<(), Rejection> {
             Event::DocType(_) => {
                 return Err(Reason::Malformed.with("the XML has a DTD (DOCTYPE), which is not allowed"));
             }
-            Event::Eof => return Ok(()),
+            Event::Eof => return Ok(root_count),
             _ => {}
         }
     }
 }
 
-pub(crate) fn parse_xml(text: &str) -> Result<Document<'_>, Rejection> {
-    let text = text.trim_start();
-    check_limits(text)?;
+/// Checks the limits. File transfer interfaces deliver an `AppHdr` and its `Document` without a common
+/// root, each of which may have an XML declaration, so such a sequence gets an envelope.
+pub(crate) fn prepare_xml(text: &str) -> Result<PreparedXml<'_>, Rejection> {
+    // The reader skips a byte-order mark without counting it in its positions.
+    let text = text.trim_start().trim_start_matches('\u{feff}');
+    if check_limits(text)? < 2 {
+        return Ok(PreparedXml(text.into()));
+    }
+    let (mut reader, mut enclosed) = (quick_xml::Reader::from_str(text), String::from("<Envelope>"));
+    loop {
+        let start = reader.buffer_position() as usize;
+        let event = reader.read_event().map_err(reject_syntax)?;
+        if let Event::Start(element) = &event {
+            reader.read_to_end(element.name()).map_err(reject_syntax)?;
+        }
+        let source = text.get(start..reader.buffer_position() as usize).unwrap_or_default();
+        match event {
+            Event::Eof => return Ok(PreparedXml((enclosed + "</Envelope>").into())),
+            Event::Decl(_) => {}
+            // Each of two concatenated files may have had a byte-order mark.
+            _ => enclosed += source.trim_end_matches('\u{feff}'),
+        }
+    }
+}
+
+/// XML within the limits, with one root.
+pub(crate) struct PreparedXml<'a>(Cow<'a, str>);
+
+pub(crate) fn parse_xml<'a>(PreparedXml(text): &'a PreparedXml) -> Result<Document<'a>, Rejection> {
     let options =
         ParsingOptions { allow_dtd: false, nodes_limit: MAX_NODE_COUNT, ..ParsingOptions::default() };
     Document::parse_with_options(text, options).map_err(|error| match error {
@@ -105,8 +135,10 @@ impl<'a> Element<'a> {
 
     /// Returns the names of the parent and the element, shortened for a message.
     pub(crate) fn format_path(self) -> String {
-        let parent_name = self.0.parent_element().map_or("", |parent| parent.tag_name().name());
-        format!("{parent_name:.40}/{:.40}", self.get_name())
+        match self.0.parent_element() {
+            Some(parent) => format!("{:.40}/{:.40}", parent.tag_name().name(), self.get_name()),
+            None => format!("{:.40}", self.get_name()),
+        }
     }
 
     /// Adds the number of the transaction that contains the element, if any does.

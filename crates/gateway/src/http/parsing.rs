@@ -64,8 +64,11 @@ pub(super) fn select_body_type(
         date: query.date,
         atomic: query.atomic,
         encoding: encoding.map_err(|rejection: Rejection| refuse_type(&rejection.message))?,
-        business_time_zone: gateway.business_time_zone.clone(),
-        ignored_columns: columns.map(str::to_owned).chain(gateway.ignored_columns.clone()).collect(),
+        ignored_columns: columns
+            .map(str::to_owned)
+            .chain(gateway.parse_options.ignored_columns.clone())
+            .collect(),
+        ..gateway.parse_options.clone()
     };
     let has_file_options = query.batch_id.is_some() || query.date.is_some() || query.atomic.is_some();
     match media_type.essence_str() {

@@ -6,6 +6,7 @@ mod csv_files;
 mod csv_merging;
 mod csv_quoting;
 mod encodings;
+mod envelopes;
 mod fixtures;
 mod instructions;
 mod large_inputs;
