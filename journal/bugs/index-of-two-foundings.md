@@ -18,6 +18,30 @@ It now opens a file again if its inode or modification time has changed.
 
 **Tests.** In crates/index/tests/index/other_histories.rs, the three tests with `earlier_founding` in their name failed without the fix, and so did python/tests/test_index_files.py.
 
-**Open.** Two histories that share entry 0, as after every node was reverted to a copy of its disk, have the same founding. Only `--verify` finds a copied segment of the other one, and only until it is merged.
-Neighbours can overlap, so no local comparison of roots exists, and asking a node before each use and merge would make both depend on the network. That was not tried.
-`known_issue_a_segment_of_a_fork_hides_entries` shows it.
+## A segment of a fork
+
+**How it showed.** Two histories that share entry 0, as after every node was reverted to a copy of its disk, have the same founding time. A copied segment of the other one gave a wrong feed,
+statement and complete lookup. The founding time was a proxy for the real condition, that the segments form one Merkle tree.
+
+| Option | Result |
+|---|---|
+| Ask a node about each segment before each use and merge | Stale queries and merges would depend on the network |
+| Store every leaf hash, so that overlapping segments can be compared | 32 bytes for each entry on disk, about twice the records of a batch with one transfer |
+| Store the start root, and chain only adjacent segments whose roots agree | Chosen: 32 bytes for each segment. The founding time is gone. |
+
+**What adjacency needed.** Writers used to overlap freely. A writer now reloads before it writes, and starts at the end of the stored chain: a part in memory keeps its leaf hashes, so it can
+show that it continues a segment that ends inside it. A page that fills a gap is cut where the next segment starts. Obsolete files are those that the chain has passed, not those whose name
+another name contains: a fork's longer name would otherwise delete the range that was just fetched again.
+
+**Elsewhere.** A fresh query skipped the comparison of roots if the chain had become longer than its read, which also happens when a filled gap joins a longer fork.
+It now makes a second read, unless this process has itself appended the last page.
+
+**Repair.** A contradicted index had to be deleted by hand. Now a fresh read decides which segments go, since a single node's page may itself be of the other history. The call that found the
+contradiction still fails, because a ledger that has lost entries is an incident.
+
+**Format.** A segment of version 1 may already be a merge of two forks, which no root shows, so it is not converted. The index is built again (29 s for 20 million transfers, as measured for version 1).
+
+**Temporary files.** One was deleted when its modification time was 10 minutes before the process's clock. So a clock step, a paused writer or a file server with a slow clock could delete
+a file that was being written, and fail that flush or merge. No answer was wrong. A writer now holds a lock, and no clock is read.
+
+**Tests.** `segment_of_a_fork_hides_no_entry_and_is_replaced` was the known issue's test. The others are beside it, and in crates/index/tests/index/faults.rs.

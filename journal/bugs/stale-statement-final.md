@@ -32,3 +32,16 @@ later payments are missing from it. Keeping it closed only for a bank that has w
 **Tests.** `entry_from_the_future_makes_no_stale_statement_final` and the end of python/tests/test_history.py failed before the fix.
 `node_that_lacks_a_past_reset_makes_no_incomplete_statement_final`, `stored_confirmation_makes_a_statement_final_without_a_quorum` and
 `ledger_time_that_is_ahead_makes_no_fresh_statement_final` fail without the confirmation.
+
+## Two final statements with one id
+
+The reopened day's second statement had the id of the first, so an importer dropped it and missed credits.
+
+| Option | Result |
+|---|---|
+| Hash the positions into every id | Every closed statement would be imported again after the upgrade |
+| A new id for each period that lies between a reset's two times | A jump of a year would mark a year of statements, most of which never change |
+| A new id only if an entry of the period follows one whose time was past its end | Chosen: exactly the periods whose end a reset has moved. The index has this in its time runs, and a scan in the epoch links. |
+
+The id then includes the positions, so a second reset gives a third id. An interim statement's id includes them too, because it can gain entries while ledger time stands still.
+`only_a_statement_that_a_reset_has_reopened_gets_a_new_id` covers the three cases.

@@ -61,10 +61,10 @@ pub async fn write_statement(arguments: StatementArguments, output: &Output) -> 
     let statement = run_with_progress(&index, index.write_statement(&query, freshness, writer)).await?;
     file.finish()?;
     output.print_result(&statement, || {
-        let Statement { summary, is_final, .. } = statement;
+        let Statement { summary, is_final, is_replacement, .. } = statement;
         let format = |amount: i128| format_money(client.get_genesis(), currency, amount);
         format!(
-            "opening balance: {}\ncredits: {}, total {}\ndebits: {}, total {}\n{} balance: {}\nwrote {}{}",
+            "opening balance: {}\ncredits: {}, total {}\ndebits: {}, total {}\n{} balance: {}\nwrote {}{}{}",
             format(summary.opening_balance.into()),
             summary.credit_count,
             format(summary.credit_sum),
@@ -73,7 +73,12 @@ pub async fn write_statement(arguments: StatementArguments, output: &Output) -> 
             if is_final { "closing" } else { "interim" },
             format(summary.closing_balance.into()),
             arguments.output.display(),
-            if is_final { "" } else { " (interim: ledger time has not passed the end of the period)" }
+            if is_final { "" } else { " (interim: ledger time has not passed the end of the period)" },
+            if is_replacement {
+                " (it replaces any earlier one: a reset of ledger time has reopened the period)"
+            } else {
+                ""
+            }
         )
     })?;
     save_index(&index, &arguments.freshness).await;

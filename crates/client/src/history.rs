@@ -106,6 +106,14 @@ impl Client {
         }
         Ok(start)
     }
+
+    /// Whether ledger time had reached `end_ms` before the entry that precedes `end_position`, where a
+    /// period ends. A reset has then added entries to a period that had ended.
+    pub async fn has_reopened_period(&self, end_ms: u64, end_position: u64) -> Result<bool, ClientError> {
+        let links = self.fetch_links_before(self.inner.verifier.get_newest_epoch()).await?;
+        let mut closing_states = links.iter().map(|link| link.certificate.header.ledger);
+        Ok(closing_states.any(|ledger| ledger.size < end_position && ledger.time_ms >= end_ms))
+    }
 }
 
 /// Yields consecutive verified pages, and fetches the next while the caller handles one.

@@ -43,5 +43,5 @@ pub use member_list::MemberList;
 pub use meridel_iso20022::{BusinessTimeZone, Movement, MovementSource, list_movements};
 pub use node_table::NodeEndpoint;
 pub use read::{Balance, LedgerStatus, VerifiedRead, compute_confirmed_time_ms};
-pub use statement::{Statement, StatementBuilder, StatementQuery};
+pub use statement::{Statement, StatementBuilder, StatementQuery, StatementScope};
 pub use verifier::Verifier;

@@ -31,6 +31,17 @@ pub struct Statement {
     /// False unless a fresh read and the local clock have both shown the end of the period. The statement
     /// then ends at ledger time or with the period, and its `closing_balance` is an interim balance.
     pub is_final: bool,
+    /// True if a reset of ledger time has reopened the period. An earlier statement of it is void.
+    pub is_replacement: bool,
+}
+
+/// The entries of a period, and what precedes them.
+#[derive(Clone, Debug)]
+pub struct StatementScope {
+    pub positions: Range<u64>,
+    pub opening_balance: i64,
+    /// See [`Client::has_reopened_period`].
+    pub is_reopened: bool,
 }
 
 impl StatementQuery {
@@ -62,6 +73,7 @@ pub struct StatementBuilder<W: Write> {
     writer: StatementWriter<W>,
     last_ms: u64,
     is_final: bool,
+    scope: StatementScope,
 }
 
 fn convert_output_error(error: std::io::Error) -> ClientError {
@@ -73,7 +85,7 @@ impl<W: Write> StatementBuilder<W> {
         verifier: &Verifier,
         query: &StatementQuery,
         ledger_time_ms: u64,
-        opening_balance: i64,
+        scope: StatementScope,
         output: W,
     ) -> Result<Self, ClientError> {
         let &StatementQuery { bank, currency, format, ref time_zone, ref period_ms } = query;
@@ -87,14 +99,16 @@ impl<W: Write> StatementBuilder<W> {
                 .get_genesis()
                 .find_exponent(currency)
                 .expect("genesis has each account's currency"),
-            opening_balance,
+            opening_balance: scope.opening_balance,
+            positions: scope.positions.clone(),
+            is_replacement: scope.is_reopened,
             start_ms: period_ms.start,
             end_ms: last_ms + 1,
             is_final,
             time_zone: time_zone.clone(),
         };
         let writer = StatementWriter::new(format, header, output).map_err(convert_output_error)?;
-        Ok(Self { writer, last_ms, is_final })
+        Ok(Self { writer, last_ms, is_final, scope })
     }
 
     pub fn add_movement(&mut self, mut movement: Movement) -> Result<(), ClientError> {
@@ -103,13 +117,14 @@ impl<W: Write> StatementBuilder<W> {
         self.writer.add_movement(&movement).map_err(convert_output_error)
     }
 
-    pub fn finish(self, positions: Range<u64>) -> Result<Statement, ClientError> {
+    pub fn finish(self) -> Result<Statement, ClientError> {
         let summary = self.writer.finish().map_err(convert_output_error)?;
         Ok(Statement {
             summary,
-            start_position: positions.start,
-            end_position: positions.end,
+            start_position: self.scope.positions.start,
+            end_position: self.scope.positions.end,
             is_final: self.is_final,
+            is_replacement: self.scope.is_reopened,
         })
     }
 }
@@ -134,11 +149,12 @@ impl Client {
             ledger.size
         };
         let opening_balance = self.compute_balance_before(query, start, ledger, balance).await?;
+        let is_reopened = self.has_reopened_period(period_ms.end, end).await?;
+        let scope = StatementScope { positions: start..end, opening_balance, is_reopened };
         let time_ms = query.limit_ledger_time_ms(ledger.time_ms, compute_confirmed_time_ms(ledger.time_ms));
-        let mut builder =
-            StatementBuilder::new(&self.inner.verifier, query, time_ms, opening_balance, output)?;
+        let mut builder = StatementBuilder::new(&self.inner.verifier, query, time_ms, scope, output)?;
         self.visit_movements(query, start..end, ledger, |movement| builder.add_movement(movement)).await?;
-        builder.finish(start..end)
+        builder.finish()
     }
 
     /// Adds up the movements from genesis, or back from `current_balance`, whichever is nearer.

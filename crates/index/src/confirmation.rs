@@ -6,7 +6,7 @@ use std::{fs, io, path::Path};
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{Hash, decode, encode};
 
-use crate::segment::TEMPORARY_PREFIX;
+use crate::temporary_files::create_temporary_file;
 
 const FILE_NAME: &str = "confirmation";
 
@@ -32,8 +32,12 @@ impl Confirmation {
         }
     }
 
+    pub fn remove_file(directory: &Path) -> io::Result<()> {
+        fs::remove_file(directory.join(FILE_NAME))
+    }
+
     pub fn write_file(self, directory: &Path) -> io::Result<()> {
-        let file = tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempfile_in(directory)?;
+        let file = create_temporary_file(directory)?;
         io::Write::write_all(&mut file.as_file(), &encode(&(self, self.compute_checksum())))?;
         Ok(file.persist(directory.join(FILE_NAME)).map(drop)?)
     }

@@ -21,8 +21,9 @@ pub enum IndexError {
     #[error("the index segment {} is damaged: {cause}", path.display())]
     Damaged { path: PathBuf, cause: String },
     #[error(
-        "the history index in {} contradicts the certified ledger: {cause}. If the ledger was founded \
-         again with the same genesis, delete that directory",
+        "the history index in {} contradicts the certified ledger: {cause}. Segments that a quorum \
+         contradicts are read from the nodes again, so repeat the call. If the ledger was founded again or \
+         reverted, earlier answers and feed cursors are void",
         path.display()
     )]
     Diverged { path: PathBuf, cause: String },

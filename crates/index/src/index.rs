@@ -7,7 +7,7 @@ use std::{
 };
 
 use meridel_client::{Client, ClientError, VerifiedRead, compute_confirmed_time_ms};
-use meridel_types::{HistoryPage, LedgerCommitment};
+use meridel_types::{BankId, HistoryPage, LedgerCommitment};
 use serde::Serialize;
 use tokio::{
     sync::Mutex,
@@ -20,11 +20,11 @@ use crate::{
     merge::Merger,
     records::IndexState,
     snapshot::{Part, Snapshot},
-    store::Store,
+    store::{Store, remove_replaced_index},
 };
 
 /// Changes with the format of a segment, and with the records that an entry yields.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// Records in memory. One takes about 60 bytes, or up to 400 for a movement.
 const MAX_BUFFERED_RECORD_COUNT: usize = 200_000;
 /// Each part in memory costs every query a search.
@@ -36,6 +36,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds how far a node that withholds entries can make a follower lag.
 const FRESH_READ_INTERVAL: Duration = Duration::from_secs(5);
+/// Bounds each request of a repair, which may follow a query that needs no quorum.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(5);
 /// A disk that damages the segments which replace damaged ones gets an error.
 const MAX_REPAIR_COUNT: usize = 3;
 
@@ -106,6 +108,10 @@ pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + S
     }
 }
 
+fn format_directory_name(format_version: u32, bank: BankId) -> String {
+    format!("history-{format_version}-{bank}")
+}
+
 impl HistoryIndex {
     /// Opens the index in the client's state directory, or a temporary one if it has none.
     pub fn open(client: Client) -> Result<Self> {
@@ -120,7 +126,7 @@ impl HistoryIndex {
     fn open_directory(client: Client, parent: &Path, temporary_directory: Option<tempfile::TempDir>) -> Self {
         let bank = client.get_bank();
         let store = Store::open(
-            parent.join(format!("history-{FORMAT_VERSION}-{bank}")),
+            parent.join(format_directory_name(FORMAT_VERSION, bank)),
             (client.get_verifier().get_chain_id(), bank),
             IndexState::from_genesis(client.get_genesis(), bank),
         );
@@ -189,7 +195,16 @@ impl HistoryIndex {
 
     /// Writes the buffered records, for other processes and for the next start.
     async fn flush_records(&self) -> Result<()> {
-        self.run_store(Store::flush_records).await?;
+        self.run_store(|store| {
+            store.flush_records()?;
+            for version in 1..FORMAT_VERSION {
+                let directory = store.directory.with_file_name(format_directory_name(version, store.owner.1));
+                remove_replaced_index(&directory, store.get_snapshot().get_size())
+                    .unwrap_or_else(|error| tracing::warn!("{error}"));
+            }
+            Result::<()>::Ok(())
+        })
+        .await?;
         if let Ok(mut merger) = self.shared.merger.try_lock() {
             merger.start_merges(&self.shared.store).await;
         }
@@ -222,7 +237,7 @@ impl HistoryIndex {
         loop {
             let snapshot = self.get_snapshot();
             if snapshot.get_size() >= ledger.size {
-                return self.check_root(&snapshot, ledger).map(|()| snapshot);
+                return self.check_root(&snapshot.state, ledger).map(|()| snapshot);
             }
             if ledger.size - snapshot.get_size() > self.max_lag {
                 return Err(IndexError::Behind {
@@ -244,9 +259,8 @@ impl HistoryIndex {
     }
 
     /// A shorter snapshot is checked against the page that follows it.
-    fn check_root(&self, snapshot: &Snapshot, ledger: LedgerCommitment) -> Result<()> {
-        if snapshot.get_size() == ledger.size && snapshot.state.frontier.compute_root() != ledger.history_root
-        {
+    fn check_root(&self, state: &IndexState, ledger: LedgerCommitment) -> Result<()> {
+        if state.get_size() == ledger.size && state.frontier.compute_root() != ledger.history_root {
             return Err(
                 self.report_divergence(format!("the first {} entries have another root", ledger.size))
             );
@@ -321,7 +335,7 @@ impl HistoryIndex {
     /// Keeps the index near the end of the ledger until the future is dropped. Errors are logged.
     pub async fn follow_ledger(self) {
         loop {
-            if let Err(error) = self.follow_for_interval().await {
+            if let Err(error) = self.repair_after_divergence(self.follow_for_interval().await).await {
                 tracing::error!("the history index cannot follow the ledger: {error}");
                 sleep(FRESH_READ_INTERVAL).await;
                 // The operator may have deleted the directory. The next error reports a failure.
@@ -339,7 +353,7 @@ impl HistoryIndex {
                 sleep(FOLLOW_INTERVAL).await;
             }
         }
-        let result = self.with_max_lag(u64::MAX).update_index(Freshness::Fresh).await.map(drop);
+        let result = self.with_max_lag(u64::MAX).open_view(Freshness::Fresh).await.map(drop);
         if let Err(IndexError::Client(error)) = &result {
             tracing::warn!("the history index may be behind: {error}");
         }
@@ -350,13 +364,24 @@ impl HistoryIndex {
     pub(crate) async fn read_fresh_state(&self) -> Result<(VerifiedRead, Arc<Snapshot>)> {
         let snapshot = self.get_snapshot();
         let read = self.client.read_state(Some(self.client.get_bank()), false).await?;
-        let (size, ledger_size) = (snapshot.get_size(), read.ledger.size);
+        self.check_end(&snapshot.state, read.ledger).map(|()| (read, snapshot))
+    }
+
+    /// `ledger` must be from a fresh read that began after `state` was indexed.
+    fn check_end(&self, state: &IndexState, ledger: LedgerCommitment) -> Result<()> {
+        let (size, ledger_size) = (state.get_size(), ledger.size);
         if size > ledger_size {
             return Err(
                 self.report_divergence(format!("it has {size} entries, and the ledger {ledger_size}"))
             );
         }
-        self.check_root(&snapshot, read.ledger).map(|()| (read, snapshot))
+        self.check_root(state, ledger)
+    }
+
+    /// Like [`Self::check_end`], and also for a longer `ledger`.
+    async fn check_prefix(&self, state: &IndexState, ledger: LedgerCommitment) -> Result<()> {
+        self.check_end(state, ledger)?;
+        self.check_continuity(state, ledger).await
     }
 
     pub(crate) async fn open_view(&self, freshness: Freshness) -> Result<View> {
@@ -376,6 +401,10 @@ impl HistoryIndex {
         // The clock is read first, since the catch-up can take long.
         let confirmed_ms = compute_confirmed_time_ms(read.ledger.time_ms);
         let snapshot = self.catch_up(read.ledger).await?;
+        // Segments that have joined the chain since the read can end after it, so no root has checked them.
+        if snapshot.get_size() > read.ledger.size && !self.shared.store.ends_with_certified_page(&snapshot) {
+            self.check_prefix(&snapshot.state, self.client.read_state(None, false).await?.ledger).await?;
+        }
         // A stale statement ends at the last entry in any case, and an idle ledger then causes no write.
         let time_ms = confirmed_ms.min(snapshot.state.time_ms);
         self.shared.store.set_confirmation(Confirmation { ledger_size: read.ledger.size, time_ms });
@@ -384,7 +413,7 @@ impl HistoryIndex {
 
     /// Indexes every entry that `freshness` requires.
     pub async fn update_index(&self, freshness: Freshness) -> Result<Coverage> {
-        Ok(self.open_view(freshness).await?.coverage)
+        Ok(self.repair_after_divergence(self.open_view(freshness).await).await?.coverage)
     }
 
     /// Reads every segment, and deletes the damaged ones for the next update to replace. Returns their number.
@@ -395,13 +424,48 @@ impl HistoryIndex {
         self.run_store(Store::reload_segments).await.map(|()| damaged_count)
     }
 
-    /// Compares the root at the end of every segment with the certified ledger. A query compares only the last.
+    /// Compares the root at the end of the index with the certified ledger, which vouches for every segment.
     pub async fn verify_segment_roots(&self) -> Result<()> {
-        let (read, snapshot) = self.read_fresh_state().await?;
-        for part in snapshot.parts.iter().filter(|part| part.get_segment().is_some()) {
-            self.check_continuity(&part.state, read.ledger).await?;
+        let check = async {
+            let (read, snapshot) = self.read_fresh_state().await?;
+            self.check_continuity(&snapshot.state, read.ledger).await
+        };
+        self.repair_after_divergence(check.await).await
+    }
+
+    /// Deletes the segments that a fresh read contradicts. One node cannot show that, since the other
+    /// history may be its own.
+    async fn remove_foreign_segments(&self) -> Result<()> {
+        let index = self.with_client(self.client.with_timeout(REPAIR_TIMEOUT));
+        // Each deletion can uncover another chain.
+        for _ in 0..MAX_REPAIR_COUNT {
+            let snapshot = self.get_snapshot();
+            let ledger = index.client.read_state(None, false).await?.ledger;
+            let mut kept_count = snapshot.parts.len();
+            while let Some(part) = snapshot.parts[..kept_count].last() {
+                match index.check_prefix(&part.state, ledger).await {
+                    Err(IndexError::Diverged { .. }) => kept_count -= 1,
+                    Err(error) => return Err(error),
+                    Ok(()) => break,
+                }
+            }
+            if kept_count == snapshot.parts.len() {
+                break;
+            }
+            self.run_store(move |store| store.discard_parts(&snapshot.parts[kept_count..])).await?;
         }
         Ok(())
+    }
+
+    /// Returns `result`, and repairs the index if that is a divergence. The call still fails, because the ledger
+    /// may have lost what its caller has read before.
+    async fn repair_after_divergence<T>(&self, result: Result<T>) -> Result<T> {
+        if matches!(result, Err(IndexError::Diverged { .. }))
+            && let Err(error) = Box::pin(self.remove_foreign_segments()).await
+        {
+            tracing::warn!("cannot repair the history index: {error}");
+        }
+        result
     }
 
     /// Runs `query`, and again after each damaged segment that it finds has been deleted.
@@ -415,7 +479,7 @@ impl HistoryIndex {
                 Err(error @ IndexError::Damaged { .. }) => {
                     tracing::warn!("{error}; its entries are read again")
                 }
-                result => return result,
+                result => return self.repair_after_divergence(result).await,
             }
             self.run_store(Store::reload_segments).await?;
         }

@@ -14,6 +14,7 @@
 //! # Ok(()) }
 //! ```
 
+mod chain;
 mod confirmation;
 mod error;
 mod feed;
@@ -25,6 +26,7 @@ mod segment;
 mod snapshot;
 mod statement;
 mod store;
+mod temporary_files;
 
 pub use error::IndexError;
 pub use feed::{FeedQuery, MovementPage};

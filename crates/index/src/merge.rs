@@ -70,14 +70,14 @@ impl Merger {
         let candidates = match (&self.lock, snapshot.parts.len()) {
             _ if self.retry_time > Some(Instant::now()) => return,
             (Some(_), _) => &snapshot.parts[..],
-            // Segments may overlap, so a concurrent merge is harmless. The newest are the smallest.
+            // Segments are immutable, so a concurrent merge is harmless. The newest are the smallest.
             (None, count @ MAX_UNMERGED_COUNT..) => &snapshot.parts[count - MAX_INPUT_COUNT..],
             (None, _) => return,
         };
         let busy_ranges = Vec::from_iter(self.merges.iter().map(|(positions, _)| positions.clone()));
         let is_unavailable = |part: &Arc<Part>| {
             part.get_segment().is_none()
-                || busy_ranges.iter().any(|positions| positions.contains(&part.start))
+                || busy_ranges.iter().any(|positions| positions.contains(&part.start.0))
         };
         for parts in candidates.split(is_unavailable) {
             let segments = parts.iter().filter_map(|part| part.get_segment());
@@ -85,7 +85,7 @@ impl Merger {
             else {
                 continue;
             };
-            let positions = parts[inputs.start].start..parts[inputs.end - 1].state.get_size();
+            let positions = parts[inputs.start].start.0..parts[inputs.end - 1].end.0;
             let (store, inputs, is_aborted) =
                 (Arc::clone(store), parts[inputs].to_vec(), Arc::clone(&self.is_aborted));
             let task = tokio::task::spawn_blocking(move || merge_segments(&store, &inputs, &is_aborted));
@@ -122,7 +122,7 @@ impl Drop for Merger {
 }
 
 fn merge_segments(store: &Store, inputs: &[Arc<Part>], is_aborted: &AtomicBool) -> Result<()> {
-    let result = store.write_parts(inputs, |record| match is_aborted.load(Relaxed) {
+    let result = store.write_parts(inputs[0].start, inputs, |record| match is_aborted.load(Relaxed) {
         true => Err(convert_io_error(&store.directory)(io::ErrorKind::Interrupted.into())),
         false => Ok(record),
     });

@@ -17,9 +17,6 @@ pub(crate) const POSITION_BYTES: usize = 6;
 const KEY_HASH_BYTES: usize = 7;
 /// How far a correct ledger time can be ahead of a correct local clock.
 const MAX_TIME_LEAD_MS: u64 = 120_000;
-/// Marks a first [`TimeRun`] without entries. While its start is the size of the index, its other bits are the time
-/// from which entry times are ahead. No search or append selects such a run, so older programs can share the index.
-const TIME_LIMIT_FLAG: u64 = 1 << 63;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Table {
@@ -44,6 +41,8 @@ pub(crate) struct StoredMovement {
 pub(crate) struct TimeRun {
     pub start: u64,
     pub first_time_ms: u64,
+    /// The time of the entry before `start`, or 0.
+    pub previous_time_ms: u64,
 }
 
 /// All that is needed to continue after a prefix of the history.
@@ -52,6 +51,8 @@ pub(crate) struct IndexState {
     pub frontier: Frontier,
     /// The time of the last entry.
     pub time_ms: u64,
+    /// The time from which entries are ahead, if the last one was ahead when it was indexed or precedes a reset.
+    pub time_limit_ms: Option<u64>,
     pub time_runs: Vec<TimeRun>,
     pub balances: BTreeMap<Currency, i64>,
 }
@@ -84,54 +85,50 @@ impl IndexState {
     pub fn from_genesis(genesis: &Genesis, bank: BankId) -> Self {
         let accounts = genesis.accounts.iter().filter(|account| account.bank == bank);
         let balances = accounts.map(|account| (account.currency, account.balance)).collect();
-        Self { frontier: Frontier::default(), time_ms: 0, time_runs: Vec::new(), balances }
+        Self {
+            frontier: Frontier::default(),
+            time_ms: 0,
+            time_limit_ms: None,
+            time_runs: Vec::new(),
+            balances,
+        }
     }
 
     pub fn get_size(&self) -> u64 {
         self.frontier.get_size()
     }
 
-    /// Returns the time of the first entry, which distinguishes ledgers that were founded with the same genesis.
-    pub fn find_founding_time_ms(&self) -> Option<u64> {
-        self.time_runs.iter().find(|run| run.start == 0).map(|run| run.first_time_ms)
-    }
-
-    fn find_stored_time_limit_ms(&self) -> Option<u64> {
-        self.time_runs
-            .first()
-            .filter(|run| run.start == self.get_size())?
-            .first_time_ms
-            .checked_sub(TIME_LIMIT_FLAG)
+    /// Equals [`meridel_client::Client::has_reopened_period`].
+    pub fn has_reopened_period(&self, end_ms: u64, end_position: u64) -> bool {
+        self.time_runs.iter().any(|run| run.start < end_position && run.previous_time_ms >= end_ms)
     }
 
     /// An entry from this time on is ahead of the local clock, was so when it was indexed, or precedes a reset.
     pub fn compute_time_limit_ms(&self) -> u64 {
-        self.find_stored_time_limit_ms().unwrap_or(u64::MAX).min(get_unix_ms() + MAX_TIME_LEAD_MS)
+        self.time_limit_ms.unwrap_or(u64::MAX).min(get_unix_ms() + MAX_TIME_LEAD_MS)
     }
 
-    /// Appends `entries`, and returns their sorted records.
-    pub fn apply_entries(&mut self, bank: BankId, entries: &[Entry]) -> Vec<Record> {
+    /// Appends `entries` with their leaf hashes, and returns their sorted records.
+    pub fn apply_entries<'a>(
+        &mut self,
+        bank: BankId,
+        entries: impl Iterator<Item = (&'a Entry, &'a Hash)>,
+    ) -> Vec<Record> {
         let mut records = Vec::new();
-        let (clock_limit_ms, mut limit_ms) =
-            (get_unix_ms() + MAX_TIME_LEAD_MS, self.find_stored_time_limit_ms());
-        self.time_runs.retain(|run| run.first_time_ms < TIME_LIMIT_FLAG);
-        for entry in entries {
+        let clock_limit_ms = get_unix_ms() + MAX_TIME_LEAD_MS;
+        for (entry, leaf_hash) in entries {
             if entry.time_ms != self.time_ms {
-                limit_ms = (entry.time_ms >= clock_limit_ms).then_some(clock_limit_ms);
+                self.time_limit_ms = (entry.time_ms >= clock_limit_ms).then_some(clock_limit_ms);
             }
             if let EntryBody::Motion { motion, decision: Decision::Applied { .. } } = &entry.body
                 && let MotionAction::ResetTime { to_ms, .. } = motion.motion.action
             {
-                limit_ms = Some(to_ms + 1);
+                self.time_limit_ms = Some(to_ms + 1);
             }
             records.extend(self.advance_time(entry.time_ms));
             self.add_identifiers(entry, &mut records);
             self.add_movements(bank, entry, &mut records);
-            self.frontier.push(entry.compute_leaf_hash());
-        }
-        if let Some(time_ms) = limit_ms {
-            self.time_runs
-                .insert(0, TimeRun { start: self.get_size(), first_time_ms: TIME_LIMIT_FLAG | time_ms });
+            self.frontier.push(*leaf_hash);
         }
         records.sort_unstable();
         records.dedup();
@@ -141,7 +138,11 @@ impl IndexState {
     fn advance_time(&mut self, time_ms: u64) -> Option<Record> {
         let (position, previous_ms) = (self.get_size(), std::mem::replace(&mut self.time_ms, time_ms));
         if position == 0 || time_ms < previous_ms {
-            self.time_runs.push(TimeRun { start: position, first_time_ms: time_ms });
+            self.time_runs.push(TimeRun {
+                start: position,
+                first_time_ms: time_ms,
+                previous_time_ms: previous_ms,
+            });
         } else if time_ms == previous_ms {
             return None;
         }

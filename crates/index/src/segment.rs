@@ -2,10 +2,10 @@
 //! docs/history.md has the format.
 
 use std::{
-    fs::{File, Metadata, Permissions},
+    fs::{File, Metadata},
     io::{self, BufWriter, Write},
     ops::Range,
-    os::unix::fs::{FileExt, MetadataExt, PermissionsExt},
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::SystemTime,
@@ -15,8 +15,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{BankId, Hash, decode, encode};
 
 use crate::{
+    chain::Boundary,
     error::{IndexError, Result, convert_io_error},
     records::{IndexState, MAX_KEY_BYTES, Record},
+    temporary_files::create_temporary_file,
 };
 
 const TARGET_BLOCK_BYTES: usize = 4096;
@@ -26,7 +28,6 @@ const BLOCK_HEADER_BYTES: usize = 8;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 /// A smaller segment that a power loss damages is read from the nodes again in milliseconds.
 const MIN_SYNCED_BYTES: u64 = 1 << 20;
-pub(crate) const TEMPORARY_PREFIX: &str = "temporary-";
 
 /// The chain and the bank.
 pub(crate) type Owner = (Hash, BankId);
@@ -34,6 +35,7 @@ pub(crate) type Owner = (Hash, BankId);
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Footer {
     root_offset: u64,
+    start_root: Hash,
     state: IndexState,
 }
 
@@ -43,7 +45,8 @@ pub(crate) fn format_segment_name(positions: &Range<u64>) -> String {
 
 pub(crate) fn parse_segment_name(name: &str) -> Option<Range<u64>> {
     let (start, end) = name.strip_suffix(".segment")?.split_once('-')?;
-    Some(start.parse().ok()?..end.parse().ok()?).filter(|positions| format_segment_name(positions) == name)
+    Some(start.parse().ok()?..end.parse().ok()?)
+        .filter(|positions| !positions.is_empty() && format_segment_name(positions) == name)
 }
 
 /// Makes a block invalid in any other segment, and at any other offset.
@@ -116,14 +119,14 @@ impl TreeWriter<'_> {
         self.add_record(height + 1, [&first_key[..], &offset.to_le_bytes()].concat())
     }
 
-    fn finish(mut self, state: &IndexState) -> io::Result<u64> {
+    fn finish(mut self, start_root: Hash, state: &IndexState) -> io::Result<u64> {
         let mut height = 0;
         while height + 1 < self.open_blocks.len() {
             self.close_block(height)?;
             height += 1;
         }
         let root = self.open_blocks.pop().map_or(vec![0], |block| block.body);
-        let footer = Footer { root_offset: self.write_block(&root)?, state: state.clone() };
+        let footer = Footer { root_offset: self.write_block(&root)?, start_root, state: state.clone() };
         let footer_offset = self.write_block(&encode(&footer))?;
         self.output.write_all(&footer_offset.to_le_bytes())?;
         self.output.flush().map(|()| self.offset)
@@ -134,15 +137,14 @@ impl TreeWriter<'_> {
 pub(crate) fn write_segment(
     directory: &Path,
     owner: Owner,
-    start: u64,
+    (start, start_root): Boundary,
     state: &IndexState,
     records: impl Iterator<Item = Result<Record>>,
 ) -> Result<()> {
     let (positions, convert_error) = (start..state.get_size(), convert_io_error(directory));
     meridel_keystore::create_state_directory(directory)
         .map_err(|error| convert_error(io::Error::other(error)))?;
-    let file =
-        tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempfile_in(directory).map_err(&convert_error)?;
+    let file = create_temporary_file(directory).map_err(&convert_error)?;
     let mut writer = TreeWriter {
         output: BufWriter::with_capacity(WRITE_BUFFER_BYTES, file.as_file()),
         seed: ChecksumSeed::new(owner, &positions),
@@ -152,10 +154,8 @@ pub(crate) fn write_segment(
     for record in records {
         writer.add_record(0, record?).map_err(&convert_error)?;
     }
-    let needs_sync = writer.finish(state).map_err(&convert_error)? >= MIN_SYNCED_BYTES;
+    let needs_sync = writer.finish(start_root, state).map_err(&convert_error)? >= MIN_SYNCED_BYTES;
     let publish = || {
-        // The directory is private, and its owner must be able to read what root writes. Some volumes refuse this.
-        let _ = file.as_file().set_permissions(Permissions::from_mode(0o644));
         if needs_sync {
             file.as_file().sync_data()?;
         }
@@ -184,8 +184,8 @@ pub(crate) struct Segment {
 }
 
 impl Segment {
-    /// Returns the segment, and the state at its end.
-    pub fn open(path: PathBuf, owner: Owner, positions: &Range<u64>) -> Result<(Self, IndexState)> {
+    /// Returns the segment, the root at its start, and the state at its end.
+    pub fn open(path: PathBuf, owner: Owner, positions: &Range<u64>) -> Result<(Self, Hash, IndexState)> {
         let file = File::open(&path).map_err(convert_io_error(&path))?;
         let metadata = file.metadata().map_err(convert_io_error(&path))?;
         let (byte_count, file_version) = (metadata.len(), get_file_version(&metadata));
@@ -194,9 +194,10 @@ impl Segment {
             Self { path, byte_count, file, file_version, seed, root_offset: 0, is_damaged: false.into() };
         let mut footer_offset = [0; 8];
         segment.read_bytes(&mut footer_offset, byte_count.saturating_sub(8))?;
-        let Footer { root_offset, state } = decode(&segment.read_block(u64::from_le_bytes(footer_offset))?)
-            .map_err(|error| segment.report_damage(error.message))?;
-        Ok((Self { root_offset, ..segment }, state))
+        let Footer { root_offset, start_root, state } =
+            decode(&segment.read_block(u64::from_le_bytes(footer_offset))?)
+                .map_err(|error| segment.report_damage(error.message))?;
+        Ok((Self { root_offset, ..segment }, start_root, state))
     }
 
     /// Returns false if `path` was replaced or overwritten, as when a deleted index is built again.
@@ -208,7 +209,8 @@ impl Segment {
         self.is_damaged.load(Relaxed)
     }
 
-    fn report_damage(&self, cause: String) -> IndexError {
+    /// Makes the next reload delete the file.
+    pub fn report_damage(&self, cause: String) -> IndexError {
         self.is_damaged.store(true, Relaxed);
         IndexError::Damaged { path: self.path.clone(), cause }
     }
@@ -294,7 +296,7 @@ mod tests {
         };
         let (owner, records) = ((Hash::ZERO, bank), Vec::from_iter((0..record_count).map(build_record)));
         let state = IndexState::from_genesis(&genesis, bank);
-        write_segment(directory, owner, 0, &state, records.iter().cloned().map(Ok)).unwrap();
+        write_segment(directory, owner, (0, Hash::ZERO), &state, records.iter().cloned().map(Ok)).unwrap();
         (directory.join(format_segment_name(&(0..0))), owner, records)
     }
 
@@ -303,7 +305,7 @@ mod tests {
         for record_count in [0, 1, 80, 30_000] {
             let directory = tempfile::tempdir().unwrap();
             let (path, owner, records) = create_segment(directory.path(), record_count);
-            let (segment, _) = Segment::open(path, owner, &(0..0)).unwrap();
+            let (segment, ..) = Segment::open(path, owner, &(0..0)).unwrap();
             assert_eq!(segment.read_records(&[]).collect::<Result<Vec<_>>>().unwrap(), records);
             for number in 0..record_count / 2 + 2 {
                 let key = [&number.to_be_bytes()[..], &[7; 12]].concat();

@@ -4,9 +4,10 @@ use std::{ops::Range, sync::Arc};
 
 use itertools::{Either, Itertools};
 use meridel_client::Movement;
-use meridel_types::{Currency, decode};
+use meridel_types::{Currency, Hash, decode, merkle::Frontier};
 
 use crate::{
+    chain::{Boundary, compute_boundary},
     error::Result,
     records::{
         IndexState, POSITION_BYTES, Record, StoredMovement, build_movement_prefix, build_time_prefix,
@@ -20,43 +21,65 @@ const MOVEMENT_PREFIX_BYTES: usize = 4;
 const MOVEMENT_KEY_BYTES: usize = MOVEMENT_PREFIX_BYTES + POSITION_BYTES + size_of::<u32>();
 
 pub(crate) enum Storage {
-    Memory(Vec<Record>),
+    /// Its hashes yield the root at any position, so it can continue a segment that ends inside it.
+    Memory {
+        records: Vec<Record>,
+        start_frontier: Frontier,
+        leaf_hashes: Vec<Hash>,
+    },
     File(Segment),
 }
 
-/// The records of the positions from `start` to the size of `state`.
+/// The records of the positions from `start` to `end`.
 pub(crate) struct Part {
-    pub start: u64,
+    pub start: Boundary,
+    pub end: Boundary,
     pub state: IndexState,
     pub storage: Storage,
 }
 
 impl Part {
+    pub fn new(start: Boundary, state: IndexState, storage: Storage) -> Self {
+        Self { start, end: compute_boundary(&state.frontier), state, storage }
+    }
+
     pub fn get_positions(&self) -> Range<u64> {
-        self.start..self.state.get_size()
+        self.start.0..self.end.0
     }
 
     pub fn get_segment(&self) -> Option<&Segment> {
         match &self.storage {
-            Storage::Memory(_) => None,
+            Storage::Memory { .. } => None,
             Storage::File(segment) => Some(segment),
         }
     }
 
-    pub fn has_same_founding(&self, other: &Self) -> bool {
-        self.state.find_founding_time_ms() == other.state.find_founding_time_ms()
+    /// Whether the part holds the entry after `prefix`, and shows that it has the same history up to there.
+    pub fn continues_prefix(&self, prefix: Boundary) -> bool {
+        match &self.storage {
+            Storage::Memory { start_frontier, leaf_hashes, .. }
+                if (self.start.0 + 1..self.end.0).contains(&prefix.0) =>
+            {
+                let mut frontier = start_frontier.clone();
+                leaf_hashes[..(prefix.0 - self.start.0) as usize]
+                    .iter()
+                    .for_each(|hash| frontier.push(*hash));
+                compute_boundary(&frontier) == prefix
+            }
+            _ => self.start == prefix,
+        }
     }
 
     pub fn count_buffered_records(&self) -> usize {
         match &self.storage {
-            Storage::Memory(records) => records.len(),
+            Storage::Memory { records, .. } => records.len(),
             Storage::File(_) => 0,
         }
     }
 
     pub fn read_records(&self, key: &[u8]) -> impl Iterator<Item = Result<Record>> + use<'_> {
         match &self.storage {
-            Storage::Memory(records) => {
+            Storage::Memory { records, .. } => {
                 let start = records.partition_point(|record| record[..] < *key);
                 Either::Left(records[start..].iter().cloned().map(Ok))
             }
@@ -78,25 +101,14 @@ pub(crate) fn merge_records(
 
 #[derive(Clone)]
 pub(crate) struct Snapshot {
-    /// They cover every position below the size of `state`, in order. Neighbours may overlap.
+    /// They cover every position below the size of `state`, in order. A buffered one may overlap its predecessor.
     pub parts: Vec<Arc<Part>>,
     pub state: IndexState,
 }
 
 impl Snapshot {
-    /// Covers the longest prefix with the fewest `candidates`. Among equals, the last is taken.
-    /// All parts are of the first one's founding, since a query compares only `state` with the ledger.
-    pub fn new(candidates: &[Arc<Part>], initial_state: &IndexState) -> Self {
-        let (mut parts, mut size) = (Vec::<Arc<Part>>::new(), 0);
-        while let Some(part) = candidates
-            .iter()
-            .filter(|part| part.get_positions().contains(&size))
-            .filter(|part| parts.first().is_none_or(|first| part.has_same_founding(first)))
-            .max_by_key(|part| part.state.get_size())
-        {
-            size = part.state.get_size();
-            parts.push(Arc::clone(part));
-        }
+    /// `parts` must be a chain, since a query compares only `state` with the ledger.
+    pub fn new(parts: Vec<Arc<Part>>, initial_state: &IndexState) -> Self {
         Self { state: parts.last().map_or(initial_state, |part| &part.state).clone(), parts }
     }
 

@@ -2,7 +2,9 @@
 
 use std::{io::Write, sync::Arc, time::Duration};
 
-use meridel_client::{ClientError, Statement, StatementBuilder, StatementQuery, compute_confirmed_time_ms};
+use meridel_client::{
+    ClientError, Statement, StatementBuilder, StatementQuery, StatementScope, compute_confirmed_time_ms,
+};
 use meridel_types::ErrorCode;
 
 use crate::{
@@ -42,25 +44,25 @@ impl HistoryIndex {
         if freshness == Freshness::Fresh && (query.bank != self.client.get_bank() || self.is_temporary()) {
             return Ok(self.client.write_statement(query, output).await?);
         }
-        let (view, positions, opening_balance) =
-            match self.retry_after_damage(|| self.prepare_statement(query, freshness)).await {
-                Err(error @ (IndexError::Behind { .. } | IndexError::Io { .. }))
-                    if freshness == Freshness::Fresh || matches!(error, IndexError::Io { .. }) =>
-                {
-                    tracing::warn!("{error}; the statement is read from the nodes");
-                    return Ok(self.client.write_statement(query, output).await?);
-                }
-                result => result?,
-            };
+        let (view, scope) = match self.retry_after_damage(|| self.prepare_statement(query, freshness)).await {
+            Err(error @ (IndexError::Behind { .. } | IndexError::Io { .. }))
+                if freshness == Freshness::Fresh || matches!(error, IndexError::Io { .. }) =>
+            {
+                tracing::warn!("{error}; the statement is read from the nodes");
+                return Ok(self.client.write_statement(query, output).await?);
+            }
+            result => result?,
+        };
         let (query, verifier) = (query.clone(), Arc::clone(self.client.get_verifier()));
         run_blocking(move || {
             let View { snapshot, coverage, .. } = view;
+            let positions = scope.positions.clone();
             let mut builder =
-                StatementBuilder::new(&verifier, &query, coverage.ledger_time_ms, opening_balance, output)?;
-            for movement in snapshot.list_movements([query.currency].into_iter(), positions.clone()) {
+                StatementBuilder::new(&verifier, &query, coverage.ledger_time_ms, scope, output)?;
+            for movement in snapshot.list_movements([query.currency].into_iter(), positions) {
                 builder.add_movement(movement?)?;
             }
-            Ok(builder.finish(positions)?)
+            Ok(builder.finish()?)
         })
         .await
     }
@@ -91,13 +93,13 @@ impl HistoryIndex {
         Ok((view, confirmed_ms))
     }
 
-    /// Returns the positions and the opening balance. It reads every movement once, so that damage is
+    /// Reads every movement once, so that damage is
     /// repaired before any output.
     async fn prepare_statement(
         &self,
         query: &StatementQuery,
         freshness: Freshness,
-    ) -> Result<(View, std::ops::Range<u64>, i64)> {
+    ) -> Result<(View, StatementScope)> {
         let StatementQuery { bank, currency, period_ms, .. } = query.clone();
         let own_bank = self.client.get_bank();
         if bank != own_bank {
@@ -125,7 +127,8 @@ impl HistoryIndex {
                 .list_movements([currency].into_iter(), start..end)
                 .try_for_each(|movement| movement.map(drop))?;
             let opening_balance = snapshot.find_balance(currency, start)?;
-            Ok((view, start..end, opening_balance))
+            let is_reopened = snapshot.state.has_reopened_period(period_ms.end, end);
+            Ok((view, StatementScope { positions: start..end, opening_balance, is_reopened }))
         })
         .await
     }

@@ -2,26 +2,26 @@
 
 use std::{
     collections::BTreeSet,
-    fs, io,
+    fs::{self, File},
+    io,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
 use itertools::Itertools;
-use meridel_types::HistoryPage;
+use meridel_types::{Entry, HistoryPage};
 use tokio::sync::watch;
 
 use crate::{
+    chain::{Boundary, compute_boundary, select_chain},
     confirmation::Confirmation,
     error::{IndexError, Result, convert_io_error},
     records::{IndexState, Record},
-    segment::{Owner, Segment, TEMPORARY_PREFIX, parse_segment_name, write_segment},
+    segment::{Owner, Segment, parse_segment_name, write_segment},
     snapshot::{Part, Snapshot, Storage, merge_records},
+    temporary_files::{TEMPORARY_PREFIX, remove_orphan},
 };
 
-/// A writer that has not touched its temporary file for this long was killed.
-const ORPHAN_AGE: Duration = Duration::from_secs(600);
 const MAX_LISTING_COUNT: usize = 16;
 
 pub(crate) struct Store {
@@ -35,6 +35,8 @@ pub(crate) struct Store {
     damaged_paths: Mutex<BTreeSet<PathBuf>>,
     /// From the last fresh read of this process.
     confirmation: Mutex<Confirmation>,
+    /// The end of the last page that this process has appended.
+    certified_end: Mutex<Option<Boundary>>,
 }
 
 fn ignore_missing_file<T: Default>(result: io::Result<T>) -> io::Result<T> {
@@ -54,12 +56,41 @@ fn is_lasting(error: &IndexError) -> bool {
     }
 }
 
+fn list_file_names(directory: &Path) -> Result<BTreeSet<String>> {
+    let list_names = || {
+        let files = fs::read_dir(directory)?;
+        files.map_ok(|file| file.file_name().to_string_lossy().into_owned()).collect()
+    };
+    ignore_missing_file(list_names()).map_err(convert_io_error(directory))
+}
+
+/// Deletes the index of an earlier format in `directory` once `size` entries replace it, unless a process of
+/// its release holds its merge lock.
+pub(crate) fn remove_replaced_index(directory: &Path, size: u64) -> Result<()> {
+    let Ok(lock) = File::open(directory) else { return Ok(()) };
+    let names = list_file_names(directory)?;
+    let is_replaced = names.iter().filter_map(|name| parse_segment_name(name)).all(|range| range.end <= size);
+    if is_replaced && lock.try_lock().is_ok() {
+        ignore_missing_file(fs::remove_dir_all(directory)).map_err(convert_io_error(directory))?;
+    }
+    Ok(())
+}
+
 impl Store {
     /// An unusable directory yields an empty index, so that it stops nothing that can do without one.
     pub fn open(directory: PathBuf, owner: Owner, initial_state: IndexState) -> Self {
-        let snapshot = watch::Sender::new(Arc::new(Snapshot::new(&[], &initial_state)));
-        let (segments, damaged_paths, confirmation) = Default::default();
-        let store = Self { directory, owner, snapshot, initial_state, segments, damaged_paths, confirmation };
+        let snapshot = watch::Sender::new(Arc::new(Snapshot::new(Vec::new(), &initial_state)));
+        let (segments, damaged_paths, confirmation, certified_end) = Default::default();
+        let store = Self {
+            directory,
+            owner,
+            snapshot,
+            initial_state,
+            segments,
+            damaged_paths,
+            confirmation,
+            certified_end,
+        };
         store.reload_segments().unwrap_or_else(|error| tracing::warn!("{error}"));
         store
     }
@@ -87,12 +118,18 @@ impl Store {
         IndexError::Diverged { path: self.directory.clone(), cause }
     }
 
-    fn publish_snapshot(&self, new_part: Option<Part>) {
+    fn list_segments(&self) -> Vec<Arc<Part>> {
+        self.segments.lock().expect("no holder panics").clone()
+    }
+
+    /// `update_buffered` may change the parts in memory first.
+    fn publish_snapshot(&self, update_buffered: impl FnOnce(&mut Vec<Arc<Part>>)) {
         self.snapshot.send_modify(|snapshot| {
-            let buffered = snapshot.parts.iter().filter(|part| part.get_segment().is_none()).cloned();
-            let mut candidates = Vec::from_iter(buffered.chain(new_part.map(Arc::new)));
-            candidates.extend(self.segments.lock().expect("no holder panics").iter().cloned());
-            *snapshot = Arc::new(Snapshot::new(&candidates, &self.initial_state));
+            let mut buffered =
+                Vec::from_iter(snapshot.parts.iter().filter(|part| part.get_segment().is_none()).cloned());
+            update_buffered(&mut buffered);
+            *snapshot =
+                Arc::new(Snapshot::new(select_chain(&self.list_segments(), &buffered), &self.initial_state));
         });
     }
 
@@ -102,23 +139,55 @@ impl Store {
         if page.frontier != state.frontier {
             return Err(self.report_divergence(format!("the first {start} entries have another root")));
         }
-        let storage = Storage::Memory(state.apply_entries(self.owner.1, &page.entries));
-        self.publish_snapshot(Some(Part { start, state, storage }));
+        // A segment after a gap can only continue a part that ends exactly at its start.
+        let end = start + page.entries.len() as u64;
+        let segment_starts = self.list_segments().into_iter().map(|segment| segment.start.0);
+        let cuts =
+            BTreeSet::from_iter(segment_starts.filter(|cut| (start..end).contains(cut)).chain([start, end]));
+        let build_part = |(first, last): (u64, u64)| {
+            let entries = &page.entries[(first - start) as usize..(last - start) as usize];
+            let start_frontier = state.frontier.clone();
+            let leaf_hashes = Vec::from_iter(entries.iter().map(Entry::compute_leaf_hash));
+            let records = state.apply_entries(self.owner.1, std::iter::zip(entries, &leaf_hashes));
+            let start = compute_boundary(&start_frontier);
+            Arc::new(Part::new(
+                start,
+                state.clone(),
+                Storage::Memory { records, start_frontier, leaf_hashes },
+            ))
+        };
+        let parts = Vec::from_iter(cuts.into_iter().tuple_windows().map(build_part));
+        *self.certified_end.lock().expect("no holder panics") = parts.last().map(|part| part.end);
+        self.publish_snapshot(|buffered| buffered.extend(parts));
         Ok(())
     }
 
-    fn list_file_names(&self) -> Result<BTreeSet<String>> {
-        let list_names = || {
-            let files = fs::read_dir(&self.directory)?;
-            files.map_ok(|file| file.file_name().to_string_lossy().into_owned()).collect()
-        };
-        ignore_missing_file(list_names()).map_err(convert_io_error(&self.directory))
+    /// Whether this process has seen a certificate for the last root of `snapshot`.
+    pub fn ends_with_certified_page(&self, snapshot: &Snapshot) -> bool {
+        let certified_end = *self.certified_end.lock().expect("no holder panics");
+        snapshot
+            .parts
+            .last()
+            .is_some_and(|part| part.get_segment().is_none() || Some(part.end) == certified_end)
+    }
+
+    /// Deletes `parts`, which are of another history, with the buffered records and the confirmation.
+    pub fn discard_parts(&self, parts: &[Arc<Part>]) -> Result<()> {
+        self.set_confirmation(Confirmation::default());
+        ignore_missing_file(Confirmation::remove_file(&self.directory))
+            .map_err(convert_io_error(&self.directory))?;
+        for segment in parts.iter().filter_map(|part| part.get_segment()) {
+            let error = segment.report_damage("it is of another history".into());
+            tracing::error!("{error}; it is deleted");
+        }
+        self.publish_snapshot(Vec::clear);
+        self.reload_segments()
     }
 
     /// Opens the segments that any process has written, and deletes the damaged ones.
     pub fn reload_segments(&self) -> Result<()> {
         let mut damaged_paths = self.damaged_paths.lock().expect("no holder panics");
-        let mut segments = self.segments.lock().expect("no holder panics").clone();
+        let mut segments = self.list_segments();
         for damaged in segments.extract_if(.., |part| part.get_segment().is_some_and(Segment::is_damaged)) {
             damaged_paths.extend(damaged.get_segment().map(|segment| segment.path.clone()));
         }
@@ -127,7 +196,7 @@ impl Store {
         // until it is stable. A miss would only make this process read that range from the nodes.
         let mut previous_names = BTreeSet::new();
         for _ in 0..MAX_LISTING_COUNT {
-            let mut names = self.list_file_names()?;
+            let mut names = list_file_names(&self.directory)?;
             names.retain(|name| !name.starts_with(TEMPORARY_PREFIX));
             let open_segment =
                 |name: &String| self.open_segment(name, &segments, &mut damaged_paths).transpose();
@@ -137,16 +206,8 @@ impl Store {
             }
             previous_names = names;
         }
-        // Such a segment would make `remove_obsolete_files` delete the ones that are written for its range.
-        if let Some(first) = Snapshot::new(&segments, &self.initial_state).parts.first() {
-            for part in segments.extract_if(.., |part| !part.has_same_founding(first)) {
-                let Some(Segment { path, .. }) = part.get_segment() else { continue };
-                tracing::warn!("deleting {}: its founding is not that of the first segment", path.display());
-                damaged_paths.extend(remove_file(path).is_err().then(|| path.clone()));
-            }
-        }
         let _previous = std::mem::replace(&mut *self.segments.lock().expect("no holder panics"), segments);
-        self.publish_snapshot(None);
+        self.publish_snapshot(|_| {});
         Ok(())
     }
 
@@ -166,8 +227,8 @@ impl Store {
             return Ok(Some(Arc::clone(part)));
         }
         match Segment::open(path.clone(), self.owner, &positions) {
-            Ok((segment, state)) => {
-                Ok(Some(Arc::new(Part { start: positions.start, state, storage: Storage::File(segment) })))
+            Ok((segment, start_root, state)) => {
+                Ok(Some(Arc::new(Part::new((positions.start, start_root), state, Storage::File(segment)))))
             }
             Err(IndexError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) if is_lasting(&error) => {
@@ -179,15 +240,14 @@ impl Store {
         }
     }
 
-    /// Writes consecutive `parts` as one segment. `check_record` may abort that with an error.
+    /// Writes consecutive `parts` as one segment from `start`. `check_record` may abort that with an error.
     pub fn write_parts(
         &self,
+        start: Boundary,
         parts: &[Arc<Part>],
         check_record: impl Fn(Record) -> Result<Record>,
     ) -> Result<()> {
-        let (Some(start), Some(last)) = (parts.iter().map(|part| part.start).min(), parts.last()) else {
-            return Ok(());
-        };
+        let Some(last) = parts.last() else { return Ok(()) };
         let records = merge_records(parts.iter().map(|part| part.read_records(&[])), 0)
             .dedup_by(|left, right| matches!((left, right), (Ok(left), Ok(right)) if left == right))
             .map(|record| record.and_then(&check_record));
@@ -196,11 +256,17 @@ impl Store {
 
     /// Writes the buffered records.
     pub fn flush_records(&self) -> Result<()> {
+        // A segment continues only one that ends at its start, so it starts where other processes have stopped.
+        self.reload_segments()?;
         let (confirmation, snapshot) = (self.get_confirmation(), self.get_snapshot());
-        snapshot
-            .parts
-            .split(|part| part.get_segment().is_some())
-            .try_for_each(|parts| self.write_parts(parts, Ok))?;
+        let mut start = compute_boundary(&self.initial_state.frontier);
+        let is_buffered = |part: &Arc<Part>| part.get_segment().is_none();
+        for parts in snapshot.parts.chunk_by(|left, right| is_buffered(left) && is_buffered(right)) {
+            if is_buffered(&parts[0]) {
+                self.write_parts(start, parts, Ok)?;
+            }
+            start = parts[parts.len() - 1].end;
+        }
         // A stored confirmation that is newer stays, unless it is for entries that the index has lost.
         let stored = Confirmation::read_file(&self.directory);
         let is_newer = (confirmation.ledger_size + 1..=snapshot.get_size()).contains(&stored.ledger_size);
@@ -212,23 +278,27 @@ impl Store {
         self.remove_obsolete_files()
     }
 
-    /// Deletes the segments that another one contains, and the temporary files of killed processes.
+    /// Deletes the segments that the chain has passed without them, and the temporary files of killed processes.
     pub fn remove_obsolete_files(&self) -> Result<()> {
-        let names = self.list_file_names()?;
-        let damaged_paths = self.damaged_paths.lock().expect("no holder panics").clone();
-        let usable_names = names.iter().filter(|name| !damaged_paths.contains(&self.directory.join(name)));
-        let ranges = Vec::from_iter(usable_names.filter_map(|name| parse_segment_name(name)));
-        for name in &names {
-            let path = self.directory.join(name);
-            let is_contained = parse_segment_name(name).is_some_and(|own| {
-                ranges.iter().any(|other| *other != own && other.start <= own.start && own.end <= other.end)
-            });
-            let find_age = || path.metadata().ok()?.modified().ok()?.elapsed().ok();
-            if is_contained || (name.starts_with(TEMPORARY_PREFIX) && find_age() > Some(ORPHAN_AGE)) {
-                // A file that stays only takes space.
-                remove_file(&path).unwrap_or_else(|error| tracing::warn!("{error}"));
+        self.reload_segments()?;
+        let segments = self.list_segments();
+        let chain = select_chain(&segments, &[]);
+        let size = chain.last().map_or(0, |part| part.end.0);
+        let is_obsolete =
+            |part: &&Arc<Part>| part.start.0 < size && !chain.iter().any(|used| Arc::ptr_eq(used, part));
+        // A file that stays only takes space.
+        for segment in segments.iter().filter(is_obsolete).filter_map(|part| part.get_segment()) {
+            if segment.is_file_unchanged() {
+                remove_file(&segment.path).unwrap_or_else(|error| tracing::warn!("{error}"));
             }
         }
-        self.reload_segments()
+        for name in list_file_names(&self.directory)?.iter().filter(|name| name.starts_with(TEMPORARY_PREFIX))
+        {
+            let path = self.directory.join(name);
+            ignore_missing_file(remove_orphan(&path))
+                .unwrap_or_else(|error| tracing::debug!("cannot delete {}: {error}", path.display()));
+        }
+        // An open file keeps its space.
+        if chain.len() < segments.len() { self.reload_segments() } else { Ok(()) }
     }
 }

@@ -32,6 +32,8 @@ fn write_statement(format: StatementFormat, entry_count: u64) -> io::Result<()> 
         start_ms: TEST_TIME_MS,
         end_ms: TEST_TIME_MS + DAY_MS,
         is_final: true,
+        is_replacement: false,
+        positions: 0..u64::MAX,
         time_zone: Default::default(),
     };
     let mut writer = StatementWriter::new(format, header.clone(), tempfile::tempfile()?)?;

@@ -18,6 +18,8 @@ const BUFFER_BYTES: usize = 256 << 10;
 const ENTRY_DEPTH: usize = 3;
 const MAX_DIGIT_COUNT: usize = 18;
 const MAX_DECIMAL_COUNT: usize = 5;
+const REPLACEMENT_NOTE: &str = "REPLACEMENT: a reset of ledger time has reopened this period. This statement \
+    replaces any earlier one of it, and repeats its entries under the same NtryRef.";
 const SERVICER_NAME: &str = "Meridel";
 
 /// What differs between the versions of the schema.
@@ -277,6 +279,19 @@ fn write_totals(xml: &mut XmlWriter, summary: &StatementSummary, exponent: u8) {
     xml.close_element();
 }
 
+/// An importer drops a statement whose id it knows, so the id changes exactly when the entries can.
+fn compute_statement_digest(header: &StatementHeader) -> Hash {
+    let &StatementHeader { chain_id, bank, currency, start_ms, end_ms, ref positions, .. } = header;
+    let period = (chain_id, bank, currency, start_ms, end_ms);
+    let domain = match header {
+        // An interim statement can gain entries while ledger time stands still.
+        StatementHeader { is_final: false, .. } => "meridel/interim-statement/2",
+        StatementHeader { is_replacement: true, .. } => "meridel/replacement-statement/1",
+        _ => return Hash::digest_value("meridel/account-statement/1", &period),
+    };
+    Hash::digest_value(domain, &(period, positions.start, positions.end))
+}
+
 /// Builds the message up to its first entry. Its id and times depend on no clock and no node.
 fn build_preamble(
     schema: &Schema,
@@ -284,10 +299,8 @@ fn build_preamble(
     account: &AccountFormat,
     summary: &StatementSummary,
 ) -> io::Result<XmlWriter> {
-    let &StatementHeader { chain_id, bank, currency, start_ms, end_ms, is_final, .. } = header;
-    // A closed period keeps the id that it always had, so that an importer recognizes it.
-    let domain = if is_final { "meridel/account-statement/1" } else { "meridel/interim-statement/1" };
-    let digest = Hash::digest_value(domain, &(chain_id, bank, currency, start_ms, end_ms));
+    let &StatementHeader { start_ms, end_ms, is_final, .. } = header;
+    let digest = compute_statement_digest(header);
     let statement_id = &digest.to_string()[..32];
     let mut xml = XmlWriter::start_document(schema.message_name);
     xml.open_element("BkToCstmrStmt");
@@ -350,6 +363,9 @@ impl<W: Write> CamtWriter<W> {
         let mut entries = self.entries.into_inner()?;
         entries.rewind()?;
         io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, entries), &mut self.output)?;
+        if self.header.is_replacement {
+            xml.write_text("AddtlStmtInf", REPLACEMENT_NOTE);
+        }
         self.output.write_all(xml.finish_document().as_bytes())?;
         self.output.flush()
     }

@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, Write},
+    ops::Range,
     str::FromStr,
 };
 
@@ -52,6 +53,10 @@ pub struct StatementHeader {
     pub end_ms: u64,
     /// False if the period is still open, and `end_ms` only follows the current ledger time.
     pub is_final: bool,
+    /// Whether a reset of ledger time has added entries to the period after its end.
+    pub is_replacement: bool,
+    /// The entries of all banks in the period.
+    pub positions: Range<u64>,
     /// The zone of every date and time in the statement.
     pub time_zone: BusinessTimeZone,
 }

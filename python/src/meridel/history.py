@@ -36,7 +36,6 @@ _POLL_INTERVAL_SECONDS = 0.02
 _FRESH_READ_INTERVAL_SECONDS = 1.0
 # How far a correct ledger time can be ahead of a correct local clock.
 _MAX_TIME_LEAD_MS = 120_000
-_TIME_LIMIT_FLAG = 1 << 63
 
 
 @dataclass(frozen=True)
@@ -72,12 +71,16 @@ class FeedPage:
 
 @dataclass(frozen=True)
 class AccountStatement:
-    """`closing_balance` is an interim balance unless `is_final`."""
+    """`closing_balance` is an interim balance unless `is_final`.
+
+    `is_replacement` is true if a reset of ledger time has reopened the period, which voids earlier statements.
+    """
 
     opening_balance: int
     closing_balance: int
     movements: tuple[Movement, ...]
     is_final: bool
+    is_replacement: bool = False
 
 
 @dataclass(frozen=True)
@@ -116,7 +119,8 @@ class _View:
                     if index.size < ledger.size
                     else merkle.compute_frontier_root(index.state.frontier) == ledger.history_root
                 )
-                require(is_prefix, "invalid_proof", "the history index contradicts the certified ledger")
+                cause = "the history index contradicts the certified ledger; `meridel index` rebuilds it"
+                require(is_prefix, "invalid_proof", cause)
 
     def check_cursor(self, cursor: int) -> None:
         """The cursor of a fresh answer can be ahead of the index."""
@@ -153,9 +157,8 @@ class _View:
     def estimate_ledger_time_ms(self, end_ms: int) -> int:
         """A stale entry from the future may precede a time reset, so it does not end a period at `end_ms`."""
         limit_ms = time.time_ns() // 1_000_000 + _MAX_TIME_LEAD_MS
-        for run in self.index.state.time_runs if self.index.state else ():
-            if run.first_time_ms >= _TIME_LIMIT_FLAG and run.start == self.index.size:
-                limit_ms = min(limit_ms, run.first_time_ms - _TIME_LIMIT_FLAG)
+        if self.index.state and self.index.state.time_limit_ms is not None:
+            limit_ms = min(limit_ms, self.index.state.time_limit_ms)
         if self.is_fresh or self.time_ms < limit_ms:
             return self.time_ms
         has_ended = self.find_indexed_position(min(end_ms, limit_ms)) < self.find_indexed_position(limit_ms)
@@ -307,7 +310,14 @@ class History:
             start = view.find_indexed_position(start_ms)
             end = view.find_indexed_position(end_ms) if has_ended else view.size
             unindexed: list[Movement] = []
+            # The last position before each reset that has turned ledger time back from after the period.
+            runs = view.index.state.time_runs if view.index.state else ()
+            late_positions = [run.start - 1 for run in runs if run.previous_time_ms >= end_ms]
+            previous_ms = view.index.state.time_ms if view.index.state else 0
             for position, entry in view.read_unindexed_entries(0):
+                if entry.time_ms < end_ms <= previous_ms:
+                    late_positions.append(position - 1)
+                previous_ms = entry.time_ms
                 start = position + 1 if entry.time_ms < start_ms else start
                 end = position + 1 if has_ended and entry.time_ms < end_ms else end
                 unindexed += (
@@ -331,6 +341,7 @@ class History:
                 opening_balance + sum(movement.amount for movement in movements),
                 tuple(replace(movement, time_ms=min(movement.time_ms, last_ms)) for movement in movements),
                 has_ended and end_ms <= view.confirmed_time_ms,
+                any(position + 1 < end for position in late_positions),
             )
 
         return self._run_query(read_statement, allow_stale)

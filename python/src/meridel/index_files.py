@@ -7,16 +7,17 @@ import os
 import re
 import struct
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from . import merkle
 from .codec import decode, encode
 from .errors import MeridelError
 from .formats import Frontier
-from .primitives import I64, U64, BankId, Currency
+from .primitives import I64, U64, BankId, Currency, Hash
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 POSITION_BYTES = 6
 _BLOCK_HEADER = struct.Struct("<II")
 _RECORD_HEADER = struct.Struct("<BH")
@@ -36,23 +37,22 @@ class TimeRun:
 
     start: U64
     first_time_ms: U64
+    previous_time_ms: U64
 
 
 @dataclass(frozen=True)
 class IndexState:
     frontier: Frontier
     time_ms: U64
+    time_limit_ms: U64 | None
     time_runs: tuple[TimeRun, ...]
     balances: tuple[tuple[Currency, I64], ...]
-
-    def find_founding_time_ms(self) -> int | None:
-        """The time of the first entry distinguishes ledgers that were founded with the same genesis."""
-        return next((run.first_time_ms for run in self.time_runs if run.start == 0), None)
 
 
 @dataclass(frozen=True)
 class _Footer:
     root_offset: U64
+    start_root: Hash
     state: IndexState
 
 
@@ -70,10 +70,13 @@ def _decode_records(body: bytes) -> Iterator[bytes]:
 
 
 class _Segment:
-    def __init__(self, path: Path, descriptor: int, seed: int) -> None:
+    def __init__(self, path: Path, descriptor: int, seed: int, start: int) -> None:
         self._path, self._descriptor, self._seed = path, descriptor, seed
         trailer = self._read_bytes(8, os.fstat(descriptor).st_size - 8)
         self.footer = decode(_Footer, self._read_block(int.from_bytes(trailer, "little")))
+        frontier = self.footer.state.frontier
+        self.start = (start, self.footer.start_root)
+        self.end = (frontier.size, merkle.compute_frontier_root(frontier))
 
     def _read_bytes(self, count: int, offset: int) -> bytes:
         with contextlib.suppress(OSError, OverflowError):
@@ -132,7 +135,7 @@ def _list_ranges(directory: Path, skipped_paths: set[Path]) -> dict[Path, tuple[
     return {
         path: (int(match[1]), int(match[2]))
         for path, match in matches.items()
-        if match and path not in skipped_paths
+        if match and match[1] < match[2] and path not in skipped_paths
     }
 
 
@@ -145,16 +148,30 @@ def _read_confirmation(directory: Path) -> tuple[int, int]:
     return 0, 0
 
 
+def _select_chain(segments: Iterable[_Segment]) -> list[_Segment]:
+    """Returns the longest prefix in which each segment starts at the root at which the previous one ends.
+
+    A query compares only the last root with the ledger.
+    """
+    chains: dict[tuple[int, bytes], list[_Segment]] = {}
+    for segment in sorted(segments, key=lambda segment: segment.start, reverse=True):
+        chain = [segment, *chains.get(segment.end, [])]
+        chains[segment.start] = max(
+            chains.get(segment.start, chain), chain, key=lambda chain: (chain[-1].end[0], -len(chain))
+        )
+    return chains.get((0, merkle.compute_frontier_root(Frontier(0, ()))), [])
+
+
 @contextlib.contextmanager
 def open_snapshot(
     state_directory: Path | None, chain_id: bytes, bank: str, skipped_paths: set[Path]
 ) -> Iterator[IndexSnapshot]:
-    segments: list[_Segment] = []
+    segments: dict[Path, _Segment] = {}
     directory = state_directory and state_directory / chain_id.hex() / f"history-{FORMAT_VERSION}-{bank}"
     # It is written after its segments, so it is read before them.
     confirmation = _read_confirmation(directory) if directory else (0, 0)
     with contextlib.ExitStack() as stack:
-        size, previous_ranges = 0, None
+        previous_ranges = None
         # A merge can replace segments during a listing, so that is repeated until it is stable.
         for _ in range(_MAX_LISTING_COUNT):
             if directory is None:
@@ -163,20 +180,14 @@ def open_snapshot(
             if ranges == previous_ranges:
                 break
             previous_ranges = ranges
-            with contextlib.suppress(FileNotFoundError):
-                while candidates := [
-                    (end, start, path) for path, (start, end) in ranges.items() if start <= size < end
-                ]:
-                    end, start, path = max(candidates)
-                    seed = zlib.crc32(chain_id + encode(tuple[BankId, U64, U64], (bank, start, end)))
-                    try:
-                        file = stack.enter_context(path.open("rb"))
-                    except PermissionError as error:
-                        raise DamagedSegmentError(path, str(error)) from error
-                    segments.append(_Segment(path, file.fileno(), seed))
-                    # A query compares only the last segment's state with the ledger.
-                    first, last = segments[0].footer.state, segments[-1].footer.state
-                    if last.find_founding_time_ms() != first.find_founding_time_ms():
-                        raise DamagedSegmentError(path, "its founding is not that of the first segment")
-                    size = end
-        yield IndexSnapshot(segments, confirmation)
+            for path in ranges.keys() - segments.keys():
+                start, end = ranges[path]
+                seed = zlib.crc32(chain_id + encode(tuple[BankId, U64, U64], (bank, start, end)))
+                try:
+                    file = stack.enter_context(path.open("rb"))
+                except FileNotFoundError:
+                    continue
+                except (PermissionError, IsADirectoryError) as error:
+                    raise DamagedSegmentError(path, str(error)) from error
+                segments[path] = _Segment(path, file.fileno(), seed, start)
+        yield IndexSnapshot(_select_chain(segments.values()), confirmation)

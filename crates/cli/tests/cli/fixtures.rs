@@ -333,33 +333,28 @@ fn stored_backups_restore_a_node_that_votes() {
 }
 
 #[test]
-fn stored_indexes_answer_without_a_rebuild() {
+fn stored_indexes_are_rebuilt_and_then_deleted() {
     for scheme in SCHEMES {
         let cluster =
             StoredCluster::open(Path::new(FIXTURE_ROOT).join(format!("0.3.0-{scheme}")), SHORT_OUTAGE_MS);
         let chain_id = cluster.devnet.get_genesis().compute_chain_id();
-        let directory = format!("banks/B002ZZT0/client-state/{chain_id}/history-1-B002ZZT0");
-        let list_segments = || {
-            let entries = cluster.workspace.get_path(&directory).read_dir().unwrap().map(Result::unwrap);
-            let segments = entries.filter(|entry| entry.path().extension() == Some("segment".as_ref()));
-            Vec::from_iter(
-                segments.map(|entry| (entry.file_name(), entry.metadata().unwrap().modified().unwrap())),
-            )
-        };
-        let stored_segments = list_segments();
-        assert_eq!(stored_segments.len(), 1);
-        // Without a quorum there is no new entry, so only a rebuild would write a segment.
+        let old_directory =
+            cluster.workspace.get_path(&format!("banks/B002ZZT0/client-state/{chain_id}/history-1-B002ZZT0"));
+        // Without a node nothing replaces the old index, so it stays.
+        cluster.workspace.run_json(&format!("feed {} --allow-stale", get_config(1)));
+        assert!(old_directory.exists());
+        // The rebuild needs no quorum.
         let node = cluster.devnet.get_node(1);
         node.start().unwrap();
         node.wait_for_status(READY_TIMEOUT, |_| true).unwrap();
         cluster.check_lookup("--allow-stale");
-        assert_eq!(list_segments(), stored_segments);
         node.stop().unwrap();
 
         cluster.start_nodes();
         let report = cluster.workspace.run_json(&format!("index {} --verify", get_config(1)));
         assert_eq!(report["replaced_segment_count"], 0);
-        assert!(report["directory"].as_str().unwrap().ends_with(&directory), "{report}");
+        assert!(report["directory"].as_str().unwrap().ends_with("history-2-B002ZZT0"), "{report}");
+        assert!(!old_directory.exists());
     }
 }
 

@@ -124,7 +124,7 @@ fn state_and_index_directories_have_the_owner_of_the_bank_directory() {
     workspace.run_text(&format!("members {}", get_config(1)));
     workspace.run_text(&format!("index {}", get_config(1)));
     let chain_id = workspace.run_json(&format!("node-status {}", get_config(1)))["chain_id"].take();
-    for name in ["client-state", chain_id.as_str().unwrap(), "history-1-B002ZZT0"] {
+    for name in ["client-state", chain_id.as_str().unwrap(), "history-2-B002ZZT0"] {
         directory.push(name);
         let metadata = directory.metadata().unwrap();
         assert_eq!((metadata.uid(), metadata.mode() & 0o777), (expected_uid, 0o700), "{name}");

@@ -1,6 +1,8 @@
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
+use meridel_client::StatementQuery;
 use meridel_index::{FeedQuery, Freshness, IndexError, LookupKey, LookupQuery};
+use meridel_iso20022::StatementFormat;
 use meridel_types::{api::Request, testing::TEST_TIME_MS, *};
 
 use crate::{
@@ -116,4 +118,44 @@ async fn waiting_caller_gets_only_credits_and_a_follower_serves_other_processes(
     let (page, ()) = tokio::join!(index.wait_for_movements(query, LONG_DURATION), pay);
     assert_eq!(page.unwrap().movements, fixture.list_expected_movements(get_bank(0))[1..]);
     wait_until(|| fixture.open_index().get_size() == 2).await;
+}
+
+/// Returns the id, `is_replacement` and the bytes of a camt.053 statement, which must equal those of a scan.
+async fn write_camt_statement(fixture: &Fixture, period_ms: Range<u64>) -> (String, bool, String) {
+    let query = StatementQuery { format: StatementFormat::Camt053, ..build_statement_query(period_ms) };
+    let (index, file, mut scanned) =
+        (fixture.open_index(), tempfile::NamedTempFile::new().unwrap(), Vec::new());
+    let statement = index.write_statement(&query, Freshness::Fresh, file.reopen().unwrap()).await.unwrap();
+    assert_eq!(index.get_client().write_statement(&query, &mut scanned).await.unwrap(), statement);
+    let xml = std::fs::read_to_string(file.path()).unwrap();
+    assert_eq!((xml.as_bytes(), xml.contains("REPLACEMENT")), (&scanned[..], statement.is_replacement));
+    (xml.split("MsgId>").nth(1).unwrap().into(), statement.is_replacement, xml)
+}
+
+#[tokio::test]
+async fn only_a_statement_that_a_reset_has_reopened_gets_a_new_id() {
+    let (fixture, start_ms) = (Fixture::start(0).await, TEST_TIME_MS + 1000);
+    let pay_at_time = |offset_ms: u64| {
+        fixture.cluster.lock_state().ledger.time_ms = start_ms + offset_ms;
+        fixture.pay_own_bank(&offset_ms.to_string(), &[5]);
+    };
+    let write_statement =
+        |offset_ms| write_camt_statement(&fixture, start_ms + offset_ms..start_ms + offset_ms + 1000);
+    [100, 1100, 5000].into_iter().for_each(pay_at_time);
+    let (closed, mut ids) = (write_statement(0).await, vec![write_statement(1000).await.0]);
+    for offset_ms in [1200, 1300] {
+        let action = MotionAction::ResetTime { from_ms: fixture.get_time_ms(), to_ms: start_ms + offset_ms };
+        fixture.cluster.lock_state().ledger.pass_motion(action);
+        [offset_ms, 5000 + offset_ms].into_iter().for_each(pay_at_time);
+        let (id, is_replacement, _) = write_statement(1000).await;
+        assert!(is_replacement && !ids.contains(&id), "{id} after the reset to {offset_ms}");
+        ids.push(id);
+        assert_eq!(write_statement(0).await, closed);
+    }
+    pay_at_time(9000);
+    assert_eq!((write_statement(1000).await.0, write_statement(6000).await.1), (ids[2].clone(), false));
+
+    let interim_id = write_statement(9000).await.0;
+    fixture.pay_own_bank("same-time", &[5]);
+    assert_ne!(write_statement(9000).await.0, interim_id);
 }

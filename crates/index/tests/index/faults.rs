@@ -212,8 +212,9 @@ async fn answer_without_a_quorum_is_given_only_on_request_and_is_never_complete(
 }
 
 #[tokio::test]
-async fn index_of_another_history_with_the_same_genesis_is_refused() {
-    for entry_count in [1, 2, 3] {
+async fn index_of_another_history_with_the_same_genesis_is_refused_and_rebuilt() {
+    for (entry_count, query_kind) in itertools::iproduct!([1, 2, 3], ["lookup", "wait", "feed", "statement"])
+    {
         let fixture = Fixture::start(0).await;
         let empty_ledger = fixture.cluster.lock_state().ledger.clone();
         (1..=2).for_each(|amount| fixture.pay_own_bank("old", &[amount]));
@@ -221,30 +222,70 @@ async fn index_of_another_history_with_the_same_genesis_is_refused() {
         index.update_index(Freshness::Fresh).await.unwrap();
         fixture.cluster.lock_state().ledger = empty_ledger;
         (1..=entry_count).for_each(|amount| fixture.pay_own_bank("new", &[amount]));
-        let query = LookupQuery::new(LookupKey::BatchId("new".into()));
-        let lookup_error = index.find_transfers(&query, Freshness::Fresh).await.unwrap_err();
-        let query = FeedQuery { limit: 1, ..FeedQuery::new(get_bank(0), 0) };
-        let wait_error = index.wait_for_movements(query, LONG_DURATION).await.unwrap_err();
-        for error in [lookup_error, wait_error, index.read_feed(query, Freshness::Fresh).await.unwrap_err()] {
-            assert!(matches!(error, IndexError::Diverged { .. }), "{error}");
-        }
+        let lookup = LookupQuery::new(LookupKey::BatchId("new".into()));
+        let feed = FeedQuery { limit: 1, ..FeedQuery::new(get_bank(0), 0) };
+        let statement = build_statement_query(0..u64::MAX);
+        let error = match query_kind {
+            "lookup" => index.find_transfers(&lookup, Freshness::Fresh).await.unwrap_err(),
+            "wait" => index.wait_for_movements(feed, LONG_DURATION).await.unwrap_err(),
+            "feed" => index.read_feed(feed, Freshness::Fresh).await.unwrap_err(),
+            _ => index.write_statement(&statement, Freshness::Fresh, std::io::sink()).await.unwrap_err(),
+        };
+        assert!(matches!(error, IndexError::Diverged { .. }), "{error}");
+        let page = index.find_transfers(&lookup, Freshness::Fresh).await.unwrap();
+        assert_eq!(page.transfers.len() as u64, entry_count);
+        fixture.check_feed(&index).await;
     }
 }
 
 #[tokio::test]
-async fn follower_rebuilds_a_deleted_index_of_another_history() {
-    let fixture = Fixture::start(0).await;
-    let empty_ledger = fixture.cluster.lock_state().ledger.clone();
-    fixture.pay_own_bank("old", &[1]);
-    let index = fixture.open_index();
-    index.update_index(Freshness::Fresh).await.unwrap();
+async fn follower_rebuilds_an_index_of_another_history() {
+    for is_deleted in [true, false] {
+        let fixture = Fixture::start(0).await;
+        let empty_ledger = fixture.cluster.lock_state().ledger.clone();
+        fixture.pay_own_bank("old", &[1]);
+        let index = fixture.open_index();
+        index.update_index(Freshness::Fresh).await.unwrap();
+        index.save_records().await.unwrap();
+        fixture.cluster.lock_state().ledger = empty_ledger;
+        (1..=3).for_each(|number| fixture.pay_own_bank(&format!("new-{number}"), &[1]));
+        if is_deleted {
+            fs::remove_dir_all(index.get_status().directory).unwrap();
+        }
+        tokio::spawn(index.clone().follow_ledger());
+        wait_until(|| index.get_size() == 3).await;
+        fixture.check_feed(&index).await;
+    }
+}
+
+#[tokio::test]
+async fn writer_continues_the_segment_of_another_process_that_ends_inside_its_page() {
+    let mut fixture = Fixture::start(0).await;
+    let (first, second) = (fixture.open_index(), fixture.open_index());
+    for (index, entry_count) in [(&first, 4), (&second, 5)] {
+        fixture.add_entries(entry_count);
+        index.update_index(Freshness::Fresh).await.unwrap();
+    }
+    first.save_records().await.unwrap();
+    second.save_records().await.unwrap();
+    let reopened = fixture.open_index();
+    assert_eq!((reopened.get_size(), reopened.get_status().segment_count), (9, 2));
+    fixture.check_feed(&reopened).await;
+    fixture.check_lookups(&reopened).await;
+}
+
+#[tokio::test]
+async fn only_its_lock_protects_a_temporary_file_whatever_its_time() {
+    let mut fixture = Fixture::start(0).await;
+    let index = create_segments(&mut fixture).await;
+    let [active_path, orphan_path] =
+        ["temporary-active", "temporary-orphan"].map(|name| index.get_status().directory.join(name));
+    let active_file = fs::File::create(&active_path).unwrap();
+    active_file.lock().unwrap();
+    active_file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    fs::write(&orphan_path, []).unwrap();
     index.save_records().await.unwrap();
-    fixture.cluster.lock_state().ledger = empty_ledger;
-    (1..=3).for_each(|number| fixture.pay_own_bank(&format!("new-{number}"), &[1]));
-    fs::remove_dir_all(index.get_status().directory).unwrap();
-    tokio::spawn(index.clone().follow_ledger());
-    wait_until(|| index.get_size() == 3).await;
-    fixture.check_feed(&index).await;
+    assert_eq!((active_path.exists(), orphan_path.exists()), (true, false));
 }
 
 #[tokio::test]

@@ -3,8 +3,12 @@
 use std::{fs, path::PathBuf};
 
 use meridel_index::{FeedQuery, Freshness, HistoryIndex, IndexError, LookupKey, LookupQuery};
+use meridel_types::api::Request;
 
-use crate::{Fixture, build_statement_query, mock_node::get_bank};
+use crate::{
+    Fixture,
+    mock_node::{Reply, get_bank},
+};
 
 /// Adds one entry for each of `batch_ids`, and returns an index that has saved them as one segment.
 async fn index_payments(fixture: &Fixture, batch_ids: &[&str]) -> HistoryIndex {
@@ -37,22 +41,19 @@ async fn count_transfers(index: &HistoryIndex, batch_id: &str) -> Result<usize, 
 }
 
 #[tokio::test]
-async fn first_segment_of_an_earlier_founding_is_refused() {
-    // The old segment ends at the start of the last new one, or overlaps it.
-    for old_batch_ids in [&["old-0"][..], &["old-0", "old-1"]] {
+async fn first_segment_of_an_earlier_founding_is_replaced() {
+    // The old segment replaces the first new one, or lies beside a longer chain.
+    for (old_batch_ids, expected) in [(&["old-0"][..], None), (&["old-0", "old-1"], Some(1))] {
         let fixture = Fixture::start(0).await;
         let (_, path, content) = discard_history(&fixture, &[old_batch_ids]).await;
         index_payments(&fixture, &["new-0"]).await;
         index_payments(&fixture, &["new-1", "new-2"]).await;
         fs::write(path, content).unwrap();
-        let (index, query) = (fixture.open_index(), build_statement_query(0..u64::MAX));
-        for error in [
-            count_transfers(&index, "new-0").await.unwrap_err(),
-            index.read_feed(FeedQuery::new(get_bank(0), 0), Freshness::Fresh).await.unwrap_err(),
-            index.write_statement(&query, Freshness::Fresh, std::io::sink()).await.unwrap_err(),
-        ] {
-            assert!(matches!(error, IndexError::Diverged { .. }), "{error}");
-        }
+        assert_eq!(count_transfers(&fixture.open_index(), "new-0").await.ok(), expected);
+        let index = fixture.open_index();
+        assert_eq!(count_transfers(&index, "new-0").await.unwrap(), 1);
+        fixture.check_feed(&index).await;
+        fixture.check_statement(&index, 0..u64::MAX).await;
     }
 }
 
@@ -67,6 +68,7 @@ async fn later_segment_of_an_earlier_founding_is_replaced() {
     let index = fixture.open_index();
     assert_eq!(count_transfers(&index, "new-1").await.unwrap(), 1);
     fixture.check_feed(&index).await;
+    index.save_records().await.unwrap();
     assert_eq!((index.get_status().segment_count, path.exists()), (3, false));
 }
 
@@ -100,9 +102,60 @@ async fn verification_finds_a_segment_of_a_fork() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a fresh lookup lacks a payment")]
-async fn known_issue_a_segment_of_a_fork_hides_entries() {
+async fn segment_of_a_fork_hides_no_entry_and_is_replaced() {
     let fixture = insert_segment_of_a_fork().await;
-    let result = count_transfers(&fixture.open_index(), "new-1").await;
-    assert!(!matches!(result, Ok(0)), "a fresh lookup lacks a payment");
+    let index = fixture.open_index();
+    let error = count_transfers(&index, "new-1").await.unwrap_err();
+    assert!(matches!(error, IndexError::Diverged { .. }), "{error}");
+    assert_eq!(index.get_size(), 1);
+    assert_eq!(count_transfers(&index, "new-1").await.unwrap(), 1);
+    index.save_records().await.unwrap();
+    let reopened = fixture.open_index();
+    assert_eq!(reopened.get_size(), 3);
+    fixture.check_feed(&reopened).await;
+}
+
+#[tokio::test]
+async fn segment_of_a_fork_that_contains_a_range_of_the_chain_deletes_none_of_it() {
+    let fixture = Fixture::start(0).await;
+    index_payments(&fixture, &["shared"]).await;
+    let (_, path, content) = discard_history(&fixture, &[&["old-1", "old-2"]]).await;
+    for batch_ids in [&[][..], &["new-1"], &["new-2", "new-3"]] {
+        index_payments(&fixture, batch_ids).await;
+    }
+    fs::write(&path, content).unwrap();
+    fixture.open_index().save_records().await.unwrap();
+    let index = fixture.open_index();
+    assert_eq!((index.get_size(), path.exists()), (4, false));
+    fixture.check_feed(&index).await;
+}
+
+#[tokio::test]
+async fn node_with_another_history_makes_the_index_delete_nothing() {
+    let fixture = Fixture::start(0).await;
+    let current_ledger = fixture.cluster.lock_state().ledger.clone();
+    ["other-0", "other-1"].iter().for_each(|batch_id| fixture.pay_own_bank(batch_id, &[1]));
+    let mut other_ledger = std::mem::replace(&mut fixture.cluster.lock_state().ledger, current_ledger);
+    let index = index_payments(&fixture, &["current"]).await;
+    fixture.cluster.set_behavior(0, move |ledger, request| match request {
+        Request::GetHistory { .. } => Reply::Respond(other_ledger.answer_request(request)),
+        _ => Reply::Respond(ledger.answer_request(request)),
+    });
+    let error = index.read_feed(FeedQuery::new(get_bank(0), 0), Freshness::AllowStale).await.unwrap_err();
+    assert!(matches!(error, IndexError::Diverged { .. }), "{error}");
+    assert_eq!(fixture.open_index().get_size(), 1);
+}
+
+#[tokio::test]
+async fn longer_fork_behind_a_gap_hides_no_entry() {
+    let fixture = Fixture::start(0).await;
+    index_payments(&fixture, &["shared"]).await;
+    let (_, path, content) = discard_history(&fixture, &[&["old-1", "old-2"]]).await;
+    fixture.pay_own_bank("new-1", &[1]);
+    fs::create_dir(path.parent().unwrap()).unwrap();
+    fs::write(path, content).unwrap();
+    let index = fixture.open_index();
+    let error = count_transfers(&index, "new-1").await.unwrap_err();
+    assert!(matches!(error, IndexError::Diverged { .. }), "{error}");
+    assert_eq!(count_transfers(&index, "new-1").await.unwrap(), 1);
 }

@@ -77,6 +77,8 @@ pub fn build_header() -> StatementHeader {
         start_ms,
         end_ms: start_ms + DAY_MS,
         is_final: true,
+        is_replacement: false,
+        positions: 0..u64::MAX,
         time_zone: Default::default(),
     }
 }
