@@ -73,7 +73,7 @@ class FeedPage:
 class AccountStatement:
     """`closing_balance` is an interim balance unless `is_final`.
 
-    `is_replacement` is true if a reset of ledger time has reopened the period, which voids earlier statements.
+    `is_replacement` is true if a reset of ledger time has reopened the period. Earlier statements are void.
     """
 
     opening_balance: int
