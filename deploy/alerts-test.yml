@@ -80,6 +80,7 @@ tests:
     input_series:
       - { series: 'meridel_connected_voters', values: 31x19 }
       - { series: 'meridel_available_voters', values: 24x9 23x9 }
+      - { series: 'meridel_quorum_lost', values: 0x9 1x9 }
       - { series: 'meridel_quorum', values: 24x19 }
     alert_rule_test:
       - { alertname: MeridelQuorumUnreachable, eval_time: 9m }
@@ -89,6 +90,28 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: "Only 23 voters can vote, fewer than a quorum."
+  # Blocks commit, although fewer than a quorum seem able to vote.
+  - interval: 1m
+    input_series:
+      - { series: 'meridel_available_voters', values: 23x9 }
+      - { series: 'meridel_quorum', values: 24x9 }
+      - { series: 'meridel_quorum_lost', values: 0x9 }
+      - { series: 'meridel_wrong_clock_offset_seconds{member="B006ZZT0"}', values: -600x9 }
+      - { series: 'meridel_wrong_clock_offset_seconds{member="B005ZZT0"}', values: 0x9 }
+    alert_rule_test:
+      - { alertname: MeridelQuorumUnreachable, eval_time: 9m }
+      - alertname: MeridelQuorumAtRisk
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "One more voter failure stops progress."
+      - alertname: MeridelVoterClockSkew
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { severity: warning, member: B006ZZT0 }
+            exp_annotations:
+              summary: "The clock of B006ZZT0 differs by -600 s from the voters' median. Its bank must correct it."
   - interval: 1m
     input_series:
       - { series: 'meridel_available_voters', values: 25x9 24x9 }

@@ -37,13 +37,13 @@ groups:
         annotations:
           summary: "A member lost its vote in the last 15 minutes."
       - alert: MeridelQuorumUnreachable
-        expr: meridel_available_voters < meridel_quorum
+        expr: meridel_available_voters and meridel_quorum_lost == 1
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: "Only {{ $value }} voters can vote, fewer than a quorum."
       - alert: MeridelQuorumAtRisk
-        expr: meridel_available_voters == meridel_quorum
+        expr: meridel_available_voters <= meridel_quorum unless meridel_quorum_lost == 1
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -116,6 +116,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The clocks of the node and of Prometheus differ by more than 2 s."
+      - alert: MeridelVoterClockSkew
+        expr: meridel_wrong_clock_offset_seconds != 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.member }} differs by {{ $value }} s from the voters' median. Its bank must correct it."
       - alert: MeridelLedgerTimeAhead
         expr: meridel_ledger_time_seconds - timestamp(meridel_ledger_time_seconds) > 60
         for: 1m

@@ -92,6 +92,22 @@ paths:
       responses:
         "200": { description: An RFC 9162 consistency proof., content: { application/json: { schema: { $ref: "#/components/schemas/Hashes" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/consistency-check:
+    get:
+      operationId: checkConsistency
+      summary: Tells whether the node's consistency proof links two history roots. The answer itself proves nothing.
+      parameters:
+        - { name: old_size, in: query, required: true, schema: { $ref: "#/components/schemas/Unsigned" } }
+        - { name: old_root, in: query, required: true, schema: { $ref: "#/components/schemas/Hash" } }
+        - { name: new_size, in: query, required: true, schema: { $ref: "#/components/schemas/Unsigned" } }
+        - { name: new_root, in: query, required: true, schema: { $ref: "#/components/schemas/Hash" } }
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { type: object, additionalProperties: false, required: [is_consistent], properties: { is_consistent: { type: boolean } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/genesis:
     get:
       operationId: getGenesis
@@ -109,7 +125,7 @@ paths:
   /v1/overview:
     get:
       operationId: getOverview
-      summary: Returns the node status with its problems as text. If nothing has committed for 5 s, it starts a read, which reveals a stall.
+      summary: Returns the node status with its problems as text. If nothing has committed for 1.5 s, it starts a read, which reveals a stall.
       responses:
         "200": { description: The overview., content: { application/json: { schema: { $ref: "#/components/schemas/Overview" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -1026,7 +1042,7 @@ components:
       additionalProperties: false
       required: [name, is_critical, title, reason, next_step]
       properties:
-        name: { type: string, enum: [halted, quorum_unreachable, quorum_at_risk, ledger_stalled, ledger_time_ahead, allowance_used, bank_excluded, clock_skew, node_not_ready, disk_space_low] }
+        name: { type: string, enum: [halted, quorum_unreachable, quorum_at_risk, ledger_stalled, ledger_time_ahead, allowance_used, bank_excluded, clock_skew, voter_clock_skew, node_not_ready, disk_space_low] }
         is_critical: { type: boolean }
         title: { type: string }
         reason: { type: string }
@@ -1034,13 +1050,14 @@ components:
     Overview:
       type: object
       additionalProperties: false
-      required: [name, currencies, halt_reason, next_step, available_voter_count, waiting_entry_count, problems, status]
+      required: [name, currencies, halt_reason, next_step, available_voter_count, unavailable_voters, waiting_entry_count, problems, status]
       properties:
         name: { type: string }
         currencies: { type: array, items: { $ref: "#/components/schemas/CurrencyDefinition" } }
         halt_reason: { oneOf: [{ type: string }, { type: "null" }] }
         next_step: { oneOf: [{ type: string }, { type: "null" }] }
         available_voter_count: { type: integer, minimum: 0 }
+        unavailable_voters: { type: object, additionalProperties: { type: string }, description: "The cause as text, by BIC." }
         waiting_entry_count: { type: integer, minimum: 0, description: The status's mempool_count without the reads. }
         problems: { type: array, items: { $ref: "#/components/schemas/Problem" } }
         status: { $ref: "#/components/schemas/NodeStatus" }

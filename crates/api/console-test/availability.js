@@ -2,17 +2,16 @@
 // No client submits anything, so the console must find the stall by itself.
 
 import assert from "node:assert/strict";
-import { CLIENT_CONFIG } from "./harness.js";
 
 const EMPTIED_BANKS = ["B006ZZT0", "B007ZZT0"];
 
 /** Checks that the metrics and `doctor` agree with the page. */
-async function checkAgreement(cluster, { origin }, { availableCount, isStalled, quorumLevel }) {
-  const metrics = await (await fetch(`${origin}/metrics`)).text();
+async function checkAgreement(cluster, ui, { availableCount, isStalled, quorumLevel }) {
+  const metrics = await ui.fetchMetrics();
   assert.match(metrics, new RegExp(`^meridel_available_voters ${availableCount}(\\.0)?$`, "m"));
   assert.match(metrics, new RegExp(`^meridel_stalled ${Number(isStalled)}(\\.0)?$`, "m"));
-  const { stdout } = await cluster.runMeridel("doctor", ...CLIENT_CONFIG, "--json").catch((error) => error);
-  const { quorum, progress } = Object.fromEntries(JSON.parse(stdout).checks.map((check) => [check.name, check]));
+  assert.match(metrics, new RegExp(`^meridel_quorum_lost ${Number(quorumLevel === "error")}(\\.0)?$`, "m"));
+  const { quorum, progress } = await cluster.fetchDoctorChecks();
   assert.deepEqual([quorum.level, progress.level], [quorumLevel, isStalled ? "error" : "ok"]);
   assert.match(quorum.detail, new RegExp(`${availableCount} of 7 voters can vote`));
 }

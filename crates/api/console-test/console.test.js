@@ -4,9 +4,12 @@ import { execFileSync } from "node:child_process";
 import { chromium, firefox } from "playwright-core";
 import { testAvailability } from "./availability.js";
 import { testEntries } from "./entries.js";
+import { testWithheldVotes, testWrongClocks } from "./faulty-voters.js";
 import { runScenario } from "./harness.js";
+import { testInteraction } from "./interaction.js";
 import { testLedgerChange } from "./ledger-change.js";
 import { testOperator } from "./operator.js";
+import { testRestore } from "./restore.js";
 import { testTruthfulness } from "./truthfulness.js";
 
 const CHROMIUM_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--disable-background-networking"];
@@ -19,11 +22,22 @@ const LAUNCHERS = {
   // This channel drives an unpatched Firefox through WebDriver BiDi.
   firefox: () => firefox.launch({ executablePath: findProgram("firefox-esr"), channel: "moz-firefox", firefoxUserPrefs: FIREFOX_PREFERENCES }),
 };
-const SCENARIOS = [[7, testAvailability], [5, testEntries], [4, testLedgerChange], [5, testOperator], [4, testTruthfulness]];
+/** The voter count, the scenario, and the fault bound unless it is 1. */
+const SCENARIOS = [
+  [7, testAvailability],
+  [5, testEntries],
+  [9, testInteraction, 2],
+  [4, testLedgerChange],
+  [5, testOperator],
+  [4, testRestore],
+  [4, testTruthfulness],
+  [7, testWithheldVotes],
+  [7, testWrongClocks],
+];
 
 // Each scenario has its own browser, because only one page of a Firefox has the keyboard's focus.
 const runs = Object.entries(LAUNCHERS).flatMap(([browserName, launch]) =>
-  SCENARIOS.map(([voterCount, scenario]) => ({ name: `${browserName}-${scenario.name}`, browserName, launch, voterCount, scenario })),
+  SCENARIOS.map(([voterCount, scenario, faultBound]) => ({ name: `${browserName}-${scenario.name}`, browserName, launch, voterCount, faultBound, scenario })),
 );
 const selectedRuns = runs.filter(({ name }) => name.match(process.env.CONSOLE_TEST_FILTER ?? ""));
 const results = await Promise.allSettled(selectedRuns.map(runScenario));

@@ -6,9 +6,17 @@ import { CLIENT_CONFIG, OPERATOR_TOKEN_PATH } from "./harness.js";
 const MARKUP = "<img src=x onerror=alert(1)>";
 
 async function testPayments(cluster, ui) {
-  await cluster.submitBatch(MARKUP, [`B002ZZT0,EUR,1250.05,${MARKUP}`, "B003ZZT0,JPY,999999999999999999,INV-2"]);
-  await ui.waitForText("#rate", /^(?!0 )[\d.]+ entries\/s$/);
-  await ui.waitForText("#latency", /^p50 [\d.,]+ ms · p99 [\d.,]+ ms$/);
+  // A client that waits long also asks another node, and the page's node then measures no latency.
+  const [configPath, { stream }] = [CLIENT_CONFIG[1], cluster.nodes.get("B001ZZT0").addresses];
+  const config = cluster.readFile(configPath);
+  cluster.writeFile(configPath, `${config}\n[[nodes]]\nbank = "B001ZZT0"\nstream = "${stream}"\n`);
+  await ui.waitForText("#rate", /^0 entries/);
+  await Promise.all([
+    ui.waitForText("#rate", /^(?!0 )[\d.]+ entries\/s$/),
+    ui.waitForText("#latency", /^p50 [\d.,]+ ms · p99 [\d.,]+ ms$/),
+    cluster.submitBatch(MARKUP, [`B002ZZT0,EUR,1250.05,${MARKUP}`, "B003ZZT0,JPY,999999999999999999,INV-2"]),
+  ]);
+  cluster.writeFile(configPath, config);
   await ui.lookUpReceipt(MARKUP, "b001zzt0xxx", `Batch of B001ZZT0 ${MARKUP} 1 of 2 settled`);
   await ui.waitForText("#receipt tr:nth-child(2)", "999,999,999,999,999,999 JPYINV-2");
   await ui.waitForText("#receipt tr:nth-child(3)", /1,250.05 EUR<img.*settled$/);

@@ -3,34 +3,56 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join, resolve } from "node:path";
+import { dirname, join, resolve } from "node:path";
 import { setTimeout } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
 export const CLIENT_CONFIG = ["--config", "banks/B001ZZT0/client.toml"];
 export const OPERATOR_TOKEN_PATH = "banks/B001ZZT0/keys/operator.token";
 export const GENESIS = ["--genesis", "genesis.json"];
 export const PHONE_VIEWPORT = { width: 390, height: 800 };
+const CLOCK_SOURCE_PATH = fileURLToPath(new URL("../../devnet/src/shifted-clock.c", import.meta.url));
 const TIMEOUT_MS = 60_000;
 const DESKTOP_VIEWPORT = { width: 1280, height: 800 };
 
 const [program, screenshotDirectory] = process.argv.slice(2).map((path) => resolve(path));
+const labProgram = join(dirname(program), "meridel-lab");
+
+async function waitUntil(condition) {
+  const deadlineMs = performance.now() + TIMEOUT_MS;
+  while (!(await condition())) {
+    assert.ok(performance.now() < deadlineMs, `still false after ${TIMEOUT_MS} ms: ${condition}`);
+    await setTimeout(100);
+  }
+}
+
+/** A zombie that its parent has not reaped yet has only one thread, and holds no file or port. */
+function isRunning(pid) {
+  try {
+    return readdirSync(`/proc/${pid}/task`).length > 1 || !/^State:\s+Z/m.test(readFileSync(`/proc/${pid}/status`, "utf8"));
+  } catch {
+    return false;
+  }
+}
 
 export class Cluster {
   directory = mkdtempSync(join(tmpdir(), "meridel-console-"));
   children = [];
 
-  async start(voterCount) {
-    const devnet = this.spawnMeridel("devnet", "--directory", ".", "--voters", String(voterCount), "--fault-bound", "1", "--json");
+  async start(voterCount, faultBound = 1) {
+    const devnet = this.spawnMeridel("devnet", "--directory", ".", "--voters", String(voterCount), "--fault-bound", String(faultBound), "--json");
     let output = "";
     for await (const chunk of devnet.stdout.iterator({ destroyOnReturn: false })) if (/^(\{.*)?\}\n$/m.test((output += chunk))) break;
     this.nodes = new Map(JSON.parse(output).nodes.map((node) => [node.bank, node]));
   }
 
-  spawnMeridel(...words) {
-    const child = spawn(program, words, { cwd: this.directory, stdio: ["ignore", "pipe", "ignore"] });
+  spawnMeridel = (...words) => this.spawnProgram(program, words);
+
+  spawnProgram(path, words, environment = {}) {
+    const child = spawn(path, words, { cwd: this.directory, stdio: ["ignore", "pipe", "ignore"], env: { ...process.env, ...environment } });
     this.children.push({ child, exit: once(child, "exit") });
     return child;
   }
@@ -41,8 +63,33 @@ export class Cluster {
   signalNode = (bank, signal) => process.kill(this.nodes.get(bank).pid, signal);
 
   /** The node must have exited. */
-  startNode(bank) {
-    this.nodes.get(bank).pid = this.spawnMeridel("node", "--config", `banks/${bank}/node.toml`).pid;
+  startNode(bank, environment) {
+    this.nodes.get(bank).pid = this.spawnProgram(program, ["node", "--config", `banks/${bank}/node.toml`], environment).pid;
+  }
+
+  /** Starts a node that applies the faults in the file link-faults.json beside its configuration. */
+  startLabNode(bank) {
+    assert.ok(existsSync(labProgram), `${labProgram} is not built`);
+    this.nodes.get(bank).pid = this.spawnProgram(labProgram, ["node", "--config", `banks/${bank}/node.toml`, "--link-proxy"]).pid;
+  }
+
+  buildClockLibrary = () => promisify(execFile)("cc", ["-shared", "-fPIC", "-o", "shifted-clock.so", CLOCK_SOURCE_PATH], { cwd: this.directory });
+
+  /** Returns the environment of a process whose wall clock is `offsetS` ahead. It needs `buildClockLibrary`. */
+  getClockEnvironment = (offsetS) => ({ LD_PRELOAD: join(this.directory, "shifted-clock.so"), MERIDEL_TEST_CLOCK_OFFSET_S: String(offsetS) });
+
+  /** Returns once the nodes have exited. */
+  async stopNodes(banks) {
+    for (const bank of banks) this.signalNode(bank, "SIGTERM");
+    await waitUntil(() => banks.every((bank) => !isRunning(this.nodes.get(bank).pid)));
+  }
+
+  waitForNodes = (banks) =>
+    Promise.all(banks.map((bank) => this.runMeridel("node-status", "--config", `banks/${bank}/client.toml`, "--wait", "--timeout-s", "60")));
+
+  async fetchDoctorChecks() {
+    const { stdout } = await this.runMeridel("doctor", ...CLIENT_CONFIG, "--json").catch((error) => error);
+    return Object.fromEntries(JSON.parse(stdout).checks.map((check) => [check.name, check]));
   }
 
   deleteData = (bank) => rmSync(join(this.directory, "banks", bank, "data"), { recursive: true });
@@ -132,12 +179,22 @@ class ConsolePage {
     return this.waitUntil(() => this.page.evaluate(hasCount, expectedCount));
   }
 
-  async waitUntil(condition) {
-    const deadlineMs = performance.now() + TIMEOUT_MS;
-    while (!(await condition())) {
-      assert.ok(performance.now() < deadlineMs, `still false after ${TIMEOUT_MS} ms: ${condition}`);
-      await setTimeout(100);
-    }
+  /** WebDriver BiDi cannot emulate a touch screen's media features. */
+  emulateTouchScreen = () => this.page.evaluate(() => void (window.matchMedia = (query) => ({ matches: query === "(any-pointer: coarse)" })));
+
+  waitUntil = waitUntil;
+  fetchOverview = async () => (await fetch(`${this.origin}/v1/overview`)).json();
+  fetchMetrics = async () => (await fetch(`${this.origin}/metrics`)).text();
+
+  /** Checks that the focused element has an outline, and that nothing covers or clips it. */
+  async checkVisibleFocus(selector) {
+    const describeFocus = (selector) => {
+      const element = document.activeElement;
+      const { x, y, width, height } = element.getBoundingClientRect();
+      const isOnScreen = element.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+      return { isExpected: element.matches(selector), isOnScreen, outline: getComputedStyle(element).outlineStyle };
+    };
+    assert.deepEqual(await this.page.evaluate(describeFocus, selector), { isExpected: true, isOnScreen: true, outline: "solid" });
   }
 
   /** Checks that `text` is on the screen at the end of the page, and that the keyboard leads from there to the banners. */
@@ -172,11 +229,11 @@ class ConsolePage {
 }
 
 /** Runs `scenario(cluster, consolePage)`, and fails if the page throws, violates its policy or requests another origin. */
-export async function runScenario({ name, browserName, launch, voterCount, scenario }) {
+export async function runScenario({ name, browserName, launch, voterCount, faultBound, scenario }) {
   const [browser, cluster, startMs] = [await launch(), new Cluster(), performance.now()];
   const page = await browser.newPage({ viewport: DESKTOP_VIEWPORT });
   try {
-    await cluster.start(voterCount);
+    await cluster.start(voterCount, faultBound);
     const origin = `http://${cluster.nodes.get("B001ZZT0").addresses.http}`;
     const errors = [];
     page.setDefaultTimeout(TIMEOUT_MS);

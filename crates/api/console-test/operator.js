@@ -32,9 +32,8 @@ async function testMovingList(cluster, ui) {
   await checkHeldList(cluster, ui, "second", "third", () => page.keyboard.press("Enter"));
   await ui.waitForText(FIRST_ENTRY, "third");
 
-  // WebDriver BiDi cannot emulate a touch screen's media features.
   await page.setViewportSize(PHONE_VIEWPORT);
-  await page.evaluate(() => void (window.matchMedia = (query) => ({ matches: query === "(any-pointer: coarse)" })));
+  await ui.emulateTouchScreen();
   await checkHeldList(cluster, ui, "third", "fourth", () => page.click(FIRST_ENTRY));
   await page.click("#show-newest");
   await ui.waitForText(FIRST_ENTRY, "fourth");
@@ -60,7 +59,7 @@ async function testFlagsAndSignOut(cluster, ui) {
   assert.equal((await ui.page.waitForRequest("**/v1/overview")).headers().authorization, undefined);
 }
 
-/** Voters that report `voting` and sign nothing raise no problem for 10 s, so the answer is a real one with an old commit. */
+/** Only a page that has not refreshed for seconds sees an old commit without a stall, so the answer is a real one with another age. */
 async function testOverdueCommit(ui) {
   await ui.waitForGreenMarks(5);
   const overview = await (await fetch(`${ui.origin}/v1/overview`)).json();

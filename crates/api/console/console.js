@@ -5,13 +5,13 @@ import { renderActivity } from "./charts.js";
 import { createElement, createNote, formatDuration, formatName, formatNumber, formatTime, getElement, setChildren, setText } from "./dom.js";
 import { createEntryList, setCurrencies } from "./entries.js";
 import { renderFlags } from "./flags.js";
-import { clearHistory, history, refreshHistory } from "./history.js";
-import { showMoreTransfers, showReceipt } from "./lookup.js";
+import { History, isHistoryExtended } from "./history.js";
+import { clearReceipt, showMoreTransfers, showReceipt } from "./lookup.js";
 import { renderMembers } from "./members.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 const HISTORY_INTERVAL_MS = 2000;
-/** After 5 s without a commit, the next refresh makes the node start a read. */
+/** An idle ledger commits too, because a refresh then makes the node start a read. */
 const MAX_COMMIT_AGE_MS = 7500;
 
 /** The node's last answer, and its time by the browser's clock. */
@@ -20,19 +20,25 @@ let answerTimeMs = 0;
 /** The ledger's size as the list of recent entries shows it. */
 let listedSize = 0;
 let selectedBank = null;
-/** Set if the node may have started from another disk since the history was loaded. */
-let isHistoryOutdated = false;
+/** Every entry on the page is in the history that `overview.status.history_root` identifies. */
+let history = new History();
+let overviewRefresh = Promise.resolve();
+
+const TOKEN_CHECK_FAILURE = "The node could not check the token. Try again.";
+const describeSession = () => (session.role ? `Signed in with the ${session.role} token.` : "");
 
 function renderFigures({ status, available_voter_count, waiting_entry_count }) {
   const margin = available_voter_count - status.quorum;
   setText("epoch", formatNumber(status.epoch));
+  const hasProblem = (problemName) => overview.problems.some(({ name }) => name === problemName);
   setText("view", `view ${formatNumber(status.view)} · ${status.leader} leads`);
   setText("voter-count", status.voter_count);
-  setText("available-count", `${available_voter_count} can vote · ${status.excluded.length} excluded`);
+  setText("available-count", `${available_voter_count} ${margin >= 0 && hasProblem("ledger_stalled") ? "claim to" : "can"} vote · ${status.excluded.length} excluded`);
   setText("fault-bound", status.fault_bound);
-  setText("quorum", status.quorum, margin < 0 ? "danger" : "");
-  if (margin < 0) setText("quorum-margin", `${-margin} more needed`, "detail danger");
-  else if (overview.problems.some(({ name }) => name === "ledger_stalled")) setText("quorum-margin", "nothing commits", "detail danger");
+  const tone = hasProblem("quorum_unreachable") ? "danger" : "warning";
+  setText("quorum", status.quorum, margin < 0 ? tone : "");
+  if (margin < 0) setText("quorum-margin", `${-margin} more needed`, `detail ${tone}`);
+  else if (hasProblem("ledger_stalled")) setText("quorum-margin", "nothing commits", "detail danger");
   else if (status.commit_age_ms >= MAX_COMMIT_AGE_MS) setText("quorum-margin", `no commit for ${formatDuration(status.commit_age_ms)}`, "detail warning");
   else if (!status.counters.live_blocks) setText("quorum-margin", "no commit yet", "detail warning");
   else setText("quorum-margin", `${margin} more may fail`, margin ? "detail" : "detail warning");
@@ -98,7 +104,7 @@ function renderOverview() {
   const tone = { voting: "good", observing: "neutral" }[status.state] ?? "warning";
   setText("phase", formatName(status.state), `badge ${tone}`);
   renderFigures(overview);
-  renderMembers(status, selectedBank);
+  renderMembers(overview, history, selectedBank);
   getElement("content").hidden = false;
 }
 
@@ -113,26 +119,42 @@ function renderSession(text, tone) {
   getElement("sign-out").hidden = !session.token;
 }
 
-async function refreshOverview() {
+function clearTokenCheckFailure() {
+  if (getElement("token-status").textContent === TOKEN_CHECK_FAILURE) renderSession(describeSession(), "");
+}
+
+function clearEntries() {
+  history = new History();
+  clearReceipt();
+  renderEntries(false);
+}
+
+async function loadOverview() {
   const token = session.token;
   try {
     const answer = await fetchJson("v1/overview");
     if (overview && answer.status.chain_id !== overview.status.chain_id) return resetPage();
-    if (answer.status.ledger_size < overview?.status.ledger_size) {
-      [isHistoryOutdated, listedSize] = [true, 0];
-      setChildren("receipt");
-    }
+    const hasLostEntries = overview && !(await isHistoryExtended(overview.status, answer.status));
     [overview, answerTimeMs] = [answer, Date.now()];
+    if (hasLostEntries) clearEntries();
     renderOverview();
     renderProblems(null);
+    clearTokenCheckFailure();
   } catch (error) {
-    isHistoryOutdated = true;
+    // A node that asks for a token is running.
+    if (error.code === "unauthorized") clearTokenCheckFailure();
     if (error.code !== "unauthorized" || !token) return renderProblems(error);
     // The node has reloaded its tokens. A loopback listener still answers without one.
     if (session.token === token) signOut();
     setChildren("flags");
     renderSession("The token is no longer accepted.", "danger");
   }
+}
+
+/** Returns the node's status. The refreshes run in turn, so that each answer is compared with the one before it. */
+function refreshOverview() {
+  overviewRefresh = overviewRefresh.then(loadOverview, loadOverview);
+  return overviewRefresh.then(() => overview?.status);
 }
 
 async function refreshMetrics() {
@@ -167,13 +189,8 @@ function renderEntries(isHeld) {
 }
 
 async function refreshEntries() {
-  // While the node does not answer, the page keeps its last values.
-  if (isHistoryOutdated && !getElement("content").classList.contains("stale")) {
-    isHistoryOutdated = false;
-    clearHistory();
-  }
-  await refreshHistory(overview.status);
-  renderMembers(overview.status, selectedBank);
+  await history.refreshEntries(overview.status);
+  renderMembers(overview, history, selectedBank);
   renderEntries(isListHeld());
 }
 
@@ -192,16 +209,16 @@ getElement("token-form").addEventListener("submit", async (event) => {
   getElement("token").value = "";
   if (!token) return setText("token-status", "Enter a token.", "danger");
   try {
-    if (await signIn(token)) renderSession(`Signed in with the ${session.role} token.`, "");
+    if (await signIn(token)) renderSession(describeSession(), "");
     else setText("token-status", "That is not one of this node's tokens.", "danger");
   } catch {
-    setText("token-status", "The node could not check the token. Try again.", "danger");
+    setText("token-status", TOKEN_CHECK_FAILURE, "danger");
   }
 });
 
 getElement("receipt-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  showReceipt(getElement("receipt-key").value, getElement("receipt-debtor").value.trim(), overview.status);
+  showReceipt(getElement("receipt-key").value, getElement("receipt-debtor").value.trim(), overview.status, refreshOverview);
 });
 
 const BUTTON_HANDLERS = {
@@ -214,12 +231,12 @@ const BUTTON_HANDLERS = {
   "show-more": showMoreTransfers,
   "show-member": (bank) => {
     selectedBank = bank;
-    renderMembers(overview.status, selectedBank);
+    renderMembers(overview, history, selectedBank);
     getElement("member-history").focus();
   },
   "show-receipt": async (position) => {
     [getElement("receipt-key").value, getElement("receipt-debtor").value] = [position, ""];
-    await showReceipt(position, "", overview.status);
+    await showReceipt(position, "", overview.status, refreshOverview);
     getElement("receipt").focus();
   },
 };

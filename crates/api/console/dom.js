@@ -69,6 +69,15 @@ function updateChildren(parent, nextNodes) {
   while (parent.childNodes.length > nextNodes.length) parent.lastChild.remove();
 }
 
+/** If the update removes the focused button, the focus goes to its replacement, or else to the enclosing section. */
 export function setChildren(id, ...children) {
-  updateChildren(getElement(id), [...createElement("div", "", ...children).childNodes]);
+  const [parent, focused] = [getElement(id), document.activeElement];
+  const { top, bottom } = parent.contains(focused) ? focused.getBoundingClientRect() : {};
+  const wasVisible = bottom > 0 && top < innerHeight && focused.matches(":focus-visible");
+  updateChildren(parent, [...createElement("div", "", ...children).childNodes]);
+  if (focused && !focused.isConnected) {
+    const isReplacement = ({ dataset }) => dataset.action === focused.dataset.action && dataset.value === focused.dataset.value;
+    const target = [...parent.querySelectorAll("[data-action]")].find(isReplacement) ?? parent.closest("[tabindex]");
+    target?.focus({ preventScroll: !wasVisible });
+  }
 }

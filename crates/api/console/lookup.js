@@ -7,10 +7,12 @@ import { describeReceipt } from "./entries.js";
 const MAX_BATCH_ID_CHARACTERS = 35;
 /** The page writes 1,360, and other locales 1.360, 1 360 or 1'360. */
 const POSITION_PATTERN = /^(\d+|\d{1,3}([,.'’\s])\d{3}(\2\d{3})*)$/;
+const UNCONFIRMED_ENTRY_MESSAGE = "The node does not confirm that its history still holds this entry. Look it up again.";
 
 let receipt = null;
 let pageCount = 1;
 let lookupCount = 0;
+let clearCount = 0;
 
 /** Throws an error whose message is for the user. */
 async function fetchReceipt(key, debtorText, status) {
@@ -31,20 +33,41 @@ async function fetchReceipt(key, debtorText, status) {
   });
 }
 
-export async function showReceipt(key, debtor, status) {
-  const lookupNumber = ++lookupCount;
+function showError(message) {
+  receipt = null;
+  setChildren("receipt", createElement("p", "danger", message));
+}
+
+/** `refreshStatus` updates the page's history root, and returns the status that holds it. */
+export async function showReceipt(key, debtor, status, refreshStatus) {
+  const [lookupNumber, oldClearCount] = [++lookupCount, clearCount];
   const fetchTrimmed = () => fetchReceipt(key.trim(), debtor, status);
   // Outer spaces usually come from pasting, but can be part of a batch id.
   const request = debtor && key !== key.trim() ? fetchReceipt(key, debtor, status).catch(fetchTrimmed) : fetchTrimmed();
   const result = await request.catch((error) => error);
+  // The page notices the loss of an entry only if its history root covers that entry.
+  const { ledger_size } = result.position >= status.ledger_size ? await refreshStatus() : status;
   // A slow answer must not replace that of a later lookup.
   if (lookupNumber !== lookupCount) return;
-  if (result instanceof Error) return setChildren("receipt", createElement("p", "danger", result.message));
+  if (result instanceof Error) return showError(result.message);
+  if (result.position >= ledger_size || clearCount !== oldClearCount) return showError(UNCONFIRMED_ENTRY_MESSAGE);
   [receipt, pageCount] = [result, 1];
   setChildren("receipt", ...describeReceipt(receipt, pageCount));
   getElement("receipt").scrollTop = 0;
 }
 
+/** Removes the receipt, and discards one that is in flight. */
+export function clearReceipt() {
+  clearCount++;
+  if (receipt) showError(UNCONFIRMED_ENTRY_MESSAGE);
+}
+
+/** The button moves out of the viewport or disappears, so the first new row takes the focus. */
 export function showMoreTransfers() {
+  const listRows = () => getElement("receipt").querySelectorAll("tr");
+  const oldRowCount = listRows().length;
   setChildren("receipt", ...describeReceipt(receipt, ++pageCount));
+  const firstNewRow = listRows()[oldRowCount];
+  firstNewRow.tabIndex = -1;
+  firstNewRow.focus();
 }

@@ -1,6 +1,6 @@
 //! The HTTP/JSON endpoints of a node. openapi.yaml describes them.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json, Router,
@@ -11,8 +11,9 @@ use axum::{
     routing::{get, post},
 };
 use meridel_types::{
-    BankId, Error, ErrorCode, Halt, Item, Nonce, ReadQuery,
+    BankId, Error, ErrorCode, Halt, Hash, Item, Nonce, ReadQuery,
     api::{FlagList, MAX_REQUEST_BYTES, NodeStatus, Request, Response},
+    merkle::verify_consistency,
 };
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
@@ -33,7 +34,10 @@ use crate::{
 /// JSON is up to four times as large as the binary form.
 const MAX_BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 const DEFAULT_HISTORY_LIMIT: u32 = 100;
-const MAX_IDLE_MS: u64 = 5000;
+/// With the stall threshold and the console's refresh interval, this shows a stall of an idle ledger within 10 s.
+const MAX_IDLE_MS: u64 = 1500;
+/// While too few voters seem able to vote, only a commit can tell whether the quorum is lost.
+const MAX_IDLE_WITHOUT_QUORUM_MS: u64 = 250;
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A request with one of these comes from another host, even at a loopback listener.
@@ -100,6 +104,7 @@ pub(crate) fn build_router(shared: Arc<Shared>) -> Router {
         .route("/v1/history", get(get_history))
         .route("/v1/epoch-links", get(get_epoch_links))
         .route("/v1/consistency-proof", get(get_consistency_proof))
+        .route("/v1/consistency-check", get(check_consistency))
         .route_layer(require_role(Role::Client));
     let operator_routes = Router::new()
         .route("/v1/flags", get(async |caller: Authorized| caller.forward(Request::ListFlags).await))
@@ -149,6 +154,15 @@ async fn count_error(State(shared): State<Arc<Shared>>, response: HttpResponse) 
 
 impl Caller {
     async fn forward(&self, request: Request) -> HttpResult {
+        self.forward_and_convert(request, convert_response).await
+    }
+
+    /// `convert` runs while the response's memory is reserved.
+    async fn forward_and_convert(
+        &self,
+        request: Request,
+        convert: impl FnOnce(Response) -> HttpResult,
+    ) -> HttpResult {
         let (kind, started_at) = (RequestKind::from(&request), Instant::now());
         let mut reservation = self.connection.permit.create_reservation();
         reservation.try_grow(self.shared.response_sizes.estimate_bytes(&request))?;
@@ -163,20 +177,24 @@ impl Caller {
         if !matches!(response, Response::Error(_)) {
             self.shared.metrics.observe_latency(Interface::Http, kind, started_at.elapsed());
         }
-        Ok(match response {
-            Response::Error(error) => return Err(error.into()),
-            Response::Receipt(receipt) => Json(receipt).into_response(),
-            Response::Read(proof) => Json(proof).into_response(),
-            Response::History(page) => Json(page).into_response(),
-            Response::EpochLinks(links) => Json(links).into_response(),
-            Response::ConsistencyProof(proof) => Json(proof).into_response(),
-            Response::NodeStatus(status) => Json(status).into_response(),
-            Response::Flag(record) => Json(record).into_response(),
-            Response::MemberProof(proof) => Json(proof).into_response(),
-            Response::VotingKeys(keys) => Json(keys).into_response(),
-            Response::Flags(flags) => Json(flags).into_response(),
-        })
+        convert(response)
     }
+}
+
+fn convert_response(response: Response) -> HttpResult {
+    Ok(match response {
+        Response::Error(error) => return Err(error.into()),
+        Response::Receipt(receipt) => Json(receipt).into_response(),
+        Response::Read(proof) => Json(proof).into_response(),
+        Response::History(page) => Json(page).into_response(),
+        Response::EpochLinks(links) => Json(links).into_response(),
+        Response::ConsistencyProof(proof) => Json(proof).into_response(),
+        Response::NodeStatus(status) => Json(status).into_response(),
+        Response::Flag(record) => Json(record).into_response(),
+        Response::MemberProof(proof) => Json(proof).into_response(),
+        Response::VotingKeys(keys) => Json(keys).into_response(),
+        Response::Flags(flags) => Json(flags).into_response(),
+    })
 }
 
 async fn post_json<T: DeserializeOwned>(
@@ -228,6 +246,15 @@ struct ConsistencyQuery {
     new_size: u64,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ConsistencyCheckQuery {
+    old_size: u64,
+    old_root: Hash,
+    new_size: u64,
+    new_root: Hash,
+}
+
 async fn find_receipt(caller: Authorized, Query(query): Query<ReceiptQuery>) -> HttpResult {
     caller.forward(Request::FindReceipt { debtor: query.debtor, batch_id: query.batch_id }).await
 }
@@ -253,6 +280,19 @@ async fn get_consistency_proof(caller: Authorized, Query(query): Query<Consisten
     caller.forward(Request::GetConsistencyProof { old_size: query.old_size, new_size: query.new_size }).await
 }
 
+/// Verifies the consistency proof for the console, which has no verifier.
+async fn check_consistency(caller: Authorized, Query(query): Query<ConsistencyCheckQuery>) -> HttpResult {
+    let ConsistencyCheckQuery { old_size, old_root, new_size, new_root } = query;
+    let verify_proof = |response| match response {
+        Response::ConsistencyProof(proof) => {
+            let result = verify_consistency((old_size, old_root), (new_size, new_root), &proof);
+            Ok(Json(json!({ "is_consistent": result.is_ok() })).into_response())
+        }
+        response => convert_response(response),
+    };
+    caller.forward_and_convert(Request::GetConsistencyProof { old_size, new_size }, verify_proof).await
+}
+
 /// The status with the texts that the console shows beside it.
 async fn get_overview(caller: Authorized) -> HttpResult<Json<Value>> {
     let status = fetch_status(&caller.shared, caller.connection.permit.get_meter().as_ref()).await?;
@@ -267,6 +307,7 @@ async fn get_overview(caller: Authorized) -> HttpResult<Json<Value>> {
         "halt_reason": status.halt.as_ref().map(Halt::to_string),
         "next_step": status.halt.as_ref().map(|_| Halt::NEXT_STEP),
         "available_voter_count": status.count_available_voters(),
+        "unavailable_voters": BTreeMap::from_iter(status.describe_unavailable_voters()),
         "waiting_entry_count": status.mempool_count.saturating_sub(status.local.read_marker_count),
         "problems": problems,
         "status": status,
@@ -285,7 +326,9 @@ async fn get_metrics(caller: Authorized) -> HttpResult {
 /// An idle ledger and a stalled one look alike until work waits. A read needs a commit but adds no entry,
 /// and its marker waits in the node after the call has timed out.
 fn request_commit_if_idle(shared: &Shared, status: &NodeStatus) {
-    if status.commit_wait_ms.is_none() && status.commit_age_ms >= MAX_IDLE_MS {
+    let has_quorum = status.count_available_voters() >= status.quorum.into();
+    let max_idle_ms = if has_quorum { MAX_IDLE_MS } else { MAX_IDLE_WITHOUT_QUORUM_MS };
+    if status.commit_wait_ms.is_none() && status.commit_age_ms >= max_idle_ms {
         let (commands, timeout) = (shared.commands.clone(), shared.limits.get_handshake_timeout());
         let query = ReadQuery { nonce: Nonce([0; 16]), bank: None, include_members: false };
         tokio::spawn(async move { call_node(&commands, Request::Read(query), None, timeout).await });

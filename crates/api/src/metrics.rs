@@ -191,6 +191,11 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
             "Voters that can vote, as this node sees them",
             status.count_available_voters() as u64,
         ),
+        (
+            "quorum_lost",
+            "1 while fewer than a quorum can vote, and no block has committed since",
+            status.is_quorum_lost().into(),
+        ),
         ("stalled", "1 while work has waited too long for a commit", status.find_stall().is_some().into()),
         ("fault_bound", "The fault bound, f", status.fault_bound.into()),
         ("quorum", "The votes that a certificate needs, n - f", status.quorum.into()),
@@ -263,6 +268,15 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         "member_excluded",
         "1 for a member that lost its vote, 0 for a voter",
         build_gauges(exclusions),
+    );
+    let wrong_clocks = status.list_wrong_clocks();
+    let clock_errors = status.local.clock_offsets_ms.keys().map(|bank| {
+        ([("member", Label(*bank))], wrong_clocks.get(bank).map_or(0.0, |error_ms| *error_ms as f64 / 1e3))
+    });
+    registry.register(
+        "wrong_clock_offset_seconds",
+        "How far a wrong clock is ahead of the voters' median, or 0",
+        build_gauges(clock_errors),
     );
     let phases =
         PHASES.map(|phase| ([("phase", Label(serde_json::json!(phase)))], f64::from(phase == status.phase)));

@@ -170,6 +170,13 @@ fn check_payments(checker: &mut Checker, consortium: &TestConsortium) {
     let proof: Vec<Hash> = checker.get_json("/v1/consistency-proof?old_size=1&new_size=2");
     let [old, new] = [receipt.certificate, conflict.certificate].map(|certificate| certificate.header.ledger);
     merkle::verify_consistency((1, old.history_root), (2, new.history_root), &proof).unwrap();
+    for (old_root, expected) in [(old.history_root, true), (new.history_root, false)] {
+        let target = format!(
+            "/v1/consistency-check?old_size=1&old_root={old_root}&new_size=2&new_root={}",
+            new.history_root
+        );
+        assert_eq!(checker.get_json::<Value>(&target)["is_consistent"], expected);
+    }
 }
 
 fn check_exclusion_and_halt(checker: &mut Checker, consortium: &TestConsortium) {

@@ -171,7 +171,7 @@ async fn probe_node(client: &Client, bank: BankId) -> Result<NodeStatus> {
 }
 
 /// Probes every node that the client knows. `convert` runs as soon as a node's answer arrives.
-async fn probe_nodes<T>(client: &Client, convert: fn(NodeStatus) -> T) -> Vec<(BankId, Result<T>)> {
+pub async fn probe_nodes<T>(client: &Client, convert: fn(NodeStatus) -> T) -> Vec<(BankId, Result<T>)> {
     let probe = |bank| async move { (bank, probe_node(client, bank).await.map(convert)) };
     let probes = client.list_nodes().into_iter().map(|endpoint| probe(endpoint.bank));
     stream::iter(probes).buffered(CONCURRENT_PROBE_COUNT).collect().await
@@ -179,6 +179,19 @@ async fn probe_nodes<T>(client: &Client, convert: fn(NodeStatus) -> T) -> Vec<(B
 
 pub async fn collect_node_statuses(client: &Client) -> Vec<(BankId, Result<NodeStatus>)> {
     probe_nodes(client, |status| status).await
+}
+
+/// Returns how far this machine's clock is ahead of the node's.
+pub fn measure_clock_offset_ms(status: &NodeStatus) -> i128 {
+    i128::from(get_unix_ms()) - i128::from(status.clock_ms)
+}
+
+/// The encoding of a status has no peer's clock. `offsets_ms` come from [`measure_clock_offset_ms`].
+pub fn set_clock_offsets(status: &mut NodeStatus, offsets_ms: impl Iterator<Item = (BankId, i128)>) {
+    let is_voter =
+        |bank| bank == status.bank || status.peers.iter().any(|peer| peer.bank == bank && peer.is_voter);
+    let voter_offsets_ms = offsets_ms.filter(|(bank, _)| is_voter(*bank));
+    status.local.clock_offsets_ms = voter_offsets_ms.map(|(bank, offset_ms)| (bank, -offset_ms)).collect();
 }
 
 /// Returns the bank's current record. Without a read it is the newest certified one, unless a node is in a later epoch.
@@ -197,23 +210,26 @@ async fn check_cluster(checks: &mut Checks, client: &Client, is_standby: bool) -
         Some(_) => None,
         None => Some(client.with_timeout(PROBE_TIMEOUT).fetch_certified_members().await),
     };
-    let probes =
-        probe_nodes(client, |status| (status.epoch, i128::from(get_unix_ms()) - i128::from(status.clock_ms)))
-            .await;
+    let probes = probe_nodes(client, |status| (status.epoch, measure_clock_offset_ms(&status))).await;
     let claimed_epochs = probes.iter().flat_map(|(_, probe)| probe).map(|(epoch, _)| *epoch);
     let newest_epoch = claimed_epochs.fold(client.get_verifier().get_newest_epoch(), u64::max);
     let offsets =
         Vec::from_iter(probes.into_iter().map(|(bank, probe)| (bank, probe.map(|(_, offset_ms)| offset_ms))));
     if !is_standby
-        && let Some(status) = checks.add_step("own_node", probe_node(client, own_bank).await, check_own_node)
+        && let Some(mut status) =
+            checks.add_step("own_node", probe_node(client, own_bank).await, check_own_node)
     {
+        set_clock_offsets(
+            &mut status,
+            offsets.iter().filter_map(|(bank, offset)| Some((*bank, *offset.as_ref().ok()?))),
+        );
         checks.add_check("quorum", check_quorum(&status, &offsets));
         let commit_detail = format!("the node last committed a block {} s ago", status.commit_age_ms / 1000);
         checks.add_check("progress", report_problem(status.find_stall(), commit_detail));
         checks.add_check("history_copies", check_history_copies(&status));
     }
-    checks.add_check("peers", check_peers(&offsets));
     let membership = client.get_verifier().get_newest_membership();
+    checks.add_check("peers", check_peers(&offsets, |bank| membership.find_index(bank).is_some()));
     let other_offsets =
         offsets.into_iter().filter(|(bank, _)| *bank != own_bank && membership.find_index(*bank).is_some());
     let offset_ms = compute_median(other_offsets.flat_map(|(_, offset)| offset));
@@ -294,18 +310,18 @@ fn check_history_copies(status: &NodeStatus) -> Result<Finding> {
     Ok((Level::Ok, detail))
 }
 
-fn check_peers(probes: &[(BankId, Result<i128>)]) -> Result<Finding> {
-    let failures: Vec<_> = probes
-        .iter()
-        .filter_map(|(bank, result)| result.as_ref().err().map(|error| format!("\n{bank}: {error}")))
-        .collect();
-    let detail = format!(
-        "{} of {} nodes give their status{}",
-        probes.len() - failures.len(),
-        probes.len(),
-        failures.concat()
-    );
-    warn_if(!failures.is_empty(), detail)
+/// A member without a vote need not run a node.
+fn check_peers(probes: &[(BankId, Result<i128>)], is_voter: impl Fn(BankId) -> bool) -> Result<Finding> {
+    let failures = probes.iter().filter_map(|(bank, result)| Some((*bank, result.as_ref().err()?)));
+    let mut detail =
+        format!("{} of {} nodes give their status", probes.len() - failures.clone().count(), probes.len());
+    for (bank, error) in failures.clone() {
+        detail += &format!(
+            "\n{bank}{}: {error}",
+            if is_voter(bank) { "" } else { " (no voter, so it needs no node)" }
+        );
+    }
+    warn_if(failures.map(|(bank, _)| bank).any(&is_voter), detail)
 }
 
 /// Returns the range that holds the most of `times_ms` that can all be right. Two clocks can each be
@@ -609,6 +625,17 @@ fn measure_sync_time(directory: &Path) -> std::io::Result<Duration> {
 fn clock_check_ignores_a_minority_of_wrong_clocks() {
     assert!(check_clock(compute_median([3, -60_000, 5].into_iter())).is_ok());
     assert!(check_clock(compute_median([3, -60_000, -60_010].into_iter())).is_err());
+}
+
+#[test]
+fn only_a_voter_without_a_node_is_a_warning() {
+    let [voter, agent] = ["AAAADEFF", "BBBBDEFF"].map(|bank| bank.parse::<BankId>().unwrap());
+    for (absent_bank, is_warning) in [(voter, true), (agent, false)] {
+        let probes = [voter, agent].map(|bank| (bank, (bank != absent_bank).then_some(0).context("refused")));
+        let (level, detail) = check_peers(&probes, |bank| bank == voter).unwrap();
+        assert_eq!(level == Level::Warning, is_warning, "{detail}");
+        assert!(detail.contains(&absent_bank.to_string()), "{detail}");
+    }
 }
 
 #[test]

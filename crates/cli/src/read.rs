@@ -5,13 +5,17 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use clap::Args;
 use meridel_client::{LedgerStatus, MemberList};
-use meridel_types::{BankId, Currency, Halt, MemberRecord, MemberStatus, api::NodeStatus};
+use meridel_types::{
+    BankId, Currency, Halt, MemberRecord, MemberStatus,
+    api::{MemberState, NodeStatus},
+};
 use serde::Serialize;
 use serde_json::json;
 
 use crate::{
     connect::{ClientArguments, locate_nodes, parse_currency, refresh_members},
     describe::{describe_halt, describe_member, describe_status, format_banks, format_money, format_name},
+    doctor::{measure_clock_offset_ms, probe_nodes, set_clock_offsets},
     output::{Output, print_note},
 };
 
@@ -126,7 +130,7 @@ pub async fn show_node_status(arguments: NodeStatusArguments, output: &Output) -
     let client = arguments.client.open_node_client().await?;
     let timeout_s = arguments.client.call.timeout_s;
     let deadline = Instant::now() + Duration::from_secs(timeout_s);
-    let status = loop {
+    let mut status = loop {
         let state = match client.get_node_status().await {
             Ok(status) => match status.check_readiness() {
                 Err(error) if arguments.wait => error.message,
@@ -143,6 +147,16 @@ pub async fn show_node_status(arguments: NodeStatusArguments, output: &Output) -
         }
         tokio::time::sleep(READY_POLL_INTERVAL).await;
     };
+    if !arguments.wait
+        && status.list_unavailable_voters().iter().any(|(_, state)| *state == MemberState::Lagging)
+    {
+        // A wrong clock shows as `Lagging`, and the status has no peer's clock.
+        let probes = probe_nodes(&client, |status| measure_clock_offset_ms(&status)).await;
+        set_clock_offsets(
+            &mut status,
+            probes.into_iter().filter_map(|(bank, probe)| Some((bank, probe.ok()?))),
+        );
+    }
     output.print_result(&status, || describe_node_status(&status))
 }
 
@@ -156,6 +170,9 @@ fn describe_node_status(status: &NodeStatus) -> String {
         format_banks(disconnected)
     );
     text += &format!("\n{}", status.describe_available_voters());
+    if let Some(problem) = status.find_quorum_problem() {
+        text += &format!("\n{}; next step: {}", problem.title, problem.next_step);
+    }
     if let Some(stall) = status.find_stall() {
         text += &format!("\nSTALLED: {}", stall.reason);
     }
@@ -163,7 +180,7 @@ fn describe_node_status(status: &NodeStatus) -> String {
     if status.missing_entry_count > 0 {
         text += &format!("\nmissing entries, which the node is fetching: {}", status.missing_entry_count);
     }
-    if status.state == meridel_types::api::MemberState::HsmUnavailable {
+    if status.state == MemberState::HsmUnavailable {
         text += "\nthe node does not vote, because its HSM is unavailable; its log has the reason";
     }
     if let Some(id) = status.data_loss_id {

@@ -22,6 +22,9 @@ pub const ENDED_DISK_STALL_COUNTER: &str = "ended_disk_stalls";
 /// The same for the times that the node's clock has been too far from the other voters' clocks to vote.
 pub const WRONG_CLOCK_COUNTER: &str = "wrong_clocks";
 pub const ENDED_WRONG_CLOCK_COUNTER: &str = "ended_wrong_clocks";
+/// The same for the times that too few voters could vote, and no block has committed since.
+pub const LOST_QUORUM_COUNTER: &str = "lost_quorums";
+pub const ENDED_LOST_QUORUM_COUNTER: &str = "ended_lost_quorums";
 /// The same for the times that a registered bank's node has lacked the voting key of its record.
 pub const MISSING_KEY_COUNTER: &str = "missing_observer_keys";
 pub const ENDED_MISSING_KEY_COUNTER: &str = "ended_missing_observer_keys";
@@ -189,6 +192,8 @@ define_formats! {
         /// The part of `mempool_count` that adds no entry.
         pub read_marker_count: u64,
         pub is_minute_allowance_used: bool,
+        /// The wall clock of each connected voter, this node included, minus one common reference clock.
+        pub clock_offsets_ms: BTreeMap<BankId, i128>,
     }
 
     #[derive(Copy, std::hash::Hash, PartialOrd, Ord)]
@@ -254,6 +259,13 @@ impl NodeStatus {
     /// Returns true while the node would refuse the other voters' blocks for their time.
     pub fn is_clock_wrong(&self) -> bool {
         self.is_condition_active(WRONG_CLOCK_COUNTER, ENDED_WRONG_CLOCK_COUNTER)
+    }
+
+    /// Returns true if no block has committed since fewer than a quorum of voters can vote.
+    pub fn is_quorum_lost(&self) -> bool {
+        self.count_available_voters() < self.quorum.into()
+            && (self.is_condition_active(LOST_QUORUM_COUNTER, ENDED_LOST_QUORUM_COUNTER)
+                || self.find_stall().is_some())
     }
 
     pub fn is_disk_stalled(&self) -> bool {

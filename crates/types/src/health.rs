@@ -1,5 +1,7 @@
 //! Whether the ledger can commit, by one node's status. The console, the metrics and `doctor` share these rules.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 
 use crate::{
@@ -8,9 +10,11 @@ use crate::{
 };
 
 /// Work that waits this long without a commit is a stall. A view change takes far less.
-const STALL_THRESHOLD_MS: u64 = 10_000;
+const STALL_THRESHOLD_MS: u64 = 5_000;
 /// The largest difference between two correct clocks.
 pub const MAX_LEDGER_LEAD_MS: u64 = 60_000;
+/// How far two correct clocks can appear to be from each other, with the transit time of a report.
+pub const MAX_CLOCK_SKEW_MS: u64 = 65_000;
 
 /// A condition that stops payments, or brings the ledger closer to that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -40,7 +44,34 @@ impl MemberState {
     }
 }
 
+fn describe_clock_offset(offset_ms: i128) -> String {
+    let offset_s = (offset_ms.unsigned_abs() + 500) / 1000;
+    format!("clock {offset_s} s {}", if offset_ms < 0 { "behind" } else { "ahead" })
+}
+
+fn format_causes(causes: impl IntoIterator<Item = (BankId, String)>) -> String {
+    Vec::from_iter(causes.into_iter().map(|(bank, cause)| format!("{bank} ({cause})"))).join(", ")
+}
+
 impl NodeStatus {
+    /// Returns how far each known clock is ahead of their median, which f liars cannot move past a correct clock.
+    fn list_clock_errors_ms(&self) -> impl Iterator<Item = (BankId, i128)> {
+        let mut offsets_ms = Vec::from_iter(self.local.clock_offsets_ms.values().copied());
+        offsets_ms.sort_unstable();
+        // Of two middle clocks, the one nearer to this node's counts.
+        let own_ms = self.local.clock_offsets_ms.get(&self.bank).copied().unwrap_or(0);
+        let middle_ms =
+            offsets_ms.iter().skip(offsets_ms.len().saturating_sub(1) / 2).take(2 - offsets_ms.len() % 2);
+        let median_ms = middle_ms.copied().min_by_key(|offset_ms| offset_ms.abs_diff(own_ms)).unwrap_or(0);
+        self.local.clock_offsets_ms.iter().map(move |(bank, offset_ms)| (*bank, offset_ms - median_ms))
+    }
+
+    /// Returns the members whose clocks are over `MAX_CLOCK_SKEW_MS` from the median, each with its lead.
+    pub fn list_wrong_clocks(&self) -> BTreeMap<BankId, i128> {
+        let errors_ms = self.list_clock_errors_ms();
+        errors_ms.filter(|(_, error_ms)| error_ms.unsigned_abs() > MAX_CLOCK_SKEW_MS.into()).collect()
+    }
+
     /// Returns each voter that cannot vote, this node included.
     pub fn list_unavailable_voters(&self) -> Vec<(BankId, MemberState)> {
         let peers = self.peers.iter().filter(|peer| peer.is_voter).map(|peer| (peer.bank, peer.state));
@@ -52,37 +83,49 @@ impl NodeStatus {
         usize::from(self.voter_count).saturating_sub(self.list_unavailable_voters().len())
     }
 
+    /// Returns each voter that cannot vote, with the cause. A voter with a wrong clock reports only `Lagging`.
+    pub fn describe_unavailable_voters(&self) -> Vec<(BankId, String)> {
+        let wrong_clocks = self.list_wrong_clocks();
+        let describe_voter = |(bank, state): (BankId, MemberState)| match wrong_clocks.get(&bank) {
+            Some(error_ms) if state == MemberState::Lagging => (bank, describe_clock_offset(*error_ms)),
+            _ => (bank, state.describe().into()),
+        };
+        self.list_unavailable_voters().into_iter().map(describe_voter).collect()
+    }
+
     pub fn describe_available_voters(&self) -> String {
         let (available_count, voter_count) = (self.count_available_voters(), self.voter_count);
         let mut text =
             format!("{available_count} of {voter_count} voters can vote, and the quorum is {}", self.quorum);
-        for (index, (bank, state)) in self.list_unavailable_voters().into_iter().enumerate() {
-            text +=
-                &format!("{} {bank} ({})", if index == 0 { "; unavailable:" } else { "," }, state.describe());
+        if available_count < voter_count.into() {
+            text += &format!("; unavailable: {}", format_causes(self.describe_unavailable_voters()));
         }
         text
     }
 
+    /// A commit is verified and the voters' states are not, so a commit refutes a lost quorum.
     pub fn find_quorum_problem(&self) -> Option<Problem> {
-        let reason = self.describe_available_voters();
-        match self.count_available_voters().checked_sub(self.quorum.into()) {
-            None => Some(Problem {
-                name: "quorum_unreachable",
-                is_critical: true,
-                title: "No quorum",
-                reason,
-                next_step: "restore these voters or this node's links to them, and stop no other node; \
-                    for a data loss of more than f voters, see docs/runbooks.md",
-            }),
-            Some(0) => Some(Problem {
-                name: "quorum_at_risk",
-                is_critical: false,
-                title: "One more failure stops the ledger",
-                reason,
-                next_step: "restore these voters, and stop no other node",
-            }),
-            Some(_) => None,
-        }
+        let (name, title) = match self.count_available_voters().checked_sub(self.quorum.into()) {
+            None if self.is_quorum_lost() => ("quorum_unreachable", "No quorum"),
+            None => ("quorum_at_risk", "The ledger can stop at any moment"),
+            Some(0) => ("quorum_at_risk", "One more failure stops the ledger"),
+            Some(_) => return None,
+        };
+        let wrong_clocks = self.list_wrong_clocks();
+        let has_wrong_clock = |(bank, state): &(BankId, MemberState)| {
+            *state == MemberState::Lagging && wrong_clocks.contains_key(bank)
+        };
+        let unavailable_voters = self.list_unavailable_voters();
+        let next_step = if !unavailable_voters.is_empty() && unavailable_voters.iter().all(has_wrong_clock) {
+            "correct the clocks of these voters, and stop no other node"
+        } else if self.is_quorum_lost() {
+            "restore these voters or this node's links to them, and stop no other node; \
+             for a data loss of more than f voters, see docs/runbooks.md"
+        } else {
+            "restore these voters or this node's links to them, and stop no other node"
+        };
+        let (is_critical, reason) = (self.is_quorum_lost(), self.describe_available_voters());
+        Some(Problem { name, is_critical, title, reason, next_step })
     }
 
     /// It rests on verified commits alone, so it also finds voters that claim to vote and do not.
@@ -106,15 +149,15 @@ impl NodeStatus {
             reason: halt.to_string(),
             next_step: Halt::NEXT_STEP,
         });
-        let lead_ms = self.ledger_time_ms.saturating_sub(self.clock_ms);
-        let time_lead = (lead_ms > MAX_LEDGER_LEAD_MS).then(|| Problem {
+        let wrong_clocks = self.list_wrong_clocks();
+        // If only this node's clock is behind, ledger time is right.
+        let own_lag_ms = -wrong_clocks.get(&self.bank).map_or(0, |error_ms| *error_ms.min(&0));
+        let lead_ms = i128::from(self.ledger_time_ms) - i128::from(self.clock_ms) - own_lag_ms;
+        let time_lead = (lead_ms > MAX_LEDGER_LEAD_MS.into()).then(|| Problem {
             name: "ledger_time_ahead",
             is_critical: true,
             title: "Ledger time is ahead",
-            reason: format!(
-                "it is {} s ahead of this node's clock, so new batches can expire",
-                lead_ms / 1000
-            ),
+            reason: format!("it is {} s ahead of the clocks, so new batches can expire", lead_ms / 1000),
             next_step: "run `meridel doctor`, which finds the clock that is wrong",
         });
         let clock = self.is_clock_wrong().then(|| Problem {
@@ -123,6 +166,16 @@ impl NodeStatus {
             title: "This node's clock differs",
             reason: "it is over a minute from those of half or more of the voters, so the node cannot vote with them".into(),
             next_step: "run `meridel doctor`, and correct the clocks that are wrong",
+        });
+        let voter_clocks = (!wrong_clocks.is_empty()).then(|| Problem {
+            name: "voter_clock_skew",
+            is_critical: false,
+            title: "Clocks are wrong",
+            reason: format!(
+                "compared with the voters' median: {}",
+                format_causes(wrong_clocks.iter().map(|(bank, error_ms)| (*bank, describe_clock_offset(*error_ms))))
+            ),
+            next_step: "check these clocks against a trusted time source, and correct them; if they are right, most voters' clocks are wrong",
         });
         let own_allowance = self.allowances.iter().find(|allowance| allowance.bank == self.bank);
         let allowance = own_allowance.filter(|own| own.used_bytes >= own.daily_bytes).map(|own| Problem {
@@ -161,6 +214,7 @@ impl NodeStatus {
             allowance,
             exclusion,
             clock,
+            voter_clocks,
             readiness,
         ];
         let mut problems: Vec<_> = problems.into_iter().flatten().collect();

@@ -6,12 +6,19 @@ use std::collections::BTreeMap;
 use meridel_types::{
     BankId, MemberStatus, Rank, VotingKeyHandle,
     api::{
-        DISK_STALL_COUNTER, ENDED_DISK_STALL_COUNTER, ENDED_MISSING_KEY_COUNTER, ENDED_WRONG_CLOCK_COUNTER,
-        MISSING_KEY_COUNTER, MemberState, NodePhase, WRONG_CLOCK_COUNTER, find_copy_defect,
+        DISK_STALL_COUNTER, ENDED_DISK_STALL_COUNTER, ENDED_LOST_QUORUM_COUNTER, ENDED_MISSING_KEY_COUNTER,
+        ENDED_WRONG_CLOCK_COUNTER, LOST_QUORUM_COUNTER, MISSING_KEY_COUNTER, MemberState, NodePhase,
+        WRONG_CLOCK_COUNTER, find_copy_defect,
     },
 };
 
-use crate::{Message, Progress, Replica, Store, ordering::voting::MAX_CLOCK_SKEW_MS, peers::Peer};
+use crate::{
+    Message, Progress, Replica, Store,
+    ordering::voting::MAX_CLOCK_SKEW_MS,
+    peers::{Peer, quorum_monitor::QuorumMonitor},
+};
+
+const _: () = assert!(MAX_CLOCK_SKEW_MS == meridel_types::health::MAX_CLOCK_SKEW_MS);
 
 /// A report is repeated, because it can be lost.
 const REPORT_INTERVAL_US: u64 = 10_000_000;
@@ -23,6 +30,9 @@ const SYNC_TIMEOUT_US: u64 = 5_000_000;
 const MAX_CLOCK_STEP_MS: u128 = 1000;
 /// After such a step, peers whose clocks made it too get this long to report.
 const CLOCK_CHECK_DELAY_US: u64 = 1_000_000;
+
+/// Counting the available voters takes time in proportion to their number.
+const VOTER_COUNT_INTERVAL_US: u64 = 100_000;
 
 /// An epoch, and the rank of its newest committed block.
 type CommitPoint = (u64, Rank);
@@ -57,6 +67,9 @@ pub(crate) struct Health {
     peer_clock_offsets_ms: BTreeMap<BankId, i128>,
     own_clock_offset_ms: i128,
     next_clock_check_us: Option<u64>,
+    quorum_monitor: QuorumMonitor,
+    next_voter_count_us: u64,
+    is_quorum_lost: bool,
 }
 
 impl Health {
@@ -118,6 +131,14 @@ impl<S: Store> Replica<S> {
         offsets_ms.filter(|offset_ms| offset_ms.abs_diff(expected_ms) <= limit_ms.into()).count()
     }
 
+    /// Returns the wall clock of this node and of each connected voter, minus this node's monotonic clock.
+    pub(crate) fn list_clock_offsets_ms(&self) -> BTreeMap<BankId, i128> {
+        let voters = self.epoch.other_voters.iter().filter(|bank| self.peers.is_connected(**bank));
+        let offsets_ms =
+            voters.filter_map(|bank| Some((*bank, *self.health.peer_clock_offsets_ms.get(bank)?)));
+        offsets_ms.chain([(self.config.bank, self.compute_clock_offset_ms(self.now.unix_ms))]).collect()
+    }
+
     /// Returns true if this node would refuse the blocks of more than f voters, and of half of the connected ones.
     fn is_clock_outvoted(&self) -> bool {
         let voters = self.epoch.other_voters.iter().filter(|bank| self.peers.is_connected(**bank));
@@ -138,6 +159,26 @@ impl<S: Store> Replica<S> {
             if std::mem::replace(&mut self.health.is_clock_wrong, is_wrong) != is_wrong {
                 self.count_event(if is_wrong { WRONG_CLOCK_COUNTER } else { ENDED_WRONG_CLOCK_COUNTER });
             }
+        }
+    }
+
+    fn review_quorum(&mut self) {
+        let now_us = self.now.monotonic_us;
+        if now_us < self.health.next_voter_count_us {
+            return;
+        }
+        self.health.next_voter_count_us = now_us + VOTER_COUNT_INTERVAL_US;
+        let states = self.get_connected_voters().map(|peer| self.get_peer_state(peer, now_us));
+        let available_count =
+            states.chain([self.get_own_state()]).filter(|state| *state == MemberState::Voting).count();
+        let has_quorum = available_count >= self.epoch.membership.get_quorum();
+        self.health.quorum_monitor.record_voter_count(has_quorum, now_us);
+        // A starting node replays and downloads old commits.
+        let last_commit_us =
+            self.health.last_commit.filter(|_| !self.is_recovering()).map(|(_, time_us)| time_us);
+        let is_lost = self.health.quorum_monitor.is_quorum_lost(last_commit_us, now_us);
+        if std::mem::replace(&mut self.health.is_quorum_lost, is_lost) != is_lost {
+            self.count_event(if is_lost { LOST_QUORUM_COUNTER } else { ENDED_LOST_QUORUM_COUNTER });
         }
     }
 
@@ -257,6 +298,7 @@ impl<S: Store> Replica<S> {
             self.count_event(if is_missing { MISSING_KEY_COUNTER } else { ENDED_MISSING_KEY_COUNTER });
         }
         self.review_clock();
+        self.review_quorum();
         let report = (self.get_own_state(), self.has_full_history());
         if self.health.report.replace(report) != Some(report) || now_us >= self.health.next_report_us {
             self.health.next_report_us = now_us + REPORT_INTERVAL_US;

@@ -4,6 +4,7 @@ pub(crate) mod fragments;
 pub(crate) mod health;
 pub(crate) mod inbound;
 pub(crate) mod pending_keys;
+pub(crate) mod quorum_monitor;
 pub(crate) mod rate_limit;
 pub(crate) mod waste;
 

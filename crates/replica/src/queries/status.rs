@@ -94,6 +94,7 @@ impl<S: Store> Replica<S> {
                 + self.carrier.get_byte_count()
                 + self.inline_work.get_byte_count()) as u64,
             local: LocalStatus {
+                clock_offsets_ms: self.list_clock_offsets_ms(),
                 read_marker_count: self.inline_work.count_markers() as u64,
                 is_minute_allowance_used: ledger
                     .is_minute_allowance_used(self.config.bank, now.unix_ms.max(ledger.get_time_ms())),

@@ -121,7 +121,7 @@ fn voters_that_report_well_and_withhold_votes_are_a_stall() -> TestResult {
         envelope.sender >= 4 && envelope.get_kind() == MessageKind::CommitVote
     });
     cluster.submit_batch(0, "waiting");
-    cluster.run_for(9 * SECOND_US)?;
+    cluster.run_for(4 * SECOND_US)?;
     assert_eq!(list_problem_names(&cluster, 0), [""; 0]);
     cluster.run_for(2 * SECOND_US)?;
     assert_eq!(cluster.get_status(0).count_available_voters(), 7);
@@ -168,6 +168,32 @@ fn a_voter_counts_only_while_its_clock_lets_it_vote() -> TestResult {
             assert_eq!(list_problem_names(&cluster, node).contains(&"clock_skew"), node >= expected_count);
         }
     }
+    Ok(())
+}
+
+#[test]
+fn a_commit_refutes_a_lost_quorum_until_the_ledger_stalls() -> TestResult {
+    let mut cluster = start_cluster(7, 1)?;
+    cluster.commit_batch(0, "first")?;
+    (5..7).for_each(|node| cluster.set_clock_offset(node, -600_000));
+    cluster.run_for(5 * SECOND_US)?;
+    assert_eq!(list_problem_names(&cluster, 0), ["quorum_unreachable", "voter_clock_skew"]);
+    // A leader whose clock is behind keeps ledger time still, which every voter accepts for 30 s.
+    cluster.commit_batch(0, "second")?;
+    cluster.run_for(SECOND_US)?;
+    assert_eq!(list_problem_names(&cluster, 0), ["quorum_at_risk", "voter_clock_skew"]);
+    let causes = [5, 6].map(|node| (get_bank(node), "clock 600 s behind".to_owned()));
+    assert_eq!(cluster.get_status(0).describe_unavailable_voters(), causes);
+    assert_eq!(list_problem_names(&cluster, 6), ["quorum_at_risk", "clock_skew", "voter_clock_skew"]);
+
+    cluster.run_for(60 * SECOND_US)?;
+    cluster.submit_batch(0, "third");
+    cluster.run_for(6 * SECOND_US)?;
+    assert_eq!(list_problem_names(&cluster, 0), ["quorum_unreachable", "ledger_stalled", "voter_clock_skew"]);
+    (5..7).for_each(|node| cluster.set_clock_offset(node, 0));
+    cluster.settle()?;
+    cluster.run_for(2 * SECOND_US)?;
+    assert_eq!(list_problem_names(&cluster, 0), [""; 0]);
     Ok(())
 }
 
