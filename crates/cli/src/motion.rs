@@ -11,8 +11,8 @@ use meridel_client::{Client, ClientConfig, ClientError, VerifiedRead, get_unix_m
 use meridel_keystore::read_genesis;
 use meridel_ledger::validate_motion;
 use meridel_types::{
-    Approval, BankId, DAY_MS, Decision, EntryBody, Genesis, Halt, MOTION_VERSION, MemberStatus, Motion,
-    MotionAction, Nonce, Receipt, SignedMotion, VotingKey,
+    Approval, BankId, DAY_MS, Decision, EntryBody, ErrorCode, Genesis, Halt, MOTION_VERSION, MemberStatus,
+    Motion, MotionAction, Nonce, Receipt, SignedMotion, VotingKey,
 };
 use serde::Serialize;
 
@@ -33,7 +33,7 @@ const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(3);
 pub enum MotionCommand {
     /// Write a motion file (offline)
     Propose(ProposeArguments),
-    /// Show what a motion does; with --config, also which approvals count and what would follow
+    /// Show what a motion does; with --config, also whether it has executed, which approvals count and what would follow
     Inspect(InspectArguments),
     /// Sign a motion with the bank's governance key (offline)
     Approve(ApproveArguments),
@@ -156,6 +156,9 @@ struct MotionReport<'a> {
     motion: &'a Motion,
     #[serde(flatten)]
     tally: Option<Tally>,
+    /// The motion's entry, if the ledger has recorded it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    executed: Option<ReceiptSummary<'a>>,
     warnings: Vec<String>,
 }
 
@@ -166,6 +169,7 @@ impl<'a> MotionReport<'a> {
             digest: motion.compute_digest(),
             motion,
             tally: None,
+            executed: None,
             warnings: warnings.into_iter().collect(),
         }
     }
@@ -321,6 +325,22 @@ async fn find_warning(client: &Client, read: &VerifiedRead, action: &MotionActio
     }
 }
 
+/// A node answers a retry with the original receipt before it counts the approvals. Without any, nothing can be ordered.
+async fn find_motion_receipt(client: &Client, motion: &Motion) -> Result<Option<Receipt>, ClientError> {
+    match client.submit_motion(&SignedMotion { motion: motion.clone(), approvals: Vec::new() }).await {
+        Ok(receipt) => Ok(Some(receipt)),
+        Err(ClientError::Refused { error, .. })
+            if matches!(
+                error.code,
+                ErrorCode::InsufficientApprovals | ErrorCode::MotionExpired | ErrorCode::InvalidMotion
+            ) =>
+        {
+            Ok(None)
+        }
+        Err(error) => Err(error),
+    }
+}
+
 async fn inspect_motion(arguments: InspectArguments, output: &Output) -> Result<()> {
     let Some(config_path) = &arguments.config else {
         let genesis = read_genesis(&arguments.genesis.unwrap_or_default())?;
@@ -334,6 +354,22 @@ async fn inspect_motion(arguments: InspectArguments, output: &Output) -> Result<
     let read = client.read_state(None, true).await?;
     let mut report =
         MotionReport { tally: Some(Tally::new(&read, &motion, &approvals)), ..MotionReport::new(&motion) };
+    match find_motion_receipt(&client, &motion).await {
+        // The tally and the warnings would concern a second execution, which cannot happen.
+        Ok(Some(receipt)) => {
+            (report.executed, report.warnings) = (Some(ReceiptSummary::new(&receipt)), Vec::new());
+            let genesis = client.get_genesis();
+            return output.print_result(&report, || {
+                format!(
+                    "{}\nthe motion has executed, and cannot execute again: {}",
+                    describe_motion(genesis, &motion),
+                    summarize_entry(genesis, receipt.position, &receipt.entry)
+                )
+            });
+        }
+        Ok(None) => {}
+        Err(error) => report.warnings.push(format!("it is unknown whether the motion has executed: {error}")),
+    }
     report.warnings.extend(find_warning(&client, &read, &motion.action).await);
     report.warnings.extend(check_next_voting_key(&client, &read, &motion.action).await);
     report.warnings.extend(compare_with_record(&read, &motion.action));

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClientError, ClientOptions, NodeEndpoint, Verifier};
 
+const MISSING_BANK_HINT: &str = "an auditor or supervisor sets `bank` to the member whose node it reads, \
+    and `client_token` to a token of that node; see docs/cli.md#auditors-and-supervisors";
+
 /// Paths in the file are relative to its directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,7 +25,8 @@ pub struct ClientConfig {
     pub payment_key: Option<PathBuf>,
     /// Not needed for nodes on loopback.
     pub access_key: Option<PathBuf>,
-    /// It is sent only to the node of `bank`.
+    /// The operator token or a client token of the node of `bank`. It is sent only to that node.
+    #[serde(alias = "client_token")]
     pub operator_token: Option<PathBuf>,
     pub state_directory: Option<PathBuf>,
     /// The zone of the days in payment files, statements and lookups. The default is UTC.
@@ -53,8 +57,10 @@ impl ClientConfig {
     pub fn read(path: &Path) -> Result<Self, ClientError> {
         let text = std::fs::read_to_string(path)
             .map_err(|error| ClientError::Config(format!("cannot read {}: {error}", path.display())))?;
-        let mut config: Self = toml::from_str(&text)
-            .map_err(|error| ClientError::Config(format!("{} is invalid: {error}", path.display())))?;
+        let mut config: Self = toml::from_str(&text).map_err(|error| {
+            let hint = if error.message() == "missing field `bank`" { MISSING_BANK_HINT } else { "" };
+            ClientError::Config(format!("{} is invalid: {error}{hint}", path.display()))
+        })?;
         let Self { genesis, payment_key, access_key, operator_token, state_directory, .. } = &mut config;
         let optional_paths = [payment_key, access_key, operator_token, state_directory].into_iter().flatten();
         for relative in optional_paths.chain([genesis]) {

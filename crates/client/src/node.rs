@@ -193,9 +193,14 @@ async fn open_stream(
     let transport_key = target.transport_key.ok_or_else(|| {
         io::Error::other(format!("no verified member list has the transport key of {}", target.bank))
     })?;
-    let access_key = access_key.cloned().ok_or_else(|| io::Error::other("access_key is required for TLS"))?;
-    let access_key = tokio::task::spawn_blocking(move || access_key.read_key()).await?;
-    let config = tls::build_client_config(Some(&tls::Identity::new(&access_key)), transport_key);
+    let identity = match access_key.cloned() {
+        Some(key) => Some(tls::Identity::new(&tokio::task::spawn_blocking(move || key.read_key()).await?)),
+        None if target.operator_token.is_some() => None,
+        None => {
+            return Err(io::Error::other("access_key is required for TLS, or a client_token of this node"));
+        }
+    };
+    let config = tls::build_client_config(identity.as_ref(), transport_key);
     let stream = TlsConnector::from(Arc::new(config)).connect(tls::get_server_name(), socket).await;
     Ok(Stream::Tls(Box::new(stream.map_err(|error| describe_handshake_error(error, target))?)))
 }

@@ -52,6 +52,7 @@ fn motion_needs_a_quorum_and_executes_once() {
         (&inspection["approved"], &inspection["quorum"]),
         (&json!(["B001ZZT0", "B002ZZT0"]), &json!(3))
     );
+    assert_eq!((&inspection["executed"], &inspection["warnings"]), (&json!(null), &json!([])));
     workspace.run_failing(&format!("motion submit {config} {too_few}"), "insufficient_approvals");
     for _ in 0..2 {
         assert_eq!(
@@ -60,7 +61,11 @@ fn motion_needs_a_quorum_and_executes_once() {
         );
     }
     workspace.run_json("verify m.json --genesis genesis.json");
+    assert_eq!(workspace.run_json(&format!("motion inspect {config} {too_few}"))["executed"]["position"], 0);
+    let inspection = workspace.run_text(&format!("motion inspect {config} {files}"));
+    assert!(inspection.contains("has executed") && !inspection.contains("valid approvals"), "{inspection}");
     assert_eq!(workspace.get_balance(1), OPENING_BALANCE + 550);
+    workspace.run_failing(&format!("balance {config} --currency CZK"), "the ledger does not settle CZK");
 
     workspace.pass_motion("change-limit B001ZZT0 JPY 700");
     assert_eq!(workspace.run_json(&format!("balance {config} --currency jpy"))["credit_limit"], 700);

@@ -1,6 +1,7 @@
 //! The `meridel` binary, run as a user runs it, against local clusters of real node processes.
 
 mod archive;
+mod auditor;
 mod bank_settings;
 mod ceremony;
 mod failover;
