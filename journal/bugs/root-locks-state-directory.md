@@ -29,3 +29,24 @@ follows no link, and applies only to an empty directory, which that user could h
 A model tester of this fix showed an older fault: root's `gateway backup` truncated the target of a link that the owner had put in place of its marker file. The marker, the lock and the commit counter
 are now opened without truncation, and by root without following a link (`root_opens_no_link_of_another_user`; the tester's script failed before, and passes). Root still follows a link in place of a directory or of the database,
 and obeys that user's `client.toml`, so the docs say to run commands as the owner.
+
+## Root obeyed the user's configuration
+
+**Found by** a model tester. With a link in place of `client-state`, root's `balance`, `index` and `submit` created files in a directory that only root could write. Root also loaded the module that the user's key file named.
+
+**Cause.** The fixes above guarded single paths, while the user chose all of them.
+
+| Option | Result |
+|---|---|
+| Follow no link, in every open | SQLite and the module open their own files, and the configuration can name any path without a link. |
+| Always refuse | `doctor` and `restore` are documented for root. It is what the libraries do, since they must not change their process's user. |
+| Become the owner of the configuration file | `/etc/meridel/node.toml` is root's, while its keys and data are not. |
+| Count every directory above a path | Root's own cluster in a user's home or checkout would stop working. |
+| Become the first user who controls the configuration, the state, the data or a key in an HSM (chosen) | The kernel checks every later access. The inherited owners and guarded opens above, and their tests, are deleted. |
+
+Three commands needed more. `doctor` checks a client and a node that can belong to two users, so the node's checks run in a child process. `restore` reads a backup of root's, so it keeps
+`CAP_DAC_READ_SEARCH`. `backup` stays root, because its output is root's and it obeys nothing but the paths that it reads.
+
+**Limit.** A user who owns the directory above one of root's can replace that one between the check and its use.
+
+**Tests.** `crates/cli/tests/cli/ownership.rs` and `test_root_refuses_the_paths_of_another_user`. They run only as root.

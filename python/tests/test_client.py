@@ -1,6 +1,5 @@
 """The client against mock nodes on loopback, which replay the test vectors."""
 
-import contextlib
 import datetime
 import http.client
 import http.server
@@ -21,7 +20,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from test_vectors import LEDGERS, VECTORS, parse_value
 
 import meridel
-from meridel import failover, formats, hedging, member_list, transport
+from meridel import failover, formats, hedging, member_list, signatures, transport
 from meridel.membership import EpochChain
 
 
@@ -457,13 +456,36 @@ def test_forked_process_inherits_no_lock_or_permit(ledger, start_node):
     assert process.exitcode == 0
 
 
-def test_new_state_directory_has_the_owner_of_its_parent(tmp_path, ledger):
-    with contextlib.suppress(OSError):  # Only root can.
-        os.chown(tmp_path, 65534, 65534)
-    member_file = member_list.MemberFile(tmp_path / "state", b"1")
-    member_file.write_list(member_list.MemberList(0, ()), EpochChain(ledger.genesis))
-    for path in (tmp_path / "state", tmp_path / "state" / "31"):
-        assert (path.stat().st_uid, path.stat().st_mode & 0o777) == (tmp_path.stat().st_uid, 0o700)
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
+def test_root_refuses_the_paths_of_another_user(tmp_path, ledger):
+    protected, service = tmp_path / "protected", tmp_path / "service"
+    for directory in (protected, service):
+        directory.mkdir()
+    (service / "link").symlink_to(protected)
+    (tmp_path / "link").symlink_to("service")
+    (service / "client.toml").touch()
+    (service / "payment.key").touch(0o600)
+    (service / "payment.key").write_text('{"version": 2, "role": "payment", "scheme": "ed25519", "hsm": {}}')
+    os.chown(service, 65534, 65534)
+    for name in ("service", "service/missing", "service/link", "link/missing", "missing/../service/link"):
+        with pytest.raises(meridel.InvalidDataError, match="user 65534 controls"):
+            meridel.Client(ledger.genesis, ledger.genesis.members[0].bank, state_directory=tmp_path / name)
+    with pytest.raises(meridel.InvalidDataError, match="user 65534 controls"):
+        meridel.Client.from_config_file(service / "client.toml")
+    with pytest.raises(meridel.InvalidDataError, match="user 65534 controls"):
+        signatures.read_payment_key(service / "payment.key")
+    meridel.Client(ledger.genesis, ledger.genesis.members[0].bank, state_directory=protected)
+
+
+def test_member_list_is_used_unless_it_names_another_chain(tmp_path, ledger):
+    members = member_list.MemberList(0, ())
+    member_list.MemberFile(tmp_path, b"1" * 32).write_list(members, EpochChain(ledger.genesis))
+    assert member_list.MemberFile(tmp_path, b"1" * 32).read_if_changed() == members
+    directory = (tmp_path / ("31" * 32)).rename(tmp_path / ("32" * 32))
+    assert directory.stat().st_mode & 0o777 == 0o700
+    assert member_list.MemberFile(tmp_path, b"2" * 32).read_if_changed() is None
+    (directory / "members.bin").write_bytes(b"\x01" + (directory / "members.bin").read_bytes()[33:])
+    assert member_list.MemberFile(tmp_path, b"2" * 32).read_if_changed() == members
 
 
 def test_stored_file_is_readable_and_its_mode_follows_no_link(tmp_path, monkeypatch):

@@ -12,7 +12,7 @@ import pytest
 from test_devnet import BANKS, run_command
 
 import meridel
-from meridel.hsm_session import LocalSession
+from meridel.hsm_session import ChildSession, LocalSession
 from meridel.signatures import read_payment_key
 
 
@@ -136,3 +136,12 @@ def test_all_keys_of_a_process_try_a_refused_pin_once(hsm, tmp_path, monkeypatch
         with pytest.raises(meridel.InvalidDataError, match="cannot sign"):
             read_payment_key(tmp_path / "bank" / "keys" / "payment.key").sign(bytes(32))
     assert open_session.call_count == 1
+
+
+def test_interrupt_kills_no_child_during_its_login(monkeypatch):
+    process = Mock()
+    monkeypatch.setattr(subprocess, "Popen", Mock(return_value=process))
+    monkeypatch.setattr(Connection, "send", Mock(side_effect=KeyboardInterrupt))
+    with pytest.raises(KeyboardInterrupt):
+        ChildSession("module", "pay", "12345678")
+    process.kill.assert_not_called()

@@ -146,13 +146,20 @@ pub fn create_backup(arguments: BackupArguments, output: &Output) -> Result<()> 
     check_completeness(destination, &summary.store)
 }
 
+/// A missing directory counts, and so does the root of a new volume.
+pub fn is_empty_directory(directory: &Path) -> bool {
+    match directory.read_dir() {
+        Ok(mut entries) => {
+            entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == meridel_storage::LOST_AND_FOUND))
+        }
+        Err(error) => error.kind() == std::io::ErrorKind::NotFound,
+    }
+}
+
 pub fn restore_backup(arguments: RestoreArguments, output: &Output) -> Result<()> {
     let (config, backup) = (NodeConfig::read(&arguments.node_config)?, &arguments.backup_directory);
-    let is_empty = config.data_directory.read_dir().map_or(true, |mut entries| {
-        entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == meridel_storage::LOST_AND_FOUND))
-    });
     ensure!(
-        is_empty,
+        is_empty_directory(&config.data_directory),
         "{} is not empty; stop the node and move that directory away first",
         config.data_directory.display()
     );

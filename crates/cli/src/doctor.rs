@@ -1,49 +1,36 @@
 //! `meridel doctor`: checks of one bank's set-up. It changes nothing.
 
-use std::{
-    io::Write,
-    net::{SocketAddr, TcpListener},
-    ops::RangeInclusive,
-    path::{Path, PathBuf},
-    sync::mpsc,
-    thread,
-    time::{Duration, Instant},
-};
+mod node;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use std::{ops::RangeInclusive, path::PathBuf, time::Duration};
+
+use anyhow::{Result, anyhow, bail, ensure};
 use clap::Args;
 use futures_util::{StreamExt, stream};
-use meridel_api::{DiskSpace, check_api_config, web::load_certificate};
 use meridel_client::{Client, ClientConfig, get_unix_ms};
-use meridel_keystore::{
-    CLIENT_HSM_TIMEOUT, NodeKeys, StoredKey, get_key_path, get_role_name, read_genesis, read_node_keys,
-    read_token,
-};
-use meridel_node::NodeConfig;
-use meridel_storage::StoreSummary;
+use meridel_keystore::{CLIENT_HSM_TIMEOUT, StoredKey, get_role_name};
 use meridel_types::{
     BankId, KeyRole, Member,
     api::{MemberState, NodePhase, NodeStatus},
     health::{MAX_LEDGER_LEAD_MS, Problem},
 };
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use self::node::{LedgerFacts, NodeChecker, serve_node_checks};
 use crate::{
-    backup::{check_completeness, check_identity, check_store},
     connect::ClientArguments,
     describe::{describe_halt, describe_membership, format_banks, format_name, format_time},
     key_history::UsedKeys,
     output::Output,
-    privileged_ports::check_privileged_ports,
 };
 
+pub const NODE_CHECKS_ARGUMENT: &str = "node_checks";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_PROBE_COUNT: usize = 128;
 const MAX_CLOCK_OFFSET_MS: u64 = 1000;
 /// Two correct clocks can differ by this much. See docs/guarantees.md#assumptions.
 const FAULTY_CLOCK_OFFSET_MS: i128 = 60_000;
-const MAX_SYNC_TIME: Duration = Duration::from_millis(20);
 
 #[derive(Args)]
 pub struct DoctorArguments {
@@ -58,9 +45,24 @@ pub struct DoctorArguments {
     /// Check a second site before its failover: its node need not run, and must hold none of the keys in force
     #[arg(long, requires = "node_config")]
     standby: bool,
+    /// Be the child process that checks the node
+    #[arg(id = NODE_CHECKS_ARGUMENT, long = "node-checks", hide = true, requires = "node_config")]
+    is_node_checker: bool,
+    #[arg(skip)]
+    node_checker: Option<NodeChecker>,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize)]
+impl DoctorArguments {
+    /// Call this before the process gives up root's privileges.
+    pub fn start_node_checker(&mut self) -> Result<()> {
+        if self.node_config.is_some() && !self.is_node_checker {
+            self.node_checker = Some(NodeChecker::start()?);
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Level {
     Ok,
@@ -68,9 +70,9 @@ enum Level {
     Error,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 struct Check {
-    name: &'static str,
+    name: String,
     level: Level,
     detail: String,
 }
@@ -90,7 +92,7 @@ impl Checks {
         let (level, detail) = result.unwrap_or_else(|error| {
             (if error.is::<FirstReleaseNode>() { Level::Warning } else { Level::Error }, format!("{error:#}"))
         });
-        self.0.push(Check { name, level, detail });
+        self.0.push(Check { name: name.into(), level, detail });
     }
 
     /// Records a step whose value later checks need.
@@ -106,7 +108,10 @@ impl Checks {
     }
 }
 
-pub async fn run_doctor(arguments: DoctorArguments, output: &Output) -> Result<()> {
+pub async fn run_doctor(mut arguments: DoctorArguments, output: &Output) -> Result<()> {
+    if let Some(path) = arguments.node_config.as_ref().filter(|_| arguments.is_node_checker) {
+        return serve_node_checks(path, &arguments);
+    }
     let mut checks = Checks::default();
     let opened = ClientConfig::read(&arguments.client.config)
         .map_err(Into::into)
@@ -125,13 +130,22 @@ pub async fn run_doctor(arguments: DoctorArguments, output: &Output) -> Result<(
         )
     };
     if let Some((client, config)) = checks.add_step("client_config", opened, describe_client) {
+        checks.add_check("time_zone", check_time_zone(&config));
         let member = check_cluster(&mut checks, &client, arguments.standby).await;
         checks.add_check(
             "client_keys",
             check_client_keys(&config, &client, member.as_ref(), arguments.standby).await,
         );
-        if let Some(path) = &arguments.node_config {
-            check_node(&mut checks, path, &client, member.as_ref(), &arguments).await;
+        if let Some(checker) = arguments.node_checker.take() {
+            let used_keys = match arguments.standby {
+                true => Some(fetch_used_keys(&client).await.map_err(|error| format!("{error:#}"))),
+                false => None,
+            };
+            let (bank, chain_id) = (client.get_bank(), client.get_verifier().get_chain_id());
+            match checker.run_checks(&LedgerFacts { bank, chain_id, member, used_keys }) {
+                Ok(node_checks) => checks.0.extend(node_checks),
+                Err(error) => checks.add_check("node_config", Err(error)),
+            }
         }
     }
     let error_count = checks.0.iter().filter(|check| check.level == Level::Error).count();
@@ -153,6 +167,15 @@ struct FirstReleaseNode;
 impl FirstReleaseNode {
     /// With this, 0.1.0 closes a stream that requests the status in the current encoding.
     const REFUSAL: &str = "closed by the node: invalid binary encoding: Unexpected variant tag";
+}
+
+fn check_time_zone(config: &ClientConfig) -> Result<Finding> {
+    let Some(zone) = &config.business_time_zone else {
+        let detail = "client.toml has no business_time_zone, so a value date begins at 00:00 UTC, which in New York is \
+                      the evening before; set it, if only to UTC";
+        return warn_if(true, detail.into());
+    };
+    Ok((Level::Ok, format!("business_time_zone is {zone}")))
 }
 
 async fn probe_node(client: &Client, bank: BankId) -> Result<NodeStatus> {
@@ -412,215 +435,6 @@ async fn fetch_used_keys(client: &Client) -> Result<UsedKeys> {
     UsedKeys::fetch(client, &client.read_state(None, false).await?).await
 }
 
-async fn check_node(
-    checks: &mut Checks,
-    path: &Path,
-    client: &Client,
-    member: Option<&Member>,
-    arguments: &DoctorArguments,
-) {
-    // The registered addresses are those of the other site.
-    let describe =
-        |config: &NodeConfig| check_node_config(config, client, member.filter(|_| !arguments.standby));
-    let Some(config) = checks.add_step("node_config", NodeConfig::read(path), describe) else { return };
-    if let Err(error) = check_privileged_ports(&config) {
-        checks.add_check("ports", Err(error));
-    }
-    let keys = if arguments.standby {
-        checks.add_check("listeners", check_standby_listeners(&config));
-        check_standby_keys(&config, client, member).await
-    } else {
-        check_node_keys(&config, member)
-    };
-    checks.add_check("node_keys", keys);
-    // A standby without a backup creates its data directory at its first start.
-    let directory =
-        config.data_directory.ancestors().find(|directory| !arguments.standby || directory.exists());
-    checks.add_check("disk", check_disk(directory.unwrap_or(Path::new("."))));
-    if let Some(directory) =
-        config.storage.get_archive_path(config.bank, client.get_verifier().get_chain_id())
-    {
-        checks.add_check("archive", check_archive(directory));
-    }
-    let has_no_files = match std::fs::read_dir(&config.data_directory) {
-        Ok(mut entries) => {
-            entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == meridel_storage::LOST_AND_FOUND))
-        }
-        Err(error) => error.kind() == std::io::ErrorKind::NotFound,
-    };
-    if arguments.verify_data && arguments.standby && has_no_files {
-        checks.add_check(
-            "data",
-            warn_if(true, "no backup is restored, so the standby must fetch the whole history".into()),
-        );
-    } else if arguments.verify_data {
-        let describe = |StoreSummary { ledger_size, log_record_count, .. }| {
-            (
-                Level::Ok,
-                format!("{ledger_size} checkpointed entries and {log_record_count} log records are intact"),
-            )
-        };
-        let summary = check_store(&config.data_directory, &config.storage).and_then(|summary| {
-            check_identity(&config.data_directory, &summary, &config)?;
-            check_completeness(&config.data_directory, &summary).map(|()| summary)
-        });
-        checks.add_check("data", summary.map(describe));
-    }
-}
-
-fn check_node_config(config: &NodeConfig, client: &Client, member: Option<&Member>) -> Result<Finding> {
-    let genesis = read_genesis(&config.genesis)?;
-    let chain_id = genesis.compute_chain_id();
-    let expected = (client.get_bank(), client.get_verifier().get_chain_id());
-    ensure!(
-        (config.bank, chain_id) == expected,
-        "it is for {} on chain {chain_id}, unlike client.toml",
-        config.bank
-    );
-    config.storage.validate()?;
-    for path in config.api.operator_token.iter().chain(&config.api.client_tokens) {
-        read_token(path)?;
-    }
-    check_api_config(&config.api, &genesis, config.bank)?;
-    config.api.http_certificate.as_ref().map(load_certificate).transpose()?;
-    let listeners = [config.network.listen, config.api.stream_listen, config.api.http_listen];
-    let registered =
-        member.map(|Member { addresses, .. }| [&addresses.peer, &addresses.stream, &addresses.http]);
-    for (listener, address) in std::iter::zip(listeners, registered.into_iter().flatten()) {
-        if !address.ends_with(&format!(":{}", listener.port())) {
-            return warn_if(true, format!("the node listens on {listener}, but is registered as {address}"));
-        }
-    }
-    Ok((Level::Ok, format!("listens on {}", listeners.map(|listener| listener.to_string()).join(", "))))
-}
-
-/// A failover cannot be taken back, so the standby must be able to start. It may run already, and hold its ports.
-fn check_standby_listeners(config: &NodeConfig) -> Result<Finding> {
-    let listeners = [config.network.listen, config.api.stream_listen, config.api.http_listen];
-    for (index, listener) in listeners.iter().enumerate() {
-        TcpListener::bind((listener.ip(), 0))
-            .with_context(|| format!("this host cannot listen on {listener}"))?;
-        ensure!(
-            !listeners[..index]
-                .iter()
-                .any(|other| is_covered(listener, other) || is_covered(other, listener)),
-            "two listeners use port {}",
-            listener.port()
-        );
-    }
-    Ok((Level::Ok, "this host has the listeners' addresses".into()))
-}
-
-/// Returns true if a listener on `other` also takes `address`. `[::]` takes the addresses of IPv4 too.
-fn is_covered(address: &SocketAddr, other: &SocketAddr) -> bool {
-    let is_wildcard = other.ip().is_unspecified() && (other.is_ipv6() || address.is_ipv4());
-    address.port() != 0 && address.port() == other.port() && (is_wildcard || address.ip() == other.ip())
-}
-
-/// The node runs with an archive that is missing or unwritable, but does not start with one that it cannot list.
-fn check_archive(directory: PathBuf) -> Result<Finding> {
-    let (sender, receiver) = mpsc::channel();
-    // The volume may hang.
-    thread::spawn(move || {
-        let (path, parent) = (directory.display(), directory.parent().unwrap_or(&directory));
-        let check_volume = |path| check_disk(path).or_else(|error| warn_if(true, format!("{error:#}")));
-        sender.send(match directory.read_dir() {
-            Ok(_) => check_volume(&directory),
-            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
-                Err(anyhow!("cannot list {path}: {error}"))
-            }
-            Err(_) if meridel_storage::is_mount_point(parent).unwrap_or(false) => check_volume(parent),
-            Err(_) => warn_if(
-                true,
-                format!("{path} is missing, so nothing is archived; mount its volume, and create it there if it is new"),
-            ),
-        })
-    });
-    receiver
-        .recv_timeout(PROBE_TIMEOUT)
-        .unwrap_or_else(|_| warn_if(true, format!("no answer within {PROBE_TIMEOUT:?}")))
-}
-
-fn has_voting_key(keys: &NodeKeys, member: &Member) -> bool {
-    let registered_key = member.voting_key.key;
-    keys.voting_keys.iter().any(|key| key.get_public_key() == registered_key)
-        || keys
-            .hsm_voting_keys
-            .iter()
-            .any(|key| key.format_public_key() == hex::encode(registered_key.as_bytes()))
-}
-
-/// Two nodes with one voting key sign conflicting votes, which is proof for an exclusion.
-async fn check_standby_keys(
-    config: &NodeConfig,
-    client: &Client,
-    member: Option<&Member>,
-) -> Result<Finding> {
-    let (keys, directory) =
-        (read_node_keys(&config.key_directory, config.bank)?, config.key_directory.display());
-    let member = member.context("no current member record is available to compare with")?;
-    ensure!(keys.voting_keys.len() + keys.hsm_voting_keys.len() > 0, "{directory} holds no voting*.key");
-    ensure!(
-        !has_voting_key(&keys, member),
-        "{directory} holds the voting key in force; a standby needs its own, or starting it gets the bank excluded"
-    );
-    ensure!(
-        keys.transport_key.get_public_key() != member.transport_key.key,
-        "{directory} holds the transport key in force; a standby needs its own"
-    );
-    keys.hsm_voting_keys.iter().try_for_each(check_hsm)?;
-    let used_keys = fetch_used_keys(client).await?;
-    used_keys.require_unused(
-        &format!("the transport key in {directory}"),
-        &keys.transport_key.get_public_key().0,
-    )?;
-    let name = format!("a voting key in {directory}");
-    for key in &keys.voting_keys {
-        used_keys.require_unused(&name, key.get_public_key().as_bytes())?;
-    }
-    for key in &keys.hsm_voting_keys {
-        used_keys.require_unused(&name, &hex::decode(key.format_public_key())?)?;
-    }
-    Ok((Level::Ok, "the keys are private, and none of them was ever registered".into()))
-}
-
-fn check_node_keys(config: &NodeConfig, member: Option<&Member>) -> Result<Finding> {
-    let keys = read_node_keys(&config.key_directory, config.bank)?;
-    let Some(member) = member else { return warn_if(true, NO_RECORD_DETAIL.into()) };
-    let directory = config.key_directory.display();
-    if keys.transport_key.get_public_key() != member.transport_key.key {
-        bail!("transport.key in {directory} is not the registered key {}", member.transport_key.key);
-    }
-    ensure!(has_voting_key(&keys, member), "no voting*.key in {directory} is the registered voting key");
-    keys.hsm_voting_keys.iter().try_for_each(check_hsm)?;
-    if get_key_path(&config.key_directory, KeyRole::Governance).exists() {
-        return warn_if(true, format!("governance.key is in {directory}; move it to an offline machine"));
-    }
-    Ok((Level::Ok, "the keys are private and match the member record".into()))
-}
-
-fn check_disk(data_directory: &Path) -> Result<Finding> {
-    let context = || format!("cannot use {}", data_directory.display());
-    let space = DiskSpace::measure(data_directory).with_context(context)?;
-    let sync_time = measure_sync_time(data_directory).with_context(context)?;
-    let detail = format!("{}; a sync takes {sync_time:.1?}", space.describe());
-    warn_if(space.is_low() || sync_time > MAX_SYNC_TIME, detail)
-}
-
-/// Returns the median of several synced writes to a file without a name.
-fn measure_sync_time(directory: &Path) -> std::io::Result<Duration> {
-    let mut file = tempfile::tempfile_in(directory)?;
-    let mut durations = [Duration::ZERO; 9];
-    for duration in &mut durations {
-        let start_time = Instant::now();
-        file.write_all(&[0; 4096])?;
-        file.sync_data()?;
-        *duration = start_time.elapsed();
-    }
-    durations.sort_unstable();
-    Ok(durations[durations.len() / 2])
-}
-
 #[test]
 fn clock_check_ignores_a_minority_of_wrong_clocks() {
     assert!(check_clock(compute_median([3, -60_000, 5].into_iter())).is_ok());
@@ -631,7 +445,8 @@ fn clock_check_ignores_a_minority_of_wrong_clocks() {
 fn only_a_voter_without_a_node_is_a_warning() {
     let [voter, agent] = ["AAAADEFF", "BBBBDEFF"].map(|bank| bank.parse::<BankId>().unwrap());
     for (absent_bank, is_warning) in [(voter, true), (agent, false)] {
-        let probes = [voter, agent].map(|bank| (bank, (bank != absent_bank).then_some(0).context("refused")));
+        let probes = [voter, agent]
+            .map(|bank| (bank, (bank != absent_bank).then_some(0).ok_or_else(|| anyhow!("refused"))));
         let (level, detail) = check_peers(&probes, |bank| bank == voter).unwrap();
         assert_eq!(level == Level::Warning, is_warning, "{detail}");
         assert!(detail.contains(&absent_bank.to_string()), "{detail}");
@@ -647,23 +462,4 @@ fn ledger_time_is_ahead_from_60_s() {
 fn a_clock_near_the_median_can_disagree_with_the_others() {
     assert_eq!(find_agreeing_clocks([15_000, 0, 0, 70_000].into_iter()), 0..=60_000);
     assert_eq!(find_agreeing_clocks([30_000, -30_000, 30_000, -30_000].into_iter()), -30_000..=30_000);
-}
-
-#[test]
-fn a_wildcard_covers_only_its_port_and_families() {
-    let cases = [
-        ("10.0.0.1:1", "0.0.0.0:1", true),
-        ("10.0.0.1:1", "[::]:1", true),
-        ("[::1]:1", "0.0.0.0:1", false),
-        ("10.0.0.1:1", "10.0.0.2:1", false),
-        ("10.0.0.1:1", "0.0.0.0:2", false),
-        ("10.0.0.1:0", "10.0.0.1:0", false),
-    ];
-    for (address, other, expected) in cases {
-        assert_eq!(
-            is_covered(&address.parse().unwrap(), &other.parse().unwrap()),
-            expected,
-            "{address}, {other}"
-        );
-    }
 }

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use meridel_client::{Client, VerifiedRead};
 use meridel_types::{Decision, Entry, EntryBody, MotionAction};
 
+#[derive(serde::Serialize, serde::Deserialize)]
 pub struct UsedKeys(HashSet<Vec<u8>>);
 
 impl UsedKeys {

@@ -2,11 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
+use meridel_client::BusinessTimeZone;
 use meridel_keystore::{
-    KEY_ROLES, NewKey, Protection, StoredKey, create_private_directory, generate_member_keys, get_role_name,
-    read_genesis, read_member, read_node_keys, write_member,
+    FoundingRecord, KEY_ROLES, NewKey, Protection, StoredKey, create_private_directory, generate_member_keys,
+    get_role_name, read_genesis, read_member, read_node_keys, write_member,
 };
 use meridel_node::NodeConfig;
 use meridel_types::{Addresses, BankId, Hash, KeyRole, Member, MemberSecrets, SignatureScheme};
@@ -110,6 +111,9 @@ pub struct InitArguments {
     /// The fingerprint of genesis that the banks have compared
     #[arg(long, value_name = "HASH")]
     fingerprint: Hash,
+    /// The zone of the bank's value dates and statements, such as Europe/Berlin [default: UTC]
+    #[arg(long, value_name = "ZONE")]
+    business_time_zone: Option<BusinessTimeZone>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -226,7 +230,7 @@ pub fn read_public_key_file(path: &Path) -> Result<(BankId, NewKey)> {
 }
 
 pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> {
-    let InitArguments { directory, genesis: genesis_path, fingerprint } = arguments;
+    let InitArguments { directory, genesis: genesis_path, fingerprint, business_time_zone } = arguments;
     let (genesis, member) = (read_genesis(&genesis_path)?, read_member(&directory.join(MEMBER_FILE_NAME))?);
     let (chain_id, bank) = (genesis.compute_chain_id(), member.bank);
     ensure!(
@@ -240,18 +244,27 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
         "genesis has another record of {bank} than {MEMBER_FILE_NAME}"
     );
     member.verify(genesis.signature_scheme)?;
-    let transport_key =
-        read_node_keys(&directory.join(KEY_DIRECTORY_NAME), bank)?.transport_key.get_public_key();
+    let key_directory = directory.join(KEY_DIRECTORY_NAME);
+    let transport_key = read_node_keys(&key_directory, bank)?.transport_key.get_public_key();
     ensure!(
         transport_key == member.transport_key.key,
         "the transport key is not the one in {MEMBER_FILE_NAME}"
     );
     let config_path = directory.join("node.toml");
-    ensure!(
-        !config_path.exists(),
-        "{} exists: a node is initialised once. After a lost disk, start it with an empty data directory",
-        config_path.display()
-    );
+    if config_path.exists() {
+        // An earlier release left no record, and the operator may delete the configuration next.
+        if let Ok(Ok(earlier_genesis)) =
+            NodeConfig::read(&config_path).map(|config| read_genesis(&config.genesis))
+        {
+            FoundingRecord::new(&key_directory, bank, earlier_genesis.compute_chain_id()).write_all()?;
+        }
+        bail!(
+            "{} exists: a node is initialised once. After a lost disk, start it with an empty data directory",
+            config_path.display()
+        );
+    }
+    let founding_record = FoundingRecord::new(&key_directory, bank, chain_id);
+    founding_record.require_absent()?;
     let copy_path = directory.join(GENESIS_FILE_NAME);
     if !read_genesis(&copy_path).is_ok_and(|copy| copy == genesis) {
         meridel_keystore::write_genesis(&copy_path, &genesis)?;
@@ -265,10 +278,18 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
         &template,
     )
     .with_context(|| format!("cannot initialise {}", directory.display()))?;
+    let client_config_path = directory.join("client.toml");
+    if let Some(zone) = &business_time_zone {
+        let text =
+            std::fs::read_to_string(&client_config_path)? + &format!("business_time_zone = \"{zone}\"\n");
+        meridel_keystore::replace_public_file(&client_config_path, text.as_bytes())?;
+    }
+    // The record follows the files, so that a failure to write them does not use up the chain id.
+    founding_record
+        .write_all()
+        .context("the node is initialised, but its record is not; repeat this command")?;
     if record.is_none() {
-        meridel_client::ClientConfig::read(&directory.join("client.toml"))?
-            .load_verifier()?
-            .add_own_member(member);
+        meridel_client::ClientConfig::read(&client_config_path)?.load_verifier()?.add_own_member(member);
     }
     output.print_result(
         &json!({ "bank": bank, "chain_id": chain_id, "in_genesis": record.is_some() }),
@@ -279,7 +300,10 @@ pub fn initialize_node(arguments: InitArguments, output: &Output) -> Result<()> 
                 "not in genesis: a motion must register or admit it"
             };
             format!(
-                "initialised {bank}, {role}\nstart it with `meridel node --config {}`",
+                "initialised {bank}, {role}\nbusiness_time_zone in client.toml: {}\n\
+                 back up {} now: it records this chain\nstart the node with `meridel node --config {}`",
+                business_time_zone.unwrap_or_default(),
+                key_directory.display(),
                 config_path.display()
             )
         },

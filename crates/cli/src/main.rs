@@ -9,6 +9,7 @@ mod demo;
 mod describe;
 mod devnet;
 mod doctor;
+mod exit;
 mod failover;
 mod failure;
 mod files;
@@ -24,6 +25,7 @@ mod motion;
 mod motion_action;
 mod output;
 mod privileged_ports;
+mod privileges;
 mod proof;
 mod read;
 mod receipt;
@@ -32,10 +34,10 @@ mod reload;
 mod statement;
 mod submit;
 
-use std::{io::Write, path::PathBuf, process::ExitCode};
+use std::{path::PathBuf, process::ExitCode};
 
-use anyhow::Result;
-use clap::{CommandFactory, Parser, Subcommand};
+use anyhow::{Context, Result};
+use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::output::Output;
 
@@ -131,21 +133,24 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { json, command } = Arguments::parse();
+    let matches = Arguments::command().get_matches();
+    let Arguments { json, command } =
+        Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let output = Output::new(json);
-    let exit_code = match run_command(command, &output) {
+    meridel_keystore::set_first_token_write_hook(exit::defer_stop_signals);
+    exit::finish_process(match run_as_owner(command, &matches, &output) {
         Ok(()) => 0,
         Err(error) => failure::report_failure(&error, &output),
-    };
-    if meridel_keystore::has_used_hsm() {
-        let _ = std::io::stdout().flush();
-        // SAFETY: `_exit` has no preconditions.
-        #[allow(unsafe_code)]
-        unsafe {
-            libc::_exit(exit_code.into());
-        }
+    })
+}
+
+fn run_as_owner(mut command: Command, matches: &ArgMatches, output: &Output) -> Result<()> {
+    if let Command::Doctor(arguments) = &mut command {
+        arguments.start_node_checker()?;
     }
-    exit_code.into()
+    let Some(owner) = privileges::drop_root_privileges(matches)? else { return run_command(command, output) };
+    run_command(command, output)
+        .with_context(|| format!("as user {}, who controls {}", owner.uid, owner.path.display()))
 }
 
 fn run_command(command: Command, output: &Output) -> Result<()> {

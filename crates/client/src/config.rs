@@ -53,8 +53,9 @@ impl From<KeystoreError> for ClientError {
 }
 
 impl ClientConfig {
-    /// Reads the file, and resolves its paths.
+    /// Reads the file, and resolves its paths. Root refuses a file that another user controls.
     pub fn read(path: &Path) -> Result<Self, ClientError> {
+        meridel_keystore::refuse_other_owner(path)?;
         let text = std::fs::read_to_string(path)
             .map_err(|error| ClientError::Config(format!("cannot read {}: {error}", path.display())))?;
         let mut config: Self = toml::from_str(&text).map_err(|error| {

@@ -17,6 +17,8 @@ use meridel_types::{EpochChain, EpochCheckpoint, EpochLink, Hash, Membership, de
 use crate::MemberList;
 
 const FILE_VERSION: u8 = 1;
+/// A member list of this version starts with its chain id.
+const MEMBERS_FILE_VERSION: u8 = 2;
 const CHECKPOINT_FILE_NAME: &str = "epoch-checkpoint.bin";
 const MEMBERS_FILE_NAME: &str = "members.bin";
 const PAGE_FILE_PREFIX: &str = "epoch-links-";
@@ -30,11 +32,15 @@ fn describe_error(path: &Path, cause: impl std::fmt::Display) -> String {
     format!("{}: {cause}", path.display())
 }
 
+fn read_bytes(path: &Path) -> StoreResult<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => Ok(Some(result.map_err(|error| describe_error(path, error))?)),
+    }
+}
+
 fn read_file<T: BorshDeserialize>(path: &Path) -> StoreResult<Option<T>> {
-    let bytes = match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        result => result.map_err(|error| describe_error(path, error))?,
-    };
+    let Some(bytes) = read_bytes(path)? else { return Ok(None) };
     let Some((&FILE_VERSION, body)) = bytes.split_first() else {
         return Err(describe_error(path, format_args!("expected version {FILE_VERSION}")).into());
     };
@@ -94,14 +100,30 @@ impl EpochStore {
         }
     }
 
-    pub fn load_members(&self) -> StoreResult<Option<MemberList>> {
-        let list = read_file::<MemberList>(&self.get_members_path())?;
-        Ok(list.filter(|list| !list.members.is_empty()))
+    /// Refuses the list of another chain. A file of version 1 names no chain.
+    pub fn load_members(&self, chain_id: Hash) -> StoreResult<Option<MemberList>> {
+        let path = self.get_members_path();
+        let Some(bytes) = read_bytes(&path)? else { return Ok(None) };
+        let result = match bytes.split_first() {
+            Some((&FILE_VERSION, body)) => decode(body).map(|list| (chain_id, list)),
+            Some((&MEMBERS_FILE_VERSION, body)) => decode::<(Hash, MemberList)>(body),
+            _ => {
+                return Err(
+                    describe_error(&path, format_args!("expected version {MEMBERS_FILE_VERSION}")).into()
+                );
+            }
+        };
+        let (stored_chain_id, list) = result.map_err(|error| describe_error(&path, error))?;
+        if stored_chain_id != chain_id {
+            let cause = format_args!("it lists the members of chain {stored_chain_id}, expected {chain_id}");
+            return Err(describe_error(&path, cause).into());
+        }
+        Ok(Some(list).filter(|list| !list.members.is_empty()))
     }
 
     /// The caller holds the lock.
-    pub fn store_members(&self, list: &MemberList) -> StoreResult<()> {
-        Ok(replace_public_file(&self.get_members_path(), &encode(&(FILE_VERSION, list)))?)
+    pub fn store_members(&self, chain_id: Hash, list: &MemberList) -> StoreResult<()> {
+        Ok(replace_public_file(&self.get_members_path(), &encode(&(MEMBERS_FILE_VERSION, chain_id, list)))?)
     }
 
     /// Returns a chain that starts at the stored membership. Its hash reveals damage.

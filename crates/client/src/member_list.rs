@@ -10,8 +10,8 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{
-    BankId, Decision, Entry, EntryBody, Genesis, KeyRole, Member, MemberRecord, MemberStatus, MotionAction,
-    ProvenKey,
+    BankId, Decision, Entry, EntryBody, Genesis, Hash, KeyRole, Member, MemberRecord, MemberStatus,
+    MotionAction, ProvenKey,
     api::{Request, Response},
 };
 
@@ -29,6 +29,7 @@ pub struct MemberList {
 }
 
 pub(crate) struct SharedMemberList {
+    chain_id: Hash,
     current: Mutex<Arc<MemberList>>,
     /// The content of the file when it was last read or written. It is locked during each update.
     stored: Mutex<Option<MemberList>>,
@@ -36,12 +37,12 @@ pub(crate) struct SharedMemberList {
 }
 
 impl SharedMemberList {
-    pub fn new(genesis: &Genesis, store: Option<EpochStore>) -> Self {
+    pub fn new(genesis: &Genesis, chain_id: Hash, store: Option<EpochStore>) -> Self {
         let to_record =
             |member: &Member| MemberRecord { member: member.clone(), status: MemberStatus::Voter };
         let list = MemberList { epoch: 0, members: genesis.members.iter().map(to_record).collect() };
-        let shared = Self { current: Mutex::new(Arc::new(list)), stored: Mutex::default(), store };
-        if let Some(Err(cause)) = shared.store.as_ref().map(EpochStore::load_members) {
+        let shared = Self { chain_id, current: Mutex::new(Arc::new(list)), stored: Mutex::default(), store };
+        if let Some(Err(cause)) = shared.store.as_ref().map(|store| store.load_members(chain_id)) {
             tracing::warn!("using the members of genesis instead of {cause}");
         }
         drop(shared.reload_file());
@@ -64,7 +65,7 @@ impl SharedMemberList {
     fn reload_file(&self) -> MutexGuard<'_, Option<MemberList>> {
         let mut stored = self.stored.lock().expect("no holder panics");
         let Some(store) = &self.store else { return stored };
-        let previous = std::mem::replace(&mut *stored, store.load_members().ok().flatten());
+        let previous = std::mem::replace(&mut *stored, store.load_members(self.chain_id).ok().flatten());
         let current_epoch = self.get_list().epoch;
         if let Some(list) = stored.as_ref().filter(|list| *stored != previous && list.epoch >= current_epoch)
         {
@@ -87,7 +88,7 @@ impl SharedMemberList {
         }
         change(&mut list);
         if let Some(store) = self.store.as_ref().filter(|_| stored.as_ref() != Some(&list)) {
-            match store.store_members(&list) {
+            match store.store_members(self.chain_id, &list) {
                 Ok(()) => *stored = Some(list.clone()),
                 Err(cause) => tracing::warn!("cannot store the verified member list: {cause}"),
             }

@@ -49,6 +49,7 @@ impl Verifier {
         let chain_id = genesis.compute_chain_id();
         let store =
             state_directory.map(|directory| EpochStore { directory: directory.join(chain_id.to_string()) });
+        store.iter().try_for_each(|store| meridel_keystore::refuse_other_owner(&store.directory))?;
         let stored = store.as_ref().map_or(Ok(None), EpochStore::load_checkpoint);
         let chain = match stored.map_err(|cause| ClientError::Config(format!("cannot load {cause}")))? {
             Some(chain) if chain.get_newest().get_chain_id() == chain_id => chain,
@@ -59,7 +60,7 @@ impl Verifier {
         };
         let (chain, backfill, certificates) =
             (RwLock::new(chain), Mutex::default(), CertificateCache::default());
-        let members = SharedMemberList::new(&genesis, store.clone());
+        let members = SharedMemberList::new(&genesis, chain_id, store.clone());
         Ok(Arc::new(Self { genesis, chain_id, chain, backfill, certificates, store, members }))
     }
 

@@ -98,9 +98,14 @@ pub fn run_gateway(config_path: &Path) -> Result<()> {
     result
 }
 
+/// Returns the `client.toml` that the gateway's configuration names.
+pub fn read_client_config_path(config_path: &Path) -> Result<PathBuf> {
+    Ok(GatewayConfig::read(config_path)?.client)
+}
+
 /// Copies the journal into the new directory `output_directory`, also while the gateway runs.
 pub fn create_backup(config_path: &Path, output_directory: &Path) -> Result<BackupSummary> {
-    let client_config = ClientConfig::read(&GatewayConfig::read(config_path)?.client)?;
+    let client_config = ClientConfig::read(&read_client_config_path(config_path)?)?;
     Journal::create_backup(
         &Journal::locate(&*client_config.load_verifier()?, client_config.bank)?,
         output_directory,

@@ -15,6 +15,14 @@ pub enum KeystoreError {
     NotPrivate { path: PathBuf, mode: u32 },
     #[error("{path} is invalid: {reason}")]
     Invalid { path: PathBuf, reason: String },
+    #[error("user {} controls {}, so root does not use it; run this as that user", .0.uid, .0.path.display())]
+    OtherOwner(crate::OtherOwner),
+    #[error(
+        "these keys have already been used on chain {chain_id}, as {location} records. A second ledger with that id \
+         would accept the receipts and motions of the first, so give a new one another name. After a lost disk, \
+         restore the configuration and start the node with an empty data directory"
+    )]
+    AlreadyFounded { chain_id: meridel_types::Hash, location: String },
     #[error("cannot use the HSM token {label:?}: {reason}")]
     Hsm { label: String, reason: String },
     #[error(transparent)]

@@ -20,7 +20,7 @@ use cryptoki::{
 use meridel_types::{Hash, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::{KeystoreError, Secret};
+use crate::{KeystoreError, Secret, token_writes::TokenWrite};
 
 /// The DER form of the object identifier 1.3.101.112.
 const ED25519_PARAMETERS: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
@@ -165,6 +165,27 @@ impl HsmToken {
         Ok((HsmKeyLocation { token: self.clone(), key_id }, public_key))
     }
 
+    /// Returns true if [`Self::add_marker`] has stored `label` and `id`.
+    pub(crate) fn has_marker(&self, label: &str, id: &[u8]) -> Result<bool, KeystoreError> {
+        self.open_session(Pkcs11::open_ro_session)
+            .and_then(|token| has_object(&token.session, label, id))
+            .map_err(|error| self.convert_error(error))
+    }
+
+    /// The marker is an unused key pair, which every supported token can store, unlike a data object.
+    pub(crate) fn add_marker(&self, label: &str, id: &[u8]) -> Result<(), KeystoreError> {
+        let add_key_pair = |TokenSession { session, .. }: &TokenSession| {
+            if has_object(session, label, id)? {
+                Ok(())
+            } else {
+                generate_key_pair(session, label, id).map(drop)
+            }
+        };
+        self.open_session(Pkcs11::open_rw_session)
+            .and_then(|token| add_key_pair(&token))
+            .map_err(|error| self.convert_error(error))
+    }
+
     fn convert_error(&self, error: TokenError) -> KeystoreError {
         KeystoreError::Hsm { label: self.label.clone(), reason: error.to_string() }
     }
@@ -196,6 +217,7 @@ impl HsmToken {
             Arc::clone(lock(&module.state.refused_logins).entry(self.label.clone()).or_default());
         let (login, mut refused_logins) = ((pin, modification_time), lock(&refused_logins));
         if !refused_logins.contains(&login) {
+            let _write = TokenWrite::start()?;
             match session.login(UserType::User, Some(&login.0.as_str().into())) {
                 Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => return Ok(()),
                 Err(Error::Pkcs11(RvError::PinIncorrect | RvError::PinInvalid | RvError::PinLenRange, _)) => {
@@ -210,6 +232,10 @@ impl HsmToken {
     }
 }
 
+fn has_object(session: &Session, label: &str, id: &[u8]) -> Result<bool, TokenError> {
+    Ok(!session.find_objects(&[Attribute::Label(label.into()), Attribute::Id(id.into())])?.is_empty())
+}
+
 fn generate_key_pair(session: &Session, label: &str, id: &[u8]) -> Result<PublicKey, TokenError> {
     let common = [Attribute::Token(true), Attribute::Label(label.into()), Attribute::Id(id.into())];
     let public = [Attribute::Verify(true), Attribute::EcParams(ED25519_PARAMETERS.into())];
@@ -219,6 +245,7 @@ fn generate_key_pair(session: &Session, label: &str, id: &[u8]) -> Result<Public
         Attribute::Sensitive(true),
         Attribute::Extractable(false),
     ];
+    let _write = TokenWrite::start()?;
     let (public_handle, private_handle) = session.generate_key_pair(
         &Mechanism::EccEdwardsKeyPairGen,
         &[&common[..], &public].concat(),

@@ -160,6 +160,8 @@ impl StoredKey {
             }
             (None, Some(seed), None) => KeyStorage::Encrypted(parse_public_key()?, seed),
             (None, None, Some(mut location)) => {
+                // The file names a library, which would run as root.
+                crate::refuse_other_owner(path)?;
                 Protection::Hsm(location.token.clone())
                     .check_support(role, scheme)
                     .map_err(|error| KeystoreError::from_reason(path, error))?;

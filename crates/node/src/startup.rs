@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use meridel_api::{
     ApiContext, COMMAND_CAPACITY, CredentialReloader, LogWriter, listen_for_reloads, start_api,
 };
-use meridel_keystore::{read_genesis, read_node_keys};
+use meridel_keystore::{FoundingRecord, read_genesis, read_node_keys};
 use meridel_network::Network;
 use meridel_replica::{Interceptor, Replica, ReplicaConfig};
 use meridel_storage::DiskStore;
@@ -119,6 +119,10 @@ async fn start_driver(
     let genesis = Arc::new(read_genesis(&config.genesis)?);
     let chain_id = genesis.compute_chain_id();
     let keys = read_node_keys(&config.key_directory, bank)?;
+    // `init` of 0.4.0 and earlier wrote no record.
+    if let Err(error) = FoundingRecord::new(&config.key_directory, bank, chain_id).write_file() {
+        warn!(%error, "the key directory has no record of this chain; `meridel doctor` names the remedy");
+    }
     let hsm_timeout = Duration::from_millis(config.hsm.timeout_ms.get().into());
     let hsm_keys: Vec<_> =
         keys.hsm_voting_keys.iter().filter_map(|key| key.to_hsm_key(hsm_timeout)).map(Arc::new).collect();

@@ -54,6 +54,7 @@ from .formats import (
 from .hedging import FailoverWindow, LatencyEstimate
 from .member_list import MemberFile, MemberList
 from .membership import EpochChain, Membership
+from .ownership import refuse_other_owner
 from .primitives import U64, BankId
 from .proofs import check_proof, verify_history_page, verify_read, verify_receipt
 from .signatures import PaymentKey, read_payment_key, read_secret_key
@@ -201,6 +202,7 @@ class Client:
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> "Client":
         """Reads genesis, the bank and its keys from a client.toml, but not its stream `[[nodes]]`."""
+        refuse_other_owner(path)
         directory = Path(path).parent
         with Path(path).open("rb") as file, report_malformed(str(path)):
             config = tomllib.load(file)

@@ -4,6 +4,7 @@ import contextlib
 import os
 import subprocess
 import sys
+import threading
 from multiprocessing.connection import Connection, Pipe
 from typing import Any
 
@@ -45,7 +46,9 @@ class ChildSession:
                 pass_fds=[child_end.fileno()],
                 start_new_session=True,
             )
+        self._is_logged_in = False
         self._call_child(module, token_label, pin)
+        self._is_logged_in = True
 
     def _call_child(self, *arguments: object) -> bytes:
         try:
@@ -64,8 +67,12 @@ class ChildSession:
 
     def close(self) -> None:
         self._connection.close()
-        self._process.kill()
-        self._process.wait()
+        if self._is_logged_in:
+            self._process.kill()
+            self._process.wait()
+        else:
+            # A kill during a login can destroy the token. The child exits after it, since its pipe is closed.
+            threading.Thread(target=self._process.wait, daemon=True).start()
 
 
 def serve_session(descriptor: int) -> None:

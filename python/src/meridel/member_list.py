@@ -13,9 +13,12 @@ from .codec import decode, encode
 from .errors import InvalidDataError
 from .formats import EpochLink, MemberRecord, Voter
 from .membership import EpochChain
+from .ownership import refuse_other_owner
 from .primitives import U16, U64, Hash
 
 _FILE_VERSION = b"\x01"
+# A member list of this version starts with its chain id.
+_MEMBERS_FILE_VERSION = b"\x02"
 _LOCK_TIMEOUT_SECONDS = 1.0
 
 
@@ -55,32 +58,19 @@ def _lock_directory(directory: Path) -> Iterator[None]:
 
 
 def _create_directory(path: Path) -> None:
-    """Creates `path` and its parents. One that root creates gets the owner of its parent."""
+    """Creates `path` and its parents, for their owner alone."""
     if path.is_dir():
         return
     if path.parent != path:
         _create_directory(path.parent)
     path.mkdir(0o700, exist_ok=True)
-    if sys.platform != "win32" and os.geteuid() == 0:
-        # Some volumes and containers refuse the change.
-        with contextlib.suppress(OSError), contextlib.ExitStack() as descriptors:
-            parent = os.open(path.parent, os.O_DIRECTORY)
-            descriptors.callback(os.close, parent)
-            # The parent's owner can replace `path`, so only an empty directory in that parent changes.
-            directory = os.open(path.name, os.O_DIRECTORY | os.O_NOFOLLOW, dir_fd=parent)
-            descriptors.callback(os.close, directory)
-            status = os.fstat(parent)
-            is_empty = not list(os.scandir(directory))
-            if status.st_uid != 0 and not status.st_mode & 0o002 and is_empty:
-                os.fchown(directory, status.st_uid, status.st_gid)
 
 
 def _replace_file(path: Path, content: bytes) -> None:
     temporary_path = path.with_name(f".tmp{secrets.token_hex(8)}")
     try:
         with temporary_path.open("xb") as file:
-            # Root's umask must not lock out the owner of the directory, who could replace the path with a
-            # link. Some volumes refuse the change.
+            # The umask must not lock out other users of the directory. Some volumes refuse the change.
             if sys.platform != "win32":
                 with contextlib.suppress(OSError):
                     os.fchmod(file.fileno(), 0o644)
@@ -116,21 +106,23 @@ def _store_links(directory: Path, links: tuple[EpochLink, ...]) -> None:
 class MemberFile:
     def __init__(self, state_directory: Path, chain_id: bytes) -> None:
         self._path = state_directory / chain_id.hex() / "members.bin"
-        self._content = b""
+        self._header, self._content = _MEMBERS_FILE_VERSION + chain_id, b""
+        refuse_other_owner(self._path.parent)
 
     def read_if_changed(self) -> MemberList | None:
-        """The file only says where to connect, so an unreadable one counts as unchanged."""
+        """The file only says where to connect, so an unreadable or foreign one counts as unchanged."""
         try:
             previous, self._content = self._content, self._path.read_bytes()
-            if self._content != previous and self._content.startswith(_FILE_VERSION):
-                return decode(MemberList, self._content[1:])
+            for header in (self._header, _FILE_VERSION):
+                if self._content != previous and self._content.startswith(header):
+                    return decode(MemberList, self._content[len(header) :])
         except (OSError, InvalidDataError):
             pass
         return None
 
     def write_list(self, member_list: MemberList, chain: EpochChain) -> None:
         """Stores the epochs first: the Rust client trusts a list's epoch only up to the checkpoint."""
-        content, directory = _FILE_VERSION + encode(MemberList, member_list), self._path.parent
+        content, directory = self._header + encode(MemberList, member_list), self._path.parent
         if content == self._content:
             return
         _create_directory(directory)

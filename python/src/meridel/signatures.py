@@ -22,6 +22,7 @@ from .formats import (
     VotingKey,
 )
 from .hsm import HsmKey, PinFile
+from .ownership import refuse_other_owner
 
 
 class PaymentKey(Protocol):
@@ -91,6 +92,8 @@ def read_payment_key(path: str | os.PathLike[str]) -> PaymentKey:
     content, directory = _read_key_file(path, KeyRole.PAYMENT), Path(path).absolute().parent
     if "hsm" not in content:
         return read_secret_key(path, KeyRole.PAYMENT)
+    # The file names a library, which would run as root.
+    refuse_other_owner(path)
     with report_malformed(f"the key file {path}"):
         token, key_id = content["hsm"]["token"], bytes.fromhex(content["hsm"]["key_id"])
         pin_path = directory / token["pin_file"]

@@ -1,4 +1,4 @@
-use std::process::Stdio;
+use std::{fs, process::Stdio};
 
 use serde_json::json;
 
@@ -103,11 +103,8 @@ fn ceremony_yields_a_cluster_that_settles_over_tls() {
     workspace.pass_motion("replace-key transport.json");
     nodes[3].0.kill().unwrap();
     nodes[3].0.wait().unwrap();
-    std::fs::rename(
-        workspace.get_path("transport.key"),
-        workspace.get_path("banks/B004ZZT0/keys/transport.key"),
-    )
-    .unwrap();
+    fs::rename(workspace.get_path("transport.key"), workspace.get_path("banks/B004ZZT0/keys/transport.key"))
+        .unwrap();
     nodes[3] = start_node(3);
     assert_eq!(
         workspace.run_json(&format!("node-status {} --wait --timeout-s 120", get_config(3)))["bank"],
@@ -131,4 +128,44 @@ fn client_of_a_bank_that_joins_later_knows_its_own_node() {
         .unwrap()
         .list_nodes();
     assert_eq!((nodes.len(), nodes[0].stream.as_str()), (5, "127.0.0.1:7401"));
+}
+
+#[test]
+fn keys_found_a_chain_only_once_also_if_an_earlier_release_left_no_record() {
+    let workspace = Workspace::new();
+    let devnet = workspace.start_cluster(4);
+    let (node, chain_id) = (devnet.get_node(0), devnet.get_genesis().compute_chain_id());
+    let record_path = node.get_key_directory().join(format!("founded-{chain_id}"));
+    let initialize =
+        format!("init --directory banks/B001ZZT0 --genesis genesis.json --fingerprint {chain_id}");
+    let remove_node = || {
+        node.kill();
+        for name in ["node.toml", "client.toml", "genesis.json", "keys/operator.token"] {
+            let _ = fs::remove_file(node.get_directory().join(name));
+        }
+        fs::remove_dir_all(node.get_data_directory()).unwrap();
+    };
+    // Like an earlier release, a devnet has no record until its node starts.
+    let doctor = format!("doctor {} --node-config banks/B001ZZT0/node.toml", get_config(0));
+    let run_doctor = || String::from_utf8(workspace.run_command(&doctor).stdout).unwrap();
+    let report = run_doctor();
+    assert!(report.contains("ok      founding") && report.contains("warning time_zone"), "{report}");
+    fs::remove_file(&record_path).unwrap();
+    assert!(run_doctor().contains(&format!("touch banks/B001ZZT0/keys/founded-{chain_id}")));
+    workspace.run_failing(&initialize, "initialised once");
+    remove_node();
+    workspace.run_failing(&initialize, "already been used on chain");
+    assert!(!node.get_data_directory().exists());
+
+    fs::remove_file(&record_path).unwrap();
+    workspace.run_text(&format!("{initialize} --business-time-zone America/New_York"));
+    let report = run_doctor();
+    assert!(report.contains("ok      time_zone: business_time_zone is America/New_York"), "{report}");
+    remove_node();
+    workspace.run_failing(&initialize, "already been used on chain");
+    let renamed =
+        workspace.run_json(&build_genesis_command(&workspace, &[0, 1, 2, 3], &ACCOUNT_ROWS, "new.json"));
+    let fingerprint = renamed["fingerprint"].as_str().unwrap();
+    workspace
+        .run_text(&format!("init --directory banks/B001ZZT0 --genesis new.json --fingerprint {fingerprint}"));
 }

@@ -15,6 +15,7 @@ mod hsm;
 mod lifecycle;
 mod node_operation;
 mod offline;
+mod ownership;
 mod payment_safety;
 mod payments;
 mod recovery;

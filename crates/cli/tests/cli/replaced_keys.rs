@@ -1,7 +1,5 @@
 //! Replaced keys at a node whose disk is from before their replacement.
 
-use std::os::unix::fs::{MetadataExt, chown};
-
 use crate::{
     governance::{install_key, restart_node, rotate_key},
     harness::{READY_TIMEOUT, Workspace, get_bank, get_config, wait_until},
@@ -109,30 +107,6 @@ fn doctor_leaves_the_stored_members_readable_under_any_umask() {
         .output()
         .unwrap();
     assert_eq!(output.stdout, b"644\n", "{output:?}");
-}
-
-#[test]
-fn state_and_index_directories_have_the_owner_of_the_bank_directory() {
-    let workspace = Workspace::new();
-    let _devnet = workspace.start_cluster(4);
-    workspace.settle_payment(0, "first");
-    workspace.pass_motion(&format!("replace-key {}", rotate_key(&workspace, 2, "access")));
-    let mut directory = workspace.get_path("banks/B002ZZT0");
-    // It fails unless the test runs as root, and the owner then stays.
-    let _ = chown(&directory, Some(65534), Some(65534));
-    let expected_uid = directory.metadata().unwrap().uid();
-    workspace.run_text(&format!("members {}", get_config(1)));
-    workspace.run_text(&format!("index {}", get_config(1)));
-    let chain_id = workspace.run_json(&format!("node-status {}", get_config(1)))["chain_id"].take();
-    for name in ["client-state", chain_id.as_str().unwrap(), "history-2-B002ZZT0"] {
-        directory.push(name);
-        let metadata = directory.metadata().unwrap();
-        assert_eq!((metadata.uid(), metadata.mode() & 0o777), (expected_uid, 0o700), "{name}");
-    }
-    workspace.settle_payment(1, "second");
-    for name in ["journal-B002ZZT0.sqlite", "journal-B002ZZT0.sqlite-commits"] {
-        assert_eq!(directory.with_file_name(name).metadata().unwrap().uid(), expected_uid, "{name}");
-    }
 }
 
 #[test]

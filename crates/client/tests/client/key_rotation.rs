@@ -177,7 +177,8 @@ async fn member_list_with_a_damaged_epoch_is_replaced() {
     site.read_members(site.open_verifier()).await;
     let path = site.open_verifier().get_directory().unwrap().join("members.bin");
     let mut bytes = std::fs::read(&path).unwrap();
-    bytes[3] ^= 1;
+    // The epoch follows the version and the chain id.
+    bytes[1 + 32 + 2] ^= 1;
     std::fs::write(&path, bytes).unwrap();
     site.rotate_transport_key();
     site.read_members(site.open_verifier()).await;
@@ -193,6 +194,21 @@ async fn transport_key_error_names_the_member_list() {
     let path = site.open_verifier().get_directory().unwrap().join("members.bin");
     let error = site.open_client(site.open_verifier()).get_node_status().await.unwrap_err();
     assert!(error.to_string().contains(path.to_str().unwrap()), "{error}");
+}
+
+#[tokio::test]
+async fn member_list_is_used_unless_it_names_another_chain() {
+    let site = Site::start(false).await;
+    site.cluster.lock_state().ledger.submit_item(&Item::Motion(Box::new(site.approve_rotation()))).unwrap();
+    site.read_members(site.open_verifier()).await;
+    let path = site.open_verifier().get_directory().unwrap().join("members.bin");
+    let list = site.open_verifier().get_member_list();
+    assert_eq!(std::fs::read(&path).unwrap(), encode(&(2u8, site.open_verifier().get_chain_id(), &*list)));
+    std::fs::write(&path, encode(&(1u8, &*list))).unwrap();
+    assert_eq!(site.open_verifier().get_member_list(), list);
+    std::fs::write(&path, encode(&(2u8, Hash::ZERO, &*list))).unwrap();
+    // The node still has its transport key of genesis.
+    site.open_client(site.open_verifier()).get_node_status().await.unwrap();
 }
 
 #[tokio::test]

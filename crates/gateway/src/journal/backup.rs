@@ -55,7 +55,10 @@ impl Journal {
         fs::rename(&state, &output_path)?;
         File::open(parent)?.sync_all()?;
         let marker_path = path.with_extension(MARKER_EXTENSION);
-        meridel_keystore::open_state_file(&marker_path)
+        File::options()
+            .create(true)
+            .append(true)
+            .open(&marker_path)
             .with_context(|| {
                 format!("the backup is complete, but {} cannot record its time", marker_path.display())
             })?

@@ -21,7 +21,7 @@ pub(super) struct CommitCounter(File);
 impl CommitCounter {
     pub fn open(database_path: &Path) -> Result<Self> {
         let path = &database_path.with_extension("sqlite-commits");
-        let file = meridel_keystore::open_state_file(path);
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
         Ok(Self(file.with_context(|| format!("cannot open {}", path.display()))?))
     }
 

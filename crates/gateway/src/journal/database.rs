@@ -131,7 +131,6 @@ fn open_files(
     let directory = File::open(path.parent().context("the path has no directory")?)?;
     ensure!(try_lock_file(&directory, LOCK_TIMEOUT)?, LockTimeout);
     let counter = CommitCounter::open(path)?;
-    meridel_keystore::prepare_state_file(path);
     let connection = Connection::open(path)?;
     // A failed conversion must keep the log, which has the only checksums of version 1.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;

@@ -41,7 +41,10 @@ impl GatewayLock {
     pub(crate) fn acquire(journal_path: &Path) -> Result<Self> {
         let path = journal_path.with_extension("lock");
         meridel_keystore::create_state_directory(path.parent().unwrap_or(Path::new(".")))?;
-        let file = meridel_keystore::open_state_file(&path)
+        let file = File::options()
+            .create(true)
+            .append(true)
+            .open(&path)
             .with_context(|| format!("cannot create {}", path.display()))?;
         let is_locked = try_lock_file(&file, GATEWAY_LOCK_TIMEOUT);
         let is_locked = is_locked.with_context(|| format!("cannot lock {}", path.display()))?;

@@ -3,6 +3,8 @@
 mod consortium;
 mod failover;
 mod faults;
+mod founding;
 mod options;
 mod payments;
 mod rehearsal;
+mod stops;
