@@ -10,11 +10,30 @@
 
 **Fix.** It compares first, and stops without logging. The error names the peer. The node does not go on, because it cannot tell this from a real fork.
 
-**Open.** A node that is starting can adopt a snapshot of a much longer earlier ledger, as a model tester of this fix showed. The ledger then stays stopped without that peer too.
-A snapshot carries no proof that it extends the node's history, and adding one changes the peer protocol and needs reads of old entries. That was not tried.
-`known_issue_a_starting_node_adopts_a_snapshot_of_an_earlier_founding` shows it.
+**Test.** `a_page_or_snapshot_of_another_history_stops_the_node_and_is_not_logged`.
 
-**Test.** `a_page_of_an_earlier_founding_is_not_logged` failed without the fix.
+## A snapshot of the earlier ledger replaced the real one
+
+**How it showed.** This was first listed as a stop. A model tester then showed a loss on real processes: three of three intact nodes that were starting adopted
+the snapshot of one stale node, opened a gap over their own entries, filled it from that node, and logged "the history is complete".
+
+**Cause.** A snapshot was checked only against its certificate. Reading every path that moves the root showed two more ways in, both through pages. Each left a record that stopped every later start:
+
+- The comparison above was skipped if a page ended before the node's own size, as a late response does. Its certificate still became the root.
+- A page that extended the own entries was logged before it was executed. It executes differently if empty blocks have moved the own ledger time past its first entry.
+
+| Option for the snapshot's proof | Result |
+|---|---|
+| A consistency proof from the requester's size, checked against the own root | A mismatch looks like a forged proof, so the operator would never learn of the second history. |
+| An `EntryRange` at the requester's size | It needs entry 0 for an empty disk. A peer that has a gap could then serve no empty node, which it can today. |
+| The peer's root at the requester's size, with a consistency proof (chosen) | It separates three cases: a bad proof is a lie, another size is a late response, and another root is a second history. It reads nothing for an empty disk. |
+
+**Fix.** `sync/continuity.rs` makes that comparison for pages and snapshots, and an unproven response is ignored. A page must also hold a new entry or reach its certified size, and is logged only
+after it has executed. The peer protocol changes.
+
+**Limits.** A node with an empty disk follows whichever history it gets first. A stale node's timeouts still carry no root, and can mark intact nodes as having lost data.
+
+**Tests.** `other_histories.rs` in the simulator's scenarios.
 
 ## A follower did not notice that its index was deleted
 

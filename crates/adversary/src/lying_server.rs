@@ -96,7 +96,7 @@ impl LyingServer {
 
     /// Leaves some snapshots intact, so that this node also becomes the source of their entries.
     fn falsify_snapshot(&mut self, snapshot: &mut CertifiedSnapshot) {
-        match self.context.random.random_range(0..5) {
+        match self.context.random.random_range(0..6) {
             0 => self.forge_certificate(&mut snapshot.certificate),
             1 => snapshot.window_start = snapshot.window_end.clone(),
             2 => self.falsify_range(&mut snapshot.window_start, |entry| entry.time_ms = 0),
@@ -108,6 +108,7 @@ impl LyingServer {
                     snapshot.ledger = ledger;
                 }
             }
+            4 => snapshot.prefix.root = self.context.generate_hash(),
             _ => {}
         }
     }

@@ -208,11 +208,21 @@ pub struct EntryRange {
     pub size: u64,
 }
 
-/// A ledger, with the proof of where its duplicate window starts.
+/// The root of the first `size` entries of a certified history.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HistoryPrefix {
+    pub size: u64,
+    pub root: Hash,
+    pub consistency_proof: Vec<Hash>,
+}
+
+/// A ledger, with proofs of the history that it extends and of where its duplicate window starts.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedSnapshot {
     pub certificate: Arc<Certificate>,
     pub ledger: LedgerSnapshot,
+    /// The history at the ledger size that the request has stated.
+    pub prefix: HistoryPrefix,
     /// The last entry before the window, if there is one, and the first in it.
     pub window_start: EntryRange,
     /// The newest entry, at whose time the window ends.

@@ -420,7 +420,8 @@ impl<S: Store> Replica<S> {
             Record::Opener(certificate) => self.adopt_opener(&Verified::assume_verified(certificate))?,
             Record::Timeout { view } => self.epoch.signer.begin_timeout(view),
             Record::Page(page) => {
-                self.apply_page(&page, Verified::assume_verified(Arc::clone(&page.certificate)))?
+                let executed = self.execute_page(&page)?;
+                self.store_page(Verified::assume_verified(page.certificate), executed)?
             }
             Record::DataLoss(id) => self.set_data_loss(id)?,
             Record::LossAccepted(is_accepted) => self.set_loss_accepted(is_accepted)?,

@@ -5,9 +5,11 @@ use meridel_ledger::ExecutedBlock;
 use meridel_types::{BankId, Certificate, Entry, HistoryPage, StatementKind, Verified};
 
 use crate::{
-    Fallible, FatalError, Message, Replica, Store, SyncRequest, SyncResponse,
-    execution::execute_certified_entries, ordering::chain::compute_block_key, persistence::log::Record,
-    sync::hedge_delay::HedgeDelay,
+    Fallible, Message, Replica, Store, SyncRequest, SyncResponse,
+    execution::execute_certified_entries,
+    ordering::chain::compute_block_key,
+    persistence::log::Record,
+    sync::{continuity::is_continued_by_page, hedge_delay::HedgeDelay},
 };
 
 const MIN_BACKOFF_US: u64 = 50_000;
@@ -302,39 +304,42 @@ impl<S: Store> Replica<S> {
         if self.chain.find_block(compute_block_key(header)).is_some() {
             return self.commit_block(certificate).map(Ok);
         }
-        self.check_page_continuity(sender, page)?;
+        // Under an older certificate, new entries are not proven to lead to the root.
+        if !is_continued_by_page(self.chain.ledger.get_frontier(), sender, page)?
+            || !(is_newer || header.ledger == *self.chain.root.get_ledger())
+        {
+            return Ok(Ok(()));
+        }
+        // In the log, a page that executes differently would stop every later start too.
+        let executed = self.execute_page(page)?;
         self.detect_data_loss(Some(&certificate))?;
         self.append_record(&Record::Page(Box::new(page.clone())))?;
         self.count_event("synced_pages");
-        self.apply_page(page, certificate).map(Ok)
+        self.store_page(certificate, executed).map(Ok)
     }
 
-    /// Fails if a verified page contradicts the own history. In the log, it would stop every later start too.
-    fn check_page_continuity(&self, sender: BankId, page: &HistoryPage) -> Fallible {
-        let (own, mut frontier) = (self.chain.ledger.get_frontier(), page.frontier.clone());
-        let size = own.get_size();
-        for entry in page.entries.iter().take(size.saturating_sub(frontier.get_size()) as usize) {
-            frontier.push(entry.compute_leaf_hash());
-        }
-        if frontier.get_size() == size && frontier != *own {
-            return Err(FatalError::Inconsistent(format!(
-                "{sender} has another certified history before position {size}; if one node has the data \
-                 of an earlier ledger with this genesis, stop it and empty its data directory"
-            )));
-        }
-        Ok(())
+    /// Executes the new entries of a verified `page`, whose certified block is not held.
+    pub(crate) fn execute_page(&self, page: &HistoryPage) -> Fallible<ExecutedBlock> {
+        let (header, ledger) = (&page.certificate.header, &self.chain.ledger);
+        let is_newer = self.is_new_certificate(StatementKind::Commit, header.get_rank());
+        let certified = if is_newer { &header.ledger } else { self.chain.root.get_ledger() };
+        let known_count = ledger.get_size().saturating_sub(page.frontier.get_size());
+        let entries = page.entries.get(known_count as usize..).unwrap_or_default();
+        execute_certified_entries(ledger, &self.store, entries, certified)
     }
 
-    /// Executes the new entries of a verified page, whose certified block is not held.
-    pub(crate) fn apply_page(&mut self, page: &HistoryPage, certificate: Verified<Certificate>) -> Fallible {
+    /// `executed` is the result of [`Self::execute_page`] for the page with `certificate`.
+    pub(crate) fn store_page(
+        &mut self,
+        certificate: Verified<Certificate>,
+        executed: ExecutedBlock,
+    ) -> Fallible {
         if self.is_new_certificate(StatementKind::Commit, certificate.header.get_rank()) {
             self.inform_signer(&certificate);
             self.publish_conflicting_proposal(&certificate.header);
             self.chain.move_root(certificate);
         }
-        let known_count = self.chain.ledger.get_size().saturating_sub(page.frontier.get_size());
-        let entries = page.entries.get(known_count as usize..).unwrap_or_default();
-        self.apply_certified_entries(entries)
+        self.store_certified_entries(executed)
     }
 
     /// Executes and stores the next `entries`, which must be verified to be in the history of the root.

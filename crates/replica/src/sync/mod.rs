@@ -2,6 +2,7 @@
 
 pub(crate) mod bulk;
 pub(crate) mod catch_up;
+mod continuity;
 pub(crate) mod entry_transfer;
 pub(crate) mod fetcher;
 pub(crate) mod hedge_delay;

@@ -10,8 +10,8 @@ use std::{
 
 use meridel_replica::{EntryRequest, Interceptor, Message, Now, Progress, Routed, Settings, SyncRequest};
 use meridel_sim::{
-    Capacity, Cluster, ClusterConfig, DiskFault, Envelope, MILLISECOND_US, NodeIndex, RuleAction, SECOND_US,
-    Violation, get_bank,
+    Capacity, Cluster, ClusterConfig, DiskFault, MILLISECOND_US, NodeIndex, RuleAction, SECOND_US, Violation,
+    get_bank,
 };
 use meridel_types::{
     ErrorCode, MAX_REFERENCE_BYTES, Transfer,
@@ -337,61 +337,4 @@ fn a_node_that_stays_detached_answers_the_batches_whose_entries_it_holds() -> Te
     assert_eq!(cluster.get_status(node).phase, NodePhase::CatchingUp);
     assert_eq!(cluster.find_error_code(operation), Some(ErrorCode::Unavailable));
     Ok(())
-}
-
-/// Returns a cluster whose `NODE` has one entry and has asked for the others, with the undelivered responses.
-/// A node that `is_restarted` asks for a snapshot.
-fn start_lagging_cluster(prefix: &str, is_restarted: bool) -> Result<(Cluster, Vec<Envelope>), Violation> {
-    let mut config = build_config(4, 1);
-    config.settings.snapshot_distance = 5;
-    let mut cluster = Cluster::new(config, 1);
-    cluster.start_and_settle()?;
-    cluster.commit_batch(1, prefix)?;
-    cluster.settle()?;
-    let isolation = cluster.isolate_nodes(&[NODE]);
-    (0..10).try_for_each(|index| cluster.commit_batch(1, &format!("{prefix}-{index}")).map(drop))?;
-    let rule =
-        cluster.add_rule(RuleAction::Hold, |envelope| matches!(envelope.message, Message::SyncResponse(_)));
-    cluster.remove_rule(isolation);
-    if is_restarted {
-        cluster.crash_node(NODE);
-        cluster.start_node(NODE)?;
-    }
-    cluster.run_for(3 * SECOND_US)?;
-    assert_eq!(cluster.get_counter(NODE, "snapshots"), 0);
-    let responses = cluster.take_rule(rule);
-    Ok((cluster, responses))
-}
-
-fn inject_responses_of_earlier_founding(is_restarted: bool) -> Result<Cluster, Violation> {
-    let (mut cluster, _) = start_lagging_cluster("current", is_restarted)?;
-    for mut envelope in start_lagging_cluster("earlier", is_restarted)?.1 {
-        if let Message::SyncResponse(response) = &mut envelope.message {
-            Arc::make_mut(response).id = u64::MAX;
-        }
-        cluster.inject_message(envelope);
-    }
-    Ok(cluster)
-}
-
-#[test]
-#[should_panic(expected = "the node adopted a snapshot of another history")]
-fn known_issue_a_starting_node_adopts_a_snapshot_of_an_earlier_founding() {
-    let mut cluster = inject_responses_of_earlier_founding(true).unwrap();
-    // The checker may report the fork. No current snapshot can arrive in this time.
-    let _ = cluster.run_for(10);
-    assert_eq!(cluster.get_counter(NODE, "snapshots"), 0, "the node adopted a snapshot of another history");
-}
-
-/// The same keys have certified two histories, so the node stops. Its disk must stay usable.
-#[test]
-fn a_page_of_an_earlier_founding_is_not_logged() -> TestResult {
-    let mut cluster = inject_responses_of_earlier_founding(false)?;
-    let violation = cluster.run_for(SECOND_US).unwrap_err();
-    let log = cluster.edit_log(NODE, |records| records.concat());
-    assert!(!log.windows(7).any(|bytes| bytes == b"earlier"), "the page is in the log: {violation}");
-    assert!(violation.message.contains("has another certified history"), "{violation}");
-    cluster.crash_node(NODE);
-    cluster.start_node(NODE)?;
-    cluster.settle()
 }

@@ -1,6 +1,6 @@
 //! A node with an empty disk adopts a snapshot, votes, and fills in older history.
 
-use meridel_replica::{CertifiedSnapshot, Message};
+use meridel_replica::{CertifiedSnapshot, Message, Progress, SyncRequest};
 use meridel_sim::{
     Cluster, DiskFault, Envelope, MessageKind, Retry, RuleAction, RuleId, SECOND_US, Violation, get_bank,
 };
@@ -93,6 +93,34 @@ fn a_node_votes_before_it_has_old_history_and_fills_the_gap_across_a_restart() -
     cluster.remove_rule(rule);
     cluster.settle()?;
     assert!(matches!(fetch_receipt(&mut cluster, 0)?, Response::Receipt(_)));
+    Ok(())
+}
+
+#[test]
+fn a_node_with_a_gap_serves_a_snapshot_only_if_it_can_prove_the_requesters_history() -> TestResult {
+    let mut cluster = prepare_cluster(None)?;
+    block_gap_requests(&mut cluster, 0);
+    cluster.start_node(NODE)?;
+    wait_for_vote(&mut cluster)?;
+    for (ledger_size, is_snapshot_expected) in [(0, true), (3, false), (OLD_COUNT, true)] {
+        let rule = cluster.add_rule(RuleAction::Hold, |envelope| {
+            matches!(&envelope.message, Message::SyncResponse(response) if response.id == u64::MAX)
+        });
+        let request = SyncRequest {
+            id: u64::MAX,
+            progress: Progress { ledger_size, ..Progress::default() },
+            held_blocks: Vec::new(),
+            awaited_markers: Vec::new(),
+            first_link_epoch: Some(0),
+        };
+        cluster.inject_copies(1, &[NODE], &Message::SyncRequest(request));
+        cluster.run_for(SECOND_US)?;
+        let [Envelope { message: Message::SyncResponse(response), .. }] = &cluster.take_rule(rule)[..] else {
+            panic!("expected one response for ledger_size {ledger_size}");
+        };
+        let prefix_size = response.snapshot.as_ref().map(|snapshot| snapshot.prefix.size);
+        assert_eq!(prefix_size, is_snapshot_expected.then_some(ledger_size));
+    }
     Ok(())
 }
 

@@ -16,11 +16,12 @@ use meridel_types::{
 
 use self::table_restore::{TableRestore, WindowDownload};
 use crate::{
-    CertifiedSnapshot, EncodedEntries, EntryRequest, Fallible, FatalError, Progress, Replica, Store,
-    SyncRequest, SyncResponse,
+    CertifiedSnapshot, EncodedEntries, EntryRequest, Fallible, FatalError, HistoryPrefix, Progress, Replica,
+    Store, SyncRequest, SyncResponse,
     ordering::chain::{Chain, compute_block_key},
     persistence::log::Record,
     state::{EpochState, ViewState},
+    sync::continuity::is_own_prefix,
 };
 
 /// What an epoch adds to the distance of a peer. It costs about as much to replay as this many batches.
@@ -74,6 +75,8 @@ impl<S: Store> Replica<S> {
         }
         let links = self.read_epoch_links(first_epoch, self.get_response_limit())?;
         if first_epoch.saturating_add(links.len() as u64) >= own.epoch {
+            // This fails as missing data if the gap, damage or a slow archive hides the end of the requester's history.
+            let prefix = HistoryPrefix::from_source(&self.store, requester.ledger_size, own.ledger_size)?;
             let ledger = self.chain.ledger.to_snapshot();
             if !borsh::object_length(&ledger).is_ok_and(|byte_count| byte_count <= MAX_SNAPSHOT_BYTES) {
                 return Ok(false);
@@ -90,7 +93,7 @@ impl<S: Store> Replica<S> {
             }
             let certificate = certificate.to_arc();
             response.snapshot =
-                Some(Box::new(CertifiedSnapshot { certificate, ledger, window_start, window_end }));
+                Some(Box::new(CertifiedSnapshot { certificate, ledger, prefix, window_start, window_end }));
         }
         response.links = links;
         Ok(true)
@@ -108,7 +111,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn apply_state_sync(&mut self, sender: BankId, response: &SyncResponse) -> Fallible {
         let Some(first_epoch) = self.prepare_state_sync() else { return Ok(()) };
         match self.verify_state_sync(first_epoch, response) {
-            Ok(Some((certificate, snapshot))) => self.adopt_snapshot(certificate, snapshot),
+            Ok(Some((certificate, snapshot))) => self.adopt_snapshot(sender, certificate, snapshot),
             Ok(None) => Ok(()),
             Err(error) => {
                 self.count_event("invalid_snapshots");
@@ -141,6 +144,7 @@ impl<S: Store> Replica<S> {
         }
         let certificate = membership.verify_commit(&snapshot.certificate)?;
         snapshot.ledger.verify(&membership, &certificate.header.ledger)?;
+        snapshot.prefix.verify(&certificate.header.ledger)?;
         snapshot.verify_window()?;
         Ok(Some((certificate, snapshot)))
     }
@@ -171,11 +175,15 @@ impl<S: Store> Replica<S> {
 
     fn adopt_snapshot(
         &mut self,
+        sender: BankId,
         certificate: Verified<Certificate>,
         snapshot: &CertifiedSnapshot,
     ) -> Fallible {
         if self.chain.find_block(compute_block_key(&certificate.header)).is_some() {
             return self.commit_block(certificate);
+        }
+        if !is_own_prefix(self.chain.ledger.get_frontier(), sender, &snapshot.prefix)? {
+            return Ok(());
         }
         let (own_epoch, epoch) = (self.epoch.membership.get_epoch(), certificate.header.epoch);
         let chain = self.state_sync.chain.take();
