@@ -1,7 +1,9 @@
 //! Verifies work from clients and peers before it waits anywhere, and answers what cannot be ordered.
 
 use meridel_ledger::{BatchIndex, Ledger, Unorderable, Wait};
-use meridel_types::{BankId, ErrorCode, Item, MAX_MOTION_VALIDITY_MS, SignedBatch, api::Response};
+use meridel_types::{
+    BankId, DAY_MS, Date, ErrorCode, Item, MAX_MOTION_VALIDITY_MS, SignedBatch, api::Response,
+};
 
 use crate::{
     Channel, Fallible, Replica, RequestId, SizeClass, Store, Work,
@@ -11,7 +13,7 @@ use crate::{
         lanes::find_forged_batches,
         outbox::{EntryId, build_overload_error},
     },
-    ordering::chain::BranchIndex,
+    ordering::{chain::BranchIndex, voting::MAX_CLOCK_SKEW_MS},
     peers::rate_limit::RateLimit,
     queries::requests::EntrySource,
     replica::Disposition,
@@ -332,7 +334,16 @@ impl<S: Store> Replica<S> {
     /// Checks the item against the committed ledger, at the time that a new block would have.
     pub(crate) fn check_item(&self, item: &Item) -> Fallible<Verdict> {
         let time_ms = self.get_next_block_time_ms();
-        Ok(self.chain.ledger.check_item(item, time_ms, &BranchIndex::from_store(&self.store))?)
+        let (ledger, index) = (&self.chain.ledger, BranchIndex::from_store(&self.store));
+        // A sender takes the date of its history check from the leader's clock, which may be before midnight.
+        let time_ms = match item.as_batch().and_then(|batch| batch.history_check) {
+            Some(check) if check.date == Date::from_unix_ms(ledger.get_time_ms()) => {
+                let last_ms = check.date.get_start_ms() + DAY_MS - 1;
+                if time_ms <= last_ms + MAX_CLOCK_SKEW_MS { time_ms.min(last_ms) } else { time_ms }
+            }
+            _ => time_ms,
+        };
+        Ok(ledger.check_item(item, time_ms, &index)?)
     }
 
     /// Answers the requests that have submitted an entry which the outbox no longer holds.

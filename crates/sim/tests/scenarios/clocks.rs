@@ -1,7 +1,7 @@
 //! Voters whose clocks differ.
 
 use meridel_sim::{Cluster, SECOND_US, Violation, get_bank};
-use meridel_types::{Batch, ErrorCode, MotionAction};
+use meridel_types::{Batch, DAY_MS, Date, ErrorCode, HistoryCheck, MotionAction};
 
 use crate::{
     forgery::{build_padding_batch, get_batch},
@@ -128,4 +128,25 @@ fn known_issue_a_due_batch_is_repeated_while_the_leaders_clock_is_behind() {
     cluster.run_for(SECOND_US).unwrap();
     let skipped_count = cluster.get_counter(debtor, "skipped_batches");
     assert!(skipped_count <= 5, "blocks have skipped {skipped_count} copies of a batch that is due");
+}
+
+/// See journal/bugs/slow-leader-at-midnight.md.
+#[test]
+fn a_history_check_counts_by_the_leaders_clock_at_midnight() -> TestResult {
+    for (leader_offset_ms, expected_code) in [(-25_000, None), (0, Some(ErrorCode::StaleHistoryCheck))] {
+        let mut cluster = start_cluster(4, 1)?;
+        cluster.skip_time(DAY_MS - cluster.get_unix_ms() % DAY_MS - 3_000);
+        cluster.set_clock_offset(cluster.get_leader(), leader_offset_ms);
+        let (debtor, view) = (cluster.list_followers()[0], cluster.get_status(0).view);
+        let ledger = cluster.commit_batch(debtor, "before")?.certificate.header.ledger;
+        cluster.skip_time(5_000);
+        let check = HistoryCheck { ledger_size: ledger.size, date: Date::from_unix_ms(ledger.time_ms) };
+        let item = cluster
+            .sign_batch(Batch { history_check: Some(check), ..cluster.build_batch(debtor, "after", 1) });
+        let operation = cluster.submit_once(debtor, item);
+        cluster.run_for(SECOND_US)?;
+        assert!(cluster.find_response(operation).is_some(), "no answer at offset {leader_offset_ms}");
+        assert_eq!((cluster.find_error_code(operation), cluster.get_status(0).view), (expected_code, view));
+    }
+    Ok(())
 }
