@@ -63,6 +63,8 @@ define_formats! {
     pub struct TransactionIds {
         pub value_date: Date,
         /// By transfer index. `None` for a transfer without a transaction id.
+        #[borsh(deserialize_with = "crate::bounded::read_list::<MAX_TRANSFER_COUNT, _, _>")]
+        #[serde(deserialize_with = "crate::bounded::parse_list::<MAX_TRANSFER_COUNT, _, _>")]
         pub digests: Vec<Option<TransactionDigest>>,
         /// Covers the message's dates and times as they are written, which no time zone changes.
         #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -290,13 +292,7 @@ impl Batch {
             "the batch has {} transfers; the limit is {MAX_TRANSFER_COUNT}",
             transfers.len()
         );
-        let digest_count = self.transaction_ids.as_ref().map_or(transfers.len(), |ids| ids.digests.len());
-        ensure!(
-            digest_count == transfers.len(),
-            Malformed,
-            "transaction_ids has {digest_count} digests, expected one for each of the {} transfers",
-            transfers.len()
-        );
+        self.check_digest_count()?;
         for (index, Transfer { amount, reference, .. }) in transfers.iter().enumerate() {
             ensure!(
                 (1..=MAX_AMOUNT).contains(amount),
@@ -309,6 +305,17 @@ impl Batch {
                 "transfers[{index}].reference exceeds {MAX_REFERENCE_BYTES} bytes"
             );
         }
+        Ok(())
+    }
+
+    fn check_digest_count(&self) -> Result<(), Error> {
+        let transfer_count = self.transfers.len();
+        let digest_count = self.transaction_ids.as_ref().map_or(transfer_count, |ids| ids.digests.len());
+        ensure!(
+            digest_count == transfer_count,
+            Malformed,
+            "transaction_ids has {digest_count} digests, expected one for each of the {transfer_count} transfers"
+        );
         Ok(())
     }
 
@@ -528,7 +535,10 @@ impl BorshSerialize for SignedBatch {
 impl BorshDeserialize for SignedBatch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let encoded = Vec::<u8>::deserialize_reader(reader)?;
-        let signed = decode(&encoded).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        // An absent digest decodes to 17 times its size, so only a transfer may bring one.
+        let signed = decode(&encoded)
+            .and_then(|signed: BatchWithSignature| signed.batch.check_digest_count().map(|()| signed))
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         Ok(Self(Arc::new(SignedBatchInner::new(signed, encoded))))
     }
 }

@@ -10,6 +10,7 @@ mod batch;
 mod batch_index;
 mod block;
 mod bloom_filter;
+mod bounded;
 mod cancellation;
 mod certificate;
 mod derived_copy;

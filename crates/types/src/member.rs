@@ -52,6 +52,8 @@ define_formats! {
         pub access_key: ProvenKey,
         pub addresses: Addresses,
         /// Other identifiers of the bank in payment files, such as clearing member ids.
+        #[borsh(deserialize_with = "crate::bounded::read_list::<MAX_ALIAS_COUNT, _, _>")]
+        #[serde(deserialize_with = "crate::bounded::parse_list::<MAX_ALIAS_COUNT, _, _>")]
         pub aliases: Vec<String>,
     }
 

@@ -44,3 +44,24 @@ fn every_date_has_one_text_form() {
         assert!(text.parse::<Date>().is_err(), "{text}");
     }
 }
+
+#[test]
+fn lists_of_short_elements_are_limited_while_they_are_decoded() {
+    let consortium = &LEDGERS[0].consortium;
+    let build_batch = |transfer_count, digest_count| {
+        let batch = consortium.build_batch(0, "a", &vec![(1, 1); transfer_count]);
+        let ids =
+            TransactionIds { value_date: batch.date, digests: vec![None; digest_count], stated_times: None };
+        SignedBatch::new(Batch { transaction_ids: Some(ids), ..batch }, Signature([0; 64]))
+    };
+    assert!(decode::<SignedBatch>(&encode(&build_batch(1, 2))).is_err());
+    for (excess, is_decoded) in [(0, true), (1, false)] {
+        let batch = build_batch(MAX_TRANSFER_COUNT + excess, MAX_TRANSFER_COUNT + excess);
+        assert_eq!(decode::<SignedBatch>(&encode(&batch)).is_ok(), is_decoded);
+        assert_eq!(serde_json::from_value::<SignedBatch>(serde_json::json!(batch)).is_ok(), is_decoded);
+        let member =
+            Member { aliases: vec![String::new(); 16 + excess], ..consortium.genesis.members[0].clone() };
+        assert_eq!(decode::<Member>(&encode(&member)).is_ok(), is_decoded);
+        assert_eq!(serde_json::from_value::<Member>(serde_json::json!(member)).is_ok(), is_decoded);
+    }
+}
