@@ -9,6 +9,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use meridel_iso20022::BusinessTimeZone;
 use meridel_types::{
     BankId, Batch, Certificate, DEFAULT_VALIDITY_MS, Date, EpochLink, ErrorCode, Genesis, Hash, KeyHandle,
     Membership, SecretKey, SignedBatch, Transfer,
@@ -22,6 +23,7 @@ use crate::{
     hedging::{CallKind, Hedging},
     node::Node,
     node_table::NodeTable,
+    rule_version::RuleVersionCache,
 };
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -51,6 +53,8 @@ pub struct ClientOptions {
     /// The least time without an answer after which one more node is asked. It grows up to eightfold
     /// with the observed latency. A node that does not even answer a ping gets three eighths of it.
     pub hedge_delay: Duration,
+    /// The day of settlement in this zone is the value date of the batches that the client builds.
+    pub business_time_zone: BusinessTimeZone,
 }
 
 impl ClientOptions {
@@ -66,6 +70,7 @@ impl ClientOptions {
             protect_loopback: false,
             timeout: DEFAULT_TIMEOUT,
             hedge_delay: DEFAULT_HEDGE_DELAY,
+            business_time_zone: BusinessTimeZone::default(),
         }
     }
 }
@@ -81,6 +86,8 @@ pub(crate) struct ClientInner {
     pub discovery_client: Option<Client>,
     /// For a search without `discovery_client`, and for one with it.
     pub is_searching_members: [AtomicBool; 2],
+    pub rule_version: RuleVersionCache,
+    pub business_time_zone: BusinessTimeZone,
     bank: BankId,
     payment_key: Option<KeyHandle>,
     is_refreshing_members: AtomicBool,
@@ -109,6 +116,8 @@ impl Client {
             chains: ChainTable::default(),
             discovery_client: discovery_client.transpose()?,
             is_searching_members: Default::default(),
+            rule_version: RuleVersionCache::new(options.verifier.get_genesis().version),
+            business_time_zone: options.business_time_zone,
             verifier: options.verifier,
             failover_window: FailoverWindow::new(hedging[CallKind::Batch as usize].compute_delay()),
             hedging,
@@ -178,6 +187,7 @@ impl Client {
     pub fn build_batch(&self, batch_id: &str, date: Date, atomic: bool, transfers: Vec<Transfer>) -> Batch {
         Batch {
             atomic,
+            utc_offset_minutes: self.find_utc_offset_minutes(get_unix_ms()),
             ..Batch::new(
                 self.inner.verifier.get_chain_id(),
                 self.inner.bank,

@@ -104,6 +104,7 @@ impl ClientConfig {
             operator_tokens: operator_token.map(|token| (self.bank, token)).into_iter().collect(),
             protect_loopback: self.protect_loopback,
             nodes: self.nodes.clone(),
+            business_time_zone: self.business_time_zone.clone().unwrap_or_default(),
             ..ClientOptions::new(verifier, self.bank)
         })
     }

@@ -29,6 +29,7 @@ mod node_table;
 mod operator;
 mod read;
 mod receipt;
+mod rule_version;
 mod statement;
 mod verifier;
 

@@ -112,8 +112,10 @@ impl<W: Write> StatementBuilder<W> {
     }
 
     pub fn add_movement(&mut self, mut movement: Movement) -> Result<(), ClientError> {
-        // Only an entry from while ledger time was ahead has a time after its period.
-        movement.time_ms = movement.time_ms.min(self.last_ms);
+        // Only an entry from while ledger time was ahead has a time after its period. Its value date is wrong too.
+        if movement.time_ms > self.last_ms {
+            (movement.time_ms, movement.value_date) = (self.last_ms, None);
+        }
         self.writer.add_movement(&movement).map_err(convert_output_error)
     }
 

@@ -168,7 +168,10 @@ impl Driver {
         let (Attempt { payment, sequence, ledger, .. }, mut signed) = (attempt, None);
         let mut unused_signer = None;
         if let Verdict::Sign { expires_at_ms } | Verdict::Wait(Delay::NoKey { expires_at_ms }) = verdict {
-            signed = Some(sign_batch(payment.build_checked_batch(ledger, expires_at_ms)).await?);
+            self.client.refresh_rule_set().await;
+            let utc_offset_minutes = self.client.find_utc_offset_minutes(ledger.time_ms);
+            let batch = Batch { utc_offset_minutes, ..payment.build_checked_batch(ledger, expires_at_ms) };
+            signed = Some(sign_batch(batch).await?);
             // The journal records a signature only once there is one, so a failed HSM blocks no withdrawal.
             if !attempt.has_key {
                 verdict = self

@@ -5,8 +5,8 @@
 use std::collections::{BTreeSet, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridel_iso20022::{OriginalMessage, OriginalTransaction, find_whole_number};
-use meridel_types::{BankId, Batch, Currency, Date, Hash, Transfer, Uetr};
+use meridel_iso20022::{OriginalMessage, OriginalTransaction};
+use meridel_types::{BankId, Batch, Currency, Date, Hash, Transfer, Uetr, find_whole_number};
 use serde::{Deserialize, Serialize};
 
 pub(crate) type Digest = [u8; 16];

@@ -130,6 +130,8 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
     let (credentials, monitor) = (watch::Sender::new(credentials), Arc::new(Monitor::new()));
     let client_config = ClientConfig { operator_token: None, ..ClientConfig::read(&config.client)? };
     let business_time_zone = config.select_time_zone(&client_config)?;
+    let client_config =
+        ClientConfig { business_time_zone: Some(business_time_zone.clone()), ..client_config };
     let client = Client::new(client_config.load_options(client_config.load_verifier()?)?)?;
     let journal_path = Journal::get_path(&client)?;
     let lock = GatewayLock::acquire(&journal_path)?;
@@ -161,7 +163,6 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
     let mut stdout = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
     std::thread::spawn(move || stdout.write_all(ready_line.as_bytes()));
     let mut parse_options = client_config.build_parse_options();
-    parse_options.business_time_zone = business_time_zone.clone();
     parse_options.ignored_columns.extend_from_slice(&config.ignore_columns);
     let gateway = Gateway {
         parsers: BlockingPool::new(MAX_PARSER_COUNT),

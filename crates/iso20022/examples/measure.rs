@@ -53,6 +53,7 @@ fn write_statement(format: StatementFormat, entry_count: u64) -> io::Result<()> 
             time_ms,
             currency: header.currency,
             amount: 125_000,
+            value_date: None,
             source,
         })?;
     }

@@ -182,8 +182,7 @@ impl Schema {
         account: &AccountFormat,
         movement: &Movement,
     ) -> io::Result<()> {
-        let (entry_id, date) =
-            (format_entry_id(movement), account.time_zone.get_date(movement.time_ms).to_string());
+        let (entry_id, date) = (format_entry_id(movement), account.time_zone.get_date(movement.time_ms));
         let transaction_code = match (&movement.source, movement.amount < 0) {
             (MovementSource::Transfer { .. }, true) => ["PMNT", "ICDT", "FICT"],
             (MovementSource::Transfer { .. }, false) => ["PMNT", "RCDT", "FICT"],
@@ -194,8 +193,8 @@ impl Schema {
         xml.write_text("NtryRef", &entry_id);
         write_signed_amount(xml, account, movement.amount)?;
         xml.write_text(self.status_path, "BOOK");
-        xml.write_text("BookgDt/Dt", &date);
-        xml.write_text("ValDt/Dt", &date);
+        xml.write_text("BookgDt/Dt", &date.to_string());
+        xml.write_text("ValDt/Dt", &movement.value_date.unwrap_or(date).to_string());
         xml.write_text("AcctSvcrRef", &entry_id);
         write_transaction_code(xml, transaction_code);
         self.write_details(xml, account, movement, &entry_id)?;

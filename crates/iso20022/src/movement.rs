@@ -14,6 +14,10 @@ pub struct Movement {
     pub currency: Currency,
     /// In minor units: positive for a credit, negative for a debit.
     pub amount: i64,
+    /// The debtor's business day of the settlement, which both banks share. `None` for a funding, and for a batch
+    /// without `utc_offset_minutes`: each bank then takes its booking date.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub value_date: Option<Date>,
     #[serde(flatten)]
     pub source: MovementSource,
 }
@@ -38,12 +42,21 @@ pub enum MovementSource {
 
 /// Returns what `entry` did to the balances of `bank`. A transfer to itself yields a debit and a credit.
 pub fn list_movements(bank: BankId, position: u64, entry: &Entry) -> Vec<Movement> {
-    let build =
-        |currency, amount, source| Movement { position, time_ms: entry.time_ms, currency, amount, source };
+    let build = |currency, amount, value_date, source| Movement {
+        position,
+        time_ms: entry.time_ms,
+        currency,
+        amount,
+        value_date,
+        source,
+    };
     let mut movements = Vec::new();
-    for SettledTransfer { debtor, batch_id, date, transfer_index, transfer, .. } in
+    for SettledTransfer { debtor, batch_id, date, utc_offset_minutes, transfer_index, transfer, .. } in
         entry.list_settled_transfers(position)
     {
+        let value_date = utc_offset_minutes.map(|minutes| {
+            Date::from_unix_ms(entry.time_ms.saturating_add_signed(60_000 * i64::from(minutes)))
+        });
         for (party, sign) in [(debtor, -1), (transfer.creditor, 1)] {
             if party == bank {
                 let source = MovementSource::Transfer {
@@ -55,7 +68,7 @@ pub fn list_movements(bank: BankId, position: u64, entry: &Entry) -> Vec<Movemen
                     reference: transfer.reference.clone(),
                     uetr: transfer.uetr,
                 };
-                movements.push(build(transfer.currency, sign * transfer.amount as i64, source));
+                movements.push(build(transfer.currency, sign * transfer.amount as i64, value_date, source));
             }
         }
     }
@@ -64,7 +77,7 @@ pub fn list_movements(bank: BankId, position: u64, entry: &Entry) -> Vec<Movemen
         && funded == bank
     {
         let (motion, note) = (signed.motion.compute_digest(), signed.motion.note.clone());
-        movements.push(build(currency, amount, MovementSource::Funding { motion, note }));
+        movements.push(build(currency, amount, None, MovementSource::Funding { motion, note }));
     }
     movements
 }

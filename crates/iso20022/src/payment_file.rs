@@ -4,7 +4,7 @@ use std::{collections::HashSet, fmt};
 
 use meridel_types::{
     BankId, Batch, Currency, Date, Hash, MAX_BATCH_ID_CHARACTERS, MAX_REFERENCE_BYTES, MAX_TRANSFER_COUNT,
-    Transfer, Uetr,
+    Transfer, Uetr, find_whole_number,
 };
 use serde::{Deserialize, Serialize};
 
@@ -260,18 +260,6 @@ impl OriginalMessage {
 
 /// The ISO 20022 convention for a mandatory identifier that has no value.
 pub(crate) const NOT_PROVIDED: &str = "NOTPROVIDED";
-
-/// Returns the digits of an identifier that is a whole number, without what a spreadsheet removes or
-/// appends: zeros, and the marks of a text cell. UETRs are derived from the result, so it must never change.
-pub fn find_whole_number(identifier: &str) -> Option<&str> {
-    let formula_text = identifier.strip_prefix("=\"").and_then(|rest| rest.strip_suffix('"'));
-    let text = formula_text.or(identifier.strip_prefix('\'')).unwrap_or(identifier);
-    let (digits, fraction) = text.split_once(['.', ',']).unwrap_or((text, "0"));
-    let is_number = !digits.is_empty()
-        && digits.bytes().all(|byte| byte.is_ascii_digit())
-        && matches!(fraction, "0" | "00");
-    is_number.then(|| &digits[digits.find(|digit| digit != '0').unwrap_or(digits.len() - 1)..])
-}
 
 /// Returns a batch id for a message that has none. Retries depend on it, so it must never change.
 pub fn generate_batch_id(source: &str) -> String {

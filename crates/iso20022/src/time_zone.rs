@@ -76,6 +76,10 @@ impl BusinessTimeZone {
         Date::from_unix_ms(time_ms.saturating_add_signed(offset_ms))
     }
 
+    pub fn get_offset_minutes(&self, time_ms: u64) -> i16 {
+        (self.get_offset(time_ms).seconds() / 60) as i16
+    }
+
     pub(crate) fn is_configured(&self) -> bool {
         !self.0.is_unknown()
     }

@@ -9,6 +9,7 @@ import ssl
 import threading
 import time
 import tomllib
+import zoneinfo
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -63,6 +64,7 @@ from .validation import read_genesis, sign_batch
 
 T = TypeVar("T")
 
+_UTC_OFFSET_RULES_VERSION = 4
 DEFAULT_TIMEOUT_SECONDS = 30.0
 DEFAULT_VALIDITY_MS = 3_600_000
 _HISTORY_PAGE_LIMIT = 1000
@@ -145,6 +147,12 @@ def skip_nodes(count: int) -> Iterator[None]:
         _node_offset.reset(token)
 
 
+def _load_time_zone(name: str) -> datetime.tzinfo:
+    """The `meridel` program accepts a name in any letter case."""
+    names = (known for known in zoneinfo.available_timezones() if known.lower() == name.lower())
+    return zoneinfo.ZoneInfo(next(names, name))
+
+
 class Client:
     """A blocking client that is safe to share between threads.
 
@@ -154,6 +162,9 @@ class Client:
 
     The default nodes follow the members' addresses and transport keys. `state_directory` shares those with
     the bank's other clients, and keeps them across restarts.
+
+    The day of settlement in `business_time_zone` is the value date of the client's batches, if the
+    attribute `rules_version` is at least 4. It starts as the version of genesis: set it after an upgrade.
     """
 
     def __init__(
@@ -167,8 +178,10 @@ class Client:
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
         protect_loopback: bool = False,
         state_directory: str | os.PathLike[str] | None = None,
+        business_time_zone: datetime.tzinfo = datetime.UTC,
     ) -> None:
         encode(BankId, bank)
+        self.business_time_zone, self.rules_version = business_time_zone, int(genesis.version)
         self.genesis, self.bank, self.timeout = genesis, bank, timeout
         self.epoch_chain = EpochChain(genesis)
         self.nodes = (
@@ -219,6 +232,8 @@ class Client:
             require(
                 isinstance(protect_loopback, bool), "malformed", f"protect_loopback in {path} is no boolean"
             )
+            zone_name = config.get("business_time_zone")
+            time_zone = datetime.UTC if zone_name is None else _load_time_zone(zone_name)
         genesis = read_genesis(genesis_path)
         client = cls(
             genesis,
@@ -229,6 +244,7 @@ class Client:
             timeout=timeout,
             protect_loopback=protect_loopback,
             state_directory=state_directory,
+            business_time_zone=time_zone,
         )
         client._access_key_path = access_key_path
         return client
@@ -369,6 +385,9 @@ class Client:
         chain_id = self.epoch_chain.get_newest().chain_id
         batch = Batch(1, chain_id, self.bank, batch_id, date, atomic, tuple(transfers), expires_at_ms)
         batch = replace(batch, predecessor=predecessor, not_before_ms=not_before_ms)
+        if self.rules_version >= _UTC_OFFSET_RULES_VERSION:
+            offset = datetime.datetime.now(self.business_time_zone).utcoffset() or datetime.timedelta()
+            batch = replace(batch, utc_offset_minutes=offset // datetime.timedelta(minutes=1))
         return sign_batch(batch, self._payment_key)
 
     def submit_batch(self, signed: SignedBatch) -> BatchReceipt:

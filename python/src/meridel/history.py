@@ -339,7 +339,12 @@ class History:
             return AccountStatement(
                 opening_balance,
                 opening_balance + sum(movement.amount for movement in movements),
-                tuple(replace(movement, time_ms=min(movement.time_ms, last_ms)) for movement in movements),
+                tuple(
+                    replace(movement, time_ms=last_ms, value_date=None)
+                    if movement.time_ms > last_ms
+                    else movement
+                    for movement in movements
+                ),
                 has_ended and end_ms <= view.confirmed_time_ms,
                 any(position + 1 < end for position in late_positions),
             )

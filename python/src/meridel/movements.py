@@ -1,5 +1,6 @@
 """A bank's debits and credits, derived from entries of the history."""
 
+import datetime
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -31,13 +32,23 @@ class FundingSource(MovementSource, tag="funding"):
 
 @dataclass(frozen=True)
 class Movement:
-    """`amount` is in minor units: positive for a credit, negative for a debit."""
+    """`amount` is in minor units: positive for a credit, negative for a debit.
+
+    `value_date` is the debtor's business day of the settlement, if its batch has `utc_offset_minutes`.
+    """
 
     position: U64
     time_ms: U64
     currency: Currency
     amount: I64
+    value_date: Date | None
     source: MovementSource
+
+
+def _find_value_date(time_ms: int, utc_offset_minutes: int | None) -> datetime.date | None:
+    if utc_offset_minutes is None:
+        return None
+    return datetime.date(1970, 1, 1) + datetime.timedelta(milliseconds=time_ms, minutes=utc_offset_minutes)
 
 
 def list_movements(bank: str, position: int, entry: Entry) -> Iterator[Movement]:
@@ -45,6 +56,7 @@ def list_movements(bank: str, position: int, entry: Entry) -> Iterator[Movement]
     body = entry.body
     if isinstance(body, BatchEntry) and isinstance(body.result, Executed):
         batch = body.batch.batch
+        value_date = _find_value_date(entry.time_ms, batch.utc_offset_minutes)
         for index, (transfer, outcome) in enumerate(zip(batch.transfers, body.result.outcomes, strict=True)):
             for party, sign in ((batch.debtor, -1), (transfer.creditor, 1)):
                 if party == bank and outcome == Outcome.SETTLED:
@@ -57,9 +69,11 @@ def list_movements(bank: str, position: int, entry: Entry) -> Iterator[Movement]
                         transfer.reference,
                         transfer.uetr,
                     )
-                    yield Movement(position, entry.time_ms, transfer.currency, sign * transfer.amount, source)
+                    yield Movement(
+                        position, entry.time_ms, transfer.currency, sign * transfer.amount, value_date, source
+                    )
     elif isinstance(body, MotionEntry) and isinstance(body.decision, Applied):
         motion = body.motion.motion
         if isinstance(action := motion.action, Fund) and action.bank == bank:
             funding = FundingSource(motion.compute_digest(), motion.note)
-            yield Movement(position, entry.time_ms, action.currency, action.amount, funding)
+            yield Movement(position, entry.time_ms, action.currency, action.amount, None, funding)

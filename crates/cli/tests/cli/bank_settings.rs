@@ -84,8 +84,17 @@ fn statements_and_lookups_follow_the_business_day() {
     workspace
         .run_failing(&format_command(&config, Date(date.0 + 1)), &format!("on {date} (Pacific/Kiritimati)"));
     assert_eq!(workspace.run_json(&format_command(&get_config(1), utc_date))["credit_count"], 1);
+    // The creditor in UTC books it a day earlier, with the debtor's value date.
+    let dates = format!("<BookgDt><Dt>{utc_date}</Dt></BookgDt><ValDt><Dt>{date}</Dt></ValDt>");
+    assert!(workspace.read_file("s.xml").replace([' ', '\n'], "").contains(&dates));
     for (config, transfer_count) in [(config, 1), (get_config(1), 0)] {
         let lookup = workspace.run_json(&format!("lookup {config} {UETR} --since {date}"));
         assert_eq!(lookup["transfers"].as_array().unwrap().len(), transfer_count);
+    }
+    // A payment that states no value date has the debtor's business day too.
+    workspace.settle_payment(0, "undated");
+    for bank in ["B001ZZT0", "B002ZZT0"] {
+        let feed = workspace.run_json(&format!("feed {} --bank {bank} --cursor 1", get_config(1)));
+        assert_eq!(feed["movements"][0]["value_date"], json!(date), "{bank}");
     }
 }

@@ -267,6 +267,9 @@ impl StoredCluster {
             position += 1;
         }
         assert_eq!((&result["position"], &result["outcomes"]), (&json!(position), &json!(["settled"])));
+        // The command has learned the upgraded rules, so its batch gives both banks a value date.
+        let feed = workspace.run_json(&format!("feed {config} --cursor {position}"));
+        assert!(feed["movements"][0]["value_date"].is_string(), "{feed}");
 
         let expected_outcomes = match self.outage_ms {
             SHORT_OUTAGE_MS => ["duplicate_uetr", "atomic_batch_rejected"],
