@@ -70,7 +70,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: "Payments from a backup wait to be sent again or withdrawn. See GET /v1/held."
+              summary: "Payments from a backup or an earlier release wait to be sent again or withdrawn. See GET /v1/held."
   - interval: 1m
     input_series:
       - { series: 'meridel_gateway_transfers_total{status="rejected"}', values: 0+5x9 500x9 }

@@ -41,7 +41,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "Payments from a backup wait to be sent again or withdrawn. See GET /v1/held."
+          summary: "Payments from a backup or an earlier release wait to be sent again or withdrawn. See GET /v1/held."
       - alert: MeridelGatewayTransfersRejected
         expr: increase(meridel_gateway_transfers_total{status="rejected"}[10m]) > 100
         labels: { severity: warning }

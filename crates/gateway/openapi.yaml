@@ -105,7 +105,7 @@ paths:
                       required: [suspended, message]
                       unevaluatedProperties: false
                       properties:
-                        suspended: { type: boolean, description: It comes from a backup and was not sent again }
+                        suspended: { type: boolean, description: It comes from a backup or from an earlier release and was not sent again }
                         message: { type: string }
         default: { $ref: "#/components/responses/Error" }
   /v1/backlog:

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `failed_conversion_and_backup_keep_the_write_ahead_log` failed before the fix.
+
+**Since 0.5.0**, no conversion [needs the log](misread-pending-payment.md), so this fix is deleted. `backup_of_a_version_1_journal_names_its_version` keeps the test of the message.

@@ -13,6 +13,8 @@ A model reviewer noticed that a suspect payment with an entry suspended others t
 **Tests.** `later_payments_keep_their_order_behind_one_that_the_conversion_suspends` failed before the fix. The three earlier tests in that file now send their unsuspicious payments first instead of last,
 and wait until a round has held each suspect one.
 
+Since 0.5.0, [no review exists](misread-pending-payment.md), and the barrier below keeps the order alone.
+
 ## New payments still passed it
 
 That fix left it to the sender to repeat the suspended payments in their order, and before new ones. The same held after a restore, and for a retry through `meridel submit`.

@@ -22,3 +22,6 @@ first unattended pays the second too.
 **Test.** `version_1_payment_without_a_checksum_is_paid_only_as_it_is_sent_again`. It failed on the code before the fix, as did
 `version_1_payments_in_the_write_ahead_log_are_paid_unattended`. `write_ahead_log_authenticates_no_payment_that_it_copied_from_the_main_file` bounds the exception.
 `known_issue_a_checkpointed_version_1_payment_without_a_uetr_is_not_paid_unattended` keeps the assertion that the older tests lost.
+
+**Since 0.5.0**, [every pending payment of an old journal is suspended](misread-pending-payment.md), so the search of the log and its tests are deleted.
+The test is now `flipped_bit_in_a_version_1_journal_pays_no_other_amount`.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meridel_types::{
-    Accusation, ErrorCode, SignedRecoveryOrder, VotingKey,
+    Accusation, SignedRecoveryOrder, VotingKey,
     api::{FlagList, FlagRecord, NodeStatus, Request, Response},
 };
 
@@ -22,34 +22,6 @@ impl Client {
             status.map(|status| status.clock_ms).ok_or_else(NodeFailure::from_unexpected_response)
         })
         .await
-    }
-
-    /// Returns whether the ledger has at least rules `version`, or `None` if too few voters answer. No read
-    /// proves that. One node's word suffices for true, but false needs f + 1 voters, of which one is honest,
-    /// or every node that this client lists, including its bank's own.
-    pub async fn probe_rules_version(&self, version: u8) -> Option<bool> {
-        if self.get_genesis().version >= version {
-            return Some(true);
-        }
-        let probe = self.call_with_failover(CallKind::Lookup, |node| async move {
-            let status = extract_node_status(node.call(&Request::GetNodeStatus).await?);
-            let has_version =
-                status.ok_or_else(NodeFailure::from_unexpected_response)?.rules_version >= version;
-            has_version.then_some(()).ok_or_else(|| {
-                NodeFailure::Refusal(ErrorCode::UnsupportedVersion.with("its rules are older"))
-            })
-        });
-        match probe.await {
-            Ok(()) => Some(true),
-            Err(ClientError::Unknown { failures }) => {
-                let refusals =
-                    failures.iter().filter(|(_, failure)| failure.has_code(ErrorCode::UnsupportedVersion));
-                (refusals.clone().any(|(bank, _)| *bank == self.get_bank())
-                    && refusals.count() == self.inner.nodes.get_nodes().len())
-                .then_some(false)
-            }
-            Err(error) => (error.get_code() == Some(ErrorCode::UnsupportedVersion)).then_some(false),
-        }
     }
 
     /// Returns the voting keys with which the entry node can sign.

@@ -4,7 +4,7 @@
 //! out. The gateway runs the attempts of many payments side by side; `meridel submit` repeats one.
 
 use std::{
-    sync::{Arc, Mutex},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -41,43 +41,12 @@ pub struct Driver {
     client: Client,
     pub(crate) genesis_directory: Arc<Directory>,
     pub(crate) journal: Journal,
-    /// Whether the nodes are from before 0.4.0. `None` until they are asked.
-    has_old_nodes: Arc<Mutex<Option<bool>>>,
 }
 
 impl Driver {
     pub fn new(client: Client, journal: Journal) -> Self {
         let genesis_directory = Arc::new(Directory::from_genesis(client.get_genesis(), client.get_bank()));
-        Self { client, genesis_directory, journal, has_old_nodes: Arc::default() }
-    }
-
-    fn lock_old_nodes(&self) -> std::sync::MutexGuard<'_, Option<bool>> {
-        self.has_old_nodes.lock().expect("no holder of the lock panics")
-    }
-
-    /// Asks the nodes until they have rules version 3.
-    pub(crate) async fn update_rules_version(&self) {
-        if *self.lock_old_nodes() != Some(false)
-            && let Some(has_version) = self.client.probe_rules_version(3).await
-        {
-            *self.lock_old_nodes() = Some(!has_version);
-        }
-    }
-
-    /// Removes the conditions that nodes from before 0.4.0 cannot decode, which leaves the batch of 0.3.0.
-    pub(crate) fn adapt_to_rules(&self, batch: Batch) -> Batch {
-        match *self.lock_old_nodes() {
-            Some(true) => Batch { transaction_ids: None, chain_link: None, ..batch },
-            _ => batch,
-        }
-    }
-
-    /// Signs for `meridel submit`.
-    pub async fn sign_batch(&self, batch: Batch) -> Result<SignedBatch, ClientError> {
-        if batch.transaction_ids.is_some() {
-            self.update_rules_version().await;
-        }
-        self.client.sign_batch(self.adapt_to_rules(batch))
+        Self { client, genesis_directory, journal }
     }
 
     pub fn into_journal(self) -> Journal {
@@ -225,25 +194,21 @@ impl Driver {
                 }
                 PaymentResult::Refused(refusal)
             }
-            Verdict::Revoke(refusal) => {
-                self.update_rules_version().await;
-                if *self.lock_old_nodes() != Some(true) {
-                    let Some(sign_batch) = unused_signer else { return Ok(None) };
-                    let record = self.build_withdrawal(Vec::new(), ledger.size + 1, ledger.time_ms);
-                    let publish = async { send_batch(sign_batch(record).await?).await };
-                    let receipt = publish.await.context(
+            Verdict::Revoke => {
+                let Some(sign_batch) = unused_signer else { return Ok(None) };
+                let record = self.build_withdrawal(Vec::new(), ledger.size + 1, ledger.time_ms);
+                let publish = async { send_batch(sign_batch(record).await?).await };
+                let receipt = publish.await.context(
                         "it is a possible duplicate, and the ledger has not yet revoked a copy that an earlier journal may have signed",
                     )?;
-                    // That copy may have been ordered first, which the next check finds.
-                    self.journal.index_history(receipt.certificate.header.ledger).await?;
-                    ensure!(
-                        self.journal.has_revoked_signatures(ledger.size).await?,
-                        "the revocation had no effect"
-                    );
-                    self.journal.forget_lost_signatures().await?;
-                    return Ok(None);
-                }
-                PaymentResult::Refused(refusal)
+                // That copy may have been ordered first, which the next check finds.
+                self.journal.index_history(receipt.certificate.header.ledger).await?;
+                ensure!(
+                    self.journal.has_revoked_signatures(ledger.size).await?,
+                    "the revocation had no effect"
+                );
+                self.journal.forget_lost_signatures().await?;
+                return Ok(None);
             }
             Verdict::Wait(Delay::Early(rejection)) => {
                 let message =
@@ -259,11 +224,7 @@ impl Driver {
                 )
             }
             Verdict::Wait(
-                Delay::Withdrawn
-                | Delay::Suspended
-                | Delay::SuspectReading
-                | Delay::NoKey { .. }
-                | Delay::BehindResumed { .. },
+                Delay::Withdrawn | Delay::Suspended | Delay::NoKey { .. } | Delay::BehindResumed { .. },
             ) => return Ok(None),
         };
         self.journal.record_result(*sequence, Arc::clone(payment), result.clone(), ledger.time_ms).await?;
@@ -294,9 +255,8 @@ impl Driver {
         {
             return Ok(None);
         }
-        self.update_rules_version().await;
         let check = HistoryCheck { ledger_size, date: Date::from_unix_ms(time_ms) };
-        Ok((*self.lock_old_nodes() != Some(true)).then(|| payment.batch.build_late_refusal(check)))
+        Ok(Some(payment.batch.build_late_refusal(check)))
     }
 
     /// Repeats attempts until the payment has a result. It expires `validity_ms` after `start`.
@@ -334,7 +294,7 @@ impl Driver {
             // Nodes would keep a copy until the halt ends. If it has expired by then, it uses up the id.
             let sign_batch = async |batch| match halt {
                 Some(halt) => Err(HaltError(halt).into()),
-                None => Ok(self.sign_batch(batch).await?),
+                None => Ok(self.client.sign_batch(batch)?),
             };
             match self.complete_attempt(&attempt, verdict, sign_batch, &send_batch).await {
                 Ok(Some(result)) => return Ok(result),
@@ -424,7 +384,7 @@ impl Driver {
         // The copy has expired, so it cannot settle.
         let batch =
             (ledger.time_ms < *end_ms && is_orderable).then(|| payment.build_checked_batch(&ledger, 0))?;
-        send_batch(self.sign_batch(batch).await.ok()?)
+        send_batch(self.client.sign_batch(batch).ok()?)
             .await
             .ok()
             .filter(|receipt| is_conflict(&receipt.entry))

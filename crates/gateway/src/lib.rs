@@ -146,7 +146,6 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
         config.client.clone(),
         Driver::new(client.clone(), journal.clone()),
         validity_ms,
-        business_time_zone.clone(),
         Arc::clone(&monitor),
     )
     .await
@@ -164,7 +163,7 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
     std::thread::spawn(move || stdout.write_all(ready_line.as_bytes()));
     let mut parse_options = client_config.build_parse_options();
     parse_options.ignored_columns.extend_from_slice(&config.ignore_columns);
-    let gateway = Gateway {
+    let gateway = Arc::new(Gateway {
         parsers: BlockingPool::new(MAX_PARSER_COUNT),
         file_parser: Arc::new(FileParser::new(client.clone())),
         waiting_transfers: Semaphore::new(MAX_WAITING_TRANSFER_COUNT),
@@ -178,9 +177,10 @@ async fn serve_gateway(config_path: &Path, config: GatewayConfig) -> Result<()> 
         driver: Driver::new(client.clone(), journal),
         client,
         submitter,
-    };
+    });
+    tokio::spawn(http::verify_stored_requests(Arc::clone(&gateway)));
     tokio::select! {
-        () = server.serve(http::build_router(Arc::new(gateway))) => Ok(()),
+        () = server.serve(http::build_router(gateway)) => Ok(()),
         result = journal_exit => result?,
         () = reload => Ok(()),
         _ = interrupt.recv() => Ok(()),

@@ -387,7 +387,7 @@ impl FileParser {
 }
 
 /// Whether the BIC or an alias of `member` matches a name that is an alias of an `earlier` member.
-pub(crate) fn overrides_alias(member: &Member, earlier: &[MemberRecord]) -> bool {
+fn overrides_alias(member: &Member, earlier: &[MemberRecord]) -> bool {
     earlier.iter().flat_map(|record| &record.member.aliases).any(|alias| {
         BankId::normalize(alias).is_ok_and(|bank| bank == member.bank)
             || member

@@ -2,6 +2,7 @@
 //!
 //! Each priority has a chain of its own. A batch names only a predecessor that was accepted before it,
 //! so copies that were signed at different times, or before a restart, cannot wait for each other.
+//! After a failure, a chain is sent again as a whole from the failed payment on.
 //! No payment is signed behind a barrier of its priority; see [`Payment::is_barrier`].
 
 use std::{
@@ -130,15 +131,25 @@ struct Slot {
     progress: watch::Sender<Progress>,
     /// Is set when it joins its chain.
     link_number: u64,
-    /// Ends the wait for the receipt of its last signature.
+    /// Ends the wait for the receipt of its last signature, or its backoff.
     cancellation: Option<oneshot::Sender<()>>,
 }
 
 impl Slot {
-    /// Returns false if the attempt has ended, or was cancelled before.
-    fn cancel_attempt(&mut self) -> bool {
-        self.cancellation.take().is_some_and(|sender| sender.send(()).is_ok())
+    fn cancel_attempt(&mut self) {
+        if let Some(sender) = self.cancellation.take() {
+            let _ = sender.send(());
+        }
     }
+}
+
+/// Why an attempt has no result.
+pub(crate) enum Failure {
+    /// Midnight or a withdrawal has outdated its history check, which the next round repeats.
+    StaleCheck,
+    Other {
+        reason: String,
+    },
 }
 
 /// The conditions that keep a batch behind the earlier ones of its chain.
@@ -171,10 +182,19 @@ struct Lane {
     ready: BTreeSet<u64>,
     /// Those whose running attempt began before a reset of ledger time or a barrier. Later payments wait for their next check.
     outdated: BTreeSet<u64>,
+    /// The signed payments that wait after a failure. No later one is sent meanwhile, since it would fail too.
+    backoffs: BTreeSet<u64>,
     /// The first barrier at the start of the last round.
     barrier: Option<u64>,
     /// Those whose hold has `is_behind_barrier`.
     behind_barrier: BTreeSet<u64>,
+}
+
+impl Lane {
+    /// Returns the payment before `sequence` that waits after a failure.
+    fn find_earlier_backoff(&self, sequence: u64) -> Option<u64> {
+        self.backoffs.first().copied().filter(|&first| first < sequence)
+    }
 }
 
 #[derive(Default)]
@@ -337,16 +357,23 @@ impl Queue {
         });
     }
 
-    pub fn start_suspension(&mut self, sequence: u64) {
-        self.update_slot(sequence, |slot| (slot.candidate.is_suspended, slot.due_since) = (true, None));
+    /// Ends a suspension, and keeps the expiry. Returns false if the payment was not suspended.
+    pub fn resume_payment(&mut self, sequence: u64) -> bool {
+        let was_suspended = self
+            .slots
+            .get_mut(&sequence)
+            .is_some_and(|slot| std::mem::take(&mut slot.candidate.is_suspended));
+        if was_suspended {
+            self.end_hold(sequence);
+            self.set_reason(sequence, "no receipt has arrived yet".into(), 0);
+        }
+        was_suspended
     }
 
+    /// Like [`Self::resume_payment`], for a payment that was sent again. Its expiry counts from now.
     pub fn end_suspension(&mut self, sequence: u64) {
-        if self.slots.get_mut(&sequence).is_some_and(|slot| std::mem::take(&mut slot.candidate.is_suspended))
-        {
-            self.end_hold(sequence);
+        if self.resume_payment(sequence) {
             self.expiry_starts.insert(sequence, ExpiryStart::new(None));
-            self.set_reason(sequence, "no receipt has arrived yet".into(), 0);
         }
     }
 
@@ -422,7 +449,7 @@ impl Queue {
         let ended = Vec::from_iter(ended.copied());
         ended.into_iter().for_each(|(_, sequence)| self.end_hold(sequence));
         let mut candidates = Vec::new();
-        for Lane { chain, chain_load, ready, outdated, .. } in &self.lanes {
+        for lane @ Lane { chain, chain_load, ready, outdated, .. } in &self.lanes {
             let (mut active, mut is_blocked) = (*chain_load, false);
             for sequence in ready {
                 let (candidate, is_signed) = (&self.slots[sequence].candidate, chain.contains(sequence));
@@ -435,7 +462,9 @@ impl Queue {
                 if is_blocked && Some(sequence) > chain.last() {
                     break;
                 }
-                if is_signed || !is_blocked {
+                let is_due =
+                    if is_signed { lane.find_earlier_backoff(*sequence).is_none() } else { !is_blocked };
+                if is_due {
                     candidates.push(candidate.clone());
                 }
                 if !is_signed {
@@ -465,7 +494,10 @@ impl Queue {
     }
 
     fn end_attempt(&mut self, sequence: u64) {
-        self.lanes.iter_mut().for_each(|lane| _ = lane.outdated.remove(&sequence));
+        for Lane { outdated, backoffs, .. } in &mut self.lanes {
+            outdated.remove(&sequence);
+            backoffs.remove(&sequence);
+        }
     }
 
     /// Starts an attempt that sends nothing.
@@ -477,13 +509,19 @@ impl Queue {
         });
     }
 
-    /// Adds the payment to its chain.
-    pub fn start_submission(&mut self, sequence: u64) -> ChainConditions {
-        let Some(slot) = self.slots.get_mut(&sequence) else { return ChainConditions::default() };
+    /// Adds the payment to its chain. Returns `None` if it must not be sent yet, or was withdrawn.
+    pub fn start_submission(&mut self, sequence: u64) -> Option<ChainConditions> {
+        let slot = self.slots.get_mut(&sequence)?;
         let priority = slot.candidate.payment.priority;
         if !self.lanes[priority as usize].chain.contains(&sequence) {
             self.link_counter.0 += 1;
             slot.link_number = self.link_counter.0;
+        }
+        if let Some(failed) = self.lanes[priority as usize].find_earlier_backoff(sequence) {
+            self.update_slot(sequence, |slot| _ = slot.due_since.get_or_insert_with(Instant::now));
+            self.set_signed(sequence, true);
+            self.copy_reason(failed, sequence);
+            return None;
         }
         let (sender, cancellation) = oneshot::channel();
         (slot.candidate.may_be_signed, slot.cancellation) = (true, Some(sender));
@@ -495,12 +533,12 @@ impl Queue {
         // Any copy of the chain's first payment has passed no other.
         let min_previous = predecessor.filter(|_| earlier.next().is_some()).map(|slot| slot.link_number);
         let (is_urgent, number) = (priority == Priority::Urgent, self.slots[&sequence].link_number);
-        ChainConditions {
+        Some(ChainConditions {
             predecessor: predecessor
                 .map(|slot| (slot.candidate.payment.batch.batch_id.clone(), slot.progress.subscribe())),
             link: (chain.len() > 1).then_some(ChainLink { is_urgent, number, min_previous }),
             cancellation: Some(cancellation),
-        }
+        })
     }
 
     /// Takes a payment that is not sent out of its chain. `checked` is its state at the time of the check.
@@ -531,28 +569,55 @@ impl Queue {
         }
     }
 
-    /// Ignores the record of a refusal, which has no deadline and may have a long queue for an HSM.
-    /// Cancels the attempts of the payment's successors, since a batch that follows another is sent to too few
-    /// nodes for a refusal. They would become stale one at a time.
-    pub fn record_stale_check(&mut self, sequence: u64) {
-        let Some(lane) = self.lanes.iter().find(|lane| lane.chain.contains(&sequence)) else { return };
-        self.stale.insert(sequence);
-        let successors = lane.chain.range(sequence + 1..);
-        self.stale.extend(
-            successors
-                .take_while(|successor| self.slots.get_mut(successor).is_some_and(Slot::cancel_attempt)),
-        );
+    fn copy_reason(&self, failed: u64, successor: u64) {
+        let Slot { candidate, progress, .. } = &self.slots[&failed];
+        if let Progress::Pending { reason, .. } = &*progress.borrow() {
+            let batch_id = &candidate.payment.batch.batch_id;
+            self.set_reason(
+                successor,
+                format!("it follows batch {batch_id:?}, which is pending: {reason}"),
+                0,
+            );
+        }
+    }
+
+    /// Starts the wait after a failed attempt, and returns the receiver that ends it early. Returns `None` if the
+    /// payment waits for an earlier one instead. Its successors are cancelled, and are sent again with it: each
+    /// on a timer of its own would fail for want of its predecessor, long after the first cause has ended.
+    pub fn start_backoff(&mut self, sequence: u64, failure: &Failure) -> Option<oneshot::Receiver<()>> {
+        let lane = &mut self.lanes[self.slots.get(&sequence)?.candidate.payment.priority as usize];
+        let mut successors = Vec::new();
+        if lane.chain.contains(&sequence) {
+            if lane.find_earlier_backoff(sequence).is_some() {
+                return None;
+            }
+            lane.backoffs.insert(sequence);
+            successors.extend(lane.chain.range(sequence + 1..));
+            // The record of a refusal is in no chain. It has no deadline, and may have a long queue for an HSM.
+            if let Failure::StaleCheck = failure {
+                self.stale.extend(successors.iter().chain([&sequence]));
+            }
+        }
+        let (slot, (sender, cancellation)) = (self.slots.get_mut(&sequence)?, oneshot::channel());
+        slot.cancellation = Some(sender);
+        if let Failure::Other { reason } = failure {
+            slot.candidate.failure_count += 1;
+            self.set_reason(sequence, reason.clone(), 0);
+            self.stale.remove(&sequence);
+            for &successor in &successors {
+                self.stale.remove(&successor);
+                self.copy_reason(sequence, successor);
+            }
+        }
+        for successor in successors {
+            self.slots.entry(successor).and_modify(Slot::cancel_attempt);
+        }
+        Some(cancellation)
     }
 
     /// Whether a payment with a stale check is making its next attempt.
     pub fn is_repeating_stale_check(&self) -> bool {
         !self.stale.is_empty() && !self.is_failing()
-    }
-
-    pub fn record_failure(&mut self, sequence: u64, reason: String) {
-        self.stale.remove(&sequence);
-        self.slots.entry(sequence).and_modify(|slot| slot.candidate.failure_count += 1);
-        self.set_reason(sequence, reason, 0);
     }
 
     /// Gives `reason` to the payments that wait for a round. `None` means that the round succeeded.
@@ -623,6 +688,10 @@ mod tests {
         queue
     }
 
+    fn suspend_payment(queue: &mut Queue, sequence: u64) {
+        queue.update_slot(sequence, |slot| (slot.candidate.is_suspended, slot.due_since) = (true, None));
+    }
+
     fn build_hold(until_ms: u64, is_behind_barrier: bool) -> Hold {
         Hold { until_ms, blocker: None, restarts_expiry: !is_behind_barrier, is_behind_barrier }
     }
@@ -640,7 +709,7 @@ mod tests {
                 true => drop(queue.start_submission(0)),
                 false => queue.start_resolution(0),
             }
-            queue.record_stale_check(0);
+            queue.start_backoff(0, &Failure::StaleCheck);
             assert_eq!(queue.is_repeating_stale_check(), is_submitted);
         }
     }
@@ -655,12 +724,43 @@ mod tests {
             Priority::Urgent,
         ]);
         let cancellations =
-            [0, 1, 2, 3, 4].map(|sequence| queue.start_submission(sequence).cancellation.unwrap());
-        queue.record_stale_check(1);
+            [0, 1, 2, 3, 4].map(|sequence| queue.start_submission(sequence).unwrap().cancellation.unwrap());
+        queue.start_backoff(1, &Failure::StaleCheck);
         assert_eq!(
             cancellations.map(|mut receiver| receiver.try_recv().is_ok()),
             [false, false, true, true, false]
         );
+    }
+
+    #[test]
+    fn chain_is_sent_again_as_a_whole_after_any_failure() {
+        for failure in [Failure::StaleCheck, Failure::Other { reason: "allowance".into() }] {
+            let mut queue = build_queue(&[[Priority::Normal; 5].as_slice(), &[Priority::Urgent]].concat());
+            let _conditions = [0, 1, 2, 3].map(|sequence| queue.start_submission(sequence));
+            // The failures arrive in any order, and only the first payment among them keeps its timer.
+            let mut later_backoff = queue.start_backoff(2, &failure).unwrap();
+            let mut first_backoff = queue.start_backoff(1, &failure).unwrap();
+            assert!(queue.start_backoff(3, &failure).is_none());
+            assert!(later_backoff.try_recv().is_ok() && first_backoff.try_recv().is_err());
+            [2, 3].into_iter().for_each(|sequence| queue.repeat_attempt(sequence));
+            // A new payment is checked, and then waits in the chain.
+            assert_eq!(list_sequences(&mut queue, 0), [5, 4]);
+            assert!(queue.start_submission(4).is_none() && queue.start_submission(5).is_some());
+            assert_eq!(list_sequences(&mut queue, 0), [0; 0]);
+            queue.repeat_attempt(1);
+            assert_eq!(list_sequences(&mut queue, 0), [1, 2, 3, 4]);
+        }
+    }
+
+    #[test]
+    fn result_of_a_failed_payment_releases_its_successors() {
+        let mut queue = build_queue(&[Priority::Normal; 2]);
+        queue.start_submission(0);
+        let _backoff = queue.start_backoff(0, &Failure::Other { reason: "allowance".into() });
+        assert!(queue.start_submission(1).is_none() && queue.is_failing());
+        queue.remove_payment(0, PaymentResult::Refused(Refusal::from_withdrawal()));
+        assert_eq!(list_sequences(&mut queue, 0), [1]);
+        assert!(!queue.is_failing());
     }
 
     #[test]
@@ -673,7 +773,7 @@ mod tests {
         queue.start_submission(0);
         queue.repeat_attempt(1);
         assert_eq!(list_sequences(&mut queue, 5), [1]);
-        assert_eq!(queue.start_submission(1).predecessor.unwrap().0, "p0");
+        assert_eq!(queue.start_submission(1).unwrap().predecessor.unwrap().0, "p0");
     }
 
     fn get_last_ms(queue: &Queue) -> u64 {
@@ -697,7 +797,7 @@ mod tests {
             (true, 1, 1, false),
         ] {
             let mut queue = build_queue(&[Priority::Normal, Priority::Normal, Priority::Urgent]);
-            is_suspended.then(|| queue.start_suspension(0));
+            is_suspended.then(|| suspend_payment(&mut queue, 0));
             let [ledger_time_ms, confirmed_time_ms] = [ledger_offset_ms, confirmed_offset_ms]
                 .map(|offset_ms| get_last_ms(&queue).saturating_add_signed(offset_ms));
             queue.update_barriers(ledger_time_ms, confirmed_time_ms);
@@ -715,7 +815,7 @@ mod tests {
         let mut queue = build_queue(&[Priority::Normal; 3]);
         let candidates = queue.list_candidates(10, Instant::now());
         let _conditions = [1, 2].map(|sequence| queue.start_submission(sequence));
-        queue.start_suspension(0);
+        suspend_payment(&mut queue, 0);
         queue.update_barriers(10, 10);
         queue.repeat_attempt(1);
         queue.hold_payment(&candidates[1], build_hold(u64::MAX, true), "");

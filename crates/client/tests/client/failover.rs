@@ -267,24 +267,6 @@ async fn nodes_that_lack_a_committed_entry_are_asked_again() {
     client.poll_history(1).await.unwrap();
 }
 
-#[tokio::test]
-async fn older_rules_are_confirmed_by_every_listed_node() {
-    let cluster = MockCluster::start(4).await;
-    for (index, code) in
-        [(0, ErrorCode::UnsupportedVersion), (1, ErrorCode::Malformed), (2, ErrorCode::UnsupportedVersion)]
-    {
-        cluster.set_behavior(index, move |_, _| Reply::Respond(Response::Error(code.with("refused"))));
-    }
-    for (indexes, expected) in [(0..1, Some(false)), (0..2, None), (2..3, None)] {
-        let mut options = cluster.build_options();
-        options.nodes = options.nodes[indexes].to_vec();
-        assert_eq!(
-            meridel_client::Client::new(options).unwrap().probe_rules_version(u8::MAX).await,
-            expected
-        );
-    }
-}
-
 /// The other nodes read only the start of each upload, as on a slow link that the first node needs too.
 #[tokio::test]
 #[should_panic(expected = "uploads of one batch are unfinished")]

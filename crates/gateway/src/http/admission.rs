@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use meridel_client::get_unix_ms;
 use meridel_types::{Error, ErrorCode};
 
@@ -10,7 +9,7 @@ use super::convert_client_error;
 use crate::{
     Gateway,
     credentials::Token,
-    journal::{Admission, AdmissionTerms, LOST_CORRECTION_CAUSE, LedgerView},
+    journal::{Admission, AdmissionTerms, LOST_CORRECTION_CAUSE, LedgerView, PaymentRequest},
     message::{Message, Origin, Payment},
     result::PaymentResult,
     scheduler::{Backlog, Load},
@@ -62,7 +61,7 @@ pub(super) async fn admit_message(
     gateway: &Gateway,
     token: &Token,
     message: Message,
-    body: &Bytes,
+    request: &PaymentRequest,
 ) -> Result<Result<TrackedPayment, String>, Error> {
     let submitter = &gateway.submitter;
     let record_admission = |admission: &Admission| {
@@ -91,7 +90,7 @@ pub(super) async fn admit_message(
         }
         // A reload may have changed the token during any of the waits above.
         let token = gateway.credentials.borrow().refresh_token(token, true)?;
-        match admit_payment(gateway, &token, payment, body.clone(), precondition, view).await? {
+        match admit_payment(gateway, &token, payment, request.clone(), precondition, view).await? {
             AdmissionStep::Tracked(tracked) => return Ok(Ok(tracked)),
             AdmissionStep::Ordered { payment, position } => {
                 let receipt =
@@ -109,12 +108,12 @@ fn add_origin(token: &Token, payment: Payment, accepted_at_ms: u64) -> Payment {
     Payment { origin: Some(Origin { token: token.name.clone(), accepted_at_ms, is_charged }), ..payment }
 }
 
-/// `body` holds the memory reservation of the request until the journal has the payment.
+/// `request` holds the memory reservation of its body until the journal has the payment.
 async fn admit_payment(
     gateway: &Gateway,
     token: &Token,
     payment: Payment,
-    body: Bytes,
+    request: PaymentRequest,
     precondition: Precondition,
     view: Option<LedgerView>,
 ) -> Result<AdmissionStep, Error> {
@@ -142,11 +141,12 @@ async fn admit_payment(
         allows_resumption,
         allows_held: held_capacity.is_ok(),
         limits: Arc::clone(&token.limits),
+        request: request.clone(),
     };
     let new_payment = Arc::clone(&payment);
     // The callback also runs if the caller disconnects, so no journaled payment waits for a restart.
     let track = move |admission| {
-        drop(body);
+        drop(request);
         match admission {
             // It may be a retry of a batch whose entry is not indexed yet.
             Admission::Refused(_) | Admission::OverLimit(_) if precondition < Precondition::History => {

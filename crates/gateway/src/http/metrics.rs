@@ -33,7 +33,11 @@ pub(super) async fn get_metrics(State(gateway): State<Arc<Gateway>>) -> impl Int
         ("max_due_transfers", "max_pending_transfers", count(config.max_pending_transfers)),
         ("max_held_payments", "max_held_payments", count(config.max_held_payments)),
         ("max_held_transfers", "max_held_transfers", count(config.max_held_transfers)),
-        ("suspended_payments", "Payments from a backup that were not sent again", count(suspended_count)),
+        (
+            "suspended_payments",
+            "Payments from a backup or an earlier release that were not sent again",
+            count(suspended_count),
+        ),
         (
             "longest_wait_seconds",
             "For how long the oldest due payment has waited",

@@ -9,6 +9,7 @@ mod payment_list;
 mod payments;
 mod queries;
 mod report;
+mod stored_requests;
 mod tracking;
 
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use meridel_client::ClientError;
 use meridel_types::{Error, ErrorCode};
 use serde_json::{Value, json};
 
+pub(crate) use self::stored_requests::verify_stored_requests;
 use crate::{Gateway, scheduler::Backlog};
 
 type HttpResult<T> = Result<T, HttpError>;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
+use axum::http::StatusCode;
 use bytes::Bytes;
 use meridel_api::web::HttpError;
 use meridel_iso20022::{ParseOptions, Rejection};
@@ -47,10 +47,9 @@ fn convert_join_error(error: tokio::task::JoinError) -> Error {
 
 pub(super) fn select_body_type(
     gateway: &Gateway,
-    headers: &HeaderMap,
+    content_type: &str,
     query: &SubmitQuery,
 ) -> HttpResult<(BodyType, ParseOptions, ReportFormat)> {
-    let content_type = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
     let refuse_type = |cause: &str| HttpError {
         status: StatusCode::UNSUPPORTED_MEDIA_TYPE,
         error: ErrorCode::Malformed.with(format!("Content-Type is {content_type:?}: {cause}")),

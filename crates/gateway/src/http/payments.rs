@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     Extension, Json,
     extract::{Path, Query, State},
-    http::{HeaderMap, StatusCode},
+    http::{HeaderMap, StatusCode, Uri, header::CONTENT_TYPE},
     response::Response,
 };
 use meridel_api::web::LimitedBody;
@@ -22,7 +22,11 @@ use super::{
     tracking::TrackedPayment,
 };
 use crate::{
-    Gateway, credentials::Token, journal::StoredPayment, result::PaymentResult, scheduler::Progress,
+    Gateway,
+    credentials::Token,
+    journal::{PaymentRequest, StoredPayment},
+    result::PaymentResult,
+    scheduler::Progress,
 };
 
 const DEFAULT_WAIT_MS: u64 = 30_000;
@@ -39,25 +43,28 @@ pub(super) async fn submit_payment(
     State(gateway): State<Arc<Gateway>>,
     Extension(token): Extension<Arc<Token>>,
     Query(query): Query<SubmitQuery>,
+    uri: Uri,
     headers: HeaderMap,
     LimitedBody(body): LimitedBody<MAX_FILE_BYTES>,
 ) -> HttpResult<Response> {
     gateway.credentials.borrow().refresh_token(&token, true)?;
     let wait = convert_wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
-    let (body_type, options, default_format) = select_body_type(&gateway, &headers, &query)?;
-    let report = match parse_message(&gateway, &body, body_type, options).await? {
+    let content_type = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
+    let (body_type, options, default_format) = select_body_type(&gateway, content_type, &query)?;
+    let request = PaymentRequest { target: uri.to_string(), content_type: content_type.into(), body };
+    let report = match parse_message(&gateway, &request.body, body_type, options).await? {
         Ok(mut message) => {
             let ignored_columns = std::mem::take(&mut message.ignored_columns);
             message.payment = message.payment.with_similar_allowed(query.allow_similar);
             message.payment.priority = query.priority.unwrap_or(message.payment.priority);
-            let mut tracked = match admit_message(&gateway, &token, message, &body).await? {
+            let mut tracked = match admit_message(&gateway, &token, message, &request).await? {
                 Ok(tracked) => tracked,
                 Err(cause) => {
                     let message = format!("the token {:?} may not send this payment: {cause}", token.name);
                     return Ok(build_refusal(StatusCode::FORBIDDEN, "limit_exceeded", &message));
                 }
             };
-            drop(body);
+            drop(request);
             tracked.wait_unless_held(&gateway, wait).await;
             let mut report = tracked.build_report(&gateway).await?;
             report.ignored_columns = ignored_columns;

@@ -8,9 +8,9 @@ use meridel_types::{Error, Receipt};
 use super::{
     Journal,
     claims::update_expiry,
-    earlier_readings::{confirm_reading, has_suspect_reading},
     known::KnownReader,
     payments::{StoredPayment, delete_finished_payment, insert_payment, list_payments},
+    readings::{PaymentRequest, is_unverified, store_request, verify_reading},
     records::Records,
     restore::{LedgerView, is_suspended, may_be_lost_correction, may_have_lost_signature, remove_suspension},
     retention::is_older_than_index,
@@ -53,6 +53,7 @@ pub(crate) struct AdmissionTerms {
     /// Whether a new payment may wait behind another message.
     pub allows_held: bool,
     pub limits: Arc<TokenLimits>,
+    pub request: PaymentRequest,
 }
 
 impl Journal {
@@ -105,6 +106,7 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
         allows_resumption,
         allows_held,
         limits,
+        request,
     } = terms;
     let identity = payment.compute_identity();
     let mut others = list_payments(records, &identity.batch_id)?;
@@ -129,11 +131,12 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
             if is_suspended && !allows_resumption {
                 return Ok(Admission::Declined);
             }
-            confirm_reading(records, &stored, &payment)?;
             if is_suspended {
-                if has_suspect_reading(records, stored.sequence)? {
+                verify_reading(records, stored.sequence, &payment, ledger_time_ms)?;
+                if is_unverified(records, stored.sequence)? {
                     return Ok(Admission::Refused(Refusal::from_conflict(batch)));
                 }
+                store_request(records, stored.sequence, &request)?;
                 remove_suspension(records, stored.sequence)?;
                 update_expiry(records, stored.sequence, |_| expires_at_ms)?;
             }
@@ -193,5 +196,6 @@ fn admit_payment(records: Records, mut payment: Arc<Payment>, terms: AdmissionTe
     }
     refused.iter().try_for_each(|stored| delete_finished_payment(records, &stored.payment.batch.batch_id))?;
     let sequence = insert_payment(records, &payment, &identity, expires_at_ms)?;
+    store_request(records, sequence, &request)?;
     Ok(Admission::Accepted(StoredPayment { sequence, payment, result: None }))
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use rusqlite::{Connection, OpenFlags, config::DbConfig};
+use rusqlite::{Connection, OpenFlags};
 use serde::Serialize;
 
 use super::{
@@ -69,8 +69,6 @@ impl Journal {
 
 fn copy_journal(path: &Path, copy_path: &Path) -> Result<BackupSummary> {
     let source = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
-    // The conversion of version 1 needs the log.
-    source.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     source.busy_timeout(LOCK_TIMEOUT)?;
     let version: u32 = source.pragma_query_value(None, "user_version", |row| row.get(0))?;
     // The copy keeps its version, so the release that wrote the journal can restore it.
@@ -78,7 +76,6 @@ fn copy_journal(path: &Path, copy_path: &Path) -> Result<BackupSummary> {
         (3..=JOURNAL_VERSION).contains(&version),
         "its version is {version}, expected 3 to {JOURNAL_VERSION}"
     );
-    source.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
     let counter = CommitCounter::open(path)?;
     let expected_count = counter.run_locked(|| counter.read_count())?;
     // It reads one snapshot, which in WAL mode blocks no writer.

@@ -14,14 +14,12 @@ use super::{
         Claim, allocate_sequence, insert_claim, is_pending, record_declaration, record_signature,
         update_expiry,
     },
-    earlier_readings::has_suspect_reading,
     keys::{Table, get_final_number},
     known::{IdClaim, KnownReader},
     payments::read_payment,
+    readings::verify_reading,
     records::Records,
-    restore::{
-        LOST_CORRECTION_CAUSE, is_suspended, may_be_lost_correction, may_have_lost_signature, verify_by_copy,
-    },
+    restore::{LOST_CORRECTION_CAUSE, is_suspended, may_be_lost_correction, may_have_lost_signature},
     timing::{Timing, check_times},
     withdrawals::{has_withdrawal_request, is_withdrawn},
 };
@@ -58,7 +56,7 @@ pub(crate) enum Verdict {
     },
     Refuse(Refusal),
     /// The refusal is final only once no signature of the replaced journal can settle.
-    Revoke(Refusal),
+    Revoke,
 }
 
 /// Why a payment is neither signed nor refused now.
@@ -76,10 +74,8 @@ pub(crate) enum Delay {
     Withdrawn,
     /// Its withdrawal is requested, and not confirmed yet.
     WithdrawalRequested,
-    /// It comes from a backup, after which it may have been withdrawn, or from a journal without checksums.
+    /// It comes from a backup, after which it may have been withdrawn, or only another release has read it.
     Suspended,
-    /// An earlier release may have misread its file, or that of a payment before it.
-    SuspectReading,
     /// Nothing but `Attempt::has_key` keeps it from being signed.
     NoKey { expires_at_ms: u64 },
 }
@@ -162,7 +158,10 @@ fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
         Verdict::Wait(Delay::Behind { sequence: blocker, .. }) => {
             sequence.map(|sequence| update_expiry(records, sequence, |_| None)).transpose()?;
             Ok(match blocker {
-                Some(blocker) if sequence.is_some() && verify_by_copy(records, blocker, payment)? => {
+                Some(blocker)
+                    if sequence.is_some()
+                        && verify_reading(records, blocker, payment, Some(ledger.time_ms))? =>
+                {
                     Verdict::Wait(Delay::BehindResumed { blocker })
                 }
                 _ => verdict,
@@ -179,7 +178,7 @@ fn check_payment(records: Records, attempt: &Attempt) -> Result<Verdict> {
             if refusal.has_possible_duplicate()
                 && may_have_lost_signature(records, payment, ledger.time_ms, None)? =>
         {
-            Ok(Verdict::Revoke(refusal))
+            Ok(Verdict::Revoke)
         }
         _ => Ok(verdict),
     }
@@ -251,9 +250,6 @@ fn find_verdict(records: Records, attempt: &Attempt) -> Result<(Verdict, Signatu
     if !is_decided {
         if accepted_sequence.map_or(Ok(false), |sequence| has_withdrawal_request(records, sequence))? {
             return wait(Delay::WithdrawalRequested);
-        }
-        if sequence.map_or(Ok(false), |sequence| has_suspect_reading(records, sequence))? {
-            return wait(Delay::SuspectReading);
         }
         if sequence.map_or(Ok(false), |sequence| is_suspended(records, sequence))? {
             return wait(Delay::Suspended);

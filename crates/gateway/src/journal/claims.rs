@@ -7,6 +7,7 @@ use meridel_types::{Hash, encode};
 
 use super::{
     keys::Table,
+    readings::find_deadline_ms,
     records::{Records, Trailing},
     retention::{RETENTION_MS, schedule_deletion},
 };
@@ -161,7 +162,8 @@ pub(super) fn update_expiry(
     let Some((batch_id, stored_ms)) = records.find_value::<(String, Option<u64>)>(&key)? else {
         return Ok(None);
     };
-    let expires_at_ms = update(stored_ms);
+    let deadline_ms = find_deadline_ms(records, sequence)?.unwrap_or(u64::MAX);
+    let expires_at_ms = update(stored_ms).map(|time_ms| time_ms.min(deadline_ms));
     if expires_at_ms != stored_ms {
         records.put_value(&key, &(batch_id, expires_at_ms))?;
     }

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meridel_types::{Error, ErrorCode};
-use rusqlite::{Connection, Transaction, TransactionBehavior, config::DbConfig};
+use rusqlite::{Connection, Transaction, TransactionBehavior};
 use tokio::sync::oneshot;
 
 use super::{
@@ -132,8 +132,6 @@ fn open_files(
     ensure!(try_lock_file(&directory, LOCK_TIMEOUT)?, LockTimeout);
     let counter = CommitCounter::open(path)?;
     let connection = Connection::open(path)?;
-    // A failed conversion must keep the log, which has the only checksums of version 1.
-    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     connection.busy_timeout(LOCK_TIMEOUT)?;
     let mode: String = connection.pragma_query_value(None, "journal_mode", |row| row.get(0))?;
     connection.execute_batch(&format!("{DAMAGE_SETTINGS} {LOG_SETTINGS}"))?;
@@ -161,7 +159,6 @@ fn open_files(
         }
         initialize(records, stored_version)
     })?;
-    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
     Ok((connection, counter))
 }
 

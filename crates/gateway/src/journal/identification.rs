@@ -9,10 +9,10 @@ use meridel_types::{DAY_MS, Error};
 use super::{
     Journal,
     claims::get_deletion_ms,
-    earlier_readings::has_unconfirmed_reading,
     history::list_ordered_batches,
     keys::Table,
     known::KnownReader,
+    readings::is_unverified,
     records::Records,
     retention::schedule_deletion,
     timing::MAX_HOLD_DAYS,
@@ -102,7 +102,7 @@ impl Journal {
                     ..
                 }) = classification
                     && current_count.is_some()
-                    && has_unconfirmed_reading(records, *sequence)?
+                    && is_unverified(records, *sequence)?
                 {
                     continue;
                 }

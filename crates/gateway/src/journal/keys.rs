@@ -64,7 +64,7 @@ pub(super) enum Table {
     CursorRoot = 31,
     /// By a message's first generated id and the hash of its transfers: the number of ids that it skips.
     GeneratedIds = 32,
-    /// Like `Suspended`, for a payment of version 1 without a checksum, or behind such a one.
+    /// By sequence number: nothing, for a pending payment that only another release has read.
     Unverified = 33,
     /// Until the history shows that the bank had another journal: the ledger's size at this one's first scan.
     FirstJournal = 34,
@@ -76,14 +76,22 @@ pub(super) enum Table {
     ScannedWithdrawals = 37,
     /// By the hash of its transfers and its batch id: the batch id of a withdrawn message.
     WithdrawnTransfers = 38,
-    /// By sequence number: the batch id of a payment that was pending at a conversion, until its review.
+    /// From version 4. By sequence number: the batch id of a payment that was pending at its conversion.
     UnreviewedReadings = 39,
-    /// Likewise, for one that its review has suspended.
+    /// From version 4. Like `UnreviewedReadings`, for a payment that looked misread.
     SuspectReadings = 40,
     /// The ledger size below which the indexed withdrawals have made every history check stale.
     MinCheckSize = 41,
     /// The start and the end of the positions before the index whose withdrawals are stored.
     WithdrawalScan = 42,
+    /// The release of the last gateway that opened the journal.
+    Release = 50,
+    /// By sequence number: the `PaymentRequest` of a pending payment.
+    Requests = 51,
+    /// The total size of `Requests`.
+    RequestBytes = 52,
+    /// By sequence number: the latest time of a pending payment that was accepted without its times.
+    Deadlines = 53,
 }
 
 impl Table {

@@ -1,6 +1,7 @@
 //! Converts a journal of version 1, which had plain tables and no checksums, or of version 2, which had
 //! no claims. The index of the history is read again, since neither held the content of each transfer.
 //! Version 3 kept a withdrawal only as a result, and the usage of a token only for one day.
+//! Version 4 stored no requests, so nothing shows that its pending payments were read correctly.
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
@@ -12,10 +13,10 @@ use super::{
     claims::{Claim, get_deletion_ms, insert_claim, is_pending, record_signature},
     history::record_transaction_ids,
     keys::{Table, get_final_number},
-    logged_payments::find_first_logged_id,
     payments::{StoredPayment, insert_payment, load_payment, record_result},
+    readings::mark_pending_unverified,
     records::Records,
-    restore::{mark_backup, mark_unverified},
+    restore::mark_backup,
     token_usage::store_usage,
     withdrawals::record_unpublished_withdrawal,
 };
@@ -38,8 +39,12 @@ enum OldResult {
 }
 
 /// Runs after the conversion of any earlier version, in its transaction.
-pub(super) fn migrate_version_4(_records: Records) -> Result<()> {
-    Ok(())
+pub(super) fn migrate_version_4(records: Records) -> Result<()> {
+    for table in [Table::UnreviewedReadings, Table::SuspectReadings] {
+        let marks = records.list_prefix::<String>(&table.build_key(&[]))?;
+        marks.iter().try_for_each(|(key, _)| records.remove_key(key))?;
+    }
+    mark_pending_unverified(records)
 }
 
 pub(super) fn migrate_version_3(records: Records) -> Result<()> {
@@ -96,13 +101,11 @@ pub(super) fn migrate_version_1(records: Records) -> Result<(String, String)> {
     let verdict: String = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
     ensure!(verdict == "ok", "it is damaged: {verdict}");
     let owner = connection.query_row("SELECT chain_id, bank FROM owner", [], |row| row.try_into())?;
-    let first_logged_id = find_first_logged_id(connection)?;
-    let query =
-        "SELECT batch, original, result, finished_at_ms, batch_id, coalesce(id >= ?, FALSE) AS is_logged
+    let query = "SELECT batch, original, result, finished_at_ms, batch_id
         FROM payments LEFT JOIN results ON payment = id ORDER BY id";
     connection
         .prepare(query)?
-        .query_and_then([first_logged_id], |row| migrate_payment(records, row))?
+        .query_and_then([], |row| migrate_payment(records, row))?
         .collect::<Result<()>>()?;
     connection.execute_batch(DROP_TABLES)?;
     Ok(owner)
@@ -116,7 +119,6 @@ fn migrate_payment(records: Records, row: &Row) -> Result<()> {
         Option<i64>,
         String,
     ) = row.try_into()?;
-    let is_logged: bool = row.get("is_logged")?;
     let migrate = || {
         let payment = Payment {
             batch: decode(&batch)?,
@@ -141,14 +143,6 @@ fn migrate_payment(records: Records, row: &Row) -> Result<()> {
             }
             None => {
                 let is_signed = find_reservation(records, batch)?;
-                // Nothing shows whether its amounts are intact, so only the sender's own copy may release it.
-                // Later payments keep their order behind it.
-                let (start, end) = (Table::Unverified.build_key(&[]), [Table::Unverified as u8 + 1]);
-                if (is_signed.is_none() && !is_logged)
-                    || !records.list_range::<()>(&start, &end, 1)?.is_empty()
-                {
-                    mark_unverified(records, sequence)?;
-                }
                 let may_be_signed =
                     is_signed.unwrap_or(batch.transfers.iter().all(|transfer| transfer.uetr.is_none()));
                 if may_be_signed {

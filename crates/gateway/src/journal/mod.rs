@@ -8,16 +8,15 @@ mod claims;
 mod commit_counter;
 mod copies;
 mod database;
-mod earlier_readings;
 mod history;
 mod identification;
 mod keys;
 mod known;
 mod listing;
 mod locks;
-mod logged_payments;
 mod migration;
 mod payments;
+mod readings;
 mod records;
 mod restore;
 mod retention;
@@ -42,6 +41,7 @@ pub(crate) use self::{
     checks::{Attempt, Delay, Verdict},
     listing::{PageCursor, PaymentKind},
     payments::{PendingPayment, StoredPayment},
+    readings::PaymentRequest,
     restore::{LOST_CORRECTION_CAUSE, LedgerView},
     withdrawals::{Withdrawal, encode_withdrawal},
 };
@@ -86,9 +86,6 @@ impl Journal {
                 3 => migration::migrate_version_3(records)?,
                 _ => {}
             }
-            if stored_version < 4 {
-                earlier_readings::mark_earlier_readings(records)?;
-            }
             if (1..=4).contains(&stored_version) {
                 migration::migrate_version_4(records)?;
             }
@@ -98,7 +95,7 @@ impl Journal {
                 owner == expected,
                 "it belongs to {bank} on chain {chain_id}, expected {expected_bank} on chain {expected_chain_id}"
             );
-            Ok(())
+            lock.map_or(Ok(()), |_| readings::record_release(records, env!("CARGO_PKG_VERSION")))
         };
         let (database, exit) = Database::open(path, JOURNAL_VERSION, lock, initialize)?;
         Ok((

@@ -12,9 +12,9 @@ use serde::Deserialize;
 use super::{
     Journal,
     claims::{allocate_sequence, insert_claim, is_pending, remove_claim, update_expiry},
-    earlier_readings::remove_reading_marks,
     history::{record_entry, record_transaction_ids},
     keys::{Table, get_final_number},
+    readings::remove_reading,
     records::Records,
     restore::{is_suspended, remove_suspension},
     retention::PRUNED_PER_OPERATION,
@@ -270,7 +270,7 @@ pub(super) fn record_result(
     };
     let batch_id = &payment.batch.batch_id;
     remove_suspension(records, sequence)?;
-    remove_reading_marks(records, sequence)?;
+    remove_reading(records, sequence)?;
     for table in [Table::Pending, Table::WithdrawalRequests] {
         records.remove_key(&table.build_number_key(sequence, &[]))?;
     }

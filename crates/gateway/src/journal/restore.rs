@@ -4,10 +4,7 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridel_types::{Date, Entry, EntryBody, Error, PublicKey};
 
-use super::{
-    Journal, earlier_readings::has_suspect_reading, keys::Table, known::KnownReader, payments::read_payment,
-    records::Records,
-};
+use super::{Journal, keys::Table, known::KnownReader, readings::is_unverified, records::Records};
 use crate::{classification::Status, message::Payment};
 
 pub(crate) const LOST_CORRECTION_CAUSE: &str = "this message may have been signed before the journal was restored, so withdraw the suspended payment first";
@@ -51,36 +48,14 @@ pub(super) fn suspend_payment(records: Records, sequence: u64) -> Result<()> {
     records.put_value(&Table::Suspended.build_number_key(sequence, &[]), &())
 }
 
-/// Like [`suspend_payment`], but any message with the same transfers ends it.
-pub(super) fn mark_unverified(records: Records, sequence: u64) -> Result<()> {
-    records.put_value(&Table::Unverified.build_number_key(sequence, &[]), &())
-}
-
 pub(super) fn is_suspended(records: Records, sequence: u64) -> Result<bool> {
-    let find_mark = |table: Table| records.find_value::<()>(&table.build_number_key(sequence, &[]));
-    Ok(find_mark(Table::Suspended)?.or(find_mark(Table::Unverified)?).is_some()
-        || has_suspect_reading(records, sequence)?)
+    Ok(records.find_value::<()>(&Table::Suspended.build_number_key(sequence, &[]))?.is_some()
+        || is_unverified(records, sequence)?)
 }
 
+/// Reverses [`suspend_payment`].
 pub(super) fn remove_suspension(records: Records, sequence: u64) -> Result<()> {
-    [Table::Suspended, Table::Unverified]
-        .into_iter()
-        .try_for_each(|table| records.remove_key(&table.build_number_key(sequence, &[])))
-}
-
-/// Compares an unverified payment with `copy`, which waits behind it. Returns whether that ends its suspension.
-pub(super) fn verify_by_copy(records: Records, sequence: u64, copy: &Payment) -> Result<bool> {
-    let key = Table::Unverified.build_number_key(sequence, &[]);
-    if records.find_value::<()>(&key)?.is_some()
-        && let Some((batch_id, _)) =
-            records.find_value::<(String, Option<u64>)>(&Table::Pending.build_number_key(sequence, &[]))?
-        && read_payment(records, &batch_id)?.payment.compute_content().transfers_hash
-            == copy.compute_content().transfers_hash
-    {
-        records.remove_key(&key)?;
-        return Ok(!is_suspended(records, sequence)?);
-    }
-    Ok(false)
+    records.remove_key(&Table::Suspended.build_number_key(sequence, &[]))
 }
 
 pub(super) fn mark_new_journal(records: Records) -> Result<()> {

@@ -11,10 +11,10 @@ use meridel_types::{Error, Hash, decode, encode};
 use super::{
     Journal, StoredPayment,
     claims::{find_signature, remove_revoked_signature},
-    earlier_readings::has_suspect_reading,
     keys::{Table, get_final_number},
     known::{KnownReader, is_retry},
     payments::{find_payment, list_payments, record_result},
+    readings::is_unverified,
     records::{Records, Trailing},
 };
 use crate::{
@@ -167,7 +167,7 @@ fn is_revocable(records: Records, stored: &StoredPayment, reader: &mut KnownRead
     // A signature of version 1 has no history check, so only its expiry ends it.
     let has_check =
         find_signature(records, signed_hash)?.is_some_and(|(_, ledger_size)| ledger_size < u64::MAX);
-    Ok(has_suspect_reading(records, stored.sequence)?
+    Ok(is_unverified(records, stored.sequence)?
         && (has_check || !reader.may_settle(signed_hash)?)
         && reader.find_ordered_copy(&stored.payment.compute_identity())?.is_none())
 }

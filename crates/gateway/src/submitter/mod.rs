@@ -18,7 +18,6 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use meridel_client::{Client, ClientConfig, compute_confirmed_time_ms, get_unix_ms};
-use meridel_iso20022::BusinessTimeZone;
 use meridel_types::{Batch, Date, Error, ErrorCode, KeyHandle, LedgerCommitment, MemberRecord, SignedBatch};
 use tokio::{
     sync::{Notify, oneshot, watch},
@@ -32,7 +31,7 @@ use crate::{
     message::Payment,
     monitoring::Monitor,
     result::PaymentResult,
-    scheduler::{Candidate, ChainConditions, ExpiryStart, Hold, MAX_HOLD_STEP_MS, Progress, Queue},
+    scheduler::{Candidate, ChainConditions, ExpiryStart, Failure, Hold, MAX_HOLD_STEP_MS, Progress, Queue},
 };
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -48,10 +47,8 @@ const MIN_HOLD_DELAY: Duration = Duration::from_millis(100);
 const SUBMIT_POLL_INTERVAL_MS: u64 = 2000;
 pub(crate) const FENCE_CAUSE: &str = "this gateway does not have the bank's current payment key; \
     install that key, or use the gateway that has it";
-const SUSPENSION_CAUSE: &str = "it was pending in a restored backup, or in a journal of 0.1.0; \
-    send it again, or withdraw it";
-const SUSPECT_READING_CAUSE: &str = "an earlier release may have misread its file, or that of a payment before it; \
-    send them again in their order, and if one gets 409, withdraw it and send it under a new id";
+const SUSPENSION_CAUSE: &str = "it was pending in a restored backup, or an earlier release may have misread its file; \
+    send it again, or withdraw it; if it gets 409, withdraw it and send it under a new id";
 const BARRIER_CAUSE: &str = "an earlier payment of its priority is suspended, or is late only by a ledger time \
     that is ahead; GET /v1/held lists it";
 const WITHDRAWAL_CAUSE: &str =
@@ -121,7 +118,6 @@ fn find_hold<'a>(
             (time_ms + SUBMIT_POLL_INTERVAL_MS, None, Delay::TIME_AHEAD_CAUSE)
         }
         Verdict::Wait(Delay::Suspended) => (u64::MAX, None, SUSPENSION_CAUSE),
-        Verdict::Wait(Delay::SuspectReading) => (u64::MAX, None, SUSPECT_READING_CAUSE),
         Verdict::Wait(Delay::WithdrawalRequested) => (u64::MAX, None, WITHDRAWAL_CAUSE),
         Verdict::Wait(Delay::NoKey { .. }) if is_behind_barrier => (u64::MAX, None, BARRIER_CAUSE),
         _ => return None,
@@ -145,7 +141,6 @@ pub(crate) struct Submitter {
     client_config_path: PathBuf,
     driver: Driver,
     validity_ms: u64,
-    business_time_zone: BusinessTimeZone,
     queue: Mutex<Queue>,
     queue_change: Notify,
     monitor: Arc<Monitor>,
@@ -173,7 +168,6 @@ impl Submitter {
         client_config_path: PathBuf,
         driver: Driver,
         validity_ms: u64,
-        business_time_zone: BusinessTimeZone,
         monitor: Arc<Monitor>,
     ) -> Result<Arc<Self>> {
         let mut queue = Queue::default();
@@ -188,7 +182,6 @@ impl Submitter {
             client_config_path,
             driver,
             validity_ms,
-            business_time_zone,
             queue: Mutex::new(queue),
             queue_change: Notify::new(),
             monitor,
@@ -426,43 +419,13 @@ impl Submitter {
         Ok(())
     }
 
-    async fn review_earlier_readings(
-        self: &Arc<Self>,
-        members: Arc<[MemberRecord]>,
-        ledger_time_ms: u64,
-    ) -> Result<(), Error> {
-        let (submitter, directory) = (Arc::clone(self), Arc::clone(&self.driver.genesis_directory));
-        let suspend = move |sequences: Vec<u64>| {
-            if !sequences.is_empty() {
-                tracing::warn!(
-                    payments = sequences.len(),
-                    "suspended payments that an earlier release may have misread, and those that follow them"
-                );
-            }
-            sequences.into_iter().for_each(|sequence| submitter.lock_queue().start_suspension(sequence));
-        };
-        self.driver
-            .journal
-            .review_earlier_readings(
-                members,
-                ledger_time_ms,
-                directory,
-                self.business_time_zone.clone(),
-                suspend,
-            )
-            .await
-    }
-
     /// Returns the ledger time of the round.
     async fn run_round(self: &Arc<Self>) -> Result<u64> {
         // The read is fresh only for the payments that were accepted before it.
         let start = Instant::now();
-        let LedgerRead { ledger, clock, members, payment_key, .. } = self.read_ledger().await?;
+        let LedgerRead { ledger, clock, payment_key, .. } = self.read_ledger().await?;
         self.store_expiries(clock).await?;
         self.index_history(ledger).await?;
-        if !self.has_completed_round() {
-            self.review_earlier_readings(members, ledger.time_ms).await?;
-        }
         let payment_key = payment_key.filter(|_| !self.is_fenced()).context(FENCE_CAUSE)?;
         if matches!(*payment_key, KeyHandle::External(_)) {
             // The HSM logs its own failure, and the previous key stays in use.
@@ -473,9 +436,6 @@ impl Submitter {
             queue.update_barriers(ledger.time_ms, compute_confirmed_time_ms(ledger.time_ms));
             queue.list_candidates(ledger.time_ms, start)
         };
-        if !candidates.is_empty() {
-            self.driver.update_rules_version().await;
-        }
         self.start_attempts(&candidates, ledger, &payment_key).await?;
         self.lock_queue().set_round_failure(None);
         self.has_completed_round.send_replace(true);
@@ -542,7 +502,8 @@ impl Submitter {
                         self.lock_queue().start_resolution(sequence);
                     }
                     (Verdict::Sign { .. } | Verdict::Wait(Delay::NoKey { .. }), _) => {
-                        conditions = self.lock_queue().start_submission(sequence)
+                        let Some(own) = self.lock_queue().start_submission(sequence) else { continue };
+                        conditions = own;
                     }
                     _ => self.lock_queue().start_resolution(sequence),
                 }
@@ -579,9 +540,7 @@ impl Submitter {
         (sequence, failure_count): (u64, u32),
     ) -> Option<PaymentResult> {
         let (predecessor, predecessor_progress) = predecessor.unzip();
-        let sign = |batch| {
-            turn.sign_batch(self.driver.adapt_to_rules(Batch { predecessor, chain_link: link, ..batch }))
-        };
+        let sign = |batch| turn.sign_batch(Batch { predecessor, chain_link: link, ..batch });
         let send = |signed| async move {
             tokio::select! {
                 biased;
@@ -593,22 +552,23 @@ impl Submitter {
             Ok(result) => return result,
             Err(error) => error,
         };
-        // Midnight or a withdrawal has outdated the check, which the next round repeats.
-        let delay = if error.is::<CancellationError>() {
-            STALE_RETRY_DELAY
+        let (failure, delay) = if error.is::<CancellationError>() {
+            return None;
         } else if is_stale_check(&error) {
-            self.lock_queue().record_stale_check(sequence);
-            STALE_RETRY_DELAY
+            (Failure::StaleCheck, STALE_RETRY_DELAY)
         } else {
-            let (batch_id, reason) = (&attempt.payment.batch.batch_id, format!("{error:#}"));
-            tracing::warn!(?batch_id, ?reason, "the payment is still pending");
-            self.lock_queue().record_failure(sequence, reason);
-            MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << failure_count.min(8)))
+            let delay = MAX_RETRY_DELAY.min(MIN_RETRY_DELAY * (1 << failure_count.min(8)));
+            (Failure::Other { reason: format!("{error:#}") }, delay)
         };
-        match predecessor_progress {
+        let cancellation = self.lock_queue().start_backoff(sequence, &failure)?;
+        if let Failure::Other { reason } = failure {
+            tracing::warn!(batch_id = ?attempt.payment.batch.batch_id, ?reason, "the payment is still pending");
+        }
+        tokio::select! {
+            () = sleep(delay) => {}
+            _ = cancellation => {}
             // Nodes may have had no room for a batch that waits, and later payments wait for this one.
-            Some(mut progress) => drop(timeout(delay, progress.wait_for(Progress::is_finished)).await),
-            None => sleep(delay).await,
+            Some(_) = async { Some(predecessor_progress?.wait_for(Progress::is_finished).await.is_ok()) } => {}
         }
         None
     }

@@ -1,6 +1,8 @@
 //! Payments that are accepted one after another, without a wait for their results.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
+
+use meridel_types::MotionAction;
 
 use crate::fixture::*;
 
@@ -174,4 +176,26 @@ fn payments_keep_their_order_around_retries_through_a_library() {
     let positions = Vec::from_iter(others.into_iter().map(get_position));
     assert!(positions.is_sorted(), "{positions:?}");
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 18_054);
+}
+
+#[apply(register_test!)]
+fn payments_behind_a_refused_one_wait_for_it_and_are_sent_with_it() {
+    let cluster = Cluster::start_at_noon();
+    let change_allowance = |daily_bytes| MotionAction::ChangeAllowance { bank: None, daily_bytes };
+    cluster.pass_motion(change_allowance(0));
+    let (gateway, batch_ids) = (cluster.start_gateway(0), (0..50).map(|index| format!("p{index}")));
+    for batch_id in batch_ids.clone() {
+        assert_eq!(gateway.post_json("wait_ms=0", &build_json(&batch_id, &[(0, 1)])).status, 202);
+        let get_message =
+            || gateway.get_path(&format!("/v1/payments/{batch_id}")).to_json()["message"].to_string();
+        wait_until(|| get_message().contains("allowance"));
+    }
+    // With a timer each, every payment would have failed by itself.
+    let log = gateway.read_log();
+    let failures = log.lines().filter(|line| line.contains("the payment is still pending"));
+    let failed_ids = HashSet::<_>::from_iter(failures.map(|line| line.split('"').nth(1).unwrap()));
+    assert!(failed_ids.contains("p0") && failed_ids.len() < 25, "{failed_ids:?}");
+    cluster.pass_motion(change_allowance(1 << 20));
+    gateway.wait_for_empty_backlog();
+    assert!(list_positions(&gateway, batch_ids).is_sorted());
 }

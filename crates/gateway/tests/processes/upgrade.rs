@@ -4,7 +4,7 @@ use std::fs;
 
 use meridel_iso20022::{Directory, OriginalMessage, ParseOptions, parse_payment_file};
 use meridel_types::{Batch, Receipt, Signature, SignedBatch, encode};
-use rusqlite::{Connection, config::DbConfig, params};
+use rusqlite::{Connection, params};
 
 use crate::{fixture::*, held_payments::list_held_ids};
 
@@ -33,15 +33,6 @@ impl OldJournal {
         let owner = [client.get_verifier().get_chain_id().to_string(), client.get_bank().to_string()];
         connection.execute("INSERT INTO owner VALUES (?, ?, randomblob(16))", owner).unwrap();
         Self(connection)
-    }
-
-    fn run_checkpoint(&self, mode: &str) {
-        self.0.execute_batch(&format!("PRAGMA wal_checkpoint({mode})")).unwrap();
-    }
-
-    /// Keeps the write-ahead log, as the gateway of 0.1.0 does when it exits.
-    fn close_without_checkpoint(self) {
-        self.0.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).unwrap();
     }
 
     fn add_message(&self, batch: &Batch, original: &OriginalMessage, result: Option<Vec<u8>>) {
@@ -107,7 +98,7 @@ fn version_1_journal_keeps_every_result_and_pays_every_pending_payment() {
 
     for _ in 0..2 {
         let gateway = cluster.start_gateway(0);
-        // From the first without a UETR on, pending payments are suspended until they are sent again.
+        // Pending payments are suspended until they are sent again.
         assert_eq!(gateway.post_xml("", &pending.replace("pending", "copy")).list_codes(), ["AM05"]);
         assert_eq!(gateway.post_json("", &build_json("signed", &[(7, 10_000), (1, 1)])).status, 200);
         assert_eq!(gateway.post_json("", &build_json("unsigned", &[(8, 1), (2, 2)])).status, 409);
@@ -165,7 +156,7 @@ fn damaged_version_1_journal_is_left_unchanged() {
 
     batch.transfers[0].amount ^= 1 << 30;
     journal.0.execute("UPDATE payments SET batch = ?", [encode(&batch)]).unwrap();
-    assert_eq!(cluster.start_gateway(0).get_path("/v1/backlog").to_json()["pending_payments"], 1);
+    assert_eq!(cluster.start_gateway(0).get_path("/v1/backlog").to_json()["held_payments"], 1);
 }
 
 /// Version 0.1.0 took `NONREF` as the batch id, where `BizMsgIdr` is taken now.
@@ -197,19 +188,37 @@ fn message_that_had_a_placeholder_as_its_batch_id_is_still_a_retry() {
     assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 300);
 }
 
+/// Version 1 had no checksums, so only the sender's own copy shows whether an amount is intact.
 #[apply(register_test!)]
-fn version_1_payment_without_a_checksum_is_paid_only_as_it_is_sent_again() {
-    let cluster = Cluster::start();
-    let journal = OldJournal::create(&cluster);
-    journal.add_payment(&cluster.build_batch("intact", &[(0, 5)]), None);
-    journal.add_payment(&cluster.build_batch("altered", &[(0, 90_001 ^ (1 << 22))]), None);
-    journal.add_reserved_payment(&cluster.build_batch("later", &[(1, 70)]), false);
-    drop(journal);
-    let gateway = cluster.start_gateway(0);
-    assert_eq!(gateway.post_json("", &build_json("altered", &[(0, 90_001)])).status, 409);
-    assert_eq!(gateway.post_json("", &build_json("intact", &[(0, 5)])).status, 200);
-    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 5);
-    assert_eq!(list_held_ids(&gateway), ["altered", "later"]);
+fn flipped_bit_in_a_version_1_journal_pays_no_other_amount() {
+    const AMOUNT: u64 = 90_001;
+    let (cluster, mut expected_balance) = (Cluster::start(), OPENING_BALANCE);
+    for (batch_id, stored_amount, expected_status) in
+        [("intact", AMOUNT, 200), ("altered", AMOUNT ^ (1 << 22), 409)]
+    {
+        OldJournal::create(&cluster).add_payment(&cluster.build_batch(batch_id, &[(0, AMOUNT)]), None);
+        let path = cluster.get_journal_path(0);
+        let mut bytes = fs::read(&path).unwrap();
+        let offset = bytes.windows(8).position(|window| window == AMOUNT.to_le_bytes()).unwrap();
+        bytes[offset..offset + 8].copy_from_slice(&stored_amount.to_le_bytes());
+        fs::write(&path, bytes).unwrap();
+
+        let (gateway, next_id) = (cluster.start_gateway(0), format!("after-{batch_id}"));
+        assert_eq!(gateway.post_json("wait_ms=0", &build_json(&next_id, &[(0, 10)])).status, 202);
+        gateway.assert_behind_barrier(&next_id);
+        assert_eq!(list_held_ids(&gateway), [batch_id]);
+        assert_eq!(gateway.get_euro_balance(), expected_balance);
+        assert_eq!(gateway.post_json("", &build_json(batch_id, &[(0, AMOUNT)])).status, expected_status);
+        if expected_status == 200 {
+            gateway.wait_for_position(&next_id);
+            expected_balance -= AMOUNT as i64 + 10;
+        } else {
+            gateway.assert_behind_barrier(&next_id);
+        }
+        assert_eq!(gateway.get_euro_balance(), expected_balance);
+        drop(gateway);
+        cluster.delete_journal();
+    }
 }
 
 #[apply(register_test!)]
@@ -228,7 +237,7 @@ fn journal_is_not_converted_under_a_running_gateway() {
 }
 
 #[apply(register_test!)]
-fn version_1_payments_with_uetrs_are_paid_unattended_and_in_order() {
+fn version_1_payments_keep_their_order_whichever_is_sent_again_first() {
     let cluster = Cluster::start();
     let journal = OldJournal::create(&cluster);
     for (batch_id, number, is_signed) in [("signed", 1, true), ("unsigned", 2, false)] {
@@ -236,6 +245,9 @@ fn version_1_payments_with_uetrs_are_paid_unattended_and_in_order() {
     }
     drop(journal);
     let gateway = cluster.start_gateway(0);
+    assert_eq!(gateway.post_json("wait_ms=0", &build_json("unsigned", &[(2, 2)])).status, 202);
+    gateway.assert_behind_barrier("unsigned");
+    assert_eq!(gateway.post_json("", &build_json("signed", &[(1, 1)])).status, 200);
     gateway.wait_for_empty_backlog();
     for (position, batch_id) in ["signed", "unsigned"].into_iter().enumerate() {
         assert_eq!(gateway.get_path(&format!("/v1/payments/{batch_id}")).to_json()["position"], position);
@@ -244,76 +256,19 @@ fn version_1_payments_with_uetrs_are_paid_unattended_and_in_order() {
 }
 
 #[apply(register_test!)]
-fn version_1_payments_in_the_write_ahead_log_are_paid_unattended() {
-    let cluster = Cluster::start();
-    for (batch_id, has_checkpoint) in [("complete-log", false), ("restarted-log", true)] {
-        let journal = OldJournal::create(&cluster);
-        journal.add_payment(&cluster.build_batch("finished", &[(0, 1)]), Some(encode(&1u8)));
-        if has_checkpoint {
-            journal.run_checkpoint("TRUNCATE");
-        }
-        journal.add_payment(&cluster.build_batch(batch_id, &[(0, 5); 1000]), None);
-        if !has_checkpoint {
-            journal.run_checkpoint("PASSIVE");
-        }
-        journal.close_without_checkpoint();
-        assert_eq!(
-            cluster.start_gateway(0).get_path(&format!("/v1/payments/{batch_id}?wait_ms=30000")).to_json()["status"],
-            "settled"
-        );
-        cluster.delete_journal();
-    }
-}
-
-#[apply(register_test!)]
-fn failed_conversion_and_backup_keep_the_write_ahead_log() {
-    let cluster = Cluster::start();
-    let (journal, path) = (OldJournal::create(&cluster), cluster.get_journal_path(0));
-    journal.add_payment(&cluster.build_batch("intact", &[(0, 5)]), None);
-    journal.close_without_checkpoint();
-    let lock = fs::File::create(path.with_extension("lock")).unwrap();
-    lock.lock().unwrap();
-    assert!(meridel_gateway::journal::Journal::open(&cluster.open_client(0), &path, None).is_err());
-    lock.unlock().unwrap();
+fn backup_of_a_version_1_journal_names_its_version() {
+    let cluster = Cluster::create();
+    OldJournal::create(&cluster);
     let config_path = cluster.devnet.get_node(0).get_directory().join("gateway.toml");
     fs::write(&config_path, CONFIG).unwrap();
     let error =
         meridel_gateway::create_backup(&config_path, &config_path.with_extension("backup")).err().unwrap();
-    let gateway = cluster.start_gateway(0);
-    assert_eq!(gateway.post_json("", &build_json("next", &[(0, 10)])).status, 200);
-    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 15);
     assert!(format!("{error:#}").contains("its version is 1"), "{error:#}");
-}
-
-#[apply(register_test!)]
-fn write_ahead_log_authenticates_no_payment_that_it_copied_from_the_main_file() {
-    let cluster = Cluster::start();
-    let journal = OldJournal::create(&cluster);
-    journal.add_payment(&cluster.build_batch("altered", &[(0, 90_001 ^ (1 << 22))]), None);
-    journal.run_checkpoint("TRUNCATE");
-    journal.add_payment(&cluster.build_batch("same-page", &[(0, 5)]), None);
-    journal.close_without_checkpoint();
-    let gateway = cluster.start_gateway(0);
-    assert_eq!(gateway.post_json("wait_ms=0", &build_json("next", &[(0, 10)])).status, 202);
-    gateway.assert_behind_barrier("next");
-    assert_eq!(list_held_ids(&gateway), ["altered", "same-page"]);
-}
-
-/// Once the known issue is fixed, both payments settle, and `assert_behind_barrier` fails.
-#[apply(register_test!)]
-fn known_issue_a_checkpointed_version_1_payment_without_a_uetr_is_not_paid_unattended() {
-    let cluster = Cluster::start();
-    OldJournal::create(&cluster).add_payment(&cluster.build_batch("intact", &[(0, 5)]), None);
-    let gateway = cluster.start_gateway(0);
-    assert_eq!(gateway.post_json("wait_ms=0", &build_json("next", &[(0, 10)])).status, 202);
-    gateway.assert_behind_barrier("next");
-    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE);
-    assert_eq!(list_held_ids(&gateway), ["intact"]);
 }
 
 /// Earlier releases merged two rows with ditto marks in an ignored column into this transfer.
 #[apply(register_test!)]
-fn known_issue_a_pending_payment_keeps_the_reading_of_an_earlier_release() {
+fn pending_payment_is_not_paid_as_an_earlier_release_has_read_it() {
     let cluster = Cluster::start();
     let text = format!(
         "creditor,uetr,note,currency,amount\nB002ZZT0,{},\",EUR,2.00\nB003ZZT0,,\",EUR,9000.00\n",
@@ -321,15 +276,13 @@ fn known_issue_a_pending_payment_keeps_the_reading_of_an_earlier_release() {
     );
     OldJournal::create(&cluster).add_reserved_payment(&cluster.build_batch("merged", &[(1, 900_000)]), false);
     let gateway = cluster.start_gateway(0);
-    gateway.wait_for_empty_backlog();
-    let answer = gateway.post_payment(
-        &format!("batch_id=new&date={}&ignore_columns=note", get_date()),
-        "text/csv",
-        &text,
-    );
+    assert_eq!(gateway.post_json("wait_ms=0", &build_json("next", &[(0, 10)])).status, 202);
+    gateway.assert_behind_barrier("next");
+    let query = format!("batch_id=merged&date={}&ignore_columns=note", get_date());
+    let answer = gateway.post_payment(&query, "text/csv", &text);
     assert!(answer.text.contains("a quotation mark is not closed"), "{answer:?}");
-    let balance = gateway.get_euro_balance();
-    let result =
-        std::panic::catch_unwind(|| assert_eq!(balance, OPENING_BALANCE, "the misread file is paid"));
-    assert!(result.is_err(), "the known issue is fixed");
+    assert_eq!(list_held_ids(&gateway), ["merged"]);
+    assert_eq!(gateway.confirm_withdrawal("merged"), 200);
+    gateway.wait_for_position("next");
+    assert_eq!(gateway.get_euro_balance(), OPENING_BALANCE - 10);
 }

@@ -7,10 +7,8 @@ use std::{
 };
 
 use lzma_rust2::{XzOptions, XzReader, XzWriter};
-use meridel_client::Client;
-use meridel_gateway::{driver::Driver, journal::Journal};
 use meridel_storage::{StoreOptions, verify_store};
-use meridel_types::{Batch, DAY_MS, Date, TransactionIds, Transfer, testing::get_euro};
+use meridel_types::{DAY_MS, Date};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -21,7 +19,7 @@ use super::{
 };
 use crate::{
     fixtures::{FIXTURE_ROOT, move_listeners},
-    harness::{OPENING_BALANCE, PROGRAM, READY_TIMEOUT, Workspace, wait_until},
+    harness::{OPENING_BALANCE, PROGRAM, Workspace, wait_until},
 };
 
 const FIRST_VERSION: &str = "0.1.0";
@@ -230,7 +228,31 @@ fn check_stored_data(bank: &Bank, record: &Record) {
     }
 }
 
-/// The gateway finishes its pending payments unasked, and still reports the others.
+/// The upgrade step: the journal has no files, so a payment without an entry is suspended until it is sent again.
+fn resend_pending_payments(session: &Session, record: &Record) {
+    let is_pending = |attempt: &&Attempt| {
+        attempt.sender == Sender::Gateway
+            && attempt.answers == [Answer::Pending]
+            && attempt.message.batch_id != "settled-elsewhere"
+    };
+    let messages = Vec::from_iter(record.attempts.iter().filter(is_pending).map(|attempt| &attempt.message));
+    let list_suspended_ids = || {
+        let text = call_gateway(&format!("{}/v1/held", session.gateway_url), None).unwrap().1;
+        let held: Value = serde_json::from_str(&text).unwrap();
+        let suspended =
+            held["payments"].as_array().unwrap().iter().filter(|payment| payment["suspended"] == true);
+        Vec::from_iter(suspended.map(|payment| payment["batch_id"].as_str().unwrap().to_owned()))
+    };
+    // The first check gives its result to the payment with an entry.
+    wait_until(|| list_suspended_ids().iter().eq(messages.iter().map(|message| &message.batch_id)));
+    for message in messages {
+        let options = SendOptions { timeout_s: 1, ..SendOptions::default() };
+        session.bank.send_message(Sender::Gateway, &session.gateway_url, message, options);
+    }
+    assert_eq!(list_suspended_ids(), [""; 0]);
+}
+
+/// The gateway finishes its pending payments, and still reports the others.
 fn check_gateway_reports(session: &mut Session, record: &Record, is_in_window: bool) {
     for Attempt { message, answers, .. } in
         record.attempts.iter().filter(|attempt| attempt.sender == Sender::Gateway)
@@ -342,6 +364,7 @@ fn check_upgrade(workspace: Workspace, version: &str, downtime_ms: u64) {
     };
 
     let is_in_window = downtime_ms < DAY_MS;
+    resend_pending_payments(&session, &record);
     check_gateway_reports(&mut session, &record, is_in_window);
     let in_flight = record.attempts.last().unwrap();
     let answers = session.send_message(in_flight.sender, &in_flight.message);
@@ -383,35 +406,6 @@ fn run_configured_release() -> (Workspace, String) {
     let read_variable = |name| std::env::var(name).unwrap_or_else(|_| panic!("{name} is not set"));
     let version = read_variable("MERIDEL_RELEASE_VERSION");
     (run_release(read_variable("MERIDEL_RELEASE_PROGRAM").as_ref(), &version), version)
-}
-
-/// Without a quorum, the fixture's nodes keep the rules of 0.3.0, and so report what that release does.
-#[test]
-fn submit_signs_transaction_ids_only_for_nodes_that_decode_them() {
-    let (_, bank, _ports) = open_fixture(unpack_fixture("0.3.0"), 1000);
-    let (runtime, nodes) = (tokio::runtime::Runtime::new().unwrap(), bank.devnet.get_nodes());
-    let client =
-        Client::from_config_file(&nodes[0].get_client_config_path()).unwrap().with_timeout(READY_TIMEOUT);
-    let (journal, _exit) = Journal::open(&client, &Journal::get_path(&client).unwrap(), None).unwrap();
-    let (driver, value_date) = (Driver::new(client.clone(), journal), bank.get_date());
-    let transfer = Transfer {
-        creditor: client.get_bank(),
-        currency: get_euro(),
-        amount: 1,
-        reference: None,
-        uetr: None,
-    };
-    let transaction_ids = Some(TransactionIds { value_date, digests: vec![None], stated_times: None });
-    let batch = Batch { transaction_ids, ..client.build_batch("new", value_date, false, vec![transfer]) };
-    let sign_batch = || runtime.block_on(driver.sign_batch(batch.clone())).unwrap();
-    for node in &nodes[..2] {
-        node.set_program(PROGRAM);
-        node.set_clock(&bank.clock);
-        node.start().unwrap();
-    }
-    assert_eq!(sign_batch().transaction_ids, None);
-    bank.start_nodes();
-    wait_until(|| *sign_batch() == batch);
 }
 
 #[test]
