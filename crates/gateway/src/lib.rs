@@ -203,6 +203,7 @@ fn bind_server(config: &GatewayConfig, tls: Option<ServerConfig>, member_count: 
 
 /// Prunes by verified ledger time, so a wrong local clock deletes nothing.
 async fn prune_periodically(journal: Journal, submitter: Arc<Submitter>, retention_days: u32) {
+    journal.wait_for_first_scan().await;
     let mut clock = submitter.clock.subscribe();
     loop {
         let Ok(Some(LedgerClock { time_ms, .. })) = clock.wait_for(Option::is_some).await.map(|clock| *clock)

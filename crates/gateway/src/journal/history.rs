@@ -34,6 +34,10 @@ use crate::{
 const LONG_SCAN_ENTRY_COUNT: u64 = 100_000;
 /// A scan also serves the ledgers that are up to this much older than its own.
 const MAX_SCAN_LEAD_MS: u64 = 60_000;
+/// The index keeps entries this much longer than their retention, so a smaller reset of ledger time needs no new scan.
+const RESET_MARGIN_MS: u64 = DAY_MS;
+/// On an idle ledger the cursor's time advances in steps of this size, since each one costs a sync.
+const IDLE_CURSOR_STEP_MS: u64 = 600_000;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct OrderedBatch {
@@ -69,7 +73,17 @@ type EntryTime = Trailing<u64>;
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Cursor {
     position: u64,
+    /// The latest ledger time since the index was built. Only this time prunes it, so it tells what may be missing.
     ledger_time_ms: u64,
+}
+
+impl Cursor {
+    /// The time while the index is built again: nothing is pruned, and an interrupted scan starts over.
+    const REBUILD_TIME_MS: u64 = u64::MAX;
+
+    fn is_complete_at(self, ledger_time_ms: u64) -> bool {
+        self.ledger_time_ms < ledger_time_ms + RESET_MARGIN_MS
+    }
 }
 
 /// What the scans of this process share.
@@ -116,32 +130,22 @@ impl Journal {
         }
         let is_behind = cursor.is_none_or(|cursor| cursor.position < ledger.size);
         let ledger = target.filter(|_| is_behind).unwrap_or(ledger);
-        // After a motion has set ledger time back, the index lacks what was pruned too early.
-        let start = match cursor.filter(|cursor| cursor.ledger_time_ms < ledger.time_ms + DAY_MS) {
+        let start = match cursor.filter(|cursor| cursor.is_complete_at(ledger.time_ms)) {
             Some(cursor) => cursor.position,
-            None => {
-                // A payment may have been withdrawn at any time since its acceptance.
-                let acceptance_ms = self.database.run_operation(find_first_acceptance_ms).await?;
-                let start_ms = ledger
-                    .time_ms
-                    .saturating_sub(RETENTION_MS)
-                    .min(acceptance_ms.unwrap_or(u64::MAX).saturating_sub(DAY_MS));
-                let start = self.client.find_position_by_time(start_ms, ledger.size).await?;
-                for range in self.list_ranges_before_resets(start_ms..u64::MAX, start).await? {
-                    let mut reader = self.client.read_history(range.start, ledger).with_end(range.end);
-                    while let Some(entries) = self.read_own_entries(&mut reader).await? {
-                        self.database.run_operation(move |records| record_entries(records, &entries)).await?;
-                    }
-                }
-                self.read_old_withdrawals(ledger, start).await?;
-                start
-            }
+            None => self.start_rebuild(ledger).await?,
         };
         announce_scan(ledger.size.saturating_sub(start));
         let mut expected_root =
             progress.root.filter(|_| cursor.is_some_and(|cursor| cursor.position == start));
         if start == ledger.size {
             self.require_same_history(expected_root.is_none_or(|root| root == ledger.history_root)).await?;
+            if cursor.is_some_and(|cursor| {
+                cursor.ledger_time_ms < ledger.time_ms.saturating_sub(IDLE_CURSOR_STEP_MS)
+            }) {
+                self.database
+                    .run_operation(move |records| advance_cursor(records, start, ledger.time_ms))
+                    .await?;
+            }
         }
         let mut reader = self.client.read_history(start, ledger);
         while let Some(page) = reader.read_page().await? {
@@ -156,20 +160,53 @@ impl Journal {
             };
             let is_same = has_same_root && progress.later_entries.range(positions.clone()).all(is_unchanged);
             self.require_same_history(is_same).await?;
-            let (cursor, root) =
-                (Cursor { position: positions.end, ledger_time_ms: ledger.time_ms }, reader.compute_root());
+            let (position, root) = (positions.end, reader.compute_root());
             let record = move |records: Records| {
                 record_entries(records, &entries)?;
                 detect_earlier_journal(records, ledger.size, &entries)?;
                 root.iter().try_for_each(|root| {
-                    records.put_value(&Table::CursorRoot.build_key(&[]), &(cursor.position, root))
+                    records.put_value(&Table::CursorRoot.build_key(&[]), &(position, root))
                 })?;
-                records.put_value(&Table::Cursor.build_key(&[]), &cursor)
+                advance_cursor(records, position, ledger.time_ms)
             };
             self.database.run_operation(record).await?;
         }
         self.scans.send_modify(|scans| scans.indexed = Some(ledger));
         Ok(())
+    }
+
+    /// Before that scan, the cursor has the time of the last run, which prunes nothing new.
+    pub(crate) async fn wait_for_first_scan(&self) {
+        // The journal holds the sender, so the channel stays open.
+        let _ = self.scans.subscribe().wait_for(|scans| scans.indexed.is_some()).await;
+    }
+
+    /// Starts the first scan, or one after a reset of ledger time, before which the index was pruned too early.
+    /// Returns the position at which it continues.
+    async fn start_rebuild(&self, ledger: LedgerCommitment) -> Result<u64> {
+        let stop_pruning = |records: Records| {
+            find_cursor(records)?.iter().try_for_each(|&cursor| {
+                store_cursor(records, Cursor { ledger_time_ms: Cursor::REBUILD_TIME_MS, ..cursor })
+            })?;
+            find_first_acceptance_ms(records)
+        };
+        // A payment may have been withdrawn at any time since its acceptance.
+        let acceptance_ms = self.database.run_operation(stop_pruning).await?;
+        let start_ms = ledger
+            .time_ms
+            .saturating_sub(RETENTION_MS + RESET_MARGIN_MS)
+            .min(acceptance_ms.unwrap_or(u64::MAX).saturating_sub(DAY_MS));
+        let start = self.client.find_position_by_time(start_ms, ledger.size).await?;
+        for range in self.list_ranges_before_resets(start_ms..u64::MAX, start).await? {
+            let mut reader = self.client.read_history(range.start, ledger).with_end(range.end);
+            while let Some(entries) = self.read_own_entries(&mut reader).await? {
+                self.database.run_operation(move |records| record_entries(records, &entries)).await?;
+            }
+        }
+        self.read_old_withdrawals(ledger, start).await?;
+        let cursor = Cursor { position: start, ledger_time_ms: ledger.time_ms };
+        self.database.run_operation(move |records| store_cursor(records, cursor)).await?;
+        Ok(start)
     }
 
     /// Stores the withdrawals before the position `end` whose payments may still become due. It resumes
@@ -264,13 +301,14 @@ impl Journal {
         Ok(ranges)
     }
 
-    /// Deletes the records whose retention has ended by `ledger_time_ms`.
+    /// Deletes the records whose retention has ended by `ledger_time_ms`. That time may be from before a reset,
+    /// so each transaction also asks the cursor.
     pub async fn prune_history(&self, ledger_time_ms: u64) -> Result<(), Error> {
         let prune_some = move |records: Records| {
-            let deletion_count = delete_records(records, Table::Deletions, ledger_time_ms)?;
-            if deletion_count > 0 {
-                record_pruning(records, ledger_time_ms)?;
-            }
+            let cursor_time_ms = find_cursor(records)?.map(|cursor| cursor.ledger_time_ms);
+            let time_ms = cursor_time_ms.filter(|&time_ms| time_ms != Cursor::REBUILD_TIME_MS).unwrap_or(0);
+            let end_ms = time_ms.min(ledger_time_ms).saturating_sub(RESET_MARGIN_MS);
+            let deletion_count = delete_records(records, Table::Deletions, end_ms)?;
             Ok(deletion_count == PRUNED_PER_OPERATION || delete_delayed_records(records, ledger_time_ms)?)
         };
         while self.database.run_operation(prune_some).await? {}
@@ -308,7 +346,7 @@ struct IndexProgress {
 }
 
 fn read_progress(records: Records) -> Result<IndexProgress> {
-    let cursor: Option<Cursor> = records.find_value(&Table::Cursor.build_key(&[]))?;
+    let cursor = find_cursor(records)?;
     let position = cursor.map_or(0, |cursor| cursor.position);
     let root: Option<(u64, Hash)> = records.find_value(&Table::CursorRoot.build_key(&[]))?;
     let root = root.and_then(|(size, root)| (size == position).then_some(root));
@@ -332,11 +370,18 @@ fn compute_entry_time_ms(entry: &Entry) -> u64 {
     }
 }
 
-/// Keeps the cursor's time at or above every time by which the index was pruned.
-fn record_pruning(records: Records, ledger_time_ms: u64) -> Result<()> {
-    let key = Table::Cursor.build_key(&[]);
-    let Some(cursor) = records.find_value::<Cursor>(&key)? else { return Ok(()) };
-    records.put_value(&key, &Cursor { ledger_time_ms: ledger_time_ms.max(cursor.ledger_time_ms), ..cursor })
+fn find_cursor(records: Records) -> Result<Option<Cursor>> {
+    records.find_value(&Table::Cursor.build_key(&[]))
+}
+
+fn store_cursor(records: Records, cursor: Cursor) -> Result<()> {
+    records.put_value(&Table::Cursor.build_key(&[]), &cursor)
+}
+
+/// Never lowers the cursor's time: two resets within the margin can exceed it together.
+fn advance_cursor(records: Records, position: u64, ledger_time_ms: u64) -> Result<()> {
+    let stored_time_ms = find_cursor(records)?.map_or(0, |cursor| cursor.ledger_time_ms);
+    store_cursor(records, Cursor { position, ledger_time_ms: ledger_time_ms.max(stored_time_ms) })
 }
 
 pub(super) fn record_entries(records: Records, entries: &[(u64, Entry)]) -> Result<()> {
@@ -503,7 +548,7 @@ mod tests {
         let (root, position) = (Hash::digest_value("root", &()), 10);
         let set_cursor = move |records: Records| {
             records.put_value(&Table::CursorRoot.build_key(&[]), &(position, root))?;
-            records.put_value(&Table::Cursor.build_key(&[]), &Cursor { position, ledger_time_ms: 0 })
+            store_cursor(records, Cursor { position, ledger_time_ms: 0 })
         };
         journal.database.run_operation(set_cursor).await.unwrap();
         for size in [position, position - 1] {

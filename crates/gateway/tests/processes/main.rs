@@ -24,6 +24,7 @@ mod ordering;
 mod proxy;
 mod readings;
 mod requests;
+mod retention;
 mod rollbacks;
 mod similar_payments;
 mod times;
