@@ -8,5 +8,6 @@
 | "Show more" left the focus off the screen, or removed it | The button moves down by 200 rows | The first new row takes the focus |
 | "The node could not check the token" stayed | Nothing cleared it | The node's next answer does |
 | A stopped peer was named 1,755 px down | Only a lost margin had a banner | A line above the figures. Sorting the members would move them under a finger, and they start below the first screen |
+| A late refusal showed a hashed id, the day of its entry and an empty table | It was rendered as a batch | Its kind, the dates that it stops, and the id of a withdrawal. The entry of a late refusal has no id, so the page cannot name that payment |
 
-**Test.** `testInteraction`.
+**Tests.** `testInteraction` and `testCancellations`.

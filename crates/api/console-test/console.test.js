@@ -3,6 +3,7 @@
 import { execFileSync } from "node:child_process";
 import { chromium, firefox } from "playwright-core";
 import { testAvailability } from "./availability.js";
+import { testCancellations } from "./cancellations.js";
 import { testEntries } from "./entries.js";
 import { testWithheldVotes, testWrongClocks } from "./faulty-voters.js";
 import { runScenario } from "./harness.js";
@@ -25,6 +26,7 @@ const LAUNCHERS = {
 /** The voter count, the scenario, and the fault bound unless it is 1. */
 const SCENARIOS = [
   [7, testAvailability],
+  [4, testCancellations],
   [5, testEntries],
   [9, testInteraction, 2],
   [4, testLedgerChange],

@@ -11,11 +11,17 @@ async function testPayments(cluster, ui) {
   const config = cluster.readFile(configPath);
   cluster.writeFile(configPath, `${config}\n[[nodes]]\nbank = "B001ZZT0"\nstream = "${stream}"\n`);
   await ui.waitForText("#rate", /^0 entries/);
-  await Promise.all([
-    ui.waitForText("#rate", /^(?!0 )[\d.]+ entries\/s$/),
-    ui.waitForText("#latency", /^p50 [\d.,]+ ms · p99 [\d.,]+ ms$/),
-    cluster.submitBatch(MARKUP, [`B002ZZT0,EUR,1250.05,${MARKUP}`, "B003ZZT0,JPY,999999999999999999,INV-2"]),
-  ]);
+  // Each figure shows one payment only briefly, so the page records its values.
+  await ui.page.evaluate(() => {
+    window.shownFigures = [];
+    for (const element of document.querySelectorAll("#rate, #latency")) {
+      new MutationObserver(() => shownFigures.push(element.textContent)).observe(element, { subtree: true, childList: true });
+    }
+  });
+  await cluster.submitBatch(MARKUP, [`B002ZZT0,EUR,1250.05,${MARKUP}`, "B003ZZT0,JPY,999999999999999999,INV-2"]);
+  for (const pattern of [/^(?!0 )[\d.]+ entries\/s$/, /^p50 [\d.,]+ ms · p99 [\d.,]+ ms$/]) {
+    await ui.waitUntil(async () => (await ui.page.evaluate(() => shownFigures)).some((text) => pattern.test(text)));
+  }
   cluster.writeFile(configPath, config);
   await ui.lookUpReceipt(MARKUP, "b001zzt0xxx", `Batch of B001ZZT0 ${MARKUP} 1 of 2 settled`);
   await ui.waitForText("#receipt tr:nth-child(2)", "999,999,999,999,999,999 JPYINV-2");

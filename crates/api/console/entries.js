@@ -4,6 +4,7 @@ import { createBadge, createButton, createElement, createNote, createTable, crea
 import { formatBytes, formatName, formatNumber, formatTime, splitVariant } from "./dom.js";
 
 const TRANSFER_PAGE_SIZE = 200;
+const MAX_BATCH_ID_BYTES = 4 * 35;
 const OUTCOME_TEXTS = {
   duplicate_uetr: "duplicate UETR: settled earlier",
   repeated_uetr: "UETR repeated in the batch",
@@ -54,16 +55,45 @@ function listOutcomes({ batch: { batch }, result }) {
   return outcomes ?? batch.transfers.map(() => resultName);
 }
 
+function getCancellationKind({ withdrawal, cancellation }) {
+  if (!withdrawal) return { title: "Cancellation", text: "has cancelled a payment" };
+  if (withdrawal.message) return { title: "Withdrawal", text: "has withdrawn the payment with this batch id" };
+  if (cancellation || !withdrawal.min_ledger_size) return { title: "Late refusal", text: "has refused a payment that came too late to settle" };
+  return { title: "Revocation", text: `has revoked what its journals signed before the ledger had ${formatNumber(withdrawal.min_ledger_size)} entries` };
+}
+
+/** A gateway's `message` starts with the batch id as a Borsh string. The ledger does not check that. */
+function parseWithdrawnId(message) {
+  const bytes = Uint8Array.from(message.slice(0, 2 * (4 + MAX_BATCH_ID_BYTES)).match(/../g) ?? [], (digits) => parseInt(digits, 16));
+  const length = bytes.length >= 4 ? new DataView(bytes.buffer).getUint32(0, true) : 0;
+  return 4 + length <= bytes.length ? new TextDecoder().decode(bytes.subarray(4, 4 + length)) : "";
+}
+
+/** A batch without transfers stops other batches of its debtor. Its own id is a hash, which says nothing. */
+function summarizeCancellation({ batch: { batch }, result }) {
+  const { debtor, withdrawal } = batch;
+  const hasEffect = typeof result !== "string";
+  return {
+    subject: `${getCancellationKind(batch).title} by ${debtor}`,
+    userText: withdrawal && parseWithdrawnId(withdrawal.message),
+    verdict: hasEffect ? "recorded, moves no money" : `${result}: no effect`,
+    tone: hasEffect ? "neutral" : "danger",
+    banks: [debtor],
+    excluded: [],
+  };
+}
+
+const isCancellation = ({ batch: { batch } }) => Boolean(batch.withdrawal ?? batch.cancellation);
+
 function summarizeBatch(body) {
+  if (isCancellation(body)) return summarizeCancellation(body);
   const [{ debtor, batch_id }, outcomes] = [body.batch.batch, listOutcomes(body)];
   const settledCount = outcomes.filter((outcome) => outcome === "settled").length;
   const prefix = typeof body.result === "string" ? `${body.result}: ` : "";
   return {
     subject: `Batch of ${debtor}`,
     userText: batch_id,
-    verdict: body.batch.batch.withdrawal
-      ? `records a ${body.batch.batch.withdrawal.message ? "withdrawal" : "late refusal"}`
-      : `${prefix}${formatNumber(settledCount)} of ${formatNumber(outcomes.length)} settled`,
+    verdict: `${prefix}${formatNumber(settledCount)} of ${formatNumber(outcomes.length)} settled`,
     tone: settledCount === outcomes.length ? "good" : "danger",
     banks: [debtor],
     excluded: [],
@@ -128,13 +158,26 @@ function describeTransfers(body, pageCount) {
   ];
 }
 
+function describeCancellation({ batch: { batch }, result }) {
+  const { debtor, batch_id, cancellation } = batch;
+  const hasEffect = typeof result !== "string";
+  const effect = hasEffect ? "A copy that the ledger ordered before this entry stays as it is." : "This entry stops nothing.";
+  const rows = cancellation?.batches.map(({ key, first_date, last_date }) => [`${first_date} to ${last_date}`, createElement("code", "", key)]);
+  return [
+    createElement("p", "", `${debtor} ${getCancellationKind(batch).text}. ${effect}`),
+    rows && hasEffect ? createTable(["Stops copies dated", "Hash of id and transfers"], rows) : "",
+    createElement("p", "muted", "Only the debtor has the transfers. The id of this entry is ", createUserText(batch_id), "."),
+  ];
+}
+
 /** Lists `pageCount` pages of a batch's transfers, the rejected ones first. */
 export function describeReceipt(receipt, pageCount) {
   const { position, timeMs, subject, userText, verdict, tone } = summarizeEntry(receipt);
   const { entry, certificate } = receipt;
+  const batchBody = entry.body.batch;
   return [
     createNote(`Position ${position} · epoch ${entry.epoch} · ${formatTime(timeMs)} UTC · ${certificate.votes.signers.length} signers`),
     createElement("p", "", createElement("b", "", subject), " ", createUserText(userText), " ", createBadge(tone, verdict)),
-    ...(entry.body.batch ? describeTransfers(entry.body.batch, pageCount) : []),
+    ...(!batchBody ? [] : isCancellation(batchBody) ? describeCancellation(batchBody) : describeTransfers(batchBody, pageCount)),
   ];
 }
