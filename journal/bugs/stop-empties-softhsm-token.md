@@ -12,9 +12,10 @@ A command without signal handlers, such as `submit` or `keys rotate`, died at on
 | Handlers in every command, from its start | A second owner of the servers' signals, and a thread in commands that have no HSM |
 | Count logins and key generations in the keystore, and wait at the one exit of the process (chosen) | It covers every command. The handlers are installed before the first login, when those of a server, or the ignored SIGHUP of `nohup`, are known. |
 
-After a signal the wait has no limit, because its sender can repeat it or use SIGKILL. Two signals within 100 ms count as one, since `timeout` sends two. Without a signal the limit is 60 s:
-`submit` must exit with 5, and a failed node must restart, although a network HSM hangs. A stall beyond that, SIGKILL and a power loss can still empty a SoftHSM token.
+The first version waited without a limit after a signal, since its sender can repeat it. A node whose retired key was in a device that hangs then no longer stopped, which an earlier reproduction showed.
+The limit is now 25 s, below the 30 s after which the systemd units send SIGKILL anyway. A longer stall, SIGKILL and a power loss can still empty a SoftHSM token.
+A second signal ends the wait. Two within 100 ms count as one, since `timeout` sends two.
 
 Python killed its helper process on an interrupt, also during the login. It now only closes the pipe then.
 
-**Tests.** `every_command_outlasts_a_stalled_login_unless_a_second_signal_arrives` and `test_interrupt_kills_no_child_during_its_login`.
+**Tests.** `every_command_outlasts_a_stalled_login_unless_a_second_signal_arrives`, `a_login_that_never_ends_does_not_prevent_a_stop` and `test_interrupt_kills_no_child_during_its_login`.

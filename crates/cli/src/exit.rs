@@ -18,13 +18,12 @@ use signal_hook::{
 
 use crate::output::print_note;
 
-/// Applies only if no signal was sent, since nobody may then be there to end the wait for a device that hangs.
-const UNSUPERVISED_LOGIN_TIMEOUT: Duration = Duration::from_secs(60);
+/// A device that hangs must not prevent an orderly stop within the 30 s of the systemd units.
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(25);
 const NOTE_DELAY: Duration = Duration::from_secs(1);
 /// `timeout` and `sudo` can deliver one request as two signals.
 const DUPLICATE_SIGNAL_INTERVAL: Duration = Duration::from_millis(100);
 
-static HAS_RECEIVED_SIGNAL: AtomicBool = AtomicBool::new(false);
 static HAS_FATAL_SIGNAL: AtomicBool = AtomicBool::new(false);
 
 /// From now on, a signal that would end the process first waits for a login, and a second one ends that wait.
@@ -61,7 +60,6 @@ fn serve_signals(mut signals: Signals, fatal_signals: &[c_int]) {
                 let is_fatal = fatal_signals.contains(&signal);
                 first_time = Some(Instant::now());
                 HAS_FATAL_SIGNAL.store(is_fatal, Ordering::Relaxed);
-                HAS_RECEIVED_SIGNAL.store(true, Ordering::Relaxed);
                 if is_fatal {
                     thread::spawn(move || {
                         wait_for_logins();
@@ -87,9 +85,7 @@ fn wait_for_logins() {
     thread::spawn(|| {
         print_note("waiting for an HSM login; a second signal ends the wait, and can damage the token")
     });
-    if !finish_token_writes(UNSUPERVISED_LOGIN_TIMEOUT) && HAS_RECEIVED_SIGNAL.load(Ordering::Relaxed) {
-        finish_token_writes(Duration::MAX);
-    }
+    finish_token_writes(LOGIN_TIMEOUT - NOTE_DELAY);
 }
 
 /// Does not return if an HSM key was used, because its module's exit handlers must not run.

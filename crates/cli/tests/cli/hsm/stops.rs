@@ -51,3 +51,13 @@ fn every_command_outlasts_a_stalled_login_unless_a_second_signal_arrives() {
         assert_eq!((status.code(), status.signal()), expected, "{command}");
     }
 }
+
+#[test]
+fn a_login_that_never_ends_does_not_prevent_a_stop() {
+    let mut consortium = HsmConsortium::create(4);
+    consortium.workspace.write_file("fault", "login");
+    consortium.workspace.write_file("fault.logins", "");
+    consortium.start_node(0);
+    consortium.wait_for_log("fault.logins", ".");
+    consortium.stop_node(0);
+}
