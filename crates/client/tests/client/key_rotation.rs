@@ -207,8 +207,10 @@ async fn member_list_is_used_unless_it_names_another_chain() {
     std::fs::write(&path, encode(&(1u8, &*list))).unwrap();
     assert_eq!(site.open_verifier().get_member_list(), list);
     std::fs::write(&path, encode(&(2u8, Hash::ZERO, &*list))).unwrap();
-    // The node still has its transport key of genesis.
-    site.open_client(site.open_verifier()).get_node_status().await.unwrap();
+    let get_key = |list: &meridel_client::MemberList| list.members[0].member.transport_key.key;
+    let genesis_key = site.cluster.consortium.genesis.members[0].transport_key.key;
+    assert_ne!(get_key(&list), genesis_key);
+    assert_eq!(get_key(&site.open_verifier().get_member_list()), genesis_key);
 }
 
 #[tokio::test]
